@@ -118,8 +118,8 @@ Status list(const Arguments& arguments, Connection& connection) {
   if (held.error().code != client::ErrorCode::kForbidden || arguments.state == dispatcher::kUnstarted ||
       listing.has_met_gap())
     return failure_of(held.error());
-  if (arguments.state.empty())
-    std::cerr << "metalog: unstarted workflows are left out: " << held.error().message << '\n';
+  if (arguments.state.empty() || arguments.state == "running")
+    std::cerr << "metalog: unstarted workflows are left out, and those that their own process runs: " << held.error().message << '\n';
   return {};
 }
 

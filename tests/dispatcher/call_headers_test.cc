@@ -2,10 +2,21 @@
 
 #include <gtest/gtest.h>
 
+#include "server/http/answer_parser.h"
 #include "server/http/function_url.h"
 
 namespace metalog::http {
 namespace {
+
+TEST(AnswerParser, AGatewayThatGivesUpLeavesTheRunOpen) {
+  for (const int status : {200, 500, 502, 503, 504}) {
+    const std::string answer = text("HTTP/1.1 ", status, " X\r\nContent-Length: 0\r\n\r\n");
+    Bytes input = answer;
+    AnswerParser parser;
+    ASSERT_FALSE(parser.parse(input));
+    EXPECT_EQ(parser.answer(0).may_still_run, status == 502 || status == 504);
+  }
+}
 
 TEST(RetryAfter, IsSecondsOrADateByTheServersClock) {
   constexpr uint64_t kNowMs = 784'111'767'000;

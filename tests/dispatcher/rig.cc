@@ -90,6 +90,7 @@ void DispatcherProcess::call(const dispatcher::Call& call,
   open_[call.number] = {call.function, std::move(done)};
   EXPECT_LE(open_calls(call.function), function.concurrency);
   rig_.cluster.world().trace(host_.name(), "calls ", call.id, ", attempt ", call.attempt);
+  rig_.overlaps[std::string(call.id)] = call.overlap;
   rig_.serve(std::string(call.id), call.time_ms,
              [this, boot = host_.boots(), number = call.number](dispatcher::Answer answer) {
                if (!host_.up() || host_.boots() != boot) return;

@@ -104,6 +104,7 @@ class Rig {
   std::function<Fate(const std::string& id)> fate = [](const std::string& /*id*/) { return Fate::kRuns; };
   std::function<std::string()> error = [] { return "out of paper"; };
   std::map<std::string, std::vector<Time>> calls;
+  std::map<std::string, Duration> overlaps;  // As its last call said.
   std::set<std::string> started;  // As acknowledged.
   std::map<std::string, Time> ended;
 

@@ -122,6 +122,7 @@ class Calls(FunctionCase):
         self.assertEqual((call[0], call[1]["Host"]), ("/run?a=b", f"localhost:{server.port}"))
         body = json.loads(call[2])
         self.assertEqual((body["id"], body["prefix"], body["timeout_ms"]), (id, "ship/", 60_000))
+        self.assertIn(body["overlap_ms"], range(60_001))
         self.assertTrue(self.is_signed(call, self.function_keys("ship/")))
         self.assertFalse(self.is_signed(call, self.function_keys("ship")))
         eventually("it waits", lambda: self.listed() == {id: "waiting"})
@@ -145,9 +146,10 @@ class Calls(FunctionCase):
         self.do("workflows", "start", "ship/started")
         seen = self.do("append", "ship/own", "{}", "--id", "input").strip()
         self.do("append", "ship/plain", "x", "--hold")
-        self.assertEqual(self.listed(), {"ship/typo": "unstarted", "ship/started": "running"})
+        running = {"ship/started": "running", "ship/own": "running"}
+        self.assertEqual(self.listed(), {"ship/typo": "unstarted"} | running)
         self.assertEqual(self.listed("--state", "unstarted"), {"ship/typo": "unstarted"})
-        self.assertEqual(self.listed("--state", "running"), {"ship/started": "running"})
+        self.assertEqual(self.listed("--state", "running"), running)
         self.assertEqual(self.listed("other/"), {})
         self.do("release", "ship/typo")
         self.assertEqual(self.listed("--state", "unstarted"), {})
@@ -476,6 +478,7 @@ class Calls(FunctionCase):
         for flag, cause in (
             ("ship/", "PREFIX=URL"),
             ("a=ftp://localhost", "isn't a URL"),
+            ("a=https://.localhost", "isn't a URL"),
             ("a*=http://localhost", "*"),
         ):
             self.assertIn(cause, self.refusal("up", "--function", flag))

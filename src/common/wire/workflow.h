@@ -69,6 +69,7 @@ struct ErasedTags {
 
   uint64_t after = 0;  // Above the request's if the metalog has compacted those, and below if it has fewer.
   std::vector<ErasedTag> tags;
+  SeqNum trimmed_before;  // A trim makes no note either.
 };
 
 }  // namespace metalog::wire

@@ -28,7 +28,9 @@ Answer AnswerParser::answer(uint64_t now_ms) const {
   const bool is_busy = status_ == 429 || status_ == 503;
   return {.error = text("HTTP ", status_, redirects ? " (redirects aren't followed) to " + location_ : "",
                         body.empty() ? "" : ": ", body),
-          .retry_after = is_busy ? retry_after(retry_after_, date_, now_ms) : 0s};
+          .retry_after = is_busy ? retry_after(retry_after_, date_, now_ms) : 0s,
+          // A gateway says these when it has given up on the function.
+          .may_still_run = status_ == 502 || status_ == 504};
 }
 
 void AnswerParser::on_response_impl(int status, Text /*reason*/, int /*version*/, Error& /*error*/) {

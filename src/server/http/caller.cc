@@ -21,6 +21,7 @@
 #include "server/http/call_headers.h"
 #include "server/http/function_url.h"
 #include "server/runtime/endpoint.h"
+#include "server/runtime/socket.h"
 #include "server/runtime/system.h"
 
 namespace metalog::http {
@@ -49,15 +50,18 @@ client::Endpoint to_look_up(client::Endpoint endpoint) {
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   using Done = std::function<void(const Answer&)>;
+  // Writes the request. It is told whether an earlier attempt may have arrived.
+  using Render = std::function<void(std::string& request, bool after_lost_attempt)>;
 
   Connection(asio::io_context& context, const client::Endpoint& endpoint, asio::ssl::context* trust)
       : socket_(context), endpoint_(endpoint), trust_(trust) {}
 
-  std::string& request() { return request_; }
   bool is_open() const { return socket_.is_open(); }
 
-  void exchange(Done done) {
+  void exchange(Render render, Done done) {
+    render_ = std::move(render);
     done_ = std::move(done);
+    has_lost_attempt_ = false;
     reused_ = is_open();
     reused_ ? write() : connect();
   }
@@ -71,6 +75,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool may_be_reused(Time now) const {
     return now < idle_since + kLongestIdle && now < opened_at_ + kLongestUse;
   }
+
+  // The function has closed it, or has said something unasked.
+  bool has_input() { return is_readable(socket_.native_handle()); }
 
   Time idle_since{};
 
@@ -129,6 +136,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void write() {
     parser_.reset();
+    render_(request_, has_lost_attempt_);
     if (tls_) return asio::async_write(*tls_, asio::buffer(request_), then(&Connection::on_written));
     asio::async_write(socket_, asio::buffer(request_), then(&Connection::on_written));
   }
@@ -168,6 +176,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The function may have closed an idle connection just as the call went out.
   void on_broken(const ErrorCode& error) {
     disconnect();
+    has_lost_attempt_ = true;
     if (std::exchange(reused_, false) && !(parser_ && parser_->got_some())) return connect();
     fail("no answer from", error == asio::error::eof ? "it closed the connection" : error.message());
   }
@@ -189,7 +198,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     finish({.error = text(what, ' ', endpoint_.spelling, ": ", why)});
   }
 
-  void finish(const Answer& answer) { std::exchange(done_, nullptr)(answer); }
+  void finish(Answer answer) {
+    answer.may_still_run |= has_lost_attempt_;
+    std::exchange(done_, nullptr)(answer);
+  }
 
   Socket socket_;
   std::optional<asio::ssl::stream<Socket&>> tls_;
@@ -197,11 +209,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::ssl::context* const trust_;
   std::weak_ptr<client::Dialer> dialer_;
   bool reused_ = false;
+  bool has_lost_attempt_ = false;
   Time opened_at_{};
   std::string request_;
   std::array<char, kReadBytes> room_{};  // For the read that is under way.
   Buffer input_;
   std::optional<AnswerParser> parser_;
+  Render render_;
   Done done_;
 };
 
@@ -210,6 +224,7 @@ struct Destination {
   std::unique_ptr<asio::ssl::context> trust;
   std::string head;      // Of each request, up to the signature.
   std::string body_end;  // The fields that are the same in all of them.
+  Duration timeout{};
 };
 
 Result<Destination> destination_of(const dispatcher::Function& function) {
@@ -218,7 +233,8 @@ Result<Destination> destination_of(const dispatcher::Function& function) {
   Destination to{.endpoint = url->endpoint,
                  .head = text("POST ", url->target, " HTTP/1.1\r\n",
                               header_lines(url->authority, function.headers), "Metalog-Signature: v1="),
-                 .body_end = text(R"(,"timeout_ms":)", function.timeout / 1ms, R"(,"prefix":)")};
+                 .body_end = text(R"(,"timeout_ms":)", function.timeout / 1ms, R"(,"prefix":)"),
+ .timeout = function.timeout};
   json::append_string(to.body_end, function.prefix);
   to.body_end += '}';
   if (to.endpoint.kind != client::Endpoint::Kind::kTls) return to;
@@ -276,8 +292,10 @@ class CallingThread {
   void begin(const SignedCall& signed_call) {
     const dispatcher::Call& call = signed_call.call;
     Connection& connection = *(open_[call.number] = connection_to(call.function));
-    write_request(connection.request(), signed_call);
-    connection.exchange([this, number = call.number, function = call.function](const Answer& answer) {
+    const auto render = [this, signed_call](std::string& out, bool after_lost_attempt) {
+ write_request(out, signed_call, after_lost_attempt);
+};
+    connection.exchange(render, [this, number = call.number, function = call.function](const Answer& answer) {
       std::shared_ptr<Connection> used = std::move(open_.at(number));
       open_.erase(number);
       used->idle_since = monotonic_now();
@@ -291,19 +309,21 @@ class CallingThread {
     auto& idle = idle_[function];
     const Time now = monotonic_now();
     while (!idle.empty() && !idle.front()->may_be_reused(now)) idle.pop_front();
-    while (!idle.empty() && !idle.back()->may_be_reused(now)) idle.pop_back();
+    while (!idle.empty() && (!idle.back()->may_be_reused(now) || idle.back()->has_input())) idle.pop_back();
     if (idle.empty()) return std::make_shared<Connection>(context_, to.endpoint, to.trust.get());
     std::shared_ptr<Connection> newest = std::move(idle.back());
     idle.pop_back();
     return newest;
   }
 
-  void write_request(std::string& out, const SignedCall& signed_call) {
+  void write_request(std::string& out, const SignedCall& signed_call, bool after_lost_attempt) {
     const auto& [call, id, key] = signed_call;
     const Destination& to = destinations_[call.function];
     body_ = R"({"id":)";
     json::append_string(body_, id);
     body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
+    const auto overlap = std::chrono::ceil<std::chrono::milliseconds>(after_lost_attempt ? to.timeout : call.overlap);
+    body_.append(R"(,"overlap_ms":)").append(std::to_string(overlap.count()));
     body_.append(R"(,"time":)").append(std::to_string(call.time_ms)).append(to.body_end);
     out = to.head;
     boost::algorithm::hex_lower(sign(key, body_), std::back_inserter(out));

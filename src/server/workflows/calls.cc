@@ -63,12 +63,14 @@ void Calls::on_change(Partition& partition, Table::Handle handle, bool urgent) {
     const bool is_open = workflow.activity == Activity::kCalled || workflow.activity == Activity::kSuspended;
     table.set_activity(handle, is_open ? Activity::kSuspended : Activity::kIdle);
   }
-  if (workflow.phase == Phase::kRunning) enqueue(partition, handle, Activity::kQueued, urgent);
+  if (workflow.phase == Phase::kRunning) enqueue(partition, handle, urgent);
   first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);
 }
 
-void Calls::enqueue(Partition& partition, Table::Handle handle, Activity queue, bool urgent) {
+// A note ends a failing workflow's backoff, but only an operator puts it ahead of those that are well.
+void Calls::enqueue(Partition& partition, Table::Handle handle, bool urgent) {
   const Workflow& workflow = partition.table().at(handle);
+  const Activity queue = workflow.failures > 0 && !urgent ? Activity::kQueuedToRetry : Activity::kQueued;
   const bool moves_up = (workflow.activity == Activity::kQueuedToRetry && queue == Activity::kQueued) ||
                         (workflow.activity == Activity::kQueued && urgent);
   if (workflow.activity != Activity::kIdle && !moves_up) return;
@@ -84,11 +86,6 @@ void Calls::enqueue(Partition& partition, Table::Handle handle, Activity queue, 
   (queue == Activity::kQueued ? lane.woken : lane.retries).push_back({partition.shard(), handle});
 }
 
-void Calls::enqueue_due(Partition& partition, Table::Handle handle) {
-  enqueue(partition, handle,
-          partition.table().at(handle).failures > 0 ? Activity::kQueuedToRetry : Activity::kQueued);
-}
-
 void Calls::forget(ShardId shard) {
   for (Lane& lane : lanes_) {
     for (std::deque<Queued>* queue : {&lane.woken, &lane.retries})
@@ -102,8 +99,9 @@ Time Calls::poll(bool may_call) {
     const Duration timeout = context_.options.functions[function].timeout;
     for (auto& open = lanes_[function].open; !open.empty() && open.begin()->second.began + timeout <= now;) {
       context_.caller.cancel(open.begin()->first);
-      on_answer(function, open.begin()->first, {.error = text("no answer within ", timeout / 1.0s, " s")});
+      on_answer(function, open.begin()->first, {.error = text("no answer within ", timeout / 1.0s, " s"), .may_still_run = true});
     }
+    lanes_[function].unanswered.expire(now);
   }
   if (first_due_ms_ < context_.log_time_ms()) fire_timers();
   if (now >= wall_timers_at_) fire_wall_timers();
@@ -128,7 +126,7 @@ void Calls::fire_timers() {
   for (const auto& partition : partitions_) {
     if (!partition || !partition->is_ready()) continue;
     Table& table = partition->table();
-    while (table.first_due_ms() < now_ms) enqueue_due(*partition, table.take_first_timer());
+    while (table.first_due_ms() < now_ms) enqueue(*partition, table.take_first_timer());
     first_due_ms_ = std::min(first_due_ms_, table.first_due_ms());
   }
 }
@@ -140,7 +138,7 @@ void Calls::fire_wall_timers() {
   for (const auto& partition : partitions_) {
     if (!partition || !partition->is_ready()) continue;
     for (const auto& [handle, due_ms] : partition->table().wall_timers()) {
-      if (due_ms < now_ms) enqueue_due(*partition, handle);
+      if (due_ms < now_ms) enqueue(*partition, handle);
     }
   }
 }
@@ -183,8 +181,11 @@ void Calls::start(size_t function, const Queued& queued, bool is_retry) {
   lane.open.emplace_hint(
       lane.open.end(), number,
       Open{{queued.shard, workflow.call, std::string(workflow.id())}, context_.now(), is_retry});
+  // Whoever had the partition before may have left calls running.
+  const Time earlier_end = std::max(lane.unanswered.end_of(workflow.id()),
+                                    partitions_[queued.shard]->ready_since() + context_.options.functions[function].timeout);
   context_.caller.call(
-      {number, function, workflow.id(), workflow.failures + 1U, context_.log_time_ms()},
+      {number, function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(), std::max<Duration>(earlier_end - context_.now(), 0s)},
       [this, function, number](const Answer& answer) { on_answer(function, number, answer); });
 }
 
@@ -202,6 +203,8 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
   auto node = lane.open.extract(number);
   CHECK(!node.empty());
   Open& open = node.mapped();
+  if (answer.may_still_run)
+    lane.unanswered.add(open.target.id, context_.now() + context_.options.functions[function].timeout);
   Partition* partition = partitions_[open.target.shard].get();
   const std::optional<Table::Handle> called = find(open.target, Activity::kCalled);
   if (called) {

@@ -6,6 +6,7 @@
 
 #include "common/actor/actor.h"
 #include "server/workflows/partition.h"
+#include "server/workflows/unanswered_calls.h"
 
 namespace metalog::dispatcher {
 
@@ -53,6 +54,7 @@ class Calls {
     std::deque<Queued> woken;
     std::deque<Queued> retries;
     std::map<uint64_t, Open> open;  // By number, and so oldest first.
+    UnansweredCalls unanswered;
     size_t busy = 0;                // Open calls, and failed ones that keep their place a little longer.
     size_t busy_retrying = 0;
     size_t limit = 0;
@@ -62,8 +64,7 @@ class Calls {
   };
 
   std::optional<size_t> function_for(Bytes id) const;
-  void enqueue(Partition& partition, Table::Handle handle, Activity queue, bool urgent = false);
-  void enqueue_due(Partition& partition, Table::Handle handle);
+  void enqueue(Partition& partition, Table::Handle handle, bool urgent = false);
   void fire_timers();
   void fire_wall_timers();
   void start_calls(size_t function);

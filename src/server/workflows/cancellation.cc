@@ -1,5 +1,6 @@
 #include "client/json/view.h"
 #include "common/wire/workflow.h"
+#include "server/workflows/erased_workflows.h"
 #include "server/workflows/notes.h"
 #include "server/workflows/request_parts.h"
 
@@ -67,7 +68,11 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   // Any tag may have lost records. Ending one that is no workflow would release the rest.
   void look_for_workflow() {
     if (standing_.evidence != 0) return end_lost(standing_.evidence);
-    find_erased(log_, to_.id, kInputId, then(&Cancellation::end_lost));
+    find_erased(log_, to_.id, kInputId, then(&Cancellation::on_erased_input));
+  }
+
+  void on_erased_input(const uint64_t& input) {
+    input != 0 ? end_lost(input) : find_erased_workflow(log_, to_.id, then(&Cancellation::end_lost));
   }
 
   void end_lost(const uint64_t& evidence) {

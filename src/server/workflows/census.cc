@@ -1,7 +1,7 @@
 #include "server/workflows/census.h"
 
 #include "server/workflows/lost_workflows.h"
-#include "server/workflows/notes.h"
+#include "server/workflows/erased_workflows.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -60,7 +60,7 @@ void Census::take(const std::string& tag, const Standing& standing) {
 
 void Census::check_erased(const std::string& tag) {
   walk_->add([this, tag](const Finish& finish) {
-    find_erased(context_.log, tag, kStartId, [=, this](const Reply<uint64_t>& start) {
+    find_erased_workflow(context_.log, tag, [=, this](const Reply<uint64_t>& start) {
       if (!start) return finish(start.error());
       if (*start != 0) customer_for(tag)->on_erased(tag, *start);
       finish({});

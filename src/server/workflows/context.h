@@ -35,6 +35,7 @@ struct Call {
   Bytes id;
   uint32_t attempt = 0;
   uint64_t time_ms = 0;
+  Duration overlap{};  // For so long, an earlier call of this workflow may still be running.
 };
 
 struct Answer {
@@ -43,6 +44,7 @@ struct Answer {
   Kind kind = Kind::kFailed;
   std::string error;
   Duration retry_after{};  // The function asks for no calls for so long.
+  bool may_still_run = false;  // The call may have arrived, and its own answer hasn't.
 };
 
 class Caller {

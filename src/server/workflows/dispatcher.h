@@ -4,6 +4,7 @@
 
 #include "server/workflows/calls.h"
 #include "server/workflows/roster.h"
+#include "server/workflows/trim_sweep.h"
 
 namespace metalog::dispatcher {
 
@@ -38,6 +39,7 @@ class Dispatcher final : Partition::Listener {
   Census census_{context_, layout_};
   Partitions partitions_;
   Calls calls_{context_, partitions_};
+  TrimSweep sweep_{context_, partitions_};
   std::optional<Roster> roster_;
   Leaving leaving_ = Leaving::kNo;
 };

@@ -8,6 +8,8 @@ namespace {
 using Finish = HeldWalk::Finish;
 
 constexpr size_t kLoadsAtOnce = 8;
+// Any held tag may be long, so only so many of its records are looked at.
+constexpr uint32_t kRecordsBeforeASignal = 16;
 
 }  // namespace
 
@@ -50,44 +52,39 @@ void Listing::report(Bytes id, Phase phase, uint64_t until_ms) const {
 }
 
 void Listing::read_held_tags(Done done) {
-  if (!wants(kUnstarted) && std::ranges::all_of(readers_, &NoteReader::is_whole)) return done({});
+  if (!wants(kUnstarted) && !wants(name_of(Phase::kRunning)) && std::ranges::all_of(readers_, &NoteReader::is_whole)) return done({});
   const auto on_tag = [this](const std::string& tag) {
     const TagKey key = layout_.hasher(tag);
     const NoteReader& reader = readers_.at(layout_.home_of(key));
     if (!reader.has_met_gap() && reader.table().find(key)) return;
-    if (!reader.is_whole() && state_ != kUnstarted) check_started(tag);
-    if (wants(kUnstarted)) check_unstarted(tag);
+    check(tag, reader.is_whole());
   };
   walk_.emplace(log_, readers_.size(), prefix_, HeldWalk::Visitor{on_tag, std::move(done)});
 }
 
-void Listing::check_started(const std::string& tag) {
-  walk_->add([this, tag](const Finish& finish) {
+// No table has a workflow that its own process runs.
+void Listing::check(const std::string& tag, bool table_is_whole) {
+  walk_->add([=, this](const Finish& finish) {
     read_standing_of_any_tag(log_, tag, [=, this](const Reply<Standing>& standing) {
       if (!standing) return finish(standing.error());
-      if (standing->state == Standing::State::kLive && standing->dispatched)
+      if (standing->state == Standing::State::kUnstarted && wants(kUnstarted)) check_unstarted(tag);
+      if (standing->state == Standing::State::kLive && (standing->dispatched ? !table_is_whole : standing->evidence != 0))
         report(tag, standing->phase.value_or(Phase::kRunning), standing->until_ms);
       finish({});
     });
   });
 }
 
-// A signal holds a tag only as its first record. A release, which is how such a tag goes, makes no note, so
-// no table could have it.
+// A signal has held the tag. A release, which is how such a tag goes, makes no note, so no table could have it.
 void Listing::check_unstarted(const std::string& tag) {
   walk_->add([this, tag](const Finish& finish) {
-    const auto fail = [finish](const client::Error& error) {
-      finish(error.code == ErrorCode::kTrimmed ? std::nullopt : std::optional(error));
-    };
-    log_.read({.tag = tag, .limit = 1}, [=, this](const Reply<client::Page>& page) {
-      if (!page) return fail(page.error());
-      const auto first = page->first();
-      if (!first || first->tag != tag || !first->id.starts_with(wire::kSignalPrefix)) return finish({});
-      log_.read(client::Read::by_id(tag, kInputId), [=, this](const Reply<client::Page>& input) {
-        if (!input) return fail(input.error());
-        if (input->empty()) on_found_(tag, kUnstarted, Workflow::kNoTime);
-        finish({});
-      });
+    log_.read({.tag = tag, .limit = kRecordsBeforeASignal}, [=, this](const Reply<client::Page>& page) {
+      if (!page) return finish(page.error().code == ErrorCode::kTrimmed ? std::nullopt : std::optional(page.error()));
+      bool has_signal = false;
+      for (const client::Record& record : *page)
+        has_signal |= record.tag == tag && record.id.starts_with(wire::kSignalPrefix);
+      if (has_signal) on_found_(tag, kUnstarted, Workflow::kNoTime);
+      finish({});
     });
   });
 }

@@ -1,5 +1,6 @@
 // Lists the workflows that haven't ended. The partitions' tables have most of them. The held tags have the
-// others: those that nobody has started, and those whose notes a trim took while no dispatcher held them.
+// others: those that nobody has started, those that their own process runs, and those whose notes a trim took
+// while no dispatcher held them.
 #pragma once
 
 #include <deque>
@@ -32,7 +33,7 @@ class Listing {
   void load_next();
   void report(Bytes id, Phase phase, uint64_t until_ms) const;
   bool wants(Bytes state) const { return state_.empty() || state_ == state; }
-  void check_started(const std::string& tag);
+  void check(const std::string& tag, bool table_is_whole);
   void check_unstarted(const std::string& tag);
 
   Log& log_;

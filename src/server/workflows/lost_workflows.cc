@@ -1,6 +1,7 @@
 #include "server/workflows/lost_workflows.h"
 
 #include "client/json/answers.h"
+#include "server/workflows/erased_workflows.h"
 #include "server/workflows/notes.h"
 #include "server/workflows/partition.h"
 #include "server/workflows/standing.h"
@@ -87,7 +88,7 @@ void LostWorkflows::tell_other_parents(Lost lost) {
 // A tag that had no start isn't the cluster's to end.
 void LostWorkflows::end(const Lost& lost) {
   if (lost.started != 0) return end_started(lost, lost.started);
-  find_erased(context_.log, lost.id, kStartId, lifetime_.guard([this, lost](const Reply<uint64_t>& start) {
+  find_erased_workflow(context_.log, lost.id, lifetime_.guard([this, lost](const Reply<uint64_t>& start) {
     if (!start) return try_again(lost, start.error());
     *start == 0 ? drop(lost) : end_started(lost, *start);
   }));

@@ -67,7 +67,7 @@ void Partition::take_census() {
 }
 
 void Partition::begin() {
-  ready_ = true;
+  ready_since_ = context_.now();
   erasures_ = saved_erasures_ = reader_.saved_erasures();
   table().for_each([&](Table::Handle handle) { on_change(handle); });
   follow();

@@ -27,9 +27,10 @@ class Partition {
   ShardId shard() const { return shard_; }
   const std::string& note_tag() const { return reader_.note_tag(); }
   // Until then its table is of no use.
-  bool is_ready() const { return ready_; }
+  bool is_ready() const { return ready_since_ != kNever; }
   // Until then it may lack workflows whose notes were trimmed.
-  bool is_whole() const { return ready_ && !awaits_census_; }
+  bool is_whole() const { return is_ready() && !awaits_census_; }
+  Time ready_since() const { return ready_since_; }
   Table& table() { return reader_.table(); }
   const Table& table() const { return reader_.table(); }
   // The table reflects the notes up to this number.
@@ -41,6 +42,8 @@ class Partition {
   // How many of the metalog's erasures the table reflects.
   uint64_t erasures() const { return erasures_; }
   void take_erasures(const wire::ErasedTags& erased);
+
+  uint64_t swept_before = 0;  // The trim point for which its workflows were last checked.
 
  private:
   struct Waiting {
@@ -68,7 +71,7 @@ class Partition {
   LostWorkflows lost_{context_, *this};
   uint64_t erasures_ = 0;
   uint64_t saved_erasures_ = 0;
-  bool ready_ = false;
+  Time ready_since_ = kNever;
   bool awaits_census_ = false;
   bool was_away_ = false;
   uint64_t reads_ = 0;

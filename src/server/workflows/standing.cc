@@ -13,7 +13,6 @@ namespace {
 using State = Standing::State;
 
 constexpr uint32_t kPageRecords = 1024;
-constexpr Bytes kUnusedId = "workflow/";
 
 bool is_systems_note(Bytes id) {
   constexpr std::array kPrefixes{kSuspendPrefix, kFailurePrefix, kRetryPrefix, kChildPrefix, kLostPrefix};
@@ -185,20 +184,6 @@ void read_standing_of_any_tag(Log& log, const std::string& tag, const Callback<S
   log.read(client::Read::by_id(tag, kInputId), [=, &log](const Reply<client::Page>& input) {
     if (!input && input.error().code != ErrorCode::kTrimmed) return done(input.error());
     input && input->empty() ? done(Standing()) : read_standing(log, tag, {}, on_standing);
-  });
-}
-
-// A read by ID fails just past its record if that is erased. But after a trim it fails also for an ID that
-// the tag never had.
-void find_erased(Log& log, const std::string& tag, Bytes id, const Callback<uint64_t>& done) {
-  log.read(client::Read::by_id(tag, id), [=, &log](const Reply<client::Page>& found) {
-    if (found) return done(0);
-    if (found.error().code != ErrorCode::kTrimmed) return done(found.error());
-    log.read(client::Read::by_id(tag, kUnusedId),
-             [=, past = found.error().seq](const Reply<client::Page>& none) {
-               if (!none && none.error().code != ErrorCode::kTrimmed) return done(none.error());
-               done(none ? past - 1 : 0);
-             });
   });
 }
 

@@ -59,8 +59,5 @@ void read_standing(Log& log, std::string id, std::optional<client::Milliseconds>
                    Callback<Standing> done);
 // A tag that has no input isn't read, since it may be long.
 void read_standing_of_any_tag(Log& log, const std::string& tag, const Callback<Standing>& done);
-// The number of its record with this ID, if that is erased. Zero if it had none, or a trim has made that
-// unknowable.
-void find_erased(Log& log, const std::string& tag, Bytes id, const Callback<uint64_t>& done);
 
 }  // namespace metalog::dispatcher

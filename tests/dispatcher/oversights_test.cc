@@ -1,0 +1,88 @@
+// What makes no note, and what a call must say of those before it.
+#include "dispatcher/stories.h"
+#include "server/workflows/listing.h"
+
+namespace metalog::sim {
+namespace {
+
+using client::Hold;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::SizeIs;
+
+void release_before(Rig& rig, const std::string& tag, uint64_t seq) {
+  EXPECT_TRUE(rig.await<std::string>([&](WireLog& log, auto done) { log.release({.tag = tag, .before = seq}, done); }));
+}
+
+TEST_F(Dispatched, ACallSaysForHowLongOneThatGotNoAnswerMayStillRun) {
+  cluster.run_for(3s);
+  fate = [&](const std::string& id) {
+    return calls[id].size() > 1 ? Fate::kRuns : id == "ship/hung" ? Fate::kHangs : Fate::kFails;
+  };
+  for (const char* id : {"ship/hung", "ship/failed"}) start(id, {.signals = 2});
+  ASSERT_TRUE(await_waiting(2));
+  EXPECT_EQ(overlaps["ship/failed"], 0s);
+  EXPECT_GT(overlaps["ship/hung"], 1s);
+  cluster.run_for(2s);
+  signal("ship/hung");
+  ASSERT_TRUE(await_waiting(2));
+  EXPECT_EQ(overlaps["ship/hung"], 0s);
+}
+
+TEST_F(Dispatched, ACallAfterATakeoverSaysThatThePredecessorsMayStillRun) {
+  cluster.run_for(3s);
+  fate = [&](const std::string& id) { return calls[id].size() > 1 ? Fate::kRuns : Fate::kHangs; };
+  start("ship/1");
+  cluster.run_for(100ms);
+  EXPECT_EQ(overlaps["ship/1"], 0s);
+  restart_all();
+  ASSERT_TRUE(await_end("ship/1"));
+  EXPECT_GT(overlaps["ship/1"], 1s);
+}
+
+TEST_F(Dispatched, SignalsDoNotPutFailingWorkflowsAheadOfThoseThatAreWell) {
+  fate = [](const std::string& id) { return id.starts_with("ship/stuck") ? Fate::kHangs : Fate::kRuns; };
+  start_many("ship/stuck", 48);
+  cluster.run_for(30s);
+  for (int i = 0; i < 5; ++i) {
+    signal_many("ship/stuck", 48);
+    cluster.run_for(1s);
+  }
+  start("ship/well");
+  EXPECT_TRUE(await_end("ship/well", 500ms));
+}
+
+TEST_F(Undispatched, AnErasedWorkflowIsReleasedThoughATrimHasTakenItsStartAndAnotherTagIsNot) {
+  for (const char* tag : {"ship/1", "plain"}) {
+    append({.tag = tag, .id = "first", .hold = Hold::kHold});
+    append({.tag = tag, .data = R"({"round":7,"workflow_format":2})", .id = "6/checkpoint"});
+    const uint64_t checkpoint = history(tag).back().seq;
+    append({.tag = tag, .data = "{}", .id = text(Bytes(tag) == "plain" ? "other/" : dispatcher::kSuspendPrefix, checkpoint)});
+    append({.tag = tag, .id = "signal/1"});
+    release_before(*this, tag, checkpoint);
+  }
+  trim_all();
+  for (const char* tag : {"ship/1", "plain"}) erase(tag);
+  boot_all();
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.engine(0).held("ship/"), IsEmpty());
+  EXPECT_THAT(cluster.engine(0).held("plain"), SizeIs(1));
+}
+
+TEST_F(Dispatched, AListHasWorkflowsThatTheirOwnProcessRunsAndNoOtherHeldTags) {
+  append({.tag = "own", .data = R"({"value":1,"workflow_format":2})", .id = "input", .hold = Hold::kHold});
+  append({.tag = "form", .data = R"({"name":"Ada"})", .id = "input", .hold = Hold::kHold});
+  append({.tag = "early", .id = "order"});
+  append({.tag = "early", .id = "signal/1", .hold = Hold::kHold});
+  cluster.run_for(1s);
+  const auto layout = decode<wire::Partitions>(*await<std::string>([](WireLog& log, auto done) { log.partitions(done); }));
+  std::map<std::string, std::string> states;
+  dispatcher::Listing listing(log(), layout.value(), "", "", [&](Bytes id, Bytes state, uint64_t /*until_ms*/) { states.emplace(id, state); });
+  for (const auto part : {&dispatcher::Listing::read_tables, &dispatcher::Listing::read_held_tags})
+    EXPECT_TRUE(*await<bool>([&](WireLog& /*log*/, auto done) { (listing.*part)([done](const auto& error) { done(!error); }); }));
+  EXPECT_THAT(states, ElementsAre(Pair("early", "unstarted"), Pair("own", "running")));
+}
+
+}  // namespace
+}  // namespace metalog::sim
