@@ -13,6 +13,7 @@ import { decode } from "./values.js";
 export const MAX_BODY_BYTES = 16 << 10;
 const MAX_CACHED_PREFIXES = 1024;
 const KEY_REFRESH_MS = 1000;
+const KEY_LIFE_MS = 5000; // A retired key causes no mismatch, so only its age ends it.
 const TEXT = { "content-type": "text/plain; charset=utf-8" };
 const HEADERS_BY_STATUS: Record<number, Record<string, string>> = {
   401: { "www-authenticate": "Metalog-Signature" },
@@ -63,8 +64,7 @@ export class Functions {
     if (!workflow) return answerOf(404, `no function here has a prefix of ${id}`);
     const client = current(this.#client);
     try {
-      const isSigned = (): boolean => isSignedBy(this.#keys.get(prefix)?.keys ?? [], signature, body);
-      if (!isSigned() && !((await this.#refreshKeys(client, prefix)) && isSigned())) {
+      if (!(await this.#isSigned(client, prefix, signature, body))) {
         return answerOf(401, "the signature is not that of the cluster which this function's client uses");
       }
       const recorder = new Recorder(client, id, true, new Dispatch(call.time, call.timeout_ms));
@@ -79,12 +79,15 @@ export class Functions {
   }
 
   /** The cluster's secret may have changed. Wrong signatures must not make a flood of requests. */
-  async #refreshKeys(client: Client, prefix: string): Promise<boolean> {
-    if (performance.now() < (this.#keys.get(prefix)?.fetchedAt ?? -Infinity) + KEY_REFRESH_MS) return false;
+  async #isSigned(client: Client, prefix: string, signature: string, body: Uint8Array): Promise<boolean> {
+    const cached = this.#keys.get(prefix) ?? { fetchedAt: -Infinity, keys: [] };
+    const ageMs = performance.now() - cached.fetchedAt;
+    if (ageMs < KEY_LIFE_MS && isSignedBy(cached.keys, signature, body)) return true;
+    if (ageMs < KEY_REFRESH_MS) return false;
     const keys = await client.functionKeys(prefix);
     if (this.#keys.size >= MAX_CACHED_PREFIXES) this.#keys.clear();
     this.#keys.set(prefix, { fetchedAt: performance.now(), keys });
-    return true;
+    return isSignedBy(keys, signature, body);
   }
 }
 

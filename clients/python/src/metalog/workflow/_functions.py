@@ -1,6 +1,7 @@
 """Answers the cluster's calls, whatever serves the HTTP. docs/protocol/dispatcher.md describes them."""
 
 import hmac
+import math
 import time
 import traceback
 from collections.abc import Mapping
@@ -17,6 +18,7 @@ from ._values import decode
 MAX_BODY_BYTES = 16 << 10
 _MAX_CACHED_PREFIXES = 1024
 _KEY_REFRESH_SECONDS = 1
+_KEY_LIFE_SECONDS = 5  # A retired key causes no mismatch, so only its age ends it.
 _HEADERS_BY_STATUS = {
     401: [("www-authenticate", "Metalog-Signature")],
     405: [("allow", "POST")],
@@ -73,10 +75,11 @@ class Functions:
 
     async def _is_signed(self, io: Io, prefix: str, signature: bytes, body: bytes) -> bool:
         """The cluster's secret may have changed. Wrong signatures must not make a flood of requests."""
-        cached = self._keys.get(prefix)
-        if cached and _is_signed_by(cached[1], signature, body):
+        fetched_at, keys = self._keys.get(prefix, (-math.inf, []))
+        age = time.monotonic() - fetched_at
+        if age < _KEY_LIFE_SECONDS and _is_signed_by(keys, signature, body):
             return True
-        if cached and time.monotonic() < cached[0] + _KEY_REFRESH_SECONDS:
+        if age < _KEY_REFRESH_SECONDS:
             return False
         keys = await io.call(request.function_keys(prefix))
         if len(self._keys) >= _MAX_CACHED_PREFIXES:

@@ -1,0 +1,63 @@
+"""Which keys each SDK's handler takes for the cluster's."""
+
+import hmac
+import http.client
+import json
+import os
+import socket
+import subprocess
+import sys
+import unittest
+
+import metalog
+from secure_cluster import SecureCluster
+from secure_cluster import metalog as command
+from test_conformance import HERE
+from watching import eventually, metrics
+
+KINDS = ["wsgi", "node"]
+
+
+class FunctionKeys(unittest.TestCase):
+    def begin(self):
+        self.listeners = {it: self.enterContext(socket.create_server(("127.0.0.1", 0))) for it in KINDS}
+        self.cluster = SecureCluster("--engines", "1", "--shards", "1")
+        self.addCleanup(self.cluster.close)
+        [self.engine] = self.cluster.nodes("engine")
+
+    def serve(self):
+        variables = {"METALOG_ENDPOINT": self.engine["address"], "METALOG_TOKEN": self.cluster.token("--all")}
+        for kind, listener in self.listeners.items():
+            program = [sys.executable, "functions.py"] if kind == "wsgi" else ["node", "functions.js"]
+            process = subprocess.Popen([*program, kind], stdin=listener, cwd=HERE / "drivers", env=os.environ | variables)
+            self.addCleanup(process.wait)
+            self.addCleanup(process.kill)
+
+    def key_for(self, prefix):
+        token = self.cluster.token("--read", prefix, "--append", prefix)
+        with metalog.Client(self.engine["address"], token=token, timeout=60) as client:
+            return client.call(metalog.request.function_keys(prefix))[0]
+
+    def status_of(self, kind, key, prefix, **fields):
+        """It is 410 if the call is believed, since the workflow has no history."""
+        call = {"id": f"{kind}/ship/acme/1", "prefix": prefix, "time": 0, "timeout_ms": 60_000} | fields
+        body = json.dumps(call).encode()
+        server = http.client.HTTPConnection(*self.listeners[kind].getsockname())
+        self.addCleanup(server.close)
+        server.request("POST", "/", body, {"Metalog-Signature": "v1=" + hmac.digest(key, body, "sha256").hex()})
+        return server.getresponse().status
+
+    def change_secret(self, step):
+        advice = command("secret", self.cluster.secret, step)
+        eventually(step, lambda: f" {metrics([self.engine['http']])['secrets_fingerprint']:.0f}," in advice)
+
+    def test_a_retired_key_stops_working(self):
+        self.begin()
+        keys = {kind: self.key_for(f"{kind}/") for kind in KINDS}
+        self.change_secret("--add")
+        self.serve()
+        for kind, key in keys.items():
+            self.assertEqual(self.status_of(kind, key, f"{kind}/"), 410)
+        self.change_secret("--promote")
+        self.change_secret("--retire")
+        eventually("all refuse it", lambda: all(self.status_of(it, keys[it], f"{it}/") == 401 for it in KINDS))
