@@ -204,7 +204,7 @@ Status print_token(const TokenFlags& flags) {
   }
   const Result<Secrets> secrets = flags.source.load();
   if (!secrets) return secrets.failure();
-  const Result<std::string> token = mint_token(secrets->newest(), rights);
+  const Result<std::string> token = mint_token(secrets->newest(), rights, random_id());
   if (!token) return token.failure();
   std::cout << *token << '\n';
   return {};

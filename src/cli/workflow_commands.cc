@@ -119,7 +119,8 @@ Status list(const Arguments& arguments, Connection& connection) {
       listing.has_met_gap())
     return failure_of(held.error());
   if (arguments.state.empty() || arguments.state == "running")
-    std::cerr << "metalog: unstarted workflows are left out, and those that their own process runs: " << held.error().message << '\n';
+    std::cerr << "metalog: unstarted workflows are left out, and those that their own process runs: "
+              << held.error().message << '\n';
   return {};
 }
 

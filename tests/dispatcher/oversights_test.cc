@@ -12,7 +12,8 @@ using testing::Pair;
 using testing::SizeIs;
 
 void release_before(Rig& rig, const std::string& tag, uint64_t seq) {
-  EXPECT_TRUE(rig.await<std::string>([&](WireLog& log, auto done) { log.release({.tag = tag, .before = seq}, done); }));
+  EXPECT_TRUE(rig.await<std::string>(
+      [&](WireLog& log, auto done) { log.release({.tag = tag, .before = seq}, done); }));
 }
 
 TEST_F(Dispatched, ACallSaysForHowLongOneThatGotNoAnswerMayStillRun) {
@@ -58,7 +59,9 @@ TEST_F(Undispatched, AnErasedWorkflowIsReleasedThoughATrimHasTakenItsStartAndAno
     append({.tag = tag, .id = "first", .hold = Hold::kHold});
     append({.tag = tag, .data = R"({"round":7,"workflow_format":2})", .id = "6/checkpoint"});
     const uint64_t checkpoint = history(tag).back().seq;
-    append({.tag = tag, .data = "{}", .id = text(Bytes(tag) == "plain" ? "other/" : dispatcher::kSuspendPrefix, checkpoint)});
+    append({.tag = tag,
+            .data = "{}",
+            .id = text(Bytes(tag) == "plain" ? "other/" : dispatcher::kSuspendPrefix, checkpoint)});
     append({.tag = tag, .id = "signal/1"});
     release_before(*this, tag, checkpoint);
   }
@@ -76,11 +79,15 @@ TEST_F(Dispatched, AListHasWorkflowsThatTheirOwnProcessRunsAndNoOtherHeldTags) {
   append({.tag = "early", .id = "order"});
   append({.tag = "early", .id = "signal/1", .hold = Hold::kHold});
   cluster.run_for(1s);
-  const auto layout = decode<wire::Partitions>(*await<std::string>([](WireLog& log, auto done) { log.partitions(done); }));
+  const auto layout =
+      decode<wire::Partitions>(*await<std::string>([](WireLog& log, auto done) { log.partitions(done); }));
   std::map<std::string, std::string> states;
-  dispatcher::Listing listing(log(), layout.value(), "", "", [&](Bytes id, Bytes state, uint64_t /*until_ms*/) { states.emplace(id, state); });
+  dispatcher::Listing listing(
+      log(), layout.value(), "", "",
+      [&](Bytes id, Bytes state, uint64_t /*until_ms*/) { states.emplace(id, state); });
   for (const auto part : {&dispatcher::Listing::read_tables, &dispatcher::Listing::read_held_tags})
-    EXPECT_TRUE(*await<bool>([&](WireLog& /*log*/, auto done) { (listing.*part)([done](const auto& error) { done(!error); }); }));
+    EXPECT_TRUE(*await<bool>(
+        [&](WireLog& /*log*/, auto done) { (listing.*part)([done](const auto& error) { done(!error); }); }));
   EXPECT_THAT(states, ElementsAre(Pair("early", "unstarted"), Pair("own", "running")));
 }
 

@@ -105,7 +105,7 @@ class Rig {
   std::function<std::string()> error = [] { return "out of paper"; };
   std::map<std::string, std::vector<Time>> calls;
   std::map<std::string, Duration> overlaps;  // As its last call said.
-  std::set<std::string> started;  // As acknowledged.
+  std::set<std::string> started;             // As acknowledged.
   std::map<std::string, Time> ended;
 
  private:

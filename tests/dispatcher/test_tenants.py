@@ -38,6 +38,13 @@ class Tenants(test_calls.FunctionCase):
         listed = self.cluster.run("workflows", "list", "--state", "waiting", *token)
         self.assertEqual(sorted(listed.splitlines()), ["payroll/1\twaiting", "payroll/own\twaiting"])
 
+    def test_tokens_with_the_same_rights_differ_and_have_just_those(self):
+        tokens = {self.cluster.token("--append", "a/") for _ in range(2)}
+        self.assertEqual(len(tokens), 2)
+        for token in tokens:
+            self.cluster.run("append", "a/1", "x", "--token", token)
+            self.assertIn("forbidden", self.refusal("append", "b/1", "x", "--token", token))
+
     def test_a_token_gets_no_key_that_outlasts_it(self):
         old = self.flags[1]
         keys = self.function_keys("payroll/", old)

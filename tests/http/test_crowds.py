@@ -9,7 +9,7 @@ from contextlib import suppress
 from urllib.parse import urlsplit
 
 from api import Api
-from secure_cluster import SecureCluster
+from secure_cluster import SecureCluster, metalog
 from watching import PATIENCE_S, eventually, fetch, metrics
 
 MIB = 1 << 20
@@ -131,6 +131,17 @@ class Crowds(unittest.TestCase):
         self.assert_others_are_served()
         self.assertEqual(self.append("awaited"), 201)
         self.assertEqual(len(self.answer(waiting)[1]["records"]), 1)
+
+    def test_silent_connections_to_the_binary_port_leave_files_for_calls(self):
+        [engine] = self.cluster.nodes("engine")
+        address = urlsplit("//" + engine["address"])
+        for _ in range(FILES * 3 // 4):
+            self.enterContext(socket.create_connection((address.hostname, address.port)))
+        # This one is taken in after them.
+        metalog("tail", "--endpoint", engine["address"], "--token", self.ours)
+        waiting = [self.send("GET", "/v1/records?tag=beside&wait=3600", self.ours) for _ in range(100)]
+        self.assertEqual(self.append("beside"), 201)
+        self.assertEqual({self.answer(each)[0] for each in waiting}, {200})
 
     def test_a_blocking_read_ends_with_its_token(self):
         for query in ("tag=late", f"after={self.answer(self.send('GET', '/v1/tail', self.ours))[1]['seq']}"):

@@ -8,8 +8,8 @@ import sys
 import unittest
 
 from api import Api
-from local_cluster import ROOT, LocalCluster
-from watching import eventually
+from local_cluster import METALOG, ROOT, LocalCluster
+from watching import PATIENCE_S, eventually, metrics, pause
 
 PROMETHEUS = ROOT / ".tools/prometheus/usr/bin/prometheus"
 PROMTOOL = PROMETHEUS.with_name("promtool")
@@ -28,6 +28,31 @@ class Monitoring(unittest.TestCase):
             self.assertIn(f"metalog_{node['role']}_".encode(), text)
             checked = subprocess.run([PROMTOOL, "check", "metrics"], input=text, capture_output=True)
             self.assertEqual(checked.returncode, 0, checked)
+
+    def test_no_role_tells_a_web_page_anything(self):
+        for node in self.nodes:
+            for path in "/metrics", "/trace", "/healthz":
+                for headers in {"Origin": "http://page.example"}, {"Host": "page.example"}:
+                    self.assertEqual(Api(node["http"]).raw("GET", path, None, headers)[0], 403)
+
+    def test_a_crowd_that_asks_for_the_metrics_at_once_is_bounded(self):
+        engine = next(node for node in self.nodes if node["role"] == "engine")
+        host, port = Api(engine["http"]).address.split(":")
+        crowd = [
+            self.enterContext(socket.create_connection((host, int(port)), PATIENCE_S)) for _ in range(800)
+        ]
+        eventually("all are in", lambda: metrics([engine["http"]])["http_connections"] > len(crowd))
+        pause(engine["pid"])
+        for connection in crowd:
+            connection.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
+        os.kill(engine["pid"], signal.SIGCONT)
+        self.assertEqual({it.recv(12, socket.MSG_WAITALL)[9:] for it in crowd}, {b"200", b"429"})
+
+    def test_a_node_that_may_open_too_few_files_says_so(self):
+        config = ["--config", self.cluster.dir / "cluster.toml"]
+        command = ["prlimit", "--nofile=15", METALOG, "node", *config, "--name", "engine0"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        self.assertIn("limit on open files is 15", result.stderr)
 
     def test_an_engine_counts_its_latencies_and_traces_show_an_appends_way(self):
         urls = [f"http://{Api(node['http']).address}" for node in self.nodes]

@@ -29,7 +29,9 @@ class FunctionKeys(unittest.TestCase):
         variables = {"METALOG_ENDPOINT": self.engine["address"], "METALOG_TOKEN": self.cluster.token("--all")}
         for kind, listener in self.listeners.items():
             program = [sys.executable, "functions.py"] if kind == "wsgi" else ["node", "functions.js"]
-            process = subprocess.Popen([*program, kind], stdin=listener, cwd=HERE / "drivers", env=os.environ | variables)
+            process = subprocess.Popen(
+                [*program, kind], stdin=listener, cwd=HERE / "drivers", env=os.environ | variables
+            )
             self.addCleanup(process.wait)
             self.addCleanup(process.kill)
 
@@ -44,7 +46,9 @@ class FunctionKeys(unittest.TestCase):
         body = json.dumps(call).encode()
         server = http.client.HTTPConnection(*self.listeners[kind].getsockname())
         self.addCleanup(server.close)
-        server.request("POST", "/", body, {"Metalog-Signature": "v1=" + hmac.digest(key, body, "sha256").hex()})
+        server.request(
+            "POST", "/", body, {"Metalog-Signature": "v1=" + hmac.digest(key, body, "sha256").hex()}
+        )
         return server.getresponse().status
 
     def change_secret(self, step):
@@ -60,4 +64,6 @@ class FunctionKeys(unittest.TestCase):
             self.assertEqual(self.status_of(kind, key, f"{kind}/"), 410)
         self.change_secret("--promote")
         self.change_secret("--retire")
-        eventually("all refuse it", lambda: all(self.status_of(it, keys[it], f"{it}/") == 401 for it in KINDS))
+        eventually(
+            "all refuse it", lambda: all(self.status_of(it, keys[it], f"{it}/") == 401 for it in KINDS)
+        )

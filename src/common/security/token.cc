@@ -28,7 +28,13 @@ std::string encoded_rights(const Rights& rights) {
   return bytes;
 }
 
+struct UniqueRights {
+  Rights rights;
+  uint64_t nonce = 0;
+};
+
 std::optional<Rights> decode_rights(Bytes bytes) {
+  if (const auto unique = decode<UniqueRights>(bytes)) return unique->rights;
   std::optional<Rights> rights = decode<Rights>(bytes);
   return rights ? rights : decode<Rights>(std::string(bytes) + encoded(Rights().signal));
 }
@@ -75,8 +81,8 @@ bool Rights::may_read(Bytes tag) const { return covers(read, tag); }
 bool Rights::may_append(Bytes tag) const { return covers(append, tag); }
 bool Rights::may_signal(Bytes tag) const { return covers(signal, tag); }
 
-Result<std::string> mint_token(const Secret& secret, const Rights& rights) {
-  std::string content = encoded_rights(rights);
+Result<std::string> mint_token(const Secret& secret, const Rights& rights, std::optional<uint64_t> nonce) {
+  std::string content = nonce ? encoded(UniqueRights{rights, *nonce}) : encoded_rights(rights);
   const Key signature = signature_of(secret, content);
   content.append(signature.begin(), signature.end());
   std::string token = std::string(kTokenPrefix) + to_hex(content);

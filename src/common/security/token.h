@@ -30,12 +30,14 @@ struct Rights {
   std::vector<std::string> signal;
 };
 
-// A token is this, and then in hexadecimal the encoded rights and their signature.
+// A token is this, and then in hexadecimal the encoded rights, perhaps a nonce, and their signature.
 inline constexpr Bytes kTokenPrefix = "mlt1.";
 inline constexpr size_t kMaxTokenBytes = 4 * kKiB;
 
-// Letters, digits and "_-." only. Fails if it would be longer than kMaxTokenBytes.
-Result<std::string> mint_token(const Secret& secret, const Rights& rights);
+// Letters, digits and "_-." only. Fails if it would be longer than kMaxTokenBytes. A tenant is a token's
+// text, so tokens with the same rights need a `nonce` to tell them apart.
+Result<std::string> mint_token(const Secret& secret, const Rights& rights,
+                               std::optional<uint64_t> nonce = {});
 // Fails, saying why, if the token is missing, forged, of another cluster, revoked or expired.
 Result<Rights> check_token(const Secrets& secrets, Bytes token, uint64_t now_ms);
 

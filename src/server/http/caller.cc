@@ -234,7 +234,7 @@ Result<Destination> destination_of(const dispatcher::Function& function) {
                  .head = text("POST ", url->target, " HTTP/1.1\r\n",
                               header_lines(url->authority, function.headers), "Metalog-Signature: v1="),
                  .body_end = text(R"(,"timeout_ms":)", function.timeout / 1ms, R"(,"prefix":)"),
- .timeout = function.timeout};
+                 .timeout = function.timeout};
   json::append_string(to.body_end, function.prefix);
   to.body_end += '}';
   if (to.endpoint.kind != client::Endpoint::Kind::kTls) return to;
@@ -293,8 +293,8 @@ class CallingThread {
     const dispatcher::Call& call = signed_call.call;
     Connection& connection = *(open_[call.number] = connection_to(call.function));
     const auto render = [this, signed_call](std::string& out, bool after_lost_attempt) {
- write_request(out, signed_call, after_lost_attempt);
-};
+      write_request(out, signed_call, after_lost_attempt);
+    };
     connection.exchange(render, [this, number = call.number, function = call.function](const Answer& answer) {
       std::shared_ptr<Connection> used = std::move(open_.at(number));
       open_.erase(number);
@@ -322,7 +322,8 @@ class CallingThread {
     body_ = R"({"id":)";
     json::append_string(body_, id);
     body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
-    const auto overlap = std::chrono::ceil<std::chrono::milliseconds>(after_lost_attempt ? to.timeout : call.overlap);
+    const auto overlap =
+        std::chrono::ceil<std::chrono::milliseconds>(after_lost_attempt ? to.timeout : call.overlap);
     body_.append(R"(,"overlap_ms":)").append(std::to_string(overlap.count()));
     body_.append(R"(,"time":)").append(std::to_string(call.time_ms)).append(to.body_end);
     out = to.head;

@@ -11,7 +11,8 @@ Result<FunctionUrl> FunctionUrl::parse(Bytes url) {
   using Kind = client::Endpoint::Kind;
   const auto parsed = boost::urls::parse_absolute_uri(client::unpadded(url));
   // OpenSSL would take a name that begins with a dot for any name below it.
-  if (!parsed || parsed->host_address().starts_with('.') || (parsed->scheme_id() != scheme::http && parsed->scheme_id() != scheme::https) ||
+  if (!parsed || parsed->host_address().starts_with('.') ||
+      (parsed->scheme_id() != scheme::http && parsed->scheme_id() != scheme::https) ||
       parsed->encoded_host().empty() || (parsed->has_port() && parsed->port_number() == 0)) {
     return Failure{
         text("'", url, "' isn't a URL such as http://127.0.0.1:8000/ship or https://example.com/ship")};

@@ -13,6 +13,7 @@
 #include "server/http/api.h"
 #include "server/http/connection.h"
 #include "server/http/monitoring.h"
+#include "server/http/web_pages.h"
 #include "server/runtime/socket.h"
 
 namespace metalog::http {
@@ -30,6 +31,8 @@ constexpr Duration kAcceptPause = 20ms;
 // The listener gets one turn in each round of its thread's connections, and a round takes milliseconds under
 // load. Many more at once could evict each other before their requests are read.
 constexpr size_t kAcceptsInARound = 16;
+// Of the metrics or the trace, for one probe. They need no token, and each gets a copy of a long text.
+constexpr size_t kMostAskersOfText = 64;
 
 using Render = Response (*)(const NodeHealth&);
 
@@ -38,10 +41,10 @@ Render monitor_for(const Request& request) {
   return request.path == "/healthz" ? render_health : request.path == "/metrics" ? render_metrics : nullptr;
 }
 
-// Clients of the binary protocol need files too.
-size_t connections_for_each(size_t threads) {
-  return std::max(std::min(kMaxConnections, raise_file_limit() / 8 * 5) / threads,
-                  kLeastConnectionsOfAThread);
+// Clients of the binary protocol need files too, and a node that only serves its monitors needs few.
+size_t connections_for_each(const ServerOptions& options) {
+  const uint64_t files = raise_file_limit() / 8 * (options.engine.empty() ? 1 : 5);
+  return std::max(std::min(kMaxConnections, files) / options.threads, kLeastConnectionsOfAThread);
 }
 
 // One thread, with its connections.
@@ -50,7 +53,8 @@ class Worker final : public Service {
   Worker(const ServerOptions& options, asio::thread_pool& prober, bool loopback)
       : options_(options),
         prober_(prober),
-        budgets_(connections_for_each(options.threads),
+        loopback_(loopback),
+        budgets_(connections_for_each(options),
                  std::max(options.memory_bytes / options.threads, kLeastBytesOfAThread)) {
     if (!options.engine.empty())
       api_.emplace(Sessions(context_, {options.engine}), options.security, loopback);
@@ -79,7 +83,10 @@ class Worker final : public Service {
 
  private:
   Admission admit(const Request& request) override {
-    if (monitor_for(request) != nullptr) return Anyone();
+    if (monitor_for(request) != nullptr) {
+      auto refused = options_.security == nullptr ? refuse_web_page(request, loopback_) : std::nullopt;
+      return refused ? Admission(std::move(*refused)) : Anyone();
+    }
     if (api_) return api_->admit(request);
     return refusal(404, "not_found", "this node serves only /healthz, /metrics and /trace: ask an engine");
   }
@@ -87,31 +94,40 @@ class Worker final : public Service {
   Call serve(const Request& request, const Respond& respond) override {
     const Render render = monitor_for(request);
     if (render == nullptr) return api_->serve(request, respond);
-    askers_.emplace_back(render, respond);
+    std::vector<Respond>& askers = askers_[render];
+    if (render != render_health && askers.size() == kMostAskersOfText) {
+      respond(refusal(429, "overloaded", "too many are asking for this at once"));
+      return {};
+    }
+    askers.push_back(respond);
     if (!probing_) probe();
     return {};
   }
 
-  // Asking a stuck loop takes a second, which this thread can't spare. One probe answers all who asked before
-  // it began, so a crowd doesn't make a queue.
+  // Asking a stuck loop takes a second, which this thread can't spare. One probe, and one text, answers all
+  // who asked before it began, so a crowd doesn't make a queue.
   void probe() {
     probing_ = !askers_.empty();
     if (!probing_) return;
     asio::post(prober_, [this, askers = std::exchange(askers_, {})]() mutable {
-      asio::post(context_, [this, askers = std::move(askers), health = options_.health()] {
-        for (const auto& [render, respond] : askers) respond(render(health));
-        probe();
-      });
+      const NodeHealth health = options_.health();
+      for (auto& [render, responds] : askers) {
+        asio::post(context_, [responds = std::move(responds), response = render(health)] {
+          for (const Respond& respond : responds) respond(response);
+        });
+      }
+      asio::post(context_, [this] { probe(); });
     });
   }
 
   const ServerOptions& options_;
   asio::thread_pool& prober_;
+  const bool loopback_;
   Budgets budgets_;  // The context's handlers own the connections, so this comes before it.
   asio::io_context context_{1};
   PollClock poll_clock_{context_};
   std::optional<Api> api_;
-  std::vector<std::pair<Render, Respond>> askers_;
+  std::map<Render, std::vector<Respond>> askers_;
   bool probing_ = false;
 };
 

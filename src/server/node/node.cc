@@ -287,7 +287,12 @@ class Node {
 }  // namespace
 
 Status run_node(NodeOptions options) {
-  raise_file_limit();
+  constexpr uint64_t kLeastFiles = 24;
+  constexpr uint64_t kLeastFilesOfALoop = 8;
+  const uint64_t needed = kLeastFiles + kLeastFilesOfALoop * options.node.loops;
+  if (const uint64_t limit = raise_file_limit(); limit < needed)
+    return Failure{
+        text("the limit on open files is ", limit, ", and this node can't start with less than ", needed)};
   // A closed log pipe or a limit on file sizes then gives an error, and doesn't end the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

@@ -13,7 +13,9 @@ namespace metalog {
 namespace {
 
 constexpr Duration kVisitTimeout = 10s;
-constexpr size_t kMaxVisitors = 16'384;
+constexpr uint64_t kMaxVisitors = 16'384;
+// They have shown no token, and HTTP's callers and the node's own files have no way to make them give way.
+constexpr uint64_t kFilesForEachVisitor = 4;
 // A handshake holds some 50 KiB.
 constexpr size_t kMaxTlsVisitors = 4096;
 // A tenant may have this many connections for each place that is still free.
@@ -76,10 +78,7 @@ void Acceptor::run() {
       const auto found = visitors_.find(key);
       if (found != visitors_.end() && !attend(found->second, key)) forget(key);
     }
-    while (!visitors_.empty() &&
-           (visitors_.begin()->second.deadline <= now || visitors_.size() > kMaxVisitors)) {
-      forget(visitors_.begin()->first);
-    }
+    while (!visitors_.empty() && visitors_.begin()->second.deadline <= now) forget(visitors_.begin()->first);
     while (tls_visitors_.size() > kMaxTlsVisitors) forget(*tls_visitors_.begin());
     if (now >= listen_again_at_) set_listening(true);
   }
@@ -103,7 +102,9 @@ void Acceptor::accept_from(size_t listener, Time now) {
       return forget(visitors_.begin()->first);
     }
     // Nor may they take all the files that are reserved.
-    if (visitors_.size() > kReservedFiles / 4 && static_cast<uint64_t>(socket.get()) >= client_files_) {
+    const bool is_reserved = static_cast<uint64_t>(socket.get()) >= client_files_;
+    if (visitors_.size() > std::min(kMaxVisitors, client_files_ / kFilesForEachVisitor) ||
+        (is_reserved && visitors_.size() > kReservedFiles / 4)) {
       forget(visitors_.begin()->first);
     }
     const uint64_t key = next_key_++;

@@ -99,7 +99,8 @@ Time Calls::poll(bool may_call) {
     const Duration timeout = context_.options.functions[function].timeout;
     for (auto& open = lanes_[function].open; !open.empty() && open.begin()->second.began + timeout <= now;) {
       context_.caller.cancel(open.begin()->first);
-      on_answer(function, open.begin()->first, {.error = text("no answer within ", timeout / 1.0s, " s"), .may_still_run = true});
+      on_answer(function, open.begin()->first,
+                {.error = text("no answer within ", timeout / 1.0s, " s"), .may_still_run = true});
     }
     lanes_[function].unanswered.expire(now);
   }
@@ -182,10 +183,12 @@ void Calls::start(size_t function, const Queued& queued, bool is_retry) {
       lane.open.end(), number,
       Open{{queued.shard, workflow.call, std::string(workflow.id())}, context_.now(), is_retry});
   // Whoever had the partition before may have left calls running.
-  const Time earlier_end = std::max(lane.unanswered.end_of(workflow.id()),
-                                    partitions_[queued.shard]->ready_since() + context_.options.functions[function].timeout);
+  const Time earlier_end =
+      std::max(lane.unanswered.end_of(workflow.id()),
+               partitions_[queued.shard]->ready_since() + context_.options.functions[function].timeout);
   context_.caller.call(
-      {number, function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(), std::max<Duration>(earlier_end - context_.now(), 0s)},
+      {number, function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(),
+       std::max<Duration>(earlier_end - context_.now(), 0s)},
       [this, function, number](const Answer& answer) { on_answer(function, number, answer); });
 }
 

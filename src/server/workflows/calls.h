@@ -55,7 +55,7 @@ class Calls {
     std::deque<Queued> retries;
     std::map<uint64_t, Open> open;  // By number, and so oldest first.
     UnansweredCalls unanswered;
-    size_t busy = 0;                // Open calls, and failed ones that keep their place a little longer.
+    size_t busy = 0;  // Open calls, and failed ones that keep their place a little longer.
     size_t busy_retrying = 0;
     size_t limit = 0;
     bool retries_turn = false;

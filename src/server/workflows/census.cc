@@ -1,7 +1,7 @@
 #include "server/workflows/census.h"
 
-#include "server/workflows/lost_workflows.h"
 #include "server/workflows/erased_workflows.h"
+#include "server/workflows/lost_workflows.h"
 
 namespace metalog::dispatcher {
 namespace {

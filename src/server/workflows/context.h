@@ -43,7 +43,7 @@ struct Answer {
 
   Kind kind = Kind::kFailed;
   std::string error;
-  Duration retry_after{};  // The function asks for no calls for so long.
+  Duration retry_after{};      // The function asks for no calls for so long.
   bool may_still_run = false;  // The call may have arrived, and its own answer hasn't.
 };
 

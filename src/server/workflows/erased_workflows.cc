@@ -31,10 +31,11 @@ void find_erased(Log& log, const std::string& tag, Bytes id, const Callback<uint
   log.read(client::Read::by_id(tag, id), [=, &log](const Reply<client::Page>& found) {
     if (found) return done(0);
     if (found.error().code != ErrorCode::kTrimmed) return done(found.error());
-    log.read(client::Read::by_id(tag, kUnusedId), [=, past = found.error().seq](const Reply<client::Page>& none) {
-      if (!none && none.error().code != ErrorCode::kTrimmed) return done(none.error());
-      done(none || none.error().seq < past ? past - 1 : 0);
-    });
+    log.read(client::Read::by_id(tag, kUnusedId),
+             [=, past = found.error().seq](const Reply<client::Page>& none) {
+               if (!none && none.error().code != ErrorCode::kTrimmed) return done(none.error());
+               done(none || none.error().seq < past ? past - 1 : 0);
+             });
   });
 }
 

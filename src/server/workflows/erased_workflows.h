@@ -1,5 +1,5 @@
-// What can still be learned of an erased tag. Its reads fail just past the erased record that they meet, and a
-// read by request ID still finds its record. Each of these gives a record's number, or else zero.
+// What can still be learned of an erased tag. Its reads fail just past the erased record that they meet, and
+// a read by request ID still finds its record. Each of these gives a record's number, or else zero.
 #pragma once
 
 #include "server/workflows/log.h"
@@ -8,8 +8,8 @@ namespace metalog::dispatcher {
 
 // The record with this request ID, if it is erased.
 void find_erased(Log& log, const std::string& tag, std::string_view id, const Callback<uint64_t>& done);
-// A record which shows that the cluster ran the tag as a workflow: its start, or if a trim has taken that, one
-// of its last suspensions.
+// A record which shows that the cluster ran the tag as a workflow: its start, or if a trim has taken that,
+// one of its last suspensions.
 void find_erased_workflow(Log& log, const std::string& tag, const Callback<uint64_t>& done);
 
 }  // namespace metalog::dispatcher

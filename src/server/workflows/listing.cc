@@ -52,7 +52,9 @@ void Listing::report(Bytes id, Phase phase, uint64_t until_ms) const {
 }
 
 void Listing::read_held_tags(Done done) {
-  if (!wants(kUnstarted) && !wants(name_of(Phase::kRunning)) && std::ranges::all_of(readers_, &NoteReader::is_whole)) return done({});
+  if (!wants(kUnstarted) && !wants(name_of(Phase::kRunning)) &&
+      std::ranges::all_of(readers_, &NoteReader::is_whole))
+    return done({});
   const auto on_tag = [this](const std::string& tag) {
     const TagKey key = layout_.hasher(tag);
     const NoteReader& reader = readers_.at(layout_.home_of(key));
@@ -68,18 +70,21 @@ void Listing::check(const std::string& tag, bool table_is_whole) {
     read_standing_of_any_tag(log_, tag, [=, this](const Reply<Standing>& standing) {
       if (!standing) return finish(standing.error());
       if (standing->state == Standing::State::kUnstarted && wants(kUnstarted)) check_unstarted(tag);
-      if (standing->state == Standing::State::kLive && (standing->dispatched ? !table_is_whole : standing->evidence != 0))
+      if (standing->state == Standing::State::kLive &&
+          (standing->dispatched ? !table_is_whole : standing->evidence != 0))
         report(tag, standing->phase.value_or(Phase::kRunning), standing->until_ms);
       finish({});
     });
   });
 }
 
-// A signal has held the tag. A release, which is how such a tag goes, makes no note, so no table could have it.
+// A signal has held the tag. A release, which is how such a tag goes, makes no note, so no table could have
+// it.
 void Listing::check_unstarted(const std::string& tag) {
   walk_->add([this, tag](const Finish& finish) {
     log_.read({.tag = tag, .limit = kRecordsBeforeASignal}, [=, this](const Reply<client::Page>& page) {
-      if (!page) return finish(page.error().code == ErrorCode::kTrimmed ? std::nullopt : std::optional(page.error()));
+      if (!page)
+        return finish(page.error().code == ErrorCode::kTrimmed ? std::nullopt : std::optional(page.error()));
       bool has_signal = false;
       for (const client::Record& record : *page)
         has_signal |= record.tag == tag && record.id.starts_with(wire::kSignalPrefix);

@@ -14,7 +14,8 @@ void TrimSweep::note_trim(uint64_t before) {
   for (size_t left = partitions_.size(); left > 0 && !under_way_ && context_.now() >= rest_until_; --left) {
     shard_ = (shard_ + 1) % partitions_.size();
     const Partition* partition = partitions_[shard_].get();
-    if (partition == nullptr || !partition->is_whole() || partition->swept_before >= trimmed_before_) continue;
+    if (partition == nullptr || !partition->is_whole() || partition->swept_before >= trimmed_before_)
+      continue;
     under_way_ = true;
     began_ = context_.now();
     point_ = trimmed_before_;

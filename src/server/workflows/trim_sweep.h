@@ -1,5 +1,5 @@
-// Finds the waiting workflows whose histories a trim has taken, since someone had released them. Neither makes
-// a note, and such a workflow refuses signals, so nothing else would ever show it to be lost.
+// Finds the waiting workflows whose histories a trim has taken, since someone had released them. Neither
+// makes a note, and such a workflow refuses signals, so nothing else would ever show it to be lost.
 #pragma once
 
 #include "server/workflows/calls.h"
