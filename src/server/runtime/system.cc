@@ -101,7 +101,7 @@ Status make_folders(const std::string& path) {
     // The process that made it may have been killed before its sync. It can't have made one in a parent that
     // isn't ours to write.
     if (is_new || (part != "/" && access(parent.c_str(), R_OK | W_OK) == 0)) {
-      const Status synced = sync_folder_at(parent);
+      Status synced = sync_folder_at(parent);
       if (!synced && (is_new || synced.failure().error_number != EINVAL)) return synced;
     }
     parent = folder;
