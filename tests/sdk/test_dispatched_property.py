@@ -50,6 +50,7 @@ class Dispatched(WithDrivers):
         # What reaches each workflow from outside, in this order.
         signals = [*signals_for(program), ("stray", "vstray")]
         self.inboxes = {f"{seed}/{index}": signals + [CANCEL] * (index % 2) for index in range(TRIALS)}
+        self.to_cancel = {id for id, inbox in self.inboxes.items() if CANCEL in inbox}
         for id, inbox in self.inboxes.items():
             draw.shuffle(inbox)
             self.assertTrue(workflow.start(self.client, id))
@@ -92,11 +93,13 @@ class Dispatched(WithDrivers):
         """With no time to spare, a run calls one batch of steps and suspends."""
         draw = self.draw
         fields = {"time": int(time.time() * 1000), "timeout_ms": draw.choice([0, 600_000, 600_000])}
+        fields["overlap_ms"] = 0  # Calls overlap only with those that begin with them.
         call = json.dumps({"id": id, "prefix": "", **fields})
         key = self.client.call(metalog.request.function_keys(""))[0]
         signature = "v1=" + hmac.digest(key, call.encode(), "sha256").hex()
         crash_at = draw.choice([0, draw.randint(1, 4), draw.randint(1, 16)]) * may_crash
         arguments = {"program": program, "crash_at": crash_at, "call": call, "signature": signature}
+        arguments["may_be_cancelled"] = id in self.to_cancel
         return self.begin(draw.choice(self.kinds), id, {"do": "call", **arguments})
 
     def children_of(self, id):
@@ -191,10 +194,12 @@ class Dispatched(WithDrivers):
         self.assertNotIn(id, [it.tag for it in self.client.held(id)])
 
     def check_cancel(self, id, seen, reports):
-        """A run that knows of the cancel calls no step until the workflow has been given it, once."""
+        """A run that knows of the cancel calls only compensations until the workflow is given it, once."""
         outcomes = [outcome for _, outcome in seen]
         end = outcomes.index("cancelled") + outcomes.count("cancelled") if "cancelled" in outcomes else None
         called = {call[0] for report in reports if report["after_cancel"] for call in report["calls"]}
+        handlers = (line.get("catch", []) for line in lines_of(self.program))
+        called -= {line["name"] for handler in handlers for line in lines_of(handler)}
         self.assertFalse(called & {name for name, _ in seen[:end]}, id)
         if end:
             self.assertNotIn("cancelled", outcomes[end:], id)

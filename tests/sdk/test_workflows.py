@@ -255,6 +255,20 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(await run(tag, inside(lambda context: context.step("inner", lambda _: 1))), 1)
             self.assertEqual(self.ids(tag), ["input", "step/inner", "step/outer", "result"])
 
+    async def test_a_step_may_hold_steps_whatever_the_loops_task_factory(self):
+        """An eager one, of Python 3.12 on, would run a step's task before the run is ready for it."""
+        made = []
+
+        def factory(loop, work, **options):
+            made.append(work.__qualname__)
+            return asyncio.Task(work, loop=loop, **options)
+
+        asyncio.get_running_loop().set_task_factory(getattr(asyncio, "eager_task_factory", factory))
+        inside = await self.complete(
+            lambda context: context.step("outer", lambda _: context.step("inner", len))
+        )
+        self.assertEqual((inside, [it for it in made if it.startswith("AsyncRun")]), (32, []))
+
     async def test_an_error_keeps_its_class_and_attributes_also_from_another_copy_of_the_sdk(self):
         spec = importlib.util.spec_from_file_location("vendored", metalog.__file__)
         sys.modules["vendored"] = copy = importlib.util.module_from_spec(spec)

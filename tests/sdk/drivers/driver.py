@@ -154,7 +154,9 @@ async def perform(do, client, **arguments):
     if do == "program":
         return await Run(client, BLOCKING, arguments.pop("crash_at")).report(**arguments)
     if do == "call":
-        return await Run(client, BLOCKING, arguments.pop("crash_at")).answer(**arguments)
+        return await Run(
+            client, BLOCKING, arguments.pop("crash_at"), arguments.pop("may_be_cancelled")
+        ).answer(**arguments)
     if do == "story":
         return await Story(client, BLOCKING, **arguments).tell()
     if do in ("signal", "result", "cancel", "show"):

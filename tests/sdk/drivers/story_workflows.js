@@ -35,3 +35,133 @@ export async function rounds(context, [events, ...later]) {
 export async function twice_round(_, round) {
   return round < 2 ? new workflow.Checkpoint(round + 1) : round;
 }
+
+/** Runs the body, and the handler if that is cancelled. */
+async function unlessCancelled(body, handler) {
+  try {
+    return await body();
+  } catch (error) {
+    if (!(error instanceof workflow.Cancelled)) throw error;
+    return handler(error);
+  }
+}
+
+function refunding(book, body) {
+  return unlessCancelled(body, (error) => book("refund").then(() => Promise.reject(error)));
+}
+
+export function ship(context, _, { book }) {
+  return refunding(book, async () => {
+    await book("charge");
+    await context.waitFor("customs");
+    await book("deliver");
+  });
+}
+
+export function subscription(context, state, { book }) {
+  const refund = () => book("refund").then(() => new workflow.Checkpoint("returned"));
+  return unlessCancelled(() => context.waitFor(state), refund);
+}
+
+export async function saga(_, __, { book }) {
+  await book("charge");
+  try {
+    await book("deliver", { attempts: 1 });
+  } catch (error) {
+    await book("recall");
+    await book("refund", { cancellable: false });
+    throw error;
+  }
+}
+
+export async function pipeline(_, __, { book }) {
+  await book("coupon", { attempts: 1 }).catch(() => undefined);
+  for (const what of ["label", "charge"]) await book(what);
+}
+
+export async function booked(context, booking, { bank, book, client }) {
+  await book("charge");
+  const awaitBooking = (key) => bank("ask", key).then(() => workflow.result(client, booking));
+  await refunding(book, () => Promise.all([context.step("booked", awaitBooking), context.waitFor("packed")]));
+}
+
+export async function branches(context, _, { book }) {
+  const parcel = (name) =>
+    unlessCancelled(
+      () => book(`charge ${name}`).then(() => context.waitFor(`scan ${name}`)),
+      async () => {
+        await book(`recall ${name}`);
+        await book(`refund ${name}`);
+        await context.waitFor(`returned ${name}`);
+      },
+    );
+  await Promise.all([parcel("a"), parcel("b"), ...[0, 1, 2, 3].map((n) => context.waitFor(`other ${n}`))]);
+}
+
+export function queued(context, _, { book }) {
+  const [lanes, charged] = [[Promise.resolve(), Promise.resolve()], []];
+  async function parcel(n) {
+    if (context.cancelled) return;
+    charged.push(await book(`charge ${n}`));
+    await context.waitFor(`scan ${n}`);
+  }
+  const enqueue = (n) => (lanes[n % 2] = lanes[n % 2].catch(() => undefined).then(() => parcel(n)));
+  return unlessCancelled(
+    () => Promise.all([0, 1, 2, 3, 4].map(enqueue)),
+    async (error) => {
+      for (const charge of charged) await book(charge.replace("charge", "refund"));
+      throw error;
+    },
+  );
+}
+
+class Cancelled extends workflow.TerminalError {}
+class WaitTimeout extends workflow.TerminalError {}
+
+export async function namesakes(context, how, { book }) {
+  const Own = { Cancelled, WaitTimeout }[how];
+  try {
+    if (Own) await context.step("book", () => Promise.reject(new Own("by the carrier")));
+    await context.waitFor("scan", { timeoutMs: how === "timeout" ? 0 : undefined });
+  } catch (error) {
+    if (error instanceof Cancelled || error instanceof WaitTimeout) return book("own");
+    if (error instanceof workflow.Cancelled || error instanceof workflow.WaitTimeout) return book("sdk's");
+    throw error;
+  }
+}
+
+export async function inner_name(context, how, { book }) {
+  await context.step("label", () => book("pay"));
+  await context.waitFor("packed");
+  await (how === "outside" ? book("pay") : context.step("another label", () => book("pay")));
+}
+
+export function settling(context, _, { bank, book }) {
+  async function pay(key) {
+    await book("charge");
+    await context.sleep("settle", 0);
+    return bank("confirm", key);
+  }
+  return context.step("pay", pay, { attempts: 2 });
+}
+
+export async function unrecordable(context, how, { bank }) {
+  async function charge(key) {
+    await bank("charge", key);
+    if (how === "error") throw new workflow.TerminalError("x".repeat(1_100_000));
+    return how === "set" ? new Set([1, 2]) : "x".repeat(1_100_000);
+  }
+  await context.step("charge", charge, { attempts: 1 });
+}
+
+export async function labels(context, waitsFirst, { book, code }) {
+  const isNew = code && context.patched("new labels");
+  if (waitsFirst) await context.waitFor("packed");
+  await book(isNew ? "new label" : "old label");
+  await context.waitFor("scan");
+}
+
+export async function refunds(context, _, { book }) {
+  await context.waitFor("never").catch(() => undefined);
+  for (const n of [0, 1, 2]) await book(`refund ${n}`);
+}

@@ -1,5 +1,9 @@
 """The stories' workflows. story_workflows.js has the same, but for those that need Python."""
 
+import asyncio
+import contextlib
+import dataclasses
+
 from metalog import workflow
 from programs import resolved
 
@@ -39,3 +43,186 @@ async def rounds(desk, plan):
 
 async def twice_round(desk, round):
     return workflow.Checkpoint(round + 1) if round < 2 else round
+
+
+async def ship(desk, _):
+    try:
+        await desk.book("charge")
+        await desk.wait_for("customs")
+        await desk.book("deliver")
+    except workflow.Cancelled:
+        await desk.book("refund")
+        raise
+
+
+async def subscription(desk, state):
+    try:
+        await desk.wait_for(state)
+    except workflow.Cancelled:
+        await desk.book("refund")
+        return workflow.Checkpoint("returned")
+
+
+async def saga(desk, _):
+    """It gives up for a cause of its own. In Python, its second compensation needs no mark."""
+    await desk.book("charge")
+    try:
+        await desk.book("deliver", attempts=1)
+    except workflow.TerminalError:
+        await desk.book("recall")
+        await (desk.book("refund") if desk.story.blocking else asyncio.gather(desk.book("refund")))
+        raise
+
+
+async def pipeline(desk, _):
+    with contextlib.suppress(workflow.TerminalError):
+        await desk.book("coupon", attempts=1)
+    for what in ("label", "charge"):
+        await desk.book(what)
+
+
+async def booked(desk, booking):
+    await desk.book("charge")
+
+    async def await_booking(key):
+        await desk.bank("ask", key)
+        return await workflow.result_async(desk.story.client, booking)
+
+    try:
+        await asyncio.gather(desk.step("booked", await_booking), desk.wait_for("packed"))
+    except workflow.Cancelled:
+        await desk.book("refund")
+        raise
+
+
+async def branches(desk, how):
+    async def parcel(name):
+        try:
+            await desk.book(f"charge {name}")
+            await desk.wait_for(f"scan {name}")
+        except workflow.Cancelled:
+            await desk.book(f"recall {name}")
+            await desk.book(f"refund {name}")
+            await desk.wait_for(f"returned {name}")
+
+    ways = [parcel("a"), parcel("b"), *(desk.wait_for(f"other {n}") for n in range(4))]
+    if how == "gather":
+        await asyncio.gather(*ways)
+    async with asyncio.TaskGroup() as group:
+        for way in ways:
+            group.create_task(way)
+
+
+async def queued(desk, asks):
+    limit, charged = asyncio.Semaphore(2), []
+
+    async def parcel(n):
+        async with limit:
+            if not (asks and desk.context.cancelled):
+                charged.append(await desk.book(f"charge {n}"))
+                await desk.wait_for(f"scan {n}")
+
+    try:
+        await asyncio.gather(*map(parcel, range(5)))
+    except workflow.Cancelled:
+        for charge in charged:
+            await desk.book(charge.replace("charge", "refund"))
+        raise
+
+
+class Cancelled(workflow.TerminalError):
+    pass
+
+
+class WaitTimeout(workflow.TerminalError):
+    pass
+
+
+@dataclasses.dataclass(slots=True)
+class Declined(workflow.TerminalError):
+    code: str
+
+
+async def throw(error):
+    raise error
+
+
+async def namesakes(desk, how):
+    try:
+        if how in ("Cancelled", "WaitTimeout"):
+            await desk.step("book", lambda _: throw(globals()[how]("by the carrier")))
+        await desk.wait_for("scan", timeout=0 if how == "timeout" else None)
+    except (Cancelled, WaitTimeout):
+        return await desk.book("own")
+    except (workflow.Cancelled, workflow.WaitTimeout):
+        return await desk.book("sdk's")
+
+
+async def declined(desk, _):
+    try:
+        await desk.step("charge", lambda _: throw(Declined("51")))
+    except Declined as error:
+        return error.code
+
+
+async def inner_name(desk, how):
+    await desk.step("label", lambda _: desk.book("pay"))
+    await desk.wait_for("packed")
+    await (desk.book("pay") if how == "outside" else desk.step("another label", lambda _: desk.book("pay")))
+
+
+async def settling(desk, _):
+    async def pay(key):
+        await desk.book("charge")
+        await desk.sleep("settle", 0)
+        return await desk.bank("confirm", key)
+
+    return await desk.step("pay", pay, attempts=2)
+
+
+async def unrecordable(desk, how):
+    async def charge(key):
+        await desk.bank("charge", key)
+        if how == "error":
+            raise workflow.TerminalError("x" * 1_100_000)
+        return {1, 2} if how == "set" else "x" * 1_100_000
+
+    await desk.step("charge", charge, attempts=1)
+
+
+async def labels(desk, waits_first):
+    """Version 1 of its code has a patch."""
+    is_new = desk.code and await desk.patched("new labels")
+    if waits_first:
+        await desk.wait_for("packed")
+    await desk.book("new label" if is_new else "old label")
+    await desk.wait_for("scan")
+
+
+async def refunds(desk, _):
+    with contextlib.suppress(workflow.Cancelled):
+        await desk.wait_for("never")
+    for n in range(3):
+        await desk.book(f"refund {n}")
+
+
+async def long_turn(desk, how):
+    recall = asyncio.create_task(desk.wait_for("recall"))
+    await desk.book("charge")
+    for _ in range(3000):
+        await (asyncio.gather(resolved(0)) if how == "gather" else asyncio.sleep(0))
+    await desk.book("insure")
+    await desk.wait_for("scan")
+    return recall.done()
+
+
+async def stubborn(desk, _):
+    while True:
+        try:
+            while True:
+                try:
+                    return await desk.wait_for("parcel")
+                except BaseException:
+                    pass
+        except BaseException:
+            pass

@@ -4,11 +4,12 @@ import type { CodeCheck } from "./code-check.js";
 import { type Entry, jsonOf, type JsonSeq, START } from "./entries.js";
 import { TerminalError } from "./errors.js";
 import type { History } from "./history.js";
-import { Operation, Step } from "./operations.js";
+import { Operation } from "./operations.js";
 import { CHILD_PREFIX } from "./parents.js";
 import { type Position, positionOf } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import { appendStart, startRecords } from "./starting.js";
+import { Step } from "./steps.js";
 import type { Content } from "./values.js";
 
 function noteOf(history: History, child: string): string {
@@ -30,7 +31,7 @@ export class Start extends Step {
   ) {
     const { history } = recorder;
     const nonce = history.keyOf(`${awaited ? "child" : "start"}/${child}`);
-    super(recorder, `start/${nonce}`, () => this.#call(), { retries: 0 });
+    super(recorder, `start/${nonce}`, () => this.#start(), { retries: 0 });
     const parent = awaited
       ? { id: history.tag, note: noteOf(history, child), round: history.round }
       : undefined;
@@ -52,7 +53,7 @@ export class Start extends Step {
     return (this.#wasErased ||= this.history.takeTombstone(this.child, this.#beganAfter) !== undefined);
   }
 
-  async #call(): Promise<boolean> {
+  async #start(): Promise<boolean> {
     const { history, recorder, child } = this;
     if (!this.#hasRecord()) {
       await appendStart(recorder.client, child, this.#records);

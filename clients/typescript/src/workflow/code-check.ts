@@ -32,10 +32,6 @@ export class CodeCheck {
     this.#reached.set(this.#history.slotOf(tag, id), this.#turn);
   }
 
-  hasReached(id: string): boolean {
-    return this.#reached.has(id);
-  }
-
   /** The workflow's own code, and no step's function, is given an outcome at this position. */
   give(seq: bigint): void {
     if (seq > this.horizon) this.horizon = seq;
@@ -74,7 +70,10 @@ export class CodeCheck {
    */
   patched(id: string): boolean {
     const patches = (this.#patches ??= new Map<string, boolean>());
-    const isPatched = patches.get(id) ?? (this.#history.get(id) !== undefined || !this.#wasPassed());
+    // Old code ignores the record, and may have taken its own path since.
+    const isPatched =
+      patches.get(id) ??
+      ((this.#history.get(id) !== undefined || !this.wasPassed()) && this.#recorder.beliefs.hold(id));
     patches.set(id, isPatched);
     if (isPatched) this.#recorder.putWithNext(id);
     return isPatched;
@@ -90,7 +89,8 @@ export class CodeCheck {
     );
   }
 
-  #wasPassed(): boolean {
+  /** Whether an earlier run has gone on from this point. */
+  wasPassed(): boolean {
     return this.#pastHorizon().some((entry) => this.#showsProgress(entry));
   }
 

@@ -11,16 +11,22 @@ export interface Context {
   /** Aborted when this run ends, also by suspending. Pass it to `fetch` and the like, to stop a step that is no longer needed. */
   readonly ended: AbortSignal;
   /**
+   * Whether the workflow has been given its cancel. A branch that wasn't awaiting the context just then, as
+   * behind a limiter, learns of it only here.
+   */
+  readonly cancelled: boolean;
+  /**
    * Gives the recorded result of `name`. If there is none, it calls `fn(key)` and records that.
    *
    * `fn` may run more than once, even at the same time. Give `key` to whatever it calls, as an idempotency
    * key. Errors other than TerminalError are retried, and then end this run unrecorded. With `attempts`, so
-   * many of them in all runs together become a TerminalError.
+   * many of them in all runs together become a TerminalError. A cancel doesn't stop a step that begins in
+   * answer to an error, or one that isn't `cancellable`.
    */
   step<T>(
     name: string,
     fn: (key: string) => T | PromiseLike<T>,
-    options?: CancelOptions & { retries?: number; attempts?: number },
+    options?: CancelOptions & { retries?: number; attempts?: number; cancellable?: boolean },
   ): Promise<T>;
   /** The value of the next signal named `event`, which may have come already. Or WaitTimeout. */
   waitFor<T = unknown>(event: string, options?: CancelOptions & { timeoutMs?: number }): Promise<T>;

@@ -7,11 +7,23 @@ export class Dispatch {
   constructor(
     private readonly logTime: number,
     private readonly timeoutMs: number,
+    // An earlier release of the cluster doesn't say, and then any call may overlap.
+    private readonly overlapMs = timeoutMs,
   ) {}
 
   /** The monotonic time at which the dispatcher expects the log to reach this time. */
   estimate(logTime: number): number {
     return this.#began + logTime - this.logTime;
+  }
+
+  /**
+   * Whether an earlier call may still be running. A step that hangs would renew that for ever, so it holds
+   * only for two timeouts after this time of the log.
+   */
+  mayOverlap(since: number): boolean {
+    return (
+      performance.now() - this.#began < Math.min(this.overlapMs, since + 2 * this.timeoutMs - this.logTime)
+    );
   }
 
   /** Past the call's timeout the cluster would start a twin. Half is left for the steps under way. */

@@ -3,10 +3,20 @@ import { type Content, encode } from "./values.js";
 
 /** An error's properties are extras. One that is large must not make the error too large to record. */
 const MAX_FIELD_BYTES = 16 << 10;
-/** A process may hold several copies of the SDK. These two symbols are the same in all. */
+const MAX_MESSAGE_CHARACTERS = 128 << 10;
+const SDK_NAMES = ["WaitTimeout", "Cancelled", "ChildCancelled"];
+/** Before the name of a user's class that is called like one of those. */
+const USERS_MARK = "~";
+/** Python's module of those classes. It shows that a recorded name is the SDK's. */
+const SDK_MODULE = "metalog.workflow._errors";
+/** A process may hold several copies of the SDK. These symbols are the same in all. */
 const TERMINAL = Symbol.for("metalog.TerminalError");
 /** On an error that was made from a record: the names of its classes below TerminalError, nearest first. */
 const CLASSES = Symbol.for("metalog.TerminalError.classes");
+/** On the SDK's own classes. */
+const SDKS = Symbol.for("metalog.TerminalError.sdks");
+/** On an error whose record may name a user's class without the mark. */
+const BARE = Symbol.for("metalog.TerminalError.bare");
 
 /**
  * A failure that is an answer, such as a declined card. It is recorded, and replayed like a result.
@@ -23,9 +33,10 @@ export class TerminalError extends Error {
         if (!isTerminal(error)) return false;
         if (isRoot(this.prototype) || inherits(error, this.prototype)) return true;
         const recorded = error[CLASSES];
-        if (!recorded?.includes(this.name)) return false;
+        const name = BARE in error && recorded?.includes(this.name) ? this.name : nameOf(this);
+        if (!recorded?.includes(name)) return false;
         const [known] = classesOf(error);
-        if (!known || recorded.indexOf(this.name) <= recorded.indexOf(known)) {
+        if (!known || recorded.indexOf(name) <= recorded.indexOf(known)) {
           Object.setPrototypeOf(error, this.prototype);
         }
         return true;
@@ -39,7 +50,7 @@ export class WaitTimeout extends TerminalError {
   override readonly name = "WaitTimeout";
 
   static {
-    Object.defineProperty(this, "name", { value: "WaitTimeout" }); // A minifier would rename it.
+    markAsSdks(this, "WaitTimeout");
   }
 }
 
@@ -48,7 +59,7 @@ export class Cancelled extends TerminalError {
   override readonly name = "Cancelled";
 
   static {
-    Object.defineProperty(this, "name", { value: "Cancelled" });
+    markAsSdks(this, "Cancelled");
   }
 }
 
@@ -57,7 +68,7 @@ export class ChildCancelled extends TerminalError {
   override readonly name = "ChildCancelled";
 
   static {
-    Object.defineProperty(this, "name", { value: "ChildCancelled" });
+    markAsSdks(this, "ChildCancelled");
   }
 }
 
@@ -77,11 +88,18 @@ export function recordedForm(error: unknown): Content | undefined {
   const fields = Object.entries(error).filter(
     ([key, value]) => fits(value) && !(key === "name" && value === defaultName(classes)),
   );
+  // Earlier releases look for the bare name. Only `Cancelled` would mislead them.
+  const bare = SDK_NAMES.filter((it) => classes.includes(USERS_MARK + it) && it !== Cancelled.name);
   return {
-    error: error.message,
-    classes: classes.length > 0 ? classes : undefined,
+    error: error.message.slice(0, MAX_MESSAGE_CHARACTERS),
+    classes: classes.length > 0 ? [...classes, ...bare] : undefined,
+    module: SDK_NAMES.includes(classes[0] ?? "") ? SDK_MODULE : undefined,
     fields: fields.length > 0 ? Object.fromEntries(fields) : undefined,
   };
+}
+
+export function hasSdksClass({ classes }: Content): boolean {
+  return Array.isArray(classes) && SDK_NAMES.some((name) => classes.includes(name));
 }
 
 /** What another workflow is given for it. A `Cancelled` there must mean its own cancel. */
@@ -98,15 +116,32 @@ export function asOwn(note: Content): Content {
 /** Gives the recorded value, or throws the recorded error. */
 export function valueOf(content: Content): unknown {
   if (content.error === undefined) return content.value;
-  const { error: message, classes = [], fields = {} } = content as Recorded;
+  const { error: message, classes: names = [], fields = {} } = content as Recorded;
+  const classes = names.filter((name) => !names.includes(USERS_MARK + name));
   const error = new (ownClassAmong(classes) ?? TerminalError)(message);
   for (const [key, value] of Object.entries({ name: defaultName(classes), ...fields })) {
     Object.defineProperty(error, key, { value, enumerable: true, writable: true, configurable: true });
   }
+  if (hasBareNames(content)) Object.defineProperty(error, BARE, { value: true });
   throw Object.defineProperty(error, CLASSES, { value: classes });
 }
 
 type Recorded = { error: string; classes?: string[]; fields?: Content };
+
+/** Earlier releases recorded users' classes without the mark, and gave them the SDK's errors too. */
+function hasBareNames(content: Content): boolean {
+  const isSdks = "cancelled" in content || "own" in content || String(content.module).includes(".workflow._");
+  return "by_bare_name" in content || (!isSdks && ("in_step" in content || "module" in content));
+}
+
+/** A minifier would rename it. */
+function markAsSdks(type: object, name: string): void {
+  Object.defineProperties(type, { name: { value: name }, [SDKS]: { value: true } });
+}
+
+function nameOf(type: { name: string }): string {
+  return SDK_NAMES.includes(type.name) && !Object.hasOwn(type, SDKS) ? USERS_MARK + type.name : type.name;
+}
 
 function defaultName(classes: string[]): string {
   return ownClassAmong(classes)?.name ?? "TerminalError";
@@ -130,7 +165,7 @@ function inherits(error: object, prototype: object): boolean {
 
 function classesOf(error: object): string[] {
   const prototype = Object.getPrototypeOf(error) as object;
-  return isRoot(prototype) ? [] : [prototype.constructor.name, ...classesOf(prototype)];
+  return isRoot(prototype) ? [] : [nameOf(prototype.constructor), ...classesOf(prototype)];
 }
 
 function fits(value: unknown): boolean {

@@ -6,7 +6,7 @@ import type { Client } from "../client.js";
 import { checkNames } from "../request.js";
 import { Dispatch } from "./dispatch.js";
 import { Recorder } from "./recorder.js";
-import { runRounds, type Workflow } from "./rounds.js";
+import { checkServedName, runRounds, type Workflow } from "./rounds.js";
 import { current, replaceIfRestored } from "./successors.js";
 import { decode } from "./values.js";
 
@@ -32,6 +32,7 @@ interface Call {
   prefix: string;
   time: number;
   timeout_ms: number;
+  overlap_ms?: number;
 }
 
 export function answerOf(status: number, text: string): Answer {
@@ -67,8 +68,14 @@ export class Functions {
       if (!(await this.#isSigned(client, prefix, signature, body))) {
         return answerOf(401, "the signature is not that of the cluster which this function's client uses");
       }
-      const recorder = new Recorder(client, id, true, new Dispatch(call.time, call.timeout_ms));
+      const recorder = new Recorder(
+        client,
+        id,
+        true,
+        new Dispatch(call.time, call.timeout_ms, call.overlap_ms),
+      );
       if (!(await recorder.openIfKept())) return answerOf(410, `the history of ${id} is gone`);
+      checkServedName(recorder.history, workflow);
       await runRounds(recorder, workflow);
       return DONE;
     } catch (error) {

@@ -61,11 +61,18 @@ export class History {
   /** The log has reached this time. */
   time = 0;
   /** The input's content. */
-  start: SavedInbox & { value?: unknown; name?: string; parent?: Parent; started?: true } = {};
+  start: SavedInbox & {
+    value?: unknown;
+    name?: string;
+    parent?: Parent;
+    started?: true;
+    was_cancelled?: true;
+  } = {};
   cancel: Entry | undefined;
   /** The last. */
   suspension: Entry | undefined;
   hasEnded = false;
+  hasPatch = false;
   readonly #byId = new Map<string, Entry>();
   // Many runs need none of the next ones, and each costs the garbage collector as much as a record.
   inbox: Inbox | undefined;
@@ -87,7 +94,8 @@ export class History {
   #openTimers: Map<string, number> | undefined;
   #format = FORMAT;
   readonly #prefix: string;
-  readonly #began: bigint;
+  /** Its checkpoint's number. */
+  readonly began: bigint;
   readonly #covers: bigint;
 
   /** The run that has written the checkpoint passes its inbox on, and needn't read that again. */
@@ -101,8 +109,8 @@ export class History {
     this.round = round;
     this.#prefix = round > 0 ? `${round}/` : "";
     this.inbox = inbox;
-    this.last = this.#began = checkpoint?.seq ?? 0n;
-    this.#covers = BigInt(covers ?? this.#began - 1n);
+    this.last = this.began = checkpoint?.seq ?? 0n;
+    this.#covers = BigInt(covers ?? this.began - 1n);
     this.first = BigInt(backlog?.first ?? untaken?.[0] ?? this.#covers + 1n);
     this.time = checkpoint?.time ?? 0;
     if (checkpoint) this.#addOwn({ ...checkpoint, id: "input" });
@@ -130,7 +138,7 @@ export class History {
     if (id === TOMBSTONE_ID && entry.data.length > 0) return STALE_PREFIX + seq;
     if (tag !== this.tag || id.startsWith(SIGNAL_PREFIX)) return id;
     if (id === TOMBSTONE_ID) throw forgotten(tag);
-    if (seq <= this.#began) return id;
+    if (seq <= this.began) return id;
     if ((asCheckpoint(entry, tag)?.round ?? 0) > this.round) return "checkpoint";
     const local = id.startsWith(this.#prefix) ? id.slice(this.#prefix.length) : id;
     if (isPlain(local, entry) || id === this.storedId("checkpoint")) (this.#plainIds ??= new Set()).add(id);
@@ -163,6 +171,7 @@ export class History {
         cancel && !knowsOfCancel
           ? { seq: jsonOf(cancel.seq), reason: textOf(cancel, "reason") ?? "" }
           : undefined,
+      was_cancelled: knowsOfCancel || undefined,
       name: this.start.name,
       parent: this.start.parent,
       started: this.get(START) ? true : this.start.started,
@@ -219,9 +228,9 @@ export class History {
 
   /** Gives the entry as the history has it: a refusal, or a signal that has moved, stands in for it. */
   add(entry: Entry): Entry {
-    if (entry.seq > this.#began) return this.#add(entry);
+    if (entry.seq > this.began) return this.#add(entry);
     (this.#earlier ??= []).push(entry);
-    if (entry.seq === this.#began) this.#resume(this.#earlier.splice(0), entry);
+    if (entry.seq === this.began) this.#resume(this.#earlier.splice(0), entry);
     return entry;
   }
 
@@ -287,6 +296,7 @@ export class History {
     else if (id.startsWith(SUSPEND_PREFIX)) this.suspension = entry;
     else if (id === "result" || id === "checkpoint") this.hasEnded = true;
     else if (id === CANCEL) this.cancel ??= entry;
+    else if (id.startsWith("patch/")) this.hasPatch = true;
     else if (id.startsWith("attempt/"))
       addUnder((this.attempts ??= new Map<string, Entry[]>()), id.split("/")[1] ?? "", entry);
     else if (id.startsWith("workflow/lost/"))

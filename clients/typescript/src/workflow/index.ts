@@ -102,6 +102,7 @@ export function cancel(client: Client, workflow: string, reason = ""): Promise<b
     if (typeof reason !== "string") throw new TypeError("the reason must be a string");
     const recorder = new Recorder(client, workflow);
     if (!(await recorder.openIfKept()) || recorder.history.get("result")) return false;
+    if (recorder.history.start.was_cancelled) return true;
     try {
       return await appendNote(
         client,

@@ -1,28 +1,20 @@
 // The things that a workflow awaits. Each finds its end, and its outcome, in the history alone.
-import { setTimeout as sleep } from "node:timers/promises";
-import { inspect } from "node:util";
-
-import { drawId } from "../request.js";
 import type { CodeCheck } from "./code-check.js";
-import { type Entry, SIGNAL_PREFIX, textOf } from "./entries.js";
-import { asChilds, HistoryMismatch, recordedForm, WaitTimeout } from "./errors.js";
+import { type Entry, SIGNAL_PREFIX } from "./entries.js";
+import { HistoryMismatch, WaitTimeout } from "./errors.js";
 import type { History } from "./history.js";
 import { earlier, type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import { Timer } from "./timer.js";
 import { type Content, encode, same } from "./values.js";
 
-const DEFAULT_RETRIES = 3;
-const MAX_FAILURE_CHARACTERS = 1000;
-const FIRST_RETRY_MS = 100;
-const LONGEST_RETRY_MS = 30_000;
-
 export abstract class Operation {
   readonly timer?: Timer;
   dropped = false;
   /** Whether the workflow's cancel ends it. */
   cancellable = false;
-  inStep = false;
+  /** The step whose function began it. */
+  within: string | undefined;
   protected readonly history: History;
 
   constructor(
@@ -30,6 +22,15 @@ export abstract class Operation {
     readonly id: string,
   ) {
     this.history = recorder.history;
+  }
+
+  get inStep(): boolean {
+    return this.within !== undefined;
+  }
+
+  /** The fields by which its record says what began it. */
+  origin(): Content {
+    return { in_step: this.inStep, within: this.within };
   }
 
   /** Names the records that it may have, and queues those that it begins with. */
@@ -65,89 +66,6 @@ export class Recorded extends Operation {
 
   override finish(): Content {
     return this.history.content(this.history.get(this.id, this.tag) as Entry);
-  }
-}
-
-export interface Tries {
-  retries?: number;
-  attempts?: number;
-}
-
-export class Step extends Recorded {
-  /** Its record has them beside the outcome. */
-  fields: Content | undefined;
-  readonly #retries: number;
-  readonly #attempts: number | undefined;
-
-  constructor(
-    recorder: Recorder,
-    id: string,
-    private readonly fn: (key: string) => unknown,
-    { attempts, retries = attempts ?? DEFAULT_RETRIES }: Tries,
-  ) {
-    if (attempts !== undefined && !(Number.isInteger(attempts) && attempts >= 1))
-      throw new RangeError(`\`attempts\` must be a whole number from 1 on, not ${attempts}`);
-    super(recorder, recorder.history.tag, id);
-    this.#retries = retries;
-    this.#attempts = attempts;
-  }
-
-  /** Calls the function until it gives an outcome, and queues that. A twin's outcome will do too. */
-  async perform(run: { ended: AbortSignal }): Promise<void> {
-    for (let failures = 0; this.#isNeeded(); failures++) {
-      // A twin may have called the function already, so only a record can say that it was cancelled.
-      let content =
-        this.cancellable && this.history.cancel ? this.history.cancellation() : this.#finalFailure();
-      if (content) return this.#put(content);
-      try {
-        const value = this.fn(this.history.keyOf(this.id));
-        // A plain function's result is then appended in the same turn.
-        content = {
-          value:
-            typeof (value as Partial<PromiseLike<unknown>> | undefined)?.then === "function"
-              ? await value
-              : value,
-        };
-      } catch (error) {
-        content = await this.#outcomeOf(error);
-        // A late run leaves the retrying to the dispatcher, which would add a twin after each timeout.
-        const givesUp = failures >= this.#retries || this.recorder.dispatch?.isLate();
-        if (!content && this.#isNeeded() && givesUp) throw error;
-      }
-      if (!this.#isNeeded()) return;
-      if (content) return this.#put(content);
-      await sleep(Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS), undefined, {
-        signal: run.ended,
-      });
-    }
-  }
-
-  #isNeeded(): boolean {
-    return !this.dropped && !this.history.hasEnded && !this.position();
-  }
-
-  #put(outcome: Content): void {
-    this.recorder.put(this.id, { ...outcome, in_step: this.inStep, ...this.fields });
-  }
-
-  async #outcomeOf(error: unknown): Promise<Content | undefined> {
-    const content = recordedForm(error);
-    // A function that awaits another workflow's result may pass that one's cancel on.
-    if (content) return this.history.cancel ? content : asChilds(content);
-    if (this.#attempts && this.#isNeeded()) {
-      const cause = error instanceof Error ? String(error) : inspect(error);
-      const id = `attempt/${this.history.keyOf(this.id)}/${drawId()}`;
-      await this.recorder.appendNow(id, { error: cause.slice(0, MAX_FAILURE_CHARACTERS) });
-    }
-    return this.#finalFailure();
-  }
-
-  #finalFailure(): Content | undefined {
-    if (!this.#attempts) return undefined;
-    const failures = this.history.attempts?.get(this.history.keyOf(this.id)) ?? [];
-    if (failures.length < this.#attempts) return undefined;
-    const [name, cause] = [this.id.slice("step/".length), textOf(failures.at(-1) as Entry, "error") ?? ""];
-    return { error: `the step '${name}' has used up its attempts (${this.#attempts}): ${cause}` };
   }
 }
 
@@ -205,7 +123,7 @@ export class Sleep extends Operation {
 
   override begin(code: CodeCheck): void {
     super.begin(code);
-    this.timer.start(this.ms, this.inStep);
+    this.timer.start(this.ms, this.origin());
   }
 
   position(): Position | undefined {
@@ -231,7 +149,7 @@ export class Wait extends Operation {
     super.begin(code);
     code.reach(this.timer.id);
     if (this.timeoutMs !== undefined && !this.#candidate() && !this.#verdict())
-      this.timer.start(this.timeoutMs, this.inStep);
+      this.timer.start(this.timeoutMs, this.origin());
   }
 
   position(): Position | undefined {

@@ -4,6 +4,7 @@ import { hasCode } from "../errors.js";
 import { FOLLOW_WAIT_MS, unlessOutage } from "../paging.js";
 import { drawId } from "../request.js";
 import type { Appended, Page } from "../values.js";
+import { Beliefs } from "./beliefs.js";
 import { findCheckpoint } from "./checkpoints.js";
 import type { Dispatch } from "./dispatch.js";
 import {
@@ -26,6 +27,7 @@ const BATCH_BYTES = 512 << 10;
 /** At least what a record's ID and two tags take. */
 const NAME_BYTES = 640;
 const TAGS_AT_ONCE = 256;
+const CONFLICTS_UNDER_A_PATCH = 8;
 
 type Queued = Pick<Entry, "tag" | "id" | "data">;
 
@@ -39,11 +41,14 @@ function taken(tag: string, batch: Queued[]): HistoryMismatch {
 /** `put` queues a record, and `flush` appends what is queued. Call `flush` from one place at a time. */
 export class Recorder {
   history: History;
+  beliefs = new Beliefs();
   readonly #hold: boolean;
   readonly #queued = new Map<string, Queued>();
   #riders: Queued[] = [];
   /** The workflows that have refused a batch for one of its IDs. */
   #oneByOne: Set<string> | undefined;
+  /** In a row. */
+  #conflicts = 0;
   #readUpto = 0n;
   #lastRead = 0n;
 
@@ -125,8 +130,21 @@ export class Recorder {
     if (!hasCode(error, "trimmed")) throw error;
     const history = new History(this.history.tag, await findCheckpoint(this.client, this.history.tag));
     if (history.round <= this.history.round) throw error;
+    this.beliefs = new Beliefs();
+    this.#beginWith(history);
+  }
+
+  /** Reads the round afresh, for another replay. */
+  async reopen(): Promise<void> {
+    const { history, beliefs } = this;
+    this.#beginWith(new History(history.tag));
+    await this.open();
+    if (this.history.round === history.round) this.beliefs = beliefs;
+  }
+
+  #beginWith(history: History): void {
     this.history = history;
-    this.#readUpto = history.first - 1n;
+    this.#readUpto = history.first > 0n ? history.first - 1n : 0n;
     this.#lastRead = 0n;
     this.#queued.clear();
     this.#riders = [];
@@ -165,6 +183,7 @@ export class Recorder {
     }));
     for (const entry of entries) this.#add(entry);
     this.history = new History(history.tag, entries.at(-1), history.inbox);
+    this.beliefs = new Beliefs();
     this.#riders = [];
   }
 
@@ -262,13 +281,23 @@ export class Recorder {
       if (!appended.duplicate && !needsTimes) {
         let { seq } = appended;
         for (const { id, data } of batch) this.#add({ seq: seq++, tag, id, time: history.time, data });
+        this.#conflicts = 0;
         return;
       }
     } catch (error) {
       this.#expectRefusal(error, last);
     }
     await this.catchUp();
-    if (insists && !this.#hasAnyOf(batch)) await this.#appendWithoutCondition(this.#nextRecords());
+    const isRefused = insists && !this.#hasAnyOf(batch);
+    // A twin may have taken the other path, so the run must check its code again.
+    if (
+      isRefused &&
+      (this.#riders.length > 0 || history.hasPatch) &&
+      this.#conflicts++ < CONFLICTS_UNDER_A_PATCH
+    )
+      return;
+    this.#conflicts = 0;
+    if (isRefused) await this.#appendWithoutCondition(this.#nextRecords());
   }
 
   /** A tag that gets many signals could keep failing a condition. */

@@ -7,11 +7,14 @@ import { checkNames } from "../request.js";
 import { ChildResult, Start } from "./children.js";
 import { CodeCheck } from "./code-check.js";
 import { type Entry, pairOf } from "./entries.js";
+import { hasSdksClass } from "./errors.js";
 import { Heap } from "./heap.js";
 import type { History } from "./history.js";
-import { count, type Operation, Recorded, Send, Sleep, Step, type Tries, Wait } from "./operations.js";
+import { Names } from "./names.js";
+import { count, type Operation, Recorded, Send, Sleep, Wait } from "./operations.js";
 import { isSame, type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
+import { Step, type StepOptions } from "./steps.js";
 import { checkMs } from "./timer.js";
 import type { Content } from "./values.js";
 import { WaitCounts } from "./wait-counts.js";
@@ -48,10 +51,14 @@ export class Replay {
   #counts: WaitCounts | undefined;
   /** It began with nothing pending, and nothing has since. */
   #alone: Operation | undefined;
-  /** Whether a step's function begins the next operation. */
-  inStep = false;
-  /** Whether the workflow has been given it. */
-  knowsOfCancel = false;
+  readonly #names: Names;
+  /** The step whose function begins the next operation. */
+  caller: Step | undefined;
+  /** In this turn. */
+  #gaveError = false;
+  /** In this round. */
+  gaveCancel = false;
+  readonly #wasCancelled: boolean;
   /** Pending, but only the cancel can end them. */
   #stopped: Set<Operation> | undefined;
   #toCancel: Operation[] = [];
@@ -61,12 +68,19 @@ export class Replay {
     this.#history = recorder.history;
     this.#seen = this.#history.entries.length;
     this.#code = new CodeCheck(recorder);
+    this.#names = new Names(this.#history, this.#code);
+    // An earlier release gives the workflow a second cancel, if a trim has let one in.
+    const { start, cancel } = this.#history;
+    this.#wasCancelled = !!start.was_cancelled && (!cancel || recorder.beliefs.hold("one cancel"));
   }
 
-  step(name: string, fn: (key: string) => unknown, tries: Tries): Step {
-    const step = new Step(this.#recorder, this.#claim(`step/${name}`), fn, tries);
-    this.#uncalled.push(this.#begin(step));
-    return step;
+  /** Whether the workflow has been given it. */
+  get knowsOfCancel(): boolean {
+    return this.gaveCancel || this.#wasCancelled;
+  }
+
+  step(name: string, fn: (key: string, step: Step) => unknown, options: StepOptions): Step {
+    return this.#beginStep(new Step(this.#recorder, this.#claim(`step/${name}`), fn, options));
   }
 
   wait(event: string, timeoutMs: number | undefined): Wait {
@@ -95,15 +109,15 @@ export class Replay {
 
   sleep(name: string, ms: number): Sleep {
     checkMs(ms);
-    return this.#begin(new Sleep(this.#recorder, this.#claim(`sleep/${name}`), ms));
+    return this.#beginNamed(new Sleep(this.#recorder, this.#claim(`sleep/${name}`), ms));
   }
 
   start(child: string, input: unknown, awaited: boolean): Step {
     checkNames(child);
     const start = new Start(this.#recorder, child, input, awaited);
-    if (this.#code.hasReached(start.id)) throw new Error(`${this.#history.tag} starts ${child} twice`);
-    this.#uncalled.push(this.#begin(start));
-    return start;
+    if (!this.#names.isFree(start.id, this.caller))
+      throw new Error(`${this.#history.tag} starts ${child} twice`);
+    return this.#beginStep(start);
   }
 
   childResult(child: string): ChildResult {
@@ -131,8 +145,24 @@ export class Replay {
     this.#watched.delete(operation);
   }
 
+  /** The workflow has its result, so only compensations go on. True once none is left. */
+  windDown(): boolean {
+    const own = [...this.#pending.keys()].filter((it) => !it.inStep);
+    const waits = own.filter((it) => !(it instanceof Recorded) && !this.#toCancel.includes(it));
+    for (const wait of waits) this.drop(wait);
+    return waits.length === own.length;
+  }
+
   /** The next outcome, if the history has it. Call it only when the workflow can go no further. */
   next(): [Operation, Content] | undefined {
+    const ended = this.#next();
+    this.#gaveError = ended?.[1].error !== undefined;
+    if (ended && hasSdksClass(ended[1]) && !this.#recorder.beliefs.hold("own classes"))
+      return [ended[0], { ...ended[1], by_bare_name: true }];
+    return ended;
+  }
+
+  #next(): [Operation, Content] | undefined {
     this.#send();
     const cancelled = this.#toCancel.length > 0 && this.#nextToCancel();
     if (cancelled) return cancelled;
@@ -167,9 +197,10 @@ export class Replay {
     if (this.#ended.first() || this.#uncalled.length === 0) return [];
     const [steps, { dispatch }] = [this.stepsBegunAfter(0), this.#recorder];
     // A late run leaves new steps to the next. Each run calls some, however long its replay took.
-    if (dispatch?.hasCalledSteps && dispatch.isLate() && !this.#history.cancel) {
-      this.#uncalled = steps.filter((step) => !step.inStep);
-      return steps.filter((step) => step.inStep);
+    if (dispatch?.hasCalledSteps && dispatch.isLate()) {
+      const due = new Set(steps.filter((step) => step.inStep || step.isCancelled()));
+      this.#uncalled = steps.filter((step) => !due.has(step));
+      return [...due];
     }
     if (dispatch) dispatch.hasCalledSteps ||= steps.length > 0;
     return steps;
@@ -243,7 +274,7 @@ export class Replay {
       // The order in which branches begin differs between languages, and that of keys doesn't.
       const keyed = pending.map((it) => [this.#history.keyOf(it.id), it] as const);
       this.#toCancel = keyed.sort(([one], [other]) => (one < other ? 1 : -1)).map(([, it]) => it);
-      this.knowsOfCancel = true;
+      this.gaveCancel = true;
     }
     for (let operation; (operation = this.#toCancel.pop());) {
       if (!this.#pending.has(operation)) continue;
@@ -266,22 +297,35 @@ export class Replay {
   }
 
   #refuseInsideStep(what: string): void {
-    if (!this.inStep) return;
+    if (!this.caller) return;
     throw new Error(`a step's function can't ${what}, since a replay skips it: do that outside the step`);
   }
 
   #claim(id: string): string {
     const { tag } = this.#history;
     checkNames(tag, this.#history.storedId(id)); // A name that can't be recorded is refused before anything is done.
-    if (this.#code.hasReached(id)) {
+    if (!this.#names.isFree(id, this.caller)) {
       throw new Error(`${tag} uses the name '${id}' twice: in a loop, put the index in the name`);
     }
     return id;
   }
 
+  #beginStep(step: Step): Step {
+    step.caller = this.caller;
+    step.compensates ||= this.#gaveError;
+    this.#uncalled.push(this.#beginNamed(step));
+    return step;
+  }
+
+  #beginNamed<Begun extends Operation>(operation: Begun): Begun {
+    const earlier = this.#names.use(operation, this.caller);
+    if (earlier) this.drop(earlier);
+    return this.#begin(operation);
+  }
+
   #begin<Begun extends Operation>(operation: Begun): Begun {
-    operation.inStep = this.inStep;
-    operation.cancellable = !this.inStep && !this.knowsOfCancel;
+    operation.within = this.caller?.id;
+    operation.cancellable = !this.caller && !this.knowsOfCancel;
     operation.begin(this.#code);
     this.#alone = this.#pending.size === 0 ? operation : undefined;
     if (this.#alone) this.#counts?.record(operation);

@@ -1,7 +1,8 @@
 // Takes a workflow from its history to its result, with one run for each round.
 import type { Context } from "./context.js";
-import { FORMAT } from "./entries.js";
+import { FORMAT, START } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
+import type { History } from "./history.js";
 import type { Recorder } from "./recorder.js";
 import { Run } from "./run.js";
 
@@ -24,6 +25,23 @@ export async function openOrBegin(
   throw new HistoryMismatch(`${tag} belongs to the workflow '${start.name}', not to ${mine}`);
 }
 
+/**
+ * A start may name the function. A name that `run` gave is only a label, and a workflow that has got under
+ * way keeps its function. `shipOrder` is the same as Python's `ship_order`.
+ */
+export function checkServedName(history: History, { name: own }: Workflow): void {
+  const [{ name }, first, start] = [history.start, history.get("input"), history.get(START)];
+  if (typeof name !== "string" || !first || start?.seq !== first.seq + 1n || start.time !== first.time)
+    return;
+  if (history.round > 0 || history.entries.some(({ id }) => /^(step\/|workflow\/suspend\/|result)/.test(id)))
+    return;
+  // A function without a name gets its prefix for one, which is rarely an identifier.
+  const isNamed = /^[\p{ID_Continue}$]+$/u.test(own);
+  const plain = (text: string): string => text.replaceAll("_", "").toLowerCase();
+  if (isNamed && plain(own) !== plain(name))
+    throw new HistoryMismatch(`${history.tag} belongs to the workflow '${name}', not to '${own}'`);
+}
+
 /** The recorder is open. Afterwards its history has a result, unless the workflow is suspended. */
 export async function runRounds(recorder: Recorder, workflow: Workflow): Promise<void> {
   const firstRound = recorder.history.round;
@@ -40,8 +58,13 @@ export async function runRounds(recorder: Recorder, workflow: Workflow): Promise
       }
       if (!history.hasEnded) return;
     } catch (error) {
-      // A twin may have gone on, and released this round.
-      await recorder.skipPast(error);
+      if (error instanceof HistoryMismatch) {
+        recorder.beliefs.revise(error);
+        await recorder.reopen();
+      } else {
+        // A twin may have gone on, and released this round.
+        await recorder.skipPast(error);
+      }
     }
     if (!recorder.history.get("result")) await recorder.open();
   }

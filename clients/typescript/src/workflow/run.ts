@@ -7,10 +7,11 @@ import { LONGEST_MS } from "../request.js";
 import type { CancelOptions, Context } from "./context.js";
 import { endRound } from "./ending.js";
 import { HistoryMismatch, recordedForm, valueOf } from "./errors.js";
-import { type Operation, Sleep, type Step, type Tries } from "./operations.js";
+import { type Operation, Sleep } from "./operations.js";
 import type { Recorder } from "./recorder.js";
 import { Replay } from "./replay.js";
-import { asStepOf, asWorkflow, isInStepOf, markAsHandledInAnyScope } from "./scope.js";
+import { asStepOf, asWorkflow, markAsHandledInAnyScope, runningStepOf } from "./scope.js";
+import type { Step, StepOptions } from "./steps.js";
 import { whenAtRest } from "./turns.js";
 import type { Content } from "./values.js";
 
@@ -41,6 +42,8 @@ export class Run implements Context {
   #begunBeforeTurn = 0;
   #refusals = 0;
   #end: End | undefined;
+  /** While other branches compensate. */
+  #heldResult: Content | undefined;
   #onEnd: ((end: End) => void) | undefined;
   #stopped = false;
 
@@ -60,6 +63,10 @@ export class Run implements Context {
     return this.#life.signal;
   }
 
+  get cancelled(): boolean {
+    return this.#replay.knowsOfCancel;
+  }
+
   /**
    * Afterwards the history has ended, or the workflow is suspended. Whatever it throws, the run starts and
    * records nothing more.
@@ -73,20 +80,22 @@ export class Run implements Context {
     if ("failure" in end) {
       // Steps that had finished are recorded, so that the next run needn't call them again.
       const sound = !(end.failure instanceof MetalogError || end.failure instanceof HistoryMismatch);
-      if (sound) await this.#keepProgress().catch(() => undefined);
+      if (sound) await this.#flushAtEnd().catch(() => undefined);
       throw end.failure;
     }
-    if (this.#recorder.hasQueued()) await this.#recorder.flush();
-    if (end.result) await endRound(this.#recorder, end.result, this.#replay.knowsOfCancel);
+    if (!end.result) return this.#recorder.flush();
+    await this.#flushAtEnd();
+    await endRound(this.#recorder, end.result, this.#replay.knowsOfCancel);
   }
 
   step<T>(
     name: string,
     fn: (key: string) => T | PromiseLike<T>,
-    options: CancelOptions & Tries = {},
+    options: CancelOptions & StepOptions = {},
   ): Promise<T> {
     const caller = new AsyncResource("MetalogStep");
-    const call = (key: string): unknown => caller.runInAsyncScope(() => asStepOf(this, () => fn(key)));
+    const call = (key: string, step: Step): unknown =>
+      caller.runInAsyncScope(() => asStepOf(this, step, () => fn(key)));
     return this.#perform(() => this.#replay.step(name, call, options), options.signal);
   }
 
@@ -119,9 +128,10 @@ export class Run implements Context {
     return isPatched;
   }
 
-  async #keepProgress(): Promise<void> {
-    this.#replay.checkCode(true);
-    await this.#recorder.flush();
+  /** Each append may bring a record that the code doesn't reach. */
+  async #flushAtEnd(): Promise<void> {
+    for (this.#replay.checkCode(true); this.#recorder.hasQueued(); this.#replay.checkCode(true))
+      await this.#recorder.flushSome();
   }
 
   #perform<T>(begin: () => Operation, signal?: AbortSignal): Promise<T> {
@@ -145,13 +155,14 @@ export class Run implements Context {
   }
 
   #ask<T>(question: () => T): T | undefined {
+    const caller = (this.#replay.caller = runningStepOf(this));
     try {
-      this.#replay.inStep = isInStepOf(this);
-      return this.#end ? undefined : question();
+      if (!this.#end) return question();
     } catch (failure) {
       this.#fail(failure);
-      return undefined;
     }
+    caller?.spoil();
+    return undefined;
   }
 
   #abort(operation: Operation, reason: unknown): void {
@@ -181,13 +192,18 @@ export class Run implements Context {
 
   async #runBody(body: () => unknown): Promise<void> {
     try {
-      const value = await body();
-      this.#end ??= { result: { value } };
+      this.#conclude({ value: await body() });
     } catch (failure) {
       const result = recordedForm(failure);
-      this.#end ??= result ? { result } : { failure };
+      if (result) this.#conclude(result);
+      else this.#end ??= { failure };
     }
     this.#wake();
+  }
+
+  #conclude(result: Content): void {
+    if (this.#replay.gaveCancel) this.#heldResult = result;
+    else this.#end ??= { result };
   }
 
   #fail(failure: unknown): void {
@@ -204,6 +220,7 @@ export class Run implements Context {
   /** Gives the workflow one outcome, or else starts what it needs. */
   readonly #advance = (): void => {
     this.#awake = this.#turnIsRecorded = false;
+    if (this.#heldResult && !this.#end && this.#replay.windDown()) this.#end = { result: this.#heldResult };
     if (this.#end) return this.#stop(this.#checked(this.#end));
     try {
       this.#begunBeforeTurn = this.#replay.begun;

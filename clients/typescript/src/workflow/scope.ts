@@ -2,9 +2,10 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { promiseHooks } from "node:v8";
 
+import type { Step } from "./steps.js";
+
 const WORKFLOW = Symbol("workflow");
-/** WORKFLOW, or the run whose step this is. */
-const scope = new AsyncLocalStorage<unknown>();
+const scope = new AsyncLocalStorage<typeof WORKFLOW | { run: object; step: Step } | undefined>();
 let hooked = false;
 let marking = false;
 
@@ -14,12 +15,13 @@ export function asWorkflow<T>(code: () => T): T {
   return scope.run(WORKFLOW, code);
 }
 
-export function asStepOf<T>(run: object, code: () => T): T {
-  return scope.run(run, code);
+export function asStepOf<T>(run: object, step: Step, code: () => T): T {
+  return scope.run({ run, step }, code);
 }
 
-export function isInStepOf(run: object): boolean {
-  return scope.getStore() === run;
+export function runningStepOf(run: object): Step | undefined {
+  const running = scope.getStore();
+  return running !== WORKFLOW && running?.run === run ? running.step : undefined;
 }
 
 export function outside<T>(code: () => T): T {

@@ -2,6 +2,7 @@
 import type { History } from "./history.js";
 import { earlier, type Position, positionOf } from "./position.js";
 import type { Recorder } from "./recorder.js";
+import type { Content } from "./values.js";
 
 /** Clocks that differ by less than this agree. */
 const CLOCK_SLACK_MS = 2000;
@@ -30,9 +31,9 @@ export class Timer {
     this.#history = recorder.history;
   }
 
-  start(ms: number, inStep: boolean): void {
+  start(ms: number, origin: Content): void {
     this.#ownEnd = Date.now() + Math.ceil(ms);
-    this.#recorder.put(this.id, { value: this.#ownEnd, ms: Math.ceil(ms), in_step: inStep });
+    this.#recorder.put(this.id, { value: this.#ownEnd, ms: Math.ceil(ms), ...origin });
   }
 
   position(): Position | undefined {

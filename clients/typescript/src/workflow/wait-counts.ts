@@ -6,8 +6,9 @@ import type { CodeCheck } from "./code-check.js";
 import { keyOf } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
-import { count, type Operation, Send, Step, Wait } from "./operations.js";
+import { count, type Operation, Send, Wait } from "./operations.js";
 import type { Recorder } from "./recorder.js";
+import { Step } from "./steps.js";
 import type { Content } from "./values.js";
 
 export class WaitCounts {

@@ -12,19 +12,23 @@ from types import FrameType
 from typing import Any, TypeVar, cast, overload
 
 from ..errors import MetalogError
-from ._ending import end_round
+from ._branches import is_called_by_task_group
+from ._ending import end_round, flush_at_end
 from ._errors import HistoryMismatch, recorded_form, value_of
 from ._io import AsyncIo
-from ._operations import Operation, Sleep, Step
+from ._operations import Operation, Recorded, Sleep
 from ._recorder import Recorder
 from ._replay import Replay
+from ._steps import Step
 from ._turns import Turns
 from ._unwinding import Refusals
 from ._values import Content
 
 T = TypeVar("T")
 
-_in_step_of: contextvars.ContextVar[object] = contextvars.ContextVar("metalog.in_step_of", default=None)
+_calling: contextvars.ContextVar[tuple[object, Step | None]] = contextvars.ContextVar(
+    "metalog.calling", default=(None, None)
+)
 
 
 class AsyncContext:
@@ -34,6 +38,12 @@ class AsyncContext:
         self.id = id
         self._run = run
 
+    @property
+    def cancelled(self) -> bool:
+        """Whether the workflow has been given its cancel. A branch that wasn't awaiting the context just
+        then, such as a worker at its queue, learns of it only here."""
+        return self._run.knows_of_cancel()
+
     @overload
     async def step(
         self,
@@ -42,21 +52,35 @@ class AsyncContext:
         *,
         retries: int | None = ...,
         attempts: int | None = ...,
+        cancellable: bool = ...,
     ) -> T: ...
     @overload
     async def step(
-        self, name: str, fn: Callable[[str], T], *, retries: int | None = ..., attempts: int | None = ...
+        self,
+        name: str,
+        fn: Callable[[str], T],
+        *,
+        retries: int | None = ...,
+        attempts: int | None = ...,
+        cancellable: bool = ...,
     ) -> T: ...
     async def step(
-        self, name: str, fn: Callable[[str], Any], *, retries: int | None = None, attempts: int | None = None
+        self,
+        name: str,
+        fn: Callable[[str], Any],
+        *,
+        retries: int | None = None,
+        attempts: int | None = None,
+        cancellable: bool = True,
     ) -> Any:
         """Gives the recorded result of `name`. If there is none, it calls `fn(key)` and records that.
 
         `fn` may run more than once, even at the same time. Give `key` to whatever it calls, as an
         idempotency key. Exceptions other than TerminalError are retried, and then end this run unrecorded.
-        With `attempts`, so many of them in all runs together become a TerminalError.
+        With `attempts`, so many of them in all runs together become a TerminalError. A cancel doesn't
+        stop a step that handles an error, or one that isn't `cancellable`.
         """
-        return await self._run.perform(lambda replay: replay.step(name, fn, retries, attempts))
+        return await self._run.perform(lambda replay: replay.step(name, fn, retries, attempts, cancellable))
 
     async def wait_for(self, event: str, *, timeout: float | None = None) -> Any:
         """The value of the next signal named `event`, which may have come already. Or WaitTimeout."""
@@ -103,11 +127,11 @@ class _Answer:
 class _Outcome(asyncio.Future[Content]):
     """Reports its cancelling at once. A callback would come after the task that cancelled it has gone on."""
 
-    on_cancel: Callable[[], None]
+    on_cancel: Callable[[], bool]  # False if its task is to go on waiting.
 
     def cancel(self, msg: Any = None) -> bool:
-        if not self.done():
-            self.on_cancel()
+        if not self.done() and not self.on_cancel():
+            return True
         return super().cancel(msg)
 
 
@@ -130,12 +154,16 @@ class AsyncRun:
         self._ended = False
         self._ending: asyncio.Future[None] = self._loop.create_future()
         self._result: Content | None = None
+        self._held_result: Content | None = None  # While other branches compensate.
+        self._spared: set[asyncio.Task[Any] | None] = (
+            set()
+        )  # Their group's cancelling awaits their next wait.
         self._failure: BaseException | None = None
         self._refusals = Refusals()
 
     async def complete(self, body: Callable[[AsyncContext], Any]) -> None:
         """Afterwards the history has ended, or the workflow is suspended. None of the run's tasks is left."""
-        main = self._loop.create_task(self._run_body(body), context=self._turns.inside())
+        main = self._spawn(self._run_body(body), self._turns.inside())
         self._tasks.add(main)
         self._wake()
         try:
@@ -153,33 +181,59 @@ class AsyncRun:
             await self._stop()
             self._refusals.close()
 
+    def knows_of_cancel(self) -> bool:
+        return self._replay.knows_of_cancel
+
     def ask(self, question: Callable[[Replay], T]) -> T:
+        run, step = _calling.get()
+        caller = step if run is self else None
         if not self._ended:
             try:
-                self._replay.in_step = _in_step_of.get() is self
+                self._replay.caller = caller
+                self._replay.is_in_handler = self._turns.branches.is_in_handler()
+                self._replay.is_queued = self._turns.branches.is_queued()
                 return question(self._replay)
             except Exception as failure:
                 self._end(failure)
+        if caller:
+            caller.spoil()
         ended = asyncio.CancelledError(f"this run of {self._recorder.history.tag} has ended")
         self._refusals.refuse(ended, asyncio.current_task(), _is_users_frame)
 
     async def perform(self, begin: Callable[[Replay], Operation]) -> Any:
         operation = self.ask(begin)
         outcome = self._outcomes[operation] = _Outcome(loop=self._loop)
-        outcome.on_cancel = lambda: self._cancel(operation)
-        if task := asyncio.current_task():
+        task = asyncio.current_task()
+        outcome.on_cancel = lambda: self._cancel(operation, task)
+        if task:
             self._tasks.add(task)
+            if task in self._spared and task.cancelling() and not isinstance(operation, Recorded):
+                outcome.cancel()
         self._wake()
-        return value_of(await outcome)
+        content = await outcome
+        if "cancelled" in content:
+            self._turns.branches.note_told()
+        return value_of(content)
 
     async def _run_body(self, body: Callable[[AsyncContext], Any]) -> None:
         try:
             value = await self._io.resolve(body(AsyncContext(self, self._recorder.history.tag)))
         except BaseException as error:
             result = recorded_form(error)
-            self._end(None if result else error, result)
+            if not result:
+                return self._end(error)
         else:
-            self._end(None, {"value": value})
+            result = {"value": value}
+        if self._replay.gave_cancel:
+            self._held_result = result
+        else:
+            self._end(None, result)
+
+    def _spawn(
+        self, work: Coroutine[Any, Any, None], variables: contextvars.Context | None = None
+    ) -> asyncio.Task[None]:
+        """The loop's task factory may be eager, and would run the task before the run is ready for it."""
+        return asyncio.Task(work, loop=self._loop, context=variables)  # type: ignore[call-arg]
 
     def _end(self, failure: BaseException | None, result: Content | None = None) -> None:
         if not self._ended:
@@ -195,7 +249,11 @@ class AsyncRun:
             if not self._ending.done():
                 self._ending.set_result(None)
 
-    def _cancel(self, operation: Operation) -> None:
+    def _cancel(self, operation: Operation, task: asyncio.Task[Any] | None) -> bool:
+        may_spare = self._replay.gave_cancel and not self._ended and is_called_by_task_group()
+        if may_spare and self._replay.spares_from_group(operation):
+            self._spared.add(task)
+            return False
         del self._outcomes[operation]
         self._replay.drop(operation)
         if step := self._steps.pop(operation, None):
@@ -204,6 +262,7 @@ class AsyncRun:
             problem = "was cancelled by something that the history doesn't record, such as asyncio's timeout"
             advice = "race it against context.sleep, or give the wait a timeout"
             self._end(RuntimeError(f"an operation of {self._recorder.history.tag} {problem}: {advice}"))
+        return True
 
     def _wake(self) -> None:
         if not self._awake:
@@ -217,7 +276,8 @@ class AsyncRun:
                 self._end(None)
             if self._ended:
                 return
-            self._start_work(at_rest)
+            if at_rest or self._turns.is_polling():
+                self._start_work(at_rest)
         except Exception as failure:
             return self._end(failure)
         self._awake = False
@@ -225,22 +285,30 @@ class AsyncRun:
             self._wake()
 
     def _take_turns(self) -> bool:
-        at_rest = self._turns.take()
-        self._turn_is_recorded = True
-        while not self._ended and (ended := self._replay.next()):
-            operation, content = ended
-            self._outcomes.pop(operation).set_result(content)
-            at_rest = self._turns.take()
-        self._turn_is_recorded = False
+        """A long turn goes on in the loop's next round, and gets no further outcome meanwhile."""
+        while (at_rest := self._turns.take()) or self._turns.is_polling():
+            if self._held_result and self._replay.wind_down():
+                self._end(None, self._held_result)
+            gave_cancel = self._replay.gave_cancel
+            ended = None if self._ended else self._replay.next()
+            if self._replay.gave_cancel and not gave_cancel:
+                self._turns.branches.note_queued()
+            self._turn_is_recorded = ended is not None
+            if not ended:
+                break
+            self._outcomes.pop(ended[0]).set_result(ended[1])
         return at_rest
 
     def _start_work(self, at_rest: bool) -> None:
-        self._replay.check_code()
+        try:
+            self._replay.check_code()
+        except HistoryMismatch:
+            if at_rest or self._turns.seems_endless():
+                raise
+            return  # It may yet get there.
         for step in self._replay.steps_to_call():
-            step.variables.run(_in_step_of.set, self)
-            self._steps[step] = self._loop.create_task(
-                self._call(step), context=Turns.outside(step.variables)
-            )
+            step.variables.run(_calling.set, (self, step))
+            self._steps[step] = self._spawn(self._call(step), Turns.outside(step.variables))
             self._tasks.add(self._steps[step])
         if self._alarm:
             self._alarm.cancel()
@@ -252,13 +320,13 @@ class AsyncRun:
             return
         # An append brings any news, so the run follows its tag only while it has nothing to write.
         if self._recorder.has_queued():
-            self._writer = self._loop.create_task(self._write(self._recorder.flush_some))
+            self._writer = self._spawn(self._write(self._recorder.flush_some))
         elif at_rest and (suspension := self._replay.suspension(alarm)) is not None:
             suspend = partial(self._suspend, suspension, self._recorder.history.last, self._replay.begun)
-            self._writer = self._loop.create_task(self._write(suspend))
+            self._writer = self._spawn(self._write(suspend))
         elif self._replay.is_waiting() and (not self._reader or self._reader.done()):
             self._tasks -= {self._reader}
-            self._reader = self._loop.create_task(self._attend(self._recorder.follow))
+            self._reader = self._spawn(self._attend(self._recorder.follow))
             self._tasks.add(self._reader)
 
     async def _suspend(self, suspension: Content, last: int, begun: int) -> None:
@@ -307,8 +375,7 @@ class AsyncRun:
     async def _flush(self) -> None:
         if self._writer:
             await self._writer
-        self._replay.check_code(at_end=True)
-        await self._recorder.flush()
+        await flush_at_end(self._recorder, self._replay)
 
     async def _keep_progress(self) -> None:
         """Records the steps that had finished, so that the next run needn't call them again."""

@@ -1,15 +1,17 @@
 """One run of a workflow with a blocking client, which does one operation at a time."""
 
+import sys
 import time
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
-from ._ending import end_round
+from ._ending import end_round, flush_at_end
 from ._errors import recorded_form, value_of
 from ._io import BlockingIo, complete
-from ._operations import Operation, Step
+from ._operations import Operation
 from ._recorder import Recorder
 from ._replay import Replay
+from ._steps import Step
 from ._unwinding import Refusals
 from ._values import Content
 
@@ -23,11 +25,23 @@ class Context:
         self.id = id
         self._run = run
 
+    @property
+    def cancelled(self) -> bool:
+        return self._run.knows_of_cancel()
+
     def step(
-        self, name: str, fn: Callable[[str], T], *, retries: int | None = None, attempts: int | None = None
+        self,
+        name: str,
+        fn: Callable[[str], T],
+        *,
+        retries: int | None = None,
+        attempts: int | None = None,
+        cancellable: bool = True,
     ) -> T:
         """Gives the recorded result of `name`, or records `fn(key)`. `fn` may run more than once."""
-        return cast(T, self._run.perform(lambda replay: replay.step(name, fn, retries, attempts)))
+        return cast(
+            T, self._run.perform(lambda replay: replay.step(name, fn, retries, attempts, cancellable))
+        )
 
     def wait_for(self, event: str, *, timeout: float | None = None) -> Any:
         return self._run.perform(lambda replay: replay.wait(event, timeout))
@@ -59,7 +73,8 @@ class BlockingRun:
         self._recorder = recorder
         self._replay = Replay(recorder)
         self._outcomes: dict[Operation, Content] = {}
-        self._steps_under_way = 0
+        self._under_way: list[Step] = []
+        self._outer_exception = sys.exception()
         self._failure: BaseException | None = None
         self._suspended = False
         self._ended = False
@@ -82,9 +97,11 @@ class BlockingRun:
         if self._failure:
             raise self._failure
         if result and not self._suspended:
-            self._replay.check_code(at_end=True)
-            complete(self._recorder.flush())
+            complete(flush_at_end(self._recorder, self._replay))
             complete(end_round(self._recorder, result, self._replay.knows_of_cancel))
+
+    def knows_of_cancel(self) -> bool:
+        return self._replay.knows_of_cancel
 
     def perform(self, begin: Callable[[Replay], Operation]) -> Any:
         return value_of(self.ask(lambda replay: self._outcome_of(begin(replay))))
@@ -98,12 +115,15 @@ class BlockingRun:
                 _Ended(), self, lambda frame: frame.f_code is not BlockingRun.complete.__code__
             )
         try:
-            self._replay.in_step = self._steps_under_way > 0
+            self._replay.caller = self._under_way[-1] if self._under_way else None
+            self._replay.is_in_handler = sys.exception() not in (None, self._outer_exception)
             return question(self._replay)
         except _Ended:
             raise
         except Exception as failure:
             self._failure = self._failure or failure
+            if self._under_way:
+                self._under_way[-1].spoil()
             raise _Ended from None
         except BaseException as failure:
             self._failure = self._failure or failure
@@ -120,13 +140,13 @@ class BlockingRun:
             return
         if self._recorder.history.has_ended:
             raise _Ended
-        if not self._steps_under_way:  # Otherwise the workflow can't follow a twin that has gone on.
+        if not self._under_way:  # Otherwise the workflow can't follow a twin that has gone on.
             self._replay.check_code()
         for step in self._replay.steps_to_call():
             self._call(step)
         alarm = self._replay.poll_timers()
         if self._recorder.has_queued():
-            complete(self._recorder.flush())
+            complete(self._recorder.flush_some())
         elif (suspension := self._replay.suspension(alarm)) is not None:
             self._suspended = complete(self._recorder.suspend(suspension, self._recorder.history.last))
             if self._suspended:
@@ -135,10 +155,10 @@ class BlockingRun:
             complete(self._recorder.follow(alarm - time.monotonic()))
 
     def _call(self, step: Step) -> None:
-        self._steps_under_way += 1
+        self._under_way.append(step)
         try:
             complete(step.perform(self._io))
         finally:
-            self._steps_under_way -= 1
+            self._under_way.pop()
         if self._failure:
             raise _Ended

@@ -7,10 +7,11 @@ from ._entries import START
 from ._errors import TerminalError
 from ._history import History
 from ._io import Io
-from ._operations import Operation, Step
+from ._operations import Operation
 from ._parents import CHILD_PREFIX
 from ._recorder import Recorder
 from ._starting import append_start, start_records
+from ._steps import Step
 from ._timer import Position, position_of
 from ._values import Content
 

@@ -30,9 +30,6 @@ class CodeCheck:
         """The workflow begins the operation that has this record, or may get it."""
         self._reached[tag or self._history.tag, id] = self._turn
 
-    def has_reached(self, id: str) -> bool:
-        return (self._history.tag, id) in self._reached
-
     def give(self, seq: int) -> None:
         """The workflow's own code, and no step's function, is given an outcome at this position."""
         self.horizon = max(self.horizon, seq)
@@ -67,11 +64,16 @@ class CodeCheck:
         """The record goes with the run's next. By itself it would bind a workflow that the new code has done
         nothing to, and that old code may yet take further."""
         if id not in self._patches:
-            was_passed = any(map(self._shows_progress, self._past_horizon()))
-            self._patches[id] = self._history.get(id) is not None or not was_passed
+            # Old code ignores the record, and may have taken its own path since.
+            is_possible = self._history.get(id) is not None or not self.was_passed()
+            self._patches[id] = is_possible and self._recorder.beliefs.hold(id)
             if self._patches[id]:
                 self._recorder.put_with_next(id)
         return self._patches[id]
+
+    def was_passed(self) -> bool:
+        """Whether an earlier run has gone on from this point."""
+        return any(map(self._shows_progress, self._past_horizon()))
 
     def _unreached_before_idling(self, has_work: Callable[[], bool]) -> Entry | None:
         """This also catches older releases' records: a run had nothing to do here, and this one has."""

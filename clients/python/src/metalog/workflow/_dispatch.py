@@ -4,7 +4,9 @@ import time
 
 
 class Dispatch:
-    def __init__(self, log_time: float, timeout_ms: float) -> None:
+    def __init__(self, log_time: float, timeout_ms: float, overlap_ms: float) -> None:
+        self._timeout_ms = timeout_ms
+        self._overlap_ms = overlap_ms
         self._log_time = log_time
         self._began = time.monotonic()
         # Past the call's timeout the cluster would start a twin. Half is left for the steps under way.
@@ -14,6 +16,12 @@ class Dispatch:
     def estimate(self, log_time: float) -> float:
         """The monotonic time at which the dispatcher expects the log to reach this time."""
         return self._began + (log_time - self._log_time) / 1000
+
+    def may_overlap(self, since: float) -> bool:
+        """Whether an earlier call may still be running. A step that hangs would renew that for ever, so it
+        holds only for two timeouts after this time of the log."""
+        elapsed_ms = (time.monotonic() - self._began) * 1000
+        return elapsed_ms < min(self._overlap_ms, since + 2 * self._timeout_ms - self._log_time)
 
     def is_late(self) -> bool:
         return time.monotonic() >= self._late_at

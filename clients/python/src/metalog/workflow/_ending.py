@@ -8,7 +8,16 @@ from ._entries import NEWEST_FORMAT
 from ._errors import as_childs, as_own
 from ._parents import parent_of
 from ._recorder import Recorder
+from ._replay import Replay
 from ._values import Content, encode
+
+
+async def flush_at_end(recorder: Recorder, replay: Replay) -> None:
+    """Each append may bring a record that the code doesn't reach."""
+    replay.check_code(at_end=True)
+    while recorder.has_queued():
+        await recorder.flush_some()
+        replay.check_code(at_end=True)
 
 
 async def end_round(recorder: Recorder, result: Content, knows_of_cancel: bool) -> None:

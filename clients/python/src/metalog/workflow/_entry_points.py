@@ -140,6 +140,8 @@ async def _cancel(io: Io, workflow: str, reason: str) -> bool:
     recorder = Recorder(io, workflow)
     if not await recorder.open_if_kept() or recorder.history.get("result"):
         return False
+    if recorder.history.start.get("was_cancelled"):
+        return True
     data = encode({"workflow_format": FORMAT} | ({"reason": reason} if reason else {}))
     try:
         return await _append_note(io, workflow, CANCEL, data)

@@ -2,12 +2,16 @@
 
 import contextlib
 from collections.abc import Iterator
+from types import MemberDescriptorType
 from typing import Any
 
 from ._values import Content, encode
 
 # An error's attributes are extras. One that is large must not make the error too large to record.
 _MAX_FIELD_BYTES = 16 << 10
+_MAX_MESSAGE_CHARACTERS = 128 << 10
+_SDK_NAMES = ("WaitTimeout", "Cancelled", "ChildCancelled")
+_USERS_MARK = "~"  # Before the name of a user's class that is called like one of those.
 
 
 class TerminalError(Exception):
@@ -41,13 +45,20 @@ def recorded_form(error: BaseException) -> Content | None:
     classes = [cls for cls in type(error).__mro__ if any(map(_is_root, cls.__mro__))]
     if not classes:
         return None
-    content: Content = {"error": str(error)}
-    if names := list(dict.fromkeys(cls.__name__ for cls in classes if not _is_root(cls))):
-        content |= {"classes": names, "module": type(error).__module__}
-    extras = vars(error) | ({} if error.args == (str(error),) else {"args": error.args})
+    content: Content = {"error": str(error)[:_MAX_MESSAGE_CHARACTERS]}
+    if names := list(dict.fromkeys(_name_of(cls) for cls in classes if not _is_root(cls))):
+        # Earlier releases look for the bare name. Only `Cancelled` would mislead them.
+        bare = [it for it in _SDK_NAMES if _USERS_MARK + it in names and it != Cancelled.__name__]
+        content |= {"classes": names + bare, "module": type(error).__module__}
+    extras = {name: getattr(error, name) for name in _slots_of(type(error)) if hasattr(error, name)}
+    extras |= vars(error) | ({} if error.args == (str(error),) else {"args": error.args})
     if fields := {name: value for name, value in extras.items() if _fits(value)}:
         content["fields"] = fields
     return content
+
+
+def has_sdks_class(outcome: Content) -> bool:
+    return any(name in _SDK_NAMES for name in outcome.get("classes", ()))
 
 
 def as_childs(outcome: Content) -> Content:
@@ -69,21 +80,35 @@ def value_of(content: Content) -> Any:
         return content.get("value")
     message, fields = content["error"], dict(content.get("fields", {}))
     arguments = fields.pop("args", None)
-    bases = _classes_of(content.get("classes", []), content.get("module"))
+    bases = _classes_of(content)
     arguments = tuple(arguments) if isinstance(arguments, list) else (message,)
     error = _make(bases[0], arguments, fields)
     # A class may make its message from an attribute that couldn't be recorded.
     if len(bases) > 1 or _message_of(error) != message:
         members = {"_stands_in": True, "__module__": bases[0].__module__, "__str__": lambda _: message}
-        error = _make(type(bases[0].__name__, tuple(bases), members), arguments, fields)
+        try:
+            stand_in = type(bases[0].__name__, tuple(bases), members)
+        except TypeError:  # Two classes with slots can't be joined.
+            stand_in = type(bases[-1].__name__, (bases[-1],), members)
+        error = _make(stand_in, arguments, fields)
     raise error
 
 
 def _make(cls: type[Exception], arguments: tuple[Any, ...], fields: Content) -> Exception:
     error = cls.__new__(cls)  # A subclass's constructor may take anything.
     Exception.__init__(error, *arguments)
-    vars(error).update(fields)
+    slots = _slots_of(cls)
+    for name, value in fields.items():
+        if name in slots:
+            object.__setattr__(error, name, value)
+        else:
+            vars(error)[name] = value
     return error
+
+
+def _slots_of(cls: type) -> list[str]:
+    members = (it for base in cls.__mro__ if "__slots__" in vars(base) for it in vars(base).items())
+    return [name for name, member in members if isinstance(member, MemberDescriptorType)]
 
 
 def _message_of(error: Exception) -> str | None:
@@ -100,7 +125,22 @@ def _fits(value: Any) -> bool:
 
 def _is_root(cls: type) -> bool:
     """A process may hold several copies of the SDK, each with a TerminalError of its own."""
-    return cls.__name__ == "TerminalError" and ".workflow._" in cls.__module__
+    return cls.__name__ == "TerminalError" and _is_sdks(cls.__module__)
+
+
+def _is_sdks(module: str) -> bool:
+    return ".workflow._" in module
+
+
+def _name_of(cls: type) -> str:
+    clashes = cls.__name__ in _SDK_NAMES and not _is_sdks(cls.__module__)
+    return _USERS_MARK * clashes + cls.__name__
+
+
+def _has_bare_names(content: Content) -> bool:
+    """Earlier releases recorded users' classes without the mark, and gave them the SDK's errors too."""
+    is_sdks = "cancelled" in content or "own" in content or _is_sdks(content.get("module", ""))
+    return "by_bare_name" in content or (not is_sdks and ("in_step" in content or "module" in content))
 
 
 def _family(cls: type[Exception]) -> Iterator[type[Exception]]:
@@ -110,14 +150,15 @@ def _family(cls: type[Exception]) -> Iterator[type[Exception]]:
             yield from _family(child)
 
 
-def _classes_of(names: list[str], module: str | None) -> list[type[Exception]]:
+def _classes_of(content: Content) -> list[type[Exception]]:
     """The nearest of the named classes that this process has. Several may have the name, as when a class is
     defined in a function, and any of them must catch the error."""
     roots = [cls for cls in Exception.__subclasses__() if _is_root(cls)]
     known = [cls for root in roots for cls in _family(root)]
     found: list[type[Exception]] = []
-    for name in names:
-        if found := [cls for cls in known if cls.__name__ == name]:
+    names, module, is_bare = content.get("classes", []), content.get("module"), _has_bare_names(content)
+    for name in (it for it in names if _USERS_MARK + it not in names):
+        if found := [cls for cls in known if _name_of(cls) == name or (is_bare and cls.__name__ == name)]:
             found = [cls for cls in found if cls.__module__ == module] or found
             break
     wanted = dict.fromkeys([*(found or roots), TerminalError])

@@ -12,8 +12,8 @@ from ._dispatch import Dispatch
 from ._entries import log
 from ._io import Io
 from ._recorder import Recorder
-from ._rounds import Workflow, run_rounds
-from ._values import decode
+from ._rounds import Workflow, check_served_name, run_rounds
+from ._values import Content, decode
 
 MAX_BODY_BYTES = 16 << 10
 _MAX_CACHED_PREFIXES = 1024
@@ -50,7 +50,7 @@ class Functions:
             return Answer(405, "this URL is for a Metalog cluster's calls, which are POST")
         if len(body) > MAX_BODY_BYTES:
             return Answer(413, f"a call has at most {MAX_BODY_BYTES} bytes")
-        match _content_of(body):
+        match call := _content_of(body):
             case {
                 "id": str(id),
                 "prefix": str(prefix),
@@ -68,7 +68,9 @@ class Functions:
                 return Answer(
                     401, "the signature is not that of the cluster which this function's client uses"
                 )
-            return await self._run(io, id, workflow, Dispatch(log_time, timeout_ms))
+            # An earlier release of the cluster doesn't say, and then any call may overlap.
+            dispatch = Dispatch(log_time, timeout_ms, call.get("overlap_ms", timeout_ms))
+            return await self._run(io, id, workflow, dispatch)
         except Exception as error:
             log.exception("a run of %r failed", id)
             return Answer(500, _describe(error))
@@ -91,15 +93,16 @@ class Functions:
         recorder = Recorder(io, id, dispatch=dispatch)
         if not await recorder.open_if_kept():
             return Answer(410, f"the history of {id} is gone")
+        check_served_name(recorder.history, workflow)
         await run_rounds(io, recorder, workflow)
         return Answer(200)
 
 
-def _content_of(body: bytes) -> object:
+def _content_of(body: bytes) -> Content:
     try:
         return decode(body)
     except ValueError:
-        return None
+        return {}
 
 
 def _is_tag(text: str) -> bool:

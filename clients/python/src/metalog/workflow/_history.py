@@ -39,6 +39,7 @@ class History:
         self.cancel: Entry | None = None
         self.suspension: Entry | None = None  # The last.
         self.has_ended = False
+        self.has_patch = False
         # Erasing another workflow takes the IDs of what this one has sent it, and leaves their order.
         self.tombstones: dict[str, list[Entry]] = {}  # By their home tag.
         self.lost_children: dict[str | None, int] = {}  # With the number of the note that says so.
@@ -56,8 +57,8 @@ class History:
         self.round: int = carried.get("round", 0)
         self._prefix = f"{self.round}/" if self.round else ""
         self.round_field = f"round_{self.round}"  # It marks the signals that this round sends.
-        self._began = checkpoint.seq if checkpoint else 0
-        self._covers: int = carried.get("covers", self._began - 1)
+        self.began = checkpoint.seq if checkpoint else 0  # Its checkpoint's number.
+        self._covers: int = carried.get("covers", self.began - 1)
         # It needs no earlier record.
         self.first: int = carried.get("backlog", {}).get("first") or min(
             carried.get("untaken", ()), default=self._covers + 1
@@ -84,7 +85,7 @@ class History:
             return entry
         if entry.id == TOMBSTONE_ID:
             raise forgotten(self.tag)
-        if entry.seq <= self._began:
+        if entry.seq <= self.began:
             return entry
         if (checkpoint := entry.as_checkpoint(self.tag)) and checkpoint["round"] > self.round:
             return entry._replace(id="checkpoint")
@@ -105,7 +106,9 @@ class History:
     def checkpoint(self, state: Any, knows_of_cancel: bool) -> Content:
         """What begins the next round, but for the inbox, if it follows the last record."""
         content = {"value": state, "workflow_format": FORMAT, "round": self.round + 1}
-        if self.cancel and not knows_of_cancel:
+        if knows_of_cancel:
+            content["was_cancelled"] = True
+        elif self.cancel:
             content["cancel"] = {"seq": self.cancel.seq, "reason": self.cancel.text("reason") or ""}
         if self.get(START):
             content["started"] = True
@@ -142,10 +145,10 @@ class History:
 
     def add(self, entry: Entry) -> Entry:
         """Gives the entry as the history has it: a refusal, or a signal that has moved, stands in for it."""
-        if entry.seq > self._began:
+        if entry.seq > self.began:
             return self._add(entry)
         self._earlier.append(entry)
-        if entry.seq == self._began:
+        if entry.seq == self.began:
             self._resume()
         return entry
 
@@ -201,6 +204,8 @@ class History:
             self.has_ended = True
         elif id == CANCEL:
             self.cancel = self.cancel or entry
+        elif id.startswith("patch/"):
+            self.has_patch = True
         elif id.startswith("attempt/"):
             self.attempts.setdefault(id.split("/")[1], []).append(entry)
         elif id.startswith("workflow/lost/"):

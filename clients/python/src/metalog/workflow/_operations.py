@@ -1,34 +1,33 @@
 """The things that a workflow awaits. Each finds its end, and its outcome, in the history alone."""
 
-import contextvars
-import os
-from collections.abc import Callable
 from typing import Any
 
 from ._code_check import CodeCheck
 from ._entries import SIGNAL_PREFIX, Entry
-from ._errors import HistoryMismatch, WaitTimeout, as_childs, recorded_form
-from ._io import Io
+from ._errors import HistoryMismatch, WaitTimeout
 from ._recorder import Recorder
 from ._timer import Position, Timer, position_of
 from ._values import Content, decode, encode, same
-
-_DEFAULT_RETRIES = 3
-_MAX_FAILURE_CHARACTERS = 1000
-_FIRST_RETRY_SECONDS = 0.1
-_LONGEST_RETRY_SECONDS = 30
 
 
 class Operation:
     timer: Timer | None = None
     dropped = False
     cancellable = False  # Whether the workflow's cancel ends it.
-    in_step = False
+    within: str | None = None  # The step whose function began it.
 
     def __init__(self, recorder: Recorder, id: str) -> None:
         self.id = id
         self._recorder = recorder
         self._history = recorder.history
+
+    @property
+    def in_step(self) -> bool:
+        return self.within is not None
+
+    def origin(self) -> Content:
+        """The fields by which its record says what began it."""
+        return {"in_step": True, "within": self.within} if self.in_step else {"in_step": False}
 
     def begin(self, code: CodeCheck) -> None:
         """Names the records that it may have, and queues those that it begins with."""
@@ -62,76 +61,6 @@ class Recorded(Operation):
         entry = self._history.get(self.id, self.tag)
         assert entry
         return entry.content()
-
-
-class Step(Recorded):
-    def __init__(
-        self,
-        recorder: Recorder,
-        id: str,
-        fn: Callable[[str], Any],
-        retries: int | None,
-        attempts: int | None = None,
-    ) -> None:
-        if attempts is not None and (type(attempts) is not int or attempts < 1):
-            raise ValueError(f"`attempts` must be a whole number from 1 on, not {attempts!r}")
-        super().__init__(recorder, recorder.history.tag, id)
-        self.variables = contextvars.copy_context()
-        self.fields: Content = {}  # Its record has them beside the outcome.
-        self._fn = fn
-        self._retries = retries if retries is not None else attempts or _DEFAULT_RETRIES
-        self._attempts = attempts
-
-    def is_needed(self) -> bool:
-        return not (self.dropped or self._history.has_ended or self.position())
-
-    async def perform(self, io: Io) -> None:
-        """Calls the function until it gives an outcome, and queues that. A twin's outcome will do too."""
-        pause, retries = _FIRST_RETRY_SECONDS, self._retries
-        while self.is_needed():
-            # A twin may have called the function already, so only a record can say that it was cancelled.
-            if self.cancellable and self._history.cancel:
-                return self._put(self._history.cancellation())
-            try:
-                content: Content | None = self._final_failure() or {"value": await self._call(io)}
-            except Exception as error:
-                content = await self._outcome_of(error)
-                if not content and self.is_needed() and (retries <= 0 or self._run_is_late()):
-                    raise
-            if content:
-                return self._put(content)
-            if self.is_needed():
-                await io.sleep(pause)
-            retries, pause = retries - 1, min(2 * pause, _LONGEST_RETRY_SECONDS)
-
-    def _put(self, outcome: Content) -> None:
-        self._recorder.put(self.id, outcome | {"in_step": self.in_step} | self.fields)
-
-    async def _outcome_of(self, error: Exception) -> Content | None:
-        if content := recorded_form(error):
-            # A function that awaits another workflow's result may pass that one's cancel on.
-            return content if self._history.cancel else as_childs(content)
-        if self._attempts and self.is_needed():
-            id = f"attempt/{self._history.key_of(self.id)}/{os.urandom(8).hex()}"
-            cause = f"{type(error).__name__}: {error}"
-            await self._recorder.append_now(id, {"error": cause[:_MAX_FAILURE_CHARACTERS]})
-        return self._final_failure()
-
-    def _final_failure(self) -> Content | None:
-        if not self._attempts:
-            return None
-        failures = self._history.attempts.get(self._history.key_of(self.id), [])
-        if len(failures) < self._attempts:
-            return None
-        name, cause = self.id.removeprefix("step/"), failures[-1].text("error")
-        return {"error": f"the step '{name}' has used up its attempts ({self._attempts}): {cause}"}
-
-    def _run_is_late(self) -> bool:
-        """Then the dispatcher does the retrying. It would otherwise add a twin after each timeout."""
-        return self._recorder.dispatch is not None and self._recorder.dispatch.is_late()
-
-    async def _call(self, io: Io) -> Any:
-        return await io.resolve(self._fn(self._history.key_of(self.id)))
 
 
 class Send(Recorded):
@@ -177,7 +106,7 @@ class Sleep(Operation):
 
     def begin(self, code: CodeCheck) -> None:
         super().begin(code)
-        self.timer.start(self._seconds, self.in_step)
+        self.timer.start(self._seconds, self.origin())
 
     def position(self) -> Position | None:
         return self.timer.position()
@@ -198,7 +127,7 @@ class Wait(Operation):
         super().begin(code)
         code.reach(self.timer.id)
         if self._timeout is not None and not self._candidate() and not self._history.get(self.id):
-            self.timer.start(self._timeout, self.in_step)
+            self.timer.start(self._timeout, self.origin())
 
     def position(self) -> Position | None:
         event, expiry = self._candidate(), self.timer.position()

@@ -8,6 +8,7 @@ from .. import request, values
 from .._cursor import FOLLOW_WAIT_SECONDS, OUTAGE_PAUSE_SECONDS, Cursor
 from ..errors import Conflict, IdReused, MetalogError, Trimmed
 from ..values import Appended, Hold, Page
+from ._beliefs import Beliefs
 from ._checkpoints import find_checkpoint
 from ._dispatch import Dispatch
 from ._entries import (
@@ -29,6 +30,7 @@ from ._values import Content, encode
 _BATCH_BYTES = 512 << 10
 _NAME_BYTES = request.MAX_ID_BYTES + 2 * request.MAX_TAG_BYTES
 _TAGS_AT_ONCE = 256
+_CONFLICTS_UNDER_A_PATCH = 8
 
 
 class Recorder:
@@ -36,12 +38,14 @@ class Recorder:
 
     def __init__(self, io: Io, tag: str, hold: bool = True, dispatch: Dispatch | None = None) -> None:
         self.history = History(tag)
+        self.beliefs = Beliefs()
         self.dispatch = dispatch
         self._hold = hold
         self.io = io
         self._queued: dict[tuple[str, str], bytes] = {}
         self._riders: dict[str, bytes] = {}
         self._one_by_one: set[str] = set()  # The workflows that have refused a batch for one of its IDs.
+        self._conflicts = 0  # In a row.
         self._read_upto = 0
         self._last_read = 0
 
@@ -97,10 +101,22 @@ class Recorder:
         history = History(self.history.tag, await find_checkpoint(self.io, self.history.tag))
         if history.round <= self.history.round:
             return False
-        self.history, self._read_upto, self._last_read = history, history.first - 1, 0
+        self.beliefs = Beliefs()
+        self._begin_with(history)
+        return True
+
+    async def reopen(self) -> None:
+        """Reads the round afresh, for another replay."""
+        round, beliefs = self.history.round, self.beliefs
+        self._begin_with(History(self.history.tag))
+        await self.open()
+        if self.history.round == round:
+            self.beliefs = beliefs
+
+    def _begin_with(self, history: History) -> None:
+        self.history, self._read_upto, self._last_read = history, max(history.first - 1, 0), 0
         self._queued.clear()
         self._riders.clear()
-        return True
 
     async def hold_format_1(self) -> None:
         """Its input didn't hold the tag. The condition keeps this from following a twin's result."""
@@ -129,6 +145,7 @@ class Recorder:
         for seq, (id, data) in enumerate(batch.items(), appended.seq):
             self._add(entry := Entry(seq, history.tag, id, history.time, data))
         self.history = History(history.tag, entry, history.inbox)
+        self.beliefs = Beliefs()
         self._riders.clear()
 
     async def suspend(self, content: Content, last: int) -> bool:
@@ -185,7 +202,13 @@ class Recorder:
         batches = self._batches()
         if len(batches) == 1 and self.history.tag in batches:
             if await self.extend(batches[self.history.tag]):
+                self._conflicts = 0
                 return
+            # A twin may have taken the other path, so the run must check its code again.
+            if (self._riders or self.history.has_patch) and self._conflicts < _CONFLICTS_UNDER_A_PATCH:
+                self._conflicts += 1
+                return
+            self._conflicts = 0
             batches = self._batches()
         if not batches:
             return

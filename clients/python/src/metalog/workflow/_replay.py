@@ -15,8 +15,11 @@ from typing import Any, TypeVar
 from .. import request
 from ._children import ChildResult, Start
 from ._code_check import CodeCheck
-from ._operations import Operation, Recorded, Send, Sleep, Step, Wait
+from ._errors import has_sdks_class
+from ._names import Names
+from ._operations import Operation, Recorded, Send, Sleep, Wait
 from ._recorder import Recorder
+from ._steps import Step
 from ._timer import Position, check_seconds, position_of
 from ._values import Content
 from ._wait_counts import WaitCounts
@@ -45,8 +48,16 @@ class Replay:
         self._code = CodeCheck(recorder)
         self._counts = WaitCounts(recorder, self._code)
         self._alone: Operation | None = None  # It began with nothing pending, and nothing has since.
-        self.in_step = False  # Whether a step's function begins the next operation.
-        self.knows_of_cancel = False  # Whether the workflow has been given it.
+        self._names = Names(self._history, self._code)
+        self.caller: Step | None = None  # The step whose function begins the next operation.
+        self.is_in_handler = False  # Whether code that handles an exception does.
+        self.is_queued = False  # Whether a branch does that was waiting for a lock at the cancel.
+        self._gave_error = False  # In this turn.
+        self.gave_cancel = False  # In this round.
+        # An earlier release gives the workflow a second cancel, if a trim has let one in.
+        self._was_cancelled = "was_cancelled" in self._history.start and (
+            not self._history.cancel or recorder.beliefs.hold("one cancel")
+        )
         self._stopped: set[Operation] = set()  # Pending, but only the cancel can end them.
         self._to_cancel: list[Operation] = []
 
@@ -54,10 +65,22 @@ class Replay:
     def begun(self) -> int:
         return self._begun
 
-    def step(self, name: str, fn: Callable[[str], Any], retries: int | None, attempts: int | None) -> Step:
+    @property
+    def knows_of_cancel(self) -> bool:
+        """Whether the workflow has been given it."""
+        return self.gave_cancel or self._was_cancelled
+
+    def step(
+        self,
+        name: str,
+        fn: Callable[[str], Any],
+        retries: int | None,
+        attempts: int | None,
+        cancellable: bool,
+    ) -> Step:
         step = Step(self._recorder, self._claim(f"step/{name}"), fn, retries, attempts)
-        self._uncalled.append(self._begin(step))
-        return step
+        step.compensates = not cancellable
+        return self._begin_step(step)
 
     def wait(self, event: str, timeout: float | None) -> Wait:
         self._refuse_inside_step("wait")
@@ -82,14 +105,14 @@ class Replay:
 
     def sleep(self, name: str, seconds: float) -> Sleep:
         check_seconds(seconds)
-        return self._begin(Sleep(self._recorder, self._claim(f"sleep/{name}"), seconds))
+        return self._begin_named(Sleep(self._recorder, self._claim(f"sleep/{name}"), seconds))
 
     def start(self, child: str, input: Any, awaited: bool) -> Start:
         request.by_id(child, "input")
         start = Start(self._recorder, child, input, awaited)
-        if self._code.has_reached(start.id):
+        if not self._names.is_free(start.id, self.caller):
             raise ValueError(f"{self._history.tag} starts {child} twice")
-        self._uncalled.append(self._begin(start))
+        self._begin_step(start)
         return start
 
     def child_result(self, child: str) -> ChildResult:
@@ -114,8 +137,30 @@ class Replay:
         self._pending.pop(operation, None)
         self._watched.pop(operation, None)
 
+    def is_compensation(self, operation: Operation) -> bool:
+        """Whether it is about to be given the cancel, or is work that has begun since."""
+        is_work = isinstance(operation, Recorded) and not operation.in_step
+        return self.gave_cancel and (is_work or operation in self._to_cancel)
+
+    def spares_from_group(self, operation: Operation) -> bool:
+        """A TaskGroup cancels all its tasks when the first passes the cancel on. Earlier releases let it."""
+        return self.is_compensation(operation) and self._code.patched("patch/$compensate in groups")
+
+    def wind_down(self) -> bool:
+        """The workflow has its result, so only compensations go on. True once none is left."""
+        for operation in [it for it in self._pending if not it.in_step and not self.is_compensation(it)]:
+            self.drop(operation)
+        return all(it.in_step for it in self._pending)
+
     def next(self) -> tuple[Operation, Content] | None:
         """The next outcome, if the history has it. Call it only when the workflow can go no further."""
+        ended = self._next()
+        self._gave_error = ended is not None and "error" in ended[1]
+        if ended and has_sdks_class(ended[1]) and not self._recorder.beliefs.hold("own classes"):
+            return ended[0], ended[1] | {"by_bare_name": True}
+        return ended
+
+    def _next(self) -> tuple[Operation, Content] | None:
         self._send()
         if self._to_cancel and (cancelled := self._next_to_cancel()):
             return cancelled
@@ -151,9 +196,10 @@ class Replay:
         steps, self._uncalled = [step for step in self._uncalled if step in self._pending], []
         if dispatch := self._recorder.dispatch:
             # A late run leaves new steps to the next. Each run calls some, however long its replay took.
-            if dispatch.has_called_steps and dispatch.is_late() and not self._history.cancel:
-                self._uncalled = [step for step in steps if not step.in_step]
-                return [step for step in steps if step.in_step]
+            if dispatch.has_called_steps and dispatch.is_late():
+                is_due = {step: step.in_step or step.is_cancelled() for step in steps}
+                self._uncalled = [step for step in steps if not is_due[step]]
+                return [step for step in steps if is_due[step]]
             dispatch.has_called_steps |= bool(steps)
         return steps
 
@@ -203,7 +249,7 @@ class Replay:
                 return None
             # The order in which branches begin differs between languages, and that of keys doesn't.
             self._to_cancel = sorted(pending, key=lambda it: self._history.key_of(it.id), reverse=True)
-            self.knows_of_cancel = True
+            self.gave_cancel = True
         while self._to_cancel:
             if (operation := self._to_cancel.pop()) in self._pending:
                 assert self._history.cancel
@@ -219,7 +265,7 @@ class Replay:
         return position > position_of(cancel)
 
     def _refuse_inside_step(self, what: str) -> None:
-        if self.in_step:
+        if self.caller:
             raise RuntimeError(
                 f"a step's function can't {what}, since a replay skips it: do that outside the step"
             )
@@ -227,14 +273,26 @@ class Replay:
     def _claim(self, id: str) -> str:
         tag = self._history.tag
         request.check_id(self._history.stored_id(id))  # What can't be recorded is refused before it is done.
-        if self._code.has_reached(id):
+        if not self._names.is_free(id, self.caller):
             raise ValueError(f"{tag} uses the name {id!r} twice: in a loop, put the index in the name")
         return id
 
+    def _begin_step(self, step: Step) -> Step:
+        step.caller = self.caller
+        step.was_queued = self.is_queued and not (step.compensates or self.is_in_handler)
+        step.compensates |= self._gave_error or self.is_in_handler
+        self._uncalled.append(self._begin_named(step))
+        return step
+
+    def _begin_named(self, operation: Begun) -> Begun:
+        if earlier := self._names.use(operation, self.caller):
+            self.drop(earlier)
+        return self._begin(operation)
+
     def _begin(self, operation: Begun) -> Begun:
         self._begun += 1
-        operation.in_step = self.in_step
-        operation.cancellable = not (self.in_step or self.knows_of_cancel)
+        operation.within = self.caller.id if self.caller else None
+        operation.cancellable = not (self.caller or self.knows_of_cancel)
         operation.begin(self._code)
         self._alone = None if self._pending else operation
         if self._alone:

@@ -7,8 +7,9 @@ from typing import Any
 from ..errors import Trimmed
 from ._async_run import AsyncRun
 from ._blocking_run import BlockingRun
-from ._entries import FORMAT
+from ._entries import FORMAT, START, SUSPEND_PREFIX
 from ._errors import HistoryMismatch
+from ._history import History
 from ._io import BlockingIo, Io
 from ._recorder import Recorder
 
@@ -25,6 +26,22 @@ async def open_or_begin(recorder: Recorder, name: str | None, input: Any) -> Non
     if (first := history.start.get("name", name)) != name:
         raise HistoryMismatch(f"{history.tag} belongs to the workflow {first!r}, not to {name!r}")
     await recorder.hold_format_1()
+
+
+def check_served_name(history: History, workflow: Workflow) -> None:
+    """A start may name the function. A name that `run` gave is only a label, and a workflow that has got
+    under way keeps its function. `ship_order` is the same as TypeScript's `shipOrder`."""
+    name, first, start = history.start.get("name"), history.get("input"), history.get(START)
+    if not (isinstance(name, str) and first and start) or (start.seq, start.time) != (
+        first.seq + 1,
+        first.time,
+    ):
+        return
+    if history.round or any(it.id.startswith(("step/", SUSPEND_PREFIX, "result")) for it in history.entries):
+        return
+    own = getattr(workflow, "__name__", "")
+    if own.isidentifier() and own.replace("_", "").lower() != name.replace("_", "").lower():
+        raise HistoryMismatch(f"{history.tag} belongs to the workflow {name!r}, not to {own!r}")
 
 
 async def run_rounds(io: Io, recorder: Recorder, workflow: Workflow) -> None:
@@ -47,6 +64,9 @@ async def run_rounds(io: Io, recorder: Recorder, workflow: Workflow) -> None:
                 BlockingRun(io, recorder).complete(body)
             else:
                 await AsyncRun(io, recorder).complete(body)
+        except HistoryMismatch as mismatch:
+            recorder.beliefs.revise(mismatch)
+            await recorder.reopen()
         except Trimmed:
             # A twin may have gone on, and released this round.
             if not await recorder.skip_to_checkpoint():

@@ -5,6 +5,7 @@ import time
 
 from ._entries import Entry
 from ._recorder import Recorder
+from ._values import Content
 
 # Where something ended: a record's number. A timer ends just before the first record that is past its time,
 # so it adds that time and its own record's number. Whatever ends with the record itself adds infinity.
@@ -36,10 +37,10 @@ class Timer:
         self._own_end: int | None = None
         self._end = math.inf  # By the wall clock of the run that started it.
 
-    def start(self, seconds: float, in_step: bool) -> None:
+    def start(self, seconds: float, origin: Content) -> None:
         ms = math.ceil(seconds * 1000)
         self._own_end = math.ceil(time.time() * 1000) + ms
-        self._recorder.put(self.id, {"value": self._own_end, "ms": ms, "in_step": in_step})
+        self._recorder.put(self.id, {"value": self._own_end, "ms": ms} | origin)
 
     def position(self) -> Position | None:
         start = self._history.get(self.id)

@@ -7,11 +7,17 @@ callbacks pass through. journal/workflow-replay.md has the alternatives.
 
 import asyncio
 import contextvars
+import sys
 from collections.abc import Callable
 from typing import Any
 
-# Code that polls with `sleep(0)` never comes to rest.
+from ._branches import Branches
+
+# Other callbacks of the loop get to run after so many rounds.
 _MAX_ROUNDS = 1000
+# Code that polls never comes to rest. That shows at once if it only yields, as with `sleep(0)`.
+_TAKES_UNTIL_POLLING = 100
+_TAKES_UNTIL_ENDLESS = 1000
 
 _turns: contextvars.ContextVar["Turns | None"] = contextvars.ContextVar("metalog.turns", default=None)
 # On a loop whose `call_soon` is wrapped. Each copy of the SDK wraps it for itself.
@@ -25,6 +31,9 @@ class Turns:
         self._loop = asyncio.get_running_loop()
         self._wake: Callable[[], None] | None = wake
         self._queue: list[_Callback] = []
+        self._restless_takes = 0
+        self._only_yielded = False
+        self.branches = Branches()
         if not hasattr(self._loop, _MARK):
             self._loop.call_soon = _routed(self._loop)  # type: ignore[assignment]
             setattr(self._loop, _MARK, True)
@@ -42,13 +51,22 @@ class Turns:
 
     def take(self) -> bool:
         """Runs the tasks until all of them wait, and says if they do. No task may be running."""
-        rounds = 0
+        rounds, self._only_yielded, self.branches.outer_exception = 0, True, sys.exception()
         while self._queue and rounds < _MAX_ROUNDS:
             rounds += 1
             queue, self._queue = self._queue, []
             for callback in queue:
+                self._only_yielded &= not callback[-1]
                 self._call(*callback)
+        self._restless_takes = self._restless_takes + 1 if self._queue else 0
         return not self._queue
+
+    def is_polling(self) -> bool:
+        """Whether the tasks seem to spin until an operation ends, and not just to take a long turn."""
+        return self._only_yielded or self._restless_takes >= _TAKES_UNTIL_POLLING
+
+    def seems_endless(self) -> bool:
+        return self._restless_takes >= _TAKES_UNTIL_ENDLESS
 
     def close(self) -> None:
         """From now on the loop runs the tasks."""
@@ -81,6 +99,9 @@ def _routed(loop: asyncio.AbstractEventLoop) -> Callable[..., asyncio.Handle]:
         turns = _turns.get() if context is None else context.get(_turns)
         if turns is None or turns._wake is None:
             return loops_own(callback, *arguments, context=context)
+        # Only a task's first step, or a yield, has no arguments.
+        if not arguments and isinstance(task := getattr(callback, "__self__", None), asyncio.Task):
+            turns.branches.add(task)
         variables = contextvars.copy_context() if context is None else context
         handle = asyncio.Handle(callback, arguments, loop, variables)
         turns._queue.append((handle, variables, callback, arguments))

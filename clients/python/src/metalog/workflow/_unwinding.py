@@ -1,7 +1,9 @@
 """A run that has ended refuses each further operation, and a loop with a bare `except` would ask for ever."""
 
 import sys
+import weakref
 from collections.abc import Callable
+from functools import partial
 from types import FrameType
 from typing import Any, NoReturn
 
@@ -20,18 +22,26 @@ class Refusals:
         a trace function can do."""
         self._counts[asker] = self._counts.get(asker, 0) + 1
         if self._counts[asker] > _MAX_REFUSALS:
-
-            def raise_again(_: FrameType, event: str, __: Any) -> Any:
-                if event == "line":
-                    raise error
-                return raise_again
-
+            self._earlier_trace = self._earlier_trace or [sys.gettrace()]
             frame: FrameType | None = sys._getframe(2)
             while frame and is_workflow(frame):
-                frame.f_trace, frame = raise_again, frame.f_back
-            self._earlier_trace = self._earlier_trace or [sys.gettrace()]
-            sys.settrace(lambda *_: None)
+                self._trace(frame, error)
+                frame = frame.f_back
         raise error
+
+    def _trace(self, frame: FrameType, error: BaseException) -> None:
+        """Python stops tracing when a trace function raises, and lets go of it. An outer handler would then
+        catch the error. So the function's finalizer begins again."""
+
+        def raise_again(frame: FrameType, event: str, _: Any) -> Any:
+            if event == "line":
+                weakref.finalize(frame.f_trace, self._trace, frame, error).atexit = False
+                raise error
+            return frame.f_trace
+
+        if self._earlier_trace:
+            frame.f_trace = partial(raise_again)
+            sys.settrace(lambda *_: None)
 
     def close(self) -> None:
         if self._earlier_trace:

@@ -7,8 +7,9 @@ own record, a signal in a `counts/` record, and any other operation in a `waits/
 from ._code_check import CodeCheck
 from ._entries import key_of
 from ._errors import HistoryMismatch
-from ._operations import Operation, Send, Step, Wait
+from ._operations import Operation, Send, Wait
 from ._recorder import Recorder
+from ._steps import Step
 from ._values import Content
 
 

@@ -1,0 +1,133 @@
+"""What a cancel stops, and what it lets finish, judged by a bank's books."""
+
+import json
+
+from metalog import workflow
+from workflow_stories import CONCURRENT, Stories, story
+
+OVERLAPS = {"overlap_ms": 600_000}
+
+
+class Cancels(Stories):
+    def cancel(self, id):
+        self.assertTrue(workflow.cancel(self.client, id))
+
+    @story()
+    def test_a_refund_follows_the_charge_that_a_twin_is_making(self, id):
+        workflow.start(self.client, id)
+        finish_twin = self.held(id, "ship", "charge")
+        self.cancel(id)
+        self.call(id, "ship", status=500, fields=OVERLAPS, fails=["charge"])
+        self.call(id, "ship", fields=OVERLAPS)
+        finish_twin()
+        self.assert_ends(id, "cancelled")
+        self.assertEqual(self.books(id), ["charge", "refund"])
+
+    @story()
+    def test_a_step_that_no_run_can_be_calling_is_stopped(self, id):
+        workflow.start(self.client, id)
+        self.call(id, "ship", status=500, fails=["charge"])
+        self.cancel(id)
+        self.assertEqual(self.call(id, "ship")["calls"], ["refund"])
+
+        workflow.start(self.client, id := f"{id}/later")
+        finish = self.held(id, "ship", "charge")
+        self.signal(id, "customs")
+        self.cancel(id)
+        finish_twin = self.held(id, "ship", "refund", fields=OVERLAPS)
+        finish(), finish_twin()
+        self.assertEqual(self.books(id), ["charge", "refund"])
+
+    @story()
+    def test_a_step_that_hangs_holds_a_cancel_up_for_two_timeouts(self, id):
+        workflow.start(self.client, id)
+        self.cancel(id)
+        later = {"time": self.client.latest(id).time + 1_200_000}
+        self.assertEqual(self.call(id, "ship", fields=OVERLAPS | later)["calls"], ["refund"])
+
+    @story()
+    def test_a_cancel_that_is_repeated_after_a_checkpoint_counts_once(self, id):
+        self.begin_with(id, "subscription", "renew")
+        self.cancel(id)
+        self.call(id, "subscription")
+        self.trim()
+        self.cancel(id)
+        self.client.append(id, "{}", id="workflow/cancel")  # As an earlier release would.
+        self.signal(id, "returned")
+        self.call(id, "subscription")
+        self.assert_ends(id)
+        self.assertEqual(self.books(id), ["refund"])
+
+    @story(*CONCURRENT)
+    def test_a_step_that_passes_a_cancel_on_is_cancelled_with_the_rest(self, id):
+        self.begin_with(booking := f"{id}/booking", "subscription", "confirmed")
+        workflow.start(self.client, id, booking)
+        finish = self.held(id, "booked", "ask")
+        self.cancel(id)
+        self.client.append(booking, '{"error": "", "classes": ["Cancelled"]}', id="result")
+        self.call(id, "booked", fields=OVERLAPS)
+        finish()
+        self.assert_ends(id, "cancelled")
+        self.assertEqual(self.books(id), ["charge", "ask", "refund"])
+
+    @story()
+    def test_a_compensation_with_another_cause_finishes(self, id):
+        workflow.start(self.client, id)
+        self.call(id, "saga", status=500, fails=["deliver", "recall"])
+        self.cancel(id)
+        self.call(id, "saga", status=500, fails=["refund"])
+        self.call(id, "saga")
+        self.assert_ends(id, "failed")
+        self.assertEqual(self.books(id), ["charge", "recall", "refund"])
+
+    @story()
+    def test_an_error_that_was_handled_doesnt_shield_what_follows(self, id):
+        workflow.start(self.client, id)
+        finish = self.held(id, "pipeline", "label", fails=["coupon"])
+        self.cancel(id)
+        finish()
+        self.assert_ends(id, "cancelled")
+        self.assertEqual(self.books(id), ["label"])
+
+    @story(*CONCURRENT)
+    def test_a_branch_that_passes_the_cancel_on_ends_no_others_compensation(self, prefix):
+        for how in ("gather", "group"):
+            self.begin_with(id := f"{prefix}/{how}", "branches", how)
+            self.cancel(id)
+            self.call(id, "branches", status=500, fails=["refund b"])
+            self.call(id, "branches")
+            self.assert_ends(id, "cancelled")
+            expected = [f"{what} {name}" for what in ("charge", "recall", "refund") for name in "ab"]
+            self.assertEqual(sorted(self.books(id)), expected)
+
+    @story(*CONCURRENT)
+    def test_a_queued_branch_charges_nothing_after_the_cancel(self, prefix):
+        """In TypeScript it must ask."""
+        for asks in (True, False) if self.kind == "asyncio" else (True,):
+            self.begin_with(id := f"{prefix}/{asks}", "queued", asks)
+            self.cancel(id)
+            self.call(id, "queued")
+            self.assert_ends(id, "cancelled")
+            self.assertEqual(sorted(self.books(id)), ["charge 0", "charge 1", "refund 0", "refund 1"])
+
+    @story()
+    def test_users_classes_are_told_from_the_sdks(self, prefix):
+        for how, handler in dict(Cancelled="own", WaitTimeout="own", timeout="sdk's", cancel="sdk's").items():
+            self.begin_with(id := f"{prefix}/{how}", "namesakes", how)
+            workflow.cancel(self.client, id) if how == "cancel" else None
+            self.call(id, "namesakes")
+            self.assert_ends(id, result=handler)
+
+    @story()
+    def test_a_workflow_that_took_a_cancel_for_its_own_error_goes_on(self, id):
+        self.begin_with(id, "namesakes", "cancel")
+        self.cancel(id)
+        self.client.append(id, json.dumps({"value": "own", "in_step": False}), id="step/own")
+        self.assertEqual(self.call(id, "namesakes")["calls"], [])
+        self.assert_ends(id, result="own")
+
+    @story()
+    def test_a_late_run_leaves_further_compensations_to_the_next(self, id):
+        self.begin_with(id, "refunds")
+        self.cancel(id)
+        self.assertEqual(self.call(id, "refunds", fields={"timeout_ms": 0})["calls"], ["refund 0"])

@@ -1,0 +1,93 @@
+"""Names, errors, deploys and odd code: no run skips an effect, repeats one without end, or halts for good."""
+
+import json
+
+from metalog import Entry, workflow
+from workflow_stories import Stories, story
+
+
+class Replays(Stories):
+    @story()
+    def test_a_name_that_a_step_has_used_inside_is_not_free(self, prefix):
+        for how in ("outside", "in another step"):
+            self.begin_with(id := f"{prefix}/{how}", "inner_name", how)
+            self.signal(id, "packed")
+            self.assertIn("uses the name 'step/pay' twice", self.call(id, "inner_name", status=500)["text"])
+
+    @story()
+    def test_a_workflow_that_has_gone_past_such_a_name_goes_on(self, id):
+        workflow.start(self.client, id, "outside")
+        for name, in_step in (("pay", "true"), ("label", "false")):
+            self.client.append(id, f'{{"in_step":{in_step}}}', id=f"step/{name}")
+        self.signal(id, "packed")
+        self.call(id, "inner_name", status=500)
+        self.client.append(id, "{}", id="workflow/suspend/1")
+        self.call(id, "inner_name")
+
+    @story()
+    def test_a_retried_step_uses_its_inner_names_again(self, id):
+        answer = self.begin_with(id, "settling", fails=["confirm"])
+        self.assertEqual(answer["calls"], ["charge", "confirm", "confirm"])
+        self.assert_ends(id, result="confirm")
+
+    @story()
+    def test_an_outcome_that_cannot_be_recorded_counts_as_an_attempt(self, prefix):
+        for how in ("set", "large", "error"):
+            self.assertEqual(
+                self.begin_with(id := f"{prefix}/{how}", "unrecordable", how)["calls"], ["charge"]
+            )
+            self.assert_ends(id, "failed")
+
+    @story("blocking", "asyncio")
+    def test_an_error_keeps_its_slots(self, id):
+        self.begin_with(id, "declined")
+        self.assert_ends(id, result="51")
+
+    @story()
+    def test_old_code_may_go_on_from_a_patch(self, id):
+        self.begin_with(id, "labels", True, code=1)
+        self.signal(id, "packed")
+        self.call(id, "labels", code=0)
+        self.signal(id, "scan")
+        self.call(id, "labels", code=1)
+        self.assert_ends(id)
+        self.assertEqual(self.books(id), ["old label"])
+
+    @story()
+    def test_of_two_paths_that_run_at_once_only_one_is_recorded(self, prefix):
+        for waits_first, slow in ((False, 1), (True, 1), (True, 0)):
+            workflow.start(self.client, id := f"{prefix}/{waits_first}/{slow}", waits_first)
+            if waits_first:
+                self.call(id, "labels", code=1)
+                self.signal(id, "packed")
+            finish = self.held(id, "labels", ["old label", "new label"][slow], code=slow)
+            self.call(id, "labels", code=1 - slow)
+            finish()
+            self.assertEqual(sum(it.startswith("step/") for it in self.ids(id)), 1)
+            self.signal(id, "scan")
+            self.call(id, "labels", code=1)
+            self.assert_ends(id)
+
+    @story("asyncio")
+    def test_a_long_turn_is_replayed(self, prefix):
+        for how in ("gather", "yield"):
+            self.begin_with(id := f"{prefix}/{how}", "long_turn", how)
+            self.signal(id, "scan")
+            self.call(id, "long_turn")
+            self.assert_ends(id, result=False)
+
+    @story("blocking", "asyncio")
+    def test_nested_loops_that_catch_everything_still_end_their_run(self, id):
+        self.begin_with(id, "stubborn")
+        self.signal(id, "parcel", 1)
+        self.call(id, "stubborn")
+        self.assert_ends(id, result=1)
+
+    @story()
+    def test_a_served_function_must_have_the_name_that_the_start_gave(self, prefix):
+        for name, status in (("refund", 500), ("twiceRound", 200)):
+            first = json.dumps({"value": 0, "workflow_format": 2, "name": name})
+            self.client.append_batch(
+                id := f"{prefix}/{name}", [Entry(first, "input"), Entry("{}", "workflow/start")]
+            )
+            self.call(id, "twice_round", status=status)
