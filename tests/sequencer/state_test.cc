@@ -189,6 +189,16 @@ TEST(Completions, CanBeLeftOffOnlyForAStateThatKeepsNone) {
   EXPECT_EQ(engine.tail(), whole.tail());
 }
 
+TEST(State, AnIdleShardKeepsNoForgettings) {
+  State state = founded();
+  ASSERT_TRUE(add(state, entry::Cut{1, {{0, 1, 1}}}) && add(state, entry::Cut{1, {{0, 1, 0, 1}}}));
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_TRUE(add(state, entry::Cut{1, {{1, 2, 1, round == 0 ? 0U : 1U}}}));
+    ASSERT_TRUE(add(state, entry::Trim{state.tail(), state.tail()}));
+  }
+  EXPECT_LT(state.trims().forgettings.size(), 10);
+}
+
 TEST(Completions, AreKnownToBeMissingForWhatOlderVersionsOrdered) {
   State state = founded();
   ASSERT_TRUE(add(state, entry::Cut{1, {{0, 2, 2}}}));

@@ -269,6 +269,10 @@ bool State::take_in(const entry::Trim& trim) {
   SeqNum needed_from = before;
   for (ShardState& shard : shards_) {
     const Ordinal end = shard.ordered.records;
+    // No cut of an idle shard comes to drop these, and they would keep every later forgetting.
+    if (!shard.trim_points.empty() && shard.trim_points.back().end <= shard.ordered.numbered &&
+        shard.ordered.numbered == end)
+      drop_numbered_seq_ranges(shard);
     if (!shard.seq_ranges.empty() && (shard.trim_points.empty() || shard.trim_points.back().end < end))
       shard.trim_points.push_back({end, trims_.before});
     if (!shard.trim_points.empty()) needed_from = std::min(needed_from, shard.trim_points.front().before);

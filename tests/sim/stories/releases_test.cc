@@ -246,6 +246,20 @@ TEST_F(Releases, ABusyTagCannotStarveItsRelease) {
   for (const Pending& pending : appends) EXPECT_TRUE(engine(1).await(pending).ok());
 }
 
+TEST_F(Releases, WritersThatHoldCannotStarveAGiveUp) {
+  hold("first");
+  const SeqNum summary = hold("summary");
+  Pending releasing;
+  std::vector<Pending> appends;
+  for (int i = 0; i < 2000 && !(releasing && releasing->arrived); ++i) {
+    if (i == 100) releasing = engine(0).start(dated(summary));
+    appends.push_back(engine(1).start(append_of(tag, text("step ", i), {.hold = kHold})));
+    cluster.run_for(100us);
+  }
+  EXPECT_TRUE(releasing->ok());
+  for (const Pending& pending : appends) EXPECT_TRUE(engine(1).await(pending).ok());
+}
+
 TEST_F(Releases, AHoldIfNewThatAForgettingOvertakesHolds) {
   append(tag, "an earlier life");
   cluster.settle();

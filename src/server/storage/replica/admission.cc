@@ -29,7 +29,11 @@ Ruling Admission::rule(const Proposal& proposal) {
   const Trims& trims = context_.state().trims();
   if (trims.before < since || trims.forgotten_before() < forgotten_before) return {Ruling::Kind::kWait};
   if (const std::optional<Ruling> ruling = rule_on_keys(proposal)) return *ruling;
-  if (is_command(change)) return rule_on_command(proposal);
+  if (is_command(change)) {
+    const Ruling ruling = rule_on_command(proposal);
+    if (ruling.kind != Ruling::Kind::kWait) ending_.erase(proposal.tag);
+    return ruling;
+  }
   if (!ending_.empty() &&
       std::ranges::any_of(proposal.records, [this](const RecordView& record) { return holds_back(record); }))
     return {Ruling::Kind::kWait};

@@ -88,6 +88,7 @@ class Admission {
   Ruling rule_on_signal(const Proposal& proposal);
   Ruling rule_on_release(const Proposal& proposal);
   Ruling rule_on_command(const Proposal& proposal);
+  Ruling wait_for_quiet(const TagKey& tag);
   Ruling rule_on_end(const TagKey& tag, const Hold& hold, SeqNum last);
   Ruling rule_on_overtaken_end(const TagKey& tag, const Hold& hold, SeqNum upto, SeqNum last);
   // Whether a release may have let an older forgetting make the tag new since this copy was sent.

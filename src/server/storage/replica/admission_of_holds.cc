@@ -107,12 +107,13 @@ Ruling Admission::rule_on_release(const Proposal& proposal) {
 // It names the tag's last record, so none may be on its way: readers could see that before the end's cut.
 Ruling Admission::rule_on_end(const TagKey& tag, const Hold& hold, SeqNum last) {
   CHECK(last >= hold.newest());  // Otherwise it would release nothing.
-  if (may_gain_records(tag)) {
-    ending_.try_emplace(tag, context_.env.now + kHoldBack);
-    return {Ruling::Kind::kWait};
-  }
-  ending_.erase(tag);
+  if (may_gain_records(tag)) return wait_for_quiet(tag);
   return {.hold = {HoldChange::kEnd, tag, last, context_.state().trims().before, hold.floor()}};
+}
+
+Ruling Admission::wait_for_quiet(const TagKey& tag) {
+  ending_.try_emplace(tag, context_.env.now + kHoldBack);
+  return {Ruling::Kind::kWait};
 }
 
 bool Admission::holds_back(const RecordView& record) {
@@ -142,9 +143,8 @@ Ruling Admission::rule_on_command(const Proposal& proposal) {
   const TagKey& tag = proposal.tag;
   const Trims& trims = context_.state().trims();
   const SeqNum upto = proposal.conditions.upto;
-  if (history_.coverage(tag).through < std::max(upto, trims.at) ||
-      replica_log_.hold_changes().has_change(tag))
-    return {Ruling::Kind::kWait};
+  if (history_.coverage(tag).through < std::max(upto, trims.at)) return {Ruling::Kind::kWait};
+  if (replica_log_.hold_changes().has_change(tag)) return wait_for_quiet(tag);
   Hold hold;
   SeqNum last;
   Lookup lookup = history_.hold(tag, hold);
@@ -152,7 +152,7 @@ Ruling Admission::rule_on_command(const Proposal& proposal) {
   if (lookup != Lookup::kReady) return wait_for(lookup);
   // If its older records went while a newer one is on its way, a forgetting could make that look like its
   // first.
-  if (last < trims.before && replica_log_.has_pending(tag)) return {Ruling::Kind::kWait};
+  if (last < trims.before && replica_log_.has_pending(tag)) return wait_for_quiet(tag);
 
   const Ruling nothing{Ruling::Kind::kAnswer, {.status = AppendStatus::kAppended, .claim = writer_.claim()}};
   if (proposal.conditions.hold == HoldChange::kEnd) {
