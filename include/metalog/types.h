@@ -98,7 +98,6 @@ class [[nodiscard]] Reply {
 // Only for an engine's own HTTP server, which passes on its callers' requests.
 struct Passed {
   std::chrono::steady_clock::time_point arrived_after;  // When the caller's socket was last seen empty.
-  bool id_was_quoted = false;
   // The caller's own dates, if it gave any: a trim point, and for a release the tail.
   std::optional<uint64_t> since{};
   std::optional<uint64_t> upto{};

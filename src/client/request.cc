@@ -129,7 +129,6 @@ std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
          wire::PassedAppend{0,
                             0,
                             passed->arrived_after.time_since_epoch() / 1ns,
-                            passed->id_was_quoted,
                             as_seq(passed->since),
                             as_seq(passed->upto),
                             if_last,

@@ -26,7 +26,7 @@ std::vector<std::string> seeds() {
                 wire::DatedAppend{3, 1000, SeqNum(1), {}, record("a", "3")},
                 wire::ReleasingAppend{{5, 1000, SeqNum(1), {}, record("a", "5"), wire::HoldChange::kRelease},
                                       SeqNum(1)},
-                wire::PassedAppend{4, 1000, 0, true, {}, {}, {}, record("a", "4")});
+                wire::PassedAppend{4, 1000, 0, {}, {}, {}, record("a", "4")});
   const wire::Read read{.request = 3, .timeout_ms = 1000, .limit = 10, .tag = Bytes("a")};
   wire::Read backward = read;
   backward.upto = SeqNum(2);

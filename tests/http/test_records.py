@@ -108,13 +108,12 @@ class Records(unittest.TestCase):
             self.assertEqual(self.seqs(tag="quoted", id=key), [first["seq"]])
         self.assert_refused(self.api.append(b"x", '""', tag="quoted"), 400, "invalid")
 
-    def test_a_quoted_key_finds_a_record_that_was_stored_with_its_quotes(self):
-        # This stores the ID "charge" with its quotes, as 0.2.0 did for the key below.
-        _, first = self.api.append(b"x", r'"\"charge\""', tag="upgraded")
-        self.assertEqual(self.seqs(tag="upgraded", id='"charge"'), [first["seq"]])
-        retry = self.other.append(b"x", '"charge"', tag="upgraded", if_last=0)
-        self.assertEqual(retry, (200, {**first, "duplicate": True}))
-        self.assert_refused(self.other.append(b"y", '"charge"', tag="upgraded"), 422, "id_reused")
+    def test_an_id_with_quotes_in_it_is_another_id(self):
+        _, first = self.api.append(b"x", r'"\"charge\""', tag="etag")
+        status, second = self.other.append(b"x", '"charge"', tag="etag")
+        self.assertEqual(status, 201)
+        found = [self.seqs(tag="etag", id=id) for id in ('"charge"', "charge")]
+        self.assertEqual(found, [[first["seq"]], [second["seq"]]])
 
     def test_one_of_many_conditional_appends_wins(self):
         with ThreadPoolExecutor(16) as pool:

@@ -82,7 +82,6 @@ struct PassedAppend {
   uint64_t request = 0;
   uint32_t timeout_ms = 0;
   int64_t arrived_after_ns = 0;  // When the caller's socket was last seen empty.
-  bool id_was_quoted = false;    // As in ShardAppend.
   std::optional<SeqNum> since;   // The caller's own date. Without it, the append is dated by its arrival.
   std::optional<SeqNum> upto;    // The same for a release, as in ReleasingAppend.
   std::optional<SeqNum> if_last;

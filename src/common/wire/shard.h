@@ -46,9 +46,6 @@ struct ShardAppend {
   SeqNum forgotten_before;
   // The shard's length as the engine knew it. A release that is ordered later can make a tag new too.
   Offset ordered;
-  // The ID came as a quoted Idempotency-Key. Versions up to 0.2.0 stored those with their quotes, so a
-  // record with that spelling has the same ID.
-  bool id_was_quoted = false;
   // The primary judges this once it has applied that sequence number, which must be ordered already.
   // SeqNum::max() is a condition that can't hold, so only the request ID is looked up.
   std::optional<SeqNum> if_last;
@@ -80,6 +77,9 @@ enum class AppendStatus : uint8_t {
   kLate,        // The release would touch a hold or a record past `upto`. `seq` is such a record.
   kOvertaken,   // The same, but it would have changed nothing by coming before that hold.
   kForeignKey,  // One of the tags has the key of another.
+  // No record from `since` on has had the ID, so no copy has made one. But an older one that was held may
+  // have.
+  kHoldsLost,
 };
 
 struct ShardAppendReply {

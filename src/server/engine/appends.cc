@@ -48,8 +48,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   const State& state = context_.state();
   CHECK(append.loan.state == Loan::State::kNone && append.records.empty());
   static_cast<Progress&>(append) = {};
-  new (&append.form)
-      Form{form.upto, form.dated, form.came_early, form.id_was_quoted, form.has_upto, form.lacks_since};
+  new (&append.form) Form{form.upto, form.dated, form.came_early, form.has_upto, form.lacks_since};
   append.hold = request.hold;
   append.since = request.since;
   append.tail_at_start = state.tail();
@@ -197,7 +196,6 @@ void Appends::send(Append& append) {
   request.since = append.since;
   request.forgotten_before = context_.state().trims().forgotten_before();
   request.ordered = shard.ordered.length;
-  request.id_was_quoted = append.form.id_was_quoted;
   request.if_last.reset();
   if (append.if_last) request.if_last = append.impossible ? SeqNum::max() : *append.if_last;
   request.records = append.records.view();
@@ -268,7 +266,7 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
 void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   const AppendStatus status = reply.status;
   if (status == AppendStatus::kTrimmed || status == AppendStatus::kTooOld ||
-      status == AppendStatus::kErased) {
+      status == AppendStatus::kHoldsLost || status == AppendStatus::kErased) {
     // That primary may have been replaced, and the next may have given the ID to a new record.
     append.keep(reply);
     append.stage = Stage::kConfirmingTrim;
@@ -324,12 +322,13 @@ void Appends::confirm_trim(Append& append, const Check& check) {
     return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
   ++met_trim_;
   // Sent again it has a new date, which is safe unless a copy may have made a record that is trimmed.
-  const bool may_begin_again = !may_have_lost_record(append, reply.trimmed_before);
+  const bool maybe_applied = reply.status != AppendStatus::kHoldsLost && has_other_copies(append);
+  const bool may_begin_again = !maybe_applied || !may_have_lost_record(append, reply.trimmed_before);
   const std::string why =
       "so much was trimmed while the append was on its way that it can't be told from a repeat";
   if (may_begin_again && append.form.lacks_since)
-    return refuse(append, {ErrorCode::kUnavailable, why, context_.state().tail(), has_other_copies(append)});
-  refuse(append, {ErrorCode::kTrimmed, why, reply.trimmed_before, has_other_copies(append), may_begin_again});
+    return refuse(append, {ErrorCode::kUnavailable, why, context_.state().tail(), maybe_applied});
+  refuse(append, {ErrorCode::kTrimmed, why, reply.trimmed_before, maybe_applied, may_begin_again});
 }
 
 bool Appends::may_have_made(const Append& append, SeqNum record) const {

@@ -20,8 +20,7 @@ class Appends {
     SeqNum upto;              // For a release: as in wire::ShardAppend.
     bool dated = false;       // The date is the client's own.
     bool came_early = false;  // Before the engine had the metalog, so `since` is only the lowest there is.
-    bool id_was_quoted = false;
-    bool has_upto = false;  // That is the client's own too.
+    bool has_upto = false;    // That is the client's own too.
     bool lacks_since =
         false;  // It came over HTTP with no date, so its caller's next attempt gets a later one.
   };

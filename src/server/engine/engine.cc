@@ -226,7 +226,6 @@ class Engine final : public Actor, Feed::Listener {
   void start(Address client, const wire::PassedAppend& request) {
     start_passed(client, request,
                  {.upto = request.upto.value_or(SeqNum()),
-                  .id_was_quoted = request.id_was_quoted,
                   .has_upto = request.upto.has_value(),
                   .lacks_since = !request.since});
   }
@@ -236,7 +235,6 @@ class Engine final : public Actor, Feed::Listener {
                  {request.request,
                   request.timeout_ms,
                   env_.arrived_after.time_since_epoch().count(),
-                  false,
                   {},
                   {},
                   request.if_last,

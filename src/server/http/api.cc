@@ -126,18 +126,13 @@ client::Hold take_hold(QueryString& query) {
                    : client::Hold::kUnchanged;
 }
 
-struct IdempotencyKey {
-  std::string id;  // Empty if there is none.
-  bool was_quoted = false;
-};
-
-IdempotencyKey take_key(const Request& request, QueryString& query) {
+// Empty if there is none.
+std::string take_key(const Request& request, QueryString& query) {
   if (request.idempotency_keys.empty()) return {};
-  const std::optional<std::string> content = unquoted(request.idempotency_keys.front());
-  IdempotencyKey key{content.value_or(request.idempotency_keys.front()), content.has_value()};
-  if (key.id.empty() || request.idempotency_keys.size() > 1)
+  std::string id = unquoted(request.idempotency_keys.front()).value_or(request.idempotency_keys.front());
+  if (id.empty() || request.idempotency_keys.size() > 1)
     query.fail("Idempotency-Key must be given once, and not be empty");
-  return key;
+  return id;
 }
 
 std::string take_needed(QueryString& query, std::string_view name) {
@@ -314,16 +309,15 @@ void Api::append(Exchange& exchange) {
   const std::string tag = take_needed(query, "tag");
   const std::vector<std::string> also = query.take_all("also");
   const std::vector<std::string_view> also_views(also.begin(), also.end());
-  const IdempotencyKey key = take_key(exchange.request, query);
+  const std::string key = take_key(exchange.request, query);
   client::Append append{.tag = tag,
                         .data = exchange.request.body,
-                        .id = key.id,
+                        .id = key,
                         .also = also_views,
                         .if_last = query.take_number("if_last"),
                         .timeout = exchange.timeout,
                         .hold = take_hold(query)};
   append.passed = exchange.take_since();
-  append.passed->id_was_quoted = key.was_quoted;
   const bool releases = append.hold == client::Hold::kRelease;
   if (releases) append.passed->upto = query.take_number("upto");
   if (client::Session* session = exchange.begin_dated(!releases || append.if_last || append.passed->upto))
@@ -427,12 +421,11 @@ void Api::start_workflow(Exchange& exchange) {
 void Api::signal_workflow(Exchange& exchange) {
   const dispatcher::Addressee to = exchange.take_addressee();
   const std::string event = exchange.query.take("event").value_or("");
-  const IdempotencyKey key = take_key(exchange.request, exchange.query);
+  const std::string key = take_key(exchange.request, exchange.query);
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
   dispatcher::SessionLog log(*session);
-  dispatcher::signal_workflow(log, to, event, exchange.request.body, key.id,
-                              exchange.answer(answer_to_append));
+  dispatcher::signal_workflow(log, to, event, exchange.request.body, key, exchange.answer(answer_to_append));
 }
 
 void Api::cancel_workflow(Exchange& exchange) {

@@ -1,7 +1,5 @@
 #include "server/storage/replica/admission.h"
 
-#include <iomanip>
-
 #include "common/wire/workflow.h"
 
 namespace metalog::storage {
@@ -25,7 +23,7 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const 
 }
 
 Ruling Admission::rule(const Proposal& proposal) {
-  const auto& [since, forgotten_before, ordered, id_was_quoted, if_last, change, upto] = proposal.conditions;
+  const auto& [since, forgotten_before, ordered, if_last, change, upto] = proposal.conditions;
   const Trims& trims = context_.state().trims();
   if (trims.before < since || trims.forgotten_before() < forgotten_before) return {Ruling::Kind::kWait};
   if (const std::optional<Ruling> ruling = rule_on_keys(proposal)) return *ruling;
@@ -63,7 +61,7 @@ std::optional<Ruling> Admission::rule_on_keys(const Proposal& proposal) {
 }
 
 Ruling Admission::rule_on_records(const Proposal& proposal) {
-  const auto& [since, forgotten_before, ordered, id_was_quoted, if_last, change, upto] = proposal.conditions;
+  const auto& [since, forgotten_before, ordered, if_last, change, upto] = proposal.conditions;
   const Trims& trims = context_.state().trims();
   CHECK(!proposal.records.empty() && !is_command(change));
   CHECK(since <= trims.before && forgotten_before <= trims.forgotten_before() &&
@@ -100,11 +98,7 @@ Ruling Admission::rule_on_ids(const Proposal& proposal) {
   for (size_t i = 0; i < proposal.records.size(); ++i) {
     std::optional<wire::ShardAppendReply> earlier;
     const RecordView& record = proposal.records[i];
-    Lookup lookup = Lookup::kReady;
-    if (proposal.conditions.id_was_quoted)
-      lookup = find_id(proposal.tag, text(std::quoted(record.id)), record, earlier, trimmed);
-    if (lookup == Lookup::kReady && !earlier)
-      lookup = find_id(proposal.tag, record.id, record, earlier, trimmed);
+    const Lookup lookup = find_id(proposal.tag, record.id, record, earlier, trimmed);
     if (lookup != Lookup::kReady) return wait_for(lookup);
     if (earlier && earlier->status == AppendStatus::kErased) return {Ruling::Kind::kAnswer, *earlier};
     // Neighbours in this log may be ordered by different cuts, so only their numbers can tell.
@@ -152,8 +146,7 @@ Ruling Admission::rule_on_age(const TagKey& tag, SeqNum since) {
 }
 
 Ruling Admission::refuse_for_trim(AppendStatus status, SeqNum seq) const {
-  CHECK(status == AppendStatus::kTooOld ? seq == SeqNum()
-                                        : status == AppendStatus::kTrimmed && seq != SeqNum());
+  CHECK((status == AppendStatus::kTrimmed) == (seq != SeqNum()));
   return {Ruling::Kind::kAnswer,
           {.status = status, .seq = seq, .trimmed_before = context_.state().trims().before}};
 }

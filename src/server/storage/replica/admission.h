@@ -18,7 +18,6 @@ struct Conditions {
   SeqNum since;
   SeqNum forgotten_before;
   Offset ordered;
-  bool id_was_quoted = false;
   std::optional<SeqNum> if_last;
   wire::HoldChange hold{};
   SeqNum upto;
@@ -76,6 +75,7 @@ class Admission {
   Ruling rule_on_records(const Proposal& proposal);
   Ruling rule_on_ids(const Proposal& proposal);
   // For IDs that the index doesn't have.
+  Ruling refuse_for_lost_holds(const TagKey& tag, SeqNum since);
   Ruling rule_on_age(const TagKey& tag, SeqNum since);
   Ruling refuse_for_trim(wire::AppendStatus status, SeqNum seq) const;
   Ruling rule_on_condition(const TagKey& tag, SeqNum if_last, const Conditions& conditions);

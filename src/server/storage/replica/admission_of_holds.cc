@@ -22,8 +22,9 @@ Ruling refuse_as_late(SeqNum last) {
 // the date alone would let a late attempt of that call in.
 std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id) {
   if (hold_.command_took(trimmed_id, since)) return refuse_for_trim(AppendStatus::kTrimmed, trimmed_id);
-  const Ruling too_old = refuse_for_trim(AppendStatus::kTooOld, {});
-  if (hold_.release_took_some(since)) return too_old;
+  if (hold_.release_took_some(since))
+    return trimmed_id == SeqNum() ? refuse_for_lost_holds(tag, since)
+                                  : refuse_for_trim(AppendStatus::kTrimmed, trimmed_id);
   if (since >= replica_log_.holds().points().ids_lost_before) return std::nullopt;
   bool commanded = false;
   Lookup lookup = replica_log_.holds().find_command_since(tag, since, commanded);
@@ -34,7 +35,13 @@ std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum si
   SeqNum trimmed;
   lookup = history_.newest_in(tag, {}, trims.before, trimmed);
   if (lookup != Lookup::kReady) return wait_for(lookup);
-  return trimmed != SeqNum() || !trims.forgettings.empty() ? std::optional(too_old) : std::nullopt;
+  if (trimmed == SeqNum() && trims.forgettings.empty()) return std::nullopt;
+  return refuse_for_lost_holds(tag, since);
+}
+
+Ruling Admission::refuse_for_lost_holds(const TagKey& tag, SeqNum since) {
+  const Ruling by_age = rule_on_age(tag, since);
+  return by_age.kind == Ruling::Kind::kAdmit ? refuse_for_trim(AppendStatus::kHoldsLost, {}) : by_age;
 }
 
 Lookup Admission::find_renewal(const TagKey& tag, const Conditions& conditions, bool& renewed) {

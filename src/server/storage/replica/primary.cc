@@ -22,9 +22,8 @@ bool is_answer_to_link(AppendStatus status) {
 }  // namespace
 
 void Primary::on_append(Address from, const wire::ShardAppend& request) {
-  const Conditions conditions{request.since,         request.forgotten_before, request.ordered,
-                              request.id_was_quoted, request.if_last,          request.hold,
-                              request.upto};
+  const Conditions conditions{
+      request.since, request.forgotten_before, request.ordered, request.if_last, request.hold, request.upto};
   arrivals_.push_back({{from, request.route}, conditions, request.records.size()});
   arrived_bytes_.append(request.records);
 }
