@@ -8,7 +8,8 @@ namespace metalog::cli {
 
 void on_run(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
-    const Status status = action();
+    Status status = action();
+    if (status && !std::cout.flush()) status = Failure{"cannot write to standard output"};
     if (status) return;
     std::cerr << "metalog: " << status.failure().message << '\n';
     throw CLI::RuntimeError(1);

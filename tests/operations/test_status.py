@@ -62,3 +62,21 @@ class Status(OperatorCase):
         self.assertIn("`metalog member add sequencer0` applies that", self.refusal("status", "--check"))
         self.do("member", "add", "sequencer0")
         self.assertEqual(self.healthy_nodes()["sequencer0"]["domain"], "elsewhere")
+
+    def test_a_command_fails_if_its_output_cannot_be_written(self) -> None:
+        self.start_cluster()
+        with open("/dev/full", "w") as full:
+            command = [METALOG, "status", "--dir", str(self.cluster.dir)]
+            result = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True, check=False)
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("cannot write to standard output", result.stderr)
+
+    def test_the_only_sequencer_can_move(self) -> None:
+        self.start_cluster("--sequencers", "1")
+        node = self.healthy_nodes()["sequencer0"]
+        self.stop(node)
+        self.edit(node["address"], node["address"].replace("127.0.0.1", "127.0.0.2"))
+        self.start_node(node)
+        self.do("member", "add", "sequencer0")
+        self.do("append", "tag", "x")
+        self.assertIn("127.0.0.2", self.healthy_nodes()["sequencer0"]["address"])

@@ -9,13 +9,6 @@ namespace {
 
 using testing::HasSubstr;
 
-wire::NodeStatus node_status(Rig& rig, const std::string& name) {
-  for (const wire::NodeStatus& node : rig.status().nodes) {
-    if (node.member.name == name) return node;
-  }
-  return {};
-}
-
 TEST(Status, SaysWhoIsUpAndWhoIsSafeToStop) {
   Rig rig;
   rig.load();
@@ -65,7 +58,7 @@ TEST(Storage, IsAddedTakesItsShareAndIsRemovedUnderLoad) {
   rig.load();
   EXPECT_THAT(rig.command(wire::RemoveCommand{"store0"}).result, HasSubstr("add a storage node first"));
   ASSERT_TRUE(rig.complete(wire::AddCommand{added}));
-  for (const Host* store : rig.stores) EXPECT_EQ(node_status(rig, store->name()).replicas, 6);
+  for (const Host* store : rig.stores) EXPECT_EQ(rig.status_of(store->name()).replicas, 6);
 
   rig.command(wire::RemoveCommand{"store0"});
   rig.world.run_for(150ms);
@@ -78,7 +71,7 @@ TEST(Storage, IsAddedTakesItsShareAndIsRemovedUnderLoad) {
   // A shard's primary moves for balance only once its epoch is 2 s old.
   rig.world.run_for(3s);
   for (const char* name : {"store1", "store2", "store3"}) {
-    EXPECT_THAT(node_status(rig, name).primaries, testing::AnyOf(2, 3)) << name;
+    EXPECT_THAT(rig.status_of(name).primaries, testing::AnyOf(2, 3)) << name;
   }
 }
 
@@ -86,22 +79,22 @@ TEST(Storage, ThatIsDrainedStaysAMemberAndCanComeBack) {
   Rig rig({.stores = 4, .shards = 4});
   rig.load();
   ASSERT_TRUE(rig.complete(wire::DrainCommand{"store1"}));
-  const wire::NodeStatus drained = node_status(rig, "store1");
+  const wire::NodeStatus drained = rig.status_of("store1");
   EXPECT_TRUE(drained.draining && drained.safe_to_stop && drained.replicas == 0);
   ASSERT_TRUE(rig.complete(wire::AddCommand{drained.member}));
-  EXPECT_EQ(node_status(rig, "store1").replicas, 3);
+  EXPECT_EQ(rig.status_of("store1").replicas, 3);
 }
 
 TEST(Storage, ThatStaysAwayIsRebuiltElsewhereIfThereIsRoom) {
   for (const size_t stores : {3, 4}) {
     Rig rig({.stores = stores, .shards = 4, .rebuild_after = 2s});
     rig.load();
-    const uint32_t replicas = node_status(rig, "store0").replicas;
+    const uint32_t replicas = rig.status_of("store0").replicas;
     rig.stores[0]->power_loss();
     rig.world.run_for(1900ms);
-    EXPECT_EQ(node_status(rig, "store0").replicas, replicas);
+    EXPECT_EQ(rig.status_of("store0").replicas, replicas);
     rig.world.run_for(2s);
-    EXPECT_EQ(node_status(rig, "store0").replicas, stores == 3 ? replicas : 0);
+    EXPECT_EQ(rig.status_of("store0").replicas, stores == 3 ? replicas : 0);
     for (const wire::ShardStatus& shard : rig.status().shards) EXPECT_EQ(shard.under_replicated, stores == 3);
   }
 }

@@ -287,9 +287,12 @@ TEST(Policy, OneSequencersFileMovesNoReplica) {
 TEST(Status, OfTheFirstVersionEndsBeforeTheAdditions) {
   Rig rig;
   const std::string answer = rig.command(wire::StatusCommand{1}).result;
-  const auto status = decode<wire::ClusterStatus>(answer + encoded(wire::StatusAdditions()));
+  const auto status =
+      decode<wire::ClusterStatus>(answer + encoded(wire::StatusAdditions()) + encoded(wire::StatusExtras()));
   ASSERT_TRUE(status);
   EXPECT_EQ(status->shards.size(), 3);
+  EXPECT_TRUE(decode<wire::ClusterStatus>(rig.command(wire::StatusCommand{2}).result +
+                                          encoded(wire::StatusExtras())));
 }
 
 }  // namespace

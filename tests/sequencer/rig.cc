@@ -13,6 +13,7 @@ Rig::Rig(RigOptions options)
     : world(options.seed),
       options_{.shards = options.shards,
                .f = options.f,
+               .engines = options.engines,
                .policy = {options.retention, options.rebuild_after},
                .snapshot_every_entries = options.snapshot_every_entries,
                .file_bytes = 128 * kKiB} {
@@ -183,6 +184,13 @@ Rig::Answer Rig::command(const wire::Command& command) {
 
 wire::ClusterStatus Rig::status() {
   return decode<wire::ClusterStatus>(command(wire::StatusCommand{}).result).value();
+}
+
+wire::NodeStatus Rig::status_of(const std::string& name) {
+  for (const wire::NodeStatus& node : status().nodes) {
+    if (node.member.name == name) return node;
+  }
+  return {};
 }
 
 bool Rig::complete(const wire::Command& change, Duration limit) {

@@ -21,7 +21,8 @@ struct RigOptions {
   size_t stores = 3;
   ShardId shards = 3;
   uint8_t f = 1;
-  bool scripted = false;  // No storage loop runs: the test makes their reports up.
+  std::vector<std::string> engines;  // That the sequencers' files name.
+  bool scripted = false;             // No storage loop runs: the test makes their reports up.
   Retention retention;
   Duration rebuild_after = 60s;
   uint64_t snapshot_every_entries = 200;
@@ -68,6 +69,7 @@ class Rig {
   bool gets_fence();
   Answer command(const wire::Command& command);
   wire::ClusterStatus status();
+  wire::NodeStatus status_of(const std::string& name);
   // Repeats a change of members until it is done.
   bool complete(const wire::Command& command, Duration limit = 20s);
 

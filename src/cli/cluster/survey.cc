@@ -71,7 +71,10 @@ Survey Survey::of(const Result<wire::ClusterStatus>& answer, const LocalCluster*
   }
   for (const Member& engine : cluster.additions.engines)
     survey.nodes.push_back({{.member = engine, .up = true}});
-  if (local != nullptr) {
+  if (local == nullptr) {
+    for (const std::string& name : cluster.extras.absent_engines)
+      survey.nodes.push_back({{.member = {.name = name, .role = Role::kEngine}}});
+  } else {
     const SequencerOptions options = local->config().sequencer_options();
     survey.configured = options.policy;
     std::string dispute = founding_dispute("the file here", options, cluster.shards.size(), cluster.f);

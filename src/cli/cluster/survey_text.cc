@@ -93,6 +93,10 @@ std::string format_text(const Survey& survey, bool all_shards) {
                 ", ", cluster.shards.size(), " shards, f = ", int{cluster.f}, ", term ", cluster.term, ".\n");
     const std::string retention = format_retention(cluster.additions.policy.retention);
     out += text("Retention: ", retention.empty() ? "none" : retention, ".\n");
+    const Retention& limits = cluster.additions.policy.retention;
+    if (const auto shard = cluster.extras.shard_down; shard && limits.age + limits.forget_age > 0s)
+      out += text("No record ages while shard ", *shard,
+                  " doesn't serve, so the other shards' disks may fill.\n");
     if (cluster.trimmed_before > SeqNum(1)) {
       out += text("Left by trims, on all replicas: ", cluster.additions.held_bytes / kKiB,
                   " KiB of held records, ", cluster.additions.marker_bytes / kKiB, " KiB of markers.\n");

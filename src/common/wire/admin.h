@@ -15,7 +15,7 @@ struct TrimCommand {
 
 // Its result is an encoded ClusterStatus.
 struct StatusCommand {
-  uint8_t version = 2;
+  uint8_t version = 3;
 };
 
 // The next three change the members, and their result is an encoded Completion. Repeat one until it is done.
@@ -61,7 +61,7 @@ struct Completion {
 
 struct NodeStatus {
   Member member;
-  bool up = false;  // The leader has lately heard from all its loops.
+  bool up = false;  // The leader has lately heard from all its loops, and a sequencer's disk doesn't hang.
   bool leader = false;
   bool learner = false;
   bool draining = false;
@@ -121,6 +121,12 @@ struct StatusAdditions {
   uint64_t marker_bytes = 0;
 };
 
+// An answer of version 2 ends before this.
+struct StatusExtras {
+  std::optional<ShardId> shard_down;        // While there is one, records don't age.
+  std::vector<std::string> absent_engines;  // That the leader's file names.
+};
+
 struct ClusterStatus {
   Term term;
   MetaIndex index;
@@ -130,6 +136,7 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;  // The members, so no engines.
   std::vector<ShardStatus> shards;
   StatusAdditions additions;
+  StatusExtras extras;
 };
 
 struct AdminRequest {

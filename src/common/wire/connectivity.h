@@ -25,14 +25,15 @@ struct NotLeading {
   std::string obstacle;  // To an election, other than too few votes. For a person.
 };
 
-// Toward the leading sequencer, whenever it changes and every kPresenceInterval. A storage loop has its
-// reports, so it sends this only to complain and to take that back.
+// Toward the leading sequencer, whenever it changes and every kPresenceInterval. A storage loop or
+// a sequencer is heard anyway, so it sends this only to complain and to take that back.
 struct Presence {
   static constexpr uint8_t kType = 82;
   Address loop{};
   Member engine;                     // What an engine's operator calls it. Others leave it empty.
   std::vector<Address> unreachable;  // Members' loops that it fails to connect to, in rising order.
-  std::string mistake;  // In its configuration, for a person. A sequencer sends this only while it has one.
+  std::string mistake;               // In its configuration, for a person.
+  bool bypassed = false;             // An engine or a relay that sends no requests to replicas itself.
 };
 
 // From a relay toward the leading sequencer, in a large cluster: its connection to a storage loop, whose

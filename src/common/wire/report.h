@@ -69,7 +69,8 @@ struct Report {
   std::optional<Untrimmable> untrimmable;  // Only with all the shards.
   std::optional<uint64_t> purged;          // Likewise. The disk has no data of so many erasures.
   std::vector<ClosedLinks> closed;         // Likewise, and only what the metalog should hear of.
-  IncarnationId incarnation{};             // Of `applied`. A restore gives epochs out again.
+  bool disk_hangs = false;
+  IncarnationId incarnation{};  // Of `applied`. A restore gives epochs out again.
 };
 
 inline constexpr Duration kReportInterval = 40ms;

@@ -107,8 +107,8 @@ class Engine final : public Actor, Feed::Listener {
   void describe(Health& health) const override {
     if (clients_.is_stopping()) {
       health.problem = "the engine is stopping";
-    } else if (!feed_.connected()) {
-      health.problem = feed_.outage();
+    } else if (std::string problem = feed_.problem(); !problem.empty()) {
+      health.problem = std::move(problem);
     } else if (!context_.founded()) {
       health.problem = "the engine is still fetching the metalog";
     }

@@ -205,6 +205,7 @@ SequencerOptions Config::sequencer_options() const {
   options.members = members();
   std::map<ShardId, std::vector<std::string>> holders;
   for (const NodeConfig& node : nodes) {
+    if (node.role == Role::kEngine) options.engines.push_back(node.name);
     for (const ShardId shard : node.pinned_shards) holders[shard].push_back(node.name);
   }
   for (auto& [shard, names] : holders) {

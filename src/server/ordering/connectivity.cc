@@ -124,6 +124,16 @@ void Connectivity::ask_for_sequencers() {
   probe(guides_[next_guide_++ % guides_.size()]);
 }
 
+size_t Connectivity::count_unreachable_shards() const {
+  const auto is_unreachable = [this](Address loop) {
+    return std::ranges::binary_search(presence_.unreachable, loop);
+  };
+  size_t count = 0;
+  for (ShardId shard = 0; shard < state_.shard_count(); ++shard)
+    count += std::ranges::all_of(state_.shard(shard).replicas, is_unreachable) ? 1 : 0;
+  return count;
+}
+
 void Connectivity::tell_leader() {
   // A backup has an engine's address and serves no client, so whom it can't reach must move no primary.
   if (role_of(env_.self) == Role::kEngine && presence_.engine.role != Role::kEngine) return;
@@ -133,6 +143,8 @@ void Connectivity::tell_leader() {
     if (doubt.failures >= kFailuresToComplain) presence_.unreachable.push_back(loop);
   }
   const bool complains = !presence_.unreachable.empty();
+  reaches_storage_ = !complains || count_unreachable_shards() <= state_.shard_count() / 2U;
+  presence_.bypassed = role_of(env_.self) == Role::kEngine ? upstream_.through_relay() : !reaches_storage_;
   const bool repeats = complains || role_of(env_.self) != Role::kStorage;
   if (repeats || complained) env_.send(upstream_.current(), presence_);
   tell_at_ = env_.now + wire::kPresenceInterval;

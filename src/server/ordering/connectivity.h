@@ -25,6 +25,8 @@ class Connectivity {
   void on_new_members();
   void on_new_upstream() { tell_at_ = {}; }
   Time poll();
+  // As of the last presence. False if it fails to connect to every replica of most shards.
+  bool reaches_storage() const { return reaches_storage_; }
   // Why no leader is heard, for a person.
   std::string outage() const;
 
@@ -46,6 +48,7 @@ class Connectivity {
   void probe(Address loop) { env_.send(loop, wire::Probe{state_.members_index()}); }
   void probe_doubted();
   void ask_for_sequencers();
+  size_t count_unreachable_shards() const;
   void tell_leader();
 
   Env& env_;
@@ -59,6 +62,7 @@ class Connectivity {
   std::map<Address, Doubt> doubts_;
   Time probe_at_ = kNever;
   wire::Presence presence_;  // As last sent.
+  bool reaches_storage_ = true;
   Time tell_at_{};
 };
 

@@ -45,6 +45,11 @@ bool Feed::receive(Address from, const Message& message) {
   }
 }
 
+std::string Feed::problem() const {
+  if (!connected()) return outage();
+  return gets_fences() ? "" : "it hears the leading sequencer, but gets no answer from a majority";
+}
+
 void Feed::lost(Address peer) {
   if (role_of(peer) == Role::kRelay || role_of(peer) == Role::kStorage) env_.peers.failed(peer);
   upstream_.lost(peer);

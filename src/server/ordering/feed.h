@@ -55,6 +55,11 @@ class Feed : Applier::Listener {
   bool connected() const { return upstream_.connected(); }
   // If not, why not.
   std::string outage() const { return connectivity_.outage(); }
+  // Why it can't serve reads, connected or not. Empty if it can.
+  std::string problem() const;
+  bool gets_fences() const { return !fences_.failing(); }
+  // False if it fails to connect to every replica of most shards.
+  bool reaches_storage() const { return connectivity_.reaches_storage(); }
   // Says that the caller waits for an entry, so that a silent publisher is found out sooner.
   void expect_entry() { upstream_.expect_entry(); }
   // Subscribes to the shard's fingerprints, for so long from now.

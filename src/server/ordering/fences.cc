@@ -10,6 +10,9 @@ using wire::Standing;
 // A sequencer that has become slow would stay in the quickest majority if no other were ever asked.
 constexpr uint64_t kRoundsForEachWideOne = 64;
 constexpr size_t kMaxOpenRounds = 64;
+// Longer than an election. The tries keep a pause of this process from counting.
+constexpr Duration kFailingAfter = 2s;
+constexpr unsigned kFailingAfterTries = 8;
 
 }  // namespace
 
@@ -108,9 +111,15 @@ void Fences::begin_round() {
   ask(open_.back());
 }
 
+bool Fences::failing() const {
+  return !open_.empty() && failures_ >= kFailingAfterTries && env_.now - failing_since_ >= kFailingAfter;
+}
+
 Time Fences::poll() {
   if (open_.empty()) retry_at_ = kNever;
   const bool overdue = env_.now >= retry_at_;
+  // Without a leader, or before the first epoch, no one gets a fence.
+  if (failures_ == 0 || !upstream_.connected() || (overdue && !state_.in_use())) failing_since_ = env_.now;
   if (overdue) retry_at_ = env_.now + timeout(++failures_);
   const Time start = next_start();
   if (env_.now >= start || (overdue && start != kNever)) {

@@ -37,6 +37,8 @@ class Fences {
   void hurry() { retry_at_ = env_.now; }
   Time poll();
 
+  // Rounds have been open for long, and none has ended.
+  bool failing() const;
   uint64_t rounds_begun() const { return next_.value - 1; }
 
  private:
@@ -70,6 +72,7 @@ class Fences {
   std::vector<Address> quickest_;  // The last majority. Most rounds ask only them.
   Time retry_at_ = kNever;
   unsigned failures_ = 0;
+  Time failing_since_{};  // The first of those.
 };
 
 }  // namespace metalog

@@ -123,6 +123,11 @@ class State {
   const Policy& policy() const { return policies_.in_effect; }
   const Policies& policies() const { return policies_; }
 
+  // Whether some shard has begun. Sequencers that have all lost their disks found a second metalog. Until
+  // storage nodes have accepted it, a fence could pass a log that has records off as empty.
+  bool in_use() const {
+    return std::ranges::any_of(shards_, [](const ShardState& shard) { return shard.epoch != Epoch(); });
+  }
   // How many replicas of a shard may fail.
   size_t f() const { return f_; }
   ShardId shard_count() const { return static_cast<ShardId>(shards_.size()); }

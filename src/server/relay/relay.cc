@@ -48,7 +48,7 @@ class Relay final : public Actor, Feed::Listener {
   Time poll() override {
     forwarder_.poll();
     // A hub's fence may come before the update that names the leader.
-    if (feed_.connected() && feed_.upstream().term() != Term()) {
+    if (works() && feed_.upstream().term() != Term()) {
       publisher_.serve(feed_.upstream().term(), feed_.upstream().leader());
     } else {
       publisher_.pause();
@@ -71,7 +71,11 @@ class Relay final : public Actor, Feed::Listener {
   Tenure tenure(Address loop) const override { return feed_.state().tenure(loop); }
 
   void describe(Health& health) const override {
-    if (!feed_.connected()) health.problem = feed_.outage();
+    health.problem = feed_.problem();
+    if (!feed_.reaches_storage()) health.problem = "it can't connect to the replicas of most shards";
+    if (feed_.connected() && feed_.state().index() > MetaIndex() &&
+        feed_.state().member_at(env_.self) == nullptr)
+      health.problem = "it is no member of the cluster";
     health.gauge("relay_subscribers", "Engines, storage loops and other relays that follow the metalog here.",
                  publisher_.subscribers());
     health.gauge("relay_follows_sequencers", "0 while it follows the metalog through a hub.",
@@ -91,6 +95,9 @@ class Relay final : public Actor, Feed::Listener {
     wire::FenceRequest request;
   };
 
+  // If not, it stops serving, so that its engines look for another way.
+  bool works() const { return feed_.connected() && feed_.gets_fences() && feed_.reaches_storage(); }
+
   void on_entry_bytes(Bytes entry) override { publisher_.publish(entry); }
   void on_entry(const Change& change) override {
     trace_cut(env_.trace, "at relay", feed_.state(), change.advances, env_.now);
@@ -106,6 +113,7 @@ class Relay final : public Actor, Feed::Listener {
   // The ticket is of a round that begins after this request arrived, and so after the engine's reads began.
   void await_fence(Address engine, const wire::FenceRequest& request) {
     ++fence_requests_;
+    if (!feed_.reaches_storage()) return;  // An answer would bring the engine back.
     if (fences_.size() == kMaxWaitingFences) fences_.pop_front();
     fences_.push_back({feed_.request_fence(), engine, request});
   }

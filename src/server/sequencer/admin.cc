@@ -53,7 +53,12 @@ std::vector<Pin> passed_on(std::vector<Pin> pins, const std::string& from, const
 
 Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
              const SequencerOptions& options)
-    : env_(env), clock_(clock), raft_(raft), progress_(progress), eraser_(env, raft, progress, options) {}
+    : env_(env),
+      clock_(clock),
+      raft_(raft),
+      progress_(progress),
+      options_(options),
+      eraser_(env, raft, progress, options) {}
 
 void Admin::on_request(Address from, const wire::AdminRequest& request) {
   const std::optional<wire::Command> command = decode<wire::Command>(request.command);
@@ -120,7 +125,9 @@ Admin::Answer Admin::run(const wire::StatusCommand& command) {
     return refusal("this version of status is unknown");
   wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
   add_attendance(raft_.tip(), progress_.attendance(), status);
+  status.extras = {first_shard_down(raft_.tip(), progress_), absent_engines(options_.engines, status)};
   std::string result = encoded(status);
+  if (command.version <= 2) result.resize(result.size() - encoded_size(status.extras));
   if (command.version == 1) result.resize(result.size() - encoded_size(status.additions));
   return {.result = std::move(result)};
 }

@@ -16,6 +16,8 @@ class Admin {
 
   void on_request(Address from, const wire::AdminRequest& request);
   void on_boundary(wire::TellBoundary told) { eraser_.on_boundary(std::move(told)); }
+  // Gives a member this endpoint and domain, unless another change is under way.
+  void update(const Member& member) { run(wire::AddCommand{member}); }
   // Sends the answers whose entries have been committed.
   void poll();
 
@@ -64,6 +66,7 @@ class Admin {
   const AwakeClock& clock_;
   raft::Raft& raft_;
   const Progress& progress_;
+  const SequencerOptions& options_;
   Eraser eraser_;
   std::deque<Waiting> waiting_;
   bool resign_ = false;  // After the next answer.

@@ -21,6 +21,9 @@ class Attendance {
   bool has_engine() const;
   // How many loops fail to connect to this one.
   size_t complaints(Address loop) const;
+  bool complains(Address loop, Address about) const;
+  // False if all the engines and relays that send requests to replicas fail to connect to this one.
+  bool gets_requests(Address loop) const;
   // In the order of their addresses.
   std::vector<const wire::Presence*> all() const;
 
@@ -30,9 +33,15 @@ class Attendance {
     Time at;
   };
 
+  struct Complaints {
+    size_t all = 0;
+    size_t of_senders = 0;
+  };
+
   const AwakeClock& clock_;
   std::map<Address, Heard> heard_;
-  std::map<Address, size_t> complaints_;  // None is zero.
+  std::map<Address, Complaints> complaints_;  // None is zero.
+  size_t senders_ = 0;
 };
 
 }  // namespace metalog

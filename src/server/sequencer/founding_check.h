@@ -10,18 +10,4 @@ namespace metalog {
 // Empty if the options have the cluster's numbers. `source` is whose options they are.
 std::string founding_dispute(Bytes source, const SequencerOptions& options, size_t shards, size_t f);
 
-class FoundingCheck {
- public:
-  FoundingCheck(Env& env, const SequencerOptions& options) : env_(env), options_(options) {}
-
-  // Logs a difference once, and keeps telling whichever sequencer leads, for `status`.
-  void poll(const State& state);
-
- private:
-  Env& env_;
-  const SequencerOptions& options_;
-  Time check_at_{};
-  bool logged_ = false;
-};
-
 }  // namespace metalog

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/backoff.h"
+#include "server/sequencer/presence.h"
 #include "server/sequencer/status.h"
 
 namespace metalog {
@@ -144,13 +145,15 @@ void Leader::do_chores() {
   if (const entry::LinksClosed closed = progress_.closed_links(); !closed.shards.empty())
     raft_.propose(closed);
   if (clock_.now() >= moves_at_) move_replicas();
+  // No command could bring its new address, since no engine finds it.
+  if (const auto moved = moved_self(env_, options_, raft_.tip());
+      moved && !progress_.attendance().has_engine())
+    admin_.update(*moved);
   if (clock_.now() - in_touch_at_ >= kCutOffTimeout / 4) resign_if_cut_off();
 }
 
-// Records must not age while most of them can't be read. A full disk or a few dead shards must not stop the
-// retention, though, or the other disks would fill.
 void Leader::keep_time() {
-  const bool serving = progress_.attendance().has_engine() && hears_enough(count_unheard());
+  const bool serving = progress_.attendance().has_engine() && !first_shard_down(raft_.tip(), progress_);
   if (const auto tick = timekeeper_.advance(serving)) raft_.propose(*tick);
 }
 
@@ -174,7 +177,7 @@ size_t Leader::count_unheard(const std::vector<Address>& seekers) const {
   return unheard;
 }
 
-// It may be the leader that storage nodes can't reach, though the other sequencers can.
+// It may be the leader that storage nodes or engines can't reach, though the other sequencers can.
 void Leader::resign_if_cut_off() {
   size_t unheard = count_unheard();
   std::optional<Address> heir;
@@ -186,14 +189,22 @@ void Leader::resign_if_cut_off() {
     unheard = left;
     heir = sequencer;
   }
+  if (!heir && !progress_.attendance().has_engine()) heir = sought_by_engines();
   if (!heir && hears_enough(unheard)) {
     in_touch_at_ = clock_.now();
     outage_ = {};
   }
   const Duration patience = doubled(kCutOffTimeout, heir ? 0 : outage_.resignations, kMaxDoublings);
   if (clock_.now() - in_touch_at_ < patience || !pass_the_lead(heir)) return;
-  env_.log(Severity::kWarning, "passes the lead on: it hears from too few replicas of some shards");
+  env_.log(Severity::kWarning, "passes the lead on: it hears no engine, or too few replicas of some shards");
   outage_ = {clock_.now(), std::min(outage_.resignations + 1, kMaxDoublings), progress_.absences()};
+}
+
+std::optional<Address> Leader::sought_by_engines() const {
+  for (const auto& [sequencer, sought] : sought_) {
+    if (std::ranges::count(sought.loops, Role::kEngine, role_of) > 0) return sequencer;
+  }
+  return std::nullopt;
 }
 
 bool Leader::pass_the_lead(std::optional<Address> heir) {

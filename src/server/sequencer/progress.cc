@@ -61,6 +61,7 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   if (relayed) loop.relayed_at = loop.heard;
   loop.leaving |= report.leaving;
   loop.disk_full = report.disk_full;
+  loop.disk_hangs = report.disk_hangs;
   if (!report.disk_full) loop.had_room_at = loop.heard;
   loop.stored_bytes = report.stored_bytes;
   loop.untrimmable = report.untrimmable.value_or(loop.untrimmable);
@@ -301,6 +302,22 @@ bool Progress::healthy(ShardId shard, Address replica) const {
   const wire::ShardReport* known = report(shard, replica);
   return known != nullptr && !known->damaged && live(replica) &&
          stored(shard, replica) >= shards_[shard].lately_ordered[0];
+}
+
+bool Progress::works(ShardId shard, Address replica) const {
+  const LoopProgress& progress = loop(replica);
+  if (!heard(replica) || report(shard, replica) == nullptr) return false;
+  const bool syncs = !progress.disk_hangs && stored(shard, replica) >= shards_[shard].lately_ordered[0];
+  return (syncs || progress.disk_full) && attendance_.gets_requests(replica) &&
+         !attendance_.complains(tip_.shard(shard).primary, replica);
+}
+
+bool Progress::serves(ShardId shard) const {
+  const ShardState& state = tip_.shard(shard);
+  const size_t working =
+      std::ranges::count_if(state.replicas, [&](Address replica) { return works(shard, replica); });
+  return working > tip_.f() && state.primary_boot == tip_.boot_of(state.primary) &&
+         works(shard, state.primary);
 }
 
 size_t Progress::count_healthy(ShardId shard, Address except) const {

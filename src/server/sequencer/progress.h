@@ -21,6 +21,7 @@ struct LoopProgress {
   bool disconnected = false;  // Since its last report.
   bool leaving = false;
   bool disk_full = false;
+  bool disk_hangs = false;
   Time had_room_at{};  // Or when this leader first heard of it.
   uint64_t stored_bytes = 0;
   uint64_t purged = 0;
@@ -88,6 +89,11 @@ class Progress {
   // Live, undamaged, and holding what was ordered a moment ago.
   bool healthy(ShardId shard, Address replica) const;
   size_t count_healthy(ShardId shard, Address except = {}) const;
+  // It is heard, has loaded the shard, syncs, and is reached by the primary and by requests. A full disk
+  // counts as working.
+  bool works(ShardId shard, Address replica) const;
+  // Its primary and f more replicas work.
+  bool serves(ShardId shard) const;
 
  private:
   struct Replica {

@@ -1,5 +1,5 @@
-// A storage loop that can't hear the leader keeps asking every sequencer for one. The others tell the leader
-// who asks, so that it can tell a shard that is down from one that only it can't reach.
+// A loop that can't hear the leader keeps asking every sequencer for one. The others tell the leader who
+// asks, so that it can tell shards and engines that are down from those that only it can't reach.
 #pragma once
 
 #include <map>

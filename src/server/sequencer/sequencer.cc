@@ -5,9 +5,9 @@
 #include "common/actor/folder_owner.h"
 #include "server/ordering/connectivity.h"
 #include "server/ordering/publisher.h"
-#include "server/sequencer/founding_check.h"
 #include "server/sequencer/leader.h"
 #include "server/sequencer/leader_watch.h"
+#include "server/sequencer/presence.h"
 #include "server/sequencer/status.h"
 
 namespace metalog {
@@ -35,16 +35,15 @@ class Sequencer final : public Actor {
   void receive(Address from, const Message& message) override {
     if (!started_) return;
     clock_.advance(env_.now);
-    if (message.type == wire::Subscribe::kType && role_of(from) == Role::kStorage) {
-      seekers_.on_subscribe(from);
-      raft_.on_seeker(from);
-    }
+    presence_.hear(from);
+    if (message.type == wire::Subscribe::kType) seekers_.on_subscribe(from);
+    if (message.type == wire::Subscribe::kType && role_of(from) == Role::kStorage) raft_.on_seeker(from);
     if (message.type == wire::Subscribe::kType && !raft_.serving())
       env_.send(from, wire::NotLeading{!raft_.voter(), raft_.has_leader(), raft_.obstacle()});
     if (answer_probe(env_, log_.committed(), from, message)) return;
     if (const auto request = message.as<wire::FenceRequest>()) {
       ++fences_;
-      env_.send(from, raft_.fence(*request, in_use()));
+      env_.send(from, raft_.fence(*request, log_.committed().in_use()));
     } else if (message.type == PolicyRequest::kType && role_of(from) == Role::kSequencer) {
       env_.send(from, PolicyReply{env_.boot, options_.policy});
     } else if (raft_.receive(from, message)) {
@@ -63,7 +62,7 @@ class Sequencer final : public Actor {
     follow_role();
     claim_folder();
     seekers_.poll(raft_.sequencers());
-    founding_check_.poll(log_.committed());
+    presence_.poll();
     const Time leader_due = leader_ ? leader_->poll() : kNever;
     const Time watch_due = leader_watch_.poll();
     const Time raft_due = raft_.flush();
@@ -100,13 +99,15 @@ class Sequencer final : public Actor {
   void describe(Health& health) const override {
     if (!started_) {
       health.problem = started_.failure().message;
+    } else if (raft_.disk_hangs()) {
+      health.problem = "its disk hangs";
     } else if (const std::string obstacle = raft_.obstacle(); !obstacle.empty()) {
       health.problem = "no sequencer leads: " + obstacle;
     } else if (!raft_.has_leader()) {
       health.problem = "no sequencer leads: that takes a majority of voters, or else all the sequencers";
     } else if (!raft_.voter()) {
       health.problem = "it is a learner, and is catching up";
-    } else if (!in_use()) {
+    } else if (!log_.committed().in_use()) {
       health.problem = "no shard has begun: storage nodes are down, or have refused this metalog";
     }
     health.gauge("sequencer_leader", "1 while this sequencer leads.", raft_.serving() ? 1 : 0);
@@ -145,16 +146,6 @@ class Sequencer final : public Actor {
     return kNever;
   }
 
-  // Sequencers that have all lost their disks found a second metalog. Until storage nodes have accepted it, a
-  // fence could pass a log that has records off as empty.
-  bool in_use() const {
-    const State& state = log_.committed();
-    for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
-      if (state.shard(shard).epoch != Epoch()) return true;
-    }
-    return false;
-  }
-
   void on_commit(Bytes entry) {
     if (is_cut(entry)) {
       ++cuts_;
@@ -188,7 +179,7 @@ class Sequencer final : public Actor {
   raft::Raft raft_;
   LeaderWatch leader_watch_{env_, clock_, raft_};
   SeekerCount seekers_{env_};
-  FoundingCheck founding_check_{env_, options_};
+  SequencerPresence presence_{env_, clock_, raft_, options_};
   Outage outage_;
   std::optional<Leader> leader_;
   Time hand_over_by_ = kNever;

@@ -18,8 +18,9 @@ struct SequencerOptions {
   uint8_t f = 1;
   uint8_t tag_hash_version = kTagHashVersion;
 
-  Policy policy;               // This sequencer declares it. The metalog says what applies.
-  uint32_t kept_epochs = 256;  // Of each shard, and up to twice as many. At least 2.
+  std::vector<std::string> engines;  // The names of those in its file, which `status` expects to run.
+  Policy policy;                     // This sequencer declares it. The metalog says what applies.
+  uint32_t kept_epochs = 256;        // Of each shard, and up to twice as many. At least 2.
   // A copy of a disk that is older than so many erasures is discarded.
   uint32_t kept_erasures = 16'384;
   Duration erasures_linger = 2s;  // After their purge, for the callers that poll for it.

@@ -24,7 +24,11 @@ std::string problem_of(const State& state, const Progress& progress, ShardId id)
   if (able <= state.f()) {
     return text("it needs ", state.f() + 1, " replicas that are up and have space, and has ", able);
   }
-  if (progress.live(shard.primary) && shard.primary_boot == state.boot_of(shard.primary)) return "";
+  if (progress.live(shard.primary) && shard.primary_boot == state.boot_of(shard.primary)) {
+    if (progress.serves(id)) return "";
+    return text("it needs a primary and ", state.f(),
+                " more replicas that are up to date, sync and can be reached");
+  }
   const bool stored = std::ranges::any_of(shard.replicas, [&](Address replica) {
     return progress.live(replica) && progress.holds_ordered(id, replica);
   });
@@ -46,6 +50,27 @@ wire::ShardStatus shard_status(const State& state, const Progress& progress, con
   return status;
 }
 
+// Any of the others may become the primary, so no one may fail to reach them.
+bool goes_on_without(const State& state, const Progress& progress, ShardId shard, Address stopped) {
+  const size_t left = std::ranges::count_if(state.shard(shard).replicas, [&](Address replica) {
+    return replica != stopped && progress.healthy(shard, replica) && !progress.loop(replica).disk_full &&
+           progress.attendance().complaints(replica) == 0;
+  });
+  return left > state.f();
+}
+
+// Some other voter reaches a majority.
+bool elects_without(const raft::Raft& raft, const Attendance& attendance, Address stopped) {
+  std::vector<Address> left = raft.sequencers();
+  std::erase_if(left, [&](Address other) { return other == stopped || !working_voter(raft, other); });
+  return std::ranges::any_of(left, [&](Address candidate) {
+    const size_t reached = std::ranges::count_if(left, [&](Address other) {
+      return !attendance.complains(candidate, other) && !attendance.complains(other, candidate);
+    });
+    return reached >= raft::majority_of(raft.sequencers().size());
+  });
+}
+
 wire::NodeStatus storage_status(const State& state, const Progress& progress, const Member& member) {
   const Address node = member.address();
   wire::NodeStatus status{
@@ -62,19 +87,20 @@ wire::NodeStatus storage_status(const State& state, const Progress& progress, co
       ++status.replicas;
       if (replica == state.shard(id).primary) ++status.primaries;
       status.lag += lag_of(state, progress, id, replica);
-      status.safe_to_stop &= progress.count_healthy(id, replica) > state.f();
+      status.safe_to_stop &= goes_on_without(state, progress, id, replica);
     }
   }
   return status;
 }
 
-wire::NodeStatus sequencer_status(const raft::Raft& raft, const Member& member) {
-  const bool safe =
-      count_working_voters(raft, member.address()) >= raft::majority_of(raft.sequencers().size());
+wire::NodeStatus sequencer_status(const raft::Raft& raft, const Attendance& attendance,
+                                  const Member& member) {
+  const bool safe = elects_without(raft, attendance, member.address());
   const raft::Follower* follower = raft.followers().find(member.address());
-  if (follower == nullptr) return {.member = member, .up = true, .leader = true, .safe_to_stop = safe};
+  if (follower == nullptr)
+    return {.member = member, .up = !raft.disk_hangs(), .leader = true, .safe_to_stop = safe};
   const MetaIndex commit = raft.log().commit();
-  const bool up = raft.followers().responsive(*follower);
+  const bool up = raft.followers().responsive(*follower) && !follower->disk_hangs;
   return {.member = member,
           .up = up,
           .learner = up && !follower->voter,
@@ -86,12 +112,19 @@ wire::NodeStatus sequencer_status(const raft::Raft& raft, const Member& member) 
 
 bool working_voter(const raft::Raft& raft, Address sequencer) {
   const raft::Follower* follower = raft.followers().find(sequencer);
-  return follower == nullptr || (follower->voter && raft.followers().responsive(*follower));
+  return follower == nullptr ? !raft.disk_hangs() : raft.followers().works(*follower);
 }
 
 size_t count_working_voters(const raft::Raft& raft, Address except) {
   return std::ranges::count_if(raft.sequencers(),
                                [&](Address other) { return other != except && working_voter(raft, other); });
+}
+
+std::optional<ShardId> first_shard_down(const State& tip, const Progress& progress) {
+  for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
+    if (!progress.serves(shard)) return shard;
+  }
+  return std::nullopt;
 }
 
 wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progress, const Mover& mover) {
@@ -104,7 +137,7 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
     if (const std::string* host = progress.twin_of(member.address()))
       status.additions.twins.push_back({member.name, *host});
     if (member.role == Role::kSequencer) {
-      status.nodes.push_back(sequencer_status(raft, member));
+      status.nodes.push_back(sequencer_status(raft, progress.attendance(), member));
       const entry::Declaration* declared = tip.policies().declared_by(member.address());
       status.additions.declared.push_back(
           {member.name, declared != nullptr ? std::optional(declared->policy) : std::nullopt});

@@ -23,5 +23,9 @@ void add_attendance(const State& state, const Attendance& attendance, wire::Clus
 bool working_voter(const raft::Raft& raft, Address sequencer);
 // How many of the sequencers, but for one, are working voters.
 size_t count_working_voters(const raft::Raft& raft, Address except = {});
+// Those of these names that the status has no engine for.
+std::vector<std::string> absent_engines(std::vector<std::string> names, const wire::ClusterStatus& status);
+// Records don't age while any shard is down: its writers could keep none of them alive.
+std::optional<ShardId> first_shard_down(const State& tip, const Progress& progress);
 
 }  // namespace metalog

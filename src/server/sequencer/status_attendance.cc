@@ -51,4 +51,11 @@ void add_attendance(const State& state, const Attendance& attendance, wire::Clus
   }
 }
 
+std::vector<std::string> absent_engines(std::vector<std::string> names, const wire::ClusterStatus& status) {
+  std::erase_if(names, [&](const std::string& name) {
+    return std::ranges::binary_search(status.additions.engines, name, {}, &Member::name);
+  });
+  return names;
+}
+
 }  // namespace metalog

@@ -10,20 +10,22 @@ class Congestion {
  public:
   explicit Congestion(const Context& context) : context_(context) {}
 
-  // Call it every turn. True once the log or the index has long been congested, and got nothing to the disk.
-  bool stuck() {
-    const bool log = log_.stuck(context_.log.congested(), context_.log.durable_position(), context_.env.now);
-    return index_.stuck(context_.index.congested(), context_.checkpoints_done, context_.env.now) || log;
+  // Call it every turn.
+  void poll() {
+    const Log& log = context_.log;
+    const bool syncing = log.durable_position() < log.end_position() && !log.full();
+    stuck_ = log_.stuck(log.congested() || syncing, log.durable_position(), context_.env.now);
+    stuck_ |= index_.stuck(context_.index.congested(), context_.checkpoints_done, context_.env.now);
   }
+  // The log or the index has long had work, and got nothing to the disk.
+  bool stuck() const { return stuck_; }
 
  private:
-  static constexpr Duration kPatience = 2s;
-
   struct Watch {
-    bool stuck(bool congested, uint64_t progress, Time now) {
+    bool stuck(bool has_work, uint64_t progress, Time now) {
       const bool moved = std::exchange(seen, progress) != progress;
-      since = congested && !moved ? std::min(since, now) : kNever;
-      return since < now - kPatience;
+      since = has_work && !moved ? std::min(since, now) : kNever;
+      return since < now - kDiskHangsAfter;
     }
 
     uint64_t seen = 0;
@@ -33,6 +35,7 @@ class Congestion {
   const Context& context_;
   Watch log_;
   Watch index_;
+  bool stuck_ = false;
 };
 
 }  // namespace metalog::storage

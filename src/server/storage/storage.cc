@@ -158,6 +158,7 @@ class Storage final : public Actor, private Feed::Listener {
     purger_.describe(health);
     log_->describe(health);
     index_->describe(health);
+    if (congestion_.stuck()) health.problem = "its disk hangs";
     if (log_->full()) health.problem = "the disk is full";
     if (!registered_) health.problem = "the sequencers have yet to register this boot";
     if (leftovers_) health.problem = leftovers_->problem();
@@ -419,7 +420,7 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void report() {
-    const bool stuck = congestion_.stuck();
+    congestion_.poll();
     // A loop that hears no cuts is no use as a primary, and its silence says so.
     if (!replaces_ || leftovers_ || !feed_.connected()) return;
     const bool all = context_.due(report_at_);
@@ -431,7 +432,7 @@ class Storage final : public Actor, private Feed::Listener {
     scheduler_.take_changed([&](size_t place) {
       Hosted& hosted = hosted_[place];
       wire::ShardReport now = hosted.replica->report();
-      now.damaged |= stuck;
+      now.damaged |= congestion_.stuck();
       if (is_outdated(hosted.shard)) now.durable = {};  // A restart would discard it again.
       const bool moved = now.epoch != hosted.reported.epoch || now.durable != hosted.reported.durable;
       if (moved) busy_until_ = env_.now + kBusyFor;
@@ -452,6 +453,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.applied = feed_.state().index();
     report_.incarnation = feed_.state().incarnations().current();
     report_.leaving = leaving_;
+    report_.disk_hangs = congestion_.stuck();
     report_.disk_full = log_->full();
     report_.has_replaced_data = has_replaced_data_();
     report_.stored_bytes = log_->stored_bytes();

@@ -53,6 +53,8 @@ void Raft::step_election() {
     env_.send(voted_for_->address, vote_reply(*unsent_vote_, true));
     unsent_vote_.reset();
   }
+  // It would take the others' votes round after round, and never get to count its own.
+  if (disk_wait() >= kElectionTimeout) campaign_at_ = std::max(campaign_at_, clock_.now() + kAskInterval);
   if (clock_.now() >= campaign_at_) begin_pre_vote();
   if (!campaign_) return;
 

@@ -12,6 +12,7 @@ constexpr size_t kMaxBacklogBytes = kMiB;
 constexpr Duration kSnapshotInterval = 200ms;
 // The others' readings are late by a message's delay, so a clock this close to them is the better one.
 constexpr uint64_t kClockToleranceMs = 1000;
+constexpr Duration kReadingLife = 1s;
 constexpr Duration kResponsiveWithin = 5 * kHeartbeatInterval;
 
 }  // namespace
@@ -53,6 +54,7 @@ void Followers::on_reply(Address from, const AppendEntriesReply& reply, bool nam
   follower->heard = clock_.now();
   follower->wall_clock_ms = reply.wall_clock_ms;
   follower->wall_clock_at = env_.now;
+  follower->disk_hangs = reply.disk_hangs;
   follower->voter =
       named && (follower->voter || (reply.voter && log_.admits({from, reply.boot}, reply.commit)));
   follower->elector &= named;
@@ -63,6 +65,11 @@ void Followers::on_reply(Address from, const AppendEntriesReply& reply, bool nam
 }
 
 Time Followers::send() {
+  const auto is_read = [this](const Follower& follower) {
+    return !follower.member || has_fresh_clock(follower);
+  };
+  if (std::ranges::all_of(followers_, is_read))
+    agreed_.set(majoritys_clock_ms(env_.wall_clock_ms()), env_.now);
   Time next = kNever;
   for (Follower& follower : followers_) {
     send_to(follower);
@@ -77,8 +84,13 @@ void Followers::send_to(Follower& follower) {
   if (listening && follower.sent < log_.base()) send_snapshot(follower);
 
   const MetaIndex previous = std::max(follower.sent, log_.base());
-  AppendEntries append{
-      log_.term(), log_.commit(), previous, log_.hash_at(previous), {}, log_.committed().lineage()};
+  AppendEntries append{log_.term(),
+                       log_.commit(),
+                       previous,
+                       log_.hash_at(previous),
+                       {},
+                       log_.committed().lineage(),
+                       agreed_.read_ms(env_.now)};
   // One that hasn't answered yet is most likely up to date, and a new leader's first entry is urgent.
   const bool untried = follower.heartbeat_at == Time{};
   if ((listening || untried) && follower.sent == previous) {
@@ -132,22 +144,39 @@ MetaIndex Followers::durable_on_all() const {
   return least;
 }
 
-uint64_t Followers::agreed_wall_clock_ms() const {
-  const uint64_t own_ms = env_.wall_clock_ms();
+bool Followers::has_fresh_clock(const Follower& follower) const {
+  return follower.boot != BootId{} && env_.now - follower.wall_clock_at < kReadingLife;
+}
+
+uint64_t Followers::majoritys_clock_ms(uint64_t own_ms) const {
   boost::container::small_vector<uint64_t, 8> readings{own_ms};
   for (const Follower& follower : followers_) {
-    if (!follower.member || follower.boot == BootId{}) continue;
-    readings.push_back(follower.wall_clock_ms + (env_.now - follower.wall_clock_at) / 1ms);
+    const uint64_t reading_ms = has_fresh_clock(follower)
+                                    ? follower.wall_clock_ms + (env_.now - follower.wall_clock_at) / 1ms
+                                    : agreed_.read_ms(env_.now);
+    if (follower.member && reading_ms != 0) readings.push_back(reading_ms);
   }
   std::ranges::sort(readings, std::greater());
-  const uint64_t agreed_ms = readings[std::min(majority(), readings.size()) - 1];
+  return readings[std::min(majority(), readings.size()) - 1];
+}
+
+uint64_t Followers::agreed_wall_clock_ms() const {
+  const uint64_t own_ms = env_.wall_clock_ms();
+  const uint64_t agreed_ms = majoritys_clock_ms(own_ms);
   return std::max(own_ms, agreed_ms) - std::min(own_ms, agreed_ms) <= kClockToleranceMs ? own_ms : agreed_ms;
 }
 
-size_t Followers::count_heard_since(Time since) const {
-  return 1 + std::ranges::count_if(followers_, [&](const Follower& follower) {
-           return follower.member && (follower.voter || follower.elector) && follower.heard >= since;
-         });
+size_t Followers::count_heard_since(Time since, bool own_disk_hangs) const {
+  size_t members = 1;
+  size_t heard = 1;
+  size_t hung = own_disk_hangs ? 1 : 0;
+  for (const Follower& follower : followers_) {
+    members += follower.member ? 1 : 0;
+    if (!follower.member || !(follower.voter || follower.elector) || follower.heard < since) continue;
+    ++heard;
+    hung += follower.disk_hangs ? 1 : 0;
+  }
+  return members - hung >= majority() ? heard - hung : heard;
 }
 
 }  // namespace metalog::raft

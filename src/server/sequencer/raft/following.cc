@@ -44,6 +44,7 @@ void Raft::shun_leader(Address from, const Lineage& lineage) {
 
 void Raft::on_append(Address from, const AppendEntries& append) {
   if (!heed(from, append.term, append.lineage)) return;
+  agreed_clock_.set(append.agreed_ms, env_.now);
   if (append.previous > log_.last()) {
     resend_after_ = log_.last();
     return;
@@ -115,7 +116,8 @@ AppendEntriesReply Raft::append_reply() const {
           .commit_hash = log_.committed().hash(),
           .resend_after = resend_after_,
           .wall_clock_ms = env_.wall_clock_ms(),
-          .lineage = log_.committed().lineage()};
+          .lineage = log_.committed().lineage(),
+          .disk_hangs = disk_hangs()};
 }
 
 void Raft::acknowledge() {

@@ -18,8 +18,8 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
   Result<State> tip = log_.tip();
   if (!tip) return env_.halt(tip.failure().message);
   leader_ = env_.self;
-  office_.emplace(Office{std::move(*tip), Followers(env_, clock_, log_, elected_by_all), MetaIndex::max(),
-                         clock_.now(), !elected_by_all.empty()});
+  office_.emplace(Office{std::move(*tip), Followers(env_, clock_, log_, agreed_clock_, elected_by_all),
+                         MetaIndex::max(), clock_.now(), !elected_by_all.empty()});
   office_->followers.set_members(sequencers_);
   if (log_.last() == MetaIndex()) {
     propose(setup_.founding());
@@ -47,10 +47,15 @@ void Raft::step_office() {
   const MetaIndex durable = awaits_all() ? followers().durable_on_all() : followers().durable_on_majority();
   if (durable >= office_->first) commit_to(durable);
 
+  // By then, followers whose disks have hung together with this one have said so.
+  if (disk_wait() >= 2 * kDiskHangsAfter && resign())
+    return env_.log(Severity::kWarning, "passes the lead on: its disk hangs");
+
   const Time since = clock_.now() - patience(kMajorityTimeout);
   const size_t needed = awaits_all() ? sequencers_.size() : majority_of(sequencers_.size());
-  if (office_->since < since && followers().count_heard_since(since) < needed) {
-    env_.log(Severity::kWarning, text("steps down in term ", log_.term(), ": too few sequencers answer"));
+  if (office_->since < since && followers().count_heard_since(since, disk_hangs()) < needed) {
+    env_.log(Severity::kWarning,
+             text("steps down in term ", log_.term(), ": too few sequencers answer and sync"));
     step_down(Address{});
   }
 }
@@ -80,8 +85,8 @@ void Raft::invite(const Member& joiner) {
 bool Raft::resign(std::optional<Address> heir) {
   const Follower* best = nullptr;
   for (const Follower& follower : followers().all()) {
-    const bool fit = follower.member && follower.voter && followers().responsive(follower) &&
-                     follower.durable >= log_.commit() && heir.value_or(follower.address) == follower.address;
+    const bool fit = follower.member && followers().works(follower) && follower.durable >= log_.commit() &&
+                     heir.value_or(follower.address) == follower.address;
     if (fit && (best == nullptr || follower.matched > best->matched)) best = &follower;
   }
   if (best != nullptr) office_->successor = best->address;

@@ -24,6 +24,7 @@ Log::Log(Env& env, LogOptions options)
         CHECK(!in_flight_.empty() && in_flight_.front().term >= durable_.term);
         durable_ = in_flight_.front();
         in_flight_.pop_front();
+        ++finished_writes_;
       }) {}
 
 Status Log::recover() {

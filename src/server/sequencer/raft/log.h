@@ -58,6 +58,8 @@ class Log {
   void install(State state);
 
   void flush();
+  bool writing() const { return !in_flight_.empty(); }
+  uint64_t finished_writes() const { return finished_writes_; }
 
  private:
   struct Point {
@@ -83,6 +85,7 @@ class Log {
   Point written_;
   std::deque<Point> in_flight_;
   Point durable_;
+  uint64_t finished_writes_ = 0;
   MetaIndex checkpoint_;
 };
 

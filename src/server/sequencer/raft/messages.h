@@ -39,6 +39,7 @@ struct AppendEntries {
   uint64_t previous_hash = 0;
   std::vector<Bytes> entries;
   Lineage lineage;
+  uint64_t agreed_ms = 0;  // The leader's AgreedClock, or zero.
 };
 
 // For a follower that needs entries that the leader has dropped. A snapshot's pieces are sent in a row.
@@ -65,6 +66,7 @@ struct AppendEntriesReply {
   std::optional<MetaIndex> resend_after;  // An AppendEntries didn't fit.
   uint64_t wall_clock_ms = 0;
   Lineage lineage;
+  bool disk_hangs = false;
 };
 
 // The leader gives up. The successor, if there is one, campaigns with no pre-vote.

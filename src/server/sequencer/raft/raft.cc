@@ -61,6 +61,8 @@ std::string Raft::obstacle() const {
 }
 
 void Raft::step() {
+  if (finished_writes_ != log_.finished_writes() || !log_.writing()) disk_moved_at_ = clock_.now();
+  finished_writes_ = log_.finished_writes();
   if (!leading()) step_election();
   if (leading()) step_office();
 }

@@ -43,6 +43,7 @@ class Raft {
 
   bool voter() const { return voter_; }
   bool leading() const { return office_.has_value(); }
+  bool disk_hangs() const { return disk_wait() >= kDiskHangsAfter; }
   // It leads, and has committed in its own term.
   bool serving() const { return leading() && log_.commit() >= office_->first; }
   // Whether it leads or has lately heard from a leader.
@@ -81,6 +82,7 @@ class Raft {
   };
 
   // raft.cc: what every role does.
+  Duration disk_wait() const { return log_.writing() ? clock_.now() - disk_moved_at_ : 0s; }
   void enter_term(Term term);
   void on_new_entry(Bytes entry);
   void read_members();
@@ -127,6 +129,9 @@ class Raft {
   std::vector<Address> sequencers_;
   bool voter_ = false;
   bool retired_ = false;
+  uint64_t finished_writes_ = 0;
+  Time disk_moved_at_{};  // When it last finished a write, or had none.
+  AgreedClock agreed_clock_;
 
   // Only the term is stored, so a boot counts as having voted in the term that it finds.
   std::optional<entry::Boot> voted_for_ = entry::Boot{};

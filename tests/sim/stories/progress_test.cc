@@ -1,0 +1,131 @@
+// Nodes that are heard, but that can't do their work.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::HasSubstr;
+
+// No connection between the two sides is left, and none can be made. The first side restarts for that.
+void put_firewall(Network& network, const std::vector<Host*>& side, const std::vector<Host*>& other_side) {
+  for (Host* host : side) {
+    for (const Host* other : other_side) {
+      network.refuse_dials(*host, *other);
+      network.refuse_dials(*other, *host);
+    }
+    host->crash();
+    host->boot();
+  }
+}
+
+class Ageing : public Story {
+ protected:
+  explicit Ageing(ClusterOptions options = {}) : Story((options.retention = {.age = 8s}, options)) {
+    append(tag, "first");
+  }
+
+  void expect_no_ageing_until(const std::function<void()>& repair) {
+    for (int i = 0; i < 20; ++i) engine(0).call(append_of(tag, text("probe", i)), 1s), cluster.run_for(1s);
+    EXPECT_EQ(cluster.state().trims().before, SeqNum(1));
+    repair();
+    cluster.run_until("a trim", [&] { return cluster.state().trims().before > SeqNum(1); });
+  }
+};
+
+TEST_F(Ageing, StopsWhileNoEngineReachesStorage) {
+  put_firewall(network(), cluster.hosts(Role::kStorage), cluster.hosts(Role::kEngine));
+  expect_no_ageing_until([&] { network().heal(); });
+}
+
+TEST_F(Ageing, StopsWhileReplicasDoNotReachEachOther) {
+  put_firewall(network(), cluster.hosts(Role::kStorage), cluster.hosts(Role::kStorage));
+  expect_no_ageing_until([&] { network().heal(); });
+}
+
+TEST_F(Ageing, StopsWhileDisksHang) {
+  for (const Node* node : cluster.followers(0))
+    node->host().disk().options = {.min_latency = 1h, .max_latency = 1h};
+  expect_no_ageing_until([&] {
+    EXPECT_THAT(cluster.hosts(Role::kStorage),
+                testing::Contains(testing::ResultOf([](const Host* host) { return host->health().problem; },
+                                                    HasSubstr("disk"))));
+    for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options = {};
+    cluster.power_cycle_all();
+  });
+}
+
+TEST_F(Ageing, GoesOnWhileOneEngineAndOneReplicaAreCutOff) {
+  put_firewall(network(), {&engine(1).host()}, cluster.hosts(Role::kStorage));
+  cluster.storage(0).crash();
+  cluster.run_for(10s);
+  EXPECT_GT(cluster.state().trims().before, SeqNum(1));
+}
+
+struct AgeingOfTwoGroups : Ageing {
+  AgeingOfTwoGroups() : Ageing({.storage_nodes = 6, .shards = 4}) {}
+};
+
+TEST_F(AgeingOfTwoGroups, StopsWhileSomeShardsAreDown) {
+  const std::vector<Node*> down = cluster.followers(0);
+  for (const Node* node : down) node->crash();
+  expect_no_ageing_until([&] { down[0]->boot(); });
+}
+
+class OneRelay : public Story {
+ protected:
+  OneRelay() : Story({.relays = 1}) {
+    append(tag, "first");
+    cluster.run_for(2s);
+  }
+
+  void expect_engines_to_do_without_it() {
+    EXPECT_TRUE(engine(0).call(append_of(tag, "second"), 15s).ok());
+    EXPECT_TRUE(engine(0).call(Read{.tag = tag}, 15s).ok());
+    for (int i = 0; i < 30; ++i, cluster.run_for(200ms)) {
+      EXPECT_TRUE(engine(0).call(append_of(tag, text("later", i)), 100ms).ok()) << i;
+      EXPECT_TRUE(engine(0).call(Read{.tag = tag}, 100ms).ok()) << i;
+    }
+    EXPECT_NE(relay.health().problem, "");
+    network().heal();
+    cluster.run_until("the relay's return", [&] { return relay.metric("relay_engines") == 2; });
+    EXPECT_EQ(relay.health().problem, "");
+  }
+
+  Host& relay = cluster.relay(0).host();
+};
+
+TEST_F(OneRelay, ThatIsCutOffFromStorageIsPassedBy) {
+  put_firewall(network(), cluster.hosts(Role::kStorage), {&relay});
+  expect_engines_to_do_without_it();
+}
+
+TEST_F(OneRelay, ThatReachesOnlyTheLeaderIsPassedBy) {
+  std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
+  std::erase(followers, &cluster.leader()->host());
+  network().partition({&relay}, followers);
+  expect_engines_to_do_without_it();
+}
+
+TEST_F(OneRelay, FailsItsHealthCheckOnceItIsRemoved) {
+  carry_out(cluster, wire::RemoveCommand{relay.name()});
+  cluster.run_for(1s);
+  EXPECT_THAT(relay.health().problem, HasSubstr("no member"));
+}
+
+class CutOffEngines : public Story {};
+
+TEST_F(CutOffEngines, GetAnotherLeaderIfNoneReachesThisOne) {
+  network().partition(cluster.hosts(Role::kEngine), cluster.leader()->loops);
+  EXPECT_TRUE(engine(0).call(Read{.tag = tag}, 10s).ok());
+}
+
+TEST_F(CutOffEngines, OneThatReachesOnlyTheLeaderFailsItsHealthCheck) {
+  std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
+  std::erase(followers, &cluster.leader()->host());
+  network().partition({&engine(0).host()}, followers);
+  EXPECT_FALSE(engine(0).call(Read{.tag = tag}, 3s).ok());
+  EXPECT_THAT(engine(0).host().health().problem, HasSubstr("majority"));
+}
+
+}  // namespace
+}  // namespace metalog::sim
