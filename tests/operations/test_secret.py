@@ -30,7 +30,7 @@ class Secret(unittest.TestCase):
             [METALOG, *arguments], capture_output=True, text=True, env=os.environ | variables, check=False
         )
 
-    def take_step(self, flag):
+    def change_secret(self, flag):
         advice = metalog("secret", self.cluster.secret, flag)
         fingerprint = int(re.findall(r"fingerprint (\d+)", advice)[0])
         for node in self.nodes:
@@ -38,6 +38,10 @@ class Secret(unittest.TestCase):
                 f"{node['name']} has taken {flag}",
                 lambda url=node["http"]: metrics([url])["secrets_fingerprint"] == fingerprint,
             )
+        return fingerprint
+
+    def take_step(self, flag):
+        self.change_secret(flag)
         self.await_calls()
 
     def await_calls(self):
@@ -92,6 +96,27 @@ class Secret(unittest.TestCase):
         self.cluster.run("down")
         self.cluster.run("up")
         self.assertEqual(self.attempt("tail", *new_flags).returncode, 0)
+
+    def test_a_running_backup_follows_the_change(self):
+        flags = self.credentials("ca.pem")
+        for _ in range(100):  # It would take minutes at this rate.
+            metalog("append", "large", "d" * 100_000, *flags)
+        folder = self.cluster.dir / "backup"
+        command = [METALOG, "backup", folder, "--dir", self.cluster.dir, "--rate", "64KiB"]
+        backup = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        self.addCleanup(backup.communicate)
+        self.addCleanup(backup.kill)
+
+        def copied_bytes():
+            return sum(piece.stat().st_size for piece in folder.glob("*.metalog-piece"))
+
+        eventually("the backup has begun", lambda: copied_bytes() > 0)
+        for flag in ("--add", "--promote", "--retire"):
+            fingerprint = self.change_secret(flag)
+            lines = (line for line in backup.stderr if "took up" in line)
+            self.assertIn(f"fingerprint {fingerprint}", next(lines, "the backup ended"))
+        goal = copied_bytes() + 300_000
+        eventually("the backup has gone on", lambda: copied_bytes() > goal)
 
     def test_a_step_out_of_turn_changes_nothing_and_a_step_keeps_the_files_rights(self):
         self.cluster.secret.chmod(0o640)

@@ -3,14 +3,19 @@
 
 #include <poll.h>
 
+#include <functional>
+
 #include "server/runtime/mailbox.h"
 
 namespace metalog {
 
-// Never empty.
+// Never empty. It calls `meanwhile` once a second.
 template <class Item>
-std::vector<Item> await_items(Mailbox<Item>& mailbox) {
-  for (pollfd watched{.fd = mailbox.fd(), .events = POLLIN}; mailbox.size() == 0;) poll(&watched, 1, -1);
+std::vector<Item> await_items(Mailbox<Item>& mailbox, const std::function<void()>& meanwhile = nullptr) {
+  constexpr int kIntervalMs = 1000;
+  for (pollfd watched{.fd = mailbox.fd(), .events = POLLIN}; mailbox.size() == 0;) {
+    if (poll(&watched, 1, meanwhile ? kIntervalMs : -1) == 0) meanwhile();
+  }
   return mailbox.take();
 }
 

@@ -56,10 +56,12 @@ Result<Fd> lock_backups(const std::string& folder) {
 Result<BackupSummary> back_up(const BackupSource& source, const std::string& folder, BackupOptions options) {
   raise_file_limit();
   std::optional<Security> security;
+  std::optional<SecretWatch> secret_watch;
   if (!source.secret_file.empty()) {
     const Result<Secrets> secrets = read_secrets(source.secret_file);
     if (!secrets) return secrets.failure();
     security.emplace(*secrets, std::vector<std::string>{"localhost"});
+    secret_watch.emplace(source.secret_file, "backup", *security);
   }
   const TlsContext* tls = security ? &security->tls : nullptr;
   const Result<wire::PeerWelcome> welcome = ask_which_cluster(source, tls);
@@ -81,7 +83,9 @@ Result<BackupSummary> back_up(const BackupSource& source, const std::string& fol
                          if (!end) outcomes.post(end.failure());
                        }},
                   std::move(*disk), dialer);
-  Result<BackupSummary> outcome = await_items(outcomes).front();
+  Result<BackupSummary> outcome = await_items(outcomes, [&] {
+                                    if (secret_watch) secret_watch->look();
+                                  }).front();
   dialer.stop();  // It posts to the loop.
   return outcome;
 }

@@ -77,9 +77,7 @@ class Node {
     std::vector<std::string> hosts{node_.address.host, "localhost", "127.0.0.1", "::1"};
     if (node_.http) hosts.push_back(node_.http->host);
     security_.emplace(*secrets, hosts);
-    // A pipe gives its content only once.
-    std::error_code ignored;
-    if (std::filesystem::is_regular_file(path, ignored)) secret_watch_.emplace(path, node_.name, *security_);
+    secret_watch_.emplace(path, node_.name, *security_);
     return {};
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
+#include <filesystem>
 #include <fstream>
 
 #include "server/node/files.h"
@@ -43,7 +44,14 @@ Result<Secrets> read_secrets(const std::string& path) {
   return secrets;
 }
 
+SecretWatch::SecretWatch(std::string path, std::string node, Security& security)
+    : path_(std::move(path)), node_(std::move(node)), security_(security) {
+  std::error_code ignored;
+  is_file_ = std::filesystem::is_regular_file(path_, ignored);
+}
+
 void SecretWatch::look() {
+  if (!is_file_) return;
   const Status taken = take_up();
   const std::string problem = taken ? "" : taken.failure().message;
   if (std::exchange(problem_, problem) != problem && !taken) {

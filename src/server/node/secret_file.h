@@ -11,8 +11,7 @@ Result<Secrets> read_secrets(const std::string& path);
 class SecretWatch {
  public:
   // `node` names the source of its log lines.
-  SecretWatch(std::string path, std::string node, Security& security)
-      : path_(std::move(path)), node_(std::move(node)), security_(security) {}
+  SecretWatch(std::string path, std::string node, Security& security);
 
   // Takes up what the file holds now. If that can't be done, it says why, once, and changes nothing.
   void look();
@@ -23,6 +22,7 @@ class SecretWatch {
   const std::string path_;
   const std::string node_;
   Security& security_;
+  bool is_file_ = false;  // A pipe gives its content only once.
   std::string problem_;
 };
 
