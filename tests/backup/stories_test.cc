@@ -241,10 +241,11 @@ TEST_F(BackupsAfterManyErasures, OneThatMissesSomeTakesNoAnswerFromBeforeThem) {
     const auto pulled = message.as<Pulled>();
     if (&to != machine || !pulled || pulled->shard != 0 || pulled->batches.empty())
       return Treatment::kDeliver;
-    return ++answers == 1 ? Treatment::kDeliver : Treatment::kHold;  // The first is to a probe.
+    ++answers;
+    return Treatment::kHold;
   });
   start_backup();
-  cluster.run_until("an answer", [&] { return answers > 1; });
+  cluster.run_until("an answer", [&] { return answers > 0; });
   const size_t lost = cluster.drop({.types = {Pulled::kType}, .to = {machine}});
   cluster.network().remove_filter(late);
   cluster.network().isolate({machine});

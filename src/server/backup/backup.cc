@@ -107,6 +107,8 @@ class Backup final : public Actor, private Feed::Listener {
       shared_.at_cut = std::make_shared<const Erasures>(shared_.erasures);
       stage_ = Stage::kCopyingToCut;
     }
+    shared_.link_is_slow =
+        std::ranges::any_of(shared_.sources, [](const auto& item) { return item.second.is_in_transit(); });
     Time next = kNever;
     if (stage_ != Stage::kFinishing) {
       for (size_t id = 0; id < shards_.size(); ++id) next = std::min(next, shards_[id].poll(target_of(id)));
@@ -150,7 +152,7 @@ class Backup final : public Actor, private Feed::Listener {
     const std::optional<Manifest>& earlier = resumed_ ? folder_.unfinished() : folder_.finished();
     for (size_t id = 0; id < feed_.state().shard_count(); ++id)
       shards_.emplace_back(shared_, id, earlier ? earlier->shards[id] : ShardManifest());
-    shared_.progressed_at = env_.now;
+    shared_.note_progress();
     reported_tail_ = feed_.state().tail();
     save_at_ = env_.now + options_.save_interval;
     stage_ = Stage::kCopyingMarkers;
@@ -165,6 +167,7 @@ class Backup final : public Actor, private Feed::Listener {
     unsaved_.reset();
     shared_.failure.reset();
     shared_.at_cut.reset();
+    shared_.sources.clear();
     shared_.first_sources.clear();
     start(false);
   }

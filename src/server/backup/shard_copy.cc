@@ -17,6 +17,9 @@ constexpr unsigned kQuietDoublings = 3;
 constexpr unsigned kMaxOvertaken = 16;
 // A short answer may have cost as much as a long one: a page of the index, or a read of the disk.
 constexpr uint32_t kLeastShareOfChunk = 8;
+// The folder drops what is trimmed in whole pieces, so they are a small part of their shard.
+constexpr uint64_t kPiecesPerShard = 8;
+constexpr uint64_t kLeastFullPieceBytes = kMiB;
 
 Address replica_after(const ShardState& shard, Address previous) {
   CHECK(!shard.replicas.empty());
@@ -32,18 +35,52 @@ std::string encode_redacted(std::vector<Batch> batches, const storage::Redactor&
 
 }  // namespace
 
+void Shared::note_progress() {
+  progressed_at = env.now;
+  for (const auto& [loop, source] : sources) progressed_at = std::max(progressed_at, source.rested_at());
+}
+
 Time ShardCopy::poll(Offset target) {
   target_ = target;
   if (!job_.running() && stage_ == Stage::kChecking) check_next_piece();
   if (!job_.running() && stage_ == Stage::kMarkers && markers_.has_held) end_markers();
   if (job_.running()) return kNever;
   if (stage_ == Stage::kLog && manifest_.end() >= target_) {
-    asked_ = false;
+    drop_request();
     if (const auto number = first_unredacted()) redact(*number);
     if (stage_ == Stage::kLog) return kNever;
   }
-  if (shared_.env.now >= ask_at_) ask();
-  return ask_at_;
+  return poll_request();
+}
+
+Time ShardCopy::poll_request() {
+  const Time now = shared_.env.now;
+  if (now < paused_until_) return paused_until_;
+  if (request_ && now >= give_up_at()) try_elsewhere();
+  if (source_ == Address{}) choose_first_source();
+  Source& source = shared_.source(source_);
+  if (!request_) request_ = Request{source.line_up(), now};
+  if (!request_->sent_at && source.may_ask(request_->place)) {
+    ask();
+    request_ = Request{request_->place, now, source.answers()};
+  }
+  if (request_->sent_at) return give_up_at();
+  // A shard in front may leave the line without an answer, which would bring no turn.
+  return source.rested_at() > now ? source.rested_at() : now + kFirstPause;
+}
+
+// While a loop sends other answers, this one may be behind them, and another copy would only queue too.
+Time ShardCopy::give_up_at() const {
+  const Source& source = shared_.source(source_);
+  const bool passed_over = request_->sent_at && source.has_passed_over(*request_->sent_at);
+  const Time since = passed_over ? request_->since : std::max(request_->since, source.silent_since());
+  // On a slow link, it may also be behind those of other loops.
+  return since + doubled(kFirstTimeout, shared_.link_is_slow ? kMaxDoublings : failures_ / 2, kMaxDoublings);
+}
+
+void ShardCopy::drop_request() {
+  if (request_) shared_.source(source_).leave(request_->place);
+  request_.reset();
 }
 
 // What is damaged is copied again. The log after a damaged piece is of no use, nor is any without its base.
@@ -58,7 +95,7 @@ void ShardCopy::check_next_piece() {
   job_.start(
       [&folder = shared_.env.disk(), check, shard = shard_, piece] { return check(folder, shard, piece); },
       [this, base_pieces, piece](const Status& status) {
-        shared_.progressed_at = shared_.env.now;
+        shared_.note_progress();
         if (status) {
           shared_.progress.checked_bytes += piece.size_bytes;
           ++checked_;
@@ -104,7 +141,7 @@ void ShardCopy::redact(size_t number) {
                if (!status) return shared_.fail(status.failure());
                piece->erasures = erasures;
                manifest_.piece(number) = *piece;
-               shared_.progressed_at = shared_.env.now;
+               shared_.note_progress();
              });
 }
 
@@ -120,7 +157,7 @@ void ShardCopy::begin_anew() {
 
 void ShardCopy::enter(Stage stage) {
   stage_ = stage;
-  asked_ = false;
+  drop_request();
   failures_ = 0;
 }
 
@@ -134,8 +171,6 @@ void ShardCopy::choose_first_source() {
 }
 
 void ShardCopy::ask() {
-  if (source_ == Address{}) choose_first_source();
-  if (asked_) try_elsewhere();
   storage::BackupPull pull{shard_, shared_.state.incarnations().current_in_short()};
   const ShardManifest& next = markers_.next;
   if (stage_ == Stage::kMarkers && markers_.cursor) {
@@ -149,42 +184,35 @@ void ShardCopy::ask() {
     pull.request = storage::Pull{shard_, manifest_.end(), shared_.options.chunk_bytes};
   }
   shared_.env.send(source_, pull);
-  asked_ = true;
-  ask_at_ = shared_.env.now + doubled(kFirstTimeout, failures_ / 2, kMaxDoublings);
 }
 
 void ShardCopy::try_elsewhere() {
+  drop_request();
   ++failures_;
   if (stage_ == Stage::kMarkers && failures_ < kMarkerTries) return;
   if (stage_ == Stage::kMarkers) stage_ = Stage::kProbing;
   source_ = replica_after(shared_.state.shard(shard_), source_);
 }
 
-// The shards that a loop serves line up behind each other, so together they keep to the rate.
-void ShardCopy::answered(Address from, size_t size_bytes) {
+void ShardCopy::charge(Address from, size_t size_bytes, bool was_read) {
   const BackupOptions& options = shared_.options;
-  const uint64_t cost = std::max<uint64_t>(size_bytes, options.chunk_bytes / kLeastShareOfChunk);
+  const uint64_t least_bytes = was_read ? options.chunk_bytes / kLeastShareOfChunk : 0;
+  const uint64_t cost = std::max<uint64_t>(size_bytes, least_bytes);
   const unsigned doublings = options.speeds_up ? overtaken_ + (shared_.quiet ? kQuietDoublings : 0) : 0;
-  Time& rested_at = shared_.rested_at[from];
-  rested_at = std::max(rested_at, shared_.env.now) +
-              Duration(1s) * cost / options.bytes_per_second / (1 << doublings);
-  ask_at_ = rested_at;
-  asked_ = false;
+  shared_.source(from).on_answer(Duration(1s) * cost / options.bytes_per_second / (1 << doublings));
 }
 
 void ShardCopy::on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes) {
+  charge(from, size_bytes, !pulled.batches.empty());
   const bool probed = stage_ == Stage::kProbing && pulled.from == manifest_.base.extent.length;
   const bool continues = stage_ == Stage::kLog && pulled.from == manifest_.end();
   if (job_.running() || (!probed && !continues) || shared_.erasures.outdates(pulled.erasures)) return;
-  answered(from, size_bytes);
-  if (pulled.base && pulled.base->extent.length > pulled.from) {
-    // New markers also let the folder drop what is trimmed, which pays once that is most of it.
-    const Offset base = pulled.base->extent.length;
-    const bool gap = base > manifest_.end();
-    if (gap || base - pulled.from > manifest_.end() - base) return begin_markers(from, *pulled.base);
-  }
-  if (probed) return enter(Stage::kLog);
-  take_batches(pulled);
+  drop_request();
+  // A restore writes all from the base on, and must fit on the disks that the replicas fit on.
+  if (pulled.base && pulled.base->extent.length > pulled.from) return begin_markers(from, *pulled.base);
+  if (!probed) return take_batches(pulled);
+  shared_.note_progress();
+  enter(Stage::kLog);
 }
 
 // A replica's newest batches may yet die with their epoch, and those past the target may lie past the cut.
@@ -198,7 +226,7 @@ void ShardCopy::take_batches(const storage::Pulled& pulled) {
   }
   if (batches.empty()) {
     try_elsewhere();
-    ask_at_ = std::max(ask_at_, shared_.env.now + doubled(kFirstPause, failures_, kMaxDoublings));
+    paused_until_ = shared_.env.now + doubled(kFirstPause, failures_, kMaxDoublings);
     return;
   }
   failures_ = 0;
@@ -210,16 +238,17 @@ void ShardCopy::begin_markers(Address source, const storage::TruncationPoint& ba
   if (stage_ == Stage::kLog) count_overtaking();
   // A held file only grows, so the folder's copy serves again if it is of this replica's present file.
   markers_ = {.next = {.base = base, .holds = manifest_.holds, .held = manifest_.held}};
-  source_ = source;
   enter(Stage::kMarkers);
+  source_ = source;
 }
 
 void ShardCopy::on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes) {
+  charge(from, size_bytes);
   if (stage_ != Stage::kMarkers || job_.running() || from != source_) return;
   if (page.base != markers_.next.base.extent.length || page.cursor != markers_.cursor) return;
-  answered(from, size_bytes);
+  drop_request();
   failures_ = 0;
-  shared_.progressed_at = shared_.env.now;
+  shared_.note_progress();
   markers_.cursor = page.next;
   markers_.before = std::max(markers_.before, page.before);
   std::vector<Marker>& unwritten = markers_.unwritten;
@@ -231,6 +260,7 @@ void ShardCopy::on_markers(Address from, const storage::PulledMarkers& page, siz
 }
 
 void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t size_bytes) {
+  charge(from, size_bytes);
   ShardManifest& next = markers_.next;
   if (stage_ != Stage::kMarkers || job_.running() || from != source_ || markers_.cursor || markers_.has_held)
     return;
@@ -239,7 +269,7 @@ void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t si
   if (page.base != next.base.extent.length || page.holds.points.copied_forward < markers_.before) return;
   const bool same_file = page.holds.file.number == next.holds.file.number;
   if (page.from != (same_file ? next.holds.file.size_bytes : 0)) return;
-  answered(from, size_bytes);
+  drop_request();
   failures_ = 0;
   if (!same_file && !next.held.empty() && next.held.back().id == open_piece_) count_overtaking();
   if (!same_file) next.held.clear();
@@ -263,8 +293,11 @@ void ShardCopy::end_markers() {
 }
 
 void ShardCopy::write(std::vector<Piece>& pieces, std::string body, Offset end) {
-  const bool fresh = pieces.empty() || pieces.back().id != open_piece_ ||
-                     pieces.back().size_bytes >= shared_.options.piece_bytes;
+  const uint64_t shard_bytes = std::max(manifest_.size_bytes(), markers_.next.size_bytes());
+  const uint64_t full_bytes =
+      std::min(shared_.options.piece_bytes, std::max(kLeastFullPieceBytes, shard_bytes / kPiecesPerShard));
+  const bool fresh =
+      pieces.empty() || pieces.back().id != open_piece_ || pieces.back().size_bytes >= full_bytes;
   const auto piece = std::make_shared<Piece>(fresh ? Piece{shared_.env.random.next()} : pieces.back());
   piece->end = end;
   if (fresh) piece->erasures = shared_.erasures.count();
@@ -276,7 +309,7 @@ void ShardCopy::write(std::vector<Piece>& pieces, std::string body, Offset end) 
                (fresh ? pieces.emplace_back() : pieces.back()) = *piece;
                open_piece_ = piece->id;
                shared_.progress.copied_bytes += piece->size_bytes - size_before;
-               shared_.progressed_at = shared_.env.now;
+               shared_.note_progress();
              });
 }
 

@@ -6,19 +6,24 @@
 #include "server/backup/backup.h"
 #include "server/backup/job.h"
 #include "server/backup/manifest.h"
+#include "server/backup/source.h"
 
 namespace metalog::backup {
 
 // What the copies of all shards share.
 struct Shared {
   void fail(const Failure& why) { failure = failure.value_or(why); }
+  Source& source(Address loop) { return sources.try_emplace(loop, env, loop).first->second; }
+  // The wait for the rate that follows doesn't count toward the timeout.
+  void note_progress();
 
   Env& env;
   const BackupOptions& options;
   const State& state;
-  std::map<Address, Time> rested_at;        // When a storage loop has made up for what it has sent.
+  std::map<Address, Source> sources;
   std::map<Address, size_t> first_sources;  // For how many shards a loop was asked first.
   bool quiet = false;                       // Few records are being appended.
+  bool link_is_slow = false;                // Some source is in transit.
   // Those of `state`, with the ones that it has compacted since the copying began.
   Erasures erasures;
   TagHasher hasher;
@@ -65,6 +70,13 @@ class ShardCopy {
     bool has_held = false;
   };
 
+  // Its place in the line of `source_`.
+  struct Request {
+    Source::Place place = 0;
+    Time since;                       // When it lined up or, later, was sent.
+    std::optional<uint64_t> sent_at;  // By the count of the source's answers.
+  };
+
   void check_next_piece();
   // The number of the first piece that may have data which is erased as of the cut.
   std::optional<size_t> first_unredacted() const;
@@ -77,8 +89,11 @@ class ShardCopy {
   void take_batches(const storage::Pulled& pulled);
   void write(std::vector<Piece>& pieces, std::string body, Offset end);
   void choose_first_source();
+  Time poll_request();
+  Time give_up_at() const;
+  void drop_request();
   void ask();
-  void answered(Address from, size_t size_bytes);
+  void charge(Address from, size_t size_bytes, bool was_read = true);
   void try_elsewhere();
 
   Shared& shared_;
@@ -91,8 +106,8 @@ class ShardCopy {
   uint64_t open_piece_ = 0;  // A piece of an earlier backup never changes.
   Offset target_;
   Address source_{};
-  bool asked_ = false;
-  Time ask_at_{};
+  std::optional<Request> request_;
+  Time paused_until_{};
   unsigned failures_ = 0;  // In a row.
   unsigned overtaken_ = 0;
 };

@@ -35,6 +35,11 @@ bool PeerService::serve(Address from, const Pull& pull) {
     context_.send(from, pulled);
     return true;
   }
+  // A backup that asks for nothing only wants to know the base.
+  if (pull.limit_bytes == 0 && role_of(from) != Role::kStorage) {
+    context_.send(from, pulled);
+    return true;
+  }
   const size_t limit_bytes = std::min<size_t>(pull.limit_bytes, kMaxPullBytes);
   std::deque<std::string> redacted;
   for (size_t size_bytes = 0; next < replica_log_.end().length && size_bytes <= limit_bytes;) {

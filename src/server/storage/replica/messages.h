@@ -50,7 +50,8 @@ struct Pull {
   static constexpr uint8_t kType = 49;
   ShardId shard = 0;
   Offset from;
-  uint32_t limit_bytes = 0;  // The answer ends at the first batch that takes it past this.
+  // The answer ends at the first batch that takes it past this. A backup gets none for zero.
+  uint32_t limit_bytes = 0;
   Stamp stamp{};
 };
 
