@@ -105,6 +105,7 @@ Status Rig::restore(SimCluster& target, const std::vector<const Node*>& except) 
       ending.reset();
       Host& host = workshop.world.add_host(loop->name(), loop->address(),
                                            [&](Env& env) { return make_restore(env, restoring); });
+      host.disk().options.capacity_bytes = loop->disk().options.capacity_bytes;
       if (!workshop.world.run_until([&] { return ending.has_value(); })) return Failure{"it never ends"};
       // What it has reported as done must be durable.
       host.power_loss();

@@ -119,10 +119,7 @@ ShardReader::ShardReader(Disk& folder, const Manifest& manifest, ShardId shard)
 
 Status ShardReader::advance() {
   CHECK(!done_);
-  markers_.clear();
-  batches_.clear();
-  chunk_bytes_ = 0;
-  held_chunks_ = {};
+  drop_chunk();
   if (piece_ == manifest_.piece_count()) {
     const Extent& ordered = cut_.shard(shard_).ordered;
     done_ = end_.length == ordered.length && end_.records == ordered.records &&
@@ -133,8 +130,7 @@ Status ShardReader::advance() {
   const Piece& piece = manifest_.piece(piece_);
   read_.id = piece.id;
   if (Status status = read_chunk(folder_, shard_, piece, read_, body_); !status) return status;
-  const bool of_log = piece_ >= manifest_.markers.size() + manifest_.held.size();
-  const bool fits = of_log                              ? take_batches()
+  const bool fits = is_at_log()                         ? take_batches()
                     : piece_ < manifest_.markers.size() ? take_markers()
                                                         : take_held_chunks();
   if (!fits) return damage(shard_, piece, "doesn't fit the cut");
@@ -144,6 +140,19 @@ Status ShardReader::advance() {
     read_ = {};
   }
   return {};
+}
+
+double ShardReader::part_read() const {
+  const Offset base = manifest_.base.extent.length;
+  return static_cast<double>(end_.length - base) / static_cast<double>(manifest_.end() - base + 1);
+}
+
+void ShardReader::drop_chunk() {
+  markers_ = std::vector<Marker>();
+  batches_ = std::vector<Batch>();
+  held_chunks_ = {};
+  std::string().swap(body_);
+  chunk_bytes_ = 0;
 }
 
 bool ShardReader::take_markers() {

@@ -29,12 +29,18 @@ class ShardReader {
   bool done() const { return done_; }
   // Reads one more chunk. Damage is EBADMSG.
   Status advance();
+  // Whether the markers and the held file have been read.
+  bool is_at_log() const { return piece_ >= manifest_.markers.size() + manifest_.held.size(); }
+  // Of the log's entries, from 0 to 1.
+  double part_read() const;
 
   // The chunk's content, which holds until the next `advance`.
   const std::vector<Marker>& markers() const { return markers_; }
   Bytes held_chunks() const { return held_chunks_; }
   const std::vector<Batch>& batches() const { return batches_; }
   uint64_t chunk_bytes() const { return chunk_bytes_; }
+  // Frees its memory.
+  void drop_chunk();
 
  private:
   bool take_markers();

@@ -1,5 +1,8 @@
 #include "server/backup/restore.h"
 
+#include <deque>
+
+#include "server/backup/index_estimate.h"
 #include "server/backup/job.h"
 #include "server/backup/pieces.h"
 #include "server/sequencer/placement.h"
@@ -7,6 +10,7 @@
 #include "server/storage/anchor.h"
 #include "server/storage/erase/purger.h"
 #include "server/storage/replica/replica.h"
+#include "server/storage/trim/footprint.h"
 
 namespace metalog {
 namespace backup {
@@ -68,7 +72,7 @@ class StorageRestore final : public Restore {
   }
 
  private:
-  enum class Stage { kCopying, kSyncingLog, kCheckpointing, kAnchoring };
+  enum class Stage { kCopyingMarkers, kCopyingLogs, kSyncingLog, kCheckpointing, kAnchoring };
 
   Status open() {
     auto log = Log::open(env_, options_.storage.log);
@@ -81,7 +85,7 @@ class StorageRestore final : public Restore {
   }
 
   Time step() override {
-    if (stage_ == Stage::kCopying) copy();
+    if (stage_ < Stage::kSyncingLog) copy();
     if (stage_ == Stage::kSyncingLog && log_->durable_position() >= log_->end_position() &&
         !index_->checkpoint_running()) {
       checkpoint(storage::encode_replicas(replicas_));
@@ -89,7 +93,7 @@ class StorageRestore final : public Restore {
     }
     if (stage_ == Stage::kCheckpointing && !index_->checkpoint_running()) stage_ = Stage::kAnchoring;
     // With an anchor, the loop halts under sequencers that weren't restored from this backup.
-    if (stage_ == Stage::kAnchoring && anchor_.known()) end({});
+    if (stage_ == Stage::kAnchoring && anchor_.known() && !ended()) end(check_room_for_index());
     if (log_->full()) end(Failure{"a storage node's disk has no room for its share of the backup"});
     const Time next = std::min(log_->poll(), index_->poll());
     if (stage_ == Stage::kAnchoring) return std::min(next, anchor_.poll(options_.state));
@@ -104,16 +108,34 @@ class StorageRestore final : public Restore {
       if (Status status = held_->poll(log_->reserve_bytes()); !status) return end(status);
     }
     if (job_.running() || log_->congested() || index_->congested() || (held_ && held_->congested())) return;
-    if (reader_ && reader_->done()) {
+    stage_ == Stage::kCopyingMarkers ? copy_markers() : copy_logs();
+  }
+
+  void copy_markers() {
+    while (held_ || begin_next_shard()) {
+      if (!readers_.back().is_at_log()) return copy_chunk(readers_.size() - 1);
       if (!held_->flushed()) return;
-      end_shard();
+      end_markers();
     }
-    if (!reader_ && !begin_next_shard()) {
-      stage_ = Stage::kSyncingLog;
-      return;
-    }
-    job_.start([this] { return reader_->advance(); },
-               [this](const Status& status) { status ? store_chunk() : end(status); });
+    log_->limit_segments(storage::segment_limit(options_.state, replicas_.size()));
+    stage_ = Stage::kCopyingLogs;
+  }
+
+  // A segment is freed once all of it is trimmed. So the shards go in step, as they were written.
+  void copy_logs() {
+    const auto behind = std::ranges::min_element(
+        readers_, {}, [](const ShardReader& reader) { return std::pair(reader.done(), reader.part_read()); });
+    if (behind != readers_.end() && !behind->done()) return copy_chunk(behind - readers_.begin());
+    for (const storage::SavedReplica& replica : replicas_)
+      CHECK(log_->span(replica.shard).end == options_.state.shard(replica.shard).ordered.length);
+    stage_ = Stage::kSyncingLog;
+  }
+
+  void copy_chunk(size_t number) {
+    job_.start([this, number] { return readers_[number].advance(); },
+               [this, number](const Status& status) {
+                 status ? store_chunk(replicas_[number].shard, readers_[number]) : end(status);
+               });
   }
 
   bool begin_next_shard() {
@@ -124,31 +146,44 @@ class StorageRestore final : public Restore {
     const storage::TruncationPoint& base = options_.manifest.shards[shard].base;
     replicas_.push_back(storage::replica_at(shard, base));
     log_->reset(shard, base.extent.length);
-    reader_.emplace(options_.folder, options_.manifest, shard);
+    readers_.emplace_back(options_.folder, options_.manifest, shard);
     held_.emplace(env_, *index_, held_disk_, shard, 0, storage::HeldFileInfo());
     return true;
   }
 
-  void store_chunk() {
-    const ShardId shard = replicas_.back().shard;
-    for (const Marker& marker : reader_->markers()) index_->add(shard, marker.tag, {marker.seq});
-    CHECK(held_->add_chunks(reader_->held_chunks()));
-    for (const Batch& batch : reader_->batches()) log_->append(batch);
-    if (options_.on_progress) options_.on_progress(reader_->chunk_bytes());
+  void store_chunk(ShardId shard, ShardReader& reader) {
+    for (const Marker& marker : reader.markers()) index_->add(shard, marker.tag, {marker.seq});
+    if (held_) CHECK(held_->add_chunks(reader.held_chunks()));
+    for (const Batch& batch : reader.batches()) {
+      log_->append(batch);
+      estimate_.add(batch);
+    }
+    if (options_.on_progress) options_.on_progress(reader.chunk_bytes());
+    reader.drop_chunk();
   }
 
-  void end_shard() {
+  void end_markers() {
     storage::SavedReplica& replica = replicas_.back();
     const ShardManifest& copied = options_.manifest.shards[replica.shard];
-    CHECK(log_->span(replica.shard).end == options_.state.shard(replica.shard).ordered.length);
     replica.holds = {copied.holds.points, held_->generation(), held_->info()};
     replica.holds.file.live_bytes = copied.holds.file.live_bytes;
     replica.outcomes = copied.outcomes;
     if (copied.base.extent.length > Offset())
       storage::finish_copied_markers(*index_, replica.shard, copied.holds.points.copied_forward,
                                      options_.state.trims().forgotten_before());
-    reader_.reset();
     held_.reset();
+  }
+
+  Status check_room_for_index() {
+    const uint64_t own_bytes = estimate_.size_bytes();
+    const uint64_t needed_bytes =
+        log_->reserve_bytes() + (options_.claim_room ? options_.claim_room(own_bytes) : own_bytes);
+    const Result<uint64_t> free_bytes = env_.disk().free_bytes();
+    if (!free_bytes) return free_bytes.failure();
+    if (*free_bytes >= needed_bytes) return {};
+    return Failure{
+        text("a storage node's disk has no room for the index of its share of the backup: it lacks about ",
+             (needed_bytes - *free_bytes) / kMiB + 1, " MiB")};
   }
 
   void checkpoint(std::string state) {
@@ -163,11 +198,11 @@ class StorageRestore final : public Restore {
   storage::HeldDisk held_disk_{env_, options_.storage.log.capacity_bytes};
   storage::Anchor anchor_{env_};
   Job job_{env_};
-  Stage stage_ = Stage::kCopying;
+  IndexEstimate estimate_{env_.cluster, options_.state};
+  Stage stage_ = Stage::kCopyingMarkers;
   std::vector<storage::SavedReplica> replicas_;
-  // These two are for the last of them.
-  std::optional<ShardReader> reader_;
-  std::optional<storage::HeldFile> held_;
+  std::deque<ShardReader> readers_;        // One for each of them.
+  std::optional<storage::HeldFile> held_;  // Of the last, while it is copied.
 };
 
 }  // namespace

@@ -26,6 +26,9 @@ struct RestoreOptions {
   // used.
   std::function<void(uint64_t read_bytes)> on_progress;
   std::function<void(Status)> on_end;
+  // For loops that share a disk. It is given the room that this one will need at its first start, and returns
+  // the sum for all that have said so.
+  std::function<uint64_t(uint64_t size_bytes)> claim_room;
 };
 
 // The Env has the address of the sequencer or the storage loop, and an empty folder.

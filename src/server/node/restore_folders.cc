@@ -93,7 +93,10 @@ Status FolderRestore::build(Disk& folder, const backup::Manifest& manifest, cons
   CHECK(config_.cluster == manifest.cluster);
   Status status;
   for (auto node = nodes_.begin(); status && node != nodes_.end(); ++node) status = claim(*node);
-  if (status) status = fill(folder, manifest, progress);
+  // A storage loop sees whether its disk has room left, so it comes after a sequencer that may share that.
+  for (const Role role : {Role::kSequencer, Role::kStorage}) {
+    if (status) status = fill(role, folder, manifest, progress);
+  }
   // The mark of an earlier restore stays, since that may have swapped some of the data in.
   for (size_t i = 0; !status && i < marked_.size(); ++i) std::ignore = remove_folder(marked_[i]);
   return status;
@@ -115,13 +118,14 @@ Status FolderRestore::claim(const NodeConfig& node) {
   return make_folders(restoring);
 }
 
-Status FolderRestore::fill(Disk& folder, const backup::Manifest& manifest, const Progress& progress) const {
+Status FolderRestore::fill(Role role, Disk& folder, const backup::Manifest& manifest,
+                           const Progress& progress) const {
   const Result<State> state = restored_state(manifest.state, config_.sequencer_options());
   if (!state) return state.failure();
   std::vector<std::pair<const NodeConfig*, uint8_t>> waiting;
   uint64_t total = 0;
   for (const NodeConfig& node : nodes_) {
-    for (uint8_t loop = 0; loop < node.loops; ++loop) {
+    for (uint8_t loop = 0; node.role == role && loop < node.loops; ++loop) {
       waiting.emplace_back(&node, loop);
       total += share_of(node.member().address(loop), manifest, *state);
     }
@@ -132,6 +136,7 @@ Status FolderRestore::fill(Disk& folder, const backup::Manifest& manifest, const
     const std::lock_guard lock(mutex);
     progress(done += bytes, total);
   };
+  std::map<dev_t, uint64_t> claimed_bytes;
 
   Mailbox<std::pair<size_t, Status>> endings;
   Dialer dialer(nullptr);
@@ -144,8 +149,14 @@ Status FolderRestore::fill(Disk& folder, const backup::Manifest& manifest, const
       const auto end = [&endings, key = waiting.size()](const Status& status) {
         endings.post({key, status});
       };
+      struct stat found {};
+      if (stat(dir_of(*node).c_str(), &found) != 0) return system_failure("can't find " + dir_of(*node));
+      const auto claim_room = [&, device = found.st_dev](uint64_t size_bytes) {
+        const std::lock_guard lock(mutex);
+        return claimed_bytes[device] += size_bytes;
+      };
       const RestoreOptions options{folder,          manifest,    *state, config_.sequencer,
-                                   config_.storage, on_progress, end};
+                                   config_.storage, on_progress, end,    claim_room};
       running.try_emplace(waiting.size(),
                           LoopOptions{config_.cluster, node->member(), loop,
                                       [options](Env& env) { return make_restore(env, options); }, end},

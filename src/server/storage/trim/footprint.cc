@@ -32,12 +32,10 @@ std::vector<wire::KeptBytes> kept_after_trims(std::vector<Use> uses) {
 
 }  // namespace
 
-void Footprint::limit_segments(size_t replicas) {
-  const State& state = context_.state();
+size_t segment_limit(const State& state, size_t replicas) {
   const uint64_t size_bytes = state.policy().retention.size_bytes;
   const uint64_t share_bytes = size_bytes / state.shard_count() * replicas;
-  context_.log.limit_segments(
-      size_bytes == 0 ? SIZE_MAX : std::max(kLeastSegmentBytes, share_bytes / kSegmentsPerShare));
+  return size_bytes == 0 ? SIZE_MAX : std::max(kLeastSegmentBytes, share_bytes / kSegmentsPerShare);
 }
 
 const std::vector<wire::KeptBytes>& Footprint::kept() {

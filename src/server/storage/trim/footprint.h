@@ -9,6 +9,10 @@
 
 namespace metalog::storage {
 
+// Space is freed in whole segments, so with a retention by size they are a small part of a loop's share of
+// it.
+size_t segment_limit(const State& state, size_t replicas);
+
 class Footprint {
  public:
   // As Reclaimer::trimmed_from, for a shard. Zero if it has no replica here.
@@ -17,8 +21,9 @@ class Footprint {
   Footprint(Context& context, TrimmedFrom trimmed_from)
       : context_(context), trimmed_from_(std::move(trimmed_from)) {}
 
-  // Space is freed in whole segments, so this keeps them a small part of the loop's share of the size.
-  void limit_segments(size_t replicas);
+  void limit_segments(size_t replicas) {
+    context_.log.limit_segments(segment_limit(context_.state(), replicas));
+  }
   // Empty while the retention has no size.
   const std::vector<wire::KeptBytes>& kept();
   // The index of the State whose placement that went by.
