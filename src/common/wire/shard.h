@@ -80,6 +80,7 @@ enum class AppendStatus : uint8_t {
   // No record from `since` on has had the ID, so no copy has made one. But an older one that was held may
   // have.
   kHoldsLost,
+  kLinkStalled,  // The shard of a further tag orders nothing. The engine sends the append again later.
 };
 
 struct ShardAppendReply {

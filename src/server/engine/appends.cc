@@ -14,6 +14,7 @@ constexpr Duration kTimeForEachKiB = 20us;
 // A record with links gets its claim only after a cut has ordered those.
 constexpr Duration kLinkingTime = 16ms;
 constexpr int kWaysWithLinks = 3;
+constexpr Duration kStalledLinkPause = 500ms;
 
 RecordView first_of(Bytes valid_records) {
   RecordView first;
@@ -263,6 +264,13 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
   ++claim_count_;
 }
 
+// Its credit is its home's, and appends with links to other shards need that.
+void Appends::wait_for_stalled_link(Append& append) {
+  credits_for(append).cancel(append.shard, append.loan);
+  append.met_stalled_link = append.resting = true;
+  set_timer(append, context_.env.now + context_.env.random.between(kStalledLinkPause / 2, kStalledLinkPause));
+}
+
 void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   const AppendStatus status = reply.status;
   if (status == AppendStatus::kTrimmed || status == AppendStatus::kTooOld ||
@@ -275,6 +283,7 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   }
   if (status == AppendStatus::kLate || status == AppendStatus::kOvertaken)
     return on_late_release(append, reply);
+  if (status == AppendStatus::kLinkStalled) return wait_for_stalled_link(append);
   const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
     credits_for(append).repay(append.shard, append.loan, true);
@@ -485,7 +494,9 @@ bool Appends::is_stranded(const Append& append) const {
 void Appends::on_timer(Append& append) {
   if (context_.env.now >= append.caller.deadline) {
     const bool fencing = append.stage == Stage::kFencing || append.stage == Stage::kConfirming;
-    Refusal refusal = context_.timed_out(fencing ? "the sequencers" : text("shard ", append.shard));
+    Refusal refusal = context_.timed_out(fencing                   ? "the sequencers"
+                                         : append.met_stalled_link ? "the shard of a further tag"
+                                                                   : text("shard ", append.shard));
     refusal.maybe_applied = append.sends > 0;
     return refuse(append, refusal);
   }

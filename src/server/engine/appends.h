@@ -61,6 +61,7 @@ class Appends {
     bool impossible = false;  // `if_last` was beyond the tail.
     bool appended = false;    // One of its own kAppended claims was ordered.
     bool met_failover = false;
+    bool met_stalled_link = false;
     bool resting = false;  // Its timer is a pause after an answer, and no timeout.
     uint16_t sends = 0;
     uint16_t timeouts = 0;
@@ -107,7 +108,7 @@ class Appends {
     Claim claim;
   };
 
-  // An append with links keeps its loan while it waits for other shards, which may be down. It must not use
+  // An append with links keeps its loan while it waits for other shards, which may be slow. It must not use
   // up the credit of those that need only their home.
   Credits& credits_for(const Append& append) {
     if (append.further_tags == 0) return plain_credits_;
@@ -125,6 +126,7 @@ class Appends {
   [[gnu::noinline]] void send_to_new_primary(Append& append);
   [[gnu::noinline]] void back_off(Append& append);
   [[gnu::noinline]] void on_refusal(Append& append, const wire::ShardAppendReply& reply);
+  void wait_for_stalled_link(Append& append);
   bool may_have_made(const Append& append, SeqNum record) const;
   void refuse_as_erased(Append& append, SeqNum record);
   void on_late_release(Append& append, const wire::ShardAppendReply& reply);

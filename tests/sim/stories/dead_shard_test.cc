@@ -12,12 +12,6 @@ class DeadShard : public Story {
   // Each shard has storage nodes of its own.
   DeadShard() : Story({.storage_nodes = 9, .shards = 3, .id_grace_records = 0}) {}
 
-  std::vector<Host*> replicas_of(ShardId id) {
-    std::vector<Host*> hosts;
-    for (const Address replica : shard(id).replicas) hosts.push_back(&cluster.host_at(replica));
-    return hosts;
-  }
-
   void kill() {
     for (Host* host : replicas_of(kDead)) host->power_loss();
   }

@@ -19,12 +19,6 @@ class Links : public Story {
   }
   void let_it_go_on() { network().remove_filter(stall_); }
 
-  std::vector<Host*> replicas_of(ShardId id) {
-    std::vector<Host*> hosts;
-    for (const Address replica : shard(id).replicas) hosts.push_back(&cluster.host_at(replica));
-    return hosts;
-  }
-
   // Shard 1's replicas hear nothing of the metalog.
   size_t deafen() { return cluster.drop({.types = {wire::Update::kType}, .to = replicas_of(1)}); }
   size_t completions() { return shard(1).links.completions.size(); }

@@ -26,6 +26,11 @@ class Story : public testing::Test {
   Client& engine(size_t index) { return cluster.engine(index); }
   Network& network() { return cluster.network(); }
   const ShardState& shard(ShardId id) { return cluster.state().shard(id); }
+  std::vector<Host*> replicas_of(ShardId id) {
+    std::vector<Host*> hosts;
+    for (const Address replica : shard(id).replicas) hosts.push_back(&cluster.host_at(replica));
+    return hosts;
+  }
 
   // Expects success, and retries as a client would.
   SeqNum append(const std::string& tag, const std::string& id, AppendOptions options = {});

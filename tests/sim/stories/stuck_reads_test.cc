@@ -4,13 +4,13 @@
 namespace metalog::sim {
 namespace {
 
-// `tag` is on shard 0 and `other_tag` on shard 1, and each has a storage node of its own.
+// `tag` is on shard 0 and `other_tag` on shard 1, and each has storage nodes of its own.
 class StuckReads : public Story {
  protected:
   static constexpr size_t kRecords = 40;
   static constexpr size_t kRecordBytes = 20'000;
 
-  StuckReads() : Story({.f = 0, .storage_nodes = 2, .engine_memory_bytes = 64 * kMiB}) {}
+  StuckReads() : Story({.storage_nodes = 6, .engine_memory_bytes = 64 * kMiB}) {}
 
   void cut_off_engine(std::vector<Host*> from) {
     cluster.drop({.from = std::move(from), .to = {&engine(0).host()}});
@@ -35,6 +35,7 @@ class StuckReads : public Story {
     std::vector<Pending> reads(100);
     for (Pending& read : reads) read = engine(0).start(stuck, 60s);
     cluster.run_for(1s);
+    EXPECT_FALSE(reads.back()->ok());
     EXPECT_EQ(engine(0).call(Read{.tag = tag}, 2s).records.size(), kRecords);
     network().remove_filter(outage_);
     for (const Pending& read : reads) {
@@ -72,16 +73,17 @@ TEST_F(StuckReads, NorForAShard) {
 TEST_F(StuckReads, ScansThatWaitForASilentShardHoldNoPermit) {
   fill_both_shards();
   EXPECT_EQ(engine(0).read("").records.size(), 2 * kRecords);
-  outage_ = cluster.drop({.types = {wire::FetchReply::kType}, .from = cluster.primary(1).loops});
+  outage_ = cluster.drop({.types = {wire::FetchReply::kType}, .from = replicas_of(1)});
   expect_large_page_beside(Read{});
 }
 
 TEST_F(StuckReads, NorDoReadsByTagWhoseShardFellSilentAfterItsFirstAnswer) {
   fill_both_shards();
   bool has_answered = false;
-  outage_ = network().add_filter([&](const Host& from, const Host&, const Message& message) {
-    const bool is_reply = message.type == wire::FetchReply::kType && &from == &cluster.primary(1).host();
-    return is_reply && std::exchange(has_answered, true) ? Treatment::kDrop : Treatment::kDeliver;
+  const Match is_reply{.types = {wire::FetchReply::kType}, .from = replicas_of(1)};
+  outage_ = network().add_filter([&](const Host& from, const Host& to, const Message& message) {
+    return is_reply(from, to, message) && std::exchange(has_answered, true) ? Treatment::kDrop
+                                                                            : Treatment::kDeliver;
   });
   expect_large_page_beside(Read{.tag = other_tag});
 }

@@ -64,6 +64,11 @@ void Linking::on_added(const LinkAdded& added) {
 }
 
 bool Linking::poll() {
+  if (meets_stall()) {
+    refusal_ = wire::AppendStatus::kLinkStalled;
+    context_.wake_at(context_.env.now);
+    return false;
+  }
   if (place_.waiting()) return false;
   bool ordered = true;
   for (Link& link : links_) {
@@ -74,16 +79,42 @@ bool Linking::poll() {
       link.ordered = true;
       ordered_at_ = context_.env.now;
       place_.on_ordered(link.shard);
+      context_.link_stalls.note_ordered(link.shard, context_.env.now - link.still_since);
       continue;
     }
     ordered = false;
     if (verdict == Verdict::kDead) link.claim.reset();
     if (!link.claim && (shard.epoch != link.sent_in || context_.due(link.sending.next()))) send(link);
+    watch_for_stall(link);
   }
   // On this answer the engine sends the append again, for a new attempt.
   if (!ordered && ordered_at_ && context_.due(*ordered_at_ + kLongestStandstill))
     refusal_ = wire::AppendStatus::kNotPrimary;
   return ordered;
+}
+
+bool Linking::meets_stall() {
+  bool meets = false;
+  for (Link& link : links_) {
+    if (link.ordered || !context_.link_stalls.is_stalled(link.shard)) continue;
+    meets = true;
+    if (context_.link_stalls.take_turn_to_probe(link.shard, context_.env.now)) send(link);
+  }
+  return meets;
+}
+
+void Linking::watch_for_stall(Link& link) {
+  const Offset length = context_.state().shard(link.shard).ordered.length;
+  if (link.still_since == kNever || link.still_length != length) {
+    link.has_seen_movement = link.still_since != kNever;
+    link.still_length = length;
+    link.still_since = context_.env.now;
+  }
+  // What moved the log may have been this link, whose answer got lost. So several repeats get their chance.
+  const Duration least = link.has_seen_movement && !link.claim ? kLongestStandstill : Duration();
+  if (!context_.due(link.still_since + std::max(least, context_.link_stalls.patience(link.shard)))) return;
+  context_.link_stalls.note_stall(link.shard, context_.env.now);
+  refusal_ = wire::AppendStatus::kLinkStalled;
 }
 
 std::optional<Waitlist::Wait> Linking::wait() const {
@@ -121,8 +152,9 @@ void Linking::give_up() {
   ++context_.counters.attempts_given_up;
   std::set<ShardId> told;
   for (const Link& link : links_) {
-    if (!link.claim || !told.insert(link.shard).second) continue;
-    context_.send(context_.state().shard(link.shard).primary, link.shard, first_way(),
+    const Address primary = context_.state().shard(link.shard).primary;
+    if (link.sent_in == Epoch() || primary == Address() || !told.insert(link.shard).second) continue;
+    context_.send(primary, link.shard, first_way(),
                   TellEnded{link.shard, first_.attempt.home, first_.attempt.epoch, {attempts()}});
   }
 }

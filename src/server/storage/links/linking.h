@@ -43,12 +43,18 @@ class Linking {
     std::optional<Claim> claim;
     bool unanswered = false;  // The last copy has had no answer that asks for another.
     bool ordered = false;
+    // Its shard's log has had this length since then, or since the link was first sent.
+    Offset still_length;
+    Time still_since = kNever;
+    bool has_seen_movement = false;
     // Each copy carries the whole record, so a shard that is only slow should not get many.
     Backoff sending{200ms, 1s};
   };
 
   // A large batch's links fill frames of their own.
   Way first_way() const { return links_.size() <= kMaxAlsoTags ? Way::kRiding : Way::kDirect; }
+  bool meets_stall();
+  void watch_for_stall(Link& link);
   void send(Link& link);
 
   Context& context_;

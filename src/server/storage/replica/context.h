@@ -14,6 +14,7 @@
 #include "server/storage/index/index.h"
 #include "server/storage/links/link_line.h"
 #include "server/storage/links/link_router.h"
+#include "server/storage/links/link_stalls.h"
 #include "server/storage/log/log.h"
 #include "server/storage/reads/disk_line.h"
 #include "server/storage/reads/live_records.h"
@@ -97,6 +98,7 @@ struct Context {
   BulkReader bulk_reader{log};
   LinkRouter link_router{env, feed};
   LinkLine link_line;
+  LinkStalls link_stalls{feed.state()};
   PullLine pull_line;
   Counters counters;
   KnownOwners known_owners;
