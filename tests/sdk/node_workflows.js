@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, workflow } from "metalog";
+import { Client, MetalogError, workflow } from "metalog";
 
 const { run, TerminalError } = workflow;
 const client = new Client({ timeoutMs: 60_000, silenceLimitMs: 30_000 });
@@ -196,4 +196,13 @@ test("a sleep ends by the wall clock while the log is ahead", async (t) => {
   Date.now = () => now;
   t.after(() => (Date.now = realNow));
   await run(client, "ahead", (context) => context.sleep("s", 1e9));
+});
+
+test("a start keeps the doubt of its append", async () => {
+  const failing = (failure) => () => Promise.reject(new MetalogError({ message: "", ...failure }));
+  const lost = {
+    appendBatch: failing({ code: "trimmed", maybeApplied: true }),
+    byId: failing({ code: "unavailable" }),
+  };
+  await assert.rejects(workflow.start(lost, "doubtful"), { code: "unavailable", outcome: "unknown" });
 });

@@ -294,6 +294,13 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
 
         self.assertEqual(await self.twice(body), [(True, "declined with {b'no JSON'}", 51)] * 2)
 
+    async def test_a_start_keeps_the_doubt_of_its_append(self):
+        errors = [metalog.Trimmed("trimmed", "", "unknown"), metalog.MetalogError("unavailable", "")]
+        self.client.call = mock.AsyncMock(side_effect=errors)
+        with self.assertRaises(metalog.MetalogError) as raised:
+            await workflow.start_async(self.client, self.tag)
+        self.assertEqual((raised.exception.code, raised.exception.outcome), ("unavailable", "unknown"))
+
     def test_a_value_comes_back_as_it_was_or_is_refused(self):
         def through(tag, value):
             return workflow.run(self.blocking, tag, lambda context, _: context.step("s", lambda _: value))

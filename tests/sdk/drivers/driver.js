@@ -122,6 +122,7 @@ const operations = {
   program: runProgram,
   call: runProgram,
   story: tellStory,
+  start: (client, it) => workflow.start(client, it.id),
   signal: (client, it) => workflow.signal(client, it.workflow, it.event, it.value, it),
   cancel: (client, it) => workflow.cancel(client, it.workflow),
   show: (client, it) =>

@@ -159,7 +159,7 @@ async def perform(do, client, **arguments):
         ).answer(**arguments)
     if do == "story":
         return await Story(client, BLOCKING, **arguments).tell()
-    if do in ("signal", "result", "cancel", "show"):
+    if do in ("start", "signal", "result", "cancel", "show"):
         return await resolved(entry_point(do)(client, **arguments))
     return await resolved(getattr(client, do)(**native(arguments)))
 

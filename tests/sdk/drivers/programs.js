@@ -28,7 +28,16 @@ export async function runProgram(client, { id, program, crashAt, call, signature
   }
 
   const mortal = { pages: (...words) => client.pages(...words) };
-  for (const method of ["append", "appendBatch", "read", "byId", "latest", "release", "functionKeys"]) {
+  for (const method of [
+    "append",
+    "appendBatch",
+    "read",
+    "byId",
+    "latest",
+    "release",
+    "date",
+    "functionKeys",
+  ]) {
     mortal[method] = async (...words) => {
       point(method.startsWith("append"));
       const answer = await client[method](...words);

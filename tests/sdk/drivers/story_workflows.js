@@ -165,3 +165,14 @@ export async function refunds(context, _, { book }) {
   await context.waitFor("never").catch(() => undefined);
   for (const n of [0, 1, 2]) await book(`refund ${n}`);
 }
+
+export async function order(context, { id, starts }, { book }) {
+  await context.waitFor("paid");
+  if (!(await (starts ? context.start(id, 0) : context.signal(id, "deposit", 100)))) await book("refund");
+  await context.waitFor("review");
+}
+
+export async function labelled(context, address, { bank }) {
+  await context.waitFor("packed");
+  return context.step("label", (key) => bank(`label for ${address}`, key), { attempts: 1 });
+}

@@ -226,3 +226,18 @@ async def stubborn(desk, _):
                     pass
         except BaseException:
             pass
+
+
+async def order(desk, other):
+    """It starts or signals another workflow, and refunds if that fails."""
+    await desk.wait_for("paid")
+    if not await (
+        desk.start(other["id"], 0) if other["starts"] else desk.signal(other["id"], "deposit", 100)
+    ):
+        await desk.book("refund")
+    await desk.wait_for("review")
+
+
+async def labelled(desk, address):
+    await desk.wait_for("packed")
+    return await desk.step("label", lambda key: desk.bank(f"label for {address}", key), attempts=1)

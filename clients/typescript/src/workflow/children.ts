@@ -1,4 +1,5 @@
 // The operations with which one workflow starts another, and awaits its result.
+import { hasCode } from "../errors.js";
 import type { Entry as NewRecord } from "../values.js";
 import type { CodeCheck } from "./code-check.js";
 import { type Entry, jsonOf, type JsonSeq, START } from "./entries.js";
@@ -55,9 +56,15 @@ export class Start extends Step {
 
   async #start(): Promise<boolean> {
     const { history, recorder, child } = this;
-    if (!this.#hasRecord()) {
-      await appendStart(recorder.client, child, this.#records);
-      await recorder.catchUp();
+    while (!this.#hasRecord() && !history.hasEnded) {
+      const since = recorder.date;
+      try {
+        await appendStart(recorder.client, child, this.#records, { since });
+        await recorder.catchUp();
+        break;
+      } catch (error) {
+        if (!hasCode(error, "trimmed") || !(await recorder.renewDate(since))) throw error;
+      }
     }
     const start = history.get(START, child);
     if (start) this.fields = { ...this.fields, seq: jsonOf(start.seq) };

@@ -8,6 +8,8 @@ import { parentOf } from "./parents.js";
 import type { Recorder } from "./recorder.js";
 import { type Content, encode } from "./values.js";
 
+const MAX_CONFLICTS = 4;
+
 /** A twin's end will do too. Nothing may be queued. */
 export async function endRound(recorder: Recorder, result: Content, knowsOfCancel: boolean): Promise<void> {
   const { history } = recorder;
@@ -33,8 +35,17 @@ async function checkpoint(recorder: Recorder, state: unknown, knowsOfCancel: boo
   await recorder.checkKept();
   for (const [id, copy] of history.inbox?.copies() ?? []) recorder.put(id, copy);
   await recorder.flush();
-  while (!history.hasEnded) {
+  // Steady signals could keep failing a condition. If they have, they are likely to again.
+  for (
+    let conflicts = history.start.covers === undefined ? 0 : MAX_CONFLICTS - 1;
+    !history.hasEnded;
+    conflicts++
+  ) {
     const [content, inbox] = [history.checkpoint(state, knowsOfCancel), history.inbox?.checkpoint() ?? {}];
+    if (conflicts >= MAX_CONFLICTS && recorder.isHeld()) {
+      await recorder.checkpointAmidSignals(split(content, inbox, jsonOf(history.last)));
+      continue;
+    }
     const data = Buffer.from(encode({ ...content, ...inbox }));
     const isWhole = data.length <= MAX_DATA_BYTES;
     await recorder.checkpoint(isWhole ? [["checkpoint", data]] : split(content, inbox, jsonOf(history.last)));

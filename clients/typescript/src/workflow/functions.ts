@@ -74,6 +74,7 @@ export class Functions {
         true,
         new Dispatch(call.time, call.timeout_ms, call.overlap_ms),
       );
+      await recorder.takeDate();
       if (!(await recorder.openIfKept())) return answerOf(410, `the history of ${id} is gone`);
       checkServedName(recorder.history, workflow);
       await runRounds(recorder, workflow);

@@ -12,7 +12,7 @@ import { Recorder } from "./recorder.js";
 import { checkEvent } from "./replay.js";
 import { openOrBegin, runRounds } from "./rounds.js";
 import { outside } from "./scope.js";
-import { adopt, appendStart, startRecords } from "./starting.js";
+import { startOrAdopt, startRecords } from "./starting.js";
 import { withCurrent } from "./successors.js";
 import { decode, encode, same } from "./values.js";
 
@@ -44,11 +44,7 @@ export function run<Result, Input = undefined>(
 
 /** Has the cluster run the workflow `id`, by calling its prefix's function. False if it had begun. */
 export function start(client: Client, id: string, input?: unknown): Promise<boolean> {
-  return withCurrent(client, async (client) => {
-    if (await appendStart(client, id, startRecords(input, drawId()))) return true;
-    await adopt(client, id);
-    return false;
-  });
+  return withCurrent(client, (client) => startOrAdopt(client, id, startRecords(input, drawId())));
 }
 
 /** Sends an event to a workflow, once for each `id`. It needn't have started. False if it has ended. */

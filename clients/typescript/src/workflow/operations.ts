@@ -101,7 +101,8 @@ export class Send extends Recorded {
   }
 
   override finish(): Content {
-    const recorded = this.#tombstone ? this.#content : super.finish();
+    const isErased = (this.#tombstone ?? this.history.get(this.id, this.tag))?.data.length === 0;
+    const recorded = isErased ? this.#content : super.finish();
     if (recorded.to !== undefined) return { value: false };
     // Signals are told apart by counting, so changed code could take another one's record for its own.
     if (same(recorded, this.#content)) return { value: true };

@@ -1,4 +1,6 @@
 // Moves a workflow's records between the log and its History.
+import { setTimeout as sleep } from "node:timers/promises";
+
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
 import { FOLLOW_WAIT_MS, unlessOutage } from "../paging.js";
@@ -17,6 +19,7 @@ import {
   REFUSAL_FORMAT,
   SIGNAL_PREFIX,
   SUSPEND_PREFIX,
+  TOMBSTONE_ID,
 } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import { History } from "./history.js";
@@ -28,6 +31,8 @@ const BATCH_BYTES = 512 << 10;
 const NAME_BYTES = 640;
 const TAGS_AT_ONCE = 256;
 const CONFLICTS_UNDER_A_PATCH = 8;
+/** A client's date may be almost this old. */
+const DATE_PAUSE_MS = 200;
 
 type Queued = Pick<Entry, "tag" | "id" | "data">;
 
@@ -42,6 +47,11 @@ function taken(tag: string, batch: Queued[]): HistoryMismatch {
 export class Recorder {
   history: History;
   beliefs = new Beliefs();
+  /**
+   * A trim point from before the last read. An append that has no condition on the history carries it, so
+   * that it is refused if a trim may have taken a twin's record, or the whole workflow, since.
+   */
+  date: bigint | undefined;
   readonly #hold: boolean;
   readonly #queued = new Map<string, Queued>();
   #riders: Queued[] = [];
@@ -84,8 +94,30 @@ export class Recorder {
 
   /** It may overlap with `flush`. A twin's record with this ID will do too. */
   async appendNow(id: string, content: Content): Promise<void> {
-    await this.#appendAfter(undefined, [this.#recordOf(id, content)]);
+    while (!this.history.get(id) && !this.history.hasEnded) {
+      const since = this.date;
+      try {
+        await this.#append(this.history.tag, [this.#recordOf(id, content)], { since });
+      } catch (error) {
+        if (hasCode(error, "trimmed") && (await this.renewDate(since))) continue;
+        this.#expectRefusal(error);
+      }
+      return this.catchUp();
+    }
+  }
+
+  /** A run calls it before its first read. */
+  async takeDate(): Promise<void> {
+    this.date = await this.client.date();
+  }
+
+  /** Reads on, after a trim has overtaken an append. False if no later date can help that. */
+  async renewDate(refused: bigint | undefined): Promise<boolean> {
+    let date = await this.client.date();
+    if (date === refused) date = await sleep(DATE_PAUSE_MS).then(() => this.client.date());
     await this.catchUp();
+    if (date > (this.date ?? 0n)) this.date = date;
+    return this.date !== refused;
   }
 
   /** Appends it only on top of the last record that is known. Otherwise it reads on. */
@@ -182,7 +214,38 @@ export class Recorder {
       time: history.time,
     }));
     for (const entry of entries) this.#add(entry);
-    this.history = new History(history.tag, entries.at(-1), history.inbox);
+    this.#beginRound(entries.at(-1) as Entry);
+  }
+
+  isHeld(): boolean {
+    return this.history.round > 0 || (this.#hold && "workflow_format" in this.history.start);
+  }
+
+  /** A split one says how far it goes, and needs no condition. A workflow that has ended refuses the note. */
+  async checkpointAmidSignals(records: [id: string, data: Buffer][]): Promise<void> {
+    const { history, date: since } = this;
+    const note = this.#recordOf(`workflow/round/${history.round + 1}`, {});
+    const batch = [note, ...records.map(([id, data]) => this.#recordOf(id, data))];
+    try {
+      const { seq, duplicate } = await this.#append(history.tag, batch, { since, hold: "ifNew" });
+      if (duplicate) return await this.catchUp();
+      // The next read brings what came in between.
+      history.hasEnded = true;
+      this.#beginRound({
+        ...(batch.at(-1) as Queued),
+        seq: seq + BigInt(records.length),
+        time: history.time,
+      });
+    } catch (error) {
+      if (hasCode(error, "trimmed") && (await this.renewDate(since))) return;
+      if (!hasCode(error, "ended")) this.#expectRefusal(error);
+      await this.catchUp();
+      if (!history.hasEnded) throw taken(history.tag, batch);
+    }
+  }
+
+  #beginRound(checkpoint: Entry): void {
+    this.history = new History(checkpoint.tag, checkpoint, this.history.inbox);
     this.beliefs = new Beliefs();
     this.#riders = [];
   }
@@ -277,7 +340,7 @@ export class Recorder {
     const needsTimes = history.needsTimes() || batch.some(({ id }) => isTimer(id));
     const { tag, last } = history;
     try {
-      const appended = await this.#append(tag, batch, last);
+      const appended = await this.#append(tag, batch, { ifLast: last });
       if (!appended.duplicate && !needsTimes) {
         let { seq } = appended;
         for (const { id, data } of batch) this.#add({ seq: seq++, tag, id, time: history.time, data });
@@ -305,20 +368,24 @@ export class Recorder {
     const batches = new Map<string, Queued[]>(records.map(({ tag }) => [tag, []]));
     for (const record of records) batches.get(record.tag)?.push(record);
     if (batches.size === 0) return;
-    const moved = new Set(this.history.moved?.keys());
-    const outcomes = await Promise.allSettled([...batches].map(([tag, batch]) => this.#append(tag, batch)));
-    const ended = outcomes.map((it) => it.status === "rejected" && hasCode(it.reason, "ended"));
-    for (const [index, outcome] of outcomes.entries())
-      if (outcome.status === "rejected" && !ended[index]) this.#expectRefusal(outcome.reason);
+    const [since, moved] = [this.date, new Set(this.history.moved?.keys())];
+    const outcomes = await Promise.allSettled(
+      [...batches].map(([tag, batch]) => this.#append(tag, batch, { since })),
+    );
+    const refusals = outcomes.map((it) => (it.status === "rejected" ? (it.reason as unknown) : undefined));
+    for (const refusal of refusals)
+      if (refusal && !hasCode(refusal, "ended") && !hasCode(refusal, "trimmed")) this.#expectRefusal(refusal);
+    if (refusals.some((it) => hasCode(it, "trimmed")) && (await this.renewDate(since))) return;
     await this.catchUp();
     // A batch is refused whole if a twin has appended any of it. Then that much is in the history.
     for (const [index, [tag, batch]] of [...batches].entries()) {
-      if (ended[index]) this.#noteRefusals(batch);
-      else if (!this.#hasAnyOf(batch) && !this.history.get("checkpoint")) {
-        if (tag === this.history.tag || batch.every(({ id }) => moved.has(pairOf(tag, id))))
-          throw taken(tag, batch);
-        await this.#avoidTakenId(batch);
-      }
+      const refusal = refusals[index];
+      if (this.#hasAnyOf(batch) || this.history.hasEnded) continue;
+      if (hasCode(refusal, "trimmed")) throw refusal;
+      if (hasCode(refusal, "ended")) this.#noteRefusals(batch);
+      else if (tag === this.history.tag || batch.every(({ id }) => moved.has(pairOf(tag, id))))
+        throw taken(tag, batch);
+      else await this.#avoidTakenId(batch);
     }
   }
 
@@ -354,8 +421,8 @@ export class Recorder {
   }
 
   /** Undefined if another's record came first. */
-  #appendAfter(last: bigint | undefined, batch: Queued[]): Promise<Appended | undefined> {
-    return this.#append(this.history.tag, batch, last).catch((error: unknown) => {
+  #appendAfter(last: bigint, batch: Queued[]): Promise<Appended | undefined> {
+    return this.#append(this.history.tag, batch, { ifLast: last }).catch((error: unknown) => {
       this.#expectRefusal(error, last);
       return undefined;
     });
@@ -365,7 +432,11 @@ export class Recorder {
     return batch.some(({ id, tag }) => this.history.get(id, tag));
   }
 
-  #append(tag: string, batch: Queued[], ifLast?: bigint): Promise<Appended> {
+  #append(
+    tag: string,
+    batch: Queued[],
+    options: { ifLast?: bigint; since?: bigint; hold?: "ifNew" },
+  ): Promise<Appended> {
     const own = tag === this.history.tag;
     const also = own ? undefined : [this.history.tag];
     // A signal may be its workflow's first record. With this kind of hold, one that has ended refuses it.
@@ -376,7 +447,7 @@ export class Recorder {
     const storedId = (id: string): string =>
       this.history.moved?.get(pairOf(tag, id)) ?? this.history.storedId(id);
     const entries = batch.map(({ id, data }) => ({ id: storedId(id), data, also }));
-    return this.client.appendBatch(tag, entries, { ifLast, hold, release });
+    return this.client.appendBatch(tag, entries, { hold, release, ...options });
   }
 
   /** Throws the error of an append, unless it only means that another's record came first. */
@@ -396,6 +467,13 @@ export class Recorder {
 
   #add(entry: Entry): void {
     if (entry.seq <= this.#readUpto) return;
+    if (entry.id === TOMBSTONE_ID) {
+      // It is a twin's signal, whose receiver has been erased. A replay would match them alike.
+      const signal = [...this.#queued.values()].find(
+        ({ tag, id }) => tag === entry.tag && id.startsWith(SIGNAL_PREFIX),
+      );
+      if (signal) entry = { ...entry, id: signal.id };
+    }
     const added = this.history.add(entry);
     this.#readUpto = this.#lastRead = entry.seq;
     this.#queued.delete(this.history.slotOf(entry.tag, entry.id));

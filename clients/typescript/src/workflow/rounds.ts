@@ -16,6 +16,7 @@ export async function openOrBegin(
 ): Promise<void> {
   if (name !== undefined && typeof name !== "string")
     throw new TypeError("a workflow's name must be a string");
+  await recorder.takeDate();
   await recorder.open();
   recorder.put("input", { value: input, workflow_format: FORMAT, name: name || undefined });
   await recorder.flush();

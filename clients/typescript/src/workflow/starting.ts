@@ -1,9 +1,10 @@
 // Starts a workflow for the cluster to call, from outside or from another workflow.
 import type { Client } from "../client.js";
-import { hasCode } from "../errors.js";
+import { hasCode, MetalogError } from "../errors.js";
 import type { Entry } from "../values.js";
 import { FORMAT, START } from "./entries.js";
 import type { Parent } from "./history.js";
+import { Recorder } from "./recorder.js";
 import { encode } from "./values.js";
 
 /** The nonce tells a repeat of this start from another's. */
@@ -14,16 +15,36 @@ export function startRecords(input: unknown, nonce: string, also?: string[], par
   ];
 }
 
+/** False if the workflow had begun. */
+export async function startOrAdopt(client: Client, workflow: string, records: Entry[]): Promise<boolean> {
+  const refusals: MetalogError[] = [];
+  try {
+    if (await appendStart(client, workflow, records, { refusals })) return true;
+    await adopt(client, workflow);
+    return false;
+  } catch (error) {
+    // A later request's failure doesn't settle what an earlier one has left open.
+    const hidesDoubt = error instanceof MetalogError && error.outcome !== "unknown";
+    throw hidesDoubt && refusals.some(({ outcome }) => outcome === "unknown") ? inDoubt(error) : error;
+  }
+}
+
 /** False if the workflow had begun. Its input may be trimmed, and no longer guard its ID. */
-export async function appendStart(client: Client, workflow: string, records: Entry[]): Promise<boolean> {
+export async function appendStart(
+  client: Client,
+  workflow: string,
+  records: Entry[],
+  { since, refusals }: { since?: bigint; refusals?: MetalogError[] },
+): Promise<boolean> {
   for (let ifLast = 0n; ;) {
     try {
-      await client.appendBatch(workflow, records, { ifLast, hold: true });
+      await client.appendBatch(workflow, records, { ifLast, hold: true, since });
       return true;
     } catch (error) {
-      if (hasCode(error, "id_reused")) return false;
-      if (!hasCode(error, "conflict") && !hasCode(error, "trimmed")) throw error;
-      if (await mayHaveInput(client, workflow)) return false;
+      if (!hasCode(error, "conflict") && !hasCode(error, "id_reused") && !hasCode(error, "trimmed"))
+        throw error;
+      refusals?.push(error);
+      if (error.code === "id_reused" || (await mayHaveInput(client, workflow))) return false;
       if (error.code === "trimmed") throw error;
       ifLast = error.seq;
     }
@@ -31,16 +52,34 @@ export async function appendStart(client: Client, workflow: string, records: Ent
 }
 
 /** Hands a workflow that has begun to the cluster, unless it has been, has ended, or has lost records. */
-export async function adopt(client: Client, workflow: string): Promise<void> {
+async function adopt(client: Client, workflow: string): Promise<void> {
   try {
     if (await client.byId(workflow, START)) return;
-    const last = await client.latest(workflow);
-    if (last && !(await client.byId(workflow, "result")))
-      await client.append(workflow, "{}", { id: START, ifLast: last.seq, hold: true });
   } catch (error) {
-    if (hasCode(error, "conflict")) return adopt(client, workflow);
-    if (!hasCode(error, "id_reused") && !hasCode(error, "trimmed")) throw error;
+    // A token that may only append can't tell, and hands nothing over.
+    if (hasCode(error, "forbidden")) return;
+    // A checkpoint says what a trim has taken.
+    if (!hasCode(error, "trimmed")) throw error;
   }
+  for (const recorder = new Recorder(client, workflow); await recorder.openIfKept();) {
+    const { history } = recorder;
+    if (history.get(START) ?? history.start.started ?? history.get("result")) return;
+    try {
+      return void (await client.append(workflow, "{}", { id: START, ifLast: history.last, hold: true }));
+    } catch (error) {
+      if (!hasCode(error, "conflict") && !hasCode(error, "id_reused")) throw error;
+    }
+  }
+}
+
+function inDoubt({ code, message, retry, seq }: MetalogError): MetalogError {
+  return new MetalogError({
+    code,
+    message: message.replace(`${code}: `, ""),
+    maybeApplied: true,
+    retry,
+    seq,
+  });
 }
 
 /** Whether the tag has an input, or has lost records among which one may have been. */

@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from ..errors import Trimmed
 from ._code_check import CodeCheck
 from ._entries import START
 from ._errors import TerminalError
@@ -50,9 +51,15 @@ class Start(Step):
         return self._was_erased
 
     async def _call(self, io: Io) -> Any:
-        if not self._has_record():
-            await append_start(io, self._child, self._records)
-            await self._recorder.catch_up()
+        while not (self._has_record() or self._history.has_ended):
+            since = self._recorder.date
+            try:
+                await append_start(io, self._child, self._records, since)
+                await self._recorder.catch_up()
+                break
+            except Trimmed:
+                if not await self._recorder.renew_date(since):
+                    raise
         start = self._history.get(START, self._child)
         if start:
             self.fields["seq"] = start.seq

@@ -11,6 +11,8 @@ from ._recorder import Recorder
 from ._replay import Replay
 from ._values import Content, encode
 
+_MAX_CONFLICTS = 4
+
 
 async def flush_at_end(recorder: Recorder, replay: Replay) -> None:
     """Each append may bring a record that the code doesn't reach."""
@@ -47,11 +49,17 @@ async def _checkpoint(recorder: Recorder, state: Any, knows_of_cancel: bool) -> 
     for id, copy in history.inbox.copies():
         recorder.put(id, copy)
     await recorder.flush()
+    # Steady signals could keep failing a condition. If they have, they are likely to again.
+    conflicts = _MAX_CONFLICTS - 1 if "covers" in history.start else 0
     while not history.has_ended:
         content, inbox = history.checkpoint(state, knows_of_cancel), history.inbox.checkpoint()
-        data = encode(content | inbox)
-        is_whole = len(data) <= MAX_DATA_BYTES
-        await recorder.checkpoint({"checkpoint": data} if is_whole else _split(content, inbox, history.last))
+        if conflicts >= _MAX_CONFLICTS and recorder.is_held():
+            await recorder.checkpoint_amid_signals(_split(content, inbox, history.last))
+        elif len(data := encode(content | inbox)) <= MAX_DATA_BYTES:
+            await recorder.checkpoint({"checkpoint": data})
+        else:
+            await recorder.checkpoint(_split(content, inbox, history.last))
+        conflicts += 1
 
 
 def _split(content: Content, inbox: Content, covers: int) -> dict[str, bytes]:

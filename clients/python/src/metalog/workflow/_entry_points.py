@@ -21,7 +21,7 @@ from ._io import AsyncIo, BlockingIo, Io, complete
 from ._recorder import Recorder
 from ._replay import check_event
 from ._rounds import Workflow, open_or_begin, run_rounds
-from ._starting import adopt, append_start, start_records
+from ._starting import start_or_adopt, start_records
 from ._status import Status, status_of, unfinished_page
 from ._values import decode, encode, same
 
@@ -128,10 +128,7 @@ async def _run(io: Io, id: str, workflow: Workflow, input: Any, name: str | None
 
 
 async def _start(io: Io, id: str, input: Any) -> bool:
-    if await append_start(io, id, start_records(input, os.urandom(16).hex())):
-        return True
-    await adopt(io, id)
-    return False
+    return await start_or_adopt(io, id, start_records(input, os.urandom(16).hex()))
 
 
 async def _cancel(io: Io, workflow: str, reason: str) -> bool:

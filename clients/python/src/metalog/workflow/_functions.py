@@ -91,6 +91,7 @@ class Functions:
 
     async def _run(self, io: Io, id: str, workflow: Workflow, dispatch: Dispatch) -> Answer:
         recorder = Recorder(io, id, dispatch=dispatch)
+        await recorder.take_date()
         if not await recorder.open_if_kept():
             return Answer(410, f"the history of {id} is gone")
         check_served_name(recorder.history, workflow)

@@ -87,7 +87,8 @@ class Send(Recorded):
         return position_of(self._tombstone) if self._tombstone else super().position()
 
     def finish(self) -> Content:
-        recorded = self._content if self._tombstone else super().finish()
+        entry = self._tombstone or self._history.get(self.id, self.tag)
+        recorded = entry.content() if entry and entry.data else self._content
         if "to" in recorded:
             return {"value": False}
         # Signals are told apart by counting, so changed code could take another one's record for its own.

@@ -16,6 +16,7 @@ from ._entries import (
     REFUSAL_FORMAT,
     SIGNAL_PREFIX,
     SUSPEND_PREFIX,
+    TOMBSTONE_ID,
     Entry,
     forgotten,
     is_timer,
@@ -31,6 +32,7 @@ _BATCH_BYTES = 512 << 10
 _NAME_BYTES = request.MAX_ID_BYTES + 2 * request.MAX_TAG_BYTES
 _TAGS_AT_ONCE = 256
 _CONFLICTS_UNDER_A_PATCH = 8
+_DATE_PAUSE_SECONDS = 0.2  # A client's date may be almost this old.
 
 
 class Recorder:
@@ -40,6 +42,9 @@ class Recorder:
         self.history = History(tag)
         self.beliefs = Beliefs()
         self.dispatch = dispatch
+        # A trim point from before the last read. An append that has no condition on the history carries it,
+        # so that it is refused if a trim may have taken a twin's record, or the whole workflow, since.
+        self.date: int | None = None
         self._hold = hold
         self.io = io
         self._queued: dict[tuple[str, str], bytes] = {}
@@ -66,8 +71,29 @@ class Recorder:
 
     async def append_now(self, id: str, content: Content) -> None:
         """It may overlap with `flush`. A twin's record with this ID will do too."""
-        await self._append(self.history.tag, {id: encode(content)})
+        while not (self.history.get(id) or self.history.has_ended):
+            since = self.date
+            try:
+                await self._append(self.history.tag, {id: encode(content)}, since=since)
+                return await self.catch_up()
+            except Trimmed:
+                if not await self.renew_date(since):
+                    raise
+
+    async def take_date(self) -> None:
+        """A run calls it before its first read."""
+        date = await self.io.call(request.date())
+        self.date = date
+
+    async def renew_date(self, refused: int | None) -> bool:
+        """Reads on, after a trim has overtaken an append. False if no later date can help that."""
+        date = await self.io.call(request.date())
+        if date == refused:
+            await self.io.sleep(_DATE_PAUSE_SECONDS)
+            date = await self.io.call(request.date())
         await self.catch_up()
+        self.date = max(date, self.date or 0)
+        return self.date != refused
 
     async def open_if_kept(self) -> bool:
         """False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a
@@ -144,7 +170,35 @@ class Recorder:
             return await self.catch_up()
         for seq, (id, data) in enumerate(batch.items(), appended.seq):
             self._add(entry := Entry(seq, history.tag, id, history.time, data))
-        self.history = History(history.tag, entry, history.inbox)
+        self._begin_round(entry)
+
+    def is_held(self) -> bool:
+        return self.history.round > 0 or (self._hold and "workflow_format" in self.history.start)
+
+    async def checkpoint_amid_signals(self, batch: dict[str, bytes]) -> None:
+        """A split one says how far it goes, and needs no condition. An ended workflow refuses its note."""
+        history, since = self.history, self.date
+        batch = {f"workflow/round/{history.round + 1}": b"{}"} | batch
+        try:
+            appended = await self._append(history.tag, batch, since=since, hold="if_new")
+        except MetalogError as error:
+            if isinstance(error, Trimmed) and await self.renew_date(since):
+                return
+            if error.code != "ended":
+                raise
+            appended = None
+        if not appended or appended.duplicate:
+            await self.catch_up()
+            if not history.has_ended:
+                raise _taken(history.tag, batch)
+            return
+        # The next read brings what came in between.
+        history.has_ended = True
+        seq = appended.seq + len(batch) - 1
+        self._begin_round(Entry(seq, history.tag, "checkpoint", history.time, batch["checkpoint"]))
+
+    def _begin_round(self, checkpoint: Entry) -> None:
+        self.history = History(checkpoint.tag, checkpoint, self.history.inbox)
         self.beliefs = Beliefs()
         self._riders.clear()
 
@@ -210,29 +264,38 @@ class Recorder:
                 return
             self._conflicts = 0
             batches = self._batches()
-        if not batches:
-            return
-        ended: set[str] = set()
-        moved = set(self.history.moved)
+        if batches:
+            await self._append_without_condition(batches)
+
+    async def _append_without_condition(self, batches: dict[str, dict[str, bytes]]) -> None:
+        """A tag that gets many signals could keep failing one."""
+        refusals: dict[str, MetalogError] = {}
+        since, moved = self.date, set(self.history.moved)
 
         async def append(tag: str) -> None:
             try:
-                await self._append(tag, batches[tag])
+                await self._append(tag, batches[tag], since=since)
             except MetalogError as error:
-                if error.code != "ended":
+                if error.code not in ("ended", "trimmed"):
                     raise
-                ended.add(tag)
+                refusals[tag] = error
 
-        # These have no condition, which a tag that gets many signals could keep failing.
         await self.io.all(map(append, batches))
+        is_overtaken = any(isinstance(it, Trimmed) for it in refusals.values())
+        if is_overtaken and await self.renew_date(since):
+            return
         await self.catch_up()
         # A batch is refused whole if a twin has appended any of it. Then that much is in the history.
         for tag, batch in batches.items():
-            if tag in ended:
+            if self._has_any_of(tag, batch) or self.history.has_ended:
+                continue
+            if isinstance(refusals.get(tag), Trimmed):
+                raise refusals[tag]
+            if tag in refusals:
                 self._note_refusals(tag, batch)
-            elif not self._has_any_of(tag, batch) and not self.history.get("checkpoint"):
-                if tag == self.history.tag or moved.issuperset((tag, id) for id in batch):
-                    raise _taken(tag, batch)
+            elif tag == self.history.tag or moved.issuperset((tag, id) for id in batch):
+                raise _taken(tag, batch)
+            else:
                 await self._avoid_taken_id(tag, batch)
 
     async def _avoid_taken_id(self, tag: str, batch: dict[str, bytes]) -> None:
@@ -288,12 +351,19 @@ class Recorder:
         await self.catch_up()
         return self._has_any_of(history.tag, batch)
 
-    async def _append(self, tag: str, batch: dict[str, bytes], if_last: int | None = None) -> Appended | None:
+    async def _append(
+        self,
+        tag: str,
+        batch: dict[str, bytes],
+        if_last: int | None = None,
+        since: int | None = None,
+        hold: Hold = False,
+    ) -> Appended | None:
         own = tag == self.history.tag
         also = () if own else (self.history.tag,)
         # A signal may be its workflow's first record. With this kind of hold, one that has ended refuses it.
         holds = "checkpoint" in batch or (self._hold and ("input" in batch or "hold" in batch))
-        hold: Hold = holds if own else "if_new"
+        hold = hold or (holds if own else "if_new")
         release = own and "result" in batch
         entries = [
             values.Entry(data, self.history.moved.get((tag, id)) or self.history.stored_id(id), also)
@@ -301,7 +371,7 @@ class Recorder:
         ]
         try:
             appended = await self.io.call(
-                request.append_batch(tag, entries, if_last=if_last, hold=hold, release=release)
+                request.append_batch(tag, entries, if_last=if_last, hold=hold, release=release, since=since)
             )
         except IdReused:
             return None
@@ -322,6 +392,10 @@ class Recorder:
 
     def _add(self, entry: Entry) -> None:
         if entry.seq > self._read_upto:
+            if entry.id == TOMBSTONE_ID:
+                # It is a twin's signal, whose receiver has been erased. A replay would match them alike.
+                ids = (id for tag, id in self._queued if tag == entry.tag and id.startswith(SIGNAL_PREFIX))
+                entry = entry._replace(id=next(ids, TOMBSTONE_ID))
             added = self.history.add(entry)
             self._read_upto = self._last_read = entry.seq
             self._queued.pop((entry.tag, entry.id), None)

@@ -19,6 +19,7 @@ Workflow = Callable[[Any, Any], Any]
 async def open_or_begin(recorder: Recorder, name: str | None, input: Any) -> None:
     if name is not None and not isinstance(name, str):
         raise TypeError(f"a workflow's name must be a string, not {name!r}")
+    await recorder.take_date()
     await recorder.open()
     recorder.put("input", {"value": input, "workflow_format": FORMAT} | ({"name": name} if name else {}))
     await recorder.flush()

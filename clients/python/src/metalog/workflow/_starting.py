@@ -5,10 +5,11 @@ from collections.abc import Sequence
 from typing import Any
 
 from .. import request
-from ..errors import Conflict, IdReused, Trimmed
+from ..errors import Conflict, IdReused, MetalogError, Trimmed, error_for
 from ..values import Entry
 from ._entries import FORMAT, START
 from ._io import Io
+from ._recorder import Recorder
 from ._values import Content, encode
 
 
@@ -18,17 +19,38 @@ def start_records(input: Any, nonce: str, also: Sequence[str] = (), **fields: Co
     return [Entry(first, "input"), Entry(encode({"nonce": nonce}), START, also)]
 
 
-async def append_start(io: Io, workflow: str, records: list[Entry]) -> bool:
+async def start_or_adopt(io: Io, workflow: str, records: list[Entry]) -> bool:
+    """False if the workflow had begun."""
+    refusals: list[MetalogError] = []
+    try:
+        if await append_start(io, workflow, records, refusals=refusals):
+            return True
+        await _adopt(io, workflow)
+        return False
+    except MetalogError as error:
+        # A later request's failure doesn't settle what an earlier one has left open.
+        if error.outcome == "unknown" or all(it.outcome != "unknown" for it in refusals):
+            raise
+        raise error_for(error.code, error.message, "unknown", error.retry, error.seq) from error
+
+
+async def append_start(
+    io: Io,
+    workflow: str,
+    records: list[Entry],
+    since: int | None = None,
+    refusals: list[MetalogError] | None = None,
+) -> bool:
     """False if the workflow had begun. Its input may be trimmed, and no longer guard its ID."""
     last = 0
     while True:
         try:
-            await io.call(request.append_batch(workflow, records, if_last=last, hold=True))
+            await io.call(request.append_batch(workflow, records, if_last=last, hold=True, since=since))
             return True
-        except IdReused:
-            return False
-        except (Conflict, Trimmed) as refusal:
-            if await may_have_input(io, workflow):
+        except (Conflict, IdReused, Trimmed) as refusal:
+            if refusals is not None:
+                refusals.append(refusal)
+            if isinstance(refusal, IdReused) or await may_have_input(io, workflow):
                 return False
             if isinstance(refusal, Trimmed):
                 raise
@@ -44,13 +66,21 @@ async def may_have_input(io: Io, tag: str) -> bool:
     return record is not None
 
 
-async def adopt(io: Io, workflow: str) -> None:
+async def _adopt(io: Io, workflow: str) -> None:
     """Hands a workflow that has begun to the cluster, unless it has been, has ended, or has lost records."""
-    with contextlib.suppress(IdReused, Trimmed):
-        start = await io.call(request.by_id(workflow, START))
-        while not start and (last := await io.call(request.latest(workflow))):
-            if await io.call(request.by_id(workflow, "result")):
-                return
-            with contextlib.suppress(Conflict):
-                await io.call(request.append(workflow, b"{}", id=START, if_last=last.seq, hold=True))
-                return
+    try:
+        if await io.call(request.by_id(workflow, START)):
+            return
+    except MetalogError as error:
+        if error.code == "forbidden":  # A token that may only append can't tell, and hands nothing over.
+            return
+        if not isinstance(error, Trimmed):  # A checkpoint says what a trim has taken.
+            raise
+    recorder = Recorder(io, workflow)
+    while await recorder.open_if_kept():
+        history = recorder.history
+        if history.get(START) or history.start.get("started") or history.get("result"):
+            return
+        with contextlib.suppress(Conflict, IdReused):
+            await io.call(request.append(workflow, b"{}", id=START, if_last=history.last, hold=True))
+            return
