@@ -48,7 +48,9 @@ void Checkpointer::poll() {
   if (context_.checkpoints_done == context_.checkpoints_begun && is_due()) {
     ++context_.checkpoints_begun;
     begin_at_ = kNever;
-    context_.index.freeze(encode_replicas(save_()));
+    std::vector<SavedReplica> replicas = save_();
+    for (SavedReplica& replica : replicas) replica.purge_mark = context_.log.purge_mark();
+    context_.index.freeze(encode_replicas(replicas));
     frozen_at_ = context_.log.end_position();
     frozen_bytes_ = context_.counters.logged_bytes;
     frozen_time_ = context_.env.now;

@@ -51,8 +51,8 @@ class Storage final : public Actor, private Feed::Listener {
                  options.checks_short_paths},
         checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
                       [this] { return save(); }),
-        anchor_(std::move(anchor)) {
-    context_.purged = purged;
+        anchor_(std::move(anchor)),
+        purger_(context_, anchor_, purged) {
     index_->on_upcoming([&log = *log_](std::span<const Location> records) { log.prefetch(records); });
   }
 
@@ -479,7 +479,7 @@ class Storage final : public Actor, private Feed::Listener {
   Context context_;
   Checkpointer checkpointer_;
   Anchor anchor_;
-  Purger purger_{context_, anchor_};
+  Purger purger_;
   std::optional<Leftovers> leftovers_;  // While it waits to hear that they are spare.
   std::optional<BadFile> bad_file_;     // Once there is one, the loop only follows the metalog.
   Gateway gateway_{env_};

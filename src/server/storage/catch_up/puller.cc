@@ -80,7 +80,10 @@ std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pul
     if (batch.end() > replica_log_.end().length && !has_room(batch)) break;
     context_.counters.pulled_bytes += batch.entries.size();
     earned_bytes_ -= std::min(earned_bytes_, batch.entries.size());
-    if (batch.first == damage()) repair(batch, pulled.settled);
+    if (batch.first == damage()) {
+      repair(batch, pulled.settled);
+      useful |= batch.first != damage();
+    }
     useful |= replica_log_.add_batch(batch, pulled.settled);
   }
   if (!awaited) return std::nullopt;
@@ -150,7 +153,7 @@ void Puller::poll() {
     asked_.reset();
   }
   // Damage that no peer can cure must not stop the log from growing, so the two take turns.
-  if (damaged && (!lacks_end || context_.env.random.chance(0.5))) return pull(*damaged, 0);
+  if (damaged && (!lacks_end || context_.env.random.chance(0.5))) return pull(*damaged, kFirstPageBytes);
   if (!must_pause()) return pull_page();
   leave_line();
   context_.wake_at(context_.env.now + kNoRoomPause);

@@ -4,6 +4,7 @@
 
 #include "common/actor/small_file.h"
 #include "server/storage/index/job.h"
+#include "server/storage/replica/saved_replica.h"
 
 namespace metalog::storage {
 namespace {
@@ -37,20 +38,38 @@ Result<uint64_t> load_purged(Disk& disk, ClusterId cluster) {
   return purged ? *purged : none;
 }
 
+// Part of the folder may be older than the count.
+Purger::Purger(Context& context, Anchor& anchor, uint64_t loaded) : context_(context), anchor_(anchor) {
+  context.purged = std::min(loaded, context.log.purge_mark());
+  for (const SavedReplica& replica : decode_replicas(context.index.checkpoint_state()))
+    context.purged = std::min(context.purged, replica.purge_mark);
+  context.log.set_purge_mark(context.purged);
+}
+
 void Purger::poll() {
   const uint64_t ordered = context_.state().erasures().count();
   // The anchor was lost, and the sequencers were restored to an earlier point. They will give those numbers
   // out again, so the count must be gone from the disk before they do.
   if (stage_ == Stage::kIdle && context_.purged > ordered) {
     context_.purged = goal_ = 0;
+    context_.log.set_purge_mark(0);
     save();
   }
   if (stage_ == Stage::kIdle && context_.purged < ordered) begin();
-  if (stage_ != Stage::kPurging) return;
-  if (!held_files_are_purged() || context_.log.is_sweeping() || context_.checkpoints_done < checkpoint_)
-    return;
   // A count means nothing in a metalog that was restored to a point before its erasures.
-  if (anchor_.covers(goal_index_) && context_.due(save_at_)) save();
+  if (stage_ == Stage::kPurging && held_files_are_purged() && !context_.log.is_sweeping() &&
+      context_.checkpoints_done >= checkpoint_ && anchor_.covers(goal_index_)) {
+    mark();
+  }
+  if (stage_ == Stage::kMarking && context_.log.is_purge_mark_durable() &&
+      context_.checkpoints_done >= checkpoint_ && context_.due(save_at_))
+    save();
+}
+
+void Purger::mark() {
+  context_.log.set_purge_mark(goal_);
+  checkpoint_ = context_.request_checkpoint();
+  stage_ = Stage::kMarking;
 }
 
 // Erasures that come meanwhile wait for the next purge, which serves them all.
@@ -92,7 +111,7 @@ void Purger::save() {
       },
       [this](const Status& status) {
         CHECK(stage_ == Stage::kSaving);
-        stage_ = status ? Stage::kIdle : Stage::kPurging;
+        stage_ = status ? Stage::kIdle : Stage::kMarking;
         save_at_ = status ? Time() : context_.env.now + kRetryDelay;
         if (!status) return;
         context_.live.clear();

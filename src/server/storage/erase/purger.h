@@ -15,8 +15,8 @@ Result<uint64_t> load_purged(Disk& disk, ClusterId cluster);
 
 class Purger {
  public:
-  // It keeps `context.purged`, which begins at what was loaded.
-  Purger(Context& context, Anchor& anchor) : context_(context), anchor_(anchor) {}
+  // It keeps `context.purged`. `loaded` is from load_purged.
+  Purger(Context& context, Anchor& anchor, uint64_t loaded);
 
   // Whether the disk may have data of erasures that the metalog no longer lists, and so can't be purged.
   bool has_missed_erasures() const { return context_.purged < context_.state().erasures().compacted(); }
@@ -25,10 +25,11 @@ class Purger {
   void describe(Health& health) const;
 
  private:
-  enum class Stage : uint8_t { kIdle, kPurging, kSaving };
+  enum class Stage : uint8_t { kIdle, kPurging, kMarking, kSaving };
 
   void begin();
   bool held_files_are_purged();
+  void mark();
   void save();
 
   Context& context_;

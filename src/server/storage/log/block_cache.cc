@@ -138,6 +138,10 @@ void BlockCache::open_files() {
       openings->push_back({load.segment});
     }
   }
+  // A sweep may have given the segment another file since the load was queued.
+  for (Opening& opening : *openings) {
+    if (const Segment* now = shared_.catalog.find(opening.segment.id)) opening.segment.file = now->file;
+  }
   CHECK(!opening_);
   opening_ = true;
   Disk& disk = shared_.env.disk();
@@ -156,7 +160,9 @@ void BlockCache::on_opened(const std::vector<Opening>& openings) {
   if (std::exchange(opening_is_stale_, false)) return;
   for (const auto& [segment, file] : openings) {
     const bool is_first = &segment == &openings.front().segment;
-    if (file && segment.end != 0 && shared_.catalog.find(segment.id) != nullptr) {
+    const Segment* now = shared_.catalog.find(segment.id);
+    if (now != nullptr && now->file != segment.file) continue;
+    if (file && segment.end != 0 && now != nullptr) {
       keep_open(segment.id, *file);
     } else if (is_first && !file && file.failure().error_number != ENOENT) {
       return shared_.fail(file.failure());

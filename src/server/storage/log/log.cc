@@ -28,7 +28,7 @@ class SegmentedLog final : public Log {
         cache_(shared_, shared_.options.cache_bytes - table_cache_bytes()),
         repairs_(shared_),
         sweeper_(shared_, space_, writer_, warm_tail_, cache_, repairs_),
-        maintenance_(shared_, space_, writer_, cache_, repairs_, sweeper_) {}
+        maintenance_(shared_, space_, writer_, cache_, repairs_, sweeper_, recovered.scrub_block) {}
 
   std::vector<ShardId> shards() const override {
     std::vector<ShardId> ids;
@@ -189,6 +189,9 @@ class SegmentedLog final : public Log {
   void repair(const Batch& batch) override { repairs_.restore(batch); }
   void start_sweep(Redactor redactor) override { maintenance_.start_sweep(std::move(redactor)); }
   bool is_sweeping() const override { return sweeper_.is_running(); }
+  uint64_t purge_mark() const override { return shared_.purge_mark; }
+  void set_purge_mark(uint64_t erasures) override { shared_.purge_mark = erasures; }
+  bool is_purge_mark_durable() const override { return maintenance_.is_purge_mark_durable(); }
 
   uint64_t end_position() const override { return writer_.end_position(); }
   uint64_t durable_position() const override { return shared_.durable_position; }

@@ -25,6 +25,8 @@ struct LogOptions {
   Duration linger = 1ms;                     // How long a busy log may wait to fill a block.
 };
 
+inline constexpr uint64_t kNoPurgeMark = UINT64_MAX;
+
 // A range of a shard's offsets.
 struct Span {
   Offset begin;
@@ -113,6 +115,12 @@ class Log {
   // even after a power loss, and no read gives it. Until then a read gives either form. One runs at a time.
   virtual void start_sweep(Redactor redactor) = 0;
   virtual bool is_sweeping() const = 0;
+  // How many erasures the files reflect. It is stored with their list, and a swept segment gets a new name.
+  // So older files that are put back either bring their own mark, or aren't used. kNoPurgeMark until it is
+  // set.
+  virtual uint64_t purge_mark() const = 0;
+  virtual void set_purge_mark(uint64_t erasures) = 0;
+  virtual bool is_purge_mark_durable() const = 0;
 
   // Everything below durable_position() is synced.
   virtual uint64_t end_position() const = 0;

@@ -16,12 +16,20 @@ constexpr size_t kMaxWantedTables = 64;
 constexpr Duration kRereadGap = 1s;
 constexpr size_t kScrubStepBlocks = 64;
 constexpr Duration kScrubRest = 10s;
+constexpr Duration kScrubSaveGap = 1min;
 
 }  // namespace
 
 Maintenance::Maintenance(Shared& shared, DiskSpace& space, Writer& writer, BlockCache& cache,
-                         Repairs& repairs, Sweeper& sweeper)
-    : shared_(shared), space_(space), writer_(writer), cache_(cache), repairs_(repairs), sweeper_(sweeper) {}
+                         Repairs& repairs, Sweeper& sweeper, uint64_t scrub_block)
+    : shared_(shared),
+      space_(space),
+      writer_(writer),
+      cache_(cache),
+      repairs_(repairs),
+      sweeper_(sweeper),
+      scrub_block_(scrub_block),
+      save_scrub_at_(shared.env.now + kScrubSaveGap) {}
 
 const BatchTable* Maintenance::table(SegmentId segment) {
   if (const auto found = shared_.tables.find(segment); found != shared_.tables.end()) {
@@ -73,7 +81,7 @@ void Maintenance::start(std::function<Status()> job, std::function<void()> on_su
                                  if (status->failure().error_number != ENOSPC)
                                    return shared_.fail(status->failure());
                                  space_.on_no_space();
-                                 next_seal_ = shared_.env.now + kRetryDelay;
+                                 retry_at_ = shared_.env.now + kRetryDelay;
                                });
 }
 
@@ -94,7 +102,7 @@ Time Maintenance::seal() {
   while (next != nullptr && next->sealed()) next = shared_.catalog.at_or_after(next->end_block());
   sealed_below_ = std::min(next != nullptr ? next->id : UINT64_MAX, writer_.first_open());
   if (sealed_below_ == writer_.first_open()) return kNever;
-  if (shared_.env.now < next_seal_) return next_seal_;
+  if (shared_.env.now < retry_at_) return retry_at_;
 
   auto segment = std::make_shared<Segment>(*next);
   start_on(
@@ -111,8 +119,14 @@ Time Maintenance::seal() {
 
 Time Maintenance::save() {
   const uint64_t changes = this->changes();
-  if (changes == saved_changes_ && repairs_.patches().empty()) return kNever;
-  if (shared_.env.now < next_save_) return next_save_;
+  if (changes == saved_changes_ && repairs_.patches().empty() && shared_.replaced_files.empty() &&
+      is_purge_mark_durable())
+    return kNever;
+  // A purge that has swept all waits only for this.
+  const bool ends_purge =
+      sweeper_.is_finishing() ? !shared_.replaced_files.empty() : !is_purge_mark_durable();
+  const Time due = ends_purge ? retry_at_ : next_save_;
+  if (shared_.env.now < due) return due;
   const auto segments = static_cast<int64_t>(shared_.catalog.all().size());
   next_save_ = shared_.env.now + std::clamp(segments * kSaveGapPerSegment, kMinSaveGap, kMaxSaveGap);
 
@@ -122,7 +136,8 @@ Time Maintenance::save() {
     std::vector<Segment> unused;
   };
   auto work = std::make_shared<Work>(
-      Work{{shared_.durable_position, shared_.catalog.all(), shared_.layout.durable_part().shards()},
+      Work{{shared_.durable_position, shared_.catalog.all(), shared_.layout.durable_part().shards(),
+            shared_.purge_mark, repairs_.next_bad(0).value_or(scrub_block_)},
            repairs_.patches()});
   start(
       [&disk = shared_.env.disk(), cluster = shared_.env.cluster, open = writer_.first_open(),
@@ -139,6 +154,9 @@ Time Maintenance::save() {
       },
       [this, work, changes] {
         saved_changes_ = changes;
+        saved_purge_mark_ = work->manifest.purge_mark;
+        // No other job ran meanwhile, so the manifest names none of them.
+        for (const FileId file : std::exchange(shared_.replaced_files, {})) space_.recycle(file);
         on_saved(work->unused, work->patches);
       });
   return kNever;
@@ -232,29 +250,65 @@ Time Maintenance::scrub() {
   if (rate == 0) return kNever;
   if (shared_.env.now < next_scrub_) return next_scrub_;
   const Segment* next = shared_.catalog.at_or_after(scrub_block_);
-  if (next == nullptr || !next->sealed()) {
-    scrub_block_ = 0;
-    return next_scrub_ = shared_.env.now + kScrubRest;
-  }
+  if (next == nullptr) return end_scrub_round();
+  // A segment that is still open has its blocks in memory, header and all.
+  const Bytes written = next->sealed() ? Bytes() : writer_.written_blocks(next->id);
+  const uint64_t first = std::max(scrub_block_, written.empty() ? next->id + 1 : next->id);
+  const uint64_t end = written.empty() ? next->end_block() : next->id + written.size() / kBlockBytes;
+  if (first >= end) return end_scrub_round();
 
-  const Segment segment = *next;
-  const uint64_t first = std::max(scrub_block_, segment.id + 1);
-  const size_t count = std::min(kScrubStepBlocks, segment.end_block() - first);
+  const size_t count = std::min(kScrubStepBlocks, end - first);
   scrub_block_ = first + count;
   next_scrub_ =
       shared_.env.now + Duration(1s) * static_cast<int64_t>(count * kBlockBytes) / static_cast<int64_t>(rate);
+  if (shared_.env.now >= save_scrub_at_) {
+    save_scrub_at_ = shared_.env.now + kScrubSaveGap;
+    ++changes_;
+  }
+  if (written.empty()) {
+    scrub_closed(*next, first, count);
+  } else {
+    scrub_open(*next, first, written.substr(next->file_offset(first), count * kBlockBytes));
+  }
+  return kNever;
+}
+
+Time Maintenance::end_scrub_round() {
+  scrub_block_ = 0;
+  return next_scrub_ = shared_.env.now + kScrubRest;
+}
+
+void Maintenance::scrub_closed(const Segment& segment, uint64_t first, size_t count) {
   auto bad = std::make_shared<std::vector<uint64_t>>();
   start_on(
       segment,
       [segment, first, count, bad, cluster = shared_.env.cluster](SegmentFile& file) {
         *bad = file.bad_blocks(segment, first, count);
         BatchTable table;
-        return first + count == segment.end_block() ? file.load_table(segment, cluster, table) : Status();
+        const bool has_table = segment.sealed() && first + count == segment.end_block();
+        return has_table ? file.load_table(segment, cluster, table) : Status();
       },
       [this, bad] {
-        for (const uint64_t block : *bad) repairs_.report(block);
+        if (!bad->empty()) ++changes_;  // A restart must find them again.
+        for (const uint64_t block : *bad) {
+          if (repairs_.report(block)) continue;
+          // It waits here until repairs have made room.
+          scrub_block_ = block;
+          return;
+        }
       });
-  return kNever;
+}
+
+void Maintenance::scrub_open(const Segment& segment, uint64_t first, Bytes blocks) {
+  auto rewritten = std::make_shared<std::vector<uint64_t>>();
+  start_on(
+      segment,
+      [segment, first, rewritten, blocks = std::string(blocks)](SegmentFile& file) {
+        return file.restore_blocks(segment, first, blocks, *rewritten);
+      },
+      [this, segment, rewritten] {
+        for (const uint64_t block : *rewritten) repairs_.on_restored_from_memory(segment, block);
+      });
 }
 
 }  // namespace metalog::wal

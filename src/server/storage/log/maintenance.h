@@ -12,7 +12,7 @@ namespace metalog::wal {
 class Maintenance {
  public:
   Maintenance(Shared& shared, DiskSpace& space, Writer& writer, BlockCache& cache, Repairs& repairs,
-              Sweeper& sweeper);
+              Sweeper& sweeper, uint64_t scrub_block);
 
   // Null while it is being loaded.
   const BatchTable* table(SegmentId segment);
@@ -21,6 +21,7 @@ class Maintenance {
   void drop_tables(size_t capacity_bytes);
 
   void start_sweep(Log::Redactor redactor);
+  bool is_purge_mark_durable() const { return saved_purge_mark_ == shared_.purge_mark; }
   Time poll();
 
  private:
@@ -31,6 +32,10 @@ class Maintenance {
   Time reread();
   Time sweep();
   Time scrub();
+
+  Time end_scrub_round();
+  void scrub_closed(const Segment& segment, uint64_t first, size_t count);
+  void scrub_open(const Segment& segment, uint64_t first, Bytes blocks);
 
   uint64_t changes() const { return changes_ + shared_.layout.portions_dropped(); }
   void on_saved(const std::vector<Segment>& unused, const std::vector<Patch>& patches);
@@ -47,15 +52,18 @@ class Maintenance {
   bool running_ = false;
 
   SegmentId sealed_below_ = 0;
-  Time next_seal_{};
+  Time retry_at_{};       // After the disk had no room.
   uint64_t changes_ = 1;  // A boot is one.
   uint64_t saved_changes_ = 0;
   uint64_t changes_at_sweep_ = 0;
+  uint64_t saved_purge_mark_ = shared_.purge_mark;
   Time next_save_{};
   std::deque<SegmentId> wanted_tables_;
   uint64_t reread_block_ = 0;
   Time next_reread_ = kNever;
-  uint64_t scrub_block_ = 0;
+  uint64_t scrub_block_;
+  Time save_scrub_at_;  // Its place is saved now and then, so that restarts can't keep it from the newer
+                        // segments.
   Time next_scrub_{};
 };
 

@@ -55,6 +55,8 @@ bool is_well_formed(const ShardLayout& shard, const std::vector<Segment>& segmen
 
 std::optional<Manifest> parse_manifest(Bytes content) {
   auto manifest = decode<Manifest>(content);
+  if (!manifest)
+    manifest = decode<Manifest>(std::string(content) + encoded(kNoPurgeMark) + encoded(uint64_t{0}));
   if (!manifest) return std::nullopt;
   uint64_t next_block = 0;
   for (const Segment& segment : manifest->segments) {

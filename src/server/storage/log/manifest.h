@@ -14,6 +14,9 @@ struct Manifest {
   uint64_t position = 0;
   std::vector<Segment> segments;
   std::vector<ShardLayout> shards;
+  // Earlier versions end here.
+  uint64_t purge_mark = kNoPurgeMark;
+  uint64_t scrub_block = 0;  // Where the scrub goes on after a boot.
 };
 
 // Empty unless it is well formed: in order, and with every share in a listed segment.

@@ -33,6 +33,7 @@ class Recovery {
     drafts_ = std::move(*found);
     shared_.layout = Layout(std::move(start.shards));
     shared_.durable_position = start.position;
+    shared_.purge_mark = start.purge_mark;
     for (const Segment& segment : start.segments) {
       if (Status status = restore_listed(segment); !status) return status.failure();
     }
@@ -44,7 +45,9 @@ class Recovery {
     if (!unlisted_.empty()) next = std::max(next, unlisted_.rbegin()->first);
     if (manifest->has_value() || !files_.empty()) next += kBootGapBlocks;
     for (const Segment& segment : shared_.catalog.all()) files_.erase(segment.file);
-    return Recovered{next, next_file_, {files_.begin(), files_.end()}, std::move(*draft_file)};
+    if (Status status = remove_old_segments(start); !status) return status.failure();
+    return Recovered{
+        next, next_file_, {files_.begin(), files_.end()}, std::move(*draft_file), start.scrub_block};
   }
 
  private:
@@ -78,7 +81,18 @@ class Recovery {
       if (!file) return file.failure();
       const auto header = file->header(shared_.env.cluster);
       if (header) unlisted_[header->id] = {id, *header};
+      if (header && header->id < block_of(manifest.position)) passed_files_.push_back(id);
       if (!header && header.failure().error_number != EBADMSG) return header.failure();
+    }
+    return {};
+  }
+
+  // One that was put back from before a purge has erased data, which would stay in it as a spare.
+  Status remove_old_segments(const Manifest& manifest) {
+    if (manifest.purge_mark == 0 || manifest.purge_mark == kNoPurgeMark) return {};
+    for (const FileId id : passed_files_) {
+      if (files_.erase(id) == 0) continue;
+      if (Status status = disk_.remove(file_name(id)); !status) return status;
     }
     return {};
   }
@@ -145,6 +159,7 @@ class Recovery {
   FileId next_file_ = 0;
   FoundDrafts drafts_;
   std::map<SegmentId, Unlisted> unlisted_;
+  std::vector<FileId> passed_files_;  // Their segments were freed or replaced before the manifest.
 };
 
 }  // namespace

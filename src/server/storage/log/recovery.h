@@ -13,6 +13,7 @@ struct Recovered {
   FileId next_file = 0;
   std::vector<FileId> unused_files;
   DraftFile drafts;
+  uint64_t scrub_block = 0;
 };
 
 // Blocks. Fills in `shared`. A crash or a full disk at any point leaves what gives the same result again.

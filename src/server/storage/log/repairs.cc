@@ -15,12 +15,23 @@ bool is_copy(const Batch& batch, const StoredBatch& of) {
 
 }  // namespace
 
-void Repairs::report(uint64_t block) {
+bool Repairs::report(uint64_t block) {
   const Segment* segment = shared_.catalog.find(block);
-  if (segment == nullptr || block == segment->id || blocks_.size() >= kMaxBadBlocks) return;
-  if (!blocks_.try_emplace(block, BadBlock{segment->id}).second) return;
+  if (segment == nullptr || block == segment->id || blocks_.contains(block)) return true;
+  if (blocks_.size() >= kMaxBadBlocks) return false;
+  blocks_.emplace(block, BadBlock{segment->id});
+  warn(*segment, block);
+  return true;
+}
+
+void Repairs::on_restored_from_memory(const Segment& segment, uint64_t block) {
+  ++patched_total_;
+  warn(segment, block);
+}
+
+void Repairs::warn(const Segment& segment, uint64_t block) {
   shared_.env.log(Severity::kWarning,
-                  text(file_name(segment->file), " has a bad block at byte ", segment->file_offset(block)));
+                  text(file_name(segment.file), " has a bad block at byte ", segment.file_offset(block)));
 }
 
 std::optional<SegmentId> Repairs::table_needed() const {

@@ -15,8 +15,10 @@ class Repairs {
  public:
   explicit Repairs(Shared& shared) : shared_(shared) {}
 
-  // Past a bound it is ignored, until it is found again.
-  void report(uint64_t block);
+  // False past a bound. Then it must be reported again.
+  bool report(uint64_t block);
+  // A bad block of an open segment, which needed no peer.
+  void on_restored_from_memory(const Segment& segment, uint64_t block);
   // A segment whose table is needed to tell which batches a bad block holds.
   std::optional<SegmentId> table_needed() const;
   void identify(SegmentId segment, const BatchTable& table);
@@ -46,6 +48,7 @@ class Repairs {
     std::vector<Location> present;
   };
 
+  void warn(const Segment& segment, uint64_t block);
   void list_damage();
 
   Shared& shared_;

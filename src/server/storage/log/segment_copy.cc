@@ -88,7 +88,7 @@ void SegmentCopy::redact(const BatchTable& table, const Log::Redactor& redactor)
   clear_gap(end, segment_.end_block() * kPayloadBytes);
 }
 
-Status SegmentCopy::write_more(Disk& disk, SegmentFile& original) {
+Status SegmentCopy::write_more(Disk& disk, SegmentFile& original, FileId target) {
   const uint64_t first = segment_.id + written_blocks_;
   const uint64_t count = std::min(kStepBlocks, unwritten_bytes() / kBlockBytes);
   const Blocks blocks(count);
@@ -109,8 +109,10 @@ Status SegmentCopy::write_more(Disk& disk, SegmentFile& original) {
   if (Status status = (*file)->sync(); !status) return status;
   written_blocks_ += count;
   if (unwritten_bytes() > 0) return {};
-  if (Status status = disk.rename(kUnfinishedName, file_name(segment_.file)); !status) return status;
-  return disk.sync_folder();
+  if (Status status = disk.rename(kUnfinishedName, file_name(target)); !status) return status;
+  Status synced = disk.sync_folder();
+  if (!synced) std::ignore = disk.remove(file_name(target));
+  return synced;
 }
 
 Status SegmentCopy::remove_unfinished(Disk& disk) {

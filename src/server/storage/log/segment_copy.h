@@ -23,8 +23,8 @@ class SegmentCopy {
   const std::vector<uint64_t>& changed_blocks() const { return changed_blocks_; }
   Bytes payload(uint64_t block) const { return view({block * kPayloadBytes, kPayloadBytes}); }
 
-  // Once this has written all, the copy has durably taken the place of `original`.
-  Status write_more(Disk& disk, SegmentFile& original);
+  // Once this has written all, the copy is durable under the name of `target`.
+  Status write_more(Disk& disk, SegmentFile& original, FileId target);
   uint64_t unwritten_bytes() const { return segment_.size_bytes() - written_blocks_ * kBlockBytes; }
   // The next write is the first.
   void rewind() { written_blocks_ = 0; }

@@ -141,6 +141,21 @@ std::vector<uint64_t> SegmentFile::bad_blocks(const Segment& segment, uint64_t f
   return bad;
 }
 
+// If only the read failed, the same bytes are written, so a torn write does no harm.
+Status SegmentFile::restore_blocks(const Segment& segment, uint64_t first, Bytes blocks,
+                                   std::vector<uint64_t>& rewritten) {
+  const Blocks found = read(segment, first, blocks.size() / kBlockBytes);
+  for (size_t i = 0; i < found.count(); ++i) {
+    const Bytes wanted = blocks.substr(i * kBlockBytes, kBlockBytes);
+    if (found.view(i, 1) == wanted) continue;
+    wanted.copy(found.at(i), kBlockBytes);
+    if (Status status = file_->write(segment.file_offset(first + i), found.view(i, 1)); !status)
+      return status;
+    rewritten.push_back(first + i);
+  }
+  return rewritten.empty() ? Status() : file_->sync();
+}
+
 Status SegmentFile::write_patch(const Patch& patch) {
   CHECK(patch.segment.sealed() && patch.block > patch.segment.id && patch.block < patch.segment.end_block());
   return write(patch.segment, patch.block, patch.payload, BlockKind::kPatch);

@@ -45,6 +45,10 @@ class SegmentFile {
   // too.
   Status load_table(Segment segment, ClusterId cluster, BatchTable& table);
   std::vector<uint64_t> bad_blocks(const Segment& segment, uint64_t first, size_t count);
+  // `blocks` are as they were written, from `first` on. Writes those again that differ on the disk, and lists
+  // them.
+  Status restore_blocks(const Segment& segment, uint64_t first, Bytes blocks,
+                        std::vector<uint64_t>& rewritten);
   Status write_patch(const Patch& patch);
 
  private:

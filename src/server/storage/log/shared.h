@@ -40,6 +40,9 @@ struct Shared {
   uint64_t durable_position = 0;  // The end of a batch.
   // Those of all unsealed and recent segments, and some others.
   std::map<SegmentId, LoadedTable> tables;
+  // Files whose segments have been written anew. They go once a manifest without them is durable.
+  std::vector<FileId> replaced_files;
+  uint64_t purge_mark = kNoPurgeMark;
   Rounds rounds;
   bool failed = false;
   std::optional<Failure> bad_file;

@@ -135,7 +135,10 @@ Time DiskSpace::start_errand() {
     (keep ? errand->to_open : errand->to_remove).push_back(returned_.front());
     returned_.pop_front();
   }
-  if (lacks_spare && errand->to_open.empty() && now >= next_create_) errand->to_create = next_file_++;
+  if (lacks_spare && errand->to_open.empty() && now >= next_create_) {
+    errand->to_create = uncreated_ ? *uncreated_ : new_file_id();
+    uncreated_.reset();
+  }
 
   errand_running_ = true;
   auto status = std::make_shared<Status>();
@@ -180,7 +183,7 @@ void DiskSpace::finish(Errand& errand, const Status& status, uint64_t appended_b
     if (status.failure().error_number != ENOSPC) return shared_.fail(status.failure());
     on_no_space();
     next_create_ = shared_.env.now + kRetryDelay;
-    if (errand.to_create) next_file_ = *errand.to_create;
+    if (errand.to_create) uncreated_ = errand.to_create;
     for (const FileId id : errand.to_open) {
       if (id != errand.to_create && std::ranges::count(errand.opened, id, &Spare::id) == 0) recycle(id);
     }

@@ -28,6 +28,8 @@ class DiskSpace {
   void limit_segments(size_t size_bytes) { limit_bytes_ = size_bytes; }
   // A file whose name is durable. Empty if none is ready yet.
   std::optional<Spare> take();
+  // For a file that the caller makes.
+  FileId new_file_id() { return next_file_++; }
   // No manifest names the file any more.
   void recycle(FileId file) { returned_.push_back(file); }
   // Without it, files that have held a segment are removed, and none is given out.
@@ -72,6 +74,7 @@ class DiskSpace {
 
   Shared& shared_;
   FileId next_file_;
+  std::optional<FileId> uncreated_;  // The disk had no room for it, though its name may be there.
   std::vector<Spare> spares_;
   std::deque<FileId> returned_;
   size_t ramp_bytes_;

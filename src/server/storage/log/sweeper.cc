@@ -37,7 +37,9 @@ std::optional<Sweeper::Step> Sweeper::next_step(Time& wake) {
   if (stage_ == Stage::kReading) return read();
   if (stage_ == Stage::kRedacting) return redact();
   if (stage_ == Stage::kWriting) return write();
-  if (stage_ == Stage::kFinishing && !space_.has_used_files() && !writer_.has_old_drafts()) return finish();
+  if (stage_ == Stage::kFinishing && shared_.replaced_files.empty() && !space_.has_used_files() &&
+      !writer_.has_old_drafts())
+    return finish();
   return std::nullopt;
 }
 
@@ -92,7 +94,10 @@ Sweeper::Step Sweeper::redact() {
   return {copy_->segment(), job, [this] {
             rest();
             stage_ = Stage::kWriting;
-            if (!copy_->changed_blocks().empty()) return;
+            if (!copy_->changed_blocks().empty()) {
+              target_ = space_.new_file_id();
+              return;
+            }
             next_block_ = copy_->segment().end_block();
             drop_copy();
           }};
@@ -101,12 +106,12 @@ Sweeper::Step Sweeper::redact() {
 // The copy must not take the room that a trim needs.
 Sweeper::Step Sweeper::write() {
   const auto no_room = std::make_shared<bool>();
-  const auto job = [&disk = shared_.env.disk(), copy = copy_, spare_bytes = space_.reserve_bytes() / 4,
-                    no_room](SegmentFile* file) {
+  const auto job = [&disk = shared_.env.disk(), copy = copy_, target = target_,
+                    spare_bytes = space_.reserve_bytes() / 4, no_room](SegmentFile* file) {
     const auto free = disk.free_bytes();
     Status status = free && *free < copy->unwritten_bytes() + spare_bytes
                         ? Failure{"the disk has no room", ENOSPC}
-                        : copy->write_more(disk, *file);
+                        : copy->write_more(disk, *file, target);
     *no_room = !status && status.failure().error_number == ENOSPC;
     if (!*no_room) return status;
     copy->rewind();
@@ -121,7 +126,10 @@ Sweeper::Step Sweeper::write() {
 
 void Sweeper::on_replaced() {
   for (const uint64_t block : copy_->changed_blocks()) writer_.overwrite(block, copy_->payload(block));
-  cache_.close(copy_->segment().id);
+  Segment segment = copy_->segment();
+  shared_.replaced_files.push_back(std::exchange(segment.file, target_));
+  shared_.catalog.put(segment);
+  cache_.close(segment.id);
   ++replaced_total_;
   next_block_ = copy_->segment().end_block();
   drop_copy();

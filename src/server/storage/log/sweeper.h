@@ -30,6 +30,7 @@ class Sweeper {
   // As Log::start_sweep.
   void start(Log::Redactor redactor);
   bool is_running() const { return stage_ != Stage::kIdle; }
+  bool is_finishing() const { return stage_ == Stage::kFinishing; }
   // Nothing if it waits. If that is for a time, it lowers `wake`.
   std::optional<Step> next_step(Time& wake);
   void describe(Health& health) const;
@@ -58,6 +59,7 @@ class Sweeper {
   uint64_t next_block_ = 0;
   SegmentId end_ = 0;  // Segments from here on began after the sweep.
   std::shared_ptr<SegmentCopy> copy_;
+  FileId target_ = 0;  // For the copy.
   Time step_began_{};
   Time step_at_{};
   uint64_t read_bytes_total_ = 0;

@@ -18,6 +18,8 @@ constexpr size_t kOverlapBytes = 128 * kKiB;
 constexpr uint64_t kBusyBytesPerSecond = 1536 * kKiB;
 // Padding spares a write, while it stays within one part in this many.
 constexpr size_t kPaddingShare = 12;
+// The scrub doesn't read drafts, so a block that stays part-filled for so long is padded and written.
+constexpr Duration kLongestDraft = 10min;
 constexpr size_t kHugePageBlocks = 2 * kMiB / kBlockBytes;
 
 }  // namespace
@@ -113,6 +115,13 @@ void Writer::disown(ShardId shard, Offset end) {
   for (Unsynced& batch : unsynced_) batch.disowned |= batch.shard == shard && batch.end > end;
 }
 
+Bytes Writer::written_blocks(SegmentId segment) const {
+  for (const auto& image : images_) {
+    if (image->segment.id == segment) return image->blocks.view(0, image->written_blocks);
+  }
+  return {};
+}
+
 uint64_t Writer::salt(SegmentId segment) const {
   for (const auto& image : images_) {
     if (image->segment.id == segment) return image->segment.salt;
@@ -123,6 +132,7 @@ uint64_t Writer::salt(SegmentId segment) const {
 Time Writer::poll() {
   drop_old_images();
   prepare_memory();
+  if (!images_.empty() && shared_.env.now >= last_block_began_ + kLongestDraft) pad(*images_.back());
   if (shared_.env.now >= retry_at_) {
     retry_at_ = kNever;
     for (Write& write : writes_) {

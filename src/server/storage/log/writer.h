@@ -33,6 +33,8 @@ class Writer {
     }
     return nullptr;
   }
+  // The blocks that its file has, from the header on. Empty unless the segment is in memory.
+  Bytes written_blocks(SegmentId segment) const;
   // Zero unless the segment is in memory.
   uint64_t salt(SegmentId segment) const;
   // Segments from here on are in memory.

@@ -15,7 +15,8 @@ struct SavedLog {
 struct SavedReplica : SavedLog {
   SavedHolds holds;
   SavedOutcomes outcomes;
-  uint64_t held_begin_bytes = 0;  // Where the held file now begins.
+  uint64_t held_begin_bytes = 0;       // Where the held file now begins.
+  uint64_t purge_mark = kNoPurgeMark;  // As Log::purge_mark, for the held file that this names.
 };
 
 // Each later version's fields follow all the rest, since the earlier ones end there.
@@ -23,6 +24,7 @@ inline std::string encode_replicas(const std::vector<SavedReplica>& replicas) {
   std::string state = encoded(std::vector<SavedLog>(replicas.begin(), replicas.end()));
   for (const SavedReplica& replica : replicas) state += encoded(replica.holds) + encoded(replica.outcomes);
   for (const SavedReplica& replica : replicas) state += encoded(replica.held_begin_bytes);
+  for (const SavedReplica& replica : replicas) state += encoded(replica.purge_mark);
   return state;
 }
 
@@ -48,6 +50,9 @@ inline std::vector<SavedReplica> decode_replicas(Bytes state) {
   }
   for (SavedReplica& replica : replicas) {
     if (!state.empty() && !take(state, replica.held_begin_bytes)) return {};
+  }
+  for (SavedReplica& replica : replicas) {
+    if (!state.empty() && !take(state, replica.purge_mark)) return {};
   }
   return replicas;
 }

@@ -1,0 +1,81 @@
+// Erasures that the metalog no longer lists.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+constexpr const char* kSecret = "a person's address";
+
+class OldErasure : public Story {
+ protected:
+  OldErasure() : Story({.kept_erasures = 1, .id_grace_records = 10}) {}
+
+  void push_it_off_the_list() {
+    const uint64_t number = cluster.state().erasures().count();
+    for (int i = 0; i < 3; ++i) engine(0).erase_and_wait({text("other/", i), engine(0).tail()});
+    cluster.run_until("a compaction", [&] { return cluster.state().erasures().compacted() >= number; });
+  }
+
+  // Erases the tag, and then puts back the node's earlier files that begin with one of the prefixes.
+  void erase_and_put_back(const std::vector<std::string>& prefixes) {
+    node.restart();
+    cluster.settle();
+    cluster.run_for(1s);
+    const Folder old = node.disk().backup();
+    engine(0).erase_and_wait({tag, engine(0).tail()});
+    push_it_off_the_list();
+    ASSERT_EQ(cluster.find_on_disks(kSecret), "");
+    node.crash();
+    for (const auto& entry : old.files()) {
+      const std::string& name = entry.first;
+      const auto& inode = entry.second;
+      if (std::ranges::none_of(prefixes, [&](const std::string& prefix) { return name.starts_with(prefix); }))
+        continue;
+      std::string content(inode->size(), '\0');
+      inode->read(0, content);
+      // Only those with the data, and what names them.
+      if (name.starts_with("segment-") && content.find(kSecret) == std::string::npos) continue;
+      const auto file = *node.disk().open(name, {.create = true});
+      ASSERT_TRUE(file->resize(content.size()) && file->write(0, content));
+    }
+    ASSERT_NE(cluster.find_on_disks(kSecret), "");
+    node.boot();
+    cluster.settle();
+    cluster.run_for(15s);
+    EXPECT_EQ(read_from(node, tag).error, ErrorCode::kTrimmed);
+    EXPECT_EQ(cluster.find_on_disks(kSecret), "");
+  }
+
+  void append_secret() { append(tag, "secret", {.data = kSecret}); }
+  void hold_secret_below_a_trim() {
+    append(tag, "secret", {.data = kSecret, .hold = wire::HoldChange::kHold});
+    append_many(cluster.tag_on(0, "filler"), 60, 4000);
+    trim(cluster.state().tail() + 1);
+    cluster.run_for(17s);
+  }
+
+  const Node& node = cluster.storage(0);
+};
+
+TEST_F(OldErasure, IsNotUndoneByAnOldSegment) {
+  append_secret();
+  erase_and_put_back({"segment-"});
+}
+
+TEST_F(OldErasure, IsNotUndoneByAnOldSegmentWithItsManifests) {
+  append_secret();
+  erase_and_put_back({"segment-", "manifest-"});
+}
+
+TEST_F(OldErasure, IsNotUndoneByAnOldHeldFile) {
+  hold_secret_below_a_trim();
+  erase_and_put_back({"held-"});
+}
+
+TEST_F(OldErasure, IsNotUndoneByAnOldHeldFileWithItsIndex) {
+  hold_secret_below_a_trim();
+  erase_and_put_back({"held-", "index"});
+}
+
+}  // namespace
+}  // namespace metalog::sim
