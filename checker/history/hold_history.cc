@@ -10,6 +10,7 @@ void HoldHistory::add(const Operation& op) {
       !(sure || op.answer == Answer::kDuplicate || op.answer == Answer::kUnknown))
     return;
   Change change{op.hold, sure, op.start, op.answer == Answer::kUnknown ? kNoBound : op.end};
+  change.is_signal = !op.records.empty() && op.records.front().is_signal;
   if (op.acknowledged()) change.high = op.seq + (op.hold == HoldKind::kRelease ? op.records.size() - 1 : 0);
   if (op.answer == Answer::kOk) change.low = change.high;
   if (op.hold == HoldKind::kGiveUp) change.low = std::min(op.before, op.upto.value_or(op.before) + 1);
@@ -37,6 +38,7 @@ void HoldHistory::narrow(uint64_t tag, Change& change) const {
   change.kind = HoldKind::kHold;
   const uint64_t previous = log_.with_tag(tag).last_upto(change.low - 1);
   change.sure &= previous == 0 && log_.holes(0, change.low - 1) == 0;
+  if (change.is_signal) return;  // It also holds a tag that has records, unless one is an input.
   // The tag had a record, unless a link brought that while the call was under way.
   if (previous != 0 && previous <= tail && !log_.trims().may_be_forgotten(previous, change.end, change.high))
     change.high = 0;

@@ -35,6 +35,7 @@ class HoldHistory {
     // Bounds on the number of its record, or for kEnd of the tag's last one. kGiveUp has its point as `low`.
     uint64_t low = 0;
     uint64_t high = kNoBound;
+    bool is_signal = false;
   };
   using Changes = std::vector<Change>;
 

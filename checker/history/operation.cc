@@ -168,6 +168,7 @@ class Parser {
   }
 
   void parse_record(Sighting record, std::string_view fields) {
+    record.is_signal = fields.starts_with(wire::kSignalPrefix);
     record.key = hash64(take_until(fields, ','), record.tag);
     const std::string_view digest = take_until(fields, ',');
     require(!digest.empty(), "a record needs an ID and a digest");

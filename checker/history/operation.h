@@ -45,6 +45,7 @@ struct Sighting {
   std::string_view also;  // Separated by commas.
   std::string_view tag_name;
   bool batch_continues = false;
+  bool is_signal = false;
   bool by_dispatcher = false;  // The cluster has appended it itself.
   bool erased = false;         // A tombstone has neither key nor content.
 };

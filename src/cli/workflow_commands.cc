@@ -32,7 +32,9 @@ struct Arguments {
 
 class Connection {
  public:
-  explicit Connection(client::Options options) : session_(loop_, std::move(options)) {}
+  // The requests of `one_call` share the timeout.
+  Connection(const client::Options& options, bool one_call)
+      : session_(loop_, options), log_(session_, one_call ? std::optional(options.timeout) : std::nullopt) {}
 
   dispatcher::Log& log() { return log_; }
 
@@ -48,7 +50,7 @@ class Connection {
  private:
   client::Loop loop_;
   client::Session session_;
-  dispatcher::SessionLog log_{session_};
+  dispatcher::SessionLog log_;
 };
 
 Result<std::string> value_of(const Arguments& arguments) {
@@ -148,7 +150,7 @@ void add_workflow_commands(CLI::App& app) {
             [&](client::Client& client) { return show(*arguments, client); });
       const Result<client::Options> options = arguments->target.options();
       if (!options) return options.failure();
-      Connection connection(*options);
+      Connection connection(*options, action != list);
       return action(*arguments, connection);
     });
     return command;

@@ -54,6 +54,23 @@ TEST_F(Dispatched, SignalsDoNotPutFailingWorkflowsAheadOfThoseThatAreWell) {
   EXPECT_TRUE(await_end("ship/well", 500ms));
 }
 
+class Forgetting : public Family, public testing::WithParamInterface<bool> {};
+
+TEST_P(Forgetting, AWaitingChildThatWasReleasedAndTrimmedIsGivenUpAndOthersWaitOn) {
+  begin();
+  start_child();
+  start("ship/other", {.signals = 1});
+  ASSERT_TRUE(await_waiting(3));
+  release("ship/child");
+  trim_all(GetParam());
+  EXPECT_TRUE(await_end("ship/parent"));
+  cluster.run_for(5s);
+  EXPECT_THAT(list(), ElementsAre(Pair("ship/other", "waiting")));
+  EXPECT_THAT(calls["ship/other"], SizeIs(1));
+}
+
+INSTANTIATE_TEST_SUITE_P(OrNot, Forgetting, testing::Bool());
+
 TEST_F(Undispatched, AnErasedWorkflowIsReleasedThoughATrimHasTakenItsStartAndAnotherTagIsNot) {
   for (const char* tag : {"ship/1", "plain"}) {
     append({.tag = tag, .id = "first", .hold = Hold::kHold});

@@ -109,6 +109,32 @@ TEST_F(Requests, AStartHandsOverAWorkflowWhoseFirstRoundIsTrimmedUnlessTheCluste
   EXPECT_EQ(last_id_of("ship/started"), "checkpoint");
 }
 
+TEST_F(Requests, ASignalThatAnSdkHasSentMayBeRepeatedInAnotherSpellingButNotChanged) {
+  const auto repeat = [&](Bytes signal_id, Bytes event, Bytes value) {
+    return await<client::Appended>([&](WireLog& log, auto done) {
+      dispatcher::signal_workflow(log, {"ship/1"}, event, value, signal_id, done);
+    });
+  };
+  append({.tag = "ship/1", .data = R"({"event":"paid","value":{"a":1,"b":"\u00e9"}})", .id = "signal/1"});
+  append({.tag = "ship/1", .data = R"({"event":"paid","value":100000000000000000000001})", .id = "signal/2"});
+  EXPECT_TRUE(repeat("1", "paid", R"({"b": "é", "a": 1})")->duplicate);
+  EXPECT_TRUE(repeat("2", "paid", "100000000000000000000001")->duplicate);
+  EXPECT_EQ(repeat("1", "paid", R"({"a":true,"b":"é"})").error().code, ErrorCode::kIdReused);
+  EXPECT_EQ(repeat("1", "other", R"({"a":1,"b":"é"})").error().code, ErrorCode::kIdReused);
+  EXPECT_EQ(repeat("2", "paid", "100000000000000000000002").error().code, ErrorCode::kIdReused);
+}
+
+TEST_F(Requests, ASignalHoldsATagThatHasOtherRecordsUnlessItsWorkflowHasBegunWithoutAHold) {
+  append({.tag = "ship/early", .id = "ordered"});
+  append({.tag = "ship/unheld", .data = "{}", .id = "input"});
+  for (const char* id : {"ship/early", "ship/unheld"}) EXPECT_TRUE(send(id, "payment"));
+  EXPECT_THAT(cluster.engine(0).held("ship/unheld"), IsEmpty());
+  trim_all();
+  boot_all();
+  start("ship/early", {.signals = 1});
+  EXPECT_TRUE(await_end("ship/early"));
+}
+
 TEST_F(Requests, ACensusEndsThoughAHeldTagThatHasLostRecordsNeverRests) {
   append({.tag = "queue", .id = "old", .hold = Hold::kHold});
   append({.tag = "queue", .id = "kept"});
@@ -121,6 +147,16 @@ TEST_F(Requests, ACensusEndsThoughAHeldTagThatHasLostRecordsNeverRests) {
     ASSERT_LT(jobs, 5000);
     append({.tag = "queue", .id = text("job", jobs)});
   }
+}
+
+TEST(SessionLog, ItsRequestsShareOneTimeoutWhateverTheirOwn) {
+  client::Loop loop;
+  client::Session session(loop, {.endpoints = {"unix:/nonexistent/engine"}});
+  dispatcher::SessionLog log(session, 1ms);
+  std::optional<ErrorCode> error;
+  log.read({.tag = "a", .timeout = 1h}, [&](const client::Reply<client::Page>& page) { error = page.error().code; });
+  for (int turns = 0; !error && turns < 60; ++turns) loop.poll(1s);
+  EXPECT_EQ(error, ErrorCode::kUnavailable);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 import http.client
 import json
 import resource
+import select
 import socket
 import unittest
 from contextlib import suppress
@@ -102,6 +103,16 @@ class Crowds(unittest.TestCase):
         self.assert_others_are_served()
         self.doCleanups()
         self.await_reads(lambda count: count == 0)
+
+    def test_one_tokens_reads_with_a_mark_leave_room(self):
+        address = self.cluster.nodes("engine")[0]["address"]
+        with http.client.HTTPResponse(self.send("GET", "/v1/tail", self.theirs)) as response:
+            response.begin()
+            target = f"/v1/records?tag=marked&wait=3600&mark={response.headers['Metalog-Mark']}"
+        callers = [self.send("GET", target, self.theirs) for _ in range(400)]
+        self.await_reads(lambda count: count + len(select.select(callers, [], [], 0)[0]) >= len(callers))
+        metalog("tail", "--endpoint", address, "--token", self.ours)
+        self.assert_others_are_served()
 
     def test_many_tokens_blocking_reads_give_way_to_another_tokens_call(self):
         read = "/v1/records?tag=never&wait=3600"

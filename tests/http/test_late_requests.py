@@ -138,8 +138,8 @@ class LateRequests(unittest.TestCase):
             "/v1/trim?before=3": "unavailable",
             f"/v1/release?tag=t&before=3&upto={date}": "conflict",
             f"/v1/records?tag=t&release=true&upto={date}": "conflict",
-            f"/v1/workflows/cancel?id=w&upto={date}": "unavailable",
-            f"/v1/workflows/cancel?id=w&force=true&upto={date}": "unavailable",
+            f"/v1/workflows/cancel?id=w&upto={date}": "conflict",
+            f"/v1/workflows/cancel?id=w&force=true&upto={date}": "conflict",
         }
         with self.paused_engine():
             callers = [self.send_late(target) for target in targets]

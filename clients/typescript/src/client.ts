@@ -145,9 +145,12 @@ export class Client {
     } while (cursor !== "");
   }
 
-  /** The keys with which the cluster may sign its calls of that prefix's function. */
-  functionKeys(prefix: string, options: CallOptions = {}): Promise<Buffer[]> {
-    return this.#call(() => request.functionKeys(prefix), options);
+  /**
+   * The keys with which the cluster may sign its calls of that prefix's function. With a call's `voucher`,
+   * there are none unless the cluster has a function with just that prefix.
+   */
+  functionKeys(prefix: string, options: CallOptions & { voucher?: string } = {}): Promise<Buffer[]> {
+    return this.#call(() => request.functionKeys(prefix, options.voucher), options);
   }
 
   /** The pages of (after, upto], all from the snapshot of the first. */

@@ -183,9 +183,10 @@ export function erase(tag: string, upto: bigint): Request<boolean> {
   return { type: wire.ADMIN, body: out.take(), decode: wire.completionOf, waitMs: 0, needsQuorum: true };
 }
 
-export function functionKeys(prefix: string): Request<Buffer[]> {
+export function functionKeys(prefix: string, voucher?: string): Request<Buffer[]> {
   out.discard();
   sizedPrefix(prefix);
+  if (voucher !== undefined) sizedName("the voucher", voucher, MAX_TAG_BYTES);
   return { type: wire.FUNCTION_KEYS, body: out.take(), decode: wire.keysOf, waitMs: 0, needsQuorum: false };
 }
 

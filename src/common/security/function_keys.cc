@@ -1,7 +1,10 @@
 #include "common/security/function_keys.h"
 
+#include <openssl/crypto.h>
+
 #include <algorithm>
 
+#include "common/base/hex.h"
 #include "common/base/text.h"
 
 namespace metalog {
@@ -10,15 +13,30 @@ namespace {
 
 std::string purpose_for(Bytes prefix) { return text("calls of functions, version 1: ", prefix); }
 
+std::string vouchers_purpose_for(Bytes prefix) { return text("vouchers of functions, version 1: ", prefix); }
+
 }  // namespace
 
-Key signing_key(const Security* security, ClusterId cluster, Bytes prefix) {
-  if (security == nullptr) return sign(Key(), encoded(cluster) + purpose_for(prefix));
-  return security->secrets().current.key_for(purpose_for(prefix));
+CallKeys call_keys(const Security* security, ClusterId cluster, Bytes prefix) {
+  const auto secrets = security == nullptr ? std::nullopt : std::optional(security->secrets());
+  const auto key_for = [&](const std::string& purpose) {
+    return secrets ? secrets->current.key_for(purpose) : sign(Key(), encoded(cluster) + purpose);
+  };
+  return {key_for(purpose_for(prefix)), key_for(vouchers_purpose_for(prefix))};
+}
+
+bool is_voucher_for(const Security* security, ClusterId cluster, Bytes prefix, Bytes voucher) {
+  const std::string given = from_hex(voucher).value_or("");
+  const auto matches = [&](const Key& key) {
+    return given.size() == key.size() && CRYPTO_memcmp(given.data(), key.data(), key.size()) == 0;
+  };
+  if (security == nullptr) return matches(call_keys(security, cluster, prefix).voucher);
+  return std::ranges::any_of(security->secrets().all(),
+                             [&](const Secret& secret) { return matches(secret.key_for(vouchers_purpose_for(prefix))); });
 }
 
 std::vector<Key> function_keys(const Security* security, ClusterId cluster, Bytes prefix, Bytes token) {
-  if (security == nullptr) return {signing_key(security, cluster, prefix)};
+  if (security == nullptr) return {call_keys(security, cluster, prefix).signing};
   const Secrets secrets = security->secrets();
   std::vector<Key> keys;
   for (const std::optional<Secret>& secret :

@@ -147,8 +147,8 @@ std::optional<std::string> refusal(const Rights& rights, const Message& request)
   if (request.as<wire::AskDate>()) return std::nullopt;  // Every token may read the tail.
   if (const auto list = request.as<wire::ListHeld>())
     return unless(rights.may_read(list->prefix), "the token may not read all tags with this prefix");
-  if (const auto keys = request.as<wire::FunctionKeys>()) {
-    return unless(rights.may_read(keys->prefix) && rights.may_append(keys->prefix),
+  if (const auto asked = wire::request_for_keys(request)) {
+    return unless(rights.may_read(asked->keys.prefix) && rights.may_append(asked->keys.prefix),
                   "a function's key needs the rights to read and to append to all tags with its prefix");
   }
   if (request.as<wire::ListErasures>())

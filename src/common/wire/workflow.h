@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/wire/client.h"
+#include "common/wire/message.h"
 #include "common/wire/tag.h"
 
 namespace metalog::wire {
@@ -13,6 +14,7 @@ constexpr bool is_dispatchers(Bytes tag) { return tag.starts_with(kDispatchersPr
 
 inline constexpr Bytes kSignalPrefix = "signal/";
 inline constexpr Bytes kWorkflowPrefix = "workflow/";
+inline constexpr Bytes kInputId = "input";
 inline constexpr Bytes kResultId = "result";
 
 // A user's signal, or one of the system's own. With kHoldIfNew, it is refused once its workflow has ended.
@@ -30,6 +32,20 @@ struct FunctionKeys {
   uint32_t timeout_ms = 0;
   ShortBytes prefix;
 };
+
+// The same, but it gets no key unless the cluster has a function with just this prefix. A call brings the
+// voucher for that, since the engine that is asked may know no configuration.
+struct VouchedFunctionKeys {
+  static constexpr uint8_t kType = FunctionKeys::kType;
+  FunctionKeys keys;
+  ShortBytes voucher;
+};
+
+// Either form. The first has an empty voucher.
+inline std::optional<VouchedFunctionKeys> request_for_keys(const Message& message) {
+  const auto plain = message.as<FunctionKeys>();
+  return plain ? VouchedFunctionKeys{*plain} : message.as<VouchedFunctionKeys>();
+}
 
 // It is answered with Done, whose result is a Partitions.
 struct ListPartitions {

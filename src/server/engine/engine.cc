@@ -301,6 +301,7 @@ class Engine final : public Actor, Feed::Listener {
     constexpr size_t kPageErasures = 4096;
     const Erasures& erasures = feed_.state().erasures();
     wire::ErasedTags page{std::clamp(request.after, erasures.compacted(), erasures.count())};
+    page.trimmed_before = feed_.state().trims().before;
     while (page.last() < erasures.count() && page.tags.size() < kPageErasures) {
       const Erasure& erasure = erasures.at(page.last() + 1);
       page.tags.push_back({erasure.tag, erasure.upto});

@@ -1,14 +1,13 @@
 #include "server/http/api.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
-#include <boost/url/authority_view.hpp>
 #include <iomanip>
 #include <sstream>
 
 #include "client/json/answers.h"
 #include "common/base/text.h"
 #include "common/wire/client.h"
+#include "server/http/web_pages.h"
 #include "server/runtime/system.h"
 #include "server/workflows/requests.h"
 
@@ -61,15 +60,6 @@ std::optional<std::string> unquoted(const std::string& key) {
 
 Response failure(ErrorCode code, std::string message) {
   return failure({.code = code, .message = std::move(message)});
-}
-
-// A web page can point a name of its own at 127.0.0.1, and is then of the same origin as this server.
-bool names_loopback(std::string_view host) {
-  if (host.empty()) return true;
-  const auto authority = boost::urls::parse_authority(host);
-  if (!authority) return false;
-  return authority->host_type() != boost::urls::host_type::name ||
-         boost::iequals(authority->host(), "localhost");
 }
 
 std::string render_latest(const client::Page& page) {
@@ -153,9 +143,14 @@ auto answer_when_decided(const char* field, unsigned status) {
   };
 }
 
-// The request may take several calls of the log, so its callback keeps that.
-client::Callback<bool> keeping(std::shared_ptr<dispatcher::Log> log, client::Callback<bool> done) {
-  return [log = std::move(log), done = std::move(done)](const client::Reply<bool>& reply) { done(reply); };
+// A request about a workflow may take several calls of the log, which share its timeout.
+std::shared_ptr<dispatcher::Log> log_for(client::Session& session, std::optional<client::Milliseconds> timeout) {
+  return std::make_shared<dispatcher::SessionLog>(session, timeout.value_or(client::Options().timeout));
+}
+
+// The request's callback keeps that log.
+auto keeping(std::shared_ptr<dispatcher::Log> log, auto done) {
+  return [log = std::move(log), done = std::move(done)](const auto& reply) { done(reply); };
 }
 
 // Going on without a condition, or without a release's `before`, would do what the caller meant to prevent.
@@ -218,7 +213,7 @@ struct Api::Exchange {
     return {.arrived_after = request.arrived_after, .since = since};
   }
 
-  dispatcher::Addressee take_addressee() { return {take_needed(query, "id"), timeout, take_since()}; }
+  dispatcher::Addressee take_addressee() { return {take_needed(query, "id"), take_since()}; }
 
   const Request& request;
   const Respond& respond;
@@ -283,9 +278,8 @@ std::variant<Response, Api::Handler> Api::route(const Request& request) {
 
 Service::Admission Api::authenticate(const Request& request) {
   if (security_ == nullptr) {
-    if (!request.from_web_page && (!loopback_ || names_loopback(request.host))) return TenantId();
-    return failure(ErrorCode::kForbidden,
-                   "a cluster without tokens refuses web pages, and host names other than localhost");
+    std::optional<Response> refused = refuse_web_page(request, loopback_);
+    return refused ? Admission(std::move(*refused)) : TenantId();
   }
   if (!request.token) {
     return failure(ErrorCode::kUnauthenticated, "send a token, as \"Authorization: Bearer TOKEN\"");
@@ -413,7 +407,7 @@ void Api::start_workflow(Exchange& exchange) {
   const std::string name = exchange.query.take("name").value_or("");
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
-  const auto log = std::make_shared<dispatcher::SessionLog>(*session);
+  const auto log = log_for(*session, exchange.timeout);
   dispatcher::start_workflow(*log, to, exchange.request.body, name,
                              keeping(log, exchange.answer(answer_when_decided("started", 201))));
 }
@@ -424,8 +418,8 @@ void Api::signal_workflow(Exchange& exchange) {
   const std::string key = take_key(exchange.request, exchange.query);
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
-  dispatcher::SessionLog log(*session);
-  dispatcher::signal_workflow(log, to, event, exchange.request.body, key, exchange.answer(answer_to_append));
+  const auto log = log_for(*session, exchange.timeout);
+  dispatcher::signal_workflow(*log, to, event, exchange.request.body, key, keeping(log, exchange.answer(answer_to_append)));
 }
 
 void Api::cancel_workflow(Exchange& exchange) {
@@ -435,7 +429,7 @@ void Api::cancel_workflow(Exchange& exchange) {
   to.upto = to.passed->upto = exchange.query.take_number("upto");
   client::Session* session = exchange.begin_dated(to.upto.has_value());
   if (session == nullptr) return;
-  const auto log = std::make_shared<dispatcher::SessionLog>(*session);
+  const auto log = log_for(*session, exchange.timeout);
   dispatcher::cancel_workflow(*log, to, reason, force,
                               keeping(log, exchange.answer(answer_when_decided("cancelled", 200))));
 }

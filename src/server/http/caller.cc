@@ -259,7 +259,7 @@ Result<Destination> destination_of(const dispatcher::Function& function) {
 struct SignedCall {
   dispatcher::Call call;  // Without its ID.
   std::string id;
-  Key key{};
+  CallKeys keys;
 };
 
 // One thread, and its connections.
@@ -317,7 +317,7 @@ class CallingThread {
   }
 
   void write_request(std::string& out, const SignedCall& signed_call, bool after_lost_attempt) {
-    const auto& [call, id, key] = signed_call;
+    const auto& [call, id, keys] = signed_call;
     const Destination& to = destinations_[call.function];
     body_ = R"({"id":)";
     json::append_string(body_, id);
@@ -325,9 +325,10 @@ class CallingThread {
     const auto overlap =
         std::chrono::ceil<std::chrono::milliseconds>(after_lost_attempt ? to.timeout : call.overlap);
     body_.append(R"(,"overlap_ms":)").append(std::to_string(overlap.count()));
-    body_.append(R"(,"time":)").append(std::to_string(call.time_ms)).append(to.body_end);
+    boost::algorithm::hex_lower(keys.voucher, std::back_inserter(body_ += R"(,"voucher":")"));
+    body_.append(R"(","time":)").append(std::to_string(call.time_ms)).append(to.body_end);
     out = to.head;
-    boost::algorithm::hex_lower(sign(key, body_), std::back_inserter(out));
+    boost::algorithm::hex_lower(sign(keys.signing, body_), std::back_inserter(out));
     out.append("\r\nContent-Length: ").append(std::to_string(body_.size())).append("\r\n\r\n").append(body_);
   }
 
@@ -348,8 +349,8 @@ class CallingThread {
 class HttpCaller final : public dispatcher::Caller {
  public:
   HttpCaller(asio::io_context& context, std::deque<Destination> destinations,
-             std::function<const Key&(size_t)> key_of)
-      : destinations_(std::move(destinations)), key_of_(std::move(key_of)) {
+             std::function<const CallKeys&(size_t)> keys_of)
+      : destinations_(std::move(destinations)), keys_of_(std::move(keys_of)) {
     const auto finish =
         lifetime_.guard([this](uint64_t number, const Answer& answer) { on_answer(number, answer); });
     const auto hand_back = [&context, finish](uint64_t number, const Answer& answer) {
@@ -363,7 +364,7 @@ class HttpCaller final : public dispatcher::Caller {
     const size_t thread = loads_[0] < kFewCalls ? 0 : std::ranges::min_element(loads_) - loads_.begin();
     ++loads_.at(thread);
     open_[call.number] = {thread, std::move(done)};
-    SignedCall signed_call{call, std::string(call.id), key_of_(call.function)};
+    SignedCall signed_call{call, std::string(call.id), keys_of_(call.function)};
     signed_call.call.id = {};
     threads_[thread].call(std::move(signed_call));
   }
@@ -392,7 +393,7 @@ class HttpCaller final : public dispatcher::Caller {
   }
 
   const std::deque<Destination> destinations_;
-  const std::function<const Key&(size_t)> key_of_;
+  const std::function<const CallKeys&(size_t)> keys_of_;
   boost::unordered_flat_map<uint64_t, Open> open_;
   std::array<size_t, kThreads> loads_{};
   dispatcher::Lifetime lifetime_;
@@ -403,7 +404,7 @@ class HttpCaller final : public dispatcher::Caller {
 
 Result<std::unique_ptr<dispatcher::Caller>> make_caller(asio::io_context& context,
                                                         const std::vector<dispatcher::Function>& functions,
-                                                        std::function<const Key&(size_t)> key_of) {
+                                                        std::function<const CallKeys&(size_t)> keys_of) {
   std::deque<Destination> destinations;
   for (const dispatcher::Function& function : functions) {
     Result<Destination> destination = destination_of(function);
@@ -411,7 +412,7 @@ Result<std::unique_ptr<dispatcher::Caller>> make_caller(asio::io_context& contex
     destinations.push_back(std::move(*destination));
   }
   return std::unique_ptr<dispatcher::Caller>(
-      std::make_unique<HttpCaller>(context, std::move(destinations), std::move(key_of)));
+      std::make_unique<HttpCaller>(context, std::move(destinations), std::move(keys_of)));
 }
 
 }  // namespace metalog::http

@@ -2,15 +2,15 @@
 // only the functions' own URLs: it follows no redirect, and uses no proxy.
 #pragma once
 
-#include "common/security/secret.h"
+#include "common/security/function_keys.h"
 #include "server/workflows/context.h"
 
 namespace metalog::http {
 
-// `key_of` gives the key that signs a call. Use the caller from the context's one thread, where its answers
+// `keys_of` gives those for a call. Use the caller from the context's one thread, where its answers
 // come too. Destroying the caller cancels its calls.
 Result<std::unique_ptr<dispatcher::Caller>> make_caller(boost::asio::io_context& context,
                                                         const std::vector<dispatcher::Function>& functions,
-                                                        std::function<const Key&(size_t function)> key_of);
+                                                        std::function<const CallKeys&(size_t function)> keys_of);
 
 }  // namespace metalog::http

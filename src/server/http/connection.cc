@@ -8,6 +8,7 @@
 #include <ctime>
 
 #include "common/wire/record.h"
+#include "server/http/query.h"
 #include "server/http/request_parser.h"
 #include "server/runtime/acceptor.h"
 
@@ -68,6 +69,9 @@ Response refusal_for(Error error) {
   }
   return refusal(400, "invalid", "malformed HTTP: " + error.message());
 }
+
+// A call with a mark takes a session of its own, and so both ends of a further connection.
+size_t files_for(const Request& request) { return QueryString(request.query).take("mark") ? 3 : 1; }
 
 Response too_many_calls() {
   return refusal(429, "overloaded", "the engine has too many HTTP calls in progress");
@@ -236,7 +240,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (auto* refused = std::get_if<Response>(&admission)) return std::move(*refused);
     const auto* tenant = std::get_if<TenantId>(&admission);
     if (tenant == nullptr) return std::nullopt;
-    if (uses_reserved_file() || !slot_.take(budgets_.calls, *tenant, 1, monotonic_now())) {
+    const size_t files = files_for(parser_->request());
+    const Time now = monotonic_now();
+    if (uses_reserved_file() || !slot_.take(budgets_.calls, *tenant, files, now) ||
+        !place_.take(budgets_.connections, {}, files, now)) {
       closing_ = true;
       return too_many_calls();
     }
@@ -335,6 +342,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     tenant_.reset();
     slot_.release();
     memory_.release();
+    CHECK(place_.take(budgets_.connections, {}, 1, monotonic_now()));  // It only shrinks.
     place_.renew(monotonic_now());
     closing_ ? linger() : begin_request();
   }

@@ -51,13 +51,13 @@ class OwnEngine final : public dispatcher::Log {
   // What has been learned through it is then void.
   bool was_restored() const { return restored_; }
   // It follows changes of the secret.
-  const Key& key_for(size_t function) {
+  const CallKeys& keys_for(size_t function) {
     const Security* security = options_.security;
     const uint64_t changes = security == nullptr ? 0 : security->changes();
     if (std::exchange(changes_, changes) != changes || keys_.empty()) {
       keys_.clear();
       for (const dispatcher::Function& each : options_.dispatcher.functions)
-        keys_.push_back(signing_key(security, options_.cluster, each.prefix));
+        keys_.push_back(call_keys(security, options_.cluster, each.prefix));
     }
     return keys_.at(function);
   }
@@ -65,7 +65,7 @@ class OwnEngine final : public dispatcher::Log {
  private:
   const DispatcherThread::Options& options_;
   client::Session session_;
-  std::vector<Key> keys_;
+  std::vector<CallKeys> keys_;
   uint64_t changes_ = 0;
   bool restored_ = false;
 };
@@ -107,7 +107,7 @@ class Driver final : public DispatcherThread {
   Status boot() {
     auto caller =
         http::make_caller(context_, options_.dispatcher.functions,
-                          [this](size_t function) -> const Key& { return log_->key_for(function); });
+                          [this](size_t function) -> const CallKeys& { return log_->keys_for(function); });
     if (!caller) return caller.failure();
     dispatcher_.reset();
     caller_ = std::move(*caller);

@@ -147,13 +147,15 @@ void Clients::examine(Address from, Client& client, const Message& request, Acto
 
 // An actor knows no secret, but it does refuse what is malformed.
 void Clients::give_keys(Address from, const Tenant& tenant, const Message& message, Actor& actor) {
-  const auto request = message.as<wire::FunctionKeys>();
-  if (!request) return actor.receive(from, message);
+  const auto asked = wire::request_for_keys(message);
+  if (!asked) return actor.receive(from, message);
+  const auto& [request, voucher] = *asked;
   std::string keys;
-  for (const Key& key :
-       function_keys(security_, env_.cluster, request->prefix, tenant.grant ? tenant.grant->token : ""))
-    keys.append(key.begin(), key.end());
-  env_.send(from, wire::Done{request->request, keys});
+  if (voucher.empty() || is_voucher_for(security_, env_.cluster, request.prefix, voucher)) {
+    for (const Key& key : function_keys(security_, env_.cluster, request.prefix, tenant.grant ? tenant.grant->token : ""))
+      keys.append(key.begin(), key.end());
+  }
+  env_.send(from, wire::Done{request.request, keys});
 }
 
 bool Clients::permits(Address from, const Tenant& tenant, const Message& request) {

@@ -242,7 +242,7 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
 // one.
 void Calls::check_history(const Target& target, Answer::Kind answer) {
   if (!find(target, Activity::kAnswered)) return;
-  read_standing(context_.log, target.id, {}, [this, target, answer](const Reply<Standing>& standing) {
+  read_standing(context_.log, target.id, [this, target, answer](const Reply<Standing>& standing) {
     const auto handle = find(target, Activity::kAnswered);
     if (!handle) return;
     Partition& partition = *partitions_[target.shard];

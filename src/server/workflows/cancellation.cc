@@ -11,9 +11,10 @@ using client::Hold;
 using Appended = Reply<client::Appended>;
 using State = Standing::State;
 
-client::Error started_later() {
-  return {.retry = true,
-          .message = "the workflow may have started after this call began, so nothing was done"};
+client::Error started_later(uint64_t seq) {
+  return {.code = ErrorCode::kConflict,
+          .seq = seq,
+          .message = "the workflow's round began after `upto`, and it may be a later workflow, so nothing was done"};
 }
 
 // A child's result, from its note to its parent. The values keep their spelling.
@@ -40,7 +41,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   Cancellation(Log& log, Addressee to, Bytes reason, bool force, Callback<bool> done)
       : log_(log), to_(std::move(to)), reason_(reason), force_(force), done_(std::move(done)) {}
 
-  void begin() { read_standing(log_, to_.id, to_.timeout, then(&Cancellation::on_standing)); }
+  void begin() { read_standing(log_, to_.id, then(&Cancellation::on_standing)); }
 
  private:
   // A callback that goes on with `next`, unless the request has failed.
@@ -56,7 +57,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
     if (standing.state == State::kEnded) return done_(false);
     if (standing.state == State::kGone) return force_ ? look_for_workflow() : done_(gone(standing));
     if (standing.state == State::kUnstarted || standing.evidence == 0) return done_(unstarted());
-    if (is_later(standing.round)) return done_(started_later());
+    if (is_later(standing.round)) return done_(started_later(standing.round));
     if (force_) return find_parent();
     // A trim may have taken the first cancel, whose request ID would have kept this one out.
     if (standing.was_cancelled) return done_(true);
@@ -78,7 +79,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   void end_lost(const uint64_t& evidence) {
     if (evidence == 0)
       return done_(invalid("the tag has lost records, and nothing shows that it is a workflow"));
-    is_later(evidence) ? done_(started_later()) : append(wire::kResultId, kLostResult, Hold::kRelease);
+    is_later(evidence) ? done_(started_later(evidence)) : append(wire::kResultId, kLostResult, Hold::kRelease);
   }
 
   // Whoever may append to the workflow could have named any parent, and this call may have wider rights. Once
@@ -86,12 +87,12 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   void find_parent() {
     if (standing_.parent_is_proven) return tell_parent();
     if (standing_.parent.empty() || !standing_.checkpointed) return end();
-    log_.read(by_id(parent(), standing_.parent_note),
+    log_.read(client::Read::by_id(standing_.parent, standing_.parent_note),
               [self = shared_from_this()](const Reply<client::Page>& page) {
                 if (!page && page.error().code != ErrorCode::kTrimmed) return self->done_(page.error());
                 const std::optional<client::Record> told = page ? page->first() : std::nullopt;
                 if (told && carries(*told, self->to_.id)) return self->record_result(own_outcome(told->data));
-                read_standing(self->log_, self->standing_.parent, self->to_.timeout,
+                read_standing(self->log_, self->standing_.parent,
                               self->then(&Cancellation::on_parents_standing));
               });
   }
@@ -101,7 +102,6 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
     child != parent.children.end() && child->second.note == standing_.parent_note ? tell_parent() : end();
   }
 
-  Addressee parent() const { return {standing_.parent, to_.timeout}; }
   std::string error_field() const {
     return field("error", reason_.empty() ? "the workflow was cancelled" : reason_);
   }
@@ -113,7 +113,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
         text(R"({"classes":["ChildCancelled"])", error_field(), R"(,"own":{"classes":["Cancelled"]}})");
     const Bytes also = to_.id;
     const client::Batch::Entry entry{outcome, standing_.parent_note, {&also, 1}};
-    log_.append({standing_.parent, {&entry, 1}, {}, to_.timeout, Hold::kHoldIfNew, to_.passed},
+    log_.append({standing_.parent, {&entry, 1}, {}, {}, Hold::kHoldIfNew, to_.passed},
                 [self = shared_from_this()](const Appended& told) { self->on_told(told); });
   }
 
@@ -122,7 +122,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
                  : after(told.error(), done_);
     if (told || is_too_late(told.error())) return end();
     if (told.error().code != ErrorCode::kIdReused) return done_(told.error());
-    log_.read(by_id(parent(), standing_.parent_note), then(&Cancellation::end_as_told));
+    log_.read(client::Read::by_id(standing_.parent, standing_.parent_note), then(&Cancellation::end_as_told));
   }
 
   // The workflow has just told its parent another outcome.
@@ -139,7 +139,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
     const std::string untaken =
         text(R"({"count":)", standing_.untaken, R"(,"signals":[],"seen":)", standing_.untaken_at, '}');
     const std::array<client::Batch::Entry, 2> entries{{{untaken, kUntakenId}, {result, wire::kResultId}}};
-    log_.append({to_.id, entries, {}, to_.timeout, Hold::kRelease, to_.passed},
+    log_.append({to_.id, entries, {}, {}, Hold::kRelease, to_.passed},
                 [self = shared_from_this(), result](const Appended& reply) {
                   if (reply || reply.error().code != ErrorCode::kIdReused) return self->finish(reply);
                   // A run may have died between its own list and its result.
@@ -150,7 +150,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
 
   void append(Bytes id, Bytes data, Hold hold) {
     log_.append_one(
-        {.tag = to_.id, .data = data, .id = id, .timeout = to_.timeout, .passed = to_.passed, .hold = hold},
+        {.tag = to_.id, .data = data, .id = id, .passed = to_.passed, .hold = hold},
         [self = shared_from_this()](const Appended& reply) { self->finish(reply); });
   }
 

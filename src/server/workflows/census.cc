@@ -71,7 +71,7 @@ void Census::check_erased(const std::string& tag) {
 // Its own check may come too late to see its parent, or not at all if someone has released it.
 void Census::check_child(const std::string& parent, const std::string& child, uint64_t started) {
   walk_->add([=, this](const Finish& finish) {
-    read_standing(context_.log, child, {}, [=, this](const Reply<Standing>& standing) {
+    read_standing(context_.log, child, [=, this](const Reply<Standing>& standing) {
       if (!standing) return finish(standing.error());
       // A later round that names another parent may be another workflow's.
       if (standing->state == State::kLive && (standing->round < started || standing->parent == parent)) {

@@ -33,13 +33,15 @@ class Log {
 
 class SessionLog final : public Log {
  public:
-  explicit SessionLog(client::Session& session) : session_(session) {}
+  // For one call of several appends and reads, which must all end `within` that time.
+  explicit SessionLog(client::Session& session, std::optional<client::Milliseconds> within = {})
+      : session_(session), within_(within) {}
 
   void append(const client::Batch& batch, Callback<client::Appended> done) override {
-    session_.append(batch, std::move(done));
+    session_.append(in_time(batch), std::move(done));
   }
   void read(const client::Read& read, Callback<client::Page> done) override {
-    session_.read(read, std::move(done));
+    session_.read(in_time(read), std::move(done));
   }
   void release(const client::Release& release, Callback<std::string> done) override {
     session_.release(release, done);
@@ -53,7 +55,20 @@ class SessionLog final : public Log {
   }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  template <class Request>
+  Request in_time(Request request) const {
+    if (within_) {
+      const auto used = std::chrono::floor<client::Milliseconds>(Clock::now() - began_);
+      request.timeout = std::max(*within_ - used, client::Milliseconds(1));
+    }
+    return request;
+  }
+
   client::Session& session_;
+  const std::optional<client::Milliseconds> within_;
+  const Clock::time_point began_ = Clock::now();
 };
 
 // An answer may come after whoever asked is gone. A guarded callback then does nothing.

@@ -66,7 +66,7 @@ void LostWorkflows::tell_parents(const Lost& lost) {
   if (lost.untold.empty()) return end(lost);
   if (lost.started != 0) return tell_parent(lost);
   // A tombstone's further tag may be no workflow at all.
-  read_standing(context_.log, lost.untold.back(), {},
+  read_standing(context_.log, lost.untold.back(),
                 lifetime_.guard([this, lost](const Reply<Standing>& parent) {
                   if (!parent) return try_again(lost, parent.error());
                   parent->state == State::kLive ? tell_parent(lost) : tell_other_parents(lost);
@@ -96,7 +96,7 @@ void LostWorkflows::end(const Lost& lost) {
 
 // The result stops a run that is still under way, and ends the hold.
 void LostWorkflows::end_started(const Lost& lost, uint64_t started) {
-  read_standing(context_.log, lost.id, {}, lifetime_.guard([=, this](const Reply<Standing>& standing) {
+  read_standing(context_.log, lost.id, lifetime_.guard([=, this](const Reply<Standing>& standing) {
     if (!standing) return try_again(lost, standing.error());
     // A tag that has been forgotten is the next workflow's.
     if (standing->state == State::kUnstarted || standing->state == State::kEnded) return drop(lost);

@@ -27,12 +27,6 @@ inline std::string field(Bytes name, Bytes content) {
   return content.empty() ? "" : text(",\"", name, "\":", json::quoted(content));
 }
 
-inline client::Read by_id(const Addressee& to, Bytes id) {
-  client::Read read = client::Read::by_id(to.id, id);
-  read.timeout = to.timeout;
-  return read;
-}
-
 // The workflow has ended, or a record with that request ID has been erased.
 inline bool is_too_late(const client::Error& error) {
   return error.code == ErrorCode::kEnded ||

@@ -37,6 +37,24 @@ Reply<Bytes> checked_value(Bytes value) {
   return value;
 }
 
+// The parser would round a longer number, and so take two for one.
+bool has_long_number(Bytes text) {
+  constexpr int kExactDigits = 18;
+  const auto is_digit = [](char letter, char /*any*/) { return letter >= '0' && letter <= '9'; };
+  return std::search_n(text.begin(), text.end(), kExactDigits + 1, '0', is_digit) != text.end();
+}
+
+// The SDKs spell the same signal otherwise.
+bool is_same_signal(Bytes recorded, Bytes sent) {
+  const auto first = json::View::of(recorded);
+  const auto second = json::View::of(sent);
+  if (first["event"].text() != second["event"].text() || first.levels() != second.levels()) return false;
+  const Bytes first_value = first["value"].exists() ? first["value"].spelling() : "null";
+  const Bytes second_value = second["value"].spelling();
+  if (first_value == second_value) return true;
+  return !has_long_number(first_value) && Json::parse(first_value, nullptr, false) == Json::parse(second_value, nullptr, false);
+}
+
 // A workflow that its own process has run so far has an input and no start. The cluster takes it over.
 void adopt(Log& log, const Addressee& to, const Callback<bool>& done) {
   // A token that may only append can't look, and its repeated start is no error.
@@ -47,7 +65,7 @@ void adopt(Log& log, const Addressee& to, const Callback<bool>& done) {
     if (!standing) return fail(standing.error());
     if (standing->state != State::kLive || standing->dispatched) return done(false);
     const client::Batch::Entry start{"{}", kStartId};
-    log.append({to.id, {&start, 1}, standing->last, to.timeout, Hold::kHold, to.passed},
+    log.append({to.id, {&start, 1}, standing->last, {}, Hold::kHold, to.passed},
                [=, &log](const Reply<client::Appended>& reply) {
                  if (reply || reply.error().code == ErrorCode::kIdReused) return done(false);
                  reply.error().code == ErrorCode::kConflict ? adopt(log, to, after(reply.error(), done))
@@ -55,9 +73,9 @@ void adopt(Log& log, const Addressee& to, const Callback<bool>& done) {
                });
   };
   // After a trim, only the newest checkpoint says whether it had a start.
-  log.read(by_id(to, kStartId), [=, &log](const Reply<client::Page>& start) {
+  log.read(client::Read::by_id(to.id, kStartId), [=, &log](const Reply<client::Page>& start) {
     if (!start && start.error().code != ErrorCode::kTrimmed) return fail(start.error());
-    start && !start->empty() ? done(false) : read_standing(log, to.id, to.timeout, on_standing);
+    start && !start->empty() ? done(false) : read_standing(log, to.id, on_standing);
   });
 }
 
@@ -65,14 +83,14 @@ void adopt(Log& log, const Addressee& to, const Callback<bool>& done) {
 void start_after(Log& log, const Addressee& to, const std::string& input, uint64_t last,
                  const Callback<bool>& done) {
   const std::array<client::Batch::Entry, 2> entries{{{input, kInputId}, {"{}", kStartId}}};
-  log.append({to.id, entries, last, to.timeout, Hold::kHold, to.passed},
+  log.append({to.id, entries, last, {}, Hold::kHold, to.passed},
              [=, &log](const Reply<client::Appended>& reply) {
                if (reply) return done(!reply->duplicate);
                const client::Error& error = reply.error();
                const Callback<bool> finish = after(error, done);
                if (error.code == ErrorCode::kIdReused) return adopt(log, to, finish);
                if (error.code != ErrorCode::kConflict) return done(error);
-               log.read(by_id(to, kInputId), [=, &log, actual = error.seq](const Reply<client::Page>& page) {
+               log.read(client::Read::by_id(to.id, kInputId), [=, &log, actual = error.seq](const Reply<client::Page>& page) {
                  if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
                  page && page->empty() ? start_after(log, to, input, actual, finish) : adopt(log, to, finish);
                });
@@ -88,23 +106,27 @@ void start_workflow(Log& log, const Addressee& to, Bytes input, Bytes name, cons
 }
 
 void signal_workflow(Log& log, const Addressee& to, Bytes event, Bytes value, Bytes signal_id,
-                     Callback<client::Appended> done) {
+                     const Callback<client::Appended>& done) {
   const Reply<Bytes> checked = checked_value(value);
   if (!checked) return done(checked.error());
   if (event.empty()) return done(invalid("the event's name is empty"));
   const std::string id =
       signal_id.empty() ? random_id(wire::kSignalPrefix) : text(wire::kSignalPrefix, signal_id);
-  log.append_one({.tag = to.id,
-                  .data = text(R"({"value":)", *checked, field("event", event), '}'),
-                  .id = id,
-                  .timeout = to.timeout,
-                  .passed = to.passed,
-                  .hold = Hold::kHoldIfNew},
-                 std::move(done));
+  const std::string data = text(R"({"value":)", *checked, field("event", event), '}');
+  const auto on_reply = [=, &log](const Reply<client::Appended>& reply) {
+    if (reply || reply.error().code != ErrorCode::kIdReused) return done(reply);
+    log.read(client::Read::by_id(to.id, id), [=](const Reply<client::Page>& page) {
+      const std::optional<client::Record> first = page ? page->first() : std::nullopt;
+      first && is_same_signal(first->data, data) ? done(client::Appended{first->seq, true}) : done(reply);
+    });
+  };
+  log.append_one(
+      {.tag = to.id, .data = data, .id = id, .passed = to.passed, .hold = Hold::kHoldIfNew},
+      on_reply);
 }
 
 void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done) {
-  read_standing(log, to.id, to.timeout, [=, &log](const Reply<Standing>& standing) {
+  read_standing(log, to.id, [=, &log](const Reply<Standing>& standing) {
     if (!standing) return done(standing.error());
     if (standing->state == State::kEnded) return done(false);
     if (standing->state != State::kLive)
@@ -114,7 +136,6 @@ void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done) {
     log.append_one({.tag = to.id,
                     .data = "{}",
                     .id = random_id(kRetryPrefix),
-                    .timeout = to.timeout,
                     .passed = to.passed,
                     .hold = Hold::kHoldIfNew},
                    [done](const Reply<client::Appended>& reply) {

@@ -8,7 +8,6 @@ namespace metalog::dispatcher {
 
 struct Addressee {
   std::string id;  // The workflow's.
-  std::optional<client::Milliseconds> timeout;
   // Over HTTP the caller may be long gone, so every append is dated by when its request arrived.
   std::optional<client::Passed> passed{};
   // The tail when the call began. A cancellation leaves a workflow alone that may have started later.
@@ -21,7 +20,7 @@ void start_workflow(Log& log, const Addressee& to, std::string_view input, std::
                     const Callback<bool>& done);
 // Without a `signal_id`, the caller mustn't repeat it.
 void signal_workflow(Log& log, const Addressee& to, std::string_view event, std::string_view value,
-                     std::string_view signal_id, Callback<client::Appended> done);
+                     std::string_view signal_id, const Callback<client::Appended>& done);
 // Its function is called, and may compensate. With `force` it ends at once, and isn't called. The value is
 // false if it had ended before.
 void cancel_workflow(Log& log, const Addressee& to, std::string_view reason, bool force, Callback<bool> done);

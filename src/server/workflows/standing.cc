@@ -33,12 +33,12 @@ bool is_workflows(const json::View& round) {
 
 class Search : public std::enable_shared_from_this<Search> {
  public:
-  Search(Log& log, std::string id, std::optional<client::Milliseconds> timeout, Callback<Standing> done)
-      : log_(log), id_(std::move(id)), timeout_(timeout), done_(std::move(done)) {}
+  Search(Log& log, std::string id, Callback<Standing> done)
+      : log_(log), id_(std::move(id)), done_(std::move(done)) {}
 
   void read() {
     log_.read(
-        {.tag = id_, .after = after_, .upto = upto_, .limit = limit_, .backward = true, .timeout = timeout_},
+        {.tag = id_, .after = after_, .upto = upto_, .limit = limit_, .backward = true},
         [self = shared_from_this()](const Reply<client::Page>& page) {
           page ? self->on_page(*page) : self->on_error(page.error());
         });
@@ -139,7 +139,6 @@ class Search : public std::enable_shared_from_this<Search> {
 
   Log& log_;
   const std::string id_;
-  const std::optional<client::Milliseconds> timeout_;
   const Callback<Standing> done_;
   std::optional<uint64_t> upto_;
   uint32_t limit_ = kPageRecords;
@@ -162,12 +161,11 @@ bool begins_round(const client::Record& record) {
 
 bool carries(const client::Record& record, Bytes tag) { return std::ranges::count(record.also(), tag) > 0; }
 
-void read_standing(Log& log, std::string id, std::optional<client::Milliseconds> timeout,
-                   Callback<Standing> done) {
+void read_standing(Log& log, std::string id, Callback<Standing> done) {
   // No tag at all would read the whole log.
   if (const auto broken = broken_tag_limit(id))
     return done(client::Error{.code = ErrorCode::kInvalid, .message = broken->message});
-  std::make_shared<Search>(log, std::move(id), timeout, std::move(done))->read();
+  std::make_shared<Search>(log, std::move(id), std::move(done))->read();
 }
 
 void read_standing_of_any_tag(Log& log, const std::string& tag, const Callback<Standing>& done) {
@@ -183,7 +181,7 @@ void read_standing_of_any_tag(Log& log, const std::string& tag, const Callback<S
   };
   log.read(client::Read::by_id(tag, kInputId), [=, &log](const Reply<client::Page>& input) {
     if (!input && input.error().code != ErrorCode::kTrimmed) return done(input.error());
-    input && input->empty() ? done(Standing()) : read_standing(log, tag, {}, on_standing);
+    input && input->empty() ? done(Standing()) : read_standing(log, tag, on_standing);
   });
 }
 

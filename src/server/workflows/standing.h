@@ -3,12 +3,13 @@
 
 #include <map>
 
+#include "common/wire/workflow.h"
 #include "server/workflows/log.h"
 #include "server/workflows/table.h"
 
 namespace metalog::dispatcher {
 
-inline constexpr std::string_view kInputId = "input";
+using wire::kInputId;
 inline constexpr std::string_view kUntakenId = "untaken";
 
 // Whether it is an input or a checkpoint.
@@ -55,8 +56,7 @@ struct Standing {
 };
 
 // Reads backward to the newest checkpoint, or else the whole history.
-void read_standing(Log& log, std::string id, std::optional<client::Milliseconds> timeout,
-                   Callback<Standing> done);
+void read_standing(Log& log, std::string id, Callback<Standing> done);
 // A tag that has no input isn't read, since it may be long.
 void read_standing_of_any_tag(Log& log, const std::string& tag, const Callback<Standing>& done);
 

@@ -58,7 +58,7 @@ void TrimSweep::check(const Suspect& suspect) {
 }
 
 void TrimSweep::check_history(const Suspect& suspect) {
-  read_standing(context_.log, suspect.id, {}, [this, suspect](const Reply<Standing>& standing) {
+  read_standing(context_.log, suspect.id, [this, suspect](const Reply<Standing>& standing) {
     Partition* partition = swept();
     if (partition != nullptr && !standing) return try_again(suspect, standing.error());
     context_.after(kPauseBetweenChecks, [this] { go_on(); });

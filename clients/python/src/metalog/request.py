@@ -245,9 +245,13 @@ def erase(tag: str, upto: int | None = None, *, timeout: float | None = None) ->
     return _dated(Request(_wire.ADMIN, b"", _wire.completion_of, timeout), body_at, upto)
 
 
-def function_keys(prefix: str) -> Request[list[bytes]]:
-    """The keys with which the cluster may sign its calls of that prefix's function."""
+def function_keys(prefix: str, voucher: str = "") -> Request[list[bytes]]:
+    """The keys with which the cluster may sign its calls of that prefix's function.
+
+    With a call's `voucher`, there are none unless the cluster has a function with just that prefix.
+    """
     body = _sized(_name("the prefix", prefix, MAX_TAG_BYTES) if prefix else b"")
+    body += _sized(_name("the voucher", voucher, MAX_TAG_BYTES)) if voucher else b""
     request = Request(_wire.FUNCTION_KEYS, body, _wire.keys_of)
     request.needs_quorum = False
     return request
