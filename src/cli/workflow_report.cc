@@ -5,7 +5,7 @@
 #include "cli/streams.h"
 #include "cli/target.h"
 #include "client/json/answers.h"
-#include "client/json/view.h"
+#include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/listing.h"

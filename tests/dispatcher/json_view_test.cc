@@ -1,8 +1,9 @@
+#include "common/base/json_view.h"
+
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
 
-#include "client/json/view.h"
 #include "common/base/random.h"
 #include "server/workflows/notes.h"
 

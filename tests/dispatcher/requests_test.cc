@@ -154,7 +154,8 @@ TEST(SessionLog, ItsRequestsShareOneTimeoutWhateverTheirOwn) {
   client::Session session(loop, {.endpoints = {"unix:/nonexistent/engine"}});
   dispatcher::SessionLog log(session, 1ms);
   std::optional<ErrorCode> error;
-  log.read({.tag = "a", .timeout = 1h}, [&](const client::Reply<client::Page>& page) { error = page.error().code; });
+  log.read({.tag = "a", .timeout = 1h},
+           [&](const client::Reply<client::Page>& page) { error = page.error().code; });
   for (int turns = 0; !error && turns < 60; ++turns) loop.poll(1s);
   EXPECT_EQ(error, ErrorCode::kUnavailable);
 }

@@ -35,8 +35,12 @@ class Tenants(test_calls.FunctionCase):
             notes = "".join(self.cluster.run("read", tag, *flags) for tag in self.note_tags())
             self.assertIn("OWN", notes)
             self.assertEqual("SECRET" in notes, is_allowed)
+        self.do("append", "payroll/1", '{"until": 4102444800000}', "--id", "workflow/suspend/x")
         listed = self.cluster.run("workflows", "list", "--state", "waiting", *token)
-        self.assertEqual(sorted(listed.splitlines()), ["payroll/1\twaiting", "payroll/own\twaiting"])
+        self.assertEqual(
+            sorted(listed.splitlines()),
+            ["payroll/1\twaiting\tuntil 2100-01-01T00:00:00.000Z", "payroll/own\twaiting"],
+        )
 
     def test_tokens_with_the_same_rights_differ_and_have_just_those(self):
         tokens = {self.cluster.token("--append", "a/") for _ in range(2)}

@@ -31,8 +31,9 @@ bool is_voucher_for(const Security* security, ClusterId cluster, Bytes prefix, B
     return given.size() == key.size() && CRYPTO_memcmp(given.data(), key.data(), key.size()) == 0;
   };
   if (security == nullptr) return matches(call_keys(security, cluster, prefix).voucher);
-  return std::ranges::any_of(security->secrets().all(),
-                             [&](const Secret& secret) { return matches(secret.key_for(vouchers_purpose_for(prefix))); });
+  return std::ranges::any_of(security->secrets().all(), [&](const Secret& secret) {
+    return matches(secret.key_for(vouchers_purpose_for(prefix)));
+  });
 }
 
 std::vector<Key> function_keys(const Security* security, ClusterId cluster, Bytes prefix, Bytes token) {

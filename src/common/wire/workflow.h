@@ -14,6 +14,7 @@ constexpr bool is_dispatchers(Bytes tag) { return tag.starts_with(kDispatchersPr
 
 inline constexpr Bytes kSignalPrefix = "signal/";
 inline constexpr Bytes kWorkflowPrefix = "workflow/";
+inline constexpr Bytes kSuspendPrefix = "workflow/suspend/";
 inline constexpr Bytes kInputId = "input";
 inline constexpr Bytes kResultId = "result";
 

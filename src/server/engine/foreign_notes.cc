@@ -1,5 +1,7 @@
 #include "server/engine/foreign_notes.h"
 
+#include "common/base/json_view.h"
+#include "common/base/text.h"
 #include "common/wire/record.h"
 #include "common/wire/workflow.h"
 
@@ -12,6 +14,13 @@ Bytes kind_of(Bytes id) {
   return slash == Bytes::npos ? id : id.substr(0, slash + 1);
 }
 
+std::string timer_of(const RecordView& note) {
+  if (is_tombstone(note)) return "";
+  const json::View until =
+      note.id.starts_with(wire::kSuspendPrefix) ? json::View::of(note.data)["until"] : json::View();
+  return until.number() ? text(R"({"until":)", until.spelling(), '}') : "{}";
+}
+
 }  // namespace
 
 Buffer without_foreign_data(Bytes items, const Env& env, Address client) {
@@ -21,8 +30,7 @@ Buffer without_foreign_data(Bytes items, const Env& env, Address client) {
     const RecordView& record = item.record;
     const bool is_foreign = !wire::is_dispatchers(record.tag) && !env.may_read(client, record.tag);
     blank.clear();
-    if (is_foreign)
-      append_record(blank, record.tag, kind_of(record.id), {}, is_tombstone(record) ? "" : "{}");
+    if (is_foreign) append_record(blank, record.tag, kind_of(record.id), {}, timer_of(record));
     append_item(shown, item.seq, item.time_ms, is_foreign ? blank.view() : record.bytes);
   }
   return shown;

@@ -6,8 +6,8 @@
 
 namespace metalog::engine {
 
-// Copies a page's items. Of a note whose home tag the client may not read, only that tag and the kind of its
-// request ID are left, which is all that a list needs.
+// Copies a page's items. Of a note whose home tag the client may not read, only that tag, the kind of its
+// request ID and a suspension's timer are left, which is all that a list needs.
 Buffer without_foreign_data(Bytes items, const Env& env, Address client);
 
 }  // namespace metalog::engine

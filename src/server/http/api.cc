@@ -144,7 +144,8 @@ auto answer_when_decided(const char* field, unsigned status) {
 }
 
 // A request about a workflow may take several calls of the log, which share its timeout.
-std::shared_ptr<dispatcher::Log> log_for(client::Session& session, std::optional<client::Milliseconds> timeout) {
+std::shared_ptr<dispatcher::Log> log_for(client::Session& session,
+                                         std::optional<client::Milliseconds> timeout) {
   return std::make_shared<dispatcher::SessionLog>(session, timeout.value_or(client::Options().timeout));
 }
 
@@ -419,7 +420,8 @@ void Api::signal_workflow(Exchange& exchange) {
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
   const auto log = log_for(*session, exchange.timeout);
-  dispatcher::signal_workflow(*log, to, event, exchange.request.body, key, keeping(log, exchange.answer(answer_to_append)));
+  dispatcher::signal_workflow(*log, to, event, exchange.request.body, key,
+                              keeping(log, exchange.answer(answer_to_append)));
 }
 
 void Api::cancel_workflow(Exchange& exchange) {

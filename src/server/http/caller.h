@@ -9,8 +9,8 @@ namespace metalog::http {
 
 // `keys_of` gives those for a call. Use the caller from the context's one thread, where its answers
 // come too. Destroying the caller cancels its calls.
-Result<std::unique_ptr<dispatcher::Caller>> make_caller(boost::asio::io_context& context,
-                                                        const std::vector<dispatcher::Function>& functions,
-                                                        std::function<const CallKeys&(size_t function)> keys_of);
+Result<std::unique_ptr<dispatcher::Caller>> make_caller(
+    boost::asio::io_context& context, const std::vector<dispatcher::Function>& functions,
+    std::function<const CallKeys&(size_t function)> keys_of);
 
 }  // namespace metalog::http

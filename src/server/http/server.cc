@@ -172,8 +172,11 @@ class RealServer final : public Server {
       }
       health.process.push_back({name, help, Metric::Kind::kGauge, static_cast<double>(sum)});
     };
-    add("metalog_http_connections", "Open HTTP connections. One whose call has a mark counts as three.", {&Budgets::connections});
-    add("metalog_http_calls", "HTTP calls in progress, blocking reads included. One with a mark counts as three.", {&Budgets::calls});
+    add("metalog_http_connections", "Open HTTP connections. One whose call has a mark counts as three.",
+        {&Budgets::connections});
+    add("metalog_http_calls",
+        "HTTP calls in progress, blocking reads included. One with a mark counts as three.",
+        {&Budgets::calls});
     add("metalog_http_buffered_bytes", "Large bodies and answers that are on their way.",
         {&Budgets::call_bytes, &Budgets::stranger_bytes});
     return health;

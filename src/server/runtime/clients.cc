@@ -152,7 +152,8 @@ void Clients::give_keys(Address from, const Tenant& tenant, const Message& messa
   const auto& [request, voucher] = *asked;
   std::string keys;
   if (voucher.empty() || is_voucher_for(security_, env_.cluster, request.prefix, voucher)) {
-    for (const Key& key : function_keys(security_, env_.cluster, request.prefix, tenant.grant ? tenant.grant->token : ""))
+    for (const Key& key :
+         function_keys(security_, env_.cluster, request.prefix, tenant.grant ? tenant.grant->token : ""))
       keys.append(key.begin(), key.end());
   }
   env_.send(from, wire::Done{request.request, keys});

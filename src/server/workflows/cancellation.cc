@@ -1,4 +1,4 @@
-#include "client/json/view.h"
+#include "common/base/json_view.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/erased_workflows.h"
 #include "server/workflows/notes.h"
@@ -14,7 +14,8 @@ using State = Standing::State;
 client::Error started_later(uint64_t seq) {
   return {.code = ErrorCode::kConflict,
           .seq = seq,
-          .message = "the workflow's round began after `upto`, and it may be a later workflow, so nothing was done"};
+          .message =
+              "the workflow's round began after `upto`, and it may be a later workflow, so nothing was done"};
 }
 
 // A child's result, from its note to its parent. The values keep their spelling.
@@ -79,7 +80,8 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   void end_lost(const uint64_t& evidence) {
     if (evidence == 0)
       return done_(invalid("the tag has lost records, and nothing shows that it is a workflow"));
-    is_later(evidence) ? done_(started_later(evidence)) : append(wire::kResultId, kLostResult, Hold::kRelease);
+    is_later(evidence) ? done_(started_later(evidence))
+                       : append(wire::kResultId, kLostResult, Hold::kRelease);
   }
 
   // Whoever may append to the workflow could have named any parent, and this call may have wider rights. Once
@@ -149,9 +151,8 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   }
 
   void append(Bytes id, Bytes data, Hold hold) {
-    log_.append_one(
-        {.tag = to_.id, .data = data, .id = id, .passed = to_.passed, .hold = hold},
-        [self = shared_from_this()](const Appended& reply) { self->finish(reply); });
+    log_.append_one({.tag = to_.id, .data = data, .id = id, .passed = to_.passed, .hold = hold},
+                    [self = shared_from_this()](const Appended& reply) { self->finish(reply); });
   }
 
   void finish(const Appended& reply) {

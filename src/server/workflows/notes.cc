@@ -1,8 +1,8 @@
 #include "server/workflows/notes.h"
 
 #include "client/json/answers.h"
-#include "client/json/view.h"
 #include "common/base/backoff.h"
+#include "common/base/json_view.h"
 #include "common/base/random.h"
 #include "common/base/text.h"
 #include "common/wire/record.h"

@@ -2,6 +2,7 @@
 // a table that already reflects some of them.
 #pragma once
 
+#include "common/wire/workflow.h"
 #include "metalog/types.h"
 #include "server/workflows/table.h"
 
@@ -9,7 +10,7 @@ namespace metalog::dispatcher {
 
 inline constexpr Bytes kStartId = "workflow/start";
 inline constexpr Bytes kCancelId = "workflow/cancel";
-inline constexpr Bytes kSuspendPrefix = "workflow/suspend/";
+using wire::kSuspendPrefix;
 inline constexpr Bytes kFailurePrefix = "workflow/failure/";
 inline constexpr Bytes kRetryPrefix = "workflow/retry/";
 // To a parent: its child's outcome.

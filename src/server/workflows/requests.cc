@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "client/json/view.h"
+#include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/notes.h"
@@ -52,7 +52,8 @@ bool is_same_signal(Bytes recorded, Bytes sent) {
   const Bytes first_value = first["value"].exists() ? first["value"].spelling() : "null";
   const Bytes second_value = second["value"].spelling();
   if (first_value == second_value) return true;
-  return !has_long_number(first_value) && Json::parse(first_value, nullptr, false) == Json::parse(second_value, nullptr, false);
+  return !has_long_number(first_value) &&
+         Json::parse(first_value, nullptr, false) == Json::parse(second_value, nullptr, false);
 }
 
 // A workflow that its own process has run so far has an input and no start. The cluster takes it over.
@@ -83,18 +84,19 @@ void adopt(Log& log, const Addressee& to, const Callback<bool>& done) {
 void start_after(Log& log, const Addressee& to, const std::string& input, uint64_t last,
                  const Callback<bool>& done) {
   const std::array<client::Batch::Entry, 2> entries{{{input, kInputId}, {"{}", kStartId}}};
-  log.append({to.id, entries, last, {}, Hold::kHold, to.passed},
-             [=, &log](const Reply<client::Appended>& reply) {
-               if (reply) return done(!reply->duplicate);
-               const client::Error& error = reply.error();
-               const Callback<bool> finish = after(error, done);
-               if (error.code == ErrorCode::kIdReused) return adopt(log, to, finish);
-               if (error.code != ErrorCode::kConflict) return done(error);
-               log.read(client::Read::by_id(to.id, kInputId), [=, &log, actual = error.seq](const Reply<client::Page>& page) {
-                 if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
-                 page && page->empty() ? start_after(log, to, input, actual, finish) : adopt(log, to, finish);
-               });
-             });
+  log.append(
+      {to.id, entries, last, {}, Hold::kHold, to.passed}, [=, &log](const Reply<client::Appended>& reply) {
+        if (reply) return done(!reply->duplicate);
+        const client::Error& error = reply.error();
+        const Callback<bool> finish = after(error, done);
+        if (error.code == ErrorCode::kIdReused) return adopt(log, to, finish);
+        if (error.code != ErrorCode::kConflict) return done(error);
+        log.read(client::Read::by_id(to.id, kInputId), [=, &log,
+                                                        actual = error.seq](const Reply<client::Page>& page) {
+          if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
+          page && page->empty() ? start_after(log, to, input, actual, finish) : adopt(log, to, finish);
+        });
+      });
 }
 
 }  // namespace
@@ -117,12 +119,11 @@ void signal_workflow(Log& log, const Addressee& to, Bytes event, Bytes value, By
     if (reply || reply.error().code != ErrorCode::kIdReused) return done(reply);
     log.read(client::Read::by_id(to.id, id), [=](const Reply<client::Page>& page) {
       const std::optional<client::Record> first = page ? page->first() : std::nullopt;
-      first && is_same_signal(first->data, data) ? done(client::Appended{first->seq, true}) : done(reply);
+      first&& is_same_signal(first->data, data) ? done(client::Appended{first->seq, true}) : done(reply);
     });
   };
-  log.append_one(
-      {.tag = to.id, .data = data, .id = id, .passed = to.passed, .hold = Hold::kHoldIfNew},
-      on_reply);
+  log.append_one({.tag = to.id, .data = data, .id = id, .passed = to.passed, .hold = Hold::kHoldIfNew},
+                 on_reply);
 }
 
 void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done) {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "client/json/view.h"
+#include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/notes.h"
@@ -37,11 +37,10 @@ class Search : public std::enable_shared_from_this<Search> {
       : log_(log), id_(std::move(id)), done_(std::move(done)) {}
 
   void read() {
-    log_.read(
-        {.tag = id_, .after = after_, .upto = upto_, .limit = limit_, .backward = true},
-        [self = shared_from_this()](const Reply<client::Page>& page) {
-          page ? self->on_page(*page) : self->on_error(page.error());
-        });
+    log_.read({.tag = id_, .after = after_, .upto = upto_, .limit = limit_, .backward = true},
+              [self = shared_from_this()](const Reply<client::Page>& page) {
+                page ? self->on_page(*page) : self->on_error(page.error());
+              });
   }
 
  private:

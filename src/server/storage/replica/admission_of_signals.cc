@@ -57,7 +57,8 @@ Ruling Admission::rule_on_signal(const Proposal& proposal) {
   // Until the workflow has begun, the signal must be kept whatever other records the tag has. After that, an
   // unheld workflow is so by its own choice.
   std::optional<wire::ShardAppendReply> input;
-  if (lookup = find_id(tag, wire::kInputId, record, input, trimmed); lookup != Lookup::kReady) return wait_for(lookup);
+  if (lookup = find_id(tag, wire::kInputId, record, input, trimmed); lookup != Lookup::kReady)
+    return wait_for(lookup);
   return rule_on_hold(tag, input ? proposal.conditions.hold : wire::HoldChange::kHold);
 }
 

@@ -1,4 +1,4 @@
-#include "client/json/view.h"
+#include "common/base/json_view.h"
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
