@@ -123,6 +123,7 @@ void FakeStore::report() {
   }
   // As if it had every record, in segments of ten.
   report.kept.emplace();
+  report.kept_as_of = state.index();
   const bool asked = state.policy().retention.size_bytes > 0;
   for (SeqNum before = state.trims().before; asked && before <= state.tail(); before += 10)
     report.kept->push_back({before, (state.tail() + 1 - before) * kRecordBytes});

@@ -65,6 +65,7 @@ struct Report {
   uint64_t stored_bytes = 0;
   // Only with all the shards, and empty unless the retention has a size. `before` rises and `bytes` falls.
   std::optional<std::vector<KeptBytes>> kept;
+  MetaIndex kept_as_of;  // That counts the replicas that it had at this entry.
   std::vector<ShardReport> shards;
   std::optional<Untrimmable> untrimmable;  // Only with all the shards.
   std::optional<uint64_t> purged;          // Likewise. The disk has no data of so many erasures.

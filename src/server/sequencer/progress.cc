@@ -67,7 +67,7 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   loop.untrimmable = report.untrimmable.value_or(loop.untrimmable);
   loop.purged = std::max(loop.purged, report.purged.value_or(0));
   loop.has_replaced_data = report.has_replaced_data;
-  if (report.kept) loop.kept = *report.kept;
+  if (report.kept) std::tie(loop.kept, loop.kept_as_of) = std::tie(*report.kept, report.kept_as_of);
   for (const wire::ShardReport& shard : report.shards) on_shard_report(report, shard);
   // That holds for good, whichever replica says it.
   for (const wire::ClosedLinks& closed : report.closed) {

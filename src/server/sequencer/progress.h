@@ -28,6 +28,7 @@ struct LoopProgress {
   bool has_replaced_data = false;
   wire::Untrimmable untrimmable;
   std::vector<wire::KeptBytes> kept;
+  MetaIndex kept_as_of;
 };
 
 class Progress {

@@ -61,11 +61,22 @@ SeqNum Trimmer::before_by_age(Duration age, uint64_t& last_ms) const {
   return tip_.last_by(now_ms - age_ms) + 1;
 }
 
+void Trimmer::note_removals() {
+  uint64_t removals = 0;
+  for (ShardId shard = 0; shard < tip_.shard_count(); ++shard)
+    removals += tip_.shard(shard).last_removal.value;
+  if (std::exchange(removals_, removals) != removals) removed_at_ = tip_.index();
+}
+
 // Disks free trimmed records late, so trimming until they shrink would overshoot. The loops say instead what
 // they would need after a trim, and this is the highest point that surely leaves the size.
-SeqNum Trimmer::before_by_size(uint64_t size_bytes) const {
+SeqNum Trimmer::before_by_size(uint64_t size_bytes) {
   if (size_bytes == 0) return SeqNum(1);
-  const std::map<Address, Holder> holders = live_holders(tip_, progress_);
+  note_removals();
+  std::map<Address, Holder> holders = live_holders(tip_, progress_);
+  // Earlier figures may count a replica that has gone, beside the one that took its place.
+  std::erase_if(holders,
+                [&](const auto& holder) { return progress_.loop(holder.first).kept_as_of < removed_at_; });
   SeqNum low = tip_.trims().before;
   for (SeqNum high = tip_.tail() + 1; low < high;) {
     const SeqNum middle = high - (high - low) / 2;

@@ -20,13 +20,16 @@ class Trimmer {
  private:
   // Nothing is old, except once in a while. `last_ms` is when that last was.
   SeqNum before_by_age(Duration age, uint64_t& last_ms) const;
-  SeqNum before_by_size(uint64_t size_bytes) const;
+  SeqNum before_by_size(uint64_t size_bytes);
+  void note_removals();
 
   const State& tip_;
   const Progress& progress_;
   const Timekeeper& timekeeper_;
   uint64_t trimmed_ms_ = 0;
   uint64_t forgot_ms_ = 0;
+  uint64_t removals_ = 0;  // It rises whenever a replica is removed,
+  MetaIndex removed_at_;   // which was by this entry.
 };
 
 }  // namespace metalog

@@ -458,6 +458,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.has_replaced_data = has_replaced_data_();
     report_.stored_bytes = log_->stored_bytes();
     report_.kept = all ? std::optional(footprint_.kept()) : std::nullopt;
+    report_.kept_as_of = footprint_.measured_at();
     report_.untrimmable =
         all ? std::optional(wire::Untrimmable{held_disk_.live_bytes(), index_->marker_bytes()})
             : std::nullopt;

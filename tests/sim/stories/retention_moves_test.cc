@@ -42,6 +42,27 @@ TEST_F(SizedLog, IsNotTrimmedForReplicasThatMove) {
   EXPECT_EQ(cluster.state().trims().before, SeqNum(1));
 }
 
+TEST_F(SizedLog, IsNotTrimmedForLateReportsFromBeforeAMove) {
+  fill(kRecordsInTheSize * 9 / 10);
+  std::map<Address, wire::Report> late;
+  const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
+    if (const auto report = message.as<wire::Report>(); report && report->kept)
+      late[report->replica] = *report;
+    return Treatment::kDeliver;
+  });
+  cluster.run_for(100ms);
+  network().remove_filter(filter);
+  ASSERT_EQ(late.size(), 3);
+  EXPECT_TRUE(engine(0).insist(wire::AddCommand{cluster.add_node(Role::kStorage).member}).ok());
+  cluster.run_for(5s);
+  for (int repeat = 0; repeat < 1000; ++repeat) {
+    for (const auto& [loop, report] : late)
+      cluster.host_at(loop).send(cluster.leader()->host().address(), report);
+    cluster.run_for(1ms);
+  }
+  EXPECT_EQ(cluster.state().trims().before, SeqNum(1));
+}
+
 TEST_F(SizedLog, IsTrimmedSoonAfterARestart) {
   fill(kRecordsInTheSize * 8 / 10);
   restart_in_turn();
