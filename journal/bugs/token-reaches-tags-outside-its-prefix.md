@@ -25,14 +25,14 @@ Three more crafted keys were found by reading, and belong to the same kind:
 An erasure needs the admin right, but is checked too: a user who chose a crafted name could otherwise ask to be erased, and have the operator erase someone else.
 
 **What remains, in old clusters only.** Whoever takes an unused key first keeps the other text out, and a refusal shows that a key is in use. A reader who tries ranges can thus learn the numbers of the other tag's records, and
-whether it has a given request ID, but no data. No fix for the first exists short of new keys.
+whether it has a given request ID, but no data. No fix for the first exists short of new keys. If two such tags were both written before the upgrade, pages that have both are refused.
 
 **Cost.**
 
 - Formats: the tag hash is at version 2, the sequencers' files at 5 and backups at 3. `AskBoundary` carries the text. The answer to `ListPartitions` has one more byte, so `metalog workflows list` must be as new as the cluster.
 - Hash 2, reasoned: about 7.5 SHA-256 blocks for a step of one append and 2.5 reads. It was measured only together with the other fixes.
 - Hash 1, reasoned: one SHA-256 and a lookup in memory for each tag of an append. For a key that the primary hasn't seen lately, also a lookup in the index and the read of one record, which may wait for the disk.
-  A loop keeps up to 64,000 digests, some 4 MiB. A read allocates a copy of its tag.
+  [A burst of cold tags](upgraded-cluster-times-out-appends-to-cold-tags.md) was measured later. A read allocates a copy of its tag.
 
 **Tried in vain**, all on paper.
 

@@ -98,5 +98,38 @@ TEST_F(ForgeableKeys, OfTwoAtOnceOnlyOneGetsTheKey) {
   EXPECT_NE(engine(0).await(theirs).error.has_value(), engine(1).await(forged).error.has_value());
 }
 
+// The records lie on the disk, and no primary knows their keys' texts.
+class ColdKeys : public Story {
+ protected:
+  static constexpr size_t kTags = 600;
+
+  ColdKeys()
+      : Story({.tag_hash_version = kForgeableTagHash,
+               .shards = 1,
+               .log = {.segment_bytes = kMiB, .recent_bytes = 64 * kKiB, .cache_bytes = 4 * kMiB}}) {
+    for (size_t i = 0; i < kTags; ++i) append(text("cold/", i), "first", {.data = std::string(20'000, 'd')});
+    cluster.power_cycle_all();
+    cluster.settle();
+    cluster.run_for(1s);
+  }
+};
+
+TEST_F(ColdKeys, ABatchThatNeedsManyReadsLittleOfEach) {
+  Append batch{"truck"};
+  for (size_t i = 0; i < kTags; ++i) batch.records.push_back({text(i), "", {text("cold/", i)}});
+  const DiskCounts& counts = cluster.primary(0).disk().counts();
+  const uint64_t read_bytes = counts.read_bytes;
+  EXPECT_TRUE(engine(0).call(batch).ok());
+  EXPECT_LT(counts.read_bytes - read_bytes, kTags * 10'000);
+}
+
+TEST_F(ColdKeys, APrimaryWhoseReadsHangIsReplaced) {
+  const Node& hung = cluster.primary(0);
+  DiskOptions& disk = hung.disk().options;
+  disk.min_latency = disk.max_latency = 1h;
+  EXPECT_TRUE(engine(0).call(append_of("cold/7", "second")).ok());
+  EXPECT_NE(&cluster.primary(0), &hung);
+}
+
 }  // namespace
 }  // namespace metalog::sim

@@ -39,8 +39,9 @@ void Boundaries::poll() {
 Boundaries::Progress Boundaries::advance(Search& search) {
   Erasure& erasure = search.erasure;
   if (!search.last) {
-    if (const KeyOwners::Finding finding = owners_.claim(search.tag); finding != KeyOwners::Finding::kOwn)
-      return finding == KeyOwners::Finding::kWait ? Progress::kWaiting : Progress::kForeign;
+    using Kind = KeyOwners::Finding::Kind;
+    if (const Kind kind = owners_.claim(search.tag).kind; kind != Kind::kOwn)
+      return kind == Kind::kWait ? Progress::kWaiting : Progress::kForeign;
     // If they die instead, this primary ends with them, and the next one's boundary covers their bytes.
     if (replica_log_.settled().length < erasure.boundary.offset && replica_log_.has_pending(erasure.tag))
       return Progress::kWaiting;

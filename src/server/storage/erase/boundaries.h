@@ -11,8 +11,8 @@ namespace metalog::storage {
 
 class Boundaries {
  public:
-  Boundaries(Context& context, const ReplicaLog& replica_log)
-      : context_(context), replica_log_(replica_log), history_(context, replica_log) {}
+  Boundaries(Context& context, const ReplicaLog& replica_log, KeyOwners& owners)
+      : context_(context), replica_log_(replica_log), history_(context, replica_log), owners_(owners) {}
 
   // False for a repeat, or if too many are waiting. No attempt of the tag before the boundary may go on.
   bool add(Address leader, const wire::AskBoundary& ask, const Boundary& boundary);
@@ -36,7 +36,7 @@ class Boundaries {
   Context& context_;
   const ReplicaLog& replica_log_;
   TagHistory history_;
-  KeyOwners owners_{context_, replica_log_};
+  KeyOwners& owners_;
   std::map<wire::Commander, Search> searches_;
   std::vector<Posting> postings_;
 };

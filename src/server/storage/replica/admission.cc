@@ -51,12 +51,12 @@ Ruling Admission::rule(const Proposal& proposal) {
 }
 
 std::optional<Ruling> Admission::rule_on_keys(const Proposal& proposal) {
-  using Finding = KeyOwners::Finding;
+  using Kind = KeyOwners::Finding::Kind;
   if (!context_.hasher().is_forgeable()) return std::nullopt;
-  Finding finding = Finding::kOwn;
-  for (const RecordView& record : proposal.records) finding = std::max(finding, owners_.claim(record));
-  if (finding == Finding::kOwn) return std::nullopt;
-  if (finding == Finding::kWait) return Ruling{Ruling::Kind::kWait};
+  KeyOwners::Finding finding;
+  for (const RecordView& record : proposal.records) finding.add(owners_.claim(record));
+  if (finding.kind == Kind::kOwn) return std::nullopt;
+  if (finding.kind == Kind::kWait) return Ruling{.kind = Ruling::Kind::kWait, .ticket = finding.ticket};
   return Ruling{Ruling::Kind::kAnswer, {.status = AppendStatus::kForeignKey}};
 }
 

@@ -45,16 +45,17 @@ struct Ruling {
   wire::ShardAppendReply reply;
   std::optional<Age> rival;  // The oldest conditional append whose link it waits for.
   HoldEntry hold;            // To be written with what is admitted, unless its change is kNone.
+  uint64_t ticket = 0;       // As in KeyOwners::Finding.
 };
 
 class Admission {
  public:
-  Admission(Context& context, const ReplicaLog& replica_log, BatchWriter& writer)
+  Admission(Context& context, const ReplicaLog& replica_log, BatchWriter& writer, KeyOwners& owners)
       : context_(context),
         replica_log_(replica_log),
         writer_(writer),
         history_(context, replica_log),
-        owners_(context, replica_log) {}
+        owners_(owners) {}
 
   // It holds only until the next entry is added.
   Ruling rule(const Proposal& proposal);
@@ -100,7 +101,7 @@ class Admission {
   const ReplicaLog& replica_log_;
   BatchWriter& writer_;
   TagHistory history_;
-  KeyOwners owners_;
+  KeyOwners& owners_;
   std::vector<PendingPosting> pending_;
   // Of the tag that is being ruled on. Most rulings meet nothing below the trim point, and so go without it.
   Hold hold_;

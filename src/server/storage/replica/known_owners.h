@@ -12,12 +12,14 @@ namespace metalog::storage {
 class KnownOwners {
  public:
   // In another epoch, another primary may have given the key to another text.
-  std::optional<uint64_t> find(const TagKey& key, Epoch epoch) const {
-    for (const Owners* owners : {&newer_, &older_}) {
-      const auto found = owners->find(key);
-      if (found != owners->end() && found->second.epoch == epoch) return found->second.digest;
-    }
-    return std::nullopt;
+  std::optional<uint64_t> find(const TagKey& key, Epoch epoch) {
+    if (const auto found = newer_.find(key); found != newer_.end() && found->second.epoch == epoch)
+      return found->second.digest;
+    const auto found = older_.find(key);
+    if (found == older_.end() || found->second.epoch != epoch) return std::nullopt;
+    const uint64_t digest = found->second.digest;
+    add(key, epoch, digest);
+    return digest;
   }
   void add(const TagKey& key, Epoch epoch, uint64_t digest) {
     if (newer_.size() == kGeneration) older_ = std::exchange(newer_, {});
@@ -31,8 +33,8 @@ class KnownOwners {
   };
   using Owners = boost::unordered_flat_map<TagKey, Owner>;
 
-  // The largest append needs all its keys known at once.
-  static constexpr size_t kGeneration = kMaxAppendRecords * (kMaxAlsoTags + 1);
+  // An append needs all its keys known at once, while those of others are read too.
+  static constexpr size_t kGeneration = 3 * kMaxAppendRecords * (kMaxAlsoTags + 1);
 
   Owners newer_;
   Owners older_;

@@ -153,10 +153,12 @@ std::optional<ShardAppendReply> Primary::advance(PendingAppend& pending) {
     end_attempt(pending, false);
     return ShardAppendReply{.status = *refusal};
   }
+  if (pending.ticket > owners_.served()) return std::nullopt;
   // The IDs and the condition may have gone stale while the links were being ordered.
   // Refusing it for load now would waste its links, which may be that load.
   const Ruling ruling = admission(pending.proposal, pending.linking.has_value());
   if (ruling.kind == Ruling::Kind::kWait) {
+    pending.ticket = ruling.ticket;
     // Two conditions may each wait for the other's link. The younger yields, and tries again later.
     if (ruling.rival && *ruling.rival < pending.age) end_attempt(pending, false);
     return std::nullopt;
@@ -216,15 +218,15 @@ void Primary::on_link(Address from, const AddLink& request) {
   if (context_.state().erasures().outdates(request.erasures)) return;
 
   const KeyOwners::Finding finding = owners_.claim(entry.record);
-  if (finding == KeyOwners::Finding::kWait || admission_.holds_back(entry.record))
-    return keep_link(from, request);
+  if (finding.kind == KeyOwners::Finding::Kind::kWait || admission_.holds_back(entry.record))
+    return keep_link(from, request, finding.ticket);
 
   // A large append's own links may overload a shard, and refusing the rest would keep it out for good.
   Age& newest_linked = newest_linked_[attempt.home];
   const bool under_way = newest_linked == request.header.age;
   LinkAdded added{attempt.home, replica_log_.shard(), attempt,     AppendStatus::kAppended,
                   {},           request.way,          request.sent};
-  if (finding == KeyOwners::Finding::kForeign) {
+  if (finding.kind == KeyOwners::Finding::Kind::kForeign) {
     added.status = AppendStatus::kForeignKey;
   } else if (const OpenLink* first = replica_log_.links().find(attempt)) {
     // It may be of an earlier epoch. Then it is ordered, and so is this claim.
@@ -242,16 +244,21 @@ void Primary::on_link(Address from, const AddLink& request) {
 }
 
 // The home repeats a link that isn't kept.
-void Primary::keep_link(Address from, const AddLink& request) {
+void Primary::keep_link(Address from, const AddLink& request, uint64_t ticket) {
   if (kept_link_bytes_ > kMaxKeptLinkBytes) return;
-  kept_links_.push_back({from, encoded(request)});
+  kept_links_.push_back({from, encoded(request), ticket});
   kept_link_bytes_ += kept_links_.back().request.size();
 }
 
 void Primary::retry_kept_links() {
-  kept_link_bytes_ = 0;
-  for (const KeptLink& link : std::exchange(kept_links_, {}))
+  for (KeptLink& link : std::exchange(kept_links_, {})) {
+    if (link.ticket > owners_.served()) {
+      kept_links_.push_back(std::move(link));
+      continue;
+    }
+    kept_link_bytes_ -= link.request.size();
     on_link(link.from, *decode<AddLink>(link.request));
+  }
 }
 
 void Primary::on_link_added(const LinkAdded& added) {
@@ -331,7 +338,7 @@ void Primary::advance_all() {
   if (active_.size() > were_active) advance_at_ = {};
   const uint64_t events = context_.state().index().value + replica_log_.settled().length.value +
                           replica_log_.links().news() + context_.loads_finished() +
-                          context_.link_line.turns();
+                          context_.link_line.turns() + owners_.served();
   if (std::exchange(seen_events_, events) != events || advance_at_ <= context_.env.now) {
     const Time others = context_.next_turn;
     advance_at_ = kNever;
@@ -347,6 +354,7 @@ void Primary::poll() {
   arrived_bytes_.clear();
   next_arrival_ = next_byte_ = 0;
   replica_log_.links().review();
+  if (!owners_.is_idle()) owners_.poll();
   if (!kept_links_.empty()) retry_kept_links();
   if (!pending_appends_.empty()) advance_all();
   CHECK(attempts_.size() <= pending_appends_.size());

@@ -16,12 +16,12 @@ class Primary {
       : context_(context),
         replica_log_(replica_log),
         writer_(context, replica_log),
-        admission_(context, replica_log, writer_) {}
+        admission_(context, replica_log, writer_, owners_) {}
 
   Epoch epoch() const { return writer_.epoch(); }
 
   // Appends wait for its disk. They aren't in the log, so the sequencers can't see that by themselves.
-  bool stuck() const { return admission_.stuck(); }
+  bool stuck() const { return admission_.stuck() || owners_.stuck(); }
 
   // It is ruled on at the end of the turn, so that the cache misses of a turn's lookups overlap.
   void on_append(Address from, const wire::ShardAppend& request);
@@ -35,7 +35,9 @@ class Primary {
   void on_ask_boundary(Address leader, const wire::AskBoundary& ask);
   // Call it once all arrivals are admitted.
   void poll();
-  bool is_idle() const { return pending_appends_.empty() && kept_links_.empty() && boundaries_.is_idle(); }
+  bool is_idle() const {
+    return pending_appends_.empty() && kept_links_.empty() && owners_.is_idle() && boundaries_.is_idle();
+  }
 
  private:
   struct Asker {
@@ -58,6 +60,7 @@ class Primary {
     std::vector<Asker> askers;
     Age age;
     Time expires;
+    uint64_t ticket = 0;  // Of its last ruling.
     std::optional<Linking> linking;
   };
 
@@ -65,6 +68,7 @@ class Primary {
   struct KeptLink {
     Address from{};
     std::string request;
+    uint64_t ticket = 0;
   };
 
   // Either the ruling, or a refusal in place of an admission.
@@ -84,15 +88,15 @@ class Primary {
   bool advance_and_park(Waitlist::Id id);
   void remove(PendingAppend& pending);
   PendingAppend* find(const Attempt& attempt) const;
-  void keep_link(Address from, const AddLink& request);
+  void keep_link(Address from, const AddLink& request, uint64_t ticket);
   void retry_kept_links();
 
   Context& context_;
   ReplicaLog& replica_log_;
   BatchWriter writer_;
-  Admission admission_;
-  Boundaries boundaries_{context_, replica_log_};
   KeyOwners owners_{context_, replica_log_};
+  Admission admission_;
+  Boundaries boundaries_{context_, replica_log_, owners_};
   std::vector<KeptLink> kept_links_;
   size_t kept_link_bytes_ = 0;
   std::vector<Arrival> arrivals_;
