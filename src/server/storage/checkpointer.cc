@@ -17,7 +17,7 @@ std::vector<SavedReplica> Checkpointer::saved() const {
 }
 
 void Checkpointer::note_progress() {
-  if (context_.checkpoints_done == context_.checkpoints_begun || awaits_log_ ||
+  if (context_.checkpoints_done == context_.checkpoints_begun || awaits_disk_ ||
       context_.index.checkpoint_running())
     return;
   context_.checkpoints_done = context_.checkpoints_begun;
@@ -54,11 +54,15 @@ void Checkpointer::poll() {
     frozen_at_ = context_.log.end_position();
     frozen_bytes_ = context_.counters.logged_bytes;
     frozen_time_ = context_.env.now;
-    awaits_log_ = true;
+    frozen_index_ = context_.state().index();
+    anchor_.hurry();
+    awaits_disk_ = true;
   }
-  // Other replicas may have made a record durable, and so ordered, before this one did.
-  if (awaits_log_ && context_.log.durable_position() >= frozen_at_) {
-    awaits_log_ = false;
+  // Other replicas may have made a record durable, and so ordered, before this one did. And a boot believes
+  // the checkpoint, so the anchor must first keep it from following a metalog that was restored to an earlier
+  // point.
+  if (awaits_disk_ && context_.log.durable_position() >= frozen_at_ && anchor_.covers(frozen_index_)) {
+    awaits_disk_ = false;
     context_.index.persist();
   }
   keep_room();

@@ -49,9 +49,9 @@ class Storage final : public Actor, private Feed::Listener {
                  held_disk_,
                  options.id_grace_records,
                  options.checks_short_paths},
-        checkpointer_(context_, kSegmentsPerCheckpoint * options.log.segment_bytes,
-                      [this] { return save(); }),
         anchor_(std::move(anchor)),
+        checkpointer_(context_, anchor_, kSegmentsPerCheckpoint * options.log.segment_bytes,
+                      [this] { return save(); }),
         purger_(context_, anchor_, purged) {
     index_->on_upcoming([&log = *log_](std::span<const Location> records) { log.prefetch(records); });
   }
@@ -478,8 +478,8 @@ class Storage final : public Actor, private Feed::Listener {
   LiveRecords live_;
   HeldDisk held_disk_;
   Context context_;
-  Checkpointer checkpointer_;
   Anchor anchor_;
+  Checkpointer checkpointer_;
   Purger purger_;
   std::optional<Leftovers> leftovers_;  // While it waits to hear that they are spare.
   std::optional<BadFile> bad_file_;     // Once there is one, the loop only follows the metalog.

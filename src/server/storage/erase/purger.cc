@@ -56,9 +56,10 @@ void Purger::poll() {
     save();
   }
   if (stage_ == Stage::kIdle && context_.purged < ordered) begin();
-  // A count means nothing in a metalog that was restored to a point before its erasures.
+  // Neither the zeros nor the count may meet a metalog that was restored to a point before their erasures.
+  if (stage_ == Stage::kAnchoring && anchor_.covers(goal_index_)) start_purging();
   if (stage_ == Stage::kPurging && held_files_are_purged() && !context_.log.is_sweeping() &&
-      context_.checkpoints_done >= checkpoint_ && anchor_.covers(goal_index_)) {
+      context_.checkpoints_done >= checkpoint_) {
     mark();
   }
   if (stage_ == Stage::kMarking && context_.log.is_purge_mark_durable() &&
@@ -74,12 +75,17 @@ void Purger::mark() {
 
 // Erasures that come meanwhile wait for the next purge, which serves them all.
 void Purger::begin() {
-  const auto erasures = std::make_shared<const Erasures>(context_.state().erasures());
-  CHECK(erasures->count() > context_.purged && !context_.log.is_sweeping());
-  goal_ = erasures->count();
+  erasures_ = std::make_shared<const Erasures>(context_.state().erasures());
+  CHECK(erasures_->count() > context_.purged && !context_.log.is_sweeping());
+  goal_ = erasures_->count();
   goal_index_ = context_.state().index();
   anchor_.hurry();
-  context_.log.start_sweep([erasures, hasher = context_.hasher()](const Batch& batch, std::string& redacted) {
+  stage_ = Stage::kAnchoring;
+}
+
+void Purger::start_purging() {
+  context_.log.start_sweep([erasures = std::move(erasures_), hasher = context_.hasher()](
+                               const Batch& batch, std::string& redacted) {
     return Redactor(*erasures, hasher)(batch, redacted);
   });
   context_.held_disk.mark_all_stale();

@@ -25,9 +25,10 @@ class Purger {
   void describe(Health& health) const;
 
  private:
-  enum class Stage : uint8_t { kIdle, kPurging, kMarking, kSaving };
+  enum class Stage : uint8_t { kIdle, kAnchoring, kPurging, kMarking, kSaving };
 
   void begin();
+  void start_purging();
   bool held_files_are_purged();
   void mark();
   void save();
@@ -35,6 +36,7 @@ class Purger {
   Context& context_;
   Anchor& anchor_;
   Stage stage_ = Stage::kIdle;
+  std::shared_ptr<const Erasures> erasures_;  // While it waits for the anchor.
   uint64_t goal_ = 0;
   MetaIndex goal_index_;  // The metalog had so many erasures by this entry.
   uint64_t checkpoint_ = 0;

@@ -1,0 +1,53 @@
+// A storage node that is left out of a restore, with an anchor that shows nothing past the cut.
+#include "backup/rig.h"
+
+namespace metalog::sim {
+namespace {
+
+class LeftOut : public testing::Test, public Rig {
+ protected:
+  LeftOut() : Rig({.shards = 1}) {
+    append("tag", 3);
+    cluster.run_for(2s);
+    back_up();
+    node.host().disk().options.unopenable = "anchor";
+  }
+
+  // The node is then the primary, or has halted.
+  void restore_the_others(size_t new_records) {
+    cluster.run_for(2s);
+    node.host().disk().options.unopenable.clear();
+    ASSERT_TRUE(restore(cluster, {&node}));
+    append("new", new_records);
+    cluster.run_for(2s);
+    for (size_t turn = 0; node.host().up() && &cluster.primary(0) != &node; ++turn) {
+      ASSERT_LT(turn, 10U);
+      const Node& primary = cluster.primary(0);
+      primary.crash();
+      cluster.run_for(2s);
+      primary.boot();
+      cluster.run_for(2s);
+    }
+    if (node.host().up())
+      cluster.drop(
+          {.types = {wire::Fetch::kType}, .to = {&cluster.storage(1).host(), &cluster.storage(2).host()}});
+  }
+
+  const Node& node = cluster.storage(0);
+};
+
+TEST_F(LeftOut, ItServesNoRecordOfTheLostHistory) {
+  append("lost", 100);
+  restore_the_others(120);
+  EXPECT_EQ(cluster.engine(0).read("lost").records.size(), 0U);
+  EXPECT_EQ(cluster.engine(0).read("new").records.size(), 120U);
+}
+
+TEST_F(LeftOut, ItServesNoErasureOfTheLostHistory) {
+  EXPECT_TRUE(cluster.engine(0).insist(wire::EraseCommand{"tag", SeqNum(3)}).ok());
+  restore_the_others(1);
+  EXPECT_EQ(cluster.engine(0).read("tag").records.size(), 3U);
+}
+
+}  // namespace
+}  // namespace metalog::sim
