@@ -11,6 +11,9 @@ and then the charge.
 outcome is recorded. A step that was reached after the cancel needs none of this, since every run that gets there has read the cancel. A workflow that runs
 itself has no dispatcher to ask, and calls such a step once.
 
+That alone opens the same hole the other way round: a slow run decides to stop the step, and its successor, which knows of the overlap, begins it. So a run first
+records its answer as `twins/N`, and goes by the record that wins. A run that began before the cancel stops no such step, and leaves a failing one to the next.
+
 A step that hangs would renew the overlap for ever, so it ends two timeouts after the cancel.
 
 **Cost:** After a takeover or a timeout, a step may be called that no run had begun, and is then compensated. A failing step can delay a cancel by two timeouts.

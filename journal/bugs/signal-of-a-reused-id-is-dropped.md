@@ -10,6 +10,9 @@ true and the deposit vanished. Otherwise the payment failed at every run.
 **Fix:** A signal names the number of its sender's input as `life_SEQ`, with the value null, which earlier SDKs take for no field. Receivers count repeats by
 ID, sender and life. While the receiver still has the first record, the signal [moves](signal-token-halts-another-tenants-workflow.md) to another ID.
 
+The random orders of `tests/sdk/test_books_property.py` found one more way. If the receiver has released the first record since the last trim, the shard refuses the ID
+as `trimmed` until the next. The signal moves then too.
+
 **Cost:** About 20 bytes for each signal. A receiver that an earlier SDK runs still drops it. Reasoned.
 
 **Test:** `tests/sdk/test_workflow_signals.py`, `test_a_workflow_whose_id_is_used_again_signals_again`, in all three SDKs.

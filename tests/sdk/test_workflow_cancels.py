@@ -24,6 +24,17 @@ class Cancels(Stories):
         self.assertEqual(self.books(id), ["charge", "refund"])
 
     @story()
+    def test_a_run_begins_no_step_that_a_slow_twin_is_stopping(self, prefix):
+        for record in ("twins/", "step/charge"):
+            workflow.start(self.client, id := f"{prefix}/{len(record)}")
+            self.cancel(id)
+            slow, gate = self.stalled(id, "ship", record)
+            finish = self.held(id, "ship", "charge" if record == "twins/" else "refund", fields=OVERLAPS)
+            gate.open()
+            slow(), finish()
+            self.assertEqual(self.books(id), ["charge", "refund"] if record == "twins/" else ["refund"])
+
+    @story()
     def test_a_step_that_no_run_can_be_calling_is_stopped(self, id):
         workflow.start(self.client, id)
         self.call(id, "ship", status=500, fails=["charge"])

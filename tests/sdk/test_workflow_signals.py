@@ -59,6 +59,15 @@ class Signals(Stories):
             self.close(account, 35)
 
     @story()
+    def test_a_signal_arrives_though_its_id_was_released_since_the_last_trim(self, id):
+        workflow.start(self.client, account := f"{id}/account", {"every": 1})
+        for amount in (10, 25):
+            self.begin_with(id, "payment", {"to": account, "amount": amount})
+            self.trim(forget=True)
+            self.call(account, "account")
+        self.close(account, 35)
+
+    @story()
     def test_each_sender_gets_its_answer(self, id):
         for sender in "abc":
             self.signal(id, "deposit", f"{id}/{sender}")

@@ -5,6 +5,7 @@
 | `fails` | The bank fails each of these requests once. |
 | `holds` | By a request to the bank, the gate at which it waits. |
 | `stalls` | Pairs of a request ID's part and a gate. The next such append waits there, as if frozen. |
+| `freeze` | A number and a gate. From that append or request to the bank on, all wait there. |
 | `code` | The version of the workflow's code. |
 | `fields` | They replace those of the dispatcher's call. |
 """
@@ -44,7 +45,8 @@ class Gate:
         self.client, self.tag = client, f"gate/{os.urandom(8).hex()}"
 
     def await_run(self):
-        assert self.client.read(f"{self.tag}/reached", wait=PATIENCE_S).records, "no run reached the gate"
+        """False if a run that was to freeze has ended first."""
+        return not self.client.read(f"{self.tag}/reached", wait=PATIENCE_S).records[0].data
 
     def open(self):
         self.client.append(self.tag, "", hold=True)

@@ -5,16 +5,22 @@ import * as workflows from "./story_workflows.js";
 
 export async function tellStory(
   client,
-  { name, call, signature, fails = [], holds = {}, stalls = [], code },
+  { name, call, signature, fails = [], holds = {}, stalls = [], code, freeze },
 ) {
   const calls = [];
+  let points = 0;
 
   async function stopAt(gate) {
     await client.append(`${gate}/reached`, "", { hold: true });
     await client.read(gate, { waitMs: 600_000 });
   }
 
+  async function mayFreeze() {
+    if (freeze && ++points >= freeze[0]) await stopAt(freeze[1]);
+  }
+
   async function appendBatch(tag, entries, options) {
+    await mayFreeze();
     if (entries.some(({ id }) => id.includes(stalls[0]?.[0]))) await stopAt(stalls.shift()[1]);
     return client.appendBatch(tag, entries, options);
   }
@@ -27,6 +33,7 @@ export async function tellStory(
   function deskOf(context) {
     async function bank(what, key) {
       calls.push(what);
+      await mayFreeze();
       const gate = holds[what];
       holds[what] = undefined;
       if (gate) await stopAt(gate);
@@ -42,5 +49,6 @@ export async function tellStory(
   const handle = workflow.fetchHandler(slow, { "": Object.defineProperty(ship, "name", { value: name }) });
   const options = { method: "POST", headers: { "metalog-signature": signature }, body: call };
   const response = await handle(new Request("http://function/", options));
+  if (freeze) await client.append(`${freeze[1]}/reached`, "ended", { hold: true });
   return { status: response.status, text: await response.text(), calls };
 }

@@ -7,7 +7,10 @@ from programs import Run, resolved
 
 
 class Story(Run):
-    def __init__(self, client, blocking, name, call, signature, fails=(), holds=(), stalls=(), code=0):
+    def __init__(
+        self, client, blocking, name, call, signature, fails=(), holds=(), stalls=(), code=0, freeze=None
+    ):
+        self.freeze = freeze
         super().__init__(client, blocking, crash_at=0)
         self.name, self.call, self.signature = name, call, signature
         self.fails, self.holds, self.stalls, self.code = list(fails), dict(holds), list(stalls), code
@@ -20,6 +23,8 @@ class Story(Run):
         function.__name__ = self.name
         handle = self.through_wsgi if self.blocking else self.through_asgi
         status, text = await handle({"": function}, self.call.encode(), self.signature)
+        if self.freeze:
+            await resolved(self.client.append(f"{self.freeze[1]}/reached", "ended", hold=True))
         text = b"".join(text) if self.blocking else text
         return {"status": status, "text": text.decode(), "calls": self.calls}
 
@@ -27,9 +32,16 @@ class Story(Run):
         await resolved(self.client.append(f"{gate}/reached", b"", hold=True))
         await resolved(self.client.read(gate, wait=600))
 
+    async def may_freeze(self):
+        self.points += 1
+        if self.freeze and self.points >= self.freeze[0]:
+            await self.stop_at(self.freeze[1])
+
     def mortal_client(self):
         async def call(request):
             appends = request.decode.__name__ == "appended_of"
+            if appends:
+                await self.may_freeze()
             if appends and self.stalls and self.stalls[0][0].encode() in request.body:
                 await self.stop_at(self.stalls.pop(0)[1])
             return await resolved(self.client.call(request))
@@ -60,6 +72,7 @@ class Desk:
     async def bank(self, what, key):
         story = self.story
         story.calls.append(what)
+        await story.may_freeze()
         if what in story.holds:
             await story.stop_at(story.holds.pop(what))
         if what in story.fails:

@@ -176,3 +176,41 @@ export async function labelled(context, address, { bank }) {
   await context.waitFor("packed");
   return context.step("label", (key) => bank(`label for ${address}`, key), { attempts: 1 });
 }
+
+export async function shop(context, order, { book, code }) {
+  async function parcel([name, isLost]) {
+    try {
+      await book(`charge ${name}`);
+      await context.signal(order.till, "deposit", { from: context.id, parcel: name });
+      await context.waitFor(`booked ${name}`);
+      await book(`${code && context.patched(name) ? "new" : "old"} label ${name}`);
+      await context.waitFor(`scan ${name}`);
+      if (isLost) await context.step(`lose ${name}`, () => Promise.reject(new Cancelled("by the carrier")));
+      await book(`deliver ${name}`);
+    } catch (error) {
+      if (!(error instanceof workflow.TerminalError)) throw error;
+      await book(`recall ${name}`);
+      await book(`refund ${name}`, { cancellable: false });
+      if (!(error instanceof Cancelled)) throw error;
+    }
+  }
+
+  const [parcels, ...later] = order.rounds;
+  await unlessCancelled(
+    async () => {
+      if (order.at_once) await Promise.all([...parcels.map(parcel), context.waitFor("packed")]);
+      else for (const it of parcels) await parcel(it);
+    },
+    (error) => (order.goes_on ? book(`apology ${order.name}`) : Promise.reject(error)),
+  );
+  return later.length > 0 ? new workflow.Checkpoint({ ...order, rounds: later }) : undefined;
+}
+
+export async function till(context, every, { book }) {
+  for (let n = 0; n < every; n++) {
+    const { from, parcel } = await context.waitFor("deposit");
+    await context.signal(from, `booked ${parcel}`);
+    await book(`deposit ${parcel}`);
+  }
+  return new workflow.Checkpoint(every);
+}

@@ -241,3 +241,44 @@ async def order(desk, other):
 async def labelled(desk, address):
     await desk.wait_for("packed")
     return await desk.step("label", lambda key: desk.bank(f"label for {address}", key), attempts=1)
+
+
+async def shop(desk, order):
+    """Each round sends some parcels. A parcel is delivered, or else refunded."""
+
+    async def parcel(name, is_lost):
+        try:
+            await desk.book(f"charge {name}")
+            await desk.signal(order["till"], "deposit", {"from": desk.context.id, "parcel": name})
+            await desk.wait_for(f"booked {name}")
+            await desk.book(f"{'new' if desk.code and await desk.patched(name) else 'old'} label {name}")
+            await desk.wait_for(f"scan {name}")
+            if is_lost:
+                await desk.step(f"lose {name}", lambda _: throw(Cancelled("by the carrier")))
+            await desk.book(f"deliver {name}")
+        except workflow.TerminalError as error:
+            await desk.book(f"recall {name}")
+            await desk.book(f"refund {name}")
+            if not isinstance(error, Cancelled):
+                raise
+
+    parcels, *later = order["rounds"]
+    try:
+        if order["at_once"]:
+            await asyncio.gather(*(parcel(*it) for it in parcels), desk.wait_for("packed"))
+        else:
+            for it in parcels:
+                await parcel(*it)
+    except workflow.Cancelled:
+        if not order["goes_on"]:
+            raise
+        await desk.book(f"apology {order['name']}")
+    return workflow.Checkpoint(order | {"rounds": later}) if later else None
+
+
+async def till(desk, every):
+    for _ in range(every):
+        deposit = await desk.wait_for("deposit")
+        await desk.signal(deposit["from"], f"booked {deposit['parcel']}")
+        await desk.book(f"deposit {deposit['parcel']}")
+    return workflow.Checkpoint(every)

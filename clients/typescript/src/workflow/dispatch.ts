@@ -2,6 +2,8 @@
 
 export class Dispatch {
   hasCalledSteps = false;
+  /** The history's last record, at the run's first read. */
+  openedAt = 0n;
   readonly #began = performance.now();
 
   constructor(
@@ -17,13 +19,13 @@ export class Dispatch {
   }
 
   /**
-   * Whether an earlier call may still be running. A step that hangs would renew that for ever, so it holds
-   * only for two timeouts after this time of the log.
+   * Whether another call may be running. A step that hangs would renew that for ever, so it holds only for
+   * two timeouts after this time of the log.
    */
   mayOverlap(since: number): boolean {
-    return (
-      performance.now() - this.#began < Math.min(this.overlapMs, since + 2 * this.timeoutMs - this.logTime)
-    );
+    const elapsedMs = performance.now() - this.#began;
+    const isAlone = this.overlapMs <= elapsedMs && elapsedMs < this.timeoutMs;
+    return !isAlone && this.logTime + elapsedMs < since + 2 * this.timeoutMs;
   }
 
   /** Past the call's timeout the cluster would start a twin. Half is left for the steps under way. */

@@ -68,14 +68,11 @@ export class Functions {
       if (!(await this.#isSigned(client, prefix, signature, body))) {
         return answerOf(401, "the signature is not that of the cluster which this function's client uses");
       }
-      const recorder = new Recorder(
-        client,
-        id,
-        true,
-        new Dispatch(call.time, call.timeout_ms, call.overlap_ms),
-      );
+      const dispatch = new Dispatch(call.time, call.timeout_ms, call.overlap_ms);
+      const recorder = new Recorder(client, id, true, dispatch);
       await recorder.takeDate();
       if (!(await recorder.openIfKept())) return answerOf(410, `the history of ${id} is gone`);
+      dispatch.openedAt = recorder.history.last;
       checkServedName(recorder.history, workflow);
       await runRounds(recorder, workflow);
       return DONE;

@@ -381,10 +381,12 @@ export class Recorder {
     for (const [index, [tag, batch]] of [...batches].entries()) {
       const refusal = refusals[index];
       if (this.#hasAnyOf(batch) || this.history.hasEnded) continue;
-      if (hasCode(refusal, "trimmed")) throw refusal;
+      const isFinal = tag === this.history.tag || batch.every(({ id }) => moved.has(pairOf(tag, id)));
       if (hasCode(refusal, "ended")) this.#noteRefusals(batch);
-      else if (tag === this.history.tag || batch.every(({ id }) => moved.has(pairOf(tag, id))))
-        throw taken(tag, batch);
+      // An ID that the receiver has released stays taken until the next trim, and is refused as trimmed.
+      else if (hasCode(refusal, "trimmed") && (isFinal || !batch[0]?.id.startsWith(SIGNAL_PREFIX)))
+        throw refusal;
+      else if (isFinal) throw taken(tag, batch);
       else await this.#avoidTakenId(batch);
     }
   }

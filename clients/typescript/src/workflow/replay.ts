@@ -16,6 +16,7 @@ import { isSame, type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import { Step, type StepOptions } from "./steps.js";
 import { checkMs } from "./timer.js";
+import { Twins } from "./twins.js";
 import type { Content } from "./values.js";
 import { WaitCounts } from "./wait-counts.js";
 
@@ -52,6 +53,7 @@ export class Replay {
   /** It began with nothing pending, and nothing has since. */
   #alone: Operation | undefined;
   readonly #names: Names;
+  readonly #twins: Twins;
   /** The step whose function begins the next operation. */
   caller: Step | undefined;
   /** In this turn. */
@@ -69,6 +71,7 @@ export class Replay {
     this.#seen = this.#history.entries.length;
     this.#code = new CodeCheck(recorder);
     this.#names = new Names(this.#history, this.#code);
+    this.#twins = new Twins(recorder);
     // An earlier release gives the workflow a second cancel, if a trim has let one in.
     const { start, cancel } = this.#history;
     this.#wasCancelled = !!start.was_cancelled && (!cancel || recorder.beliefs.hold("one cancel"));
@@ -197,13 +200,14 @@ export class Replay {
     if (this.#ended.first() || this.#uncalled.length === 0) return [];
     const [steps, { dispatch }] = [this.stepsBegunAfter(0), this.#recorder];
     // A late run leaves new steps to the next. Each run calls some, however long its replay took.
-    if (dispatch?.hasCalledSteps && dispatch.isLate()) {
-      const due = new Set(steps.filter((step) => step.inStep || step.isCancelled()));
-      this.#uncalled = steps.filter((step) => !due.has(step));
-      return [...due];
+    const [isLate, due] = [dispatch?.hasCalledSteps && dispatch.isLate(), [] as Step[]];
+    for (const step of steps) {
+      const isCancelled = step.isCancelled();
+      const isDue = isCancelled !== undefined && (isCancelled || step.inStep || !isLate);
+      (isDue ? due : this.#uncalled).push(step);
     }
-    if (dispatch) dispatch.hasCalledSteps ||= steps.length > 0;
-    return steps;
+    if (dispatch) dispatch.hasCalledSteps ||= due.length > 0;
+    return due;
   }
 
   /** How many operations have begun. */
@@ -312,6 +316,7 @@ export class Replay {
 
   #beginStep(step: Step): Step {
     step.caller = this.caller;
+    step.twins = this.#twins;
     step.compensates ||= this.#gaveError;
     this.#uncalled.push(this.#beginNamed(step));
     return step;

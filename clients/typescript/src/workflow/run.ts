@@ -299,7 +299,9 @@ export class Run implements Context {
   #stop(end: End): void {
     // A step's function is called once the step has begun, even if the workflow returns without awaiting it.
     if ("result" in end && end.result && !("error" in end.result)) {
-      this.#call(this.#replay.stepsBegunAfter(this.#begunBeforeTurn));
+      this.#call(
+        this.#replay.stepsBegunAfter(this.#begunBeforeTurn).filter((it) => it.isCancelled() === false),
+      );
     }
     this.#stopped = true;
     clearTimeout(this.#alarm);

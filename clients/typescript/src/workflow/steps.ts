@@ -9,6 +9,7 @@ import { type Entry, textOf } from "./entries.js";
 import { asChilds, Cancelled, recordedForm } from "./errors.js";
 import { Recorded } from "./operations.js";
 import type { Recorder } from "./recorder.js";
+import type { Twins } from "./twins.js";
 import { type Content, encode } from "./values.js";
 
 const DEFAULT_RETRIES = 3;
@@ -27,6 +28,7 @@ export class Step extends Recorded {
   fields: Content | undefined;
   compensates: boolean;
   caller: Step | undefined;
+  twins: Twins | undefined;
   /** It stands for the latest call of the function. */
   call: object | undefined;
   readonly #retries: number;
@@ -59,15 +61,18 @@ export class Step extends Recorded {
     this.caller?.spoil();
   }
 
-  /**
-   * Whether the function must not be called. If a twin may be calling it, only the function can say when
-   * that has had its effect, and a compensation must come after.
-   */
-  isCancelled(): boolean {
-    const [{ cancel }, { dispatch }] = [this.history, this.recorder];
-    if (!cancel || !this.cancellable || this.compensates) return false;
-    if (this.#reachedAt > cancel.seq) return true;
-    return dispatch ? !dispatch.mayOverlap(cancel.time) : this.call !== undefined;
+  /** Whether the function must not be called. Undefined until a queued record has settled that. */
+  isCancelled(): boolean | undefined {
+    const { cancel } = this.history;
+    if (!cancel || !this.twins || !this.#mayBeStopped()) return false;
+    // A workflow that runs itself has no dispatcher to rule twins out later, so one call must do.
+    if (this.#reachedAt > cancel.seq || (this.call && !this.recorder.dispatch)) return true;
+    const mayBeCalling = this.twins.mayBeCalling(cancel);
+    return mayBeCalling === undefined ? undefined : !mayBeCalling;
+  }
+
+  #mayBeStopped(): boolean {
+    return this.history.cancel !== undefined && this.cancellable && !this.compensates;
   }
 
   /** Calls the function until it gives an outcome, and queues that. A twin's outcome will do too. */
@@ -87,8 +92,9 @@ export class Step extends Recorded {
         if (final) return this.#put(final);
         // A late run leaves the retrying to the dispatcher, which would add a twin after each timeout.
         const isLast = failures >= this.#retries || this.recorder.dispatch?.isLate();
-        // An outcome that can't be recorded takes other code to mend.
-        if ((isLast || (outcome && !this.#attempts)) && this.#isNeeded() && !this.isCancelled()) throw error;
+        // An outcome that can't be recorded takes other code to mend, and a cancel the next run.
+        const isFutile = (outcome && !this.#attempts) || this.#mayBeStopped();
+        if ((isLast || isFutile) && this.#isNeeded() && !this.isCancelled()) throw error;
       }
       const pauseMs = Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS);
       if (this.#isNeeded() && !this.isCancelled()) await sleep(pauseMs, undefined, { signal: run.ended });
@@ -118,9 +124,8 @@ export class Step extends Recorded {
     const content = recordedForm(error);
     if (!content) throw error;
     // A function that awaits another workflow's result may pass that one's cancel on.
-    const stops = this.history.cancel && this.cancellable && !this.compensates;
     const isCancel = (content.classes as string[] | undefined)?.includes(Cancelled.name);
-    return stops && isCancel ? this.history.cancellation() : asChilds(content);
+    return this.#mayBeStopped() && isCancel ? this.history.cancellation() : asChilds(content);
   }
 
   #put(outcome: Content): void {

@@ -12,16 +12,18 @@ class Dispatch:
         # Past the call's timeout the cluster would start a twin. Half is left for the steps under way.
         self._late_at = self._began + timeout_ms / 2000
         self.has_called_steps = False
+        self.opened_at = 0  # The history's last record, at the run's first read.
 
     def estimate(self, log_time: float) -> float:
         """The monotonic time at which the dispatcher expects the log to reach this time."""
         return self._began + (log_time - self._log_time) / 1000
 
     def may_overlap(self, since: float) -> bool:
-        """Whether an earlier call may still be running. A step that hangs would renew that for ever, so it
-        holds only for two timeouts after this time of the log."""
+        """Whether another call may be running. A step that hangs would renew that for ever, so it holds only
+        for two timeouts after this time of the log."""
         elapsed_ms = (time.monotonic() - self._began) * 1000
-        return elapsed_ms < min(self._overlap_ms, since + 2 * self._timeout_ms - self._log_time)
+        is_alone = self._overlap_ms <= elapsed_ms < self._timeout_ms
+        return not is_alone and self._log_time + elapsed_ms < since + 2 * self._timeout_ms
 
     def is_late(self) -> bool:
         return time.monotonic() >= self._late_at

@@ -94,6 +94,7 @@ class Functions:
         await recorder.take_date()
         if not await recorder.open_if_kept():
             return Answer(410, f"the history of {id} is gone")
+        dispatch.opened_at = recorder.history.last
         check_served_name(recorder.history, workflow)
         await run_rounds(io, recorder, workflow)
         return Answer(200)

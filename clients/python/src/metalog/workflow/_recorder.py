@@ -289,12 +289,13 @@ class Recorder:
         for tag, batch in batches.items():
             if self._has_any_of(tag, batch) or self.history.has_ended:
                 continue
-            if isinstance(refusals.get(tag), Trimmed):
-                raise refusals[tag]
-            if tag in refusals:
+            refusal = refusals.get(tag)
+            is_final = tag == self.history.tag or moved.issuperset((tag, id) for id in batch)
+            if refusal and refusal.code == "ended":
                 self._note_refusals(tag, batch)
-            elif tag == self.history.tag or moved.issuperset((tag, id) for id in batch):
-                raise _taken(tag, batch)
+            # An ID that the receiver has released stays taken until the next trim, and is refused as trimmed.
+            elif is_final or (refusal and not next(iter(batch)).startswith(SIGNAL_PREFIX)):
+                raise refusal or _taken(tag, batch)
             else:
                 await self._avoid_taken_id(tag, batch)
 

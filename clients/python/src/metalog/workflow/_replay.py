@@ -21,6 +21,7 @@ from ._operations import Operation, Recorded, Send, Sleep, Wait
 from ._recorder import Recorder
 from ._steps import Step
 from ._timer import Position, check_seconds, position_of
+from ._twins import Twins
 from ._values import Content
 from ._wait_counts import WaitCounts
 
@@ -49,6 +50,7 @@ class Replay:
         self._counts = WaitCounts(recorder, self._code)
         self._alone: Operation | None = None  # It began with nothing pending, and nothing has since.
         self._names = Names(self._history, self._code)
+        self._twins = Twins(recorder)
         self.caller: Step | None = None  # The step whose function begins the next operation.
         self.is_in_handler = False  # Whether code that handles an exception does.
         self.is_queued = False  # Whether a branch does that was waiting for a lock at the cancel.
@@ -193,14 +195,17 @@ class Replay:
         """Call it when `next` gives nothing. Until then, a recorded outcome may yet drop a step."""
         if self._ended or not self._uncalled:
             return []
-        steps, self._uncalled = [step for step in self._uncalled if step in self._pending], []
-        if dispatch := self._recorder.dispatch:
-            # A late run leaves new steps to the next. Each run calls some, however long its replay took.
-            if dispatch.has_called_steps and dispatch.is_late():
-                is_due = {step: step.in_step or step.is_cancelled() for step in steps}
-                self._uncalled = [step for step in steps if not is_due[step]]
-                return [step for step in steps if is_due[step]]
-            dispatch.has_called_steps |= bool(steps)
+        dispatch = self._recorder.dispatch
+        # A late run leaves new steps to the next. Each run calls some, however long its replay took.
+        is_late = dispatch and dispatch.has_called_steps and dispatch.is_late()
+        steps: list[Step] = []
+        uncalled, self._uncalled = self._uncalled, []
+        for step in filter(self._pending.__contains__, uncalled):
+            is_cancelled = step.is_cancelled()
+            is_due = is_cancelled is not None and (is_cancelled or step.in_step or not is_late)
+            (steps if is_due else self._uncalled).append(step)
+        if dispatch and steps:
+            dispatch.has_called_steps = True
         return steps
 
     def is_waiting(self) -> bool:
@@ -278,7 +283,7 @@ class Replay:
         return id
 
     def _begin_step(self, step: Step) -> Step:
-        step.caller = self.caller
+        step.caller, step.twins = self.caller, self._twins
         step.was_queued = self.is_queued and not (step.compensates or self.is_in_handler)
         step.compensates |= self._gave_error or self.is_in_handler
         self._uncalled.append(self._begin_named(step))

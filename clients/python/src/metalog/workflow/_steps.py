@@ -11,6 +11,7 @@ from ._errors import Cancelled, as_childs, recorded_form
 from ._io import Io
 from ._operations import Recorded
 from ._recorder import Recorder
+from ._twins import Twins
 from ._values import Content, encode
 
 _DEFAULT_RETRIES = 3
@@ -35,6 +36,7 @@ class Step(Recorded):
         self.fields: Content = {}  # Its record has them beside the outcome.
         self.compensates = False
         self.was_queued = False  # Its branch would have been given the cancel, had it got this far.
+        self.twins: Twins | None = None
         self.caller: Step | None = None
         self.call: object = None  # It stands for the latest call of the function.
         self._fn = fn
@@ -56,15 +58,19 @@ class Step(Recorded):
     def is_needed(self) -> bool:
         return not (self.dropped or self._is_spoiled or self._history.has_ended or self.position())
 
-    def is_cancelled(self) -> bool:
-        """Whether the function must not be called. If a twin may be calling it, only the function can say
-        when that has had its effect, and a compensation must come after."""
-        cancel, dispatch = self._history.cancel, self._recorder.dispatch
-        if not cancel or not self.cancellable or self.compensates:
+    def is_cancelled(self) -> bool | None:
+        """Whether the function must not be called. None until a queued record has settled that."""
+        cancel = self._history.cancel
+        if not (cancel and self.twins and self._may_be_stopped()):
             return self.was_queued
-        if self._reached_at > cancel.seq:
+        # A workflow that runs itself has no dispatcher to rule twins out later, so one call must do.
+        if self._reached_at > cancel.seq or (self.call and not self._recorder.dispatch):
             return True
-        return not dispatch.may_overlap(since=cancel.time) if dispatch else self.call is not None
+        may_be_calling = self.twins.may_be_calling(cancel)
+        return None if may_be_calling is None else not may_be_calling
+
+    def _may_be_stopped(self) -> bool:
+        return self._history.cancel is not None and self.cancellable and not self.compensates
 
     async def perform(self, io: Io) -> None:
         """Calls the function until it gives an outcome, and queues that. A twin's outcome will do too."""
@@ -80,9 +86,9 @@ class Step(Recorded):
                 await self._count_attempt(error)
                 if final := self._final_failure():
                     return self._put(final)
-                # An outcome that can't be recorded takes other code to mend.
+                # An outcome that can't be recorded takes other code to mend, and a cancel the next run.
                 gives_up = retries <= 0 or self._run_is_late() or (outcome and not self._attempts)
-                if gives_up and self.is_needed() and not self.is_cancelled():
+                if (gives_up or self._may_be_stopped()) and self.is_needed() and not self.is_cancelled():
                     raise
             if self.is_needed() and not self.is_cancelled():
                 await io.sleep(pause)
@@ -96,8 +102,7 @@ class Step(Recorded):
             if not (content := recorded_form(error)):
                 raise
         # A function that awaits another workflow's result may pass that one's cancel on.
-        stops = self._history.cancel and self.cancellable and not self.compensates
-        if stops and Cancelled.__name__ in content.get("classes", ()):
+        if self._may_be_stopped() and Cancelled.__name__ in content.get("classes", ()):
             return self._history.cancellation()
         return as_childs(content)
 
