@@ -72,6 +72,22 @@ class BadReads : public Story {
 
 TEST_F(BadReads, AtAnyPointOfEveryReplicasBootLoseNothing) { fail_each_read_of_a_boot(); }
 
+struct BadReadsOfSmallRuns : BadReads {
+  BadReadsOfSmallRuns() : BadReads({.index = {.table_postings = 16}}) {}
+};
+
+TEST_F(BadReadsOfSmallRuns, InEveryReplicasMergeLoseNothing) {
+  set_fault(Unreadable{.name = "index-"});
+  const std::string fresh = cluster.tag_on(0, "fresh");
+  for (size_t i = 0; i < 200; ++i) {
+    engine(0).start(append_of(fresh, text("id", i)));
+    cluster.run_for(1ms);
+  }
+  EXPECT_GT(cluster.storage(0).disk().counts().failed_reads, 0U);
+  set_fault({});
+  expect_all_records();
+}
+
 struct BadReadsOfTheOnlyCopy : BadReads {
   BadReadsOfTheOnlyCopy() : BadReads({.f = 0, .storage_nodes = 1, .index = {.table_postings = 4096}}) {}
 };

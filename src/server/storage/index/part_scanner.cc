@@ -36,10 +36,8 @@ bool PartScanner::next_block() {
   if (!*status_ || section_ == part_->sections.size()) return false;
   const Run& run = *part_->run;
   const Section& section = part_->sections[section_];
-  if (block_ == 0 && !mirror_.read(*run.file, section.info.blocks)) {
-    *status_ = run.damaged(section.info.blocks);
-    return false;
-  }
+  if (block_ == 0) *status_ = mirror_.read(*run.file, section.info.blocks);
+  if (!*status_) return false;
   const Region region = section.block(block_);
   *status_ = run.check(region, mirror_);
   if (!*status_) return false;
