@@ -33,7 +33,7 @@ class Gateway {
       CHECK(security == nullptr ||
             (client.grant && !client.grant->rights.admin && client.grant->rights.append.empty()));
     };
-    acceptor_.emplace(AcceptorOptions{kCluster, engine(), {engine()}, security, on_peer, on_client},
+    acceptor_.emplace(AcceptorOptions{kCluster, engine(), &seeds_, security, on_peer, on_client},
                       std::move(listeners));
   }
 
@@ -50,6 +50,7 @@ class Gateway {
  private:
   sockaddr_storage address_{};
   socklen_t address_size_ = sizeof address_;
+  const Seeds seeds_{{engine()}};
   std::optional<Acceptor> acceptor_;
 };
 

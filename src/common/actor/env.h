@@ -39,6 +39,8 @@ class Env {
   // Says where a member listens. The first message to one of its loops then opens a connection.
   // Engines and clients are reached only over connections that they opened.
   virtual void introduce(const Member& member) = 0;
+  // Says who the metalog's members are, for engines and backups that join through this node.
+  virtual void advertise(const std::vector<Member>& /*members*/) {}
   // Closes the connection to a loop that this one no longer needs, if there is one. What is on its way may be
   // lost. A later message opens another. Call it only from `poll`.
   virtual void hang_up(Address /*peer*/) {}

@@ -8,7 +8,7 @@
 namespace metalog {
 namespace {
 
-// The members in the file of the first storage node that answers, so one that is paused delays nothing.
+// The members as the first storage node that answers knows them, so one that is paused delays nothing.
 std::vector<Member> ask_storage_for_members(const Config& config, const TlsContext* tls) {
   std::promise<std::vector<Member>> members;
   std::future<std::vector<Member>> answer = members.get_future();

@@ -77,7 +77,7 @@ void Applier::install(Bytes snapshot) {
   if (!next) return env_.log(Severity::kWarning, text("ignoring a snapshot: ", next.failure().message));
   if (next->index() <= state_.index() || halted_) return;
   if (state_.origin() != 0 &&
-      (!next->incarnations().reaches(state_.incarnations().current(), state_.index()) ||
+      (!next->incarnations().continues(state_.incarnations().current(), state_.index(), state_.tail()) ||
        next->tail() < state_.tail())) {
     return halt_on_other_history("a snapshot doesn't continue what this node has applied");
   }

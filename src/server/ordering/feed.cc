@@ -133,6 +133,7 @@ void Feed::jumped() {
 void Feed::notice_members() {
   if (members_index_ == state().members_index()) return;
   members_index_ = state().members_index();
+  env_.advertise(state().members());
   upstream_.set_members(state().members());
   connectivity_.on_new_members();
   fences_.hurry();

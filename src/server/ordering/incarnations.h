@@ -16,6 +16,8 @@ namespace metalog {
 inline IncarnationId id_for_restore(uint64_t bits) { return IncarnationId{(bits | 2) & ~uint64_t{1}}; }
 inline IncarnationId id_for_election(uint64_t bits) { return IncarnationId{bits | 1}; }
 
+inline bool is_of_restore(IncarnationId id) { return id == id_for_restore(static_cast<uint64_t>(id)); }
+
 // Which history a node has applied, and how far. All zero before the founding.
 struct Lineage {
   IncarnationId incarnation{};
@@ -25,18 +27,16 @@ struct Lineage {
 
 struct Incarnations {
   struct Incarnation {
-    IncarnationId id{};
+    IncarnationId id{};  // Zero for a run of old ones in which no record was ordered.
     MetaIndex first;     // The entry that began it.
     SeqNum tail_before;  // Where the incarnation before it ended.
   };
 
-  // One who has seen only older incarnations is treated as if the log had been restored.
+  // So many of the newest are kept whole, and as many older ones. Among those, a run of idle ones counts as
+  // one, so that sequencers which keep restarting while storage is down push out none that it has seen.
   static constexpr size_t kMaxKept = 1024;
 
-  void begin(const Incarnation& incarnation) {
-    if (kept.size() >= kMaxKept) kept.erase(kept.begin());
-    kept.push_back(incarnation);
-  }
+  void begin(const Incarnation& incarnation);
 
   // Zero before the founding.
   IncarnationId current() const { return kept.empty() ? IncarnationId{} : kept.back().id; }
@@ -52,26 +52,30 @@ struct Incarnations {
     return knows(id) && (id == current() || seq <= std::next(find(id))->tail_before);
   }
 
+  // The same for one who has seen that entry and no later record, though its incarnation may be in an idle
+  // run.
+  bool continues(IncarnationId id, MetaIndex index, SeqNum tail) const;
+
   // Whether that entry, which has been applied here, is known to be of another incarnation.
   bool contradicts(IncarnationId id, MetaIndex index) const {
     return id != IncarnationId{} && at(index).value_or(id) != id;
   }
   // Whether `metalog restore` began an incarnation after this entry.
   bool restored_after(MetaIndex index) const {
-    return std::any_of(
-        std::ranges::upper_bound(kept, index, {}, &Incarnation::first), kept.end(),
-        [](const Incarnation& one) { return one.id == id_for_restore(static_cast<uint64_t>(one.id)); });
+    return std::any_of(std::ranges::upper_bound(kept, index, {}, &Incarnation::first), kept.end(),
+                       [](const Incarnation& one) { return is_of_restore(one.id); });
   }
 
   // The incarnation of an entry that has been applied. Empty if it is compacted.
   std::optional<IncarnationId> at(MetaIndex index) const {
     if (!kept.empty() && index >= kept.back().first) return current();
     const auto next = std::ranges::upper_bound(kept, index, {}, &Incarnation::first);
-    return next == kept.begin() ? std::nullopt : std::optional(std::prev(next)->id);
+    if (next == kept.begin() || std::prev(next)->id == IncarnationId{}) return std::nullopt;
+    return std::prev(next)->id;
   }
 
   std::vector<Incarnation>::const_iterator find(IncarnationId id) const {
-    return std::ranges::find(kept, id, &Incarnation::id);
+    return id == IncarnationId{} ? kept.end() : std::ranges::find(kept, id, &Incarnation::id);
   }
 
   std::vector<Incarnation> kept;  // Oldest first.

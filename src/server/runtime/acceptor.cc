@@ -179,7 +179,7 @@ bool Acceptor::admit_peer(Visitor& visitor, const Message& message) {
   const std::optional<wire::PeerHello> hello = message.as<wire::PeerHello>();
   if (!hello) return refuse_peer(visitor, "the hello is malformed");
   if (hello->to == Address{}) {
-    return dismiss(visitor, wire::PeerWelcome{.cluster = options_.cluster, .seeds = options_.seeds});
+    return dismiss(visitor, wire::PeerWelcome{.cluster = options_.cluster, .seeds = options_.seeds->get()});
   }
   const Member& self = options_.self;
   if (hello->cluster != options_.cluster) return refuse_peer(visitor, "this node belongs to another cluster");

@@ -14,6 +14,7 @@
 #include "server/runtime/handshake.h"
 #include "server/runtime/logging.h"
 #include "server/runtime/mailbox.h"
+#include "server/runtime/seeds.h"
 
 namespace metalog {
 
@@ -41,7 +42,7 @@ struct ClientArrival {
 struct AcceptorOptions {
   ClusterId cluster{};
   Member self;
-  std::vector<Member> seeds;
+  const Seeds* seeds = nullptr;
   const Security* security = nullptr;  // Null lets everyone in, without TLS.
   // These run on the acceptor's thread.
   std::function<void(PeerArrival)> on_peer;

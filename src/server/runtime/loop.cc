@@ -66,6 +66,9 @@ class Loop::Boot final : public Env {
   const std::string& reason() const { return reason_; }
 
   void introduce(const Member& member) override { peers_.introduce(member); }
+  void advertise(const std::vector<Member>& members) override {
+    if (loop_.options_.seeds != nullptr) loop_.options_.seeds->set(members);
+  }
   void hang_up(Address peer) override { peers_.hang_up(peer); }
   size_t backlog_bytes(Address peer) const override {
     return role_of(peer) == Role::kClient ? clients_.backlog_bytes(peer) : peers_.backlog_bytes(peer);

@@ -25,6 +25,7 @@ struct LoopOptions {
   // Runs on the loop's thread, as its last act. A failure means that the actor halted.
   std::function<void(Status)> on_end;
   const Security* security = nullptr;
+  Seeds* seeds = nullptr;  // One loop of a node keeps them up to date.
 };
 
 // Any thread may call it.

@@ -47,17 +47,19 @@ Result<std::unique_ptr<Server>> Server::start(ServerOptions options, std::vector
 }
 
 Server::Server(ServerOptions options, std::vector<Fd> listeners, std::vector<std::unique_ptr<RealDisk>> disks)
-    : dialer_(options.security != nullptr ? &options.security->tls : nullptr, options.own_host) {
+    : seeds_(std::move(options.seeds)),
+      dialer_(options.security != nullptr ? &options.security->tls : nullptr, options.own_host) {
   process_metrics();  // Notes the time of the start.
   for (uint8_t i = 0; i < options.self.loops; ++i) {
-    loops_.push_back(std::make_unique<Loop>(LoopOptions{options.cluster, options.self, i, options.make_actor,
-                                                        options.on_loop_end, options.security},
-                                            std::move(disks[i]), dialer_));
+    loops_.push_back(
+        std::make_unique<Loop>(LoopOptions{options.cluster, options.self, i, options.make_actor,
+                                           options.on_loop_end, options.security, i == 0 ? &seeds_ : nullptr},
+                               std::move(disks[i]), dialer_));
   }
   acceptor_.emplace(
       AcceptorOptions{.cluster = options.cluster,
                       .self = options.self,
-                      .seeds = std::move(options.seeds),
+                      .seeds = &seeds_,
                       .security = options.security,
                       .on_peer =
                           [this](PeerArrival peer) {

@@ -11,7 +11,7 @@ namespace metalog {
 struct ServerOptions {
   ClusterId cluster{};
   Member self;
-  std::vector<Member> seeds;            // Told to engines that join through this node.
+  std::vector<Member> seeds;            // See Seeds.
   std::string dir;                      // Each loop's folder goes in here. Empty for a role with no disk.
   std::optional<std::string> own_host;  // See Dialer.
   const Security* security = nullptr;   // Must outlive the server. Null: no TLS and no tokens.
@@ -41,6 +41,7 @@ class Server {
  private:
   Loop& least_loaded();
 
+  Seeds seeds_;
   Dialer dialer_;
   std::vector<std::unique_ptr<Loop>> loops_;
   size_t next_loop_ = 0;

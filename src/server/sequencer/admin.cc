@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kMaxWaiting = 1024;
 constexpr size_t kMaxMembers = 4096;
-constexpr size_t kMaxSequencers = 7;
 
 std::optional<std::string> flaw_of(const Member& member) {
   constexpr size_t kMaxTextBytes = 255;

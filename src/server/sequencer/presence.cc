@@ -34,6 +34,7 @@ void SequencerPresence::poll() {
   const Member* self = state.member_at(env_.self);
   if (self == nullptr) return;
   poll_at_ = clock_.now() + kProbeInterval;
+  env_.advertise(state.members());
   std::erase_if(heard_at_,
                 [&](const auto& item) { return std::ranges::count(raft_.sequencers(), item.first) == 0; });
   for (const Address sequencer : raft_.sequencers()) {

@@ -11,6 +11,8 @@
 
 namespace metalog {
 
+inline constexpr size_t kMaxSequencers = 7;
+
 struct SequencerOptions {
   // These four found the cluster. From then on the metalog has them.
   std::vector<Member> members;

@@ -47,8 +47,14 @@ std::optional<std::string> Anchor::objection(const State& state, bool current) c
                 saved_.tail, ": most of their disks must be old copies");
   }
   // A restored metalog may have grown past that tail, with other records under the same epochs and offsets.
-  if (saved_.incarnation == IncarnationId{} || state.incarnations().reaches(saved_.incarnation, saved_.index))
+  if (saved_.incarnation == IncarnationId{} ||
+      state.incarnations().continues(saved_.incarnation, saved_.index, saved_.tail))
     return std::nullopt;
+  if (saved_.index < state.incarnations().kept.front().first) {
+    return "the cluster has served through so many starts of all its sequencers since this disk was last "
+           "used that it can't tell whether it was restored meanwhile: once `metalog status` shows that "
+           "every shard serves, move this folder aside and start the node again";
+  }
   return "the sequencers' metalog was restored from a copy that is older than this disk, which may have the "
          "only copy of later records. To keep those, put back the sequencers' newest folders. To go on from "
          "the "

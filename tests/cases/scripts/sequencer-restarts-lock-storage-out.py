@@ -1,4 +1,4 @@
-"""While the storage nodes are down, the cluster's one sequencer is killed and started 1,030 times. No disk
+"""While the storage nodes are down, the cluster's sequencers are killed and started 1,030 times. No disk
 is touched, and nothing is restored. The storage nodes must come back, and the acknowledged record must be
 read. `--control` makes it 1,000 times.
 """
@@ -17,15 +17,17 @@ from kit.local import Restartable
 starts, folder, c = 1000 if CONTROL else 1030, tempfile.mkdtemp(prefix="core-"), None
 
 
-def start_sequencer_and_kill_it():
-    with subprocess.Popen(
-        [BIN, "node", "--config", folder + "/cluster.toml", "--name", "sequencer0"],
-        stderr=subprocess.PIPE,
-        text=True,
-    ) as node:
-        admitted = any("admitted as a voter" in line for line in node.stderr)
+def start_sequencers_and_kill_them():
+    command = [BIN, "node", "--config", folder + "/cluster.toml", "--name"]
+    nodes = [
+        subprocess.Popen([*command, name], stderr=subprocess.PIPE, text=True) for name in c.nodes("sequencer")
+    ]
+    admitted = any("admitted as a voter" in line for line in nodes[0].stderr)
+    for node in nodes:
         node.kill()
-    assert admitted, "the sequencer didn't start"
+    for node in nodes:
+        node.communicate()
+    assert admitted, "the sequencers didn't start"
 
 
 def main():
@@ -33,8 +35,6 @@ def main():
     try:
         c = Restartable(
             folder,
-            "--sequencers",
-            1,
             "--engines",
             1,
             "--shards",
@@ -50,7 +50,7 @@ def main():
         time.sleep(2)
         c.kill(*c.nodes())
         for _ in range(starts):
-            start_sequencer_and_kill_it()
+            start_sequencers_and_kill_them()
         for name in c.nodes():
             c.start(name)
     except Exception as error:

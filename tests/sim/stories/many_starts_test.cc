@@ -1,0 +1,38 @@
+// The sequencers start more often than the metalog keeps incarnations.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+class ManyStarts : public Story {
+ protected:
+  void restart_sequencers(size_t times) {
+    for (size_t i = 0; i < times; ++i) {
+      for (const Node* node : cluster.nodes(Role::kSequencer)) node->restart();
+      ASSERT_TRUE(cluster.world().run_until([&] { return cluster.leader() != nullptr; }));
+    }
+  }
+
+  void expect_to_outlive_them() {
+    cluster.run_for(2s);
+    for (const Node* node : cluster.nodes(Role::kStorage)) node->crash();
+    restart_sequencers(3 * Incarnations::kMaxKept);
+    for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+    EXPECT_EQ(engine(0).read(tag).records.size(), 1U);
+    EXPECT_LE(cluster.state().incarnations().kept.size(), 2 * Incarnations::kMaxKept);
+  }
+};
+
+TEST_F(ManyStarts, LockNoStorageNodeOut) {
+  append(tag, "first");
+  expect_to_outlive_them();
+}
+
+TEST_F(ManyStarts, LockNoneOutThatLastSawAnIdleIncarnation) {
+  append(tag, "first");
+  restart_sequencers(3);
+  expect_to_outlive_them();
+}
+
+}  // namespace
+}  // namespace metalog::sim
