@@ -100,6 +100,28 @@ TEST_F(Forgeries, ARealParentIsToldThoughItsChildsStartIsTrimmed) {
   EXPECT_EQ(history("billing/1").back().id, "workflow/child/k");
 }
 
+TEST_F(Forgeries, ACensusFindsTheRealParentOfAChildThatHasMadeACheckpoint) {
+  // Which of the two the census meets first depends on their names.
+  for (int i = 0; i < 8; ++i) {
+    start(text("ship/parent", i), {.signals = 1});
+    await_acknowledgements();
+    start_child(text("ship/child", i), text("ship/parent", i), {.signals = 1});
+    await_acknowledgements();
+    append({.tag = text("ship/child", i), .data = round_with_parent(text("ship/parent", i), "workflow/child/k"), .id = "checkpoint"});
+  }
+  trim_all();
+  boot_all();
+  ASSERT_TRUE(await_waiting(16));
+  // Their tables must keep what the census has found.
+  cluster.run_for(5s);
+  restart_all();
+  for (int i = 0; i < 8; ++i) erase(text("ship/child", i));
+  cluster.run_for(5s);
+  for (int i = 0; i < 8; ++i) {
+    EXPECT_THAT(history(text("ship/parent", i)), testing::Contains(testing::Field(&client::Record::id, testing::StartsWith("workflow/lost/"))));
+  }
+}
+
 TEST_F(Forgeries, ACensusDoesNotBelieveAParentThatOnlyTheChildNames) {
   append({.tag = "ship/1",
           .data = round_with_parent("billing/1", "workflow/child/k"),

@@ -46,9 +46,11 @@ void Partition::load() {
 // A census reads every held tag, which may take long, so the notes are served meanwhile. If one has ended a
 // workflow that the census then adds, that costs a call too many.
 void Partition::take_census() {
-  const auto on_live = [this](Bytes id, uint64_t started, Bytes parent) {
+  const auto on_live = [this, missed_upto = position()](Bytes id, uint64_t round, Bytes parent) {
+    // A later start is a note, which knows best. The census may only have a checkpoint's number for an earlier.
     const auto known = table().find(id);
-    if (known && table().at(*known).started > started) return;
+    if (known && table().at(*known).started > missed_upto) return;
+    const uint64_t started = std::min(round, missed_upto);
     const bool is_new = !known || table().at(*known).phase == Phase::kLost;
     // Only its parent's check may know its parent.
     const std::string its_parent(parent.empty() && !is_new ? parent_among(table().parents(*known)) : parent);
