@@ -107,7 +107,9 @@ TEST_F(Forgeries, ACensusFindsTheRealParentOfAChildThatHasMadeACheckpoint) {
     await_acknowledgements();
     start_child(text("ship/child", i), text("ship/parent", i), {.signals = 1});
     await_acknowledgements();
-    append({.tag = text("ship/child", i), .data = round_with_parent(text("ship/parent", i), "workflow/child/k"), .id = "checkpoint"});
+    append({.tag = text("ship/child", i),
+            .data = round_with_parent(text("ship/parent", i), "workflow/child/k"),
+            .id = "checkpoint"});
   }
   trim_all();
   boot_all();
@@ -118,7 +120,9 @@ TEST_F(Forgeries, ACensusFindsTheRealParentOfAChildThatHasMadeACheckpoint) {
   for (int i = 0; i < 8; ++i) erase(text("ship/child", i));
   cluster.run_for(5s);
   for (int i = 0; i < 8; ++i) {
-    EXPECT_THAT(history(text("ship/parent", i)), testing::Contains(testing::Field(&client::Record::id, testing::StartsWith("workflow/lost/"))));
+    EXPECT_THAT(
+        history(text("ship/parent", i)),
+        testing::Contains(testing::Field(&client::Record::id, testing::StartsWith("workflow/lost/"))));
   }
 }
 

@@ -10,10 +10,11 @@ import sys
 import unittest
 
 import metalog
+import metalog.workflow
 from secure_cluster import SecureCluster
 from secure_cluster import metalog as command
 from test_conformance import HERE
-from watching import eventually, metrics
+from watching import PATIENCE_S, eventually, metrics
 
 KINDS = ["wsgi", "node"]
 
@@ -21,7 +22,12 @@ KINDS = ["wsgi", "node"]
 class FunctionKeys(unittest.TestCase):
     def begin(self):
         self.listeners = {it: self.enterContext(socket.create_server(("127.0.0.1", 0))) for it in KINDS}
-        self.cluster = SecureCluster("--engines", "1", "--shards", "1")
+        # This prefix is longer than any that the handlers know.
+        functions = [
+            f"--function={kind}/ship/own/=http://127.0.0.1:{it.getsockname()[1]}/"
+            for kind, it in self.listeners.items()
+        ]
+        self.cluster = SecureCluster("--engines", "1", "--shards", "1", *functions)
         self.addCleanup(self.cluster.close)
         [self.engine] = self.cluster.nodes("engine")
 
@@ -44,7 +50,7 @@ class FunctionKeys(unittest.TestCase):
         """It is 410 if the call is believed, since the workflow has no history."""
         call = {"id": f"{kind}/ship/acme/1", "prefix": prefix, "time": 0, "timeout_ms": 60_000} | fields
         body = json.dumps(call).encode()
-        server = http.client.HTTPConnection(*self.listeners[kind].getsockname())
+        server = http.client.HTTPConnection(*self.listeners[kind].getsockname(), timeout=PATIENCE_S)
         self.addCleanup(server.close)
         server.request(
             "POST", "/", body, {"Metalog-Signature": "v1=" + hmac.digest(key, body, "sha256").hex()}
@@ -67,3 +73,17 @@ class FunctionKeys(unittest.TestCase):
         eventually(
             "all refuse it", lambda: all(self.status_of(it, keys[it], f"{it}/") == 401 for it in KINDS)
         )
+
+    def test_only_the_cluster_calls_for_a_part_of_a_functions_prefix(self):
+        self.begin()
+        self.serve()
+        for kind in KINDS:
+            prefix = f"{kind}/ship/acme/"
+            key = self.key_for(prefix)
+            for fields in {}, {"voucher": ""}, {"voucher": key.hex()}, {"voucher": ["\ud83c"]}:
+                self.assertEqual(self.status_of(kind, key, prefix, **fields), 401, fields)
+        with metalog.Client(self.engine["address"], token=self.cluster.token("--all"), timeout=60) as client:
+            for kind in KINDS:
+                id = f"{kind}/ship/own/1"
+                metalog.workflow.start(client, id, 10)
+                eventually("it has run", lambda id=id: metalog.workflow.show(client, id).state == "waiting")

@@ -47,7 +47,8 @@ void Partition::load() {
 // workflow that the census then adds, that costs a call too many.
 void Partition::take_census() {
   const auto on_live = [this, missed_upto = position()](Bytes id, uint64_t round, Bytes parent) {
-    // A later start is a note, which knows best. The census may only have a checkpoint's number for an earlier.
+    // A later start is a note, which knows best. The census may only have a checkpoint's number for an
+    // earlier.
     const auto known = table().find(id);
     if (known && table().at(*known).started > missed_upto) return;
     const uint64_t started = std::min(round, missed_upto);

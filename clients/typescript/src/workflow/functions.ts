@@ -32,6 +32,7 @@ interface Call {
   prefix: string;
   time: number;
   timeout_ms: number;
+  voucher?: unknown;
   overlap_ms?: number;
 }
 
@@ -61,11 +62,13 @@ export class Functions {
     const call = callOf(body);
     if (!call) return answerOf(400, "the body is not a Metalog cluster's call");
     const { id, prefix } = call;
-    const workflow = this.#workflows.find(([start]) => id.startsWith(start))?.[1];
+    const [start = "", workflow] = this.#workflows.find(([each]) => id.startsWith(each)) ?? [];
     if (!workflow) return answerOf(404, `no function here has a prefix of ${id}`);
+    // A token for a part of this function's prefix can get that part's key, but not the cluster's voucher.
+    const voucher = prefix.length > start.length ? String(call.voucher) : undefined;
     const client = current(this.#client);
     try {
-      if (!(await this.#isSigned(client, prefix, signature, body))) {
+      if (!(await this.#isSigned(client, prefix, voucher, signature, body))) {
         return answerOf(401, "the signature is not that of the cluster which this function's client uses");
       }
       const dispatch = new Dispatch(call.time, call.timeout_ms, call.overlap_ms);
@@ -84,14 +87,22 @@ export class Functions {
   }
 
   /** The cluster's secret may have changed. Wrong signatures must not make a flood of requests. */
-  async #isSigned(client: Client, prefix: string, signature: string, body: Uint8Array): Promise<boolean> {
-    const cached = this.#keys.get(prefix) ?? { fetchedAt: -Infinity, keys: [] };
+  async #isSigned(
+    client: Client,
+    prefix: string,
+    voucher: string | undefined,
+    signature: string,
+    body: Uint8Array,
+  ): Promise<boolean> {
+    if (voucher !== undefined && !/^[0-9a-f]{64}$/.test(voucher)) return false;
+    const name = `${voucher ?? ""}:${prefix}`;
+    const cached = this.#keys.get(name) ?? { fetchedAt: -Infinity, keys: [] };
     const ageMs = performance.now() - cached.fetchedAt;
     if (ageMs < KEY_LIFE_MS && isSignedBy(cached.keys, signature, body)) return true;
     if (ageMs < KEY_REFRESH_MS) return false;
-    const keys = await client.functionKeys(prefix);
+    const keys = await client.functionKeys(prefix, { voucher });
     if (this.#keys.size >= MAX_CACHED_PREFIXES) this.#keys.clear();
-    this.#keys.set(prefix, { fetchedAt: performance.now(), keys });
+    this.#keys.set(name, { fetchedAt: performance.now(), keys });
     return isSignedBy(keys, signature, body);
   }
 }

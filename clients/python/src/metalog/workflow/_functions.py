@@ -2,6 +2,7 @@
 
 import hmac
 import math
+import re
 import time
 import traceback
 from collections.abc import Mapping
@@ -43,7 +44,8 @@ class Functions:
                 raise TypeError(f"each prefix needs a function, and {prefix!r} has {workflow!r}")
         self._io = io
         self._workflows = sorted(workflows.items(), key=lambda it: -len(it[0]))
-        self._keys: dict[str, tuple[float, list[bytes]]] = {}  # With when they were fetched.
+        # By prefix and voucher, with when they were fetched.
+        self._keys: dict[tuple[str, str], tuple[float, list[bytes]]] = {}
 
     async def answer(self, method: str, signature: bytes, body: bytes) -> Answer:
         if method != "POST":
@@ -57,14 +59,17 @@ class Functions:
                 "time": int(log_time),
                 "timeout_ms": int(timeout_ms),
             } if id.startswith(prefix) and _is_tag(id):
-                workflow = next((fn for start, fn in self._workflows if id.startswith(start)), None)
+                start, workflow = next((it for it in self._workflows if id.startswith(it[0])), ("", None))
             case _:
                 return Answer(400, "the body is not a Metalog cluster's call")
         if not workflow:
             return Answer(404, f"no function here has a prefix of {id}")
+        # A token for a part of this function's prefix can get that part's key, but not the cluster's voucher.
+        voucher = str(call.get("voucher")) if len(prefix) > len(start) else None
         io = self._io.renewed()
         try:
-            if not await self._is_signed(io, prefix, signature, body):
+            is_sound = voucher is None or re.fullmatch("[0-9a-f]{64}", voucher)
+            if not is_sound or not await self._is_signed(io, prefix, voucher or "", signature, body):
                 return Answer(
                     401, "the signature is not that of the cluster which this function's client uses"
                 )
@@ -75,18 +80,18 @@ class Functions:
             log.exception("a run of %r failed", id)
             return Answer(500, _describe(error))
 
-    async def _is_signed(self, io: Io, prefix: str, signature: bytes, body: bytes) -> bool:
+    async def _is_signed(self, io: Io, prefix: str, voucher: str, signature: bytes, body: bytes) -> bool:
         """The cluster's secret may have changed. Wrong signatures must not make a flood of requests."""
-        fetched_at, keys = self._keys.get(prefix, (-math.inf, []))
+        fetched_at, keys = self._keys.get((prefix, voucher), (-math.inf, []))
         age = time.monotonic() - fetched_at
         if age < _KEY_LIFE_SECONDS and _is_signed_by(keys, signature, body):
             return True
         if age < _KEY_REFRESH_SECONDS:
             return False
-        keys = await io.call(request.function_keys(prefix))
+        keys = await io.call(request.function_keys(prefix, voucher))
         if len(self._keys) >= _MAX_CACHED_PREFIXES:
             self._keys.clear()
-        self._keys[prefix] = time.monotonic(), keys
+        self._keys[prefix, voucher] = time.monotonic(), keys
         return _is_signed_by(keys, signature, body)
 
     async def _run(self, io: Io, id: str, workflow: Workflow, dispatch: Dispatch) -> Answer:
