@@ -4,7 +4,6 @@ import json
 import lzma
 import time
 
-import metalog
 from drawn_workflows import signals_for
 from metalog import workflow
 from test_conformance import HERE
@@ -15,12 +14,24 @@ class Released:
     """Each release has a cluster of its own, since their workflows have the same IDs."""
 
     def restore(self, run):
-        """A timer has an absolute time, which moves with its record."""
+        """A timer has an absolute time, which moves with its record. From format 3 on, the code is checked
+        against the records after a timer's end, so an alarm marks where the log's time had passed that."""
+        dues = {}
         for tag, id, recorded_at, data in run["records"]:
-            if id.startswith(("sleep/", "deadline/")):
-                timer = json.loads(data)
+            ended = [seq for seq, due in dues.items() if due < recorded_at]
+            if id.startswith("alarm/") and dues and not ended:
+                ended = [min(dues, key=dues.get)]
+            for seq in ended:
+                del dues[seq]
+                self.client.append(run["id"], "{}", id=f"alarm/{seq}")
+            timer = json.loads(data) if id.startswith(("sleep/", "deadline/")) else {}
+            if timer:
                 data = json.dumps(timer | {"value": timer["value"] - recorded_at + time.time() * 1000 // 1})
-            self.client.call(metalog.request.append(tag, data, id=id, also=[run["id"]] * (tag != run["id"])))
+            if ended and id.startswith("alarm/"):
+                continue
+            seq = self.client.append(tag, data, id=id, also=[run["id"]] * (tag != run["id"])).seq
+            if "in_step" in timer:
+                dues[seq] = recorded_at + timer["ms"]
 
     def finish(self, kinds, program, runs):
         for run in runs:
@@ -54,3 +65,7 @@ class Format1(Released, WithDrivers):
 
 class Format2(Released, WithDrivers):
     release = "0.3.0"
+
+
+class Format3(Released, WithDrivers):
+    release = "0.3.0-a4a6fed"

@@ -68,6 +68,16 @@ class Replays(Stories):
             self.call(id, "labels", code=1)
             self.assert_ends(id)
 
+    @story()
+    def test_a_patch_doesnt_part_the_untaken_signals_from_the_result(self, id):
+        self.signal(id, "stray")
+        workflow.start(self.client, id)
+        answer, gate = self.stalled(id, "patched_last", "untaken")
+        gate.open()
+        answer()
+        ends = [it for it in self.client.records(prefix=id, batches=True) if it.id == "untaken"]
+        self.assertEqual([it.batch_continues for it in ends], [True])
+
     @story("asyncio")
     def test_a_long_turn_is_replayed(self, prefix):
         for how in ("gather", "yield"):

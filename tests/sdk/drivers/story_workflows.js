@@ -214,3 +214,7 @@ export async function till(context, every, { book }) {
   }
   return new workflow.Checkpoint(every);
 }
+
+export async function patched_last(context) {
+  return context.patched("last");
+}

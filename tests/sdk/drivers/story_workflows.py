@@ -282,3 +282,7 @@ async def till(desk, every):
         await desk.signal(deposit["from"], f"booked {deposit['parcel']}")
         await desk.book(f"deposit {deposit['parcel']}")
     return workflow.Checkpoint(every)
+
+
+async def patched_last(desk, _):
+    return bool(await desk.patched("last"))

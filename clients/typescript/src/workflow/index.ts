@@ -8,6 +8,7 @@ import type { Checkpoint } from "./checkpoints.js";
 import type { Context } from "./context.js";
 import { CANCEL, type Entry, FORMAT, SIGNAL_PREFIX } from "./entries.js";
 import { valueOf } from "./errors.js";
+import { Reader } from "./reader.js";
 import { Recorder } from "./recorder.js";
 import { checkEvent } from "./replay.js";
 import { openOrBegin, runRounds } from "./rounds.js";
@@ -79,12 +80,12 @@ export function result<T = unknown>(
   { timeoutMs = Infinity } = {},
 ): Promise<T> {
   return withCurrent(client, async (client) => {
-    const [recorder, deadline] = [new Recorder(client, workflow), performance.now() + timeoutMs];
+    const [reader, deadline] = [new Reader(client, workflow), performance.now() + timeoutMs];
     for (let lastTry = false; !lastTry;) {
       lastTry = performance.now() >= deadline;
-      const waiting = recorder.awaitResult(deadline - performance.now());
+      const waiting = reader.awaitResult(deadline - performance.now());
       const entry = await (lastTry ? waiting : unlessOutage(waiting));
-      if (entry) return valueOf(recorder.history.content(entry)) as T;
+      if (entry) return valueOf(reader.history.content(entry)) as T;
     }
     throw Object.assign(new Error(`${workflow} didn't finish within ${timeoutMs} ms`), {
       name: "TimeoutError",
@@ -96,9 +97,9 @@ export function result<T = unknown>(
 export function cancel(client: Client, workflow: string, reason = ""): Promise<boolean> {
   return withCurrent(client, async (client) => {
     if (typeof reason !== "string") throw new TypeError("the reason must be a string");
-    const recorder = new Recorder(client, workflow);
-    if (!(await recorder.openIfKept()) || recorder.history.get("result")) return false;
-    if (recorder.history.start.was_cancelled) return true;
+    const reader = new Reader(client, workflow);
+    if (!(await reader.openIfKept()) || reader.history.get("result")) return false;
+    if (reader.history.start.was_cancelled) return true;
     try {
       return await appendNote(
         client,

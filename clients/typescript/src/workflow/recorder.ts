@@ -1,13 +1,11 @@
-// Moves a workflow's records between the log and its History.
+// Appends a run's records to its history.
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
-import { FOLLOW_WAIT_MS, unlessOutage } from "../paging.js";
 import { drawId } from "../request.js";
-import type { Appended, Page } from "../values.js";
+import type { Appended } from "../values.js";
 import { Beliefs } from "./beliefs.js";
-import { findCheckpoint } from "./checkpoints.js";
 import type { Dispatch } from "./dispatch.js";
 import {
   type Entry,
@@ -23,7 +21,8 @@ import {
 } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import { History } from "./history.js";
-import { type Content, encode, mayHaveLargeNumber } from "./values.js";
+import { Reader } from "./reader.js";
+import { type Content, encode } from "./values.js";
 
 /** With the largest record on top, a batch stays within the log's limits. */
 const BATCH_BYTES = 512 << 10;
@@ -44,8 +43,7 @@ function taken(tag: string, batch: Queued[]): HistoryMismatch {
 }
 
 /** `put` queues a record, and `flush` appends what is queued. Call `flush` from one place at a time. */
-export class Recorder {
-  history: History;
+export class Recorder extends Reader {
   beliefs = new Beliefs();
   /**
    * A trim point from before the last read. An append that has no condition on the history carries it, so
@@ -59,16 +57,14 @@ export class Recorder {
   #oneByOne: Set<string> | undefined;
   /** In a row. */
   #conflicts = 0;
-  #readUpto = 0n;
-  #lastRead = 0n;
 
   constructor(
-    readonly client: Client,
+    client: Client,
     tag: string,
     hold = true,
     readonly dispatch?: Dispatch,
   ) {
-    this.history = new History(tag);
+    super(client, tag);
     this.#hold = hold;
   }
 
@@ -125,59 +121,17 @@ export class Recorder {
     return this.#extend([this.#recordOf(id, content)]);
   }
 
-  /**
-   * False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a search, so
-   * it is gone only if it stood still meanwhile.
-   */
-  async openIfKept(): Promise<boolean> {
-    for (let last: bigint | undefined; ;) {
-      try {
-        await this.open();
-        return (this.history.get("input") ?? this.history.get("result")) !== undefined;
-      } catch (error) {
-        if (!hasCode(error, "trimmed")) throw error;
-        const before = last;
-        last = await this.#lastRecord();
-        if (last === before) return false;
-      }
-    }
-  }
-
-  /** Reads the newest round. */
-  async open(): Promise<void> {
-    for (;;) {
-      try {
-        await this.catchUp();
-      } catch (error) {
-        await this.skipPast(error);
-        continue;
-      }
-      if (!this.history.get("checkpoint")) return;
-      await this.skipPast(forgotten(this.history.tag));
-    }
-  }
-
-  /** Throws the error, unless it is `trimmed` and there is a later round to go on with. */
-  async skipPast(error: unknown): Promise<void> {
-    if (!hasCode(error, "trimmed")) throw error;
-    const history = new History(this.history.tag, await findCheckpoint(this.client, this.history.tag));
-    if (history.round <= this.history.round) throw error;
-    this.beliefs = new Beliefs();
-    this.#beginWith(history);
-  }
-
   /** Reads the round afresh, for another replay. */
   async reopen(): Promise<void> {
     const { history, beliefs } = this;
-    this.#beginWith(new History(history.tag));
+    this.beginWith(new History(history.tag));
     await this.open();
     if (this.history.round === history.round) this.beliefs = beliefs;
   }
 
-  #beginWith(history: History): void {
-    this.history = history;
-    this.#readUpto = history.first > 0n ? history.first - 1n : 0n;
-    this.#lastRead = 0n;
+  protected override beginWith(history: History): void {
+    super.beginWith(history);
+    this.beliefs = new Beliefs();
     this.#queued.clear();
     this.#riders = [];
   }
@@ -213,7 +167,7 @@ export class Recorder {
       seq: appended.seq + BigInt(index),
       time: history.time,
     }));
-    for (const entry of entries) this.#add(entry);
+    for (const entry of entries) this.add(entry);
     this.#beginRound(entries.at(-1) as Entry);
   }
 
@@ -262,43 +216,6 @@ export class Recorder {
     return false;
   }
 
-  /**
-   * A tag that was trimmed and forgotten would seem to have nothing new, or only what came later. So this
-   * reads the last known record again.
-   */
-  async catchUp(signal?: AbortSignal): Promise<void> {
-    let known = this.#lastRead;
-    const after = known ? known - 1n : this.#readUpto;
-    for await (const page of this.client.pages(this.history.tag, { after, signal })) {
-      if (known && page.records[0]?.seq !== known) throw forgotten(this.history.tag);
-      known = 0n;
-      this.#addPage(page);
-      if (this.history.get("checkpoint")) return;
-    }
-  }
-
-  /** Waits up to `ms` for more records. An outage only makes it resolve without any. */
-  async follow(ms: number, signal?: AbortSignal): Promise<void> {
-    const waitMs = Math.min(Math.max(ms, 0), FOLLOW_WAIT_MS);
-    // On a slow link a large page would outlast a plain read's timeout, again and again.
-    const first = this.client.read(this.history.tag, { after: this.#readUpto, limit: 1, waitMs, signal });
-    await unlessOutage(first.then(() => this.catchUp(signal)));
-  }
-
-  /** Waits up to `ms`. It reads the history only to learn of checkpoints, or that it is gone. */
-  async awaitResult(ms: number): Promise<Entry | undefined> {
-    const options = { after: this.history.last, waitMs: Math.min(Math.max(ms, 0), FOLLOW_WAIT_MS) };
-    try {
-      const record = await this.client.byId(this.history.tag, "result", options);
-      // What a large number means depends on the input's format.
-      if (record && !mayHaveLargeNumber(record.data.toString())) return record;
-    } catch (error) {
-      if (!hasCode(error, "trimmed")) throw error;
-    }
-    await this.open();
-    return this.history.get("result");
-  }
-
   async flush(): Promise<void> {
     while (this.hasQueued()) await this.flushSome();
   }
@@ -343,7 +260,7 @@ export class Recorder {
       const appended = await this.#append(tag, batch, { ifLast: last });
       if (!appended.duplicate && !needsTimes) {
         let { seq } = appended;
-        for (const { id, data } of batch) this.#add({ seq: seq++, tag, id, time: history.time, data });
+        for (const { id, data } of batch) this.add({ seq: seq++, tag, id, time: history.time, data });
         this.#conflicts = 0;
         return;
       }
@@ -458,17 +375,8 @@ export class Recorder {
     if (!hasCode(error, "conflict") && !hasCode(error, "id_reused")) throw error;
   }
 
-  #addPage(page: Page): void {
-    for (const record of page.records) {
-      if (this.history.get("checkpoint")) return; // What follows is the next round's.
-      const { seq, tag, time, data, also } = record;
-      if (seq > this.#readUpto) this.#add({ seq, tag, id: this.history.localId(record), time, data, also });
-    }
-    if (page.next > this.#readUpto) this.#readUpto = page.next;
-  }
-
-  #add(entry: Entry): void {
-    if (entry.seq <= this.#readUpto) return;
+  protected override add(entry: Entry): Entry {
+    if (entry.seq <= this.readUpto) return entry; // A read has overtaken its append's answer.
     if (entry.id === TOMBSTONE_ID) {
       // It is a twin's signal, whose receiver has been erased. A replay would match them alike.
       const signal = [...this.#queued.values()].find(
@@ -476,19 +384,10 @@ export class Recorder {
       );
       if (signal) entry = { ...entry, id: signal.id };
     }
-    const added = this.history.add(entry);
-    this.#readUpto = this.#lastRead = entry.seq;
+    const added = super.add(entry);
     this.#queued.delete(this.history.slotOf(entry.tag, entry.id));
     if (added !== entry) this.#queued.delete(this.history.slotOf(added.tag, added.id));
     if (this.#riders.length > 0) this.#riders = this.#riders.filter(({ id }) => !this.history.get(id));
-  }
-
-  async #lastRecord(): Promise<bigint> {
-    try {
-      return (await this.client.latest(this.history.tag))?.seq ?? 0n;
-    } catch (error) {
-      if (hasCode(error, "trimmed")) return 0n;
-      throw error;
-    }
+    return added;
   }
 }

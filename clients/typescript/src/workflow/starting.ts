@@ -4,7 +4,7 @@ import { hasCode, MetalogError } from "../errors.js";
 import type { Entry } from "../values.js";
 import { FORMAT, START } from "./entries.js";
 import type { Parent } from "./history.js";
-import { Recorder } from "./recorder.js";
+import { Reader } from "./reader.js";
 import { encode } from "./values.js";
 
 /** The nonce tells a repeat of this start from another's. */
@@ -61,8 +61,8 @@ async function adopt(client: Client, workflow: string): Promise<void> {
     // A checkpoint says what a trim has taken.
     if (!hasCode(error, "trimmed")) throw error;
   }
-  for (const recorder = new Recorder(client, workflow); await recorder.openIfKept();) {
-    const { history } = recorder;
+  for (const reader = new Reader(client, workflow); await reader.openIfKept();) {
+    const { history } = reader;
     if (history.get(START) ?? history.start.started ?? history.get("result")) return;
     try {
       return void (await client.append(workflow, "{}", { id: START, ifLast: history.last, hold: true }));

@@ -5,7 +5,7 @@ import { type Entry, FAILURE_PREFIX, fieldsOf, isNote, type JsonSeq, SUSPEND_PRE
 import { Cancelled, HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import type { Listing, UntakenSignal } from "./inbox.js";
-import { Recorder } from "./recorder.js";
+import { Reader } from "./reader.js";
 import { mayHaveInput } from "./starting.js";
 import { current, replaceIfRestored, withCurrent } from "./successors.js";
 
@@ -33,9 +33,9 @@ export interface Status {
 /** Undefined if the workflow hasn't begun. */
 export function show(client: Client, workflow: string): Promise<Status | undefined> {
   return withCurrent(client, async (client) => {
-    const recorder = new Recorder(client, workflow);
-    await recorder.open();
-    return recorder.history.get("input") && fold(recorder.history);
+    const reader = new Reader(client, workflow);
+    await reader.open();
+    return reader.history.get("input") && fold(reader.history);
   });
 }
 

@@ -18,6 +18,7 @@ from ._checkpoints import Checkpoint
 from ._entries import CANCEL, FORMAT, SIGNAL_PREFIX
 from ._errors import value_of
 from ._io import AsyncIo, BlockingIo, Io, complete
+from ._reader import Reader
 from ._recorder import Recorder
 from ._replay import check_event
 from ._rounds import Workflow, open_or_begin, run_rounds
@@ -134,10 +135,10 @@ async def _start(io: Io, id: str, input: Any) -> bool:
 async def _cancel(io: Io, workflow: str, reason: str) -> bool:
     if not isinstance(reason, str):
         raise TypeError(f"the reason must be a string, not {reason!r}")
-    recorder = Recorder(io, workflow)
-    if not await recorder.open_if_kept() or recorder.history.get("result"):
+    reader = Reader(io, workflow)
+    if not await reader.open_if_kept() or reader.history.get("result"):
         return False
-    if recorder.history.start.get("was_cancelled"):
+    if reader.history.start.get("was_cancelled"):
         return True
     data = encode({"workflow_format": FORMAT} | ({"reason": reason} if reason else {}))
     try:
@@ -172,11 +173,11 @@ async def _append_note(io: Io, workflow: str, id: str, data: bytes) -> bool:
 
 
 async def _result(io: Io, workflow: str, timeout: float) -> Any:
-    recorder, deadline = Recorder(io, workflow), time.monotonic() + timeout
+    reader, deadline = Reader(io, workflow), time.monotonic() + timeout
     while True:
         last_try = time.monotonic() >= deadline
         try:
-            if result := await recorder.await_result(deadline - time.monotonic()):
+            if result := await reader.await_result(deadline - time.monotonic()):
                 return value_of(result.content())
         except MetalogError as error:
             if last_try or not error.retry:

@@ -8,7 +8,7 @@ from itertools import chain
 from ..errors import MetalogError
 from ._entries import START, key_of, log
 from ._errors import HistoryMismatch
-from ._recorder import Recorder
+from ._reader import Reader
 from ._values import Content
 
 CHILD_PREFIX = "workflow/child/"
@@ -16,26 +16,26 @@ CHILD_PREFIX = "workflow/child/"
 _SEARCHED_ROUNDS = 1 << 18
 
 
-async def parent_of(recorder: Recorder) -> Content | None:
+async def parent_of(reader: Reader) -> Content | None:
     """The `id` of the workflow that awaits this one, and the ID of the `note` that it wants."""
-    history = recorder.history
+    history = reader.history
     if not (parent := history.start.get("parent")):
         return None
     is_sound = isinstance(parent, dict) and all(isinstance(parent.get(it), str) for it in ("id", "note"))
-    if is_sound and parent["note"].startswith(CHILD_PREFIX) and await _has_started(recorder, parent):
+    if is_sound and parent["note"].startswith(CHILD_PREFIX) and await _has_started(reader, parent):
         return dict(parent)
     log.warning("%r names a parent that doesn't await it", history.tag)
     return None
 
 
-async def _has_started(recorder: Recorder, parent: Content) -> bool:
+async def _has_started(reader: Reader, parent: Content) -> bool:
     """Only a client that may append to the parent can have given the start that tag."""
-    child = recorder.history.tag
-    if not recorder.history.round:
-        start = recorder.history.get(START)
+    child = reader.history.tag
+    if not reader.history.round:
+        start = reader.history.get(START)
         return start is not None and parent["id"] in start.also
     # A checkpoint has released the start, but the parent keeps it for as long as it waits.
-    parents = Recorder(recorder.io, parent["id"])
+    parents = Reader(reader.io, parent["id"])
     try:
         start = parents.history.get(START, child) if await parents.open_if_kept() else None
         return start is not None and start.text("nonce") == parent["note"].removeprefix(CHILD_PREFIX)

@@ -1,15 +1,12 @@
-"""Moves a workflow's records between the log and its History."""
+"""Appends a run's records to its history."""
 
-import contextlib
 import os
 from itertools import islice
 
 from .. import request, values
-from .._cursor import FOLLOW_WAIT_SECONDS, OUTAGE_PAUSE_SECONDS, Cursor
 from ..errors import Conflict, IdReused, MetalogError, Trimmed
-from ..values import Appended, Hold, Page
+from ..values import Appended, Hold
 from ._beliefs import Beliefs
-from ._checkpoints import find_checkpoint
 from ._dispatch import Dispatch
 from ._entries import (
     NEWEST_FORMAT,
@@ -25,6 +22,7 @@ from ._entries import (
 from ._errors import HistoryMismatch
 from ._history import History
 from ._io import Io
+from ._reader import Reader
 from ._values import Content, encode
 
 # With the largest record on top, and their names, a batch stays within the log's limit.
@@ -35,24 +33,21 @@ _CONFLICTS_UNDER_A_PATCH = 8
 _DATE_PAUSE_SECONDS = 0.2  # A client's date may be almost this old.
 
 
-class Recorder:
+class Recorder(Reader):
     """`put` queues a record, and `flush` appends what is queued. Call `flush` from one place at a time."""
 
     def __init__(self, io: Io, tag: str, hold: bool = True, dispatch: Dispatch | None = None) -> None:
-        self.history = History(tag)
+        super().__init__(io, tag)
         self.beliefs = Beliefs()
         self.dispatch = dispatch
         # A trim point from before the last read. An append that has no condition on the history carries it,
         # so that it is refused if a trim may have taken a twin's record, or the whole workflow, since.
         self.date: int | None = None
         self._hold = hold
-        self.io = io
         self._queued: dict[tuple[str, str], bytes] = {}
         self._riders: dict[str, bytes] = {}
         self._one_by_one: set[str] = set()  # The workflows that have refused a batch for one of its IDs.
         self._conflicts = 0  # In a row.
-        self._read_upto = 0
-        self._last_read = 0
 
     def has_queued(self) -> bool:
         return bool(self._queued)
@@ -95,42 +90,6 @@ class Recorder:
         self.date = max(date, self.date or 0)
         return self.date != refused
 
-    async def open_if_kept(self) -> bool:
-        """False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a
-        search, so it is gone only if it stood still meanwhile."""
-        last = None
-        while True:
-            try:
-                await self.open()
-                return bool(self.history.get("input") or self.history.get("result"))
-            except Trimmed:
-                before, last = last, await self._last_record()
-                if last == before:
-                    return False
-
-    async def open(self) -> None:
-        """Reads the newest round."""
-        while True:
-            try:
-                await self.catch_up()
-            except Trimmed:
-                if not await self.skip_to_checkpoint():
-                    raise
-                continue
-            if not self.history.get("checkpoint"):
-                return
-            if not await self.skip_to_checkpoint():
-                raise forgotten(self.history.tag)
-
-    async def skip_to_checkpoint(self) -> bool:
-        """Goes on with a later round, if there is one."""
-        history = History(self.history.tag, await find_checkpoint(self.io, self.history.tag))
-        if history.round <= self.history.round:
-            return False
-        self.beliefs = Beliefs()
-        self._begin_with(history)
-        return True
-
     async def reopen(self) -> None:
         """Reads the round afresh, for another replay."""
         round, beliefs = self.history.round, self.beliefs
@@ -140,7 +99,8 @@ class Recorder:
             self.beliefs = beliefs
 
     def _begin_with(self, history: History) -> None:
-        self.history, self._read_upto, self._last_read = history, max(history.first - 1, 0), 0
+        super()._begin_with(history)
+        self.beliefs = Beliefs()
         self._queued.clear()
         self._riders.clear()
 
@@ -209,43 +169,6 @@ class Recorder:
             return True
         await self.catch_up()
         return False
-
-    async def catch_up(self) -> None:
-        """A tag that was trimmed and forgotten would seem to have nothing new, or only what came later. So
-        this reads the last known record again."""
-        known = self._last_read
-        cursor = Cursor(self.history.tag, known - 1 if known else self._read_upto, page_size=10_000)
-        while not cursor.done and not self.history.get("checkpoint"):
-            page = await self.io.call(cursor.next_read())
-            if known and not (page.records and page.records[0].seq == known):
-                raise forgotten(self.history.tag)
-            known = 0
-            cursor.advance(page)
-            self._add_page(page)
-
-    async def follow(self, seconds: float = FOLLOW_WAIT_SECONDS) -> None:
-        """Waits up to `seconds` for more records. An outage only makes it return without any."""
-        wait = min(max(seconds, 0), FOLLOW_WAIT_SECONDS)
-        read = request.read(self.history.tag, after=self._read_upto, limit=1, wait=wait)
-        read.paged = True
-        try:
-            await self.io.call(read)
-            await self.catch_up()
-        except MetalogError as error:
-            if not error.retry:
-                raise
-            await self.io.sleep(OUTAGE_PAUSE_SECONDS)
-
-    async def await_result(self, seconds: float) -> Entry | None:
-        """Waits up to `seconds`. It reads the history only to learn of checkpoints, or that it is gone."""
-        tag, wait = self.history.tag, min(max(seconds, 0), FOLLOW_WAIT_SECONDS)
-        read = request.by_id(tag, "result", after=self.history.last, wait=wait)
-        read.paged = True
-        with contextlib.suppress(Trimmed):
-            if record := await self.io.call(read):
-                return Entry(record.seq, tag, record.id, record.time, record.data)
-        await self.open()
-        return self.history.get("result")
 
     async def flush(self) -> None:
         while self._queued:
@@ -382,35 +305,19 @@ class Recorder:
             return None
         return appended
 
-    def _add_page(self, page: Page) -> None:
-        for record in page.records:
-            if self.history.get("checkpoint"):
-                return  # What follows is the next round's.
-            if record.seq > self._read_upto:
-                entry = Entry(record.seq, record.tag, record.id, record.time, record.data, record.also)
-                self._add(self.history.localized(entry))
-        self._read_upto = max(self._read_upto, page.next)
-
-    def _add(self, entry: Entry) -> None:
-        if entry.seq > self._read_upto:
-            if entry.id == TOMBSTONE_ID:
-                # It is a twin's signal, whose receiver has been erased. A replay would match them alike.
-                ids = (id for tag, id in self._queued if tag == entry.tag and id.startswith(SIGNAL_PREFIX))
-                entry = entry._replace(id=next(ids, TOMBSTONE_ID))
-            added = self.history.add(entry)
-            self._read_upto = self._last_read = entry.seq
-            self._queued.pop((entry.tag, entry.id), None)
-            if added is not entry:
-                self._queued.pop((added.tag, added.id), None)
-            if self._riders and entry.tag == self.history.tag:
-                self._riders.pop(entry.id, None)
-
-    async def _last_record(self) -> int:
-        try:
-            record = await self.io.call(request.latest(self.history.tag))
-        except Trimmed:
-            return 0
-        return record.seq if record else 0
+    def _add(self, entry: Entry) -> Entry:
+        if entry.seq <= self._read_upto:  # A read has overtaken its append's answer.
+            return entry
+        if entry.id == TOMBSTONE_ID:
+            # It is a twin's signal, whose receiver has been erased. A replay would match them alike.
+            ids = (id for tag, id in self._queued if tag == entry.tag and id.startswith(SIGNAL_PREFIX))
+            entry = entry._replace(id=next(ids, TOMBSTONE_ID))
+        added = super()._add(entry)
+        self._queued.pop((entry.tag, entry.id), None)
+        self._queued.pop((added.tag, added.id), None)
+        if self._riders and entry.tag == self.history.tag:
+            self._riders.pop(entry.id, None)
+        return added
 
 
 def _taken(tag: str, batch: dict[str, bytes]) -> HistoryMismatch:

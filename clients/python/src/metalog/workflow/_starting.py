@@ -9,7 +9,7 @@ from ..errors import Conflict, IdReused, MetalogError, Trimmed, error_for
 from ..values import Entry
 from ._entries import FORMAT, START
 from ._io import Io
-from ._recorder import Recorder
+from ._reader import Reader
 from ._values import Content, encode
 
 
@@ -76,9 +76,9 @@ async def _adopt(io: Io, workflow: str) -> None:
             return
         if not isinstance(error, Trimmed):  # A checkpoint says what a trim has taken.
             raise
-    recorder = Recorder(io, workflow)
-    while await recorder.open_if_kept():
-        history = recorder.history
+    reader = Reader(io, workflow)
+    while await reader.open_if_kept():
+        history = reader.history
         if history.get(START) or history.start.get("started") or history.get("result"):
             return
         with contextlib.suppress(Conflict, IdReused):

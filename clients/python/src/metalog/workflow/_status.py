@@ -10,7 +10,7 @@ from ._entries import FAILURE_PREFIX, NOTE_PREFIXES, SUSPEND_PREFIX
 from ._errors import Cancelled, HistoryMismatch
 from ._history import History
 from ._io import Io
-from ._recorder import Recorder
+from ._reader import Reader
 from ._starting import may_have_input
 
 _READS_AT_ONCE = 64
@@ -36,9 +36,9 @@ class Status(NamedTuple):
 
 
 async def status_of(io: Io, workflow: str) -> Status | None:
-    recorder = Recorder(io, workflow)
-    await recorder.open()
-    return _fold(recorder.history) if recorder.history.get("input") else None
+    reader = Reader(io, workflow)
+    await reader.open()
+    return _fold(reader.history) if reader.history.get("input") else None
 
 
 async def unfinished_page(io: Io, prefix: str, cursor: str) -> tuple[list[Status], str | None]:
