@@ -57,6 +57,7 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void receive(Address from, const Message& message) override {
+    if (tell_what_it_has_seen(env_, feed_.state(), anchor_.seen(), from, message)) return;
     if (bad_file_) return receive_while_stopped(from, message);
     if (is_bundle(message.type)) return on_bundle(from, message);
     if (const auto forward = message.as<wire::Forward>()) return on_forward(from, *forward);
@@ -71,10 +72,6 @@ class Storage final : public Actor, private Feed::Listener {
     if (const auto pull = message.as<BackupPull>()) {
       if (Replica* replica = find_for(*pull)) replica->on_backup_pull(from, *pull);
       return;
-    }
-    if (const auto ask = message.as<wire::AskSeen>()) {
-      const Lineage applied = feed_.state().lineage();
-      return env_.send(from, wire::Seen{ask->asker, {applied.incarnation, applied.newest}, anchor_.seen()});
     }
     if (!feed_.receive(from, message) && is_stamped_by(message, feed_.state()))
       pass_to_replica(from, message);

@@ -26,11 +26,13 @@ class AwaitingFile final : public Actor, private Feed::Listener {
  public:
   AwaitingFile(Env& env, const StorageOptions& options, const Failure& failure, std::optional<Anchor> anchor,
                bool recomputable)
-      : anchor_(std::move(anchor)),
+      : env_(env),
+        anchor_(std::move(anchor)),
         feed_(env, {.seeds = options.seeds}, *this),
         bad_file_(env, feed_, failure, recomputable) {}
 
   void receive(Address from, const Message& message) override {
+    if (tell_what_it_has_seen(env_, feed_.state(), anchor_ ? anchor_->seen() : wire::SeenEntry(), from, message)) return;
     if (const auto reply = message.as<wire::AdminReply>()) {
       // The replicas of another history are no copies of this disk's.
       if (!anchor_ || !anchor_->objection(feed_.state(), true)) bad_file_.on_reply(*reply);
@@ -50,6 +52,7 @@ class AwaitingFile final : public Actor, private Feed::Listener {
   void on_entry(const Change& /*change*/) override {}
   void on_snapshot() override {}
 
+  Env& env_;
   const std::optional<Anchor> anchor_;
   Feed feed_;
   BadFile bad_file_;

@@ -212,5 +212,16 @@ TEST_F(OneSequencer, TheWordOfFReplicasIsNotEnough) {
   EXPECT_THAT(first.health().problem, HasSubstr("start the storage nodes"));
 }
 
+struct OneSequencerAndTwoReplicas : Histories {
+  OneSequencerAndTwoReplicas() : Histories({.sequencers = 1, .storage_nodes = 2, .shards = 1}) {}
+};
+
+// It gives the file up only on the word of a leader, which needs its consent.
+TEST_F(OneSequencerAndTwoReplicas, ALoopThatWaitsWithABadFileStillConsents) {
+  cluster.storage(0).host().disk().options.unreadable = {.name = "segment-"};
+  restart_with({});
+  EXPECT_NE(cluster.leader(), nullptr);
+}
+
 }  // namespace
 }  // namespace metalog::sim
