@@ -173,7 +173,8 @@ class Audit {
     cluster_.run_for(1ms);
     for (Host* engine : cluster_.hosts(Role::kEngine)) engine->boot();
     if (random_.chance(0.5)) return;
-    for (size_t i = 0; i < cluster_.options().f; ++i) pick(random_, cluster_.nodes(Role::kStorage))->crash();
+    for (size_t i = 0; i < count_spare_replicas(cluster_.state()); ++i)
+      pick(random_, cluster_.nodes(Role::kStorage))->crash();
     if (within_f(corrupt)) return;
     // Some entry's only sound copy may be on a node that is down, so its shard may wait for that node.
     cluster_.world().scheduler().after(2s, [nodes = cluster_.nodes(Role::kStorage)] {

@@ -4,6 +4,13 @@
 
 namespace metalog::sim {
 
+size_t count_spare_replicas(const State& state) {
+  size_t spare = state.f();
+  for (ShardId shard = 0; shard < state.shard_count(); ++shard)
+    spare = std::min(spare, state.shard(shard).replicas.size() - state.f() - 1);
+  return spare;
+}
+
 LastingFault::LastingFault(SimCluster& cluster, Random& random) : cluster_(cluster) {
   constexpr std::array kNames{"crash",     "power loss", "pause",     "deafness", "muteness",
                               "isolation", "slowness",   "hung disk", "full disk"};
@@ -31,7 +38,7 @@ std::vector<Node*> LastingFault::choose_victims(Random& random) {
       leader != nodes.end() && random.chance(0.7)) {
     std::iter_swap(nodes.begin(), leader);
   }
-  if (role == Role::kStorage) nodes.resize(cluster_.options().f);
+  if (role == Role::kStorage) nodes.resize(count_spare_replicas(cluster_.state()));
   if (role == Role::kSequencer) nodes.resize((nodes.size() - 1) / 2);
   if (role == Role::kRelay && !nodes.empty()) nodes.pop_back();
   return nodes;

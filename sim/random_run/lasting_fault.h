@@ -5,6 +5,9 @@
 
 namespace metalog::sim {
 
+// How many storage nodes may fail with appends going on: f, unless a shard has fewer than 2f+1 replicas.
+size_t count_spare_replicas(const State& state);
+
 // Strikes as many nodes of one role as may fail, all in the same way, and ends when it is destroyed.
 class LastingFault {
  public:

@@ -39,7 +39,12 @@ Member Operator::any_member(Role role) {
 
 // The old node keeps running, and must do no harm.
 void Operator::replace(Role role) {
-  plan_ = {wire::AddCommand{cluster_.add_node(role).member}, wire::RemoveCommand{any_member(role).name}};
+  const Member fresh = cluster_.add_node(role).member;
+  const std::string old = any_member(role).name;
+  plan_ = {wire::AddCommand{fresh}, wire::RemoveCommand{old}};
+  if (role == Role::kSequencer && cluster_.options().sequencers == kMaxSequencers)
+    std::swap(plan_[0], plan_[1]);
+  if (role == Role::kStorage) plan_.emplace_front(wire::ReplaceCommand{old, fresh});
 }
 
 void Operator::send() {

@@ -26,6 +26,14 @@ Tuning draw_tuning(Random& random) {
   return tuning;
 }
 
+// Any that the manual allows. Most of them tolerate fewer faults than the usual shapes, or none.
+void draw_any_shape(ClusterOptions& options) {
+  Random random(options.seed);
+  options.f = random.below(4);
+  options.sequencers = 1 + random.below(kMaxSequencers);
+  options.storage_nodes = options.f + 1 + random.below(options.f + 2);
+}
+
 ClusterOptions draw_cluster(Random& random) {
   ClusterOptions options{.seed = random.next()};
   if (options.seed % 3 == 0) options.tag_hash_version = kForgeableTagHash;
@@ -35,6 +43,7 @@ ClusterOptions draw_cluster(Random& random) {
   options.f = random.chance(0.2) ? 2 : 1;
   options.sequencers = random.chance(0.25) ? 5 : 3;
   options.storage_nodes = 2 * options.f + 1 + one_of<size_t>(random, {0, 0, 1, 2});
+  if (options.seed / 8192 % 5 == 0) draw_any_shape(options);
   options.loops = random.chance(0.15) ? 2 : 1;
   options.shards = one_of<ShardId>(random, {1, 2, 2, 3, 3, 5});
   options.engines = 2 + random.below(2);

@@ -48,7 +48,9 @@ class Anchor {
   Time save_at_{};
 };
 
-// Answers a sequencer that needs this loop's consent to lead. False for any other message. A loop that waits for a leader's word must answer too.
-bool tell_what_it_has_seen(Env& env, const State& state, const wire::SeenEntry& anchored, Address from, const Message& message);
+// Answers a sequencer that needs this loop's consent to lead. False for any other message. A loop that waits
+// for a leader's word must answer too.
+bool tell_what_it_has_seen(Env& env, const State& state, const wire::SeenEntry& anchored, Address from,
+                           const Message& message);
 
 }  // namespace metalog::storage
