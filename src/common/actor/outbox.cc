@@ -23,13 +23,11 @@ void Outbox::close_bundles(Lane& lane) {
 
 void Outbox::recycle(Lane& lane) {
   constexpr size_t kKeptBytes = kMiB;
-  // An engine has a lane for each client of its busiest turn, and each may once have carried a large page.
-  constexpr size_t kKeptBytesInAll = 64 * kMiB;
   Buffer& stream = lane.stream;
   kept_bytes_ -= lane.kept_bytes;
   // A buffer that one burst made large is freed at its first small use.
   const bool too_roomy = stream.capacity() > kKeptBytes && stream.size() < stream.capacity() / 64;
-  if (too_roomy || kept_bytes_ + stream.capacity() > kKeptBytesInAll) stream = Buffer();
+  if (too_roomy || kept_bytes_ + stream.capacity() > limits.kept_bytes) stream = Buffer();
   stream.clear();
   lane.uses = 0;
   lane.kept_bytes = stream.capacity();

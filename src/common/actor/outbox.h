@@ -12,6 +12,16 @@ namespace metalog {
 
 class Outbox {
  public:
+  // What messages may take after their turn. An engine sets these by its memory.
+  struct Limits {
+    // The room in all lanes. An engine has one for each client of its busiest turn, and each may once have
+    // carried a large page.
+    size_t kept_bytes = 64 * kMiB;
+    // Answers that clients have yet to take, with their unfinished requests. Past it, the driver closes those
+    // that have the most.
+    size_t client_bytes = 256 * kMiB;
+  };
+
   template <class T>
   void send(Address to, const T& message) {
     append_message(stream_to(to), message);
@@ -46,6 +56,8 @@ class Outbox {
     }
     used_.clear();
   }
+
+  Limits limits;
 
  private:
   // Beyond this, copying an item out of a bundle costs more than a message of its own.

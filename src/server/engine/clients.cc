@@ -22,10 +22,19 @@ constexpr size_t kScanPageBytesIfGreedy = 512 * kKiB;
 constexpr Duration kGreedyFor = 100ms;
 constexpr uint8_t kMaxPermitBackoff = 16;
 constexpr size_t kMaxUnreadBytes = 24 * kMiB;
-// One record can wake thousands of reads, and the driver sees their pages only when the turn ends.
-constexpr size_t kMaxPageBytesInATurn = 128 * kMiB;
+// However little memory a loop has, it has room for the largest pages, and for one client's unread answers.
+constexpr size_t kLeastPageBytesInATurn = 2 * wire::kPageBytes;
+constexpr size_t kLeastClientBytes = kMaxUnreadBytes + kLeastPageBytesInATurn;
 
 }  // namespace
+
+Clients::Clients(Env& env, size_t budget_bytes)
+    : env_(env),
+      budget_bytes_(budget_bytes),
+      most_page_bytes_(std::max(budget_bytes, kLeastPageBytesInATurn)) {
+  env.outbox.limits = {.kept_bytes = std::max(budget_bytes / 2, 2 * kLeastPageBytesInATurn),
+                       .client_bytes = std::max(2 * budget_bytes, kLeastClientBytes)};
+}
 
 void Clients::turn_to(Address client) {
   if (std::exchange(latest_client_, client) != client) earlier_request_at_ = latest_request_at_;
@@ -106,7 +115,7 @@ Time Clients::next_permit_try(Caller& caller) {
 bool Clients::fits_in_turn(const Caller& caller, size_t page_bytes) {
   Tenant& tenant = *caller.account->tenant;
   if (std::exchange(tenant.turn, turn_) != turn_) tenant.page_bytes = 0;
-  if (page_bytes_ + page_bytes + tenant.page_bytes / 4 > kMaxPageBytesInATurn) return false;
+  if (page_bytes_ + page_bytes + tenant.page_bytes / 4 > most_page_bytes_) return false;
   tenant.page_bytes += page_bytes;
   page_bytes_ += page_bytes;
   return true;

@@ -78,7 +78,8 @@ struct Account : Usage {
 
 class Clients {
  public:
-  Clients(Env& env, size_t budget_bytes) : env_(env), budget_bytes_(budget_bytes) {}
+  // Answers that are on their way get a multiple of the budget too.
+  Clients(Env& env, size_t budget_bytes);
 
   // Reserves memory for a request, or else refuses it. A client that floods gets at most half of the budget,
   // and a tenant four fifths, so there is room for those that don't. Blocking reads stay for hours, so they
@@ -122,6 +123,9 @@ class Clients {
   // When to ask for a permit again. It backs off, since one client may have thousands waiting.
   Time next_permit_try(Caller& caller);
 
+  // For an admitted request, before an answer that may be large. If not, it has refused the request.
+  [[nodiscard]] bool may_send(const Caller& caller, size_t page_bytes);
+
   // Each of these ends the request.
   template <class T>
   void answer(const Caller& caller, const T& message) {
@@ -131,6 +135,9 @@ class Clients {
   void answer_page(const Caller& caller, const wire::Page& page) {
     if (page.items.size() <= kTinyPageBytes || caller.large_page || may_send(caller, page.items.size()))
       answer(caller, page);
+  }
+  void answer_result(const Caller& caller, Bytes result) {
+    if (may_send(caller, result.size())) answer(caller, wire::Done{caller.request, result});
   }
   void refuse(const Caller& caller, const Refusal& refusal);
   void release(const Caller& caller) {
@@ -165,8 +172,6 @@ class Clients {
   void turn_to(Address client);
   bool turn_away(const Caller& caller);  // Always false.
   bool is_within_share(const Caller& caller, size_t size_bytes);
-  // If not, it has refused the request.
-  bool may_send(const Caller& caller, size_t page_bytes);
   bool fits_in_turn(const Caller& caller, size_t page_bytes);
   bool has_neighbours(Address client) const;
   bool is_greedy(Address client) const;
@@ -174,6 +179,8 @@ class Clients {
 
   Env& env_;
   const size_t budget_bytes_;
+  // One record can wake thousands of reads, and the driver sees their pages only when the turn ends.
+  const size_t most_page_bytes_;  // In a turn.
   Usage total_;
   std::map<TenantId, Tenant> tenants_;
   RequestLists requests_;

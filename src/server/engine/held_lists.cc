@@ -63,8 +63,7 @@ void HeldLists::on_reply(const wire::FetchReply& reply) {
   const Place next =
       tag ? Place{list->place.shard, *tag} : Place{static_cast<ShardId>(list->place.shard + 1)};
   list->page.cursor = next.shard < state.shard_count() ? next.cursor() : "";
-  context_.clients.answer(list->caller,
-                          wire::Done{list->caller.request, encoded(std::exchange(list->page, {}))});
+  context_.clients.answer_result(list->caller, encoded(std::exchange(list->page, {})));
   slots_.release(*list);
 }
 

@@ -20,7 +20,6 @@ namespace asio = boost::asio;
 using Error = beast::error_code;
 using Socket = asio::ip::tcp::socket;
 
-constexpr Duration kPatience = 120s;
 constexpr Duration kPatienceWhenFull = 2s;
 // Most callers read the answer only when they have sent their whole body, which is slow on some links.
 constexpr Duration kLingerTime = 30s;
@@ -134,7 +133,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // The timer only catches up with the deadline when it fires, so a request costs it nothing.
   void watch() {
-    timer_.expires_at(std::min(deadline_, monotonic_now() + kPatience));
+    timer_.expires_at(std::min(deadline_, monotonic_now() + budgets_.patience));
     timer_.async_wait([self = shared_from_this()](Error error) {
       if (error || self->stage_ == Stage::kClosed) return;
       monotonic_now() < self->deadline_ ? self->watch() : self->close();
@@ -191,6 +190,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void on_input() {
+    // The time that the connection was idle isn't the request's.
+    if (is_parsing() && !input_.empty() && std::exchange(is_idle_, false))
+      deadline_ = monotonic_now() + budgets_.patience;
     if (is_parsing()) return advance();
     if (stage_ == Stage::kLingering) return read();
     if (!call_.blocking) return;
@@ -201,7 +203,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void begin_request() {
     stage_ = Stage::kHeader;
-    deadline_ = monotonic_now() + kPatience;
+    deadline_ = monotonic_now() + budgets_.patience;
+    is_idle_ = input_.empty();
     parser_.emplace();
     advance();
   }
@@ -294,7 +297,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!std::exchange(has_answered_, true)) listener_.look();
     stage_ = Stage::kAnswering;
     const Time now = monotonic_now();
-    deadline_ = now + kPatience;
+    deadline_ = now + budgets_.patience;
     // Only a read has a large answer, so this never hides an outcome.
     if (!account(head ? 0 : response.body.size()) && response.body.size() > kSmallReadBytes) {
       response = out_of_memory();
@@ -382,6 +385,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Stage stage_ = Stage::kHeader;
   Time deadline_;
+  bool is_idle_ = false;  // No byte of the request has come.
   std::optional<RequestParser> parser_;
   std::optional<TenantId> tenant_;  // From a call's admission until its answer is sent.
   Call call_;
@@ -398,7 +402,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 }  // namespace
 
-Budgets::Budgets(size_t max_connections, size_t memory_bytes)
+Budgets::Budgets(size_t max_connections, size_t memory_bytes, Duration callers_patience)
     : connections({.limit = max_connections}),
       calls({.limit = max_connections / 12 * 11,
              .held_for_each_free = 16,
@@ -407,7 +411,8 @@ Budgets::Budgets(size_t max_connections, size_t memory_bytes)
       call_bytes({.limit = memory_bytes, .held_for_each_free = 4, .patience = kPatienceWhenFull}),
       stranger_bytes({.limit = memory_bytes / 2}),
       many_connections(max_connections / 4),
-      first_reserved_file(files_for_clients()) {}
+      first_reserved_file(files_for_clients()),
+      patience(callers_patience) {}
 
 void serve_connection(asio::ip::tcp::socket socket, const TlsContext* tls, Service& service, Budgets& budgets,
                       const Arrival& arrival, ListenerWatch& listener) {

@@ -12,7 +12,7 @@ namespace metalog::http {
 
 // What one thread's connections share. It must outlive them.
 struct Budgets {
-  Budgets(size_t max_connections, size_t memory_bytes);
+  Budgets(size_t max_connections, size_t memory_bytes, Duration callers_patience);
 
   // A newcomer takes the place of the oldest connection that has no call, and calls can't take all places. So
   // /healthz always gets in.
@@ -23,6 +23,7 @@ struct Budgets {
   size_t many_connections;  // Fewer can't run out of files, even with a session each.
   // A connection whose descriptor is this high uses one of those that the node needs for itself.
   const uint64_t first_reserved_file;
+  const Duration patience;  // As in ServerOptions.
 };
 
 // Returns at once. `tls` may be null.

@@ -55,7 +55,7 @@ class Worker final : public Service {
         prober_(prober),
         loopback_(loopback),
         budgets_(connections_for_each(options),
-                 std::max(options.memory_bytes / options.threads, kLeastBytesOfAThread)) {
+                 std::max(options.memory_bytes / options.threads, kLeastBytesOfAThread), options.patience) {
     if (!options.engine.empty())
       api_.emplace(Sessions(context_, {options.engine}), options.security, loopback);
   }

@@ -19,6 +19,7 @@ struct ServerOptions {
   std::string engine;                  // An endpoint. With it, the API is served.
   size_t threads = 1;
   size_t memory_bytes = 256 * kMiB;  // For bodies and answers that are on their way.
+  Duration patience = 120s;  // For a request to begin, for it to arrive, and for its answer to be taken.
 };
 
 class Server {

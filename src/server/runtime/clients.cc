@@ -16,7 +16,6 @@ constexpr size_t kReadRequests = 1024;
 constexpr size_t kLeastReadBytes = 32 * kKiB;
 // Past this, a client's requests stay in its socket until it has taken its answers.
 constexpr size_t kMaxBacklogBytes = 4 * kMiB;
-constexpr size_t kMaxHeldBytes = 256 * kMiB;
 // Closing a connection at once would leave the outcome of a request that is on its way unknown.
 constexpr std::chrono::milliseconds kKeptAfterLapse = 10s;
 // Well below any silence limit that suits a slow link.
@@ -254,9 +253,9 @@ void Clients::settle(Address address, Client& client, Status status) {
 }
 
 void Clients::shed() {
-  if (held_bytes_ <= kMaxHeldBytes) return;
+  if (held_bytes_ <= env_.outbox.limits.client_bytes) return;
   // Choosing means looking at every client, so it makes enough room that it is seldom needed.
-  constexpr size_t kGoalBytes = kMaxHeldBytes / 8 * 7;
+  const size_t goal_bytes = env_.outbox.limits.client_bytes / 8 * 7;
   // A client ranks by what its tenant holds once the tenant's larger clients are gone.
   std::vector<std::pair<size_t, Address>> ranked;
   for (const auto& [id, tenant] : tenants_) {
@@ -269,7 +268,7 @@ void Clients::shed() {
     for (auto& [rank, address] : own) rank = sum_bytes += rank;
   }
   std::ranges::sort(ranked);
-  for (; held_bytes_ > kGoalBytes; ranked.pop_back()) {
+  for (; held_bytes_ > goal_bytes; ranked.pop_back()) {
     const Address address = ranked.back().second;
     ++shed_;
     settle(address, clients_.at(address), Failure{"it held the most memory", ENOBUFS});

@@ -79,11 +79,12 @@ TEST_F(StuckReads, ScansThatWaitForASilentShardHoldNoPermit) {
 
 TEST_F(StuckReads, NorDoReadsByTagWhoseShardFellSilentAfterItsFirstAnswer) {
   fill_both_shards();
-  bool has_answered = false;
+  const Time silent_from = cluster.world().now() + 10ms;
   const Match is_reply{.types = {wire::FetchReply::kType}, .from = replicas_of(1)};
   outage_ = network().add_filter([&](const Host& from, const Host& to, const Message& message) {
-    return is_reply(from, to, message) && std::exchange(has_answered, true) ? Treatment::kDrop
-                                                                            : Treatment::kDeliver;
+    const bool is_lost =
+        message.body.size() > kRecords * kRecordBytes / 2 || cluster.world().now() > silent_from;
+    return is_reply(from, to, message) && is_lost ? Treatment::kDrop : Treatment::kDeliver;
   });
   expect_large_page_beside(Read{.tag = other_tag});
 }
