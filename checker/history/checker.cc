@@ -18,8 +18,10 @@ class Checker {
   Result<CheckResult> run() {
     const Status parsed = for_each_operation(sources_, options_, [&](const Operation& op) { learn(op); });
     if (!parsed) return parsed.failure();
+    const uint64_t past = options_.partial && least_tail_ != kNoBound ? least_tail_ : 0;
+    if (past > 0) log_.allow_past(past);
     log_.finish();
-    erasures_.finish(options_.partial);
+    erasures_.finish(options_.partial, past);
     if (scans_.has_prefixes()) {
       const Status again =
           for_each_operation(sources_, options_, [&](const Operation& op) { scans_.learn_tags(op); });
@@ -50,6 +52,8 @@ class Checker {
       log_.learn(op);
       scans_.learn_scan(op);
       erasures_.learn(op);
+      if (op.answer == Answer::kPage && op.strong()) least_tail_ = std::min(least_tail_, op.seq);
+      if (op.answer == Answer::kOk && op.seq > 0) least_tail_ = std::min(least_tail_, op.seq - 1);
     }
     if (op.verb == Verb::kAppend && op.answer == Answer::kUnknown) {
       ++verdict_.unknown_appends;
@@ -138,6 +142,7 @@ class Checker {
   ScanChecks scans_{log_, findings_};
   EraseChecks erasures_{log_, findings_};
   std::map<std::string_view, std::vector<CutOff>> cut_offs_;  // By engine.
+  uint64_t least_tail_ = kNoBound;  // The log may have been this long before the history began.
   uint64_t unknown_records_ = 0;
 };
 

@@ -17,7 +17,8 @@ void EraseChecks::learn(const Operation& op) {
   }
 }
 
-void EraseChecks::finish(bool partial) {
+void EraseChecks::finish(bool partial, uint64_t past) {
+  past_ = past;
   partial_ = partial;
   for (auto& [tag, erased] : by_tag_) {
     erased.at_most.finish();
@@ -27,7 +28,7 @@ void EraseChecks::finish(bool partial) {
 
 uint64_t EraseChecks::erased_at_most(uint64_t tag, uint64_t time) const {
   const auto found = by_tag_.find(tag);
-  return found == by_tag_.end() ? 0 : found->second.at_most.before(time + 1).value;
+  return std::max(past_, found == by_tag_.end() ? 0 : found->second.at_most.before(time + 1).value);
 }
 
 Watermark::Mark EraseChecks::erased_at_least(uint64_t tag, uint64_t time) const {

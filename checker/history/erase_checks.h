@@ -14,7 +14,8 @@ class EraseChecks {
   // These take any operation.
   void learn(const Operation& op);
   // A partial history may lack the append that an erased record came from.
-  void finish(bool partial);
+  // Any record up to `past` may have been erased before the history began.
+  void finish(bool partial, uint64_t past);
   void check(const Operation& op);
   // Whether an erasure, and so no trim, may be why the call was told `trimmed`.
   bool explains_trimmed(const Operation& op) const;
@@ -39,6 +40,7 @@ class EraseChecks {
   boost::unordered_flat_map<uint64_t, Erased> by_tag_;
   // By key, the start of the first append of unknown outcome.
   boost::unordered_flat_map<uint64_t, uint64_t> first_unknown_;
+  uint64_t past_ = 0;
   bool partial_ = false;
 };
 

@@ -109,6 +109,7 @@ bool HoldHistory::surely_ends(const Change& release, const Change& hold, const C
 
 bool HoldHistory::may_keep(uint64_t seq, const Operation& call) const {
   if (!call.tag) return false;
+  if (has_past_) return true;
   const Changes& all = of(*call.tag);
   return std::ranges::any_of(all, [&](const Change& hold) {
     return may_cover(hold, seq) && hold.start <= call.end &&
@@ -118,7 +119,7 @@ bool HoldHistory::may_keep(uint64_t seq, const Operation& call) const {
 }
 
 bool HoldHistory::may_ever_keep(uint64_t tag, uint64_t seq) const {
-  return std::ranges::any_of(of(tag), [&](const Change& hold) { return may_cover(hold, seq); });
+  return has_past_ || std::ranges::any_of(of(tag), [&](const Change& hold) { return may_cover(hold, seq); });
 }
 
 }  // namespace metalog::history

@@ -15,6 +15,8 @@ class HoldHistory {
 
   // Takes any operation.
   void add(const Operation& op);
+  // Any tag may have been held before the history began.
+  void allow_past() { has_past_ = true; }
   // The log must be finished.
   void finish();
 
@@ -49,6 +51,7 @@ class HoldHistory {
 
   const KnownLog& log_;
   boost::unordered_flat_map<uint64_t, Changes> by_tag_;
+  bool has_past_ = false;
 };
 
 }  // namespace metalog::history

@@ -23,6 +23,15 @@ void KnownLog::learn(const Operation& op) {
   holds_.add(op);
 }
 
+void KnownLog::allow_past(uint64_t tail) {
+  Operation trim;
+  trim.answer = Answer::kUnknown;
+  trim.before = tail + 1;
+  trim.forget = true;
+  trims_.add(trim);
+  holds_.allow_past();
+}
+
 void KnownLog::learn_acknowledgement(const Operation& op) {
   for (size_t i = 0; i < op.records.size(); ++i) {
     KnownRecord* record = sight(op, op.records[i], op.seq + i);

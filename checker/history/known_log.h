@@ -36,6 +36,8 @@ class KnownLog {
 
   // Reports answers that disagree about a sequence number.
   void learn(const Operation& op);
+  // Before the history began, the log may have been trimmed up to here, and any tag may have been held.
+  void allow_past(uint64_t tail);
   void finish();
 
   // Sorted by sequence number.

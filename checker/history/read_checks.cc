@@ -153,7 +153,8 @@ void ReadChecks::check_something_trimmed(const Operation& op) {
   const uint64_t upto = op.upto.value_or(log_.tail_before(op.start).value);
   const uint64_t kept = op.tag ? wanted(op).between(std::max(op.after, last_trimmed), upto).size()
                                : upto - std::min(upto, last_trimmed);
-  if (op.limit == 0 || (op.backward && !op.filtered() && kept >= op.limit) || (op.key && kept > 0)) {
+  if ((op.limit == 0 && !op.tag) ||
+      (op.backward && !op.filtered() && kept >= std::max<uint64_t>(op.limit, 1)) || (op.key && kept > 0)) {
     return findings_.add(Promise::kTrim, {op.place}, "`trimmed`, though kept records answer the read");
   }
   const uint64_t marker = op.tag ? log_.with_tag(*op.tag).last_upto(last_trimmed) : last_trimmed;

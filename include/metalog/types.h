@@ -75,6 +75,9 @@ struct Error {
   std::string message;
 };
 
+// How `describe` ends if the outcome is unknown.
+inline constexpr std::string_view kDoubt = " (it may or may not have taken effect)";
+
 // One line for a person: the error's name, its message, and the outcome if that is unknown.
 std::string describe(const Error& error);
 
@@ -112,6 +115,8 @@ struct Date {
   uint64_t tail_before = 0;  // At a moment before the request arrived.
   uint64_t tail = 0;
   uint64_t trimmed_before = 0;
+  uint64_t forgotten_before = 0;  // By the newest forgetting,
+  uint64_t forgotten_at = 0;      // which came when this was the tail.
 };
 
 // What an append does to its home tag's hold, unless it is a duplicate. Trims and retention pass over the
@@ -173,7 +178,9 @@ struct Read {
   static Read latest(std::string_view tag = {}) { return {.tag = tag, .limit = 1, .backward = true}; }
   // The page is empty, and its `upto` is the last sequence number.
   static Read tail() { return {.limit = 0}; }
-  static Read by_id(std::string_view tag, std::string_view id) { return {.tag = tag, .limit = 1, .id = id}; }
+  static Read by_id(std::string_view tag, std::string_view id) {
+    return {.tag = tag, .limit = 1, .id = id, .needs_id = true};
+  }
   static Read by_seq(uint64_t seq) { return {.after = seq == 0 ? 0 : seq - 1, .upto = seq, .limit = 1}; }
 
   std::string_view tag{};  // Empty for the whole log.
@@ -185,6 +192,9 @@ struct Read {
   std::string_view id{};                  // Only the record with this request ID, and `tag` as its home tag.
   std::optional<Milliseconds> timeout{};  // On top of `wait`.
   bool paged = false;  // It doesn't time out while its page is arriving, as suits a part of a long read.
+  // It goes on from a page with `more`, in that page's snapshot. So it fails if the tag has been forgotten.
+  bool continues = false;
+  bool needs_id = false;  // An empty `id` is an error, and doesn't mean any record.
 
   // These are for the whole log. With a prefix or a share, a page may be empty though it has `more`.
   std::string_view prefix{};  // Only the records that carry a tag which begins with this.
@@ -221,8 +231,9 @@ struct Erase {
 
 struct Erased {
   uint64_t upto = 0;
-  bool purged = false;      // No storage node's disk has the data any more.
-  std::string waiting_for;  // Otherwise, for a person.
+  bool purged = false;          // No storage node's disk has the data any more.
+  std::string waiting_for;      // Otherwise, for a person.
+  bool needs_operator = false;  // That won't end by itself.
 };
 
 // One page of the held tags that begin with `prefix`.

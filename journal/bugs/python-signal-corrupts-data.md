@@ -8,7 +8,7 @@
 
 **Fix.** Wherever the SDK catches an exception, it first looks at the traceback. One that has passed through code which the SDK didn't call is a handler's, and is raised on. After any exception, both clients drop the session and its connections. `AsyncClient` fails its pending calls as `unavailable`, with the outcome `unknown` for those that change the log. It finds them in a set that an operation leaves only after its caller has been answered.
 
-**Cost.** One more coroutine frame and a set's entry for each call (reasoned). An exception that strikes in asyncio's own code, before a callback of the SDK has begun, can still lose that callback. No library can help that, and it garbles nothing.
+**Cost.** One more coroutine frame and a set's entry for each call (reasoned). An exception that strikes before a callback of the SDK has begun [loses that callback](one-signal-hangs-an-async-client-for-good.md), and garbles nothing.
 
 **Tried in vain.** Telling the two apart by `errno`: a handler may raise `TimeoutError(errno.ETIMEDOUT, ...)`, and a `ValueError` has none.
 

@@ -71,7 +71,14 @@ Status append(const Arguments& arguments, Client& client) {
                                                      .if_last = arguments.if_last,
                                                      .hold = hold});
   if (!appended) return failure_of(appended.error());
-  return print((arguments.json ? json::of(*appended) : std::to_string(appended->seq)) + '\n');
+  return print_outcome((arguments.json ? json::of(*appended) : std::to_string(appended->seq)) + '\n');
+}
+
+Failure failure_of_read(const client::Error& error) {
+  Failure failure = failure_of(error);
+  if (error.code == client::ErrorCode::kTrimmed)
+    failure.message += text("; read on with --after ", error.seq - 1);
+  return failure;
 }
 
 Status read(const Arguments& arguments, Client& client) {
@@ -93,7 +100,7 @@ Status read(const Arguments& arguments, Client& client) {
   };
   while (const auto error = client.for_each_page(cursor, print_page)) {
     // Once it has reached the cluster, a follower outlasts any outage.
-    if (!arguments.follow || !error->retry || !printed) return failure_of(*error);
+    if (!arguments.follow || !error->retry || !printed) return failure_of_read(*error);
     std::cerr << "metalog: still trying: " << describe(*error) << '\n';
   }
   return printed.value_or(Status());
@@ -103,7 +110,7 @@ Status latest(const Arguments& arguments, Client& client) {
   client::Read read = client::Read::latest(arguments.tag);
   read.upto = arguments.upto;
   const auto page = client.read(read);
-  if (!page) return failure_of(page.error());
+  if (!page) return failure_of_read(page.error());
   return print(page->empty() && arguments.json ? "null\n" : lines_of(*page, arguments.json));
 }
 
@@ -129,7 +136,8 @@ Status erase(const Arguments& arguments, Client& client) {
   if (!erased) return failure_of(erased.error());
   if (!arguments.wait) return {};
   return see_through(client, wire::EraseCommand{arguments.tag, SeqNum(erased->upto)},
-                     "No storage node's disk has the data any more.", 1);
+                     "No storage node's disk has the data any more.",
+                     {.most_timeouts = 1, .was_accepted = true});
 }
 
 std::string line_of(const client::HeldTag& held, bool as_json) {

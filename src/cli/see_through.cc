@@ -3,21 +3,40 @@
 #include <iostream>
 #include <thread>
 
-#include "server/node/admin.h"
+#include "cli/target.h"
+#include "client/answers.h"
 
 namespace metalog::cli {
+namespace {
+
+client::Reply<wire::Completion> ask(client::Client& client, const wire::Command& command) {
+  const client::Reply<std::string> reply = client.admin(encoded(command));
+  if (!reply) return reply.error();
+  if (const auto completion = decode<wire::Completion>(*reply)) return *completion;
+  if (const auto blocked = decode<wire::BlockedPurge>(*reply))
+    return client::blocked_by(blocked->completion.waiting_for);
+  return client::Error{.outcome = client::Outcome::kUnknown,
+                       .message = "the cluster's answer is malformed: is it of another version?"};
+}
+
+}  // namespace
 
 Status see_through(client::Client& client, const wire::Command& command, const std::string& outcome,
-                   int most_timeouts) {
+                   Patience patience) {
   std::string shown;
+  bool in_doubt = false;
   for (int failures = 0;; std::this_thread::sleep_for(200ms)) {
-    const Result<wire::Completion> progress = ask_sequencer<wire::Completion>(client, command);
-    failures = progress ? 0 : failures + 1;
-    if (!progress && (progress.failure().error_number != EAGAIN || failures == most_timeouts)) {
-      return progress.failure();
-    }
+    const client::Reply<wire::Completion> progress = ask(client, command);
     if (progress && progress->done) break;
-    const std::string line = progress ? "Waiting for " + progress->waiting_for : progress.failure().message;
+    patience.was_accepted |= progress.ok();
+    in_doubt |= !progress && progress.error().outcome == client::Outcome::kUnknown;
+    failures = progress ? 0 : failures + 1;
+    if (!progress && (!progress.error().retry || failures == patience.most_timeouts)) {
+      client::Error error = progress.error();
+      if (in_doubt) error.outcome = client::Outcome::kUnknown;
+      return failure_of(patience.was_accepted ? client::failure_of_wait(error) : error);
+    }
+    const std::string line = progress ? "Waiting for " + progress->waiting_for : progress.error().message;
     if (std::exchange(shown, line) != line) std::cout << line << "..." << std::endl;
   }
   std::cout << outcome << std::endl;

@@ -6,9 +6,14 @@
 
 namespace metalog::cli {
 
+struct Patience {
+  int most_timeouts = 3;      // In a row.
+  bool was_accepted = false;  // The command has taken effect, so no failure may say otherwise.
+};
+
 // Repeats the command until the sequencer says that it is done. It prints what that waits for, and then
-// `outcome`. It gives up after so many timeouts in a row.
+// `outcome`.
 Status see_through(client::Client& client, const wire::Command& command, const std::string& outcome,
-                   int most_timeouts = 3);
+                   Patience patience = {});
 
 }  // namespace metalog::cli

@@ -15,6 +15,13 @@ Status print(const std::string& output) {
   return Failure{"cannot write to standard output: " + std::generic_category().message(errno), errno};
 }
 
+Status print_outcome(const std::string& line) {
+  Status printed = print(line);
+  if (printed) return printed;
+  return Failure{text(printed.failure().message, "; the command succeeded, with the answer ",
+                      line.substr(0, line.size() - 1), client::kDoubt)};
+}
+
 void append_escaped(std::string& out, std::string_view bytes) {
   std::string quoted;
   json::append_string(quoted, bytes);

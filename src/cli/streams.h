@@ -9,6 +9,8 @@
 namespace metalog::cli {
 
 Status print(const std::string& output);
+// For the answer of a command that may have changed the log. A failure says so, and gives the answer.
+Status print_outcome(const std::string& line);
 // A record can't break its line or send codes to the terminal.
 void append_escaped(std::string& out, std::string_view bytes);
 Result<std::string> data_from_standard_input();

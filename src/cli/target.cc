@@ -71,10 +71,6 @@ Status Target::with_client(const std::function<Status(client::Client&)>& action)
   return action(client);
 }
 
-Failure failure_of(const client::Error& error) {
-  std::string message = describe(error);
-  if (error.code == client::ErrorCode::kTrimmed) message += text("; read on with --after ", error.seq - 1);
-  return {message};
-}
+Failure failure_of(const client::Error& error) { return {describe(error)}; }
 
 }  // namespace metalog::cli

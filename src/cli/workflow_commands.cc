@@ -60,8 +60,8 @@ Result<std::string> value_of(const Arguments& arguments) {
 Status print_verdict(const Arguments& arguments, const Reply<bool>& reply, const char* verb,
                      const char* otherwise) {
   if (!reply) return failure_of(reply.error());
-  if (arguments.json) return print(text("{\"", verb, "\":", std::boolalpha, *reply, "}\n"));
-  return print(text(*reply ? verb : otherwise, '\n'));
+  if (arguments.json) return print_outcome(text("{\"", verb, "\":", std::boolalpha, *reply, "}\n"));
+  return print_outcome(text(*reply ? verb : otherwise, '\n'));
 }
 
 Status start(const Arguments& arguments, Connection& connection) {
@@ -79,7 +79,7 @@ Status signal(const Arguments& arguments, Connection& connection) {
     signal_workflow(log, {arguments.id}, arguments.event, *value, arguments.signal_id, done);
   });
   if (!sent) return failure_of(sent.error());
-  return print((arguments.json ? json::of(*sent) : std::to_string(sent->seq)) + '\n');
+  return print_outcome((arguments.json ? json::of(*sent) : std::to_string(sent->seq)) + '\n');
 }
 
 Status cancel(const Arguments& arguments, Connection& connection) {

@@ -28,13 +28,20 @@ std::optional<std::string> result_of(const Message& answer) {
 std::optional<Date> date_of(const Message& answer) {
   const auto date = result_as<wire::Date>(answer);
   if (!date) return std::nullopt;
-  return Date{date->tail_before.value, date->tail.value, date->trimmed_before.value};
+  return Date{date->tail_before.value, date->tail.value, date->trimmed_before.value,
+              date->forgotten_before.value, date->forgotten_at.value};
 }
 
 std::optional<Erased> erased_of(const Message& answer, SeqNum upto) {
+  if (const auto blocked = result_as<wire::BlockedPurge>(answer))
+    return Erased{upto.value, false, blocked->completion.waiting_for, true};
   const auto completion = result_as<wire::Completion>(answer);
   if (!completion) return std::nullopt;
   return Erased{upto.value, completion->done, completion->waiting_for};
+}
+
+Error blocked_by(std::string_view waiting_for) {
+  return {.retry = true, .message = "it is waiting for " + std::string(waiting_for)};
 }
 
 Error failure_of_wait(Error error) {

@@ -28,6 +28,8 @@ std::optional<HeldPage> held_page_of(const Message& answer);
 std::optional<Date> date_of(const Message& answer);
 std::optional<Erased> erased_of(const Message& answer, SeqNum upto);
 
+// For a purge that needs an operator.
+Error blocked_by(std::string_view waiting_for);
 // For an error that ends the wait for a command which has taken effect.
 Error failure_of_wait(Error error);
 

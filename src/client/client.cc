@@ -123,6 +123,7 @@ Reply<Erased> Client::erase_and_wait(Erase erase) {
   constexpr Milliseconds kPause{200};
   Reply<Erased> erased = this->erase(erase);
   while (erased && !erased->purged) {
+    if (erased->needs_operator) return failure_of_wait(blocked_by(erased->waiting_for));
     std::this_thread::sleep_for(kPause);
     erase.upto = erased->upto;
     erased = this->erase(erase);

@@ -6,6 +6,9 @@ namespace metalog::client {
 namespace {
 
 constexpr Milliseconds kFollowWait{30'000};
+// A waiting scan passes over other records inside its engine, and a trim may take those. Only an answer tells
+// the follower how far it has got, which it needs when that engine goes.
+constexpr Milliseconds kScanWait{1'000};
 
 }  // namespace
 
@@ -24,7 +27,8 @@ Cursor Cursor::snapshot(const Read& range, uint64_t max_records) { return {range
 Cursor Cursor::follow(const Read& range, uint64_t max_records) {
   Cursor cursor(range, max_records, true);
   cursor.range_.backward = false;
-  if (range.wait <= Milliseconds::zero()) cursor.range_.wait = kFollowWait;
+  if (range.wait <= Milliseconds::zero())
+    cursor.range_.wait = range.prefix.empty() && range.share.count == 1 ? kFollowWait : kScanWait;
   return cursor;
 }
 
@@ -33,6 +37,8 @@ Read Cursor::read() const {
   read.tag = tag_;
   read.id = id_;
   read.prefix = prefix_;
+  read.continues = unfinished_.has_value();
+  if (!read.upto) read.upto = unfinished_;
   read.paged = !read.timeout;
   read.limit = static_cast<uint32_t>(std::min<uint64_t>(read.limit, records_left_));
   // A follower's first read doesn't wait, so that a cluster that can't be reached is reported promptly.
@@ -42,6 +48,7 @@ Read Cursor::read() const {
 
 void Cursor::advance(const Page& page) {
   started_ = true;
+  unfinished_ = page.more && !tag_.empty() ? std::optional(page.upto) : std::nullopt;
   records_left_ -= std::min<uint64_t>(page.size(), records_left_);
   if (range_.backward) {
     range_.upto = page.next;

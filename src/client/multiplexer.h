@@ -103,6 +103,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void note_trim_point(SeqNum trimmed_before) override;
   [[gnu::noinline]] bool on_rare_answer(Operation& operation, const Message& answer);
   void on_error(Operation& operation, const Error& error);
+  bool on_sequel(Operation& operation, std::optional<Page> page);  // False if the answer is no page.
   void on_tail(Operation& operation, SeqNum tail);
   void on_alarm();
   void on_fork();

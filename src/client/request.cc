@@ -78,6 +78,7 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   request.upto_at = 0;
   request.needs_tail = false;
   request.paged = false;
+  request.sequel = {};
   request.needs_date =
       WireMessage::kType == wire::DatedAppend::kType || WireMessage::kType == wire::ReleasingAppend::kType;
   request.is_passed = WireMessage::kType == wire::PassedAppend::kType;
@@ -151,6 +152,15 @@ std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
 
 }  // namespace
 
+void Request::verify_record(SeqNum seq) {
+  const std::string body(message.view().substr(kMessageHeaderBytes));
+  wire::Read read = decode<wire::Read>(body).value();
+  read.upto = seq;
+  read.limit = 1;
+  encode_at(message.data() + kMessageHeaderBytes, read);
+  sequel = Sequel::kVerifying;
+}
+
 std::optional<Error> Request::set_upto(SeqNum tail) {
   if (tail < least_upto) {
     return Error{.code = ErrorCode::kBeyondTail,
@@ -199,7 +209,7 @@ std::optional<Error> prepare(const Batch& batch, Request& request) { return prep
   if (!read.tag.empty()) {
     if (const auto broken = broken_tag_limit(read.tag)) return error_of(*broken);
   }
-  if (!read.id.empty()) {
+  if (!read.id.empty() || read.needs_id) {
     if (read.tag.empty()) return invalid("a read by request ID needs the record's home tag");
     if (const auto broken = broken_id_limit(read.id)) return error_of(*broken);
   }
@@ -222,6 +232,8 @@ std::optional<Error> prepare(const Batch& batch, Request& request) { return prep
   }
   request.wait = wait;
   request.paged = read.paged;
+  if (read.continues && read.upto && !read.tag.empty())
+    request.sequel = read.backward ? Request::Sequel::kBackward : Request::Sequel::kForward;
   request.needs_quorum = !read.upto;
   return std::nullopt;
 }

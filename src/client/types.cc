@@ -24,8 +24,7 @@ std::string_view name_of(Outcome outcome) {
 }
 
 std::string describe(const Error& error) {
-  return text(name_of(error.code), ": ", error.message,
-              error.outcome == Outcome::kUnknown ? " (it may or may not have taken effect)" : "");
+  return text(name_of(error.code), ": ", error.message, error.outcome == Outcome::kUnknown ? kDoubt : "");
 }
 
 std::optional<Share> Share::parse(std::string_view text) {

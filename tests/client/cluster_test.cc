@@ -101,6 +101,8 @@ TEST_F(RealCluster, ReadsInEveryWay) {
   EXPECT_THAT(seqs_in(client.read({.tag = "shipment", .after = 1})), ElementsAre(2, 3));
   EXPECT_THAT(seqs_in(client.read({.upto = 2, .backward = true})), ElementsAre(2, 1));
   EXPECT_THAT(seqs_in(client.read(Read::by_id("shipment", "b"))), ElementsAre(2));
+  const Reply<Page> by_no_id = client.read(Read::by_id("shipment", ""));
+  EXPECT_TRUE(!by_no_id && by_no_id.error().code == ErrorCode::kInvalid);
   EXPECT_THAT(client.read(Read::by_seq(2))->begin()->also(), ElementsAre("depot"));
   EXPECT_EQ(client.latest("shipment")->value_or(Record()).data, largest);
   EXPECT_FALSE(client.latest("nothing")->has_value());

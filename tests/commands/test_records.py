@@ -55,6 +55,21 @@ class Records(CommandCase):
         self.assertEqual(self.output("read", "++"), "2\t++\t++\t++\n")
         self.assertRegex(self.output("held", "++"), r"^\+\+\t.*\n$")
 
+    def test_a_change_whose_answer_cannot_be_printed_is_not_denied(self) -> None:
+        for words in ("append", "t", "x"), ("workflows", "start", "w"), ("workflows", "signal", "w", "paid"):
+            with open("/dev/full", "w") as full:
+                done = subprocess.run(
+                    [METALOG, *words, *self.target], stdout=full, stderr=subprocess.PIPE, check=False
+                )
+            self.assertEqual(done.returncode, 1)
+            self.assertRegex(done.stderr.decode(), r"succeeded.*\(it may or may not have taken effect\)\n$")
+
+    def test_only_a_read_is_told_where_to_read_on(self) -> None:
+        self.output("append", "t", "x", "--id", "one")
+        self.output("erase", "t")
+        self.assertIn("--after 1", self.refusal("read", "t"))
+        self.assertRegex(self.refusal("append", "t", "x", "--id", "one"), "is erased\n$")
+
     def test_ranges_and_trims(self) -> None:
         for tag in "ababa":
             self.output("append", tag, "x")

@@ -353,6 +353,18 @@ TEST(Partial, AllowsOtherWriters) {
   EXPECT_TRUE(check(with_header(text("partial\n", lines)))->ok());
 }
 
+TEST(Partial, AllowsWhatCameBeforeTheHistoryAndNothingLater) {
+  const auto holds = [](std::string_view lines) {
+    return check(with_header(text("partial\nread 1 2 e0 limit=0 -> page 5 0 more\n", lines)))->ok();
+  };
+  EXPECT_TRUE(holds("read 30 31 e1 limit=1 -> trimmed 6"));
+  EXPECT_FALSE(holds("read 30 31 e1 limit=1 -> trimmed 7"));
+  EXPECT_TRUE(holds("read 30 31 e1 after=4 limit=1 -> page 5 5 end 5,5,t,$erased,x"));
+  EXPECT_FALSE(holds("read 30 31 e1 after=5 limit=1 -> page 6 6 end 6,5,t,$erased,x"));
+  EXPECT_TRUE(
+      holds("trim 10 11 e0 before=6 -> done\nread 30 31 e1 tag=held limit=9 -> page 5 5 end 2,5,held,a,x"));
+}
+
 TEST(Format, MistakesAreNamedWithTheirLine) {
   EXPECT_FALSE(check("read 1 2 e0 limit=0 -> page 0 0 end\n").ok());
   for (const char* line :

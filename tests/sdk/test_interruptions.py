@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import itertools
+import socket
 import sys
 import unittest
 import warnings
@@ -98,3 +99,27 @@ class Interruptions(unittest.TestCase):
         for interruption in interruptions():
             asyncio.run(interrupt(interruption))
             self.check_records()
+
+    def test_a_callback_that_never_begins_strands_no_call(self):
+        async def lose(name, method, endpoint, **options):
+            loop = asyncio.get_running_loop()
+            schedule, lost = getattr(loop, method), []
+
+            def losing(*arguments, **keywords):
+                handle = schedule(*arguments, **keywords)
+                if not lost and getattr(arguments[-1], "__name__", "") == name:
+                    lost.append(handle.cancel())
+                return handle
+
+            setattr(loop, method, losing)
+            async with metalog.AsyncClient(endpoint, **options) as client, asyncio.timeout(PATIENCE_S):
+                [result] = await asyncio.gather(client.tail(), return_exceptions=True)
+            self.assertTrue(lost)
+            return result
+
+        self.assertEqual(asyncio.run(lose("_on_turn", "call_soon", self.endpoint, timeout=PATIENCE_S)), 0)
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            endpoint = f"127.0.0.1:{silent.getsockname()[1]}"
+            self.assertEqual(
+                asyncio.run(lose("_on_alarm", "call_later", endpoint, timeout=0.2)).code, "unavailable"
+            )

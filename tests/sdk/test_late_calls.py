@@ -1,5 +1,7 @@
 """A request of each client is held up on its way, while the log moves on."""
 
+import os
+import signal
 import subprocess
 import time
 import unittest
@@ -178,3 +180,31 @@ class LateCalls(unittest.TestCase):
             )
 
         self.for_each_client(check, lambda message: message[0] == READ)
+
+    def test_a_wait_that_fails_does_not_deny_its_erasure(self):
+        def check(caller, gate, tag):
+            def stops(message):
+                return message[0] == ADMIN and any(passed[0] == ADMIN for passed in gate.passed)
+
+            gate.stops = stops
+            self.log.append(tag, b"address")
+            call = caller.start(gate.endpoint, do="erase", tag=tag, wait=True)
+            gate.await_held()
+            gate.refuse_held()
+            self.assertEqual(call(), ("forbidden", "unknown"))
+
+        os.kill(self.cluster.nodes("storage")[0]["pid"], signal.SIGKILL)  # So no purge ends.
+        self.for_each_client(check, lambda _: False)
+
+    def test_only_the_wait_of_an_erasure_fails_while_data_from_before_a_restore_is_kept(self):
+        def check(caller, _, tag):
+            self.assertEqual(
+                caller.start(self.engine, do="erase", tag=tag, wait=True)(), ("unavailable", "unknown")
+            )
+            self.assertIsNone(caller.start(self.engine, do="erase", tag=tag, upto=self.log.tail())())
+
+        self.log.append("other", b"")
+        backup = str(self.cluster.dir / "backup")
+        for words in ("backup", backup), ("down",), ("restore", backup), ("up",):
+            self.cluster.run(*words)
+        self.for_each_client(check, lambda _: False)

@@ -44,16 +44,17 @@ class Gate:
             while self._held:
                 self._pass(*self._held.pop(0))
 
-    def cut(self) -> None:
-        """Ends the clients' connections."""
-        while self._clients:
-            _end(self._clients.pop())
+    def refuse_held(self) -> None:
+        """Answers what it has held with `forbidden`, as an engine that has done nothing would."""
+        with self._lock:
+            while self._held:
+                uplink, request = self._held.pop()
+                error = b"\x0a" + request[_NUMBER] + b"\x08" + bytes(14)
+                self._clients[self._uplinks.index(uplink)].sendall(_framed(error))
 
     def close(self) -> None:
-        _end(self._listener)
-        self.cut()
-        while self._uplinks:
-            _end(self._uplinks.pop())
+        for connection in self._listener, *self._clients, *self._uplinks:
+            _end(connection)
 
     def _accept(self) -> None:
         with contextlib.suppress(OSError):

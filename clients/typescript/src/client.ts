@@ -1,5 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { unavailable } from "./engine.js";
 import { MetalogError } from "./errors.js";
 import { followedPages, recordsOf, snapshotPages } from "./paging.js";
 import * as request from "./request.js";
@@ -129,7 +130,9 @@ export class Client {
     const { upto, rest } = await this.#readTail(options, options.upto);
     const erasure = request.erase(tag, upto);
     let purged = await this.#call(() => erasure, rest);
-    while (!purged && options.wait === true) {
+    while (purged !== true && options.wait === true) {
+      if (purged !== false)
+        throw new MetalogError({ ...unavailable(`the purge is waiting for ${purged}`), maybeApplied: true });
       await sleep(PURGE_PAUSE_MS);
       purged = await this.#call(() => erasure, options).catch(failInDoubt);
     }
@@ -155,7 +158,7 @@ export class Client {
 
   /** The pages of (after, upto], all from the snapshot of the first. */
   pages(tag?: string, options: RecordsOptions = {}): AsyncGenerator<Page> {
-    return snapshotPages((range) => this.#readPage(tag, range), options);
+    return snapshotPages((range) => this.#readPage(tag, range), tag !== undefined, options);
   }
 
   /** The records of `pages`, one by one. */
@@ -165,7 +168,7 @@ export class Client {
 
   /** The records after `after`, and then each new one. Once it has begun, it outlasts any outage. */
   follow(tag?: string, options: FollowOptions = {}): AsyncGenerator<LogRecord> {
-    return recordsOf(followedPages((range) => this.#readPage(tag, range), options));
+    return recordsOf(followedPages((range) => this.#readPage(tag, range), tag !== undefined, options));
   }
 
   /** Pending calls fail as `unavailable`. A client with none doesn't keep the process alive anyway. */

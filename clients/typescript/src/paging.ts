@@ -6,16 +6,39 @@ import { checkedWhole } from "./request.js";
 import type { FollowOptions, LogRecord, Page, ReadOptions, RecordsOptions } from "./values.js";
 
 export const FOLLOW_WAIT_MS = 30_000;
+/**
+ * A waiting scan passes over other records inside its engine, and a trim may take those. Only an answer tells
+ * the follower how far it has got, which it needs when that engine goes.
+ */
+const SCAN_WAIT_MS = 1000;
 const OUTAGE_PAUSE_MS = 100;
 
 type Read = (options: ReadOptions) => Promise<Page>;
 
-export async function* snapshotPages(read: Read, options: RecordsOptions): AsyncGenerator<Page> {
+/**
+ * Reads a tag's page after one with `more`. A forgotten tag reads as empty. Only going backward may that page
+ * be so by itself, and then the last record that was given is still there.
+ */
+async function readOn(read: Read, range: ReadOptions): Promise<Page> {
+  const page = await read(range);
+  if (page.records.length > 0) return page;
+  const seq = page.upto + 1n;
+  if (range.backward && (await read({ ...range, upto: seq, limit: 1 })).records.length > 0) return page;
+  const message = "the tag was forgotten while it was being read";
+  throw new MetalogError({ code: "trimmed", message, seq: range.backward ? seq + 1n : seq });
+}
+
+export async function* snapshotPages(
+  read: Read,
+  ofTag: boolean,
+  options: RecordsOptions,
+): AsyncGenerator<Page> {
   const pageSize = Math.max(options.pageSize ?? 10_000, 1);
   let left = checkedWhole("limit", options.limit ?? Number.MAX_SAFE_INTEGER);
   let { after = 0, upto } = options;
-  const fetch = (): Promise<Page> => read({ ...options, after, upto, limit: Math.min(pageSize, left) });
-  for (let coming: Promise<Page> | undefined = fetch(); coming;) {
+  const range = (): ReadOptions => ({ ...options, after, upto, limit: Math.min(pageSize, left) });
+  const fetch = (): Promise<Page> => (ofTag ? readOn(read, range()) : read(range()));
+  for (let coming: Promise<Page> | undefined = read(range()); coming;) {
     const page: Page = await coming;
     left -= page.records.length;
     if (!options.backward) after = page.next;
@@ -27,15 +50,23 @@ export async function* snapshotPages(read: Read, options: RecordsOptions): Async
   }
 }
 
-export async function* followedPages(read: Read, options: FollowOptions): AsyncGenerator<Page> {
+export async function* followedPages(
+  read: Read,
+  ofTag: boolean,
+  options: FollowOptions,
+): AsyncGenerator<Page> {
   const limit = Math.max(options.pageSize ?? 1000, 1);
+  const waitMs = (options.prefix ?? "") === "" && options.share === undefined ? FOLLOW_WAIT_MS : SCAN_WAIT_MS;
   // The first read doesn't wait, so that a cluster that can't be reached is reported promptly.
   let page = await read({ ...options, limit });
   for (;;) {
     yield page;
-    const next = { ...options, limit, after: page.next, waitMs: FOLLOW_WAIT_MS };
+    const { more, upto } = page;
+    const next = { ...options, limit, after: page.next };
+    const fetch = (): Promise<Page> =>
+      more && ofTag ? readOn(read, { ...next, upto }) : read({ ...next, waitMs });
     let following;
-    while (!following) following = await unlessOutage(read(next));
+    while (!following) following = await unlessOutage(fetch());
     page = following;
   }
 }

@@ -170,8 +170,8 @@ export function held(prefix: string, cursor: string): Request<wire.HeldPage> {
   return { type: wire.LIST_HELD, body: out.take(), decode: wire.heldPageOf, waitMs: 0, needsQuorum: true };
 }
 
-/** `upto` is the tail when the call began. The result says whether no disk has the data any more. */
-export function erase(tag: string, upto: bigint): Request<boolean> {
+/** `upto` is the tail when the call began. */
+export function erase(tag: string, upto: bigint): Request<boolean | string> {
   out.discard();
   out.u32(0);
   out.u8(wire.ERASE_COMMAND);
@@ -180,7 +180,7 @@ export function erase(tag: string, upto: bigint): Request<boolean> {
   out.setU32(tagAt, name("a tag", tag, MAX_TAG_BYTES));
   out.u64(upto);
   out.setU32(0, out.size - 4);
-  return { type: wire.ADMIN, body: out.take(), decode: wire.completionOf, waitMs: 0, needsQuorum: true };
+  return { type: wire.ADMIN, body: out.take(), decode: wire.purgeOf, waitMs: 0, needsQuorum: true };
 }
 
 export function functionKeys(prefix: string, voucher?: string): Request<Buffer[]> {

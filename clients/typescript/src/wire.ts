@@ -173,10 +173,13 @@ export function heldPageOf(answer: Reader): HeldPage {
   return page;
 }
 
-export function completionOf(answer: Reader): boolean {
+/** Whether the purge is done, or what it is waiting for if that needs an operator. */
+export function purgeOf(answer: Reader): boolean | string {
   answer.expect(DONE);
   answer.skip(4);
-  return answer.u8() !== 0;
+  const done = answer.u8() !== 0;
+  const waitingFor = answer.text(answer.u32());
+  return answer.ended ? done : waitingFor;
 }
 
 export function keysOf(answer: Reader): Buffer[] {

@@ -59,6 +59,12 @@ struct Completion {
   std::string waiting_for;  // For a person. Empty if done.
 };
 
+// An erasure's result in place of a Completion, if its purge will never be done without an operator.
+struct BlockedPurge {
+  Completion completion;
+  bool needs_operator = true;
+};
+
 struct NodeStatus {
   Member member;
   bool up = false;  // The leader has lately heard from all its loops, and a sequencer's disk doesn't hang.

@@ -15,9 +15,11 @@ struct AskDate {
 
 struct Date {
   SeqNum tail_before;  // At a moment before the request arrived.
-  // These two are as a strong read would find them.
+  // The rest is as a strong read would find it.
   SeqNum tail;
   SeqNum trimmed_before;
+  SeqNum forgotten_before;  // By the newest forgetting,
+  SeqNum forgotten_at;      // which came when this was the tail.
 };
 
 }  // namespace metalog::wire

@@ -264,8 +264,7 @@ class Engine final : public Actor, Feed::Listener {
     // The empty prefix needs nothing, so clients use it to see whether the engine is alive.
     if (request.upto == SeqNum() && request.after == SeqNum())
       return env_.send(client, wire::Page{request.request});
-    if (request.tag.empty() || (request.limit == 0 && request.id.empty()))
-      return scans_.start(caller_of(client, request), {request});
+    if (request.tag.empty()) return scans_.start(caller_of(client, request), {request});
     reads_.start(client, request);
   }
 

@@ -23,7 +23,8 @@ Reads::Reads(const Context& context, size_t early_answer_bytes)
   name(read, request.tag);
   read.append = 0;
   read.has_notes = wire::is_dispatchers(request.tag) && !context_.env.may_read(client, "");
-  if (!request.id.empty()) read.query.limit = 1;
+  read.peeks = request.limit == 0 && request.id.empty();
+  if (!request.id.empty() || read.peeks) read.query.limit = 1;
   if (request.wait_ms > 0 && context_.founded()) waiters_.expect(context_.state().home_of(read.tag));
   begin(read, request.id);
 }
@@ -215,8 +216,11 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
   const Buffer shown =
       read.has_notes ? without_foreign_data(excerpt.items, context_.env, read.caller.client) : Buffer();
   const Bytes items = read.has_notes ? shown.view() : excerpt.items;
-  context_.clients.answer_page(read.caller,
-                               read.query.page(read.caller, snapshot, items, excerpt.last, excerpt.more));
+  const Query& query = read.query;
+  const SeqNum start = query.backward ? snapshot + 1 : query.after;
+  context_.clients.answer_page(
+      read.caller, read.peeks ? query.page(read.caller, snapshot, {}, start, excerpt.count > 0)
+                              : query.page(read.caller, snapshot, items, excerpt.last, excerpt.more));
   close(read);
 }
 

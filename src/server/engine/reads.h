@@ -76,6 +76,7 @@ class Reads {
     Stage stage{};
     bool hot = false;
     bool has_notes = false;  // Its tag may have other tenants' records.
+    bool peeks = false;      // Its limit is 0, so it fetches a record only to tell whether there is one.
     bool waited = false;
     bool answered = false;      // Before its fence.
     uint32_t waiter_place = 0;  // While it sleeps.

@@ -7,6 +7,7 @@
 #include "client/json/answers.h"
 #include "common/base/text.h"
 #include "common/wire/client.h"
+#include "server/http/paging.h"
 #include "server/http/web_pages.h"
 #include "server/runtime/system.h"
 #include "server/workflows/requests.h"
@@ -189,8 +190,8 @@ struct Api::Exchange {
     return session = held.get();
   }
 
-  // A callback that responds with the error, or with what `render` makes of the result. The session outlives
-  // it.
+  // A callback that responds with the error, or with what `render` makes of the result. The session
+  // outlives it.
   template <class Render>
   auto answer(Render render) const {
     return [session = session, respond = respond, render](const auto& reply) {
@@ -353,10 +354,12 @@ void Api::tail(Exchange& exchange) {
 
 void Api::start_read(Exchange& exchange, client::Read read, std::string (*render)(const client::Page&)) {
   read.timeout = exchange.timeout;
-  if (client::Session* session = exchange.begin(read.wait > 0ms))
-    session->read(read, exchange.answer([render](const client::Page& page) {
-      return Response{200, render(page)};
-    }));
+  client::Session* session = exchange.begin(read.wait > 0ms);
+  if (session == nullptr) return;
+  const auto done = exchange.answer([render](const client::Page& page) {
+    return Response{200, render(page)};
+  });
+  render == render_latest ? session->read(read, done) : read_page(*session, read, done);
 }
 
 void Api::trim(Exchange& exchange) {
@@ -368,7 +371,8 @@ void Api::trim(Exchange& exchange) {
   if (session == nullptr) return;
   const auto done = exchange.answer(answer_when_done);
   if (trim.upto) return session->trim(trim, done);
-  // A trim names its own end. Only if that was ordered just now can it lie past the tail of the call's start.
+  // A trim names its own end. Only if that was ordered just now can it lie past the tail of the call's
+  // start.
   const Time deadline = monotonic_now() + trim.timeout.value_or(client::Options().timeout);
   session->date({{exchange.request.arrived_after}, trim.timeout},
                 [=](const client::Reply<client::Date>& date) {

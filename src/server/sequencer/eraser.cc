@@ -107,16 +107,15 @@ void Eraser::propose(const Slowest& slowest) {
 // An erasure that is no longer listed has the number zero, and every loop had purged it.
 void Eraser::answer(const Call& call, const Slowest& slowest) {
   wire::Completion completion{slowest.purged >= raft_.log().committed().erasures().newest_of(call.tag)};
-  // Only an operator can end this wait. Clients try again until their timeout, and then show why.
-  if (completion.done && !slowest.with_replaced_data.empty()) {
-    return refuse(call.commander, ErrorCode::kUnavailable,
-                  text("the tag is erased and purged, but ", slowest.with_replaced_data,
-                       " keeps its data from before a restore, which no erasure reaches. Delete replaced-* "
-                       "in each storage node's folder"));
-  }
   if (!completion.done) completion.waiting_for = text(slowest.name, " to purge the erased data");
-  env_.send(call.commander.engine,
-            wire::AdminReply{.token = call.commander.token, .result = encoded(completion)});
+  std::string result = encoded(completion);
+  if (completion.done && !slowest.with_replaced_data.empty()) {
+    result = encoded(wire::BlockedPurge{
+        {false,
+         text("an operator to delete replaced-* in each storage node's folder: ", slowest.with_replaced_data,
+              " keeps its data from before a restore, which no erasure reaches")}});
+  }
+  env_.send(call.commander.engine, wire::AdminReply{.token = call.commander.token, .result = result});
 }
 
 void Eraser::refuse(const wire::Commander& commander, ErrorCode code, const std::string& why) {

@@ -20,7 +20,7 @@ with Disks() as c:
         return any(b"HELD002" in read(path) for path in c.files(name, "held-*"))
 
     given(until(lambda: all(map(has_copy, c.stores)), 30), "no held files")
-    last = c.put("h", "end", b"end", release="true")
+    last = c.put("h", "end", b"end", release="true", upto=c.engine().get("/v1/tail")[1]["seq"])
     c.put("other", "o", b"o")
     time.sleep(3)
     c.stop(node)

@@ -13,7 +13,8 @@ const clients = new Map();
 function native(written) {
   const entries = Object.entries(written).map(([key, value]) => {
     const name = key.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
-    if (["timeout", "wait", "silence_limit"].includes(key)) return [`${name}Ms`, value * 1000];
+    if (["timeout", "wait", "silence_limit"].includes(key) && value !== true)
+      return [`${name}Ms`, value * 1000];
     if (key === "data") return [key, Buffer.from(value, "latin1")];
     if (key === "entries") return [key, value.map(native)];
     const isBig = ["after", "upto", "if_last"].includes(key) && typeof value === "string";

@@ -1,10 +1,13 @@
 """Turns one long read into pages that skip and repeat nothing, whichever engines serve them."""
 
 from . import request
-from .errors import MetalogError
+from .errors import MetalogError, Trimmed
 from .values import Page, Record
 
 FOLLOW_WAIT_SECONDS = 30.0
+# A waiting scan passes over other records inside its engine, and a trim may take those. Only an answer tells
+# the follower how far it has got, which it needs when that engine goes.
+_SCAN_WAIT_SECONDS = 1.0
 OUTAGE_PAUSE_SECONDS = 0.1
 
 
@@ -36,15 +39,18 @@ class Cursor:
         self._batches = batches
         # A follower's first read doesn't wait, so that a cluster that can't be reached is reported promptly.
         self._waits = False
+        self._wait = FOLLOW_WAIT_SECONDS if prefix == "" and share == (0, 1) else _SCAN_WAIT_SECONDS
+        self._continues = False  # The tag's page before has said `more`.
+        self._verifies = False  # It looks whether the last record that it has given is still there.
 
     def next_read(self) -> request.Request[Page]:
         read = request.read(
             self._tag,
             after=self._after,
             upto=self._upto,
-            limit=min(self._page_size, self._left),
+            limit=1 if self._verifies else min(self._page_size, self._left),
             backward=self._backward,
-            wait=FOLLOW_WAIT_SECONDS if self._waits else 0,
+            wait=self._wait if self._waits and self._upto is None else 0,
             prefix=self._prefix,
             share=self._share,
             batches=self._batches,
@@ -53,16 +59,29 @@ class Cursor:
         return read
 
     def advance(self, page: Page) -> list[Record]:
+        if self._verifies or (self._continues and not page.records):
+            self._look_for_forgetting(page)
+            return []
         self._waits = self._follows
+        self._continues = page.more and self._tag is not None
         self._left -= len(page.records)
         if self._backward:
             self._upto = page.next
         else:
             self._after = page.next
-            self._upto = None if self._follows else page.upto
+            self._upto = None if self._follows and not self._continues else page.upto
         ended = self._upto is not None and (not page.more or self._after >= self._upto)
         self.done = ended or self._left <= 0
         return page.records
+
+    def _look_for_forgetting(self, page: Page) -> None:
+        """A forgotten tag reads as empty. Only going backward may a page after `more` be so by itself."""
+        if page.records:
+            self.done = True
+        elif self._backward and not self._verifies:
+            self._verifies, self._upto = True, page.upto + 1
+        else:
+            raise Trimmed("trimmed", "the tag was forgotten while it was being read", seq=page.upto + 1)
 
     def outlasts(self, error: MetalogError) -> bool:
         return self._waits and error.retry

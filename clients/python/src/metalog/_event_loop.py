@@ -24,6 +24,8 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 _WINDOW = 4096
+# A signal handler's exception can end a callback before it has begun. So every alarm is set twice.
+_ALARM_DELAYS_SECONDS = (0, 0.1)
 
 
 def _entry(method: Callable[Concatenate["LoopDriver", P], T]) -> Callable[Concatenate["LoopDriver", P], T]:
@@ -48,7 +50,7 @@ class LoopDriver(Driver):
         self._closed = False
         self._unflushed = 0
         self._watched: dict[int, int] = {}
-        self._timer: asyncio.TimerHandle | None = None
+        self._timers: list[asyncio.TimerHandle] = []
         self._timer_at = math.inf
 
     async def call(self, request: Request[T]) -> T:
@@ -77,9 +79,8 @@ class LoopDriver(Driver):
 
     def _start_over(self, error: MetalogError) -> None:
         super()._start_over(error)
-        if self._timer:
-            self._timer.cancel()
-        self._unflushed, self._timer_at = 0, math.inf
+        self._unflushed = 0
+        self._clear_alarm()
 
     @_entry
     def _now(self) -> float:
@@ -105,6 +106,7 @@ class LoopDriver(Driver):
         self._unflushed += 1
         if self._unflushed == 1:
             self._loop.call_soon(self._on_turn)
+            self._set_alarm()  # It stands in for that callback, should that get lost.
         elif self._unflushed % FLUSH_EVERY == 0:
             self._flush()
 
@@ -122,7 +124,8 @@ class LoopDriver(Driver):
 
     @_entry
     def _on_alarm(self) -> None:
-        self._timer_at = math.inf
+        self._unflushed = 0
+        self._clear_alarm()
         self._wake()
         self._advance()
         self._session.tick()
@@ -143,12 +146,20 @@ class LoopDriver(Driver):
             # Forked children share the loop's epoll set, so they would spin once an idle connection of the
             # parent's is closed by its engine. Those who were just answered may call again first.
             self._loop.call_soon(self._on_idle)
+        self._set_alarm()
+
+    def _set_alarm(self) -> None:
         if self._session.alarm < self._timer_at:
-            if self._timer:
-                self._timer.cancel()
+            self._clear_alarm()
             self._timer_at = self._session.alarm
             seconds = self._session.clock.real_time_of(self._timer_at) - time.monotonic()
-            self._timer = self._loop.call_later(seconds, self._on_alarm)
+            for delay in _ALARM_DELAYS_SECONDS:
+                self._timers.append(self._loop.call_later(max(seconds, 0) + delay, self._on_alarm))
+
+    def _clear_alarm(self) -> None:
+        self._timer_at = math.inf
+        while self._timers:
+            self._timers.pop().cancel()
 
     def _watch(self, events: dict[int, int]) -> None:
         if events == self._watched:

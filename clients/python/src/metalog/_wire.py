@@ -117,6 +117,13 @@ def completion_of(message: bytes) -> bool:
     return message[_RESULT_AT] != 0
 
 
+def purge_of(message: bytes) -> bool | str:
+    """As `completion_of`, or what the purge is waiting for if that needs an operator."""
+    done = completion_of(message)
+    waiting_for, end = _text(message, _RESULT_AT + 1)
+    return waiting_for if end < len(message) else done
+
+
 def keys_of(message: bytes) -> list[bytes]:
     done_of(message)
     if (len(message) - _RESULT_AT) % _KEY_BYTES:

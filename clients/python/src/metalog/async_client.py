@@ -153,8 +153,8 @@ class AsyncClient(Configured):
         It spares those after `upto`, which is by default the tail that it first reads.
         With `wait` it returns only once no storage node's disk has the data, however long that takes.
         """
-        erasure = request.erase(tag, upto, timeout=timeout)
-        while not await self.call(erasure) and wait:
+        erasing = request.Erasing(tag, upto, wait, timeout)
+        while not erasing.is_over(await self.call(erasing.request)):
             await asyncio.sleep(request.PURGE_PAUSE_SECONDS)
 
     async def held(self, prefix: str = "") -> AsyncIterator[HeldTag]:

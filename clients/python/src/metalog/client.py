@@ -174,8 +174,8 @@ class Client(Configured):
         It spares those after `upto`, which is by default the tail that it first reads.
         With `wait` it returns only once no storage node's disk has the data, however long that takes.
         """
-        erasure = request.erase(tag, upto, timeout=timeout)
-        while not self.call(erasure) and wait:
+        erasing = request.Erasing(tag, upto, wait, timeout)
+        while not erasing.is_over(self.call(erasing.request)):
             time.sleep(request.PURGE_PAUSE_SECONDS)
 
     def held(self, prefix: str = "") -> Iterator[HeldTag]:

@@ -236,13 +236,30 @@ def erase(tag: str, upto: int | None = None, *, timeout: float | None = None) ->
 
     The result says whether no disk has the data any more.
     """
+    return _erase(_wire.completion_of, tag, upto, timeout)
+
+
+class Erasing:
+    """The calls of one `erase`: make `request` until `is_over` says so of its result."""
+
+    def __init__(self, tag: str, upto: int | None, wait: bool, timeout: float | None) -> None:
+        self.request = _erase(_wire.purge_of, tag, upto, timeout)
+        self._wait = wait
+
+    def is_over(self, purged: bool | str) -> bool:
+        if self._wait and isinstance(purged, str):
+            raise MetalogError("unavailable", f"the purge is waiting for {purged}", "unknown", retry=True)
+        return bool(purged) or not self._wait
+
+
+def _erase(decode: Callable[[bytes], T], tag: str, upto: int | None, timeout: float | None) -> Request[T]:
     name = _tag(tag)
 
     def body_at(date: int) -> bytes:
         command = _wire.ERASE_COMMAND + _wire.U32.pack(len(name)) + name + _wire.SINCE.pack(date)
         return _wire.U32.pack(len(command)) + command
 
-    return _dated(Request(_wire.ADMIN, b"", _wire.completion_of, timeout), body_at, upto)
+    return _dated(Request(_wire.ADMIN, b"", decode, timeout), body_at, upto)
 
 
 def function_keys(prefix: str, voucher: str = "") -> Request[list[bytes]]:
