@@ -5,10 +5,11 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import metalog
 
-from kit.case import BIN, given
+from kit.case import BIN, given, must_run
 
 
 def summary(seen):
@@ -165,3 +166,26 @@ class Bystander:
 
 def is_stopped(process):
     return open(f"/proc/{process.pid}/stat").read().rsplit(")", 1)[1].split()[0] == "T"
+
+
+def compiled(folder, source):
+    """A program that is built against the C++ client's libraries."""
+    build, program = Path(BIN).parents[1], f"{folder}/program"
+    libraries = [
+        f"{build}/src/{part}/libmetalog_{Path(part).name}.a"
+        for part in ("client", "common/wire", "common/base")
+    ]
+    flags = [
+        "-std=c++20",
+        "-O1",
+        "-Iinclude",
+        "-xc++",
+        "-",
+        "-xnone",
+        *libraries,
+        "-lssl",
+        "-lcrypto",
+        "-pthread",
+    ]
+    must_run("g++", *flags, "-o", program, input=source.encode(), timeout=300)
+    return program

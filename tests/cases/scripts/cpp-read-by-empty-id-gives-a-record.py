@@ -3,10 +3,10 @@ ID, so the read must be empty or `invalid`, as it is in Python, TypeScript, HTTP
 links the static libraries that were built with the program. With --control the ID is `other`.
 """
 
-import os
 import subprocess
 
-from kit.case import BIN, CONTROL, given, verdict
+from kit.callers import compiled
+from kit.case import CONTROL, verdict
 from kit.local import small_cluster
 
 SOURCE = r"""
@@ -20,33 +20,8 @@ int main(int, char** argv) {
       : page->empty() ? "no record" : "the record " + std::string(page->begin()->id));
 }
 """
-build = os.path.dirname(os.path.dirname(BIN))
-libraries = [
-    f"{build}/src/{part}/libmetalog_{os.path.basename(part)}.a"
-    for part in ("client", "common/wire", "common/base")
-]
 with small_cluster() as c:
-    program = os.path.join(c.dir, "by-id")
-    made = subprocess.run(
-        [
-            "g++",
-            "-std=c++20",
-            "-Iinclude",
-            "-xc++",
-            "-",
-            "-xnone",
-            *libraries,
-            "-lssl",
-            "-lcrypto",
-            "-pthread",
-            "-o",
-            program,
-        ],
-        input=SOURCE,
-        capture_output=True,
-        text=True,
-    )
-    given(made.returncode == 0, made.stderr[-300:])
+    program = compiled(c.dir, SOURCE)
     c.run("append", "account/7", "100", "--id", "deposit-1")
     saw = subprocess.run(
         [program, c.nodes("engine")[0]["address"], "other" if CONTROL else ""], capture_output=True, text=True
