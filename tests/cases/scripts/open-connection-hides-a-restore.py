@@ -81,10 +81,12 @@ def main():
                     writer.append("other", "of the new history")
                 for _ in members:
                     sh("ip rule del pref 10")
-                given(
-                    CONTROL or (said := output(cli(near.address, "tail"))).isdigit(),
-                    f"the engine did not come back: {CONTROL or said}",
-                )
+                if not CONTROL:
+                    said = output(cli(near.address, "tail"))
+                    given(
+                        said.isdigit() or near.process.poll() == 3,
+                        f"the engine neither serves nor has halted: {said}",
+                    )
                 first = {name: ask(client) for name, client in clients.items()}
                 near.process.kill()
                 time.sleep(0.3)
