@@ -1,10 +1,12 @@
 """Callers that are slow, gone, many or out of time hold little of an engine, and keep nobody out."""
 
 import http.client
+import itertools
 import json
 import resource
 import select
 import socket
+import struct
 import unittest
 from contextlib import suppress
 from urllib.parse import urlsplit
@@ -153,6 +155,29 @@ class Crowds(unittest.TestCase):
         waiting = [self.send("GET", "/v1/records?tag=beside&wait=3600", self.ours) for _ in range(100)]
         self.assertEqual(self.append("beside"), 201)
         self.assertEqual({self.answer(each)[0] for each in waiting}, {200})
+
+    def test_many_tokens_idle_connections_give_way_to_a_token_that_has_none(self):
+        address = self.cluster.nodes("engine")[0]["address"]
+        host, port = address.split(":")
+
+        def connect(token):
+            """Gives the engine's answer."""
+            connection = socket.create_connection((host, int(port)), PATIENCE_S)
+            hello = b"\x01MLOG" + struct.pack("<HI", 1, len(token)) + token.encode()
+            connection.sendall(struct.pack("<I", len(hello)) + hello)
+            answer = connection.recv(1000)
+            connection.close() if b"engine" in answer else self.addCleanup(connection.close)
+            return answer
+
+        answer = b""
+        for number in itertools.count():
+            if b"as many clients" in answer:
+                break
+            token = self.cluster.token("--read", f"{number}/")
+            while b"engine" not in (answer := connect(token)):
+                pass
+        for token in [self.cluster.token("--read", f"late{number}/") for number in range(10)]:
+            eventually("it is let in", lambda token=token: b"engine" not in connect(token))
 
     def test_a_blocking_read_ends_with_its_token(self):
         for query in ("tag=late", f"after={self.answer(self.send('GET', '/v1/tail', self.ours))[1]['seq']}"):

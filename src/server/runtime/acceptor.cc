@@ -20,6 +20,7 @@ constexpr uint64_t kFilesForEachVisitor = 4;
 constexpr size_t kMaxTlsVisitors = 4096;
 // A tenant may have this many connections for each place that is still free.
 constexpr uint64_t kConnectionsForAFreePlace = 16;
+constexpr int kLeastConnectionsToGiveWay = 4;
 constexpr size_t kMaxHelloBytes = 2 * kMaxTokenBytes;
 constexpr uint64_t kReservedFiles = 512;
 
@@ -219,6 +220,7 @@ bool Acceptor::admit_client(Visitor& visitor, const Message& message) {
   }
   const uint64_t places = free_places(socket);
   if (places == 0) {
+    if (grant.use_count() == 1) make_room();
     return refuse_client(visitor, kOverloaded,
                          text("the engine has as many clients as its limit of open files (",
                               raise_file_limit(), ") or engine.memory allows"));
@@ -249,6 +251,15 @@ std::shared_ptr<const Grant> Acceptor::share_grant(Bytes token, Rights rights) {
         Grant{*options_.security, TenantId{++tenants_}, spelling, std::move(rights)});
   }
   return grant;
+}
+
+// Enough tenants fill an engine though each keeps to its share. So the largest gives way to one that has no
+// connection at all, whose next try finds the place free.
+void Acceptor::make_room() const {
+  const auto connections_of = [](const auto& entry) { return entry.second.use_count(); };
+  const auto largest = std::ranges::max_element(grants_, {}, connections_of);
+  if (connections_of(*largest) < kLeastConnectionsToGiveWay) return;
+  if (const auto grant = largest->second.lock()) options_.on_crowded(grant->tenant);
 }
 
 // A new descriptor is the lowest that is free, so its number says how many are in use. Those of visitors

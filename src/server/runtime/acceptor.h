@@ -49,6 +49,8 @@ struct AcceptorOptions {
   std::function<void(ClientArrival)> on_client;
   uint64_t max_clients = UINT32_MAX;   // The limit on open files bounds them too.
   std::string dispatchers_password{};  // This process's dispatcher shows it in place of a token.
+  // Asks that a connection of this tenant be closed. It runs on the acceptor's thread too.
+  std::function<void(TenantId)> on_crowded = [](TenantId /*largest*/) {};
 };
 
 // Clients may use only descriptors below this. The node needs the rest to reach other nodes, and to answer
@@ -87,6 +89,7 @@ class Acceptor {
   template <class T>
   bool dismiss(Visitor& visitor, const T& answer);
   std::shared_ptr<const Grant> share_grant(Bytes token, Rights rights);
+  void make_room() const;
   uint64_t all_places() const { return std::min(client_files_, options_.max_clients); }
   uint64_t free_places(const Fd& newest) const;
   void forget(uint64_t key);

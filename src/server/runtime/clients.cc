@@ -99,6 +99,7 @@ void Clients::answer(Address from, Client& client, const wire::AskInbox& ask) {
 
 void Clients::receive(Address from, Client& client, Actor& actor, Source source) {
   env_.arrived_after = client.seen_empty_at.value_or(seen_empty_at_);
+  client.heard_at = env_.now;
   const Tenant& tenant = *client.tenant;
   bool sound = true;
   const uint64_t requests_before = requests_;
@@ -273,6 +274,14 @@ void Clients::shed() {
     ++shed_;
     settle(address, clients_.at(address), Failure{"it held the most memory", ENOBUFS});
   }
+}
+
+void Clients::close_one_of(TenantId tenant) {
+  const auto found = tenants_.find(tenant);
+  if (found == tenants_.end()) return;
+  const Address quietest = std::ranges::min(found->second.clients, {},
+                                            [&](Address address) { return clients_.at(address).heard_at; });
+  settle(quietest, clients_.at(quietest), Failure{"another tenant needed its place", EMFILE});
 }
 
 TenantId Clients::tenant_of(Address client) const {

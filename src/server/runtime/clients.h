@@ -31,6 +31,8 @@ class Clients {
   // If the clients' buffers together are past their bound, closes the clients with the largest, of the tenant
   // that holds the most.
   void shed();
+  // Closes the one that has been quiet for longest.
+  void close_one_of(TenantId tenant);
   // Ends the requests of tokens that have expired or been revoked. Call it before each turn's messages.
   void review_tokens(Actor& actor);
   Time next_review() const;
@@ -61,6 +63,7 @@ class Clients {
     size_t usual_request_bytes = 0;
     Time next_progress = kNever;        // Unless the client has asked for it.
     std::optional<Time> seen_empty_at;  // Set while requests may be left in its socket.
+    Time heard_at{};
     bool watched = false;
   };
 

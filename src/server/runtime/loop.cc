@@ -159,6 +159,7 @@ class Loop::Boot final : public Env {
   }
 
   void read(PeerArrival arrival) { peers_.on_arrival(std::move(arrival), *actor_); }
+  void read(Crowded crowded) { clients_.close_one_of(crowded.tenant); }
   void read(ClientArrival arrival) {
     clients_.on_arrival(std::move(arrival), *actor_);
     loop_.clients_ = clients_.size();

@@ -38,6 +38,8 @@ class Loop {
   // A loop that is stuck takes only so many, and the rest are closed.
   void admit(PeerArrival arrival) { offer(std::move(arrival)); }
   void admit(ClientArrival arrival) { offer(std::move(arrival)); }
+  // Closes the tenant's connection that has been quiet for longest.
+  void close_one_of(TenantId tenant) { offer(Crowded{tenant}); }
   size_t client_load() const { return clients_ + mailbox_.size(); }
   std::future<Health> ask_health();
   // The actor gets this long to hand its duties over.
@@ -52,7 +54,10 @@ class Loop {
   struct Stop {
     Time deadline;
   };
-  using Letter = std::variant<PeerArrival, ClientArrival, DialOutcome, std::promise<Health>, Stop>;
+  struct Crowded {
+    TenantId tenant{};
+  };
+  using Letter = std::variant<PeerArrival, ClientArrival, Crowded, DialOutcome, std::promise<Health>, Stop>;
 
   void offer(Letter letter);
   void run();

@@ -68,7 +68,11 @@ Server::Server(ServerOptions options, std::vector<Fd> listeners, std::vector<std
                           },
                       .on_client = [this](ClientArrival client) { least_loaded().admit(std::move(client)); },
                       .max_clients = options.max_clients,
-                      .dispatchers_password = std::move(options.dispatchers_password)},
+                      .dispatchers_password = std::move(options.dispatchers_password),
+                      .on_crowded =
+                          [this](TenantId largest) {
+                            for (const auto& loop : loops_) loop->close_one_of(largest);
+                          }},
       std::move(listeners));
 }
 
