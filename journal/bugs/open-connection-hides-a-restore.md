@@ -9,8 +9,9 @@ the healing, the first engine gave it another record under that number, and no `
 incarnation for its own.
 
 **Fix:** The engine [halts when it meets a restore](paused-engine-erases-the-restored-history.md), so the client connects again and shows its present
-mark.
+mark. Copies of the folders that are put back leave no sign of a restore. So a client also connects again if an engine names a new incarnation, and the
+mark has risen since it showed it there.
 
-**Cost:** As there.
+**Cost:** As there. When all the sequencers start again, clients reconnect, and their appends in flight are sent again.
 
-**Test:** tests/backup/survivors_test.cc.
+**Test:** tests/backup/survivors_test.cc, and `test_an_open_connection_is_not_believed_about_a_new_incarnation` in tests/sdk/test_late_calls.py.

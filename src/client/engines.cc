@@ -112,6 +112,7 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
     engine.connection = Connection::open(context_, engine.endpoint, trust_.get(), self_, index,
                                          silence_limit_ / 4, engine.rotation);
     append_message(engine.connection->output(), wire::Hello{.token = token_});
+    engine.resumed_seq = mark_.seq;
     append_message(engine.connection->output(),
                    wire::Resume{.incarnation = IncarnationId{mark_.life}, .seq = SeqNum(mark_.seq)});
   }
@@ -205,7 +206,7 @@ void Engines::on_message(size_t label, const Message& message) {
   Engine& engine = engines_[label];
   if (!engine.welcomed) return on_greeting(label, message);
   if (message.type == wire::Progress::kType) return;
-  if (message.type == wire::Incarnation::kType && on_incarnation(engine, message)) return;
+  if (message.type == wire::Incarnation::kType && on_incarnation(label, message)) return;
   uint64_t request = 0;
   Bytes body = message.body;
   if (!take(body, request) || engine.answers_owed == 0) return on_lost(label, "it sent an answer to nothing");
@@ -224,9 +225,14 @@ void Engines::on_message(size_t label, const Message& message) {
   }
 }
 
-bool Engines::on_incarnation(Engine& engine, const Message& message) {
+bool Engines::on_incarnation(size_t index, const Message& message) {
+  Engine& engine = engines_[index];
   const auto news = message.as<wire::Incarnation>();
   if (!news) return false;
+  if (static_cast<uint64_t>(news->incarnation) != mark_.life && mark_.seq != engine.resumed_seq) {
+    on_lost(index, "the log has started again, so the client must show its mark anew");
+    return true;
+  }
   const uint64_t old_incarnation = std::exchange(engine.life, static_cast<uint64_t>(news->incarnation));
   // Otherwise this engine is behind another that the session has used.
   if (mark_.life == old_incarnation || news->tail.value >= mark_.seq) {

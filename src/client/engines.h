@@ -91,7 +91,8 @@ class Engines final : public Connection::Listener {
     std::shared_ptr<Dialer::Rotation> rotation = std::make_shared<Dialer::Rotation>();
     std::shared_ptr<Connection> connection;
     bool welcomed = false;
-    uint64_t life = 0;  // Of the answers on this connection.
+    uint64_t life = 0;         // Of the answers on this connection.
+    uint64_t resumed_seq = 0;  // The mark that it began with.
     bool reports_progress = false;
     size_t request_bytes = 0;
     size_t answers_owed = 0;
@@ -109,7 +110,7 @@ class Engines final : public Connection::Listener {
   void on_message(size_t label, const Message& message) override;
   void on_lost(size_t label, const std::string& reason) override;
   void on_greeting(size_t index, const Message& message);
-  [[gnu::noinline]] bool on_incarnation(Engine& engine, const Message& message);  // False if it is malformed.
+  [[gnu::noinline]] bool on_incarnation(size_t index, const Message& message);  // False if it is malformed.
   size_t choose_past_suspects(size_t first, Time now);
   void start_trial(size_t index, Time now);
   void end_trial(size_t index, const Message& answer);

@@ -127,6 +127,8 @@ class Checker:
             yield from self.check_append(call)
         elif call.error == "trimmed" and self.erasures.explains_read(call):
             self.met["a read of an erased tag"] += 1
+        elif call.error == "trimmed" and self.may_page_through_forgetting(call):
+            self.met["a later page of a tag that may have been forgotten"] += 1
         elif call.error == "trimmed":
             yield from self.check_trimmed(call)
         elif call.error == "beyond_tail":
@@ -204,6 +206,19 @@ class Checker:
             self.met["a forgotten tag read as new" if new else "a tag that outlived a forget"] += 1
             if self.found_new.setdefault((call.tag, seq), new) != new:
                 yield "readers agree on a forget"
+
+    def may_page_through_forgetting(self, call: Call) -> bool:
+        """Over HTTP, nothing tells a later page of a forgotten tag from a first one of an unused tag."""
+        if call.way != "http" or not call.tag or call.upto is None or call.kind in ("latest", "by_id"):
+            return False
+        facts, anchor = self.facts, call.upto + 1 if call.backward else call.after
+        last = facts.last(call.tag, max(anchor, call.upto))
+        if not 0 < anchor < call.seq or (last and not facts.may_lose(call.tag, last, call)):
+            return False
+        return any(
+            trim.before == call.seq and not facts.clocks.precedes(call.ended, trim.began)
+            for trim in facts.trims.forgettings
+        )
 
     def check_trimmed(self, call: Call) -> Iterator[str]:
         facts, strong = self.facts, call.upto is None

@@ -143,6 +143,7 @@ class Trims:
         for call in sorted(calls, key=lambda call: call.start):
             if not self.rising or call.before > self.rising[-1].before:
                 self.rising.append(call)
+        self.forgettings = [call for call in calls if call.forget]
         self.befores = [call.before for call in self.rising]
 
     def acknowledged(self, call: Call) -> int:

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import struct
 import subprocess
 import time
 import unittest
@@ -11,9 +12,9 @@ from gate import Gate
 from local_cluster import METALOG, LocalCluster
 from metalog import request
 from test_conformance import COMMANDS, Driver
-from watching import PATIENCE_S
+from watching import PATIENCE_S, eventually
 
-READ, ADMIN = 5, 8
+READ, ADMIN, RESUME, INCARNATION = 5, 8, 14, 15
 
 
 class Sdk:
@@ -208,3 +209,19 @@ class LateCalls(unittest.TestCase):
         for words in ("backup", backup), ("down",), ("restore", backup), ("up",):
             self.cluster.run(*words)
         self.for_each_client(check, lambda _: False)
+
+    def test_an_open_connection_is_not_believed_about_a_new_incarnation(self):
+        """Its engine has judged only the mark that the connection began with."""
+
+        def check(caller, gate, tag):
+            seq = self.log.append(tag, b"").seq
+            call = caller.start(gate.endpoint, do="erase", tag=tag)
+            gate.await_held()
+            gate.stops = lambda _: False
+            gate.tell(struct.pack("<BQQQ", INCARNATION, 0, 7, seq + 10))
+            eventually("it connects again", lambda: sum(it[0] == RESUME for it in gate.passed) == 2)
+            resume = [it for it in gate.passed if it[0] == RESUME][-1]
+            self.assertEqual(struct.unpack("<21xQ", resume), (seq,))
+            self.assertIsNone(call())
+
+        self.for_each_client(check, lambda message: message[0] == ADMIN)

@@ -52,6 +52,10 @@ class Gate:
                 error = b"\x0a" + request[_NUMBER] + b"\x08" + bytes(14)
                 self._clients[self._uplinks.index(uplink)].sendall(_framed(error))
 
+    def tell(self, message: bytes) -> None:
+        """Sends it on the newest connection, as if the engine had. That must have no answer on its way."""
+        self._clients[-1].sendall(_framed(message))
+
     def close(self) -> None:
         for connection in self._listener, *self._clients, *self._uplinks:
             _end(connection)

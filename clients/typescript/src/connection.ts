@@ -36,6 +36,8 @@ export class Connection {
   closed = false;
   /** Of its answers. */
   life = 0n;
+  /** The mark that it began with. */
+  readonly resumedSeq: bigint;
   answersOwed = 0;
   silentSince = 0;
   pingedAt = Infinity;
@@ -61,6 +63,7 @@ export class Connection {
     this.#clock = clock;
     this.#listener = listener;
     this.#greet(Buffer.from(settings.token));
+    this.resumedSeq = mark.seq;
     mark.resume(this.#output);
     this.#dialer = new Dialer(address, settings.silenceLimitMs / 4, rotation, {
       onProgress: () => this.noteActivity(clock.read()),

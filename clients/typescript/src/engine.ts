@@ -228,7 +228,10 @@ export class Engine {
     if (answer.type === PROGRESS) return;
     const { mark } = this.owner;
     if (answer.type === LIFE) {
-      connection.life = mark.onLife(connection.life, answer);
+      const life = mark.onLife(connection, answer);
+      if (life === undefined)
+        this.#onLost("the log has started again, so the client must show its mark anew");
+      else connection.life = life;
       return;
     }
     const number = answer.u53();

@@ -29,10 +29,17 @@ export class Mark {
     this.#seq = seq;
   }
 
-  /** A connection has gone on from `oldLife`, or from none. Returns its new life. */
-  onLife(oldLife: bigint, message: Reader): bigint {
+  /**
+   * A connection has gone on from its life, or from none. Returns the new one, or nothing if that isn't the
+   * mark's, and the mark has risen since the connection showed it.
+   */
+  onLife(
+    { life: oldLife, resumedSeq }: { life: bigint; resumedSeq: bigint },
+    message: Reader,
+  ): bigint | undefined {
     message.skip(8);
     const life = message.u64();
+    if (life !== this.#life && this.#seq !== resumedSeq) return undefined;
     const tail = message.u64();
     if (this.#life === oldLife || tail >= this.#seq) this.#life = life;
     if (tail > this.#seq) this.#seq = tail;

@@ -85,6 +85,7 @@ class Connection:
         self.established = False
         self.welcomed = False
         self.life = 0  # Of its answers.
+        self.resumed_seq = 0  # The mark that it began with.
         self.on_trial = False
         self.closed = False
         self.answers_owed = 0

@@ -26,6 +26,11 @@ class Mark:
         if seq > self._life_and_seq[1]:
             self._life_and_seq = (life, seq)
 
+    def is_unjudged(self, resumed_seq: int, message: bytes) -> bool:
+        """Whether it has risen since a connection showed it, whose engine now has another life than it."""
+        known_life, seq = self._life_and_seq
+        return seq != resumed_seq and bool(known_life != _LIFE.unpack(message)[0])
+
     def on_life(self, old_life: int, message: bytes) -> int:
         """A connection has gone on from `old_life`, or from none. Returns its new life."""
         life, tail = _LIFE.unpack(message)

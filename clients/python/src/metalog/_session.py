@@ -196,6 +196,7 @@ class Session:
         if connection is None:
             endpoint = self._settings.endpoints[engine.index]
             connection = engine.connection = Connection(engine.index, endpoint, engine.rotation)
+            connection.resumed_seq = self._settings.mark.seq
             connection.output += self._settings.hello, self._settings.mark.resume()
             connection.transport = self._connect(connection)
             self.on_progress(connection)
@@ -251,7 +252,10 @@ class Session:
             self._window.note_transfer(self.clock.now)
             return
         if kind == _wire.LIFE:
-            connection.life = self._settings.mark.on_life(connection.life, message)
+            if self._settings.mark.is_unjudged(connection.resumed_seq, message):
+                self.on_lost(connection, "the log has started again, so the client must show its mark anew")
+            else:
+                connection.life = self._settings.mark.on_life(connection.life, message)
             return
         _, number = _wire.ANSWER_HEAD.unpack_from(message)
         if not connection.answers_owed:
