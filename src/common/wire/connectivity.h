@@ -1,6 +1,7 @@
 // How loops find out whom they can reach, and tell the leading sequencer.
 #pragma once
 
+#include "common/wire/consent.h"
 #include "common/wire/member.h"
 #include "common/wire/message.h"
 
@@ -10,11 +11,12 @@ namespace metalog::wire {
 struct Probe {
   static constexpr uint8_t kType = 80;
   MetaIndex members_index;  // The entry from which the sender has its members.
+  SeenEntry seen;           // The newest that it has applied, or that its disk has seen.
 };
 
 struct ProbeReply {
   static constexpr uint8_t kType = 81;
-  std::vector<Member> sequencers;  // Empty, unless the members have changed since the prober's entry.
+  std::vector<Member> sequencers;  // Only if they have changed since, in the prober's own history.
 };
 
 // From a sequencer that doesn't lead, before its answer to a Subscribe. It only serves to explain an outage.

@@ -32,7 +32,7 @@ bool answer_probe(Env& env, const State& state, Address from, const Message& mes
   const auto probe = message.as<wire::Probe>();
   if (!probe) return false;
   wire::ProbeReply reply;
-  if (state.members_index() > probe->members_index) {
+  if (state.members_index() > probe->members_index && state.has(probe->seen)) {
     std::ranges::copy_if(state.members(), std::back_inserter(reply.sequencers),
                          [](const Member& member) { return member.role == Role::kSequencer; });
   }
@@ -41,11 +41,12 @@ bool answer_probe(Env& env, const State& state, Address from, const Message& mes
 }
 
 Connectivity::Connectivity(Env& env, const State& state, Upstream& upstream, const std::vector<Member>& seeds,
-                           Member engine)
+                           Member engine, wire::SeenEntry anchored)
     : env_(env),
       state_(state),
       upstream_(upstream),
       seeds_(seeds),
+      anchored_(anchored),
       next_guide_(hash64(encoded(env.self))),
       presence_{env.self, std::move(engine)} {
   add_guides(guides_, seeds, env.self);
@@ -96,6 +97,11 @@ void Connectivity::on_new_members() {
     for (uint8_t loop = 0; loop < member.loops; ++loop) doubts_.try_emplace(member.address(loop));
   }
   probe_at_ = {};
+}
+
+void Connectivity::probe(Address loop) {
+  env_.send(loop, wire::Probe{state_.members_index(),
+                              state_.index() >= anchored_.index ? state_.newest() : anchored_});
 }
 
 void Connectivity::probe_doubted() {

@@ -17,7 +17,7 @@ bool answer_probe(Env& env, const State& state, Address from, const Message& mes
 class Connectivity {
  public:
   Connectivity(Env& env, const State& state, Upstream& upstream, const std::vector<Member>& seeds,
-               Member engine);
+               Member engine, wire::SeenEntry anchored);
 
   // False if the message is not one of common/wire/connectivity.h.
   bool receive(Address from, const Message& message);
@@ -45,7 +45,7 @@ class Connectivity {
 
   bool is_lost() const;
   void on_reply(Address from, const wire::ProbeReply& reply);
-  void probe(Address loop) { env_.send(loop, wire::Probe{state_.members_index()}); }
+  void probe(Address loop);
   void probe_doubted();
   void ask_for_sequencers();
   size_t count_unreachable_shards() const;
@@ -55,6 +55,7 @@ class Connectivity {
   const State& state_;
   Upstream& upstream_;
   const std::vector<Member> seeds_;
+  const wire::SeenEntry anchored_;
   std::map<Address, Heard> sequencers_;
   std::vector<Address> guides_;  // The storage nodes and relays that it knows of, from the seeds too.
   size_t next_guide_ = 0;

@@ -17,7 +17,7 @@ Feed::Feed(Env& env, const FeedOptions& options, Listener& listener)
       hints_(applier_.state()),
       upstream_(env, options.seeds, !options.keeps_seq_ranges, options.is_near),
       fences_(env, applier_.state(), upstream_),
-      connectivity_(env, applier_.state(), upstream_, options.seeds, options.engine) {}
+      connectivity_(env, applier_.state(), upstream_, options.seeds, options.engine, options.anchored) {}
 
 bool Feed::receive(Address from, const Message& message) {
   if (connectivity_.receive(from, message)) return true;

@@ -22,6 +22,7 @@ struct FeedOptions {
   Upstream::IsNear is_near;      // Without it, the feed uses no relay, but for a relay's hubs.
   Member engine;                 // What status shows of this node, if it is an engine.
   bool keeps_seq_ranges = true;  // See State::stop_keeping_seq_ranges.
+  wire::SeenEntry anchored;      // What its disk had seen at this boot.
 };
 
 class Feed : Applier::Listener {

@@ -11,6 +11,7 @@
 #include "common/actor/actor.h"
 #include "common/actor/trace.h"
 #include "common/base/result.h"
+#include "common/wire/consent.h"
 #include "common/wire/member.h"
 #include "common/wire/report.h"
 #include "common/wire/shard.h"
@@ -102,6 +103,10 @@ class State {
   // The founding begins the first, whose ID is the origin.
   const Incarnations& incarnations() const { return incarnations_; }
   Lineage lineage() const;
+  wire::SeenEntry newest() const { return {incarnations_.current(), index_}; }
+  bool has(const wire::SeenEntry& entry) const {
+    return entry.index <= index_ && !incarnations_.contradicts(entry.incarnation, entry.index);
+  }
   // Whether the other is certainly of another history. If its incarnation began after this State's last
   // entry, only the other can tell.
   bool has_parted_from(const Lineage& other) const {

@@ -91,7 +91,7 @@ Time Anchor::poll(const State& state) {
 bool tell_what_it_has_seen(Env& env, const State& state, const wire::SeenEntry& anchored, Address from,
                            const Message& message) {
   const auto ask = message.as<wire::AskSeen>();
-  if (ask) env.send(from, wire::Seen{ask->asker, {state.incarnations().current(), state.index()}, anchored});
+  if (ask) env.send(from, wire::Seen{ask->asker, state.newest(), anchored});
   return ask.has_value();
 }
 

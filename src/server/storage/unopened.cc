@@ -28,7 +28,8 @@ class AwaitingFile final : public Actor, private Feed::Listener {
                bool recomputable)
       : env_(env),
         anchor_(std::move(anchor)),
-        feed_(env, {.seeds = options.seeds}, *this),
+        feed_(env, {.seeds = options.seeds, .anchored = anchor_ ? anchor_->seen() : wire::SeenEntry()},
+              *this),
         bad_file_(env, feed_, failure, recomputable) {}
 
   void receive(Address from, const Message& message) override {

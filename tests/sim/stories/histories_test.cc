@@ -152,6 +152,29 @@ TEST_F(Histories, OneOldSequencersWordHaltsNoNodeThatIsServed) {
   expect_no_halt();
 }
 
+// It would follow them, register there, and halt.
+TEST_F(Histories, ALoopThatAsksForTheWayIsNotSentToAnotherHistorysSequencers) {
+  const Disks backup = copy_disks();
+  restart_with(backup);
+  Host& asker = cluster.storage(0).host();
+  const auto questions = overhear({.types = {wire::Probe::kType}, .from = {&asker}}, [&] {
+    const size_t deaf = cluster.drop({.from = cluster.hosts(Role::kSequencer), .to = {&asker}});
+    cluster.storage(0).restart();
+    cluster.run_for(3s);
+    cluster.network().remove_filter(deaf);
+  });
+  const auto names_sequencers = [&] {
+    const auto answers =
+        overhear({.types = {wire::ProbeReply::kType}, .to = {&asker}}, [&] { replay(questions); });
+    return !decode<wire::ProbeReply>(answers.back().body).value().sequencers.empty();
+  };
+  cluster.run_for(1s);
+  EXPECT_TRUE(names_sequencers());
+  restart_with(backup);
+  append("new", 20);
+  EXPECT_FALSE(names_sequencers());
+}
+
 class OneSequencer : public Histories {
  protected:
   OneSequencer() : Histories({.sequencers = 1, .shards = 1}) { cluster.run_for(1s); }

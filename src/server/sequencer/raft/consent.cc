@@ -13,12 +13,8 @@ Consent::Consent(Env& env, State tip, const std::function<entry::Founding()>& fo
     placement_.replicas.push_back(tip_.shard(shard).replicas);
 }
 
-bool Consent::has(const wire::SeenEntry& entry) const {
-  return entry.index <= tip_.index() && !tip_.incarnations().contradicts(entry.incarnation, entry.index);
-}
-
 void Consent::on_answer(Address loop, const wire::Seen& seen) {
-  if (!has(seen.applied) || !has(seen.anchored)) {
+  if (!tip_.has(seen.applied) || !tip_.has(seen.anchored)) {
     consenting_.erase(loop);
     if (!std::exchange(refused_, true)) env_.log(Severity::kWarning, obstacle());
     return;

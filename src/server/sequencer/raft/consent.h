@@ -24,8 +24,6 @@ class Consent {
   std::string obstacle() const;
 
  private:
-  bool has(const wire::SeenEntry& entry) const;
-
   Env& env_;
   const State tip_;
   entry::Founding placement_;  // Only its f and its replicas count.
