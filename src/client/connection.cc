@@ -221,7 +221,8 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     receiving_ = !rest.empty();
     input_.drop_front(input_.size() - rest.size());
     read_bytes_ = std::min(read_bytes_, std::clamp(input_.size(), kUsualReadBytes, kMostReadBytes));
-    if (std::exchange(shrinking_, false) && input_.empty()) {
+    // One large record may answer the reads of thousands of connections, which must not all keep room for it.
+    if ((std::exchange(shrinking_, false) || input_.capacity() > kMostReadBytes) && input_.empty()) {
       input_ = Buffer();
       read_bytes_ = kLeastReadBytes;
     }

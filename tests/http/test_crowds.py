@@ -98,6 +98,18 @@ class Crowds(unittest.TestCase):
             self.await_reads(lambda count: count == 0)
         self.assert_others_are_served()
 
+    def test_and_so_are_they_beside_callers_that_stay(self):
+        crowd = [self.send("GET", "/v1/records?tag=rare&wait=3600", self.theirs) for _ in range(320)]
+        self.await_reads(lambda count: count == 320)
+        staying = crowd[::16]
+        for connection in set(crowd) - set(staying):
+            connection.close()
+        self.await_reads(lambda count: len(staying) <= count <= 1.5 * len(staying))
+        self.assertEqual(self.append("rare"), 201)
+        for connection in staying:
+            self.assertEqual(len(self.answer(connection)[1]["records"]), 1)
+        self.await_reads(lambda count: count == 0)
+
     def test_one_tokens_blocking_reads_leave_room(self):
         crowd = [self.send("GET", "/v1/records?tag=never&wait=3600", self.theirs) for _ in range(700)]
         status, error = self.answer(crowd[-1])

@@ -22,6 +22,7 @@ constexpr size_t kScanPageBytesIfGreedy = 512 * kKiB;
 constexpr Duration kGreedyFor = 100ms;
 constexpr uint8_t kMaxPermitBackoff = 16;
 constexpr size_t kMaxUnreadBytes = 24 * kMiB;
+constexpr Duration kTimeToTakeAPage = 1s;
 // However little memory a loop has, it has room for the largest pages, and for one client's unread answers.
 constexpr size_t kLeastPageBytesInATurn = 2 * wire::kPageBytes;
 constexpr size_t kLeastClientBytes = kMaxUnreadBytes + kLeastPageBytesInATurn;
@@ -84,6 +85,18 @@ size_t Clients::unread_bytes(Address client) const {
   return env_.backlog_bytes(client) + env_.outbox.stream_to(client).size();
 }
 
+// One large record may answer reads on thousands of connections, and is fetched faster than they take it.
+// A connection that is slow or has stopped soon counts no more, since it would keep all others waiting.
+size_t Clients::bytes_on_the_way(Tenant& tenant) {
+  size_t sum_bytes = 0;
+  for (auto next = tenant.receivers.begin(); next != tenant.receivers.end();) {
+    const size_t size_bytes = env_.now < next->second + kTimeToTakeAPage ? unread_bytes(next->first) : 0;
+    sum_bytes += size_bytes;
+    next = size_bytes == 0 ? tenant.receivers.erase(next) : std::next(next);
+  }
+  return sum_bytes;
+}
+
 bool Clients::permit_large_page(Caller& caller) {
   if (caller.large_page) return true;
   Account& account = *caller.account;
@@ -93,7 +106,8 @@ bool Clients::permit_large_page(Caller& caller) {
   }
   if (total_.large_pages == kMaxLargePages ||
       (tenants_.size() > 1 && account.tenant->large_pages >= kMaxLargePagesOfATenant) ||
-      unread_bytes(caller.client) + (account.large_pages + 1) * wire::kPageBytes > kMaxUnreadBytes) {
+      unread_bytes(caller.client) + (account.large_pages + 1) * wire::kPageBytes > kMaxUnreadBytes ||
+      bytes_on_the_way(*account.tenant) > most_page_bytes_) {
     return false;
   }
   for_each_usage(caller, [](Usage& usage) { ++usage.large_pages; });

@@ -67,7 +67,8 @@ struct Tenant : Usage {
   TenantId id{};
   size_t clients = 0;
   uint64_t turn = 0;
-  size_t page_bytes = 0;  // Sent in that turn.
+  size_t page_bytes = 0;              // Sent in that turn.
+  std::map<Address, Time> receivers;  // When each was last sent a large page, if it may still be taking that.
 };
 
 struct Account : Usage {
@@ -133,6 +134,7 @@ class Clients {
     release(caller);
   }
   void answer_page(const Caller& caller, const wire::Page& page) {
+    if (caller.large_page) caller.account->tenant->receivers[caller.client] = env_.now;
     if (page.items.size() <= kTinyPageBytes || caller.large_page || may_send(caller, page.items.size()))
       answer(caller, page);
   }
@@ -172,6 +174,7 @@ class Clients {
   void turn_to(Address client);
   bool turn_away(const Caller& caller);  // Always false.
   bool is_within_share(const Caller& caller, size_t size_bytes);
+  size_t bytes_on_the_way(Tenant& tenant);
   bool fits_in_turn(const Caller& caller, size_t page_bytes);
   bool has_neighbours(Address client) const;
   bool is_greedy(Address client) const;

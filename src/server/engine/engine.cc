@@ -293,7 +293,7 @@ class Engine final : public Actor, Feed::Listener {
     if (partitions_.empty())
       partitions_ = encoded(
           wire::Partitions{state.hasher(env_.cluster), state.slot_pattern(), note_tags(env_.cluster, state)});
-    env_.send(client, wire::Done{request.request, partitions_});
+    if (const auto caller = admit(client, request)) clients_.answer_result(*caller, partitions_);
   }
 
   void start(Address client, const wire::ListErasures& request) {
@@ -301,11 +301,15 @@ class Engine final : public Actor, Feed::Listener {
     const Erasures& erasures = feed_.state().erasures();
     wire::ErasedTags page{std::clamp(request.after, erasures.compacted(), erasures.count())};
     page.trimmed_before = feed_.state().trims().before;
-    while (page.last() < erasures.count() && page.tags.size() < kPageErasures) {
+    // Before the page is made, since a refusal must cost little.
+    const size_t count = std::min<size_t>(erasures.count() - page.last(), kPageErasures);
+    const auto caller = admit(client, request);
+    if (!caller || !clients_.may_send(*caller, count * sizeof(page.tags[0]))) return;
+    while (page.tags.size() < count) {
       const Erasure& erasure = erasures.at(page.last() + 1);
       page.tags.push_back({erasure.tag, erasure.upto});
     }
-    env_.send(client, wire::Done{request.request, encoded(page)});
+    clients_.answer(*caller, wire::Done{request.request, encoded(page)});
   }
 
   void start(Address client, const wire::Trim& request) {

@@ -178,23 +178,28 @@ client::Error may_be_late() {
 // One request, from when its handler takes its parameters until it is on its way.
 struct Api::Exchange {
   // The session for the request. Null if anything in its parameters is wrong, which has then been answered.
-  client::Session* begin(bool blocking = false) {
-    if (std::optional<std::string> mistake = query.finish()) {
-      respond(failure(ErrorCode::kInvalid, std::move(*mistake)));
-      return nullptr;
-    }
-    const Sessions::Held held = mark       ? sessions.connect(token, *mark)
-                                : blocking ? sessions.for_blocking_read(token)
-                                           : sessions.for_call(token);
-    call = {held, blocking};
+  client::Session* begin() {
+    if (!has_sound_parameters()) return nullptr;
+    const Sessions::Held held = mark ? sessions.connect(token, *mark) : sessions.for_call(token);
+    call.carrier = held;
     return session = held.get();
+  }
+  // If not, it has answered.
+  bool has_sound_parameters() {
+    std::optional<std::string> mistake = query.finish();
+    if (mistake) respond(failure(ErrorCode::kInvalid, std::move(*mistake)));
+    return !mistake;
   }
 
   // A callback that responds with the error, or with what `render` makes of the result. The session
   // outlives it.
   template <class Render>
   auto answer(Render render) const {
-    return [session = session, respond = respond, render](const auto& reply) {
+    return answer_through(session, respond, render);
+  }
+  template <class Render>
+  static auto answer_through(const client::Session* session, const Respond& respond, Render render) {
+    return [session, respond, render](const auto& reply) {
       Response response = reply ? render(*reply) : failure(reply.error());
       if (session->mark().life != 0) response.mark = text_of(session->mark());
       respond(std::move(response));
@@ -220,6 +225,7 @@ struct Api::Exchange {
   const Request& request;
   const Respond& respond;
   Sessions& sessions;
+  BlockingReads& blocking_reads;
   const std::string& token;
   QueryString query{request.query};
   const std::optional<client::Mark> mark = query.take_mark("mark");
@@ -243,7 +249,8 @@ Call Api::serve(const Request& request, const Respond& respond) {
   }
   static const std::string kNoToken;
   // Answering may end the request's life, so a handler doesn't touch it after that.
-  Exchange exchange{request, respond, sessions_, security_ == nullptr ? kNoToken : request.token.value()};
+  Exchange exchange{request, respond, sessions_, blocking_reads_,
+                    security_ == nullptr ? kNoToken : request.token.value()};
   handler(exchange);
   return std::move(exchange.call);
 }
@@ -354,12 +361,19 @@ void Api::tail(Exchange& exchange) {
 
 void Api::start_read(Exchange& exchange, client::Read read, std::string (*render)(const client::Page&)) {
   read.timeout = exchange.timeout;
-  client::Session* session = exchange.begin(read.wait > 0ms);
-  if (session == nullptr) return;
-  const auto done = exchange.answer([render](const client::Page& page) {
-    return Response{200, render(page)};
-  });
-  render == render_latest ? session->read(read, done) : read_page(*session, read, done);
+  auto send = [respond = exchange.respond, render](client::Session& session, const client::Read& sent) {
+    const auto done = Exchange::answer_through(&session, respond, [render](const client::Page& page) {
+      return Response{200, render(page)};
+    });
+    render == render_latest ? session.read(sent, done) : read_page(session, sent, done);
+  };
+  exchange.call.blocking = read.wait > 0ms;
+  if (exchange.call.blocking && !exchange.mark) {
+    if (exchange.has_sound_parameters())
+      exchange.call.carrier = exchange.blocking_reads.start(exchange.token, read, std::move(send));
+  } else if (client::Session* session = exchange.begin()) {
+    send(*session, read);
+  }
 }
 
 void Api::trim(Exchange& exchange) {

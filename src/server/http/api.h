@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "common/security/security.h"
+#include "server/http/blocking_reads.h"
 #include "server/http/exchange.h"
 #include "server/http/query.h"
 #include "server/http/sessions.h"
@@ -41,6 +42,7 @@ class Api final : public Service {
   static void start_read(Exchange& exchange, client::Read read, std::string (*render)(const client::Page&));
 
   Sessions sessions_;
+  BlockingReads blocking_reads_{sessions_};
   const Security* const security_;
   const bool loopback_;
   // Checking a signature costs a tenth of a request, so good tokens are kept, with only their expiry.

@@ -18,10 +18,10 @@ class Sessions {
   Sessions(boost::asio::io_context& context, std::vector<std::string> endpoints)
       : context_(context), endpoints_(std::move(endpoints)) {}
 
+  boost::asio::io_context& context() const { return context_; }
   // The sessions of a few recent tokens stay open between calls.
   Held for_call(const std::string& token);
-  // Only closing its connection takes a request back. So few blocking reads share a session, and those of
-  // callers that are gone end with the last of their neighbours'.
+  // Only closing its connection takes a request back, so few blocking reads share a session.
   Held for_blocking_read(const std::string& token);
   // A session shows its mark only when it connects, so a caller's mark takes a session of its own.
   Held connect(const std::string& token, client::Mark mark = {});
