@@ -137,7 +137,7 @@ Status erase(const Arguments& arguments, Client& client) {
   if (!arguments.wait) return {};
   return see_through(client, wire::EraseCommand{arguments.tag, SeqNum(erased->upto)},
                      "No storage node's disk has the data any more.",
-                     {.most_timeouts = 1, .was_accepted = true});
+                     {.most_timeouts = 1, .was_accepted = true, .for_operator = arguments.target.timeout()});
 }
 
 std::string line_of(const client::HeldTag& held, bool as_json) {

@@ -9,12 +9,17 @@
 namespace metalog::cli {
 namespace {
 
-client::Reply<wire::Completion> ask(client::Client& client, const wire::Command& command) {
+constexpr client::Milliseconds kPause{200};
+
+client::Reply<wire::Completion> ask(client::Client& client, const wire::Command& command,
+                                    Patience& patience) {
   const client::Reply<std::string> reply = client.admin(encoded(command));
   if (!reply) return reply.error();
   if (const auto completion = decode<wire::Completion>(*reply)) return *completion;
-  if (const auto blocked = decode<wire::BlockedPurge>(*reply))
+  if (const auto blocked = decode<wire::BlockedPurge>(*reply)) {
+    if ((patience.for_operator -= kPause) >= 0ms) return blocked->completion;
     return client::blocked_by(blocked->completion.waiting_for);
+  }
   return client::Error{.outcome = client::Outcome::kUnknown,
                        .message = "the cluster's answer is malformed: is it of another version?"};
 }
@@ -25,8 +30,8 @@ Status see_through(client::Client& client, const wire::Command& command, const s
                    Patience patience) {
   std::string shown;
   bool in_doubt = false;
-  for (int failures = 0;; std::this_thread::sleep_for(200ms)) {
-    const client::Reply<wire::Completion> progress = ask(client, command);
+  for (int failures = 0;; std::this_thread::sleep_for(kPause)) {
+    const client::Reply<wire::Completion> progress = ask(client, command, patience);
     if (progress && progress->done) break;
     patience.was_accepted |= progress.ok();
     in_doubt |= !progress && progress.error().outcome == client::Outcome::kUnknown;

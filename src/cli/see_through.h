@@ -7,8 +7,9 @@
 namespace metalog::cli {
 
 struct Patience {
-  int most_timeouts = 3;      // In a row.
-  bool was_accepted = false;  // The command has taken effect, so no failure may say otherwise.
+  int most_timeouts = 3;                // In a row.
+  bool was_accepted = false;            // The command has taken effect, so no failure may say otherwise.
+  client::Milliseconds for_operator{};  // Who may have done what a purge needs just now.
 };
 
 // Repeats the command until the sequencer says that it is done. It prints what that waits for, and then

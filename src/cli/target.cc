@@ -55,7 +55,7 @@ Result<client::Options> Target::options() const {
   client::Options options{.endpoints = named_endpoints(),
                           .token = token_.value_or(variable("METALOG_TOKEN")),
                           .ca_file = ca_file_.value_or(variable("METALOG_CA")),
-                          .timeout = client::Milliseconds(static_cast<int64_t>(timeout_seconds_ * 1000))};
+                          .timeout = timeout()};
   if (options.endpoints.empty()) {
     auto local = local_endpoints(local_dir());
     if (!local) return local.failure();

@@ -17,6 +17,9 @@ class Target {
 
   // The folder of the local cluster that is meant. Empty if endpoints were given instead.
   std::string local_dir() const;
+  client::Milliseconds timeout() const {
+    return client::Milliseconds(static_cast<int64_t>(timeout_seconds_ * 1000));
+  }
   Result<client::Options> options() const;
   // Calls `action` with a client of the cluster.
   Status with_client(const std::function<Status(client::Client&)>& action) const;

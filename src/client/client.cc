@@ -46,6 +46,7 @@ class Client::Worker {
     options.mark = multiplexer_->mark();
     return options;
   }
+  Milliseconds timeout() const { return options_.timeout; }
   bool is_inherited() const { return multiplexer_->is_inherited(); }
 
   // Encodes on the caller's thread, while the operation's views are valid.
@@ -122,8 +123,11 @@ Reply<Erased> Client::erase(const Erase& erase) { return worker().start<Erased>(
 Reply<Erased> Client::erase_and_wait(Erase erase) {
   constexpr Milliseconds kPause{200};
   Reply<Erased> erased = this->erase(erase);
+  // For an operator, who may have done what is needed just now.
+  Milliseconds patience = erase.timeout.value_or(worker().timeout());
   while (erased && !erased->purged) {
-    if (erased->needs_operator) return failure_of_wait(blocked_by(erased->waiting_for));
+    if (erased->needs_operator && (patience -= kPause) < 0ms)
+      return failure_of_wait(blocked_by(erased->waiting_for));
     std::this_thread::sleep_for(kPause);
     erase.upto = erased->upto;
     erased = this->erase(erase);

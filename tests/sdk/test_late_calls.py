@@ -199,9 +199,8 @@ class LateCalls(unittest.TestCase):
 
     def test_only_the_wait_of_an_erasure_fails_while_data_from_before_a_restore_is_kept(self):
         def check(caller, _, tag):
-            self.assertEqual(
-                caller.start(self.engine, do="erase", tag=tag, wait=True)(), ("unavailable", "unknown")
-            )
+            wait = caller.start(self.engine, do="erase", tag=tag, upto=self.log.tail(), wait=True, timeout=2)
+            self.assertEqual(wait()[0], "unavailable")
             self.assertIsNone(caller.start(self.engine, do="erase", tag=tag, upto=self.log.tail())())
 
         self.log.append("other", b"")

@@ -130,8 +130,10 @@ export class Client {
     const { upto, rest } = await this.#readTail(options, options.upto);
     const erasure = request.erase(tag, upto);
     let purged = await this.#call(() => erasure, rest);
+    // For an operator, who may have done what is needed just now.
+    let patienceMs = options.timeoutMs ?? this.#session.settings.timeoutMs;
     while (purged !== true && options.wait === true) {
-      if (purged !== false)
+      if (purged !== false && (patienceMs -= PURGE_PAUSE_MS) < 0)
         throw new MetalogError({ ...unavailable(`the purge is waiting for ${purged}`), maybeApplied: true });
       await sleep(PURGE_PAUSE_MS);
       purged = await this.#call(() => erasure, options).catch(failInDoubt);

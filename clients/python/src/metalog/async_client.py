@@ -153,7 +153,7 @@ class AsyncClient(Configured):
         It spares those after `upto`, which is by default the tail that it first reads.
         With `wait` it returns only once no storage node's disk has the data, however long that takes.
         """
-        erasing = request.Erasing(tag, upto, wait, timeout)
+        erasing = request.Erasing(tag, upto, wait, self._settings.timeout if timeout is None else timeout)
         while not erasing.is_over(await self.call(erasing.request)):
             await asyncio.sleep(request.PURGE_PAUSE_SECONDS)
 

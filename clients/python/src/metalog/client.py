@@ -174,7 +174,7 @@ class Client(Configured):
         It spares those after `upto`, which is by default the tail that it first reads.
         With `wait` it returns only once no storage node's disk has the data, however long that takes.
         """
-        erasing = request.Erasing(tag, upto, wait, timeout)
+        erasing = request.Erasing(tag, upto, wait, self._settings.timeout if timeout is None else timeout)
         while not erasing.is_over(self.call(erasing.request)):
             time.sleep(request.PURGE_PAUSE_SECONDS)
 

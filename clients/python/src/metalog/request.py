@@ -242,14 +242,17 @@ def erase(tag: str, upto: int | None = None, *, timeout: float | None = None) ->
 class Erasing:
     """The calls of one `erase`: make `request` until `is_over` says so of its result."""
 
-    def __init__(self, tag: str, upto: int | None, wait: bool, timeout: float | None) -> None:
+    def __init__(self, tag: str, upto: int | None, wait: bool, timeout: float) -> None:
         self.request = _erase(_wire.purge_of, tag, upto, timeout)
         self._wait = wait
+        self._patience = timeout  # For an operator, who may have done what is needed just now.
 
     def is_over(self, purged: bool | str) -> bool:
         if self._wait and isinstance(purged, str):
-            raise MetalogError("unavailable", f"the purge is waiting for {purged}", "unknown", retry=True)
-        return bool(purged) or not self._wait
+            self._patience -= PURGE_PAUSE_SECONDS
+            if self._patience < 0:
+                raise MetalogError("unavailable", f"the purge is waiting for {purged}", "unknown", retry=True)
+        return purged is True or not self._wait
 
 
 def _erase(decode: Callable[[bytes], T], tag: str, upto: int | None, timeout: float | None) -> Request[T]:
