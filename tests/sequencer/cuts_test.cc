@@ -8,7 +8,7 @@ namespace {
 // One shard. Its replicas repeat their reports, as real ones do, until the test silences them.
 class Script {
  public:
-  explicit Script(RigOptions options = {}) : rig(scripted(options)) {
+  explicit Script(const RigOptions& options = {}) : rig(scripted(options)) {
     std::vector<Address> loops = shard().replicas;
     for (const Member& member : rig.state().members()) {
       if (member.role == Role::kStorage && !shard().has_replica(member.address()))

@@ -6,7 +6,7 @@ namespace metalog::test {
 namespace {
 
 struct Loaded : Rig {
-  explicit Loaded(RigOptions options = {}) : Rig(options) {
+  explicit Loaded(const RigOptions& options = {}) : Rig(options) {
     load();
     world.run_for(100ms);
   }

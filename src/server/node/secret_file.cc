@@ -47,11 +47,11 @@ Result<Secrets> read_secrets(const std::string& path) {
 SecretWatch::SecretWatch(std::string path, std::string node, Security& security)
     : path_(std::move(path)), node_(std::move(node)), security_(security) {
   std::error_code ignored;
-  is_file_ = std::filesystem::is_regular_file(path_, ignored);
+  is_pipe_ = std::filesystem::is_other(path_, ignored);
 }
 
 void SecretWatch::look() {
-  if (!is_file_) return;
+  if (is_pipe_) return;
   const Status taken = take_up();
   const std::string problem = taken ? "" : taken.failure().message;
   if (std::exchange(problem_, problem) != problem && !taken) {

@@ -22,7 +22,7 @@ class SecretWatch {
   const std::string path_;
   const std::string node_;
   Security& security_;
-  bool is_file_ = false;  // A pipe gives its content only once.
+  bool is_pipe_ = false;  // A pipe gives its content only once.
   std::string problem_;
 };
 
