@@ -80,6 +80,38 @@ TEST_F(FaultyPeer, AHoldOnAnotherTagsRecordHaltsTheReplicaThatListsIt) {
   EXPECT_THAT(halt_reasons(), testing::HasSubstr("a hold without its record"));
 }
 
+TEST_F(FaultyPeer, AHoldOnAnotherTagsRecordHaltsThePrimaryThatReleasesIt) {
+  const std::string bare = cluster.tag_on(0, "bare");
+  Buffer packed;
+  append_record(packed, tag, "id", {}, "data");
+  Bytes bytes = packed.view();
+  RecordView record;
+  ASSERT_TRUE(take_record(bytes, record));
+  const TagKey key = cluster.state().hasher(cluster.world().cluster())(bare);
+  replicate_and_fail_over({{.kind = EntryKind::kHold, .hold = {wire::HoldChange::kHold, key}},
+                           {.kind = EntryKind::kRecord, .record = record}});
+  engine(0).start(Release{bare});
+  cluster.run_for(2s);
+  EXPECT_THAT(halt_reasons(), testing::HasSubstr("a hold without its record"));
+}
+
+TEST_F(FaultyPeer, AHeldFileThatClaimsToLackTheIdsOfKeptRecordsIsAskedForAgain) {
+  append_many(tag, 100, 4000);
+  trim(cluster.state().tail() + 1);
+  cluster.run_for(1s);
+  alter_first<storage::PulledHeld>(
+      [](auto& page) { return page.holds.points.ids_lost_before = SeqNum(1 << 20), true; });
+  const Node& node = *cluster.followers(0)[0];
+  node.wipe();
+  node.boot();
+  cluster.settle();
+  for (const ShardId id : {0, 1}) {
+    make_primary(id, node);
+    append(cluster.tag_on(id), "new");
+  }
+  EXPECT_TRUE(altered);
+}
+
 TEST_F(FaultyPeer, AnOutcomeThatComesBeforeItsLinkIsDropped) {
   replicate({{.kind = EntryKind::kOutcome, .outcome_entry = {.link = Offset(1)}}});
   cluster.run_for(100ms);

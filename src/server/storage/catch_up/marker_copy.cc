@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kResendTime = 50ms;
 constexpr Duration kPatience = 1s;
+constexpr Duration kLongestWay = 1500ms;  // The source keeps its log for little longer.
 
 }  // namespace
 
@@ -24,14 +25,16 @@ void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
       context_.index.add(shard_, marker.tag, {marker.seq});
   }
   cursor_ = page.next;
-  heard_at_ = ask_at_ = context_.env.now;
+  note_answer();
 }
 
 void MarkerCopy::on_page(Address from, const PulledHeld& page) {
   if (from != source_ || page.base != base_.extent.length || cursor_ || has_held_) return;
   // The file and the log lack what the peer's trims have taken.
   const HoldPoints& points = page.holds.points;
-  if (std::max(points.decided, points.copied_forward) > context_.state().trims().before) return;
+  if (std::max({points.decided, points.copied_forward, points.ids_lost_before}) >
+      context_.state().trims().before)
+    return;
   // If the peer has rewritten its file meanwhile, this copy runs out of patience.
   HeldFile& file = holds_.file();
   std::string redacted;
@@ -41,6 +44,11 @@ void MarkerCopy::on_page(Address from, const PulledHeld& page) {
   source_holds_ = page.holds;
   outcomes_ = page.outcomes;
   has_held_ = page.is_last();
+  note_answer();
+}
+
+void MarkerCopy::note_answer() {
+  page_time_ = context_.env.now - heard_at_;
   heard_at_ = ask_at_ = context_.env.now;
 }
 
@@ -53,14 +61,19 @@ SavedHolds MarkerCopy::holds() const {
 
 MarkerCopy::Stage MarkerCopy::poll() {
   HeldFile& file = holds_.file();
-  if (!file.poll(context_.log.reserve_bytes() / 2)) return Stage::kFailed;
+  if (const Status status = file.poll(context_.log.reserve_bytes() / 2); !status) {
+    context_.env.log(Severity::kWarning,
+                     text("shard ", shard_, " can't copy its held records: ", status.failure().message));
+    return Stage::kUnwritable;
+  }
   if (has_held_) {
     if (!file.flushed()) return Stage::kRunning;
     finish_copied_markers(context_.index, shard_, source_holds_.points.copied_forward, forgotten_before_);
     return Stage::kDone;
   }
   if (file.congested()) heard_at_ = context_.env.now;
-  const Duration way = context_.env.frames.timeout(source_);
+  // On a slow link each repeat brings another page, which delays the next one further.
+  const Duration way = context_.env.frames.timeout(source_) + std::min(2 * page_time_, kLongestWay);
   if (context_.due(heard_at_ + kPatience + way)) return Stage::kFailed;
   if (context_.due(ask_at_) && !file.congested()) {
     if (cursor_) {

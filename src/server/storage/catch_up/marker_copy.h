@@ -13,7 +13,7 @@ void finish_copied_markers(Index& index, ShardId shard, SeqNum copied_forward, S
 
 class MarkerCopy {
  public:
-  enum class Stage { kRunning, kDone, kFailed };
+  enum class Stage { kRunning, kDone, kFailed, kUnwritable };
 
   MarkerCopy(Context& context, ShardId shard, Address source, const TruncationPoint& base, Holds& holds)
       : context_(context),
@@ -24,6 +24,7 @@ class MarkerCopy {
         heard_at_(context.env.now) {}
 
   const TruncationPoint& base() const { return base_; }
+  Address source() const { return source_; }
   void on_page(Address from, const PulledMarkers& page);
   void on_page(Address from, const PulledHeld& page);
   Stage poll();
@@ -32,6 +33,8 @@ class MarkerCopy {
   const SavedOutcomes& outcomes() const { return outcomes_; }
 
  private:
+  void note_answer();
+
   Context& context_;
   const ShardId shard_;
   const Address source_;
@@ -44,6 +47,7 @@ class MarkerCopy {
   std::optional<TagKey> cursor_ = TagKey{};
   Time heard_at_;
   Time ask_at_{};
+  Duration page_time_{};  // How long the last page took.
 };
 
 }  // namespace metalog::storage

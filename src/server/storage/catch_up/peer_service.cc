@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kMaxWaiting = 4096;
 constexpr Duration kPatience = 1s;
 constexpr size_t kMaxPullBytes = 4 * kMiB;
+constexpr uint64_t kMostLagGrowth = 2;
 
 }  // namespace
 
@@ -40,6 +41,7 @@ bool PeerService::serve(Address from, const Pull& pull) {
     context_.send(from, pulled);
     return true;
   }
+  keep_log_for_rebuild(from, next);
   const size_t limit_bytes = std::min<size_t>(pull.limit_bytes, kMaxPullBytes);
   std::deque<std::string> redacted;
   for (size_t size_bytes = 0; next < replica_log_.end().length && size_bytes <= limit_bytes;) {
@@ -56,6 +58,7 @@ bool PeerService::serve(Address from, const Pull& pull) {
     next = batch.end();
   }
   pulled.more = next < replica_log_.end().length;
+  if (!pulled.more) rebuilds_.erase(from);
   context_.send(from, pulled);
   return true;
 }
@@ -70,7 +73,20 @@ bool PeerService::keep_base(Address asker, Offset base) {
   }
   if (base < context_.log.span(replica_log_.shard()).begin) return false;
   reclaimer_.hold();
+  rebuilds_[asker] = {};
   return true;
+}
+
+// It would otherwise have to copy the held file again, and the log would again be gone by then. But one that
+// stands still or falls ever further behind must not fill this disk.
+void PeerService::keep_log_for_rebuild(Address asker, Offset from) {
+  const auto found = rebuilds_.find(asker);
+  if (found == rebuilds_.end()) return;
+  Rebuild& rebuild = found->second;
+  if (rebuild.first_lag && from <= rebuild.pulled_from) return;
+  const uint64_t lag = std::max(replica_log_.end().length, from) - from;
+  rebuild = {from, rebuild.first_lag.value_or(lag)};
+  if (lag <= kMostLagGrowth * *rebuild.first_lag && !context_.log.full()) reclaimer_.hold();
 }
 
 bool PeerService::serve(Address from, const PullHeld& pull) {

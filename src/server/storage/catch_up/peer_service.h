@@ -28,6 +28,12 @@ class PeerService {
     Time expires;
   };
 
+  // A peer that has copied the markers and the held file, and still lacks the log that goes with them.
+  struct Rebuild {
+    Offset pulled_from;
+    std::optional<uint64_t> first_lag;
+  };
+
   // These return false if they wait for the disk.
   bool serve(Address from, const Pull& pull);
   bool serve(Address from, const PullMarkers& pull);
@@ -37,12 +43,14 @@ class PeerService {
   Lookup find_in_log(const AskOutcome& ask, std::optional<Outcome>& outcome);
   // Whether this replica can serve a copy that begins at `base`. If so, it stays able to for a while.
   bool keep_base(Address asker, Offset base);
+  void keep_log_for_rebuild(Address asker, Offset from);
 
   Context& context_;
   const ReplicaLog& replica_log_;
   Reclaimer& reclaimer_;
   TagHistory history_;
   std::vector<Waiting> waiting_;
+  std::map<Address, Rebuild> rebuilds_;
 };
 
 }  // namespace metalog::storage

@@ -11,6 +11,7 @@ constexpr size_t kMostEarnedBytes = 2 * kMiB;
 constexpr size_t kTimesTheLogsGrowth = 2;
 constexpr Duration kBusyPeerPause = 20ms;
 constexpr Duration kReadTime = 40ms;  // For the peer's disk.
+constexpr Duration kKeeperPatience = 3s;
 constexpr uint32_t kMaxDoublings = 5;
 constexpr Duration kNoRoomPause = 20ms;
 // Twice what a primary holds. A follower that hears no cuts would otherwise hold entries without end.
@@ -46,6 +47,11 @@ bool Puller::has_room(const Batch& batch) const {
   return !context_.log.full() || !has_payload(batch.entries);
 }
 
+void Puller::rely_on(Address keeper) {
+  source_ = keeper_ = keeper;
+  keeper_heard_at_ = context_.env.now;
+}
+
 void Puller::on_replicate(const Batch& batch) {
   if (std::pair(batch.epoch, batch.end()) > std::pair(announced_.epoch, announced_.length)) {
     announced_ = {batch.epoch, batch.end()};
@@ -63,7 +69,13 @@ std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pul
     const bool busy = pulled.busy || context_.env.is_congested();
     context_.pull_line.free_place(replica_log_.shard(), context_.env.now + (busy ? kBusyPeerPause : 0ms));
   }
-  if (pulled.base && pulled.base->extent.length > replica_log_.end().length) return pulled.base;
+  if (from == keeper_) keeper_heard_at_ = context_.env.now;
+  if (pulled.base && pulled.base->extent.length > replica_log_.end().length) {
+    if (keeper_ == Address() || from == keeper_ || context_.env.now > keeper_heard_at_ + kKeeperPatience)
+      return pulled.base;
+    if (awaited) source_ = keeper_;
+    return std::nullopt;
+  }
   if (pulled.base) reclaimer_.adopt(*pulled.base);
   // A replica that lags can't tell what is held, and on a full disk it can't catch up before it frees space.
   if (pulled.unheld_before != SeqNum() && !replica_log_.holds().any() &&

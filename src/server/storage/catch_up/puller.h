@@ -20,6 +20,9 @@ class Puller {
   Puller& operator=(const Puller&) = delete;
   ~Puller() { leave_line(); }
 
+  // The markers were copied from this peer, so it keeps the log that goes with them. Others may have trimmed
+  // it.
+  void rely_on(Address keeper);
   void on_replicate(const Batch& batch);
   // Returns the peer's base if this log ends below it, and so must start again from there.
   std::optional<TruncationPoint> on_pulled(Address from, const Pulled& pulled);
@@ -48,6 +51,8 @@ class Puller {
   Offset seen_end_;
   Time stalled_at_ = kNever;
   Address source_{};
+  Address keeper_{};
+  Time keeper_heard_at_{};
   std::optional<Offset> asked_;
   Time ask_at_{};
   uint32_t failures_ = 0;

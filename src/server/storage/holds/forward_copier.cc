@@ -120,8 +120,16 @@ void ForwardCopier::follow_purge() {
   if (!stale_below_) stale_below_ = (file().end() / kBlockBytes + 1) * kBlockBytes;
 }
 
+// The same mends a damaged one, since a shift borrows what it can't read.
+void ForwardCopier::follow_damage() {
+  if (damaged_below_ && file().begin() >= *damaged_below_) file().mark_sound();
+  if (!file().damaged()) return damaged_below_.reset();
+  if (!damaged_below_) damaged_below_ = file().end();
+}
+
 void ForwardCopier::tend_file() {
   follow_purge();
+  follow_damage();
   const bool unfit = file().damaged() || file().is_stale();
   if (file().empty() && !unfit) return;
   shift_until_ = std::min(shift_until_, file().end());
@@ -131,9 +139,9 @@ void ForwardCopier::tend_file() {
   const bool may_have_waste = file().begin() < shift_until_;
   const bool rewrites =
       has_room_to_rewrite() && (unfit || uncounted || (may_have_waste && has_waste(file().end())));
-  const bool shifts =
-      !has_room_to_rewrite() && !discard_after_checkpoint_ && file().begin() < file().end() &&
-      (stale_below_ || uncounted || (may_have_waste && has_waste(file().end() - file().begin())));
+  const bool shifts = !has_room_to_rewrite() && !discard_after_checkpoint_ && file().begin() < file().end() &&
+                      (stale_below_ || damaged_below_ || uncounted ||
+                       (may_have_waste && has_waste(file().end() - file().begin())));
   // Each counts on all the room that is free.
   const bool must_wait = context_.moving_passes > 0 && (shifts || is_tight(context_));
   if ((!rewrites && !shifts) || must_wait || !context_.due(move_at_) || waits_for_copier()) return scrub();
@@ -197,6 +205,7 @@ void ForwardCopier::end_pass() {
     case Kind::kForward: {
       holds_.end_copying_forward(pass_->goal().before, length_);
       starved_ = false;
+      if (file().damaged()) move_at_ = {};  // What a rewrite couldn't borrow may have been dropped now.
       shift_until_ = file().end();
       // A disk that goes in small steps needs many passes to keep up with the log.
       const size_t sharers =
@@ -211,6 +220,7 @@ void ForwardCopier::end_pass() {
       shift_until_ = scrubbed_bytes_ = 0;
       discard_after_checkpoint_.reset();
       stale_below_.reset();
+      damaged_below_.reset();
       context_.request_checkpoint();  // The old file goes after it.
       break;
     case Kind::kShift:

@@ -42,6 +42,7 @@ class ForwardCopier {
   bool has_waste(uint64_t size_bytes) const;
   bool has_room_to_rewrite() const;
   void follow_purge();
+  void follow_damage();
   bool waits_for_copier();
   void tend_file();
   void discard_front();
@@ -66,6 +67,7 @@ class ForwardCopier {
   uint64_t shift_until_ = UINT64_MAX;
   // While the file is stale: it has no erased data from this block on.
   std::optional<uint64_t> stale_below_;
+  std::optional<uint64_t> damaged_below_;  // Likewise while it is damaged.
   // The file's front still takes room. Whether it does after a boot is unknown.
   std::optional<uint64_t> discard_after_checkpoint_ = 0;
 

@@ -40,6 +40,8 @@ class HeldFile {
   // It may have data that has since been erased.
   bool is_stale() const { return disk_.is_stale(info_->number); }
   void mark_fresh() { disk_.mark_fresh(info_->number); }
+  // It has lost all that it had when the damage was found.
+  void mark_sound() { damaged_ = false; }
   void note_lost() { damaged_ = true; }
   // It is of no use afterwards.
   void drop_postings();

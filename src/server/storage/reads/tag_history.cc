@@ -136,6 +136,11 @@ Lookup TagHistory::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& ho
 }
 
 // A hold rides on a record whose home tag this is. Until the file has the tag, the log has that record.
+Lookup TagHistory::halt_for_bare_hold() {
+  context_.env.halt(text("shard ", replica_log_.shard(), "'s log has a hold without its record"));
+  return Lookup::kDamaged;
+}
+
 Lookup TagHistory::name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name) {
   StoredHold stored;
   Location chunk;
@@ -145,10 +150,7 @@ Lookup TagHistory::name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name) {
   lookup = find(tag, {newest_hold - 1, newest_hold, 1}, scratch_);
   if (lookup != Lookup::kReady) return lookup;
   // The hold may come from a peer's bytes, or the disk's.
-  if (newest_hold < holds().copied_forward() || scratch_.empty()) {
-    context_.env.halt(text("shard ", replica_log_.shard(), "'s log has a hold without its record"));
-    return Lookup::kDamaged;
-  }
+  if (newest_hold < holds().copied_forward() || scratch_.empty()) return halt_for_bare_hold();
   Entry entry;
   lookup = read(scratch_.front().location, entry);
   name = entry.record.tag;

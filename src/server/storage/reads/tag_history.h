@@ -45,6 +45,8 @@ class TagHistory {
   }
   // Brings `hold`, which is what the held file has, up to date.
   Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold);
+  // For a hold whose tag lacks its record. Returns kDamaged.
+  Lookup halt_for_bare_hold();
   // The name of a tag whose hold keeps records.
   Lookup name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name);
   // Its newest record below `end`. Zero if there is none, or it was forgotten when the hold began.

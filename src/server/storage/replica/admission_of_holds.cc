@@ -113,7 +113,8 @@ Ruling Admission::rule_on_release(const Proposal& proposal) {
 
 // It names the tag's last record, so none may be on its way: readers could see that before the end's cut.
 Ruling Admission::rule_on_end(const TagKey& tag, const Hold& hold, SeqNum last) {
-  CHECK(last >= hold.newest());  // Otherwise it would release nothing.
+  // The hold may come from a peer's bytes, or the disk's.
+  if (last < hold.newest()) return wait_for(history_.halt_for_bare_hold());
   if (may_gain_records(tag)) return wait_for_quiet(tag);
   return {.hold = {HoldChange::kEnd, tag, last, context_.state().trims().before, hold.floor()}};
 }

@@ -1,5 +1,6 @@
 #include "server/storage/replica/replica.h"
 
+#include "common/base/backoff.h"
 #include "common/base/memory.h"
 #include "server/storage/catch_up/peer_check.h"
 #include "server/storage/catch_up/peer_service.h"
@@ -14,6 +15,9 @@ namespace {
 constexpr size_t kLoadBytesPerTurn = kMiB;
 constexpr size_t kMaxEarlyBytes = 8 * kMiB;
 constexpr Duration kEarlyPatience = 200ms;
+// After a peer's held file didn't fit.
+constexpr Duration kFirstCopyPause = 250ms;
+constexpr uint32_t kCopyPauseDoublings = 5;
 
 }  // namespace
 
@@ -160,7 +164,7 @@ void Replica::receive(Address from, const Message& message) {
 
 void Replica::on_pulled(Address from, const Pulled& pulled) {
   const std::optional<TruncationPoint> base = parts_->puller.on_pulled(from, pulled);
-  if (!base || base->max_seq >= context_.state().trims().before ||
+  if (!base || context_.env.now < copy_at_ || base->max_seq >= context_.state().trims().before ||
       base->extent.length > context_.state().shard(shard_).ordered.length ||
       base->extent.records > context_.state().shard(shard_).ordered.records) {
     return;
@@ -244,10 +248,16 @@ bool Replica::copy_markers() {
     copied.holds = marker_copy_->holds();
     copied.outcomes = marker_copy_->outcomes();
     start(std::move(copied));
+    parts_->puller.rely_on(marker_copy_->source());
+    unwritable_copies_ = 0;
     markers_checkpoint_ = context_.request_checkpoint();
   } else {
     drop_from_index(context_.index, shard_);
     start({});
+  }
+  if (progress == MarkerCopy::Stage::kUnwritable) {
+    copy_at_ = context_.env.now + doubled(kFirstCopyPause, unwritable_copies_++, kCopyPauseDoublings);
+    context_.request_checkpoint();  // What it has written goes after that.
   }
   marker_copy_.reset();
   return true;

@@ -94,6 +94,8 @@ class Replica {
   std::unique_ptr<Parts> parts_;
   bool loaded_ = false;
   std::unique_ptr<MarkerCopy> marker_copy_;
+  Time copy_at_{};
+  uint32_t unwritable_copies_ = 0;  // In a row.
   std::vector<EarlyAppend> early_appends_;
   uint64_t markers_checkpoint_ = 0;
   size_t early_bytes_ = 0;

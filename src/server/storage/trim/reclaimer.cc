@@ -74,16 +74,27 @@ void Reclaimer::poll() {
 }
 
 void Reclaimer::reclaim(const TruncationPoint& closed) {
-  const State& state = context_.state();
   forward_copier_.poll();
-  if (!awaited_ && reclaimed_ == state.trims().index) {
-    if (has_aged_trim()) tell_index(context_.index.reclaimed(replica_log_.shard()));
-    return;
+  if (awaited_ || copied_ != context_.state().trims().index) copy_forward(closed);
+  for (; !in_grace_.empty() && grace_is_over(in_grace_.front()); in_grace_.pop_front()) {
+    const Trims& trims = in_grace_.front().trims;
+    aging_.push_back(
+        {.before = trims.before,
+         .until = in_grace_.front().met_full_log ? Time() : in_grace_.front().seen_at + kMarkerGrace});
+    if (!trims.forgettings.empty()) aging_.back().forgetting = trims.forgettings.back();
+    tell_index(trims);
   }
+  if (!awaited_ && has_aged_trim()) tell_index(context_.index.reclaimed(replica_log_.shard()));
+}
+
+void Reclaimer::copy_forward(const TruncationPoint& closed) {
+  const State& state = context_.state();
   // It is kept until it counts, so that frequent trims can't put it off for ever.
   if (!awaited_)
     awaited_ = {state.trims(), replica_log_.ordering().ordered.length, context_.env.now, state.tail()};
-  const bool is_due = grace_is_over(*awaited_);
+  // A damaged held file can't be mended while it keeps tags that the peers have dropped.
+  const bool is_due =
+      grace_is_over(*awaited_) || context_.log.full() || replica_log_.holds().file().damaged();
   if (closed.extent.length < awaited_->ordered ||
       (is_due && !forward_copier_.copy_forward_to(awaited_->trims.before))) {
     context_.trims_awaiting_writes.insert(replica_log_.shard());
@@ -91,16 +102,13 @@ void Reclaimer::reclaim(const TruncationPoint& closed) {
   }
   context_.trims_awaiting_writes.erase(replica_log_.shard());
   if (!is_due) return;
-  const Trims& trims = awaited_->trims;
-  aging_.push_back({.before = trims.before, .seen_at = awaited_->seen_at});
-  if (!trims.forgettings.empty()) aging_.back().forgetting = trims.forgettings.back();
-  tell_index(trims);
-  reclaimed_ = std::exchange(awaited_, std::nullopt)->trims.index;
+  copied_ = awaited_->trims.index;
+  awaited_->met_full_log = context_.log.full();
+  in_grace_.push_back(*std::exchange(awaited_, std::nullopt));
 }
 
 bool Reclaimer::has_aged_trim() const {
-  return !aging_.empty() &&
-         (context_.env.now >= aging_.front().seen_at + kMarkerGrace || context_.log.full());
+  return !aging_.empty() && (context_.env.now >= aging_.front().until || context_.log.full());
 }
 
 // A forgotten tag looks new once its marker is gone, so from then on every append that is dated before the
@@ -126,7 +134,7 @@ void Reclaimer::tell_index(Trims trims) {
 bool Reclaimer::grace_is_over(const Awaited& awaited) const {
   const uint64_t kept = awaited.tail + 1 - awaited.trims.before;
   return context_.state().tail() - awaited.tail >= std::max(context_.id_grace_records, kept / 4) ||
-         context_.log.full() || context_.env.now >= awaited.seen_at + kLongestGrace;
+         context_.env.now >= awaited.seen_at + kLongestGrace;
 }
 
 uint64_t Reclaimer::spacing(Offset length) const {

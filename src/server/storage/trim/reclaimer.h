@@ -47,17 +47,19 @@ class Reclaimer {
     Trims trims;
     Offset ordered;
     Time seen_at;
-    SeqNum tail;  // When they were seen.
+    SeqNum tail;                // When they were seen.
+    bool met_full_log = false;  // Then the markers get no further grace.
   };
 
   // A trim whose IDs the index may drop. What tells which tags they belonged to stays for longer.
   struct Aging {
     SeqNum before;
     std::optional<Forgetting> forgetting;  // The newest.
-    Time seen_at;
+    Time until;
   };
 
   void reclaim(const TruncationPoint& closed);
+  void copy_forward(const TruncationPoint& closed);
   bool has_aged_trim() const;
   void tell_index(Trims trims);
   bool grace_is_over(const Awaited& awaited) const;
@@ -76,8 +78,9 @@ class Reclaimer {
   uint64_t spaced_at_ = 0;   // and what that was when a truncation point was last kept for good.
   uint64_t spacing_bytes_ = 0;
   std::optional<Awaited> awaited_;
+  MetaIndex copied_;              // The entry of the last trim that has left `awaited_`.
+  std::deque<Awaited> in_grace_;  // Their part of the log may go, but the index still has their IDs.
   std::deque<Aging> aging_;
-  MetaIndex reclaimed_;  // The entry of the last trim that the index was told of.
   Time held_until_{};
   Offset backup_from_;
   Time backup_until_{};

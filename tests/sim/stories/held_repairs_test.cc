@@ -1,0 +1,136 @@
+// Replicas with held records are rebuilt and mended, also when they are slow or short of room.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+class HeldRepair : public Story {
+ protected:
+  explicit HeldRepair(uint64_t id_grace_records = 0)
+      : Story({.shards = 1,
+               .log = {.segment_bytes = 256 * kKiB},
+               .index = {.table_postings = 1024},
+               .id_grace_records = id_grace_records}),
+        node(*cluster.followers(0)[0]) {}
+
+  void hold(const std::string& name, const std::string& data) {
+    append(name, text(++ids), {.data = data, .hold = wire::HoldChange::kHold});
+  }
+  void hold_many(size_t count) {
+    for (size_t i = 0; i < count; ++i)
+      hold(text("held/", i), text("copy ", i, ".", std::string(50'000, 'd')));
+  }
+  void trim_all() { trim(cluster.state().tail() + 1); }
+  void copy_forward() {
+    trim_all();
+    cluster.run_for(16s);
+  }
+  void flip_in_held_file(Bytes bytes) {
+    for (const auto& [name, inode] : node.disk().folder().files()) {
+      std::string content(inode->size(), '\0');
+      inode->read(0, content);
+      const size_t at = content.find(bytes);
+      if (name.starts_with("held-") && at != std::string::npos) return node.disk().flip_bit(name, at);
+    }
+    ADD_FAILURE() << "no held file has " << bytes;
+  }
+  // How often the node begins to copy its peers' held file from now on.
+  void count_copies() {
+    network().add_filter([this](const Host& from, const Host&, const Message& message) {
+      const auto pull = message.as<storage::PullMarkers>();
+      if (pull && &from == &node.host() && pull->cursor == TagKey{} &&
+          last_base != std::pair(pull->base, held_pulls)) {
+        ++copies;
+        last_base = {pull->base, held_pulls};
+      }
+      held_pulls += message.type == storage::PullHeld::kType ? 1 : 0;
+      return Treatment::kDeliver;
+    });
+  }
+
+  const Node& node;
+  size_t ids = 0;
+  size_t copies = 0;
+  size_t held_pulls = 0;
+  std::optional<std::pair<Offset, size_t>> last_base;
+};
+
+TEST_F(HeldRepair, ASlowReplicaCopiesTheHeldFileOnlyOnce) {
+  hold_many(200);
+  copy_forward();
+  count_copies();
+  node.wipe();
+  node.host().options.link.bytes_per_second = 1500 * kKiB;
+  node.boot();
+  bool is_whole = false;
+  for (int step = 0; step < 1200 && !is_whole; ++step) {
+    append_many(tag, 1, 20'000);
+    if (step % 10 == 0) trim_all();
+    cluster.run_for(50ms);
+    is_whole = step > 20 && cluster.watcher().holds(node.host(), 0, shard(0).ordered.length - 20);
+  }
+  EXPECT_TRUE(is_whole);
+  EXPECT_EQ(copies, 1);
+}
+
+TEST_F(HeldRepair, AReplicaWithNoRoomForTheHeldFileRestsBetweenAttempts) {
+  hold_many(60);
+  copy_forward();
+  count_copies();
+  node.wipe();
+  node.disk().options.capacity_bytes = 2 * kMiB;
+  node.boot();
+  cluster.run_for(20s);
+  EXPECT_LT(copies, 10);
+  node.disk().options = {};
+  EXPECT_TRUE(cluster.settle());
+}
+
+TEST_F(HeldRepair, NeedsNoRoomForASecondFile) {
+  hold_many(100);
+  copy_forward();
+  node.disk().options.capacity_bytes = node.disk().folder().used_bytes() + 2 * kMiB;
+  cluster.run_for(2s);
+  flip_in_held_file("copy 50.");
+  ASSERT_TRUE(cluster.run_until("the damage to be found", [&] { return !cluster.unsettled().empty(); }));
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_EQ(read_from(node, "held/50").records.size(), 1);
+}
+
+struct HeldRepairInAGrace : HeldRepair {
+  HeldRepairInAGrace() : HeldRepair(1000) {}
+};
+
+TEST_F(HeldRepairInAGrace, DoesNotWaitForCopiesThatThePeersHaveDropped) {
+  hold(tag, "a released copy");
+  hold("stays", "a held copy");
+  hold(tag, std::string(200'000, 'd'));  // So that the peers rewrite their files.
+  copy_forward();
+  append(tag, "end", {.hold = wire::HoldChange::kRelease});
+  append(other_tag, "later");
+  cluster.run_for(1s);
+  node.crash();
+  copy_forward();
+  flip_in_held_file("a released copy");
+  node.boot();
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.settle(7s));
+}
+
+struct FullLog : Story {
+  FullLog() : Story({.shards = 1, .log = {.segment_bytes = 64 * kKiB, .capacity_bytes = kMiB}}) {}
+};
+
+TEST_F(FullLog, IsFreedAtOnceAndStillTakesABrieflyDelayedAppend) {
+  Append delayed = append_of(tag, "delayed");
+  delayed.since = SeqNum(1);
+  append(tag, "earlier");
+  const std::string data(20'000, 'd');
+  for (int i = 0; engine(0).call(append_of(other_tag, text(i), {.data = data}), 1s).ok();) ++i;
+  trim(cluster.state().tail() + 1);
+  cluster.run_for(2s);
+  EXPECT_TRUE(engine(0).call(delayed, 1s).ok());
+}
+
+}  // namespace
+}  // namespace metalog::sim
