@@ -48,6 +48,11 @@ class Buffer {
   void shrink_to(size_t size) { size_ = size; }
   void drop_front(size_t count);
   void clear() { size_ = 0; }
+  // For one of many buffers, each of which is large only now and then.
+  void clear_and_shrink() {
+    constexpr size_t kKeptBytes = 64 * 1024;
+    capacity_ > kKeptBytes ? void(*this = Buffer()) : clear();
+  }
 
   char* data() { return data_.get(); }
   Bytes view() const { return {data_.get(), size_}; }

@@ -65,6 +65,7 @@ struct TellBoundary {
   Commander commander;
   std::optional<Erasure> erasure;  // Empty if the tag's later records are too many, or some are trimmed.
   bool is_foreign = false;         // Or if its key belongs to another tag.
+  std::optional<TagKey> erased;    // Or if an earlier erasure of this tag has done all that the call asks.
 };
 
 }  // namespace metalog::wire

@@ -82,9 +82,10 @@ void Commands::on_reply(const wire::AdminReply& reply) {
   Command* command = slots_.find(reply.token);
   if (command == nullptr || command->stage == Stage::kPausing) return;
   if (reply.error) {
-    // The leader's lack of room speaks only for the copy that met it.
-    const bool maybe_applied =
-        *reply.error == wire::ErrorCode::kUnavailable || *reply.error == wire::ErrorCode::kOverloaded;
+    // The leader's lack of room, or an erasure's age, speaks only for the copy that met it.
+    const bool maybe_applied = *reply.error == wire::ErrorCode::kUnavailable ||
+                               *reply.error == wire::ErrorCode::kOverloaded ||
+                               *reply.error == wire::ErrorCode::kConflict;
     return refuse(*command, {*reply.error, std::string(reply.result), reply.seq, maybe_applied});
   }
   if (!std::holds_alternative<wire::TrimCommand>(command->body) || pause_after_trim_ == 0s)

@@ -43,9 +43,16 @@ void Eraser::on_boundary(wire::TellBoundary told) {
   const State& tip = raft_.tip();
   if (told.incarnation != tip.incarnations().current_in_short()) return;
   if (told.is_foreign) return refuse(told.commander, ErrorCode::kInvalid, std::string(kForeignKeyRefusal));
+  if (told.erased) {
+    // A new leader may not have committed that erasure yet, so it answers after an entry of its own.
+    if (gathered_.size() < kMaxGathered) gathered_.push_back({told.commander, {*told.erased}, true});
+    return;
+  }
   if (!told.erasure) {
-    return refuse(told.commander, ErrorCode::kUnavailable,
-                  "the call is too old to tell the tag's later records from those to erase: make a new one");
+    return refuse(
+        told.commander, ErrorCode::kConflict,
+        "the call is too old to tell the tag's later records from those to erase. One with a new `upto` "
+        "erases those too");
   }
   if (told.erasure->upto <= tip.tail() && gathered_.size() < kMaxGathered)
     gathered_.push_back({told.commander, std::move(*told.erasure)});
@@ -83,9 +90,9 @@ void Eraser::propose(const Slowest& slowest) {
 
   std::map<TagKey, Erasure> furthest;
   for (uint64_t added = 0; !gathered_.empty() && added < kMaxEntryWeight; gathered_.pop_front()) {
-    auto& [commander, erasure] = gathered_.front();
+    auto& [commander, erasure, is_repeat] = gathered_.front();
     const TagKey tag = erasure.tag;
-    if (!is_erased(erasures, tag, erasure.upto)) {
+    if (!is_repeat && !is_erased(erasures, tag, erasure.upto)) {
       if (listed + added >= kMaxListedWeight) {
         refuse(commander, ErrorCode::kOverloaded,
                text(kMaxListedWeight, " erasures wait for ", slowest.name, " to purge their data"));

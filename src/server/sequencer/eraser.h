@@ -28,6 +28,7 @@ class Eraser {
   struct Gathered {
     wire::Commander commander;
     Erasure erasure;
+    bool is_repeat = false;  // Of one that may no longer be listed.
   };
   struct Call {
     wire::Commander commander;

@@ -159,7 +159,7 @@ TEST_F(Erasing, AnAttemptThatIsOlderThanATrimOfItsTagDoesNothing) {
   const wire::EraseCommand call = command();
   append(tag, "later", {.data = "new data", .also = {other_tag}});
   trim(cluster.state().tail() + 1);
-  EXPECT_EQ(engine(0).call(call).error, ErrorCode::kUnavailable);
+  EXPECT_EQ(engine(0).call(call).error, ErrorCode::kConflict);
   lap();
   EXPECT_THAT(ids_of(engine(0).read(other_tag)), ElementsAre("hold", "later"));
   EXPECT_EQ(cluster.state().erasures().count(), 0);

@@ -57,6 +57,33 @@ class OldErasure : public Story {
   const Node& node = cluster.storage(0);
 };
 
+TEST_F(OldErasure, IsStillToldAsPurgedAfterALaterRecordWasTrimmed) {
+  append_secret();
+  const wire::EraseCommand call{tag, engine(0).tail()};
+  engine(0).erase_and_wait(call);
+  trim(append(tag, "later") + 1);
+  push_it_off_the_list();
+  cluster.run_for(17s);
+  cluster.power_cycle_all();
+  cluster.settle();
+  const SeqNum newest = append(tag, "newest");
+  EXPECT_TRUE(engine(0).erase(call));
+  EXPECT_THAT(engine(0).read(tag, newest - 1).seqs(), ElementsAre(newest));
+}
+
+TEST_F(OldErasure, IsNotOrderedAgainByARepeatButByALaterCall) {
+  append_secret();
+  const wire::EraseCommand call{tag, engine(0).tail()};
+  engine(0).erase_and_wait(call);
+  push_it_off_the_list();
+  const uint64_t count = cluster.state().erasures().count();
+  EXPECT_TRUE(engine(0).erase(call));
+  EXPECT_EQ(cluster.state().erasures().count(), count);
+
+  engine(0).erase_and_wait({tag, append(tag, "again", {.data = kSecret})});
+  EXPECT_EQ(cluster.find_on_disks(kSecret), "");
+}
+
 TEST_F(OldErasure, IsNotUndoneByAnOldSegment) {
   append_secret();
   erase_and_put_back({"segment-"});

@@ -1,5 +1,7 @@
 #include "server/storage/erase/boundaries.h"
 
+#include "server/storage/erase/erased_tags.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -30,6 +32,7 @@ void Boundaries::poll() {
     wire::TellBoundary told{context_.state().incarnations().current_in_short(), commander};
     std::ranges::sort(search.erasure.spared);
     if (progress == Progress::kDone) told.erasure = std::move(search.erasure);
+    if (progress == Progress::kErased) told.erased = search.erasure.tag;
     told.is_foreign = progress == Progress::kForeign;
     context_.env.send(search.leader, told);
     next = searches_.erase(next);
@@ -42,6 +45,9 @@ Boundaries::Progress Boundaries::advance(Search& search) {
     using Kind = KeyOwners::Finding::Kind;
     if (const Kind kind = owners_.claim(search.tag).kind; kind != Kind::kOwn)
       return kind == Kind::kWait ? Progress::kWaiting : Progress::kForeign;
+    bool erased = false;
+    if (was_erased(context_, erasure.tag, erasure.upto, erased) != Lookup::kReady) return Progress::kWaiting;
+    if (erased) return Progress::kErased;
     // If they die instead, this primary ends with them, and the next one's boundary covers their bytes.
     if (replica_log_.settled().length < erasure.boundary.offset && replica_log_.has_pending(erasure.tag))
       return Progress::kWaiting;

@@ -20,7 +20,7 @@ class Boundaries {
   bool is_idle() const { return searches_.empty(); }
 
  private:
-  enum class Progress { kWaiting, kDone, kTooOld, kForeign };
+  enum class Progress { kWaiting, kDone, kErased, kTooOld, kForeign };
 
   struct Search {
     Address leader{};

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "common/actor/small_file.h"
+#include "server/storage/erase/erased_tags.h"
 #include "server/storage/index/job.h"
 #include "server/storage/replica/saved_replica.h"
 
@@ -78,6 +79,8 @@ void Purger::begin() {
   erasures_ = std::make_shared<const Erasures>(context_.state().erasures());
   CHECK(erasures_->count() > context_.purged && !context_.log.is_sweeping());
   goal_ = erasures_->count();
+  // The purge ends with a checkpoint, so the index has them before the metalog can drop them.
+  note_erased_tags(context_, context_.purged);
   goal_index_ = context_.state().index();
   anchor_.hurry();
   stage_ = Stage::kAnchoring;

@@ -40,7 +40,7 @@ void BatchWriter::flush() {
   replica_log_.close_batch(batch);
   replicate(batch);
   context_.feed.send_hints(hints_);
-  entries_.clear();
+  entries_.clear_and_shrink();
   count_ = 0;
 }
 

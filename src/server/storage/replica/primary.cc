@@ -351,7 +351,7 @@ void Primary::advance_all() {
 void Primary::poll() {
   CHECK(announced_ == 0 && next_arrival_ == arrivals_.size());
   arrivals_.clear();
-  arrived_bytes_.clear();
+  arrived_bytes_.clear_and_shrink();
   next_arrival_ = next_byte_ = 0;
   replica_log_.links().review();
   if (!owners_.is_idle()) owners_.poll();

@@ -126,6 +126,7 @@ void Reclaimer::tell_index(Trims trims) {
     trims.forgettings.push_back(*aged->forgetting);
   }
   context_.index.reclaim(shard, trims);
+  if (context_.state().erasures().count() > 0) context_.index.reclaim(erased_space_of(shard), trims);
   context_.request_checkpoint();  // Merges go by the durable one.
 }
 
