@@ -9,7 +9,7 @@ MiB. The case allows 80.
 then held a part of one, and kept the room afterwards.
 
 **Fix:** Only in part, and the case still fails. A tenant gets no permit while the connections that were sent a large page in the last second have
-more unread than a turn may make. A client gives the room of a large message back when it has read it. The engine now grows by 83 to 88 MiB (measured
+more unread than a quarter of the loop's memory. A client gives the room of a large message back when it has read it. The engine now grows by 83 to 88 MiB (measured
 four times, on a busy machine). Up to 32 of those are the answers that HTTP may hold. The rest was not traced.
 
 **Cost:** A C++ client allocates for each page of over 512 KiB, and many readers of large pages wait for each other's sockets (reasoned).

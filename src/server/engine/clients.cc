@@ -24,16 +24,14 @@ constexpr uint8_t kMaxPermitBackoff = 16;
 constexpr size_t kMaxUnreadBytes = 24 * kMiB;
 constexpr Duration kTimeToTakeAPage = 1s;
 // However little memory a loop has, it has room for the largest pages, and for one client's unread answers.
-constexpr size_t kLeastPageBytesInATurn = 2 * wire::kPageBytes;
-constexpr size_t kLeastClientBytes = kMaxUnreadBytes + kLeastPageBytesInATurn;
+constexpr size_t kLeastPageBytes = 2 * wire::kPageBytes;
+constexpr size_t kLeastClientBytes = kMaxUnreadBytes + kLeastPageBytes;
 
 }  // namespace
 
 Clients::Clients(Env& env, size_t budget_bytes)
-    : env_(env),
-      budget_bytes_(budget_bytes),
-      most_page_bytes_(std::max(budget_bytes, kLeastPageBytesInATurn)) {
-  env.outbox.limits = {.kept_bytes = std::max(budget_bytes / 2, 2 * kLeastPageBytesInATurn),
+    : env_(env), budget_bytes_(budget_bytes), most_page_bytes_(std::max(budget_bytes, kMaxUnreadBytes)) {
+  env.outbox.limits = {.kept_bytes = std::max(budget_bytes / 2, 2 * kLeastPageBytes),
                        .client_bytes = std::max(2 * budget_bytes, kLeastClientBytes)};
 }
 
@@ -107,7 +105,7 @@ bool Clients::permit_large_page(Caller& caller) {
   if (total_.large_pages == kMaxLargePages ||
       (tenants_.size() > 1 && account.tenant->large_pages >= kMaxLargePagesOfATenant) ||
       unread_bytes(caller.client) + (account.large_pages + 1) * wire::kPageBytes > kMaxUnreadBytes ||
-      bytes_on_the_way(*account.tenant) > most_page_bytes_) {
+      bytes_on_the_way(*account.tenant) > std::max(budget_bytes_, kLeastPageBytes)) {
     return false;
   }
   for_each_usage(caller, [](Usage& usage) { ++usage.large_pages; });

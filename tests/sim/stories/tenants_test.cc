@@ -47,18 +47,6 @@ TEST_F(Tenants, OneThatParksReadsOnManyConnectionsLeavesRoomForOthersReads) {
   for (const Pending& read : reads) EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
 }
 
-TEST_F(Tenants, OneRecordWakesNoMorePagesAtOnceThanTheMemoryAllows) {
-  constexpr size_t kRecordBytes = 100 * kKiB;
-  std::vector<Pending> reads(150);
-  for (size_t i = 0; i < reads.size(); ++i) reads[i] = park(connect(TenantId{i}), tag);
-  cluster.run_for(100ms);
-  append(tag, "large", {.data = std::string(kRecordBytes, 'd')});
-  cluster.run_for(100ms);
-  const size_t answered = std::ranges::count_if(reads, [](const Pending& read) { return read->ok(); });
-  EXPECT_THAT(answered * kRecordBytes, testing::AllOf(testing::Gt(4 * kMiB), testing::Le(8 * kMiB)));
-  for (const Pending& read : reads) EXPECT_TRUE(read->ok() || read->error == ErrorCode::kOverloaded) << *read;
-}
-
 TEST_F(Tenants, ManyThatParkReadsLeaveRoomForAnothersRead) {
   flood(10, [](size_t i) { return TenantId{100 + i}; }, {.tag = tag, .wait = 60s});
   const Pending read = park(engine(0), other_tag);
@@ -123,6 +111,23 @@ TEST_F(Tenants, ThoseThatLeaveTakeOnlyTheirOwnReadsFromACrowd) {
   const SeqNum seq = append(tag, "awaited");
   for (const Pending& read : staying) EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
   EXPECT_EQ(metric("engine_request_bytes"), 0);
+}
+
+class FrugalTenants : public Tenants {
+ protected:
+  FrugalTenants() : Tenants(16 * kMiB) {}
+};
+
+TEST_F(FrugalTenants, OneRecordWakesNoMorePagesAtOnceThanTheMemoryAllows) {
+  constexpr size_t kRecordBytes = 100 * kKiB;
+  std::vector<Pending> reads(400);
+  for (size_t i = 0; i < reads.size(); ++i) reads[i] = park(connect(TenantId{i}), tag);
+  cluster.run_for(100ms);
+  append(tag, "large", {.data = std::string(kRecordBytes, 'd')});
+  cluster.run_for(100ms);
+  const size_t answered = std::ranges::count_if(reads, [](const Pending& read) { return read->ok(); });
+  EXPECT_THAT(answered * kRecordBytes, testing::AllOf(testing::Gt(16 * kMiB), testing::Le(24 * kMiB)));
+  for (const Pending& read : reads) EXPECT_TRUE(read->ok() || read->error == ErrorCode::kOverloaded) << *read;
 }
 
 class RoomyTenants : public Tenants {
