@@ -6,7 +6,7 @@
 
 **Cause:** A cancel stopped every step until the workflow had been given it.
 
-**Fix:** It doesn't stop a step that begins in the turn in which the workflow is given an error. In Python, it doesn't stop any step that begins while an
+**Fix:** In TypeScript it doesn't stop a step that begins in the turn in which the workflow is given an error. In Python, it doesn't stop any step that begins while an
 exception is handled, or in a task that was started then. A step can also say `cancellable=False`. Whether a step was cancelled is recorded, so runs needn't
 agree on any of this.
 

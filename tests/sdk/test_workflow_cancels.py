@@ -105,7 +105,9 @@ class Cancels(Stories):
         for how in ("gather", "group"):
             self.begin_with(id := f"{prefix}/{how}", "branches", how)
             self.cancel(id)
-            self.call(id, "branches", status=500, fails=["refund b"])
+            self.assertIn(
+                "no answer to refund b", self.begin_call(id, "branches", fails=["refund b"])()["text"]
+            )
             self.call(id, "branches")
             self.assert_ends(id, "cancelled")
             expected = [f"{what} {name}" for what in ("charge", "recall", "refund") for name in "ab"]
@@ -142,3 +144,39 @@ class Cancels(Stories):
         self.begin_with(id, "refunds")
         self.cancel(id)
         self.assertEqual(self.call(id, "refunds", fields={"timeout_ms": 0})["calls"], ["refund 0"])
+
+    @story(*CONCURRENT)
+    def test_a_cancel_doesnt_drain_a_limiter(self, id):
+        workflow.start(self.client, id)
+        finish = self.held(id, "limited", "charge 0")
+        self.cancel(id)
+        finish()
+        self.assert_ends(id, "cancelled")
+        self.assertEqual(self.books(id), ["charge 0"])
+
+    @story("blocking", "asyncio")
+    def test_a_step_after_a_handler_is_no_compensation(self, id):
+        self.begin_with(id, "billing", status=500, fails=["charge"])
+        self.cancel(id)
+        self.assertEqual(self.call(id, "billing")["calls"], [])
+
+    @story(*CONCURRENT)
+    def test_a_branchs_error_ends_no_others_compensation(self, id):
+        self.begin_with(id, "both_fail")
+        self.assert_ends(id, "failed")
+        self.assertEqual(sorted(self.books(id)), ["refund a0", "refund b0", "refund b1", "refund b2"])
+
+    @story(*CONCURRENT)
+    def test_a_run_that_fails_with_a_step_under_way_says_so(self, id):
+        self.begin_with(id, "side_by_side", status=502, holds={"charge": "gate/shut"}, fails=["label"])
+
+    @story("asyncio")
+    def test_branches_that_await_a_semaphore_or_a_race_compensate_too(self, prefix):
+        for how in ("waits", "asks", "races"):
+            self.begin_with(id := f"{prefix}/{how}", "turns", how)
+            self.cancel(id)
+            self.call(id, "turns")
+            self.assert_ends(id, "cancelled" if how == "races" else "completed")
+            self.assertEqual(
+                sorted(it for it in self.books(id) if "refund" in it), [f"refund {n}" for n in range(3)]
+            )

@@ -91,7 +91,7 @@ export async function branches(context, _, { book }) {
       () => book(`charge ${name}`).then(() => context.waitFor(`scan ${name}`)),
       async () => {
         await book(`recall ${name}`);
-        await book(`refund ${name}`);
+        await book(`refund ${name}`, { cancellable: false });
         await context.waitFor(`returned ${name}`);
       },
     );
@@ -217,4 +217,33 @@ export async function till(context, every, { book }) {
 
 export async function patched_last(context) {
   return context.patched("last");
+}
+
+export function limited(_, __, { book }) {
+  const queue = [];
+  async function parcel(n) {
+    if (n > 0) await new Promise((resolve) => queue.push(resolve));
+    try {
+      await book(`charge ${n}`);
+    } finally {
+      queue.shift()?.();
+    }
+  }
+  return Promise.all([...Array(9).keys()].map(parcel));
+}
+
+export function both_fail(context, _, { book }) {
+  const parcel = (name) =>
+    context
+      .step(`lose ${name}`, () => Promise.reject(new workflow.TerminalError("lost")))
+      .catch(async (error) => {
+        for (const n of name === "a" ? [0] : [0, 1, 2])
+          await book(`refund ${name}${n}`, { cancellable: false });
+        throw error;
+      });
+  return Promise.all([parcel("a"), parcel("b")]);
+}
+
+export function side_by_side(_, __, { book }) {
+  return Promise.all([book("charge"), book("label")]);
 }

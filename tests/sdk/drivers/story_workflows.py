@@ -286,3 +286,67 @@ async def till(desk, every):
 
 async def patched_last(desk, _):
     return bool(await desk.patched("last"))
+
+
+async def limited(desk, _):
+    """It has no handler."""
+    semaphore = asyncio.Semaphore(1)
+
+    @contextlib.asynccontextmanager
+    async def slot():
+        async with semaphore:
+            yield
+
+    async def parcel(n):
+        async with slot():
+            await desk.book(f"charge {n}")
+
+    await asyncio.gather(*map(parcel, range(9)))
+
+
+async def billing(desk, _):
+    with contextlib.suppress(workflow.WaitTimeout):
+        await desk.wait_for("quit", timeout=0)
+    await desk.book("charge")
+
+
+async def both_fail(desk, _):
+    async def parcel(name):
+        try:
+            await desk.step(f"lose {name}", lambda _: throw(workflow.TerminalError("lost")))
+        except workflow.TerminalError:
+            for n in range(1 if name == "a" else 3):
+                await desk.book(f"refund {name}{n}")
+            raise
+
+    await asyncio.gather(parcel("a"), parcel("b"))
+
+
+async def side_by_side(desk, _):
+    await asyncio.gather(desk.book("charge"), desk.book("label"))
+
+
+async def turns(desk, how):
+    """Three branches take turns to wait, or race two waits in a group."""
+    semaphore = asyncio.Semaphore(1)
+
+    async def parcel(n):
+        try:
+            if how == "races":
+                waits = [asyncio.create_task(desk.wait_for(f"{event} {n}")) for event in "ab"]
+                await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.gather(*waits)
+            async with semaphore:
+                if how == "asks" and desk.context.cancelled:
+                    return await desk.book(f"refund {n}")
+                await desk.wait_for(f"scan {n}")
+        except workflow.Cancelled:
+            await asyncio.gather(desk.book(f"recall {n}"))
+            await desk.book(f"refund {n}")
+            raise
+
+    if how != "races":
+        return await asyncio.gather(*map(parcel, range(3)), return_exceptions=True) and None
+    async with asyncio.TaskGroup() as group:
+        for way in (*map(parcel, range(3)), desk.wait_for("other")):
+            group.create_task(way)

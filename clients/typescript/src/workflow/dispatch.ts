@@ -2,6 +2,8 @@
 
 export class Dispatch {
   hasCalledSteps = false;
+  /** Of steps' functions. */
+  openCalls = 0;
   /** The history's last record, at the run's first read. */
   openedAt = 0n;
   readonly #began = performance.now();

@@ -67,11 +67,11 @@ export class Functions {
     // A token for a part of this function's prefix can get that part's key, but not the cluster's voucher.
     const voucher = prefix.length > start.length ? String(call.voucher) : undefined;
     const client = current(this.#client);
+    const dispatch = new Dispatch(call.time, call.timeout_ms, call.overlap_ms);
     try {
       if (!(await this.#isSigned(client, prefix, voucher, signature, body))) {
         return answerOf(401, "the signature is not that of the cluster which this function's client uses");
       }
-      const dispatch = new Dispatch(call.time, call.timeout_ms, call.overlap_ms);
       const recorder = new Recorder(client, id, true, dispatch);
       await recorder.takeDate();
       if (!(await recorder.openIfKept())) return answerOf(410, `the history of ${id} is gone`);
@@ -82,7 +82,8 @@ export class Functions {
     } catch (error) {
       console.error("a run of %j failed:", id, error);
       await replaceIfRestored(this.#client, client, error);
-      return answerOf(500, describe(error));
+      // After a 502, the dispatcher tells the next run that this one may still have an effect.
+      return answerOf(dispatch.openCalls > 0 ? 502 : 500, describe(error));
     }
   }
 

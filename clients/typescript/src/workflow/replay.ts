@@ -14,6 +14,7 @@ import { Names } from "./names.js";
 import { count, type Operation, Recorded, Send, Sleep, Wait } from "./operations.js";
 import { isSame, type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
+import { isAnsweringRejection } from "./scope.js";
 import { Step, type StepOptions } from "./steps.js";
 import { checkMs } from "./timer.js";
 import { Twins } from "./twins.js";
@@ -58,6 +59,8 @@ export class Replay {
   caller: Step | undefined;
   /** In this turn. */
   #gaveError = false;
+  #begunBeforeTurn = 0;
+  #begunBeforeResult: number | undefined;
   /** In this round. */
   gaveCancel = false;
   readonly #wasCancelled: boolean;
@@ -148,17 +151,32 @@ export class Replay {
     this.#watched.delete(operation);
   }
 
-  /** The workflow has its result, so only compensations go on. True once none is left. */
+  /** Whether other branches may have to compensate before the round ends. */
+  holdsResult(result: Content): boolean {
+    const compensates = (it: Operation): boolean => it instanceof Step && it.outlastsResult && !it.inStep;
+    return this.gaveCancel || ("error" in result && [...this.#pending.keys()].some(compensates));
+  }
+
+  /**
+   * The workflow has its result, so only compensations go on. True once none is left. Any other step that
+   * begins from now on may be the next job of a limiter.
+   */
   windDown(): boolean {
-    const own = [...this.#pending.keys()].filter((it) => !it.inStep);
-    const waits = own.filter((it) => !(it instanceof Recorded) && !this.#toCancel.includes(it));
-    for (const wait of waits) this.drop(wait);
-    return waits.length === own.length;
+    this.#begunBeforeResult ??= this.gaveCancel ? this.#begunBeforeTurn : 0;
+    for (const [operation, number] of this.#pending) {
+      const goesOn =
+        operation instanceof Step
+          ? operation.outlastsResult || number <= this.#begunBeforeResult
+          : operation instanceof Send || this.#toCancel.includes(operation);
+      if (!goesOn && !operation.inStep) this.drop(operation);
+    }
+    return [...this.#pending.keys()].every((it) => it.inStep);
   }
 
   /** The next outcome, if the history has it. Call it only when the workflow can go no further. */
   next(): [Operation, Content] | undefined {
     const ended = this.#next();
+    this.#begunBeforeTurn = this.#begun;
     this.#gaveError = ended?.[1].error !== undefined;
     if (ended && hasSdksClass(ended[1]) && !this.#recorder.beliefs.hold("own classes"))
       return [ended[0], { ...ended[1], by_bare_name: true }];
@@ -317,6 +335,7 @@ export class Replay {
   #beginStep(step: Step): Step {
     step.caller = this.caller;
     step.twins = this.#twins;
+    step.outlastsResult = step.compensates || (this.#gaveError && isAnsweringRejection());
     step.compensates ||= this.#gaveError;
     this.#uncalled.push(this.#beginNamed(step));
     return step;

@@ -202,7 +202,7 @@ export class Run implements Context {
   }
 
   #conclude(result: Content): void {
-    if (this.#replay.gaveCancel) this.#heldResult = result;
+    if (this.#replay.holdsResult(result)) this.#heldResult = result;
     else this.#end ??= { result };
   }
 

@@ -8,6 +8,7 @@ const WORKFLOW = Symbol("workflow");
 const scope = new AsyncLocalStorage<typeof WORKFLOW | { run: object; step: Step } | undefined>();
 let hooked = false;
 let marking = false;
+let rejections = 0;
 
 export function asWorkflow<T>(code: () => T): T {
   if (!hooked) promiseHooks.onInit(markAsHandled);
@@ -41,6 +42,17 @@ export function markAsHandledInAnyScope<T>(promise: Promise<T>): Promise<T> {
 function markAsHandled(promise: Promise<unknown>): void {
   if (marking || scope.getStore() !== WORKFLOW || promise.constructor !== Promise) return;
   marking = true;
-  promise.catch(() => undefined);
+  promise.catch(noteRejection);
   marking = false;
+}
+
+/** It is a promise's first reaction. The others are queued by now, and whatever they wake comes later. */
+function noteRejection(): void {
+  rejections++;
+  queueMicrotask(() => rejections--);
+}
+
+/** True in code that a rejected promise has woken, such as a `catch` block, and mostly false in other code. */
+export function isAnsweringRejection(): boolean {
+  return rejections > 0;
 }

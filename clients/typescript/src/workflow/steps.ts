@@ -27,6 +27,8 @@ export class Step extends Recorded {
   /** Its record has them beside the outcome. */
   fields: Content | undefined;
   compensates: boolean;
+  /** Whether it goes on once the workflow has its result. */
+  outlastsResult = false;
   caller: Step | undefined;
   twins: Twins | undefined;
   /** It stands for the latest call of the function. */
@@ -110,9 +112,11 @@ export class Step extends Recorded {
     try {
       const value = this.fn(this.history.keyOf(this.id), this);
       if (typeof (value as Partial<PromiseLike<unknown>> | undefined)?.then !== "function") return { value };
+      const dispatch = this.recorder.dispatch ?? { openCalls: 0 };
+      dispatch.openCalls++;
       return Promise.resolve(value).then(
-        (value) => ({ value }),
-        (error: unknown) => this.#outcomeOf(error),
+        (value) => (dispatch.openCalls--, { value }),
+        (error: unknown) => (dispatch.openCalls--, this.#outcomeOf(error)),
       );
     } catch (error) {
       return this.#outcomeOf(error);

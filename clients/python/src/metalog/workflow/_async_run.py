@@ -141,7 +141,7 @@ class AsyncRun:
         self._recorder = recorder
         self._replay = Replay(recorder)
         self._loop = asyncio.get_running_loop()
-        self._turns = Turns(self._wake)
+        self._turns = Turns(self._wake, self._replay.holds_groups_back)
         self._variables = Turns.outside(contextvars.copy_context())
         self._outcomes: dict[Operation, _Outcome] = {}
         self._tasks: set[asyncio.Task[Any]] = set()  # All that end with the run.
@@ -182,6 +182,7 @@ class AsyncRun:
             self._refusals.close()
 
     def knows_of_cancel(self) -> bool:
+        self._turns.branches.note_asked()
         return self._replay.knows_of_cancel
 
     def ask(self, question: Callable[[Replay], T]) -> T:
@@ -224,7 +225,7 @@ class AsyncRun:
                 return self._end(error)
         else:
             result = {"value": value}
-        if self._replay.gave_cancel:
+        if self._replay.holds_result(result):
             self._held_result = result
         else:
             self._end(None, result)
@@ -251,7 +252,7 @@ class AsyncRun:
 
     def _cancel(self, operation: Operation, task: asyncio.Task[Any] | None) -> bool:
         may_spare = self._replay.gave_cancel and not self._ended and is_called_by_task_group()
-        if may_spare and self._replay.spares_from_group(operation):
+        if may_spare and self._replay.is_compensation(operation) and self._replay.holds_groups_back():
             self._spared.add(task)
             return False
         del self._outcomes[operation]
@@ -287,6 +288,9 @@ class AsyncRun:
     def _take_turns(self) -> bool:
         """A long turn goes on in the loop's next round, and gets no further outcome meanwhile."""
         while (at_rest := self._turns.take()) or self._turns.is_polling():
+            if self._turns.has_held() and not self._replay.has_compensations():
+                self._turns.release()
+                continue
             if self._held_result and self._replay.wind_down():
                 self._end(None, self._held_result)
             gave_cancel = self._replay.gave_cancel

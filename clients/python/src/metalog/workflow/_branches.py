@@ -1,9 +1,10 @@
 """What asyncio's tasks show of a workflow's branches: which compensate, and which a cancel hasn't reached."""
 
 import asyncio
+import gc
 import sys
 import weakref
-from types import FrameType
+from types import AsyncGeneratorType, FrameType
 from typing import Any
 
 _ACQUIRES = (asyncio.Semaphore.acquire.__code__, asyncio.Lock.acquire.__code__)
@@ -43,8 +44,14 @@ class Branches:
         first = self._queued.get(asyncio.current_task()) if self._queued else None
         return first is not None and first not in self._told
 
+    def note_asked(self) -> None:
+        """A queued task that asks for the cancel handles it in what it does next."""
+        if self.is_queued():
+            self._handlers.add(asyncio.current_task())
+
     def note_told(self) -> None:
-        self._told.add(self._queued.get(asyncio.current_task()))
+        if self._queued:
+            self._told.add(self._queued.get(asyncio.current_task()))
 
 
 def is_called_by_task_group() -> bool:
@@ -57,5 +64,8 @@ def is_called_by_task_group() -> bool:
 def _awaits_lock(task: asyncio.Task[Any]) -> bool:
     awaited: Any = task.get_coro()
     while awaited and getattr(awaited, "cr_code", None) not in _ACQUIRES:
-        awaited = getattr(awaited, "cr_await", None)
+        # What awaits an async generator, as `asynccontextmanager` does, has no attribute for that.
+        generators = (it for it in gc.get_referents(awaited) if isinstance(it, AsyncGeneratorType))
+        is_coroutine = hasattr(awaited, "cr_await")
+        awaited = awaited.cr_await if is_coroutine else next((it.ag_await for it in generators), None)
     return awaited is not None

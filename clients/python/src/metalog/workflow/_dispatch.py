@@ -12,6 +12,7 @@ class Dispatch:
         # Past the call's timeout the cluster would start a twin. Half is left for the steps under way.
         self._late_at = self._began + timeout_ms / 2000
         self.has_called_steps = False
+        self.open_calls = 0  # Of steps' functions. One that was cut short may yet have its effect.
         self.opened_at = 0  # The history's last record, at the run's first read.
 
     def estimate(self, log_time: float) -> float:

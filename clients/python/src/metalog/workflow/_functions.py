@@ -67,18 +67,19 @@ class Functions:
         # A token for a part of this function's prefix can get that part's key, but not the cluster's voucher.
         voucher = str(call.get("voucher")) if len(prefix) > len(start) else None
         io = self._io.renewed()
+        # An earlier release of the cluster doesn't say, and then any call may overlap.
+        dispatch = Dispatch(log_time, timeout_ms, call.get("overlap_ms", timeout_ms))
         try:
             is_sound = voucher is None or re.fullmatch("[0-9a-f]{64}", voucher)
             if not is_sound or not await self._is_signed(io, prefix, voucher or "", signature, body):
                 return Answer(
                     401, "the signature is not that of the cluster which this function's client uses"
                 )
-            # An earlier release of the cluster doesn't say, and then any call may overlap.
-            dispatch = Dispatch(log_time, timeout_ms, call.get("overlap_ms", timeout_ms))
             return await self._run(io, id, workflow, dispatch)
         except Exception as error:
             log.exception("a run of %r failed", id)
-            return Answer(500, _describe(error))
+            # After a 502, the dispatcher tells the next run that this one may still have an effect.
+            return Answer(502 if dispatch.open_calls else 500, _describe(error))
 
     async def _is_signed(self, io: Io, prefix: str, voucher: str, signature: bytes, body: bytes) -> bool:
         """The cluster's secret may have changed. Wrong signatures must not make a flood of requests."""

@@ -54,7 +54,8 @@ class Replay:
         self.caller: Step | None = None  # The step whose function begins the next operation.
         self.is_in_handler = False  # Whether code that handles an exception does.
         self.is_queued = False  # Whether a branch does that was waiting for a lock at the cancel.
-        self._gave_error = False  # In this turn.
+        self._begun_before_turn = 0
+        self._begun_before_result: int | None = None
         self.gave_cancel = False  # In this round.
         # An earlier release gives the workflow a second cancel, if a trim has let one in.
         self._was_cancelled = "was_cancelled" in self._history.start and (
@@ -144,20 +145,36 @@ class Replay:
         is_work = isinstance(operation, Recorded) and not operation.in_step
         return self.gave_cancel and (is_work or operation in self._to_cancel)
 
-    def spares_from_group(self, operation: Operation) -> bool:
+    def has_compensations(self) -> bool:
+        return any(map(self.is_compensation, self._pending))
+
+    def holds_groups_back(self) -> bool:
         """A TaskGroup cancels all its tasks when the first passes the cancel on. Earlier releases let it."""
-        return self.is_compensation(operation) and self._code.patched("patch/$compensate in groups")
+        return self.gave_cancel and self._code.patched("patch/$compensate in groups")
+
+    def holds_result(self, result: Content) -> bool:
+        """Whether other branches may have to compensate before the round ends."""
+        compensates = (isinstance(it, Step) and it.compensates and not it.in_step for it in self._pending)
+        return self.gave_cancel or ("error" in result and any(compensates))
 
     def wind_down(self) -> bool:
-        """The workflow has its result, so only compensations go on. True once none is left."""
-        for operation in [it for it in self._pending if not it.in_step and not self.is_compensation(it)]:
-            self.drop(operation)
+        """The workflow has its result, so only compensations go on. True once none is left. Any other step
+        that begins from now on may be the next job of a limiter."""
+        if self._begun_before_result is None:
+            self._begun_before_result = self._begun_before_turn if self.gave_cancel else 0
+        for operation, number in list(self._pending.items()):
+            if isinstance(operation, Step):
+                goes_on = operation.compensates or operation.was_queued or number <= self._begun_before_result
+            else:
+                goes_on = isinstance(operation, Send) or operation in self._to_cancel
+            if not (goes_on or operation.in_step):
+                self.drop(operation)
         return all(it.in_step for it in self._pending)
 
     def next(self) -> tuple[Operation, Content] | None:
         """The next outcome, if the history has it. Call it only when the workflow can go no further."""
         ended = self._next()
-        self._gave_error = ended is not None and "error" in ended[1]
+        self._begun_before_turn = self._begun
         if ended and has_sdks_class(ended[1]) and not self._recorder.beliefs.hold("own classes"):
             return ended[0], ended[1] | {"by_bare_name": True}
         return ended
@@ -285,7 +302,7 @@ class Replay:
     def _begin_step(self, step: Step) -> Step:
         step.caller, step.twins = self.caller, self._twins
         step.was_queued = self.is_queued and not (step.compensates or self.is_in_handler)
-        step.compensates |= self._gave_error or self.is_in_handler
+        step.compensates |= self.is_in_handler
         self._uncalled.append(self._begin_named(step))
         return step
 
@@ -304,6 +321,9 @@ class Replay:
             self._counts.record(operation)
         self._pending[operation] = self._begun
         self._locate(operation)
+        is_owed_cancel = self.is_queued and not self.is_in_handler and not isinstance(operation, Recorded)
+        if is_owed_cancel and self._code.patched("patch/$cancel queued waits"):
+            self._to_cancel.append(operation)
         return operation
 
     def _locate(self, operation: Operation) -> None:

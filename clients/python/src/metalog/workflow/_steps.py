@@ -1,5 +1,6 @@
 """A step calls a function until that gives an outcome, or a cancel stops it."""
 
+import asyncio
 import contextvars
 import os
 from collections.abc import Callable
@@ -97,7 +98,7 @@ class Step(Recorded):
     async def _outcome(self, io: Io) -> Content:
         self.call = object()
         try:
-            return {"value": await self._call(io)}
+            return {"value": await self._counted_call(io)}
         except Exception as error:
             if not (content := recorded_form(error)):
                 raise
@@ -105,6 +106,19 @@ class Step(Recorded):
         if self._may_be_stopped() and Cancelled.__name__ in content.get("classes", ()):
             return self._history.cancellation()
         return as_childs(content)
+
+    async def _counted_call(self, io: Io) -> Any:
+        dispatch, is_cut_short = self._recorder.dispatch, False
+        if not dispatch:
+            return await self._call(io)
+        dispatch.open_calls += 1
+        try:
+            return await self._call(io)
+        except asyncio.CancelledError:
+            is_cut_short = not self._is_spoiled
+            raise
+        finally:
+            dispatch.open_calls -= not is_cut_short
 
     def _put(self, outcome: Content) -> None:
         if self._is_spoiled:

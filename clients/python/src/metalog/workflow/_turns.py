@@ -26,8 +26,11 @@ _Callback = tuple[asyncio.Handle, contextvars.Context, Callable[..., object], tu
 
 
 class Turns:
-    def __init__(self, wake: Callable[[], None]) -> None:
-        """`wake` is called when there is something for `take`."""
+    def __init__(self, wake: Callable[[], None], holds_groups_back: Callable[[], bool]) -> None:
+        """`wake` is called when there is something for `take`. While `holds_groups_back` says so, a TaskGroup
+        doesn't hear of a task's failure until `release`."""
+        self._holds_groups_back = holds_groups_back
+        self._held: list[_Callback] = []
         self._loop = asyncio.get_running_loop()
         self._wake: Callable[[], None] | None = wake
         self._queue: list[_Callback] = []
@@ -57,9 +60,20 @@ class Turns:
             queue, self._queue = self._queue, []
             for callback in queue:
                 self._only_yielded &= not callback[-1]
-                self._call(*callback)
+                if _reports_failure_to_group(*callback[2:]) and self._holds_groups_back():
+                    self._held.append(callback)
+                else:
+                    self._call(*callback)
         self._restless_takes = self._restless_takes + 1 if self._queue else 0
         return not self._queue
+
+    def has_held(self) -> bool:
+        return bool(self._held)
+
+    def release(self) -> None:
+        held, self._held = self._held, []
+        for callback in held:
+            self._call(*callback)
 
     def is_polling(self) -> bool:
         """Whether the tasks seem to spin until an operation ends, and not just to take a long turn."""
@@ -71,9 +85,9 @@ class Turns:
     def close(self) -> None:
         """From now on the loop runs the tasks."""
         self._wake = None
-        for callback in self._queue:
+        for callback in self._held + self._queue:
             self._loop.call_soon(self._call, *callback)
-        self._queue = []
+        self._held, self._queue = [], []
 
     def _call(
         self,
@@ -87,6 +101,11 @@ class Turns:
                 variables.run(callback, *arguments)
         except Exception as error:
             self._loop.call_exception_handler({"message": f"Exception in {handle}", "exception": error})
+
+
+def _reports_failure_to_group(callback: Callable[..., object], arguments: tuple[Any, ...]) -> bool:
+    is_groups = isinstance(getattr(callback, "__self__", None), asyncio.TaskGroup)
+    return is_groups and not arguments[0].cancelled() and arguments[0].exception() is not None
 
 
 def _routed(loop: asyncio.AbstractEventLoop) -> Callable[..., asyncio.Handle]:
