@@ -200,3 +200,52 @@ The audit then called anew, which is a new append, and expected the reader to ha
 
 My first version accepted any earlier number that was trimmed by then. A second model read the trace, agreed that the product was right, and showed that this would pass one call that makes two records. The conditions above are the ones that it asked for.
 A third reader found that this check alone would still pass a late copy of the first call, which the second call then takes for its duplicate. It could also ask for `maybe_applied`. Neither is done.
+
+## The changes after a4a6fed
+A model that wrote none of these changes read every removed or changed line of the tests, the cases, the simulator and the checkers. No model in `models/` changed. These verdicts are model-made, and by reading unless they say that something was run.
+Moved helpers, renamed calls and new fields are left out, and so is the conversion of the reported scripts into cases, but for the two that are named.
+
+These are weaker than before:
+
+| commit | test | change | verdict |
+| --- | --- | --- | --- |
+| 72e26ca | `metalog check --partial`, and so `Faults.Workflows` and the sampled histories of many machines | If the log wasn't empty at the start, any tag may be held. | Right for a user's cluster, and weaker for these tests, whose tags have no past. `Faults.Workflows` starts at a tail of 11 to 14 (two runs), so it no longer sees a trimmed record in a read by tag. A planted history with one is a breach for a4a6fed, and passes now (run). |
+| b6e3798 | the case `delayed-http-append-makes-second-record` | It sends `since`, and no longer `mark`. | It tests the new parameter well. The reported calls still make a second record, and need a case that is expected to fail. |
+| 0caf99d | the case `queued-branches-charge-after-the-cancel` | Its TypeScript program asks `context.cancelled`. | The program now avoids the bug. The reported program still charges, and needs a case that is expected to fail. The asyncio half is unchanged. |
+| 0caf99d | `test_dispatched_property.py` | In a workflow that will be cancelled, Python's group is a `gather`. | The languages now differ there on purpose, so the old comparison was wrong. But no drawn workflow cancels a real `TaskGroup` any more: only fixed stories do. |
+| 367cb31 | `test_only_the_wait_of_an_erasure_fails…` | It no longer asks for the outcome `unknown`. | Weaker for no reason that the change gives. A wait that said `not_applied` was one of the bugs. |
+
+These are as strict, or follow an intended change:
+
+| commit | test | change | verdict |
+| --- | --- | --- | --- |
+| 2f163a0 | the case `sequencer-restarts-lock-storage-out` | Three sequencers in place of one. | As strict. One is no longer elected while storage is down, so it can't set the scene. The new form fails on a4a6fed, for the reported reason (run). |
+| b6e3798, 72e26ca | five cases, the HTTP tests, the dispatcher's tests and the second checker's caller | Erases, releases and cancels send `upto`. | Intended: without it they get 400, which a new test asks of each kind. The dated forms must still touch nothing later. |
+| b6e3798 | `tests/outside/ways.py` | A releasing append's 409 for a later hold counts as `unavailable`. | As strict. It was a 503 before, and only a conflict past `upto` counts. |
+| b6e3798 | `AReleaseInAPausedEngineLeavesALaterHoldAlone` | It waits 10 ms again, and not 100. The HTTP test lost its pause too. | Stricter. |
+| 756c6f7, 39ba766 | two late cancels, and `AnAttemptThatIsOlderThanATrimOfItsTagDoesNothing` | They expect `conflict` in place of `unavailable`. | Intended, since no retry could succeed. They must still do nothing. |
+| 3872255 | the test of a quoted key | It expects two records where it expected one. | The old test demanded the bug. The changelog has the step for upgrades. |
+| 72e26ca | the checker's rule for `limit=0` | A read of a tag may be `trimmed`. | Intended. It must then have lost a record, as for any other limit. |
+| 756c6f7 | the checker's rule for `hold_if_new` | A `signal/` record may hold a tag that has records. | Intended, and only for such IDs. The checker doesn't ask whether the tag has an input. |
+| 8fdeb3d | the second checker | An HTTP page may be `trimmed` after a forgetting. | It follows a narrower promise, below. The excuse needs a forgetting with that very point. |
+| 30a09a9 | the simulator's shapes | A fifth of the seeds draw any f and any number of nodes. Lasting faults and the audit strike only as many nodes as are spare. | Wider. With 2f+1 replicas that is f, as before. The counts of seeds are the same, so the usual shapes get a fifth fewer. |
+| b24f54d, 4fe5596 | the simulator's faults | Reads fail for a while on any number of replicas, and a third of the seeds use the old hash. | Stricter. A seed now draws another run, but no seed was taken out. |
+| b24f54d | the log's rig | It removes a file that is beyond repair, which the log used to do. | Intended. No assertion changed. |
+| dd74ffa | `OneThatMissesSomeTakesNoAnswerFromBeforeThem` | It holds the first answer with batches. | As strict: a probe's answer has none now. |
+| 4fe5596, 1cf5834, 5992853 | the backups' rig and true log | Old backups have the old hash, the true log knows the conditional hold, and a restore's disk has its target's size. | As strict, and the last is stricter. |
+| 4c5583c, 4c93f19 | the sequencers' fake storage, and `FaultyPeer` | The first consents to elections and dates its figures. The second stamps its forged batch. | As strict. Without these they wouldn't reach what they test. |
+| 6810c6c | the dispatcher's stories | Some may append to the dispatchers' tags, children start as the SDKs start them, and the list has a self-run workflow. | Intended. They expect the same notes and results. |
+| 0caf99d, c39dea4 | `test_dispatched_property.py`, and the story `branches` | Steps in a handler may be called after a cancel, and TypeScript marks them. | Intended. All other steps are judged as before. |
+| 064372f | `test_released_workflows.py` | For format 3, it adds an alarm where a timer had ended. | Formats 1 and 2 are restored as before. Those of format 3 are new, and aren't quite the recorded histories. |
+| 4acbd18 | the history of a newer format | It has format 5. | As strict: 4 is today's. |
+| c2e4353 | the case `open-connection-hides-a-restore` | The engine may halt. | As strict. Each client must still be told `restored`. |
+| 8e544ff | the case `unrestored-node-serves-the-lost-history` | Its setup no longer needs an unsaved anchor. | Needed, since saving it is the fix. The verdict is the same. |
+| f5c69c8 | the case `lagging-engine-calls-a-new-append-trimmed` | Rewritten on the kit. | Stricter: it accepts no `trimmed`, even with `retry`. |
+| 3a0ae63 | `OneRecordWakesNoMorePagesAtOnceThanTheMemoryAllows` | It allows 24 MiB of pages in a turn, and not 8. | The product's floor rose, because the first fix broke an older story. The test follows, with more readers, and still bounds both sides. |
+| several | the mutations | They follow the source's new text. | Each takes out the same rule. They weren't run. |
+
+Most new text in the promises and limits is stronger, or closes a name that users could forge. Three places say less than before, and none of them is a fix:
+
+- A workflow's value may be a little less than 1 MiB. The old limit was never true, and its case still fails.
+- An append can be too old after less than 15 s on a rebuilt replica, or for a released tag on a full disk. That is the unfixed rest of [a bug](bugs/short-delay-on-a-full-disk-fails-as-trimmed.md).
+- An HTTP page of a tag that lost nothing can be `trimmed` after a forgetting. That refusal is the price of [ending a wrong answer](bugs/paged-read-ends-early.md).

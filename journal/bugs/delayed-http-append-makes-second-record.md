@@ -15,3 +15,5 @@ For an append without a date, no fix exists. In one run, an attempt is delayed p
 **Tried in vain.** Dating by `mark` was dropped on paper. Callers keep marks for days, and a date that old gets new appends refused.
 
 **Test.** `test_an_attempt_with_since_makes_no_second_record_however_late_it_arrives` in `tests/http/test_late_requests.py`.
+
+**Second reading.** A model that wrote none of this tried to refute the proof, on paper. It stands only if one undated request must itself make the record. An engine could refuse such a request, as it does an undated erase. Or it could apply nothing, and redirect to the same call with `since`: a caller that has given an attempt up never follows that. Neither needs a clock, but the first breaks every HTTP writer, and the second those that follow no redirect, such as plain `curl`. Even then, an undated retry that is first sent after the trim is a new call. So no fix keeps today's callers working, and for them the bug is open.
