@@ -7,7 +7,7 @@
 **Cause.** The index took `EIO` for damage. A replica with a trimmed log and no index then reset the log without asking whether any peer had it. While a node ran, four failed reads of a run did the same.
 
 **Fix.** One rule covers every file of a storage loop. A failed read names its file (`Failure::file`). The loop then goes silent, reads the file again four times a second, and starts
-again as soon as that works (`BadFile`). After 40 failures it removes the file, but only once the leader shows a full copy of every shard elsewhere and no longer counts on this loop. From there
+again as soon as that works (`BadFile`). After 40 failures it removes the file, but only once the leader shows f+1 full copies of every shard elsewhere and no longer counts on this loop. From there
 the paths for a missing file take over, so a bad sector still heals by itself. An index of a log that was never trimmed needs no peer, since it can be computed again.
 
 A trimmed log without an index, for whatever reason, now waits for a full copy elsewhere as one that has missed erasures does (`Leftovers`). The index's files stay until then, so putting one file back is enough.

@@ -57,9 +57,12 @@ bool BadFile::is_spare(const wire::ClusterStatus& status) const {
   const auto counts_on_this_loop = [&](const wire::ReplicaStatus& replica) {
     return replica.healthy && replica.node == member->name && replica.loop == loop_of(env_.self);
   };
+  // A damaged copy is one of the f that may fail. One that can't be read may be sound, and needed after f
+  // others.
+  const size_t tolerated = failure_.error_number == EBADMSG ? 0 : status.f;
   return member != nullptr && !status.shards.empty() &&
          std::ranges::all_of(status.shards, [&](const wire::ShardStatus& shard) {
-           return full_copies(shard) > 0 && std::ranges::none_of(shard.replicas, counts_on_this_loop);
+           return full_copies(shard) > tolerated && std::ranges::none_of(shard.replicas, counts_on_this_loop);
          });
 }
 
@@ -91,8 +94,9 @@ void BadFile::remove() {
 
 std::string BadFile::problem() const {
   return text(failure_.message, failure_.error_number == EBADMSG ? ": it" : ": it keeps trying, and",
-              recomputable_ ? " makes the file anew if this lasts"
-                            : " gives the file up only once every shard has a healthy replica elsewhere");
+              recomputable_
+                  ? " makes the file anew if this lasts"
+                  : " gives the file up only once every shard has enough healthy replicas elsewhere");
 }
 
 }  // namespace metalog::storage

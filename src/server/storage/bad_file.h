@@ -1,7 +1,7 @@
 // A file that the loop can't go on with: a read of it has failed, or it is damaged beyond repair. A read that
 // fails proves nothing, and other replicas may have the same trouble. So the loop is silent, and starts again
 // as soon as the file can be read. If the trouble lasts, it starts again without the file, but only once
-// every shard has a full copy elsewhere.
+// every shard has enough full copies elsewhere.
 #pragma once
 
 #include "server/storage/status_asker.h"

@@ -138,6 +138,32 @@ TEST_F(BadReads, OfOneFileForGoodCostOnlyThatReplicaARefill) {
   }
 }
 
+// The first fault stops the boot, and the second the loading of the log.
+TEST_F(BadReads, CostNoneOfTheTwoCopiesThatARecordHas) {
+  for (const Unreadable& fault :
+       {Unreadable{.name = "segment-"},
+        Unreadable{.name = "segment-", .begin = 5 * kBlockBytes, .end = 6 * kBlockBytes}}) {
+    cluster.storage(2).crash();
+    for (const SeqNum seq : append_many(tag, 40, 4000)) kept.push_back(seq);
+    // A restart seals the segments, so that the next one only loads them.
+    cluster.storage(0).restart();
+    cluster.run_for(1s);
+    cluster.storage(0).disk().options.unreadable = fault;
+    cluster.storage(0).restart();
+    // A refill would not end in time.
+    const size_t filter = network().add_filter([](const Host&, const Host&, const Message& message) {
+      const auto pull = message.as<storage::Pull>();
+      return pull && pull->limit_bytes > 0 ? Treatment::kDrop : Treatment::kDeliver;
+    });
+    cluster.run_for(45s);
+    network().remove_filter(filter);
+    cluster.storage(1).wipe();
+    set_fault({});
+    restart_all();
+    ASSERT_NO_FATAL_FAILURE(expect_all_records());
+  }
+}
+
 TEST_F(BadReads, AndDamageOfEveryIndexLeaveTheFilesForARepair) {
   const auto flip_all = [&] {
     for (const Node* node : cluster.nodes(Role::kStorage)) {

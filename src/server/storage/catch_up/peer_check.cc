@@ -9,11 +9,13 @@ constexpr Duration kAskInterval = 50ms;
 
 }  // namespace
 
-bool PeerCheck::may_cut() {
+bool PeerCheck::may_cut(bool may_be_sound) {
   const ShardId shard = replica_log_.shard();
   const Offset loaded = replica_log_.end().length;
   const Offset needed = std::min(context_.log.span(shard).end, replica_log_.ordering().ordered.length);
-  if (needed <= std::max(loaded, peer_has_)) return true;
+  const size_t copies =
+      std::ranges::count_if(settled_, [&](const auto& peer) { return peer.second >= needed; });
+  if (needed <= loaded || copies > (may_be_sound ? context_.state().f() : 0)) return true;
   if (replica_log_.ordering().replicas.size() > 1 && context_.due(ask_at_)) {
     peer_ = next_peer(context_, shard, peer_);
     context_.send(peer_, Pull{shard, loaded, 0});
@@ -22,10 +24,10 @@ bool PeerCheck::may_cut() {
   return false;
 }
 
-void PeerCheck::on_pulled(const Pulled& pulled) {
+void PeerCheck::on_pulled(Address from, const Pulled& pulled) {
   if (peer_ != Address() && pulled.from == replica_log_.end().length &&
       (pulled.base || !pulled.batches.empty()))
-    peer_has_ = std::max(peer_has_, pulled.settled);
+    settled_[from] = pulled.settled;
 }
 
 }  // namespace metalog::storage

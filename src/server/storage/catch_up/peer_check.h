@@ -12,14 +12,15 @@ class PeerCheck {
  public:
   PeerCheck(Context& context, const ReplicaLog& replica_log) : context_(context), replica_log_(replica_log) {}
 
-  // Whether the log past what has been loaded may go. If not, it asks the peers in turn.
-  bool may_cut();
-  void on_pulled(const Pulled& pulled);
+  // Whether the log past what has been loaded may go. If not, it asks the peers in turn. A copy that
+  // `may_be_sound` isn't one of the f that may fail, so it takes f+1 peers.
+  bool may_cut(bool may_be_sound);
+  void on_pulled(Address from, const Pulled& pulled);
 
  private:
   Context& context_;
   const ReplicaLog& replica_log_;
-  Offset peer_has_;  // A peer that could give the bad batch had settled so much.
+  std::map<Address, Offset> settled_;  // By each peer that could give the bad batch.
   Address peer_{};
   Time ask_at_{};
 };

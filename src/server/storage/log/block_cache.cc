@@ -54,6 +54,11 @@ bool BlockCache::is_loading(uint64_t block) const {
   return found != lines_.end() && found->second->loading;
 }
 
+bool BlockCache::read_failed(uint64_t block) const {
+  const auto found = lines_.find(block);
+  return found != lines_.end() && found->second->read_failed;
+}
+
 void BlockCache::forget_damage(uint64_t block) {
   const auto found = lines_.find(block);
   if (found == lines_.end() || found->second->loading || found->second->payload) return;
@@ -196,6 +201,8 @@ void BlockCache::start(const Load& load, const std::shared_ptr<File>& file) {
                    [this, load, buffer, file, cost](const Status& status) {
                      running_ -= cost;
                      if (status) fill(load, *buffer);
+                     for (auto line = load.first; line != std::next(load.last); ++line)
+                       line->read_failed = !status && !status.failure().file.empty();
                      free_buffers_.push_back(buffer);
                      if (status || load.failures + 1 == kReadAttempts) return finish(load);
                      ++loads_.emplace_back(load).failures;

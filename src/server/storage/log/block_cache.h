@@ -24,6 +24,8 @@ class BlockCache {
   void load_ahead(uint64_t block) { ahead_.insert(block); }
   // Or is loading it.
   bool has(uint64_t block) const { return lines_.contains(block); }
+  // For a block that `get` found damaged: whether that is only because it couldn't be read.
+  bool read_failed(uint64_t block) const;
   // Lets go of a block that `get` found damaged.
   void forget_damage(uint64_t block);
   void close(SegmentId segment) { files_.erase(segment); }
@@ -45,6 +47,7 @@ class BlockCache {
     uint64_t block = 0;
     uint64_t used_round = 0;
     bool loading = true;
+    bool read_failed = false;
     std::unique_ptr<char[]> payload;  // Null for a bad block.
   };
   using Frames = std::list<Line>;

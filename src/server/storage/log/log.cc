@@ -87,6 +87,7 @@ class SegmentedLog final : public Log {
     const uint64_t first = block_of(location.position);
     const uint64_t end = blocks_for(end_of(location));
     payloads_.clear();
+    last_read_failed_ = false;
     Lookup result = Lookup::kReady;
     // It goes on after a miss, so that all the blocks load at once.
     for (uint64_t block = first; block < end; ++block) {
@@ -132,6 +133,8 @@ class SegmentedLog final : public Log {
     if (take_mark(shard, first) || cache_.misses() != misses) read_ahead(batches, *portion);
     return result;
   }
+
+  bool last_read_failed() const override { return last_read_failed_; }
 
   Lookup find_batch(uint64_t position, Batch& batch) override {
     const Segment* segment = shared_.catalog.find(block_of(position));
@@ -260,6 +263,7 @@ class SegmentedLog final : public Log {
     if (result == Lookup::kWait) awaited_block_ = std::max(awaited_block_, block);
     if (result != Lookup::kDamaged) return result;
     repairs_.report(block);
+    last_read_failed_ |= cache_.read_failed(block);
     const char* restored = repairs_.restored(part_in(block, wanted));
     if (restored == nullptr) return result;
     // The repair may finish, and free its copy, within this turn.
@@ -320,6 +324,7 @@ class SegmentedLog final : public Log {
   mutable std::vector<Bytes> wanted_;
   boost::container::flat_map<ShardId, Offset> read_ahead_marks_;
   uint64_t awaited_block_ = 0;
+  bool last_read_failed_ = false;
   uint64_t loads_at_round_ = 0;
   Time round_began_{};
 };

@@ -89,6 +89,8 @@ class Log {
   // The batch that begins at `first`, which is inside the span. kDamaged also if none begins there.
   // It reads ahead. Once the batch is found, all but its entries are filled in, whatever the result.
   virtual Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) = 0;
+  // After kDamaged from `read` or `read_batch`: whether a block couldn't be read, and so may be sound.
+  virtual bool last_read_failed() const = 0;
   // Fills in all but the entries of the batch that has this position, which is in its shard's span.
   virtual Lookup find_batch(uint64_t position, Batch& batch) = 0;
   // Whether `read` would start no load.

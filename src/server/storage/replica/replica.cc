@@ -126,7 +126,7 @@ void Replica::receive(Address from, const Message& message) {
   }
   Parts& parts = *parts_;
   if (!loaded_) {
-    if (const auto pulled = message.as<Pulled>()) parts.peer_check.on_pulled(*pulled);
+    if (const auto pulled = message.as<Pulled>()) parts.peer_check.on_pulled(from, *pulled);
     return;
   }
   if (const auto replicate = message.as<Replicate>()) {
@@ -294,7 +294,7 @@ bool Replica::load() {
     if (lookup == Lookup::kWait) return false;
     const bool may_be_needed =
         lookup == Lookup::kDamaged && (batch.count == 0 || replica_log.is_alive(batch, *vouched));
-    if (may_be_needed && !parts_->peer_check.may_cut()) return false;
+    if (may_be_needed && !parts_->peer_check.may_cut(context_.log.last_read_failed())) return false;
     if (lookup == Lookup::kDamaged || !replica_log.add_batch(batch, *vouched, position)) {
       context_.log.truncate(shard_, replica_log.end().length);
     }
