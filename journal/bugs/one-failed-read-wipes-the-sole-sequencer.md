@@ -7,11 +7,12 @@ first checkpoint over the sound one. The tail was 0 for good. One failed read on
 
 **Cause:** A file that couldn't be read counted as empty, "since the others have it".
 
-**Fix:** A failed read is repeated block by block. If it still fails where the newest entries may be, the sequencer starts empty and says in its votes
-that it couldn't read. It doesn't campaign, and an election by all needs a sequencer that could read in every majority. So it writes only once others
-are known to have the metalog. Otherwise it boots again after 2 s, and reads again. A bad sector on one of three still stops nothing, nor does one
-past the end of the entries or in the older file.
+**Fix:** A failed read is repeated block by block. If it still fails where the newest entries may be, the sequencer starts empty, casts no vote, and
+writes nothing until the voters have admitted it and it has their log. Without a leader it boots again after 2 s, and reads again. A bad sector past the
+end of the entries, or in the older file, stops nothing.
 
-**Cost:** A sole sequencer with a lasting bad sector in its newest entries stays down, where it used to come up with a shorter log (reasoned).
+**Cost:** With a lasting bad sector in one sequencer's newest entries, an election by all waits until a person moves that folder aside (reasoned).
+
+**Tried in vain:** [Letting it vote as an empty disk](failed-read-and-one-empty-sequencer-lose-records.md).
 
 **Test:** tests/sequencer/unreadable_test.cc.

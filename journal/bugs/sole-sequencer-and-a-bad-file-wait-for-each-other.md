@@ -7,8 +7,7 @@
 **Cause:** The sequencer needed the [consent](first-sequencer-forks-after-a-power-cut.md) of both replicas. One had a damaged segment, and answered
 nothing until a leader had said that its shards were safe elsewhere.
 
-**Fix:** A loop that waits with a bad file tells what it has seen too. One that can't read its anchor consents as an empty disk would, and is one of
-the f that may fail.
+**Fix:** A loop that waits with a bad file tells what it has seen too. One that can't read its anchor stays silent, since any number may have failing reads.
 
 **Cost:** None.
 

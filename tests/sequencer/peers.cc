@@ -114,7 +114,8 @@ void FakeStore::report() {
                       .replaces = state.boot_of(env_.self),
                       .applied = state.index(),
                       .leaving = leaving_,
-                      .disk_full = knobs_.disk_full};
+                      .disk_full = knobs_.disk_full,
+                      .anchored = state.index()};
   for (const auto& [shard, replica] : replicas_) {
     const Ordinal records(replica.durable.value);
     report.shards.push_back(

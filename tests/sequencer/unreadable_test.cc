@@ -38,12 +38,48 @@ TEST_P(UnreadableMetalog, OnEverySequencerLosesNothing) {
   ASSERT_TRUE(rig.world.run_until([&] { return rig.all_vote() && rig.state().index() > committed; }, 5s));
 }
 
-TEST(BadSector, OnOneSequencerOfThreeStopsNoElectionByAll) {
+TEST(BadSector, OnOneSequencerOfThreeIsMendedFromTheOthers) {
   Rig rig;
   rig.load();
   rig.sequencers[0]->disk().options.unreadable = {.name = "metalog-"};
-  for (Host* sequencer : rig.sequencers) restart(*sequencer);
+  restart(*rig.sequencers[0]);
   EXPECT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }, 1s));
+}
+
+TEST(FailedReads, LeaveNoOlderFileToBeTakenForTheNewest) {
+  Rig rig({.snapshot_every_entries = 1000});
+  // Each boot writes a checkpoint, so both files get later generations than an empty disk's first.
+  for (int i = 0; i < 3; ++i) {
+    for (Host* sequencer : rig.sequencers) restart(*sequencer);
+    ASSERT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }));
+  }
+  for (Host* sequencer : rig.sequencers) {
+    sequencer->disk().options.unreadable = {.name = "metalog-"};
+    restart(*sequencer);
+    ASSERT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }));
+    sequencer->disk().options.unreadable.reset();
+    rig.world.run_for(50ms);
+  }
+  const MetaIndex committed = rig.highest_commit();
+  for (Host* sequencer : rig.sequencers) restart(*sequencer);
+  EXPECT_GT(rig.leader().metric("sequencer_commit_index"), committed.value);
+}
+
+TEST(FailedReads, AreNoSecondLostDisk) {
+  Rig rig;
+  const std::vector<Host*> followers = rig.followers();
+  Host& unread = rig.leader();
+  followers[0]->crash();
+  for (int i = 0; i < 20; ++i) rig.command(wire::TrimCommand{SeqNum(1)});
+  const MetaIndex committed = rig.highest_commit();
+  unread.disk().options.unreadable = {.name = "metalog-"};
+  restart(unread);
+  restart_with(*followers[1], {});
+  followers[0]->boot();
+  rig.world.run_for(30s);
+  EXPECT_EQ(rig.find_leader(), nullptr);
+  unread.disk().options.unreadable.reset();
+  EXPECT_GT(rig.leader().metric("sequencer_commit_index"), committed.value);
 }
 
 TEST(BadSector, PastTheEndOfTheMetalogStopsNoSoleSequencer) {

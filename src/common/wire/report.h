@@ -71,6 +71,7 @@ struct Report {
   std::optional<uint64_t> purged;          // Likewise. The disk has no data of so many erasures.
   std::vector<ClosedLinks> closed;         // Likewise, and only what the metalog should hear of.
   bool disk_hangs = false;
+  MetaIndex anchored;           // The newest entry that its disk says it has seen.
   IncarnationId incarnation{};  // Of `applied`. A restore gives epochs out again.
 };
 

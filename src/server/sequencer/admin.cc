@@ -147,6 +147,11 @@ Admin::Answer Admin::run(const wire::AddCommand& command) {
   if (member.role == Role::kSequencer && !working_voter(raft_, member.address())) {
     return waiting_for(text(member.name, " to start and catch up"));
   }
+  if (member.role == Role::kSequencer && grown_at_ > MetaIndex()) {
+    if (const Member* node = find_unaware_of(grown_at_))
+      return waiting_for(text(node->name, " to record the new sequencer"));
+    grown_at_ = MetaIndex();
+  }
   if (member.role != Role::kStorage) return done();
   for (uint8_t loop = 0; loop < member.loops; ++loop) {
     if (!progress_.live(member.address(loop))) return waiting_for(text(member.name, " to start"));
@@ -163,6 +168,16 @@ std::optional<std::string> Admin::obstacle_to(const Member& newcomer) const {
   return std::nullopt;
 }
 
+const Member* Admin::find_unaware_of(MetaIndex entry) const {
+  for (const Member& member : raft_.tip().members()) {
+    for (uint8_t i = 0; member.role == Role::kStorage && i < member.loops; ++i) {
+      if (!progress_.live(member.address(i)) || progress_.loop(member.address(i)).anchored < entry)
+        return &member;
+    }
+  }
+  return nullptr;
+}
+
 Admin::Answer Admin::add_new(const Member& member) {
   if (const auto obstacle = obstacle_to(member)) return refusal(*obstacle);
   if (member.role == Role::kSequencer) {
@@ -173,6 +188,13 @@ Admin::Answer Admin::add_new(const Member& member) {
     raft_.invite(member);
     if (!working_voter(raft_, member.address()))
       return waiting_for(text(member.name, " to start and catch up"));
+    // A storage node that missed this would consent to a sequencer's disk from before it.
+    if (raft_.sequencers().size() <= raft::kMostThatNeedConsent && may_change_members()) {
+      if (const Member* node = find_unaware_of(MetaIndex()))
+        return waiting_for(
+            text(node->name, " to start, or to be removed: every storage node must record this change"));
+      grown_at_ = raft_.tip().index() + 1;
+    }
   }
   entry::Membership next = membership();
   next.members.push_back(member);

@@ -52,6 +52,8 @@ class Admin {
   std::optional<std::string> obstacle_to(const Member& newcomer) const;
   // Refuses the change if it would cost a shard one of its replicas.
   std::optional<Answer> refuse_shrinking(const entry::Membership& next, const std::vector<Pin>& pins) const;
+  // A storage node that is down, or whose disks haven't recorded this entry. Null if there is none.
+  const Member* find_unaware_of(MetaIndex entry) const;
   Answer add_new(const Member& member);
   // One change at a time, so that any two majorities that could be in use overlap.
   bool may_change_members() const { return raft_.tip().members_index() <= raft_.log().commit(); }
@@ -69,6 +71,7 @@ class Admin {
   const SequencerOptions& options_;
   Eraser eraser_;
   std::deque<Waiting> waiting_;
+  MetaIndex grown_at_;   // The entry by which this leader last added a sequencer to one or two.
   bool resign_ = false;  // After the next answer.
 };
 

@@ -61,6 +61,7 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   if (relayed) loop.relayed_at = loop.heard;
   loop.leaving |= report.leaving;
   loop.disk_full = report.disk_full;
+  loop.anchored = std::max(loop.anchored, report.anchored);
   loop.disk_hangs = report.disk_hangs;
   if (!report.disk_full) loop.had_room_at = loop.heard;
   loop.stored_bytes = report.stored_bytes;

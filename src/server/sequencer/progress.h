@@ -22,6 +22,7 @@ struct LoopProgress {
   bool leaving = false;
   bool disk_full = false;
   bool disk_hangs = false;
+  MetaIndex anchored;
   Time had_room_at{};  // Or when this leader first heard of it.
   uint64_t stored_bytes = 0;
   uint64_t purged = 0;

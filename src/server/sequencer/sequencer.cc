@@ -55,7 +55,7 @@ class Sequencer final : public Actor {
 
   Time poll() override {
     if (!started_) return give_up();
-    if (log_.unreadable() && log_.term() == Term() && env_.now - booted_at_ >= kReadAgainAfter)
+    if (raft_.spares_its_disk() && !raft_.has_leader() && env_.now - booted_at_ >= kReadAgainAfter)
       env_.reboot("can't read the metalog");
     clock_.advance(env_.now);
     raft_.step();

@@ -453,6 +453,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.applied = feed_.state().index();
     report_.incarnation = feed_.state().incarnations().current();
     report_.leaving = leaving_;
+    report_.anchored = anchor_.seen().index;
     report_.disk_hangs = congestion_.stuck();
     report_.disk_full = log_->full();
     report_.has_replaced_data = has_replaced_data_();

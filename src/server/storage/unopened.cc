@@ -33,9 +33,7 @@ class AwaitingFile final : public Actor, private Feed::Listener {
         bad_file_(env, feed_, failure, recomputable) {}
 
   void receive(Address from, const Message& message) override {
-    if (tell_what_it_has_seen(env_, feed_.state(), anchor_ ? anchor_->seen() : wire::SeenEntry(), from,
-                              message))
-      return;
+    if (anchor_ && tell_what_it_has_seen(env_, feed_.state(), anchor_->seen(), from, message)) return;
     if (const auto reply = message.as<wire::AdminReply>()) {
       // The replicas of another history are no copies of this disk's.
       if (!anchor_ || !anchor_->objection(feed_.state(), true)) bad_file_.on_reply(*reply);

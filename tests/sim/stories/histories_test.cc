@@ -216,6 +216,33 @@ TEST_F(OneSequencer, ItsDiskFromBeforeTheGrowthGivesNoFenceAndHaltsNoOne) {
   EXPECT_EQ(first.metric("sequencer_tail"), 5);
 }
 
+// That replica would consent to a disk from before the growth, and so might f others whose disks are as old.
+TEST_F(OneSequencer, GrowsOnlyOnceEveryStorageNodeCanRecordThat) {
+  const wire::AddCommand add{cluster.add_node(Role::kSequencer).member};
+  const auto expect_to_wait = [&] {
+    for (int i = 0; i < 10; ++i, cluster.run_for(100ms))
+      EXPECT_FALSE(decode<wire::Completion>(cluster.engine(0).insist(add).text).value().done);
+  };
+  Host& away = cluster.storage(1).host();
+  away.crash();
+  cluster.run_for(200ms);
+  expect_to_wait();
+  EXPECT_EQ(cluster.state().member_at(add.member.address()), nullptr);
+  away.boot();
+  cluster.run_for(1s);
+  away.disk().options = {.min_latency = 1h, .max_latency = 1h};
+  expect_to_wait();
+  away.disk().options = {};
+  away.disk().finish_work();
+  carry_out(cluster, add);
+}
+
+TEST_F(OneSequencer, GetsNoConsentFromLoopsThatCannotReadTheirAnchors) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.unreadable = {.name = "anchor"};
+  restart_with({{&first, Folder()}});
+  EXPECT_EQ(first.metric("sequencer_leader"), 0);
+}
+
 TEST_F(OneSequencer, WithAnEmptyDiskFoundsNothingAndSaysWhy) {
   const Folder newest = first.disk().backup();
   restart_with({{&first, Folder()}});

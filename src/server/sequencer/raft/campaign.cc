@@ -23,8 +23,7 @@ void Campaign::count(Address from, const VoteReply& reply) {
   if (!reply.granted || reply.asker != request_.boot || reply.round != request_.round) return;
   for (Ballot& ballot : ballots_) {
     if (ballot.from == from)
-      ballot = {from,        ballot.pre_vote_boot, reply.boot,      true,
-                reply.voter, reply.lineage.newest, reply.unreadable};
+      ballot = {from, ballot.pre_vote_boot, reply.boot, true, reply.voter, reply.lineage.newest};
   }
 }
 
@@ -39,8 +38,6 @@ bool Campaign::won_by_voters(Address self, const Log& log) const {
 }
 
 std::vector<entry::Boot> Campaign::won_by_all() const {
-  const size_t unreadable = std::ranges::count_if(ballots_, &Ballot::unreadable);
-  if (unreadable >= majority_of(ballots_.size())) return {};
   std::vector<entry::Boot> boots;
   for (const Ballot& ballot : ballots_) {
     if (!ballot.granted || (!request_.pre && ballot.boot != ballot.pre_vote_boot)) return {};

@@ -26,8 +26,7 @@ class Campaign {
 
   // Only the boots that the candidate's log admits count.
   bool won_by_voters(Address self, const Log& log) const;
-  // The boots of all, if they all granted, and every majority has one that could read its disk. Otherwise
-  // empty.
+  // The boots of all, if they all granted. Otherwise empty.
   std::vector<entry::Boot> won_by_all() const;
 
  private:
@@ -38,7 +37,6 @@ class Campaign {
     bool granted = false;
     bool voter = false;
     MetaIndex commit;
-    bool unreadable = false;
   };
 
   VoteRequest request_;

@@ -1,7 +1,8 @@
 // An election by all outvotes an old disk only if "all" are today's sequencers, and those are read from the
 // very disk that is in doubt. A cluster may have grown since it had one or two. So such an election, and such
 // a founding, needs the *consent* of f+1 replicas of one shard: none of them has seen an entry that the
-// candidate lacks. At least one has a current disk.
+// candidate lacks. At least one has a current disk, and a cluster grows only while all are there to record
+// that.
 #pragma once
 
 #include <functional>
@@ -12,6 +13,9 @@
 #include "server/ordering/state.h"
 
 namespace metalog::raft {
+
+// Among so few, one old disk is no minority.
+inline constexpr size_t kMostThatNeedConsent = 2;
 
 class Consent {
  public:

@@ -16,8 +16,6 @@ constexpr Duration kAskInterval = 15ms;
 // Pre-votes change nothing, so one round of them can stay open for a slow network.
 constexpr Duration kPreVoteLife = 1s;
 constexpr int kMaxDoublings = 5;
-// Among so few, one old disk is no minority.
-constexpr size_t kMostThatNeedConsent = 2;
 
 }  // namespace
 
@@ -87,8 +85,7 @@ void Raft::begin_pre_vote() {
   campaign_at_ = clock_.now() + kPreVoteLife;
   // Only a damaged message can have brought the last term.
   if (retired_ || log_.term() == Term::max() || std::ranges::count(sequencers_, env_.self) == 0) return;
-  // The answers could bring a term, whose write would take the place of what it couldn't read.
-  if (log_.unreadable() && !voter_) return;
+  if (spares_its_disk()) return;
   campaign_.emplace(VoteRequest{log_.term() + 1, true, env_.boot, ++rounds_, log_.last_term(), log_.last(),
                                 log_.committed().lineage()},
                     sequencers_);
@@ -106,7 +103,7 @@ void Raft::begin_vote() {
 }
 
 void Raft::on_vote_request(Address from, const VoteRequest& request) {
-  if (is_stranger(from, request.lineage)) return;
+  if (spares_its_disk() || is_stranger(from, request.lineage)) return;
   const bool up_to_date =
       std::tuple(request.last_term, request.last) >= std::tuple(log_.last_term(), log_.last());
   if (request.pre) {
@@ -134,14 +131,7 @@ void Raft::on_vote_reply(Address from, const VoteReply& reply) {
 }
 
 VoteReply Raft::vote_reply(const VoteRequest& request, bool granted) const {
-  return {log_.term(),
-          request.boot,
-          request.round,
-          granted,
-          voter_,
-          env_.boot,
-          log_.committed().lineage(),
-          log_.unreadable() && !voter_};
+  return {log_.term(), request.boot, request.round, granted, voter_, env_.boot, log_.committed().lineage()};
 }
 
 }  // namespace metalog::raft

@@ -129,7 +129,7 @@ Result<std::vector<std::string>> LogFile::recover() {
   for (size_t i = 0; i < files_.size(); ++i) {
     const bool may_be_newest = contents[i].generation == 0 || contents[i].generation == generation_;
     if (!contents[i].cut_short || !may_be_newest) continue;
-    unreadable_ = true;
+    unreadable_ = voids_other_ = true;
     current_ = 1 - i;
     return std::vector<std::string>();
   }
@@ -144,6 +144,7 @@ bool LogFile::can_write(bool checkpoint) const {
 
 void LogFile::write(Bytes body, bool checkpoint) {
   CHECK(can_write(checkpoint) && (checkpoint || !needs_checkpoint()));
+  if (std::exchange(voids_other_, false)) void_file(*files_[current_]);
   if (checkpoint) {
     current_ = 1 - current_;
     ++generation_;
@@ -162,13 +163,22 @@ void LogFile::write(Bytes body, bool checkpoint) {
   offset_ += blocks.size();
 }
 
+// It may have a later generation than this boot knows of, and would pass for the newest at the next.
+void LogFile::void_file(File& file) {
+  Write& write = writes_.emplace_back(Write{.checkpoint = true, .is_callers = false});
+  const std::span<char> block = allocate_zeros(write.memory, kBlockBytes);
+  file.start_durable_write(0, {block.data(), block.size()},
+                           [this, &write](const Status& status) { finish(write, status); });
+}
+
 void LogFile::finish(Write& write, const Status& status) {
   if (!status) return env_.reboot(text("can't write the metalog: ", status.failure().message));
   CHECK(!write.finished);
   write.finished = true;
   while (!writes_.empty() && writes_.front().finished) {
+    const bool is_callers = writes_.front().is_callers;
     writes_.pop_front();
-    on_durable_();
+    if (is_callers) on_durable_();
   }
 }
 

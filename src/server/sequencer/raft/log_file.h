@@ -19,7 +19,7 @@ class LogFile {
   // all durable. Fails with EPROTO if the files are of another cluster or version.
   // Returns nothing if a read fails that may have been of the newest.
   Result<std::vector<std::string>> recover();
-  // That was so. The first write then goes to that file.
+  // That was so. The first write then goes to that file, and voids the other.
   bool unreadable() const { return unreadable_; }
 
   // The next write has to be a checkpoint.
@@ -31,9 +31,11 @@ class LogFile {
   struct Write {
     BlockMemory memory;
     bool checkpoint = false;
+    bool is_callers = true;
     bool finished = false;
   };
 
+  void void_file(File& file);
   void finish(Write& write, const Status& status);
 
   Env& env_;
@@ -42,6 +44,7 @@ class LogFile {
   std::array<std::shared_ptr<File>, 2> files_;
   size_t current_ = 1;
   bool unreadable_ = false;
+  bool voids_other_ = false;
   uint64_t generation_ = 0;
   uint64_t nonce_ = 0;
   uint64_t offset_ = 0;

@@ -27,7 +27,6 @@ struct VoteReply {
   bool voter = false;
   BootId boot{};
   Lineage lineage;
-  bool unreadable = false;  // It couldn't read its disk, which may have entries that its log lacks.
 };
 
 // With no entries it is a heartbeat.

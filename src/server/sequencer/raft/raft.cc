@@ -54,7 +54,7 @@ void Raft::on_seeker(Address loop) const {
 
 std::string Raft::obstacle() const {
   if (has_leader()) return "";
-  if (log_.unreadable() && !voter_) return "it can't read its metalog, and too few others have theirs";
+  if (spares_its_disk()) return "it can't read its metalog, and the others can't go on without it";
   if (stranger_ != Address{} && clock_.now() - stranger_heard_ < kStrangerShownFor)
     return describe_stranger(stranger_);
   return consent_ ? consent_->obstacle() : "";
@@ -68,7 +68,7 @@ void Raft::step() {
 }
 
 Time Raft::flush() {
-  log_.flush();
+  if (!spares_its_disk()) log_.flush();
   if (leading()) {
     const Time next = office_->followers.send();
     if (office_->successor == Address{}) return next;

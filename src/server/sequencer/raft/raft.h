@@ -43,6 +43,9 @@ class Raft {
 
   bool voter() const { return voter_; }
   bool leading() const { return office_.has_value(); }
+  // It couldn't read its metalog, which may be sound and the last copy. So it casts no vote and writes
+  // nothing until the voters have admitted it, and it has all that they have.
+  bool spares_its_disk() const { return log_.unreadable() && !voter_; }
   bool disk_hangs() const { return disk_wait() >= kDiskHangsAfter; }
   // It leads, and has committed in its own term.
   bool serving() const { return leading() && log_.commit() >= office_->first; }
