@@ -51,6 +51,9 @@ class Dispatched(WithDrivers):
         signals = [*signals_for(program), ("stray", "vstray")]
         self.inboxes = {f"{seed}/{index}": signals + [CANCEL] * (index % 2) for index in range(TRIALS)}
         self.to_cancel = {id for id, inbox in self.inboxes.items() if CANCEL in inbox}
+        # A real TaskGroup has no equal in TypeScript once it is cancelled, so these stay in Python.
+        self.in_python = [f"{seed}/python/{index}" for index in range(3)]
+        self.inboxes |= {id: [*signals, CANCEL] for id in self.in_python}
         for id, inbox in self.inboxes.items():
             draw.shuffle(inbox)
             self.assertTrue(workflow.start(self.client, id))
@@ -100,7 +103,8 @@ class Dispatched(WithDrivers):
         crash_at = draw.choice([0, draw.randint(1, 4), draw.randint(1, 16)]) * may_crash
         arguments = {"program": program, "crash_at": crash_at, "call": call, "signature": signature}
         arguments["may_be_cancelled"] = id in self.to_cancel
-        return self.begin(draw.choice(self.kinds), id, {"do": "call", **arguments})
+        kind = self.kinds[0] if id in self.in_python else draw.choice(self.kinds)
+        return self.begin(kind, id, {"do": "call", **arguments})
 
     def children_of(self, id):
         return [it.tag for it in self.archive[id] if it.id == "workflow/start" and it.tag != id]
