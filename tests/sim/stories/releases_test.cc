@@ -121,6 +121,21 @@ TEST_F(Releases, TheNextTrimFreesAGivenUpIdThoughOthersAreGivenUpSince) {
   EXPECT_TRUE(call_now("first").ok());
 }
 
+TEST_F(Releases, ALaterReleaseDoesNotRefuseAnIdOfAnEarlierLife) {
+  hold("open");
+  append(tag, "close", {.hold = kRelease});
+  trim_all(true);
+  hold("again");
+  append(tag, "end", {.hold = kRelease});
+  Append reused = append_of(tag, "open");
+  Append repeat = append_of(tag, "again");
+  reused.since = repeat.since = cluster.state().trims().before;
+  trim_all();
+  const Answer answer = engine(0).call(reused);
+  EXPECT_TRUE(answer.ok() || answer.retry) << answer;
+  EXPECT_FALSE(engine(0).call(repeat).retry);
+}
+
 TEST_F(Releases, TheHeldFileDropsTheIdsOfATagThatKeepsGivingUp) {
   hold("open");
   std::vector<uint64_t> sizes;

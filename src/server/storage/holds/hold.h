@@ -76,7 +76,11 @@ class Hold {
   bool command_took(SeqNum record, SeqNum since) const {
     return state_ != HoldState::kUnheld && record >= taken_from(since);
   }
-  bool release_took_some(SeqNum since) const { return since <= passed_release_; }
+  bool release_took_some(SeqNum since) const { return !passed_releases_.empty() && since <= passed_releases_.back().date; }
+  // Which of those: any that isn't older than that hold.
+  bool release_took(SeqNum record, SeqNum since) const {
+    return record != SeqNum() && record >= first_taken(passed_releases_, since);
+  }
 
   // What the held file should say, once appends that are dated below this point need no IDs.
   StoredHold to_store(SeqNum ids_lost_before) const {
@@ -122,7 +126,7 @@ class Hold {
     takings_.push_back(taking);
     stored_.commanded = std::max(stored_.commanded, taking.date);
   }
-  void on_trimmed_release(SeqNum seq) { passed_release_ = std::max(passed_release_, seq); }
+  void on_trimmed_release(SeqNum seq) { passed_releases_.push_back({seq, stored_.floor}); }
   // One that made the tag new while the hold was on its way.
   void on_forgetting(SeqNum at, SeqNum before) {
     stored_.forgotten_before = std::max(stored_.forgotten_before, before);
@@ -130,20 +134,21 @@ class Hold {
   }
 
  private:
-  // The first record that a command may have taken from a call with this date, or SeqNum::max().
-  SeqNum taken_from(SeqNum since) const {
+  // The first record that one of these may have taken from a call with this date, or SeqNum::max().
+  static SeqNum first_taken(const std::vector<Taking>& takings, SeqNum since) {
     SeqNum from = SeqNum::max();
-    for (const Taking& taking : takings_) {
+    for (const Taking& taking : takings) {
       if (since <= taking.date) from = std::min(from, taking.from);
     }
-    return std::max(from, stored_.copied_from);
+    return from;
   }
+  SeqNum taken_from(SeqNum since) const { return std::max(first_taken(takings_, since), stored_.copied_from); }
 
   StoredHold stored_;
   HoldState state_ = HoldState::kUnheld;
   std::vector<Taking> takings_;
   SeqNum released_;        // While it is kReleased.
-  SeqNum passed_release_;  // The newest releasing record that is trimmed.
+  std::vector<Taking> passed_releases_;  // Those of the releasing records that are trimmed, rising.
   SeqNum assumes_through_;
 };
 
