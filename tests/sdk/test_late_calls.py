@@ -200,7 +200,7 @@ class LateCalls(unittest.TestCase):
     def test_only_the_wait_of_an_erasure_fails_while_data_from_before_a_restore_is_kept(self):
         def check(caller, _, tag):
             wait = caller.start(self.engine, do="erase", tag=tag, upto=self.log.tail(), wait=True, timeout=2)
-            self.assertEqual(wait()[0], "unavailable")
+            self.assertEqual(wait(), ("unavailable", "unknown"))
             self.assertIsNone(caller.start(self.engine, do="erase", tag=tag, upto=self.log.tail())())
 
         self.log.append("other", b"")

@@ -2,6 +2,7 @@
 
 import os
 import random
+import runpy
 import socket
 import subprocess
 import sys
@@ -100,3 +101,9 @@ def spawn(*words, **more):
     process = subprocess.Popen(list(map(str, words)), **more)
     later(lambda: (process.kill(), process.wait()))
     return process
+
+
+def vary(case, *flags):
+    """Runs another case's script with these flags."""
+    sys.argv += flags
+    runpy.run_path(os.path.join(os.path.dirname(sys.argv[0]), case + ".py"), run_name="__main__")

@@ -4,6 +4,7 @@ no record. Both attempts carry the `since` of an answer from before the call, wh
 them. The control delivers the attempt before the trim.
 """
 
+import sys
 import time
 
 from kit.case import CONTROL, given, verdict
@@ -15,7 +16,7 @@ def case():
     with Cluster(shards=1) as c, client_of(c) as log:
         url = c.urls()[0]
         log.append("other", b"")
-        way, since = SlowWay(url), since_of(url)
+        way, since = SlowWay(url), None if "--undated" in sys.argv else since_of(url)
         way.hold()
         given(
             Engine(way.url, timeout=0.3).append("invoice/9", "charge", b"12.50", since=since)[0] == 0,

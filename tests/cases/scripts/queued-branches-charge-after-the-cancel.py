@@ -4,6 +4,7 @@ It refunds what it has charged. No parcel may be charged after the cancel, or at
 charged. --control: no semaphore, so all five branches are pending at the cancel.
 """
 
+import sys
 import time
 
 from kit.case import CONTROL, finish, given, until
@@ -51,6 +52,8 @@ async function order(context, atOnce) {
   }
 }
 """
+if "--unaware" in sys.argv:
+    TS = TS.replace("if (context.cancelled) return;", "")
 with World() as w:
     findings = []
     for sdk in sdks("aio", "ts"):

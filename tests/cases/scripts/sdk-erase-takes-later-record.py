@@ -21,7 +21,7 @@ def main():
             "cli": lambda to: cli(to, "erase", "cli"),
         }
         for name, call in callers.items():
-            client.append(name, "old address")
+            old = client.append(name, "old address").seq
             proxy = Proxy(at, lambda message: not CONTROL)
             caller = call(proxy.address)
             caller.wait(20) if CONTROL else given(proxy.holding.wait(10), "nothing was sent")
@@ -31,7 +31,11 @@ def main():
             proxy.go.set()
             output(caller)
             record = client.by_seq(later)
-            seen[name] = record.data != b"new address", f"record {later} has {record.data}"
+            kept = client.by_seq(old).data
+            seen[name] = (
+                bool(kept) or record.data != b"new address",
+                f"record {old} has {kept}, and {later} has {record.data}",
+            )
         return summary(seen)
 
 

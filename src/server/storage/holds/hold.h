@@ -76,7 +76,9 @@ class Hold {
   bool command_took(SeqNum record, SeqNum since) const {
     return state_ != HoldState::kUnheld && record >= taken_from(since);
   }
-  bool release_took_some(SeqNum since) const { return !passed_releases_.empty() && since <= passed_releases_.back().date; }
+  bool release_took_some(SeqNum since) const {
+    return !passed_releases_.empty() && since <= passed_releases_.back().date;
+  }
   // Which of those: any that isn't older than that hold.
   bool release_took(SeqNum record, SeqNum since) const {
     return record != SeqNum() && record >= first_taken(passed_releases_, since);
@@ -142,12 +144,14 @@ class Hold {
     }
     return from;
   }
-  SeqNum taken_from(SeqNum since) const { return std::max(first_taken(takings_, since), stored_.copied_from); }
+  SeqNum taken_from(SeqNum since) const {
+    return std::max(first_taken(takings_, since), stored_.copied_from);
+  }
 
   StoredHold stored_;
   HoldState state_ = HoldState::kUnheld;
   std::vector<Taking> takings_;
-  SeqNum released_;        // While it is kReleased.
+  SeqNum released_;                      // While it is kReleased.
   std::vector<Taking> passed_releases_;  // Those of the releasing records that are trimmed, rising.
   SeqNum assumes_through_;
 };

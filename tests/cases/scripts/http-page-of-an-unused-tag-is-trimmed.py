@@ -1,0 +1,12 @@
+"""A tag that lost nothing reads as usual. Over HTTP, a tag that was never used is read with `after` and
+`upto`, after other tags were forgotten. Right: an empty page. The control trims without forgetting.
+"""
+
+from kit.case import CONTROL, verdict
+from kit.local import Cluster, Engine, client_of
+
+with Cluster(shards=1, engines=1) as c, client_of(c) as log:
+    first, tail = (log.append("other", b"").seq for _ in range(2))
+    log.trim(tail + 1, forget=not CONTROL)
+    status, page = Engine(c.urls()[0]).get(tag="unused", after=first, upto=tail)
+    verdict(status == 200 and not page["records"], f"{status} {page}")
