@@ -60,7 +60,7 @@ class Gateway {
 
   const Security security_{secret(), {}};
   fake::FakeCluster engine_{1};
-  http::Budgets budgets_{1000, 32 * kMiB};
+  http::Budgets budgets_{1000, 32 * kMiB, 10s};
   client::Loop loop_;
   http::PollClock poll_clock_{loop_.context()};
   http::ListenerWatch listener_{-1};
