@@ -205,15 +205,15 @@ A third reader found that this check alone would still pass a late copy of the f
 A model that wrote none of these changes read every removed or changed line of the tests, the cases, the simulator and the checkers. No model in `models/` changed. These verdicts are model-made, and by reading unless they say that something was run.
 Moved helpers, renamed calls and new fields are left out, and so is the conversion of the reported scripts into cases, but for the two that are named.
 
-These are weaker than before:
+These were weaker than before. All but the first have been made good since:
 
 | commit | test | change | verdict |
 | --- | --- | --- | --- |
 | 72e26ca | `metalog check --partial`, and so `Faults.Workflows` and the sampled histories of many machines | If the log wasn't empty at the start, any tag may be held. | Right for a user's cluster, and weaker for these tests, whose tags have no past. `Faults.Workflows` starts at a tail of 11 to 14 (two runs), so it no longer sees a trimmed record in a read by tag. A planted history with one is a breach for a4a6fed, and passes now (run). |
-| b6e3798 | the case `delayed-http-append-makes-second-record` | It sends `since`, and no longer `mark`. | It tests the new parameter well. The reported calls still make a second record, and need a case that is expected to fail. |
-| 0caf99d | the case `queued-branches-charge-after-the-cancel` | Its TypeScript program asks `context.cancelled`. | The program now avoids the bug. The reported program still charges, and needs a case that is expected to fail. The asyncio half is unchanged. |
-| 0caf99d | `test_dispatched_property.py` | In a workflow that will be cancelled, Python's group is a `gather`. | The languages now differ there on purpose, so the old comparison was wrong. But no drawn workflow cancels a real `TaskGroup` any more: only fixed stories do. |
-| 367cb31 | `test_only_the_wait_of_an_erasure_fails…` | It no longer asks for the outcome `unknown`. | Weaker for no reason that the change gives. A wait that said `not_applied` was one of the bugs. |
+| b6e3798 | the case `delayed-http-append-makes-second-record` | It sends `since`, and no longer `mark`. | It tests the new parameter well. The reported calls still make a second record. Since b368136 a case of their own shows that. |
+| 0caf99d | the case `queued-branches-charge-after-the-cancel` | Its TypeScript program asks `context.cancelled`. | The program now avoids the bug. The reported program still charges. Since b368136 a case of its own shows that. The asyncio half is unchanged. |
+| 0caf99d | `test_dispatched_property.py` | In a workflow that will be cancelled, Python's group is a `gather`. | The languages now differ there on purpose, so the old comparison was wrong. But no drawn workflow cancelled a real `TaskGroup` any more. Since fd0261e three of each seed do, in Python alone. |
+| 367cb31 | `test_only_the_wait_of_an_erasure_fails…` | It no longer asks for the outcome `unknown`. | Weaker for no reason that the change gives. A wait that said `not_applied` was one of the bugs. It asks again since b368136. |
 
 These are as strict, or follow an intended change:
 
@@ -242,10 +242,14 @@ These are as strict, or follow an intended change:
 | 8e544ff | the case `unrestored-node-serves-the-lost-history` | Its setup no longer needs an unsaved anchor. | Needed, since saving it is the fix. The verdict is the same. |
 | f5c69c8 | the case `lagging-engine-calls-a-new-append-trimmed` | Rewritten on the kit. | Stricter: it accepts no `trimmed`, even with `retry`. |
 | 3a0ae63 | `OneRecordWakesNoMorePagesAtOnceThanTheMemoryAllows` | It allows 24 MiB of pages in a turn, and not 8. | The product's floor rose, because the first fix broke an older story. The test follows, with more readers, and still bounds both sides. |
+| d109c73 | `BadSector.OnOneSequencerOfThree…` | It restarts only the sequencer that can't read, and no longer all three. | An easier fault, but the old test demanded what lost records: that an unread disk count in an election by all. `FailedReads.AreNoSecondLostDisk` now asks for the opposite. The cost is that such an election waits for that disk. |
+| b368136 | the case `sdk-erase-takes-later-record` | The earlier record must be erased too. | Stricter. An erase that did nothing had passed. |
 | several | the mutations | They follow the source's new text. | Each takes out the same rule. They weren't run. |
 
-Most new text in the promises and limits is stronger, or closes a name that users could forge. Three places say less than before, and none of them is a fix:
+Most new text in the promises and limits is stronger, or closes a name that users could forge. These places say less than before, and none of them is a fix:
 
+- An erase may take a record that is appended during its call. [No client can do better](bugs/sdk-erase-takes-later-record.md) without `upto`.
+- Exactly once through a trim takes `since` over HTTP. The exception was there before, further down, and [the bug is open](bugs/delayed-http-append-makes-second-record.md).
 - A workflow's value may be a little less than 1 MiB. The old limit was never true, and its case still fails.
 - An append can be too old after less than 15 s on a rebuilt replica, or for a released tag on a full disk. That is the unfixed rest of [a bug](bugs/short-delay-on-a-full-disk-fails-as-trimmed.md).
 - An HTTP page of a tag that lost nothing can be `trimmed` after a forgetting. That refusal is the price of [ending a wrong answer](bugs/paged-read-ends-early.md).
