@@ -9,7 +9,7 @@ class LinkFlood : public Story {
  protected:
   static constexpr size_t kRecords = 500;
 
-  LinkFlood() : Story(large_cluster(6, 0)) {
+  explicit LinkFlood(size_t engines = 6) : Story(large_cluster(engines, 0)) {
     for (Host* host : cluster.hosts(Role::kStorage)) host->options.message_cost = 20us;
   }
 
@@ -59,7 +59,15 @@ TEST_F(LinkFlood, BatchesThatWaitForAPausedShardHoldUpNoOthers) {
   for (const Pending& batch : stuck) EXPECT_TRUE(engine(0).await(batch).ok());
 }
 
-TEST_F(LinkFlood, AShardWithManyPendingLinkedRecordsIsOrderedInParts) {
+// An engine's credit is for some 60 such appends, so it takes many engines to have them all pending.
+class LinkFloodOfManyEngines : public LinkFlood {
+ protected:
+  static constexpr size_t kEngines = 48;
+
+  LinkFloodOfManyEngines() : LinkFlood(kEngines) {}
+};
+
+TEST_F(LinkFloodOfManyEngines, AShardWithManyPendingLinkedRecordsIsOrderedInParts) {
   for (Host* host : cluster.hosts(Role::kStorage)) host->options.message_cost = {};
   size_t longest_bytes = 0;
   network().add_filter([&](const Host&, const Host&, const Message& message) {
@@ -74,10 +82,11 @@ TEST_F(LinkFlood, AShardWithManyPendingLinkedRecordsIsOrderedInParts) {
   for (ShardId id = 1; id < 6; ++id) also.push_back(cluster.tag_on(id));
   std::vector<Pending> appends;
   for (size_t i = 0; i < 2400; ++i) {
-    appends.push_back(engine(i % 6).start(append_of(tag, text(i), {.also = also})));
+    appends.push_back(engine(i % kEngines).start(append_of(tag, text(i), {.also = also})));
     if (i % 24 == 0) cluster.run_for(1ms);
   }
   cluster.run_for(10ms);
+  EXPECT_EQ(cluster.primary(0).host().metric("storage_appended_records_total"), appends.size());
   stalled = false;
   for (const Pending& pending : appends) ASSERT_TRUE(engine(0).await(pending).ok());
   EXPECT_EQ(engine(0).read(also.back()).records.size(), appends.size());
