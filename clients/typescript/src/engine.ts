@@ -198,7 +198,8 @@ export class Engine {
     operation.sentAt = now;
     let left = operation.deadline - now;
     const waitMs =
-      operation.request.waitMs > 0 ? Math.max(operation.waitUntil - this.owner.clock.real, 0) : 0;
+      // Rounding could otherwise make what is left a little longer than the whole.
+      Math.min(operation.request.waitMs, Math.max(operation.waitUntil - this.owner.clock.real, 0));
     left -= waitMs;
     // A little short of the deadline, so that the engine's own account of a failure arrives in time. If
     // there are other engines it is shorter still, in case this one is cut off from the cluster.

@@ -69,7 +69,8 @@ std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pul
     const bool busy = pulled.busy || context_.env.is_congested();
     context_.pull_line.free_place(replica_log_.shard(), context_.env.now + (busy ? kBusyPeerPause : 0ms));
   }
-  if (from == keeper_) keeper_heard_at_ = context_.env.now;
+  // A keeper that lags too has nothing more to give, however often it says so.
+  if (from == keeper_ && !pulled.batches.empty()) keeper_heard_at_ = context_.env.now;
   if (pulled.base && pulled.base->extent.length > replica_log_.end().length) {
     if (keeper_ == Address() || from == keeper_ || context_.env.now > keeper_heard_at_ + kKeeperPatience)
       return pulled.base;
