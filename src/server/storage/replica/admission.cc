@@ -32,7 +32,7 @@ Ruling Admission::rule(const Proposal& proposal) {
     if (ruling.kind != Ruling::Kind::kWait) ending_.erase(proposal.tag);
     return ruling;
   }
-  if (!ending_.empty() &&
+  if (!ending_.empty() && change != wire::HoldChange::kRelease &&
       std::ranges::any_of(proposal.records, [this](const RecordView& record) { return holds_back(record); }))
     return {Ruling::Kind::kWait};
   // What counts as trimmed depends on every hold that was ordered before the trim, and on the tag's commands.

@@ -102,12 +102,16 @@ Ruling Admission::rule_on_release(const Proposal& proposal) {
   const TagKey& tag = proposal.tag;
   const Ruling admit{.hold = {HoldChange::kRelease, tag}};
   if (proposal.conditions.if_last) return admit;
-  if (replica_log_.has_pending(tag) && replica_log_.hold_changes().has_hold(tag))
-    return {Ruling::Kind::kWait};
+  if (replica_log_.has_pending(tag) && replica_log_.hold_changes().has_hold(tag)) return wait_for_quiet(tag);
   Hold hold;
   if (const Lookup lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
   const bool is_late = hold.state() == HoldState::kHeld && hold.newest() > proposal.conditions.upto;
-  return is_late ? refuse_as_late(hold.newest()) : admit;
+  if (!is_late) {
+    ending_.erase(tag);
+    return admit;
+  }
+  wait_for_quiet(tag);  // Its caller may send it again, and must then meet no newer hold.
+  return refuse_as_late(hold.newest());
 }
 
 // It names the tag's last record, so none may be on its way: readers could see that before the end's cut.
