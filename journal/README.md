@@ -4,6 +4,8 @@ Each entry records one design decision: the problem, the options that were tried
 the figures of its own time, and later entries may replace it. For today's product, read [the manual](../README.md#documentation). Older entries use
 [some words that have since changed](layout-and-names.md#old-words-and-new).
 
+[bugs/](bugs) has a file for each bug that testers reported: how it showed, its cause, the fix, what that cost, and its test.
+
 ## Start here
 - [prior-art](prior-art.md): What limits Scalog, Boki and IndiLog, and how this design answers each.
 - [own-consensus](own-consensus.md): Why the sequencers don't use a Raft library: a disk may come back old or empty.

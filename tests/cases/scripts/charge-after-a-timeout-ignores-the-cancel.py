@@ -5,6 +5,7 @@ is back there must be no charge.
 --control: a signal ends the wait, and not its timeout.
 """
 
+import sys
 import time
 
 from kit.case import CONTROL, finish, given, until
@@ -20,11 +21,22 @@ async def renew(context, plan):
     await context.step("charge", lambda key: bank("charge", key, context.id))
     return plan
 """
+TS = """
+async function renew(context, plan) {
+  try {
+    plan = await context.waitFor("new plan", { timeoutMs: 500 });
+  } catch (error) {
+    if (!(error instanceof workflow.WaitTimeout)) throw error;
+  }
+  await context.step("charge", (key) => bank("charge", key, context.id));
+  return plan;
+}
+"""
 with World(set="dispatcher.timeout=2s") as w:
     time.sleep(3)  # A new dispatcher can rule out no earlier call.
     findings = []
-    for sdk in sdks("py", "aio"):
-        w.serve(sdk, PYTHON)
+    for sdk in ["ts"] if "--typescript" in sys.argv else sdks("py", "aio"):
+        w.serve(sdk, TS if sdk == "ts" else PYTHON)
         id = f"{sdk}/renew/1"
         w.bank.fail("charge", id, 10**6)
         if CONTROL:
