@@ -118,7 +118,7 @@ def make_report(machine: Machine, gathered: Path) -> Json:
     }
     report["bounds"] = _bounds(report)
     if histories := [str(path) for path in gathered.glob("*/*.history.*")]:
-        checked = machine.ask("check", "--partial", *histories)
+        checked = machine.ask("check", "--partial", "--no-past", *histories)
         verdict = (checked.stdout + checked.stderr).strip()
         report["history"] = f"history, with clocks within {report['clock_error_ms']} ms: {verdict}"
         if checked.returncode != 0:

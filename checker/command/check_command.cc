@@ -50,6 +50,8 @@ void add_check_command(CLI::App& app) {
       ->required()
       ->check(CLI::ExistingFile);
   command.add_flag("--partial", arguments->options.partial, "The log has appends that these files lack");
+  command.add_flag("--no-past", arguments->options.no_past,
+                   "But their tags met no hold, trim or erasure before");
   command.add_option("--clock-error", arguments->options.clock_error,
                      "How far each recorder's clock may be off, in the history's unit (usually nanoseconds)");
   on_run(command, [arguments] { return check_files(*arguments); });

@@ -18,7 +18,7 @@ class Checker {
   Result<CheckResult> run() {
     const Status parsed = for_each_operation(sources_, options_, [&](const Operation& op) { learn(op); });
     if (!parsed) return parsed.failure();
-    const uint64_t past = options_.partial && least_tail_ != kNoBound ? least_tail_ : 0;
+    const uint64_t past = options_.partial && !options_.no_past && least_tail_ != kNoBound ? least_tail_ : 0;
     if (past > 0) log_.allow_past(past);
     log_.finish();
     erasures_.finish(options_.partial, past);

@@ -56,6 +56,7 @@ struct Source {
 
 struct CheckOptions {
   bool partial = false;      // As if a source had a `partial` line.
+  bool no_past = false;      // Even so, none of its tags was held, trimmed or erased before it began.
   uint64_t clock_error = 0;  // On top of what the sources state.
 };
 

@@ -57,7 +57,7 @@ class Recorder:
 def check(client: Client, partial: bool = False) -> None:
     files = sorted(client.folder.glob("*.history"))
     if subprocess.run(
-        [client.binary, "check", *files, *(["--partial"] if partial else [])], check=False
+        [client.binary, "check", "--no-past", *files, *(["--partial"] if partial else [])], check=False
     ).returncode:
         raise Failed("metalog check failed")
     log("checked")

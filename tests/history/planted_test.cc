@@ -365,6 +365,15 @@ TEST(Partial, AllowsWhatCameBeforeTheHistoryAndNothingLater) {
       holds("trim 10 11 e0 before=6 -> done\nread 30 31 e1 tag=held limit=9 -> page 5 5 end 2,5,held,a,x"));
 }
 
+TEST(Partial, WithNoPastFindsATrimmedRecordInAReadByTag) {
+  const std::string history = with_header(
+      "partial\nread 1 2 e0 limit=0 -> page 5 0 more\ntrim 10 11 e0 before=6 -> done\n"
+      "read 30 31 e1 tag=t limit=9 -> page 5 5 end 2,5,t,a,x");
+  EXPECT_TRUE(check(history)->ok());
+  const Source source{"planted", history};
+  EXPECT_FALSE(check(std::span(&source, 1), {.no_past = true})->ok());
+}
+
 TEST(Format, MistakesAreNamedWithTheirLine) {
   EXPECT_FALSE(check("read 1 2 e0 limit=0 -> page 0 0 end\n").ok());
   for (const char* line :
