@@ -205,11 +205,11 @@ A third reader found that this check alone would still pass a late copy of the f
 A model that wrote none of these changes read every removed or changed line of the tests, the cases, the simulator and the checkers. No model in `models/` changed. These verdicts are model-made, and by reading unless they say that something was run.
 Moved helpers, renamed calls and new fields are left out, and so is the conversion of the reported scripts into cases, but for the two that are named.
 
-These were weaker than before. All but the first have been made good since:
+These were weaker than before. They have been made good since, the first in all tests but one:
 
 | commit | test | change | verdict |
 | --- | --- | --- | --- |
-| 72e26ca | `metalog check --partial`, and so `Faults.Workflows` and the sampled histories of many machines | If the log wasn't empty at the start, any tag may be held. | Right for a user's cluster, and weaker for these tests, whose tags have no past. `Faults.Workflows` starts at a tail of 11 to 14 (two runs), so it no longer sees a trimmed record in a read by tag. A planted history with one is a breach for a4a6fed, and passes now (run). |
+| 72e26ca | `metalog check --partial`, and so `Faults.Workflows` and the sampled histories of many machines | If the log wasn't empty at the start, any tag may be held. | Right for a user's cluster, and weaker for these tests, whose tags have no past. `Faults.Workflows` starts at a tail of 11 to 14 (two runs), so it no longer saw a trimmed record in a read by tag. A planted history with one was a breach for a4a6fed, and passed after this change (run). Since 9b9470b the fault and scale runs have the old rule again, as told below. |
 | b6e3798 | the case `delayed-http-append-makes-second-record` | It sends `since`, and no longer `mark`. | It tests the new parameter well. The reported calls still make a second record. Since b368136 a case of their own shows that. |
 | 0caf99d | the case `queued-branches-charge-after-the-cancel` | Its TypeScript program asks `context.cancelled`. | The program now avoids the bug. The reported program still charges. Since b368136 a case of its own shows that. The asyncio half is unchanged. |
 | 0caf99d | `test_dispatched_property.py` | In a workflow that will be cancelled, Python's group is a `gather`. | The languages now differ there on purpose, so the old comparison was wrong. But no drawn workflow cancelled a real `TaskGroup` any more. Since fd0261e three of each seed do, in Python alone. |
@@ -251,5 +251,18 @@ Most new text in the promises and limits is stronger, or closes a name that user
 - An erase may take a record that is appended during its call. [No client can do better](bugs/sdk-erase-takes-later-record.md) without `upto`.
 - Exactly once through a trim takes `since` over HTTP. The exception was there before, further down, and [the bug is open](bugs/delayed-http-append-makes-second-record.md).
 - A workflow's value may be a little less than 1 MiB. The old limit was never true, and its case still fails.
-- An append can be too old after less than 15 s on a rebuilt replica, or for a released tag on a full disk. That is the unfixed rest of [a bug](bugs/short-delay-on-a-full-disk-fails-as-trimmed.md).
+- An append can be too old after less than 15 s on a rebuilt replica, or for a released tag on a full disk. That is the unfixed rest of [a bug](bugs/short-delay-on-a-full-disk-fails-as-trimmed.md). The open case `young-append-is-called-too-old` shows it for a released tag with no full disk.
 - An HTTP page of a tag that lost nothing can be `trimmed` after a forgetting. That refusal is the price of [ending a wrong answer](bugs/paged-read-ends-early.md).
+
+### The last changes, up to 9b9470b
+A model that wrote none of these changes read every change to the tests, the simulator and the checkers after 3435a21. It ran nothing. The simulator didn't change.
+
+| commit | test | change | verdict |
+| --- | --- | --- | --- |
+| 9b9470b | the fault runs and the scale checks | They pass the checker's new `--no-past`. | As strict as at a4a6fed. The flag turns off all three allowances of 72e26ca: earlier holds, trims and erasures. Each of the two has one call of the checker, and both pass it, also when only the history says that it is partial. The simulator's histories are whole. A new planted history must be a breach with the flag, and pass without. The rules for `limit=0` and for signals stay changed, as above. |
+| 9b9470b | `test_it_changes_under_load_and_revokes_the_old_tokens` | None: it still has `--partial` alone. | Still weaker than at a4a6fed, whenever its other writer appends before the recorder's first read. It changes the secret under load, and injects no fault. It should pass `--no-past` too. |
+| 4993eb1 | `AShardWithManyPendingLinkedRecordsIsOrderedInParts` | 48 engines in place of 6, after it failed under clang. | Stricter, and the old test was wrong. By the commit's count only 384 of its 2,400 appends were pending together, so it filled a report by luck. The appends, the stall and both bounds are the same, and it now asserts that all 2,400 reached the shard during the stall. The other stories keep 6 engines. |
+| f2e5d83, 8a195fd | `WritersThatHoldCannotStarveAReleasingAppend`, and six cases | New. | They only add demands. |
+| c675846 | the case `charge-after-a-timeout-ignores-the-cancel` | It gains a TypeScript form, which is a case of its own. | As strict. Python and asyncio are judged as before. |
+| c675846 | `expected-failures` | 58 cases leave it, and 12 join. | Stricter for those that leave. Of those that join, six are new, and six came with b368136 and c849b8c. They are open bugs, and listing them fixes nothing. |
+| c675846 | `timed` | Six of those 58 go here, so `ctest` leaves them out. | No weaker, since they were allowed to fail before. But these cases guard their fixes only when run by hand. |
