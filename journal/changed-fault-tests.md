@@ -205,7 +205,7 @@ A third reader found that this check alone would still pass a late copy of the f
 A model that wrote none of these changes read every removed or changed line of the tests, the cases, the simulator and the checkers. No model in `models/` changed. These verdicts are model-made, and by reading unless they say that something was run.
 Moved helpers, renamed calls and new fields are left out, and so is the conversion of the reported scripts into cases, but for the two that are named.
 
-These were weaker than before. They have been made good since, the first in all tests but one:
+These were weaker than before. They have been made good since:
 
 | commit | test | change | verdict |
 | --- | --- | --- | --- |
@@ -260,7 +260,7 @@ A model that wrote none of these changes read every change to the tests, the sim
 | commit | test | change | verdict |
 | --- | --- | --- | --- |
 | 9b9470b | the fault runs and the scale checks | They pass the checker's new `--no-past`. | As strict as at a4a6fed. The flag turns off all three allowances of 72e26ca: earlier holds, trims and erasures. Each of the two has one call of the checker, and both pass it, also when only the history says that it is partial. The simulator's histories are whole. A new planted history must be a breach with the flag, and pass without. The rules for `limit=0` and for signals stay changed, as above. |
-| 9b9470b | `test_it_changes_under_load_and_revokes_the_old_tokens` | None: it still has `--partial` alone. | Still weaker than at a4a6fed, whenever its other writer appends before the recorder's first read. It changes the secret under load, and injects no fault. It should pass `--no-past` too. |
+| 9b9470b | `test_it_changes_under_load_and_revokes_the_old_tokens` | None: it kept `--partial` alone. | That was weaker than at a4a6fed, whenever its other writer appended before the first read of the recorder. It changes the secret under load, and injects no fault. It now passes `--no-past` too, as the second reader asked. |
 | 4993eb1 | `AShardWithManyPendingLinkedRecordsIsOrderedInParts` | 48 engines in place of 6, after it failed under clang. | Stricter, and the old test was wrong. By the commit's count only 384 of its 2,400 appends were pending together, so it filled a report by luck. The appends, the stall and both bounds are the same, and it now asserts that all 2,400 reached the shard during the stall. The other stories keep 6 engines. |
 | f2e5d83, 8a195fd | `WritersThatHoldCannotStarveAReleasingAppend`, and six cases | New. | They only add demands. |
 | c675846 | the case `charge-after-a-timeout-ignores-the-cancel` | It gains a TypeScript form, which is a case of its own. | As strict. Python and asyncio are judged as before. |

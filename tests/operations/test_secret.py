@@ -87,7 +87,7 @@ class Secret(unittest.TestCase):
         new_load.close()
 
         self.assertEqual(self.failures, [])
-        metalog("check", "--partial", *self.cluster.dir.glob("*.history"))
+        metalog("check", "--partial", "--no-past", *self.cluster.dir.glob("*.history"))
         output, complaint = follower.communicate(timeout=PATIENCE_S)
         self.assertEqual(output, "")
         self.assertIn("revoked", complaint)
