@@ -13,8 +13,7 @@ A purge had the same mistake. Its count waited for the anchor, but the zeros did
 
 Deleting trimmed log, and switching to a rewritten held file, wait for a checkpoint, and so for the anchor. Discarding a shard doesn't, but leaves no more than an empty disk would.
 
-One gap is left, known only from reading. A replica that is catching up writes an erased record's batch redacted, without waiting. If it stops before its anchor is saved, a few milliseconds later, and is then left out of a restore
-to before the erasure, it shows that record as erased.
+This left two gaps: [a replica that is catching up](left-out-node-shows-an-erasure-that-was-taken-back.md), and [a bad anchor](left-out-node-without-its-anchor-serves-the-lost-history.md).
 
 **Cost.** Reasoned: one more save of the anchor, three syncs off the loop, for each checkpoint, which may take that much longer. A loop that can't save its anchor makes no checkpoints, and in the end stops taking appends.
 

@@ -19,6 +19,10 @@ class LeftOut : public testing::Test, public Rig {
     node.host().disk().options.unopenable.clear();
     ASSERT_TRUE(restore(cluster, {&node}));
     append("new", new_records);
+    ask_only_the_node();
+  }
+
+  void ask_only_the_node() {
     cluster.run_for(2s);
     for (size_t turn = 0; node.host().up() && &cluster.primary(0) != &node; ++turn) {
       ASSERT_LT(turn, 10U);
@@ -47,6 +51,48 @@ TEST_F(LeftOut, ItServesNoErasureOfTheLostHistory) {
   EXPECT_TRUE(cluster.engine(0).insist(wire::EraseCommand{"tag", SeqNum(3)}).ok());
   restore_the_others(1);
   EXPECT_EQ(cluster.engine(0).read("tag").records.size(), 3U);
+}
+
+TEST_F(LeftOut, ItServesNoErasureThatItMetWhileCatchingUp) {
+  node.crash();
+  const SeqNum last = append("person", 3).back();
+  back_up();
+  EXPECT_TRUE(cluster.engine(0).insist(wire::EraseCommand{"person", last}).ok());
+  node.disk().options.unopenable = "anchor.new";
+  node.boot();
+  restore_the_others(1);
+  EXPECT_EQ(cluster.engine(0).read("person").records.size(), 3U);
+}
+
+struct LeftOutWithABadAnchor : LeftOut {
+  // The purge ends with a checkpoint, which a boot believes.
+  LeftOutWithABadAnchor() {
+    node.disk().options.unopenable.clear();
+    cluster.engine(0).erase_and_wait({"tag", append("lost", 100).back()});
+    node.crash();
+  }
+
+  void expect_only_the_restored_history() {
+    cluster.run_for(2s);
+    ASSERT_TRUE(restore(cluster, {&node}));
+    const auto bad_anchor = node.disk().folder().find("anchor");
+    append("new", 120);
+    cluster.run_until("the anchor to go", [&] { return node.disk().folder().find("anchor") != bad_anchor; });
+    node.disk().options.unreadable.reset();
+    ask_only_the_node();
+    EXPECT_EQ(cluster.engine(0).read("lost").records.size(), 0U);
+    EXPECT_EQ(cluster.engine(0).read("new").records.size(), 120U);
+  }
+};
+
+TEST_F(LeftOutWithABadAnchor, ItServesNothingOfTheLostHistoryIfThatIsUnreadable) {
+  node.disk().options.unreadable = {.name = "anchor"};
+  expect_only_the_restored_history();
+}
+
+TEST_F(LeftOutWithABadAnchor, NorIfItIsDamaged) {
+  node.disk().flip_bit("anchor", 30);
+  expect_only_the_restored_history();
 }
 
 }  // namespace

@@ -7,7 +7,6 @@
 namespace metalog::storage {
 namespace {
 
-constexpr const char* kName = "anchor";
 constexpr Duration kSaveInterval = 1s;
 
 FileFormat format_of(const Env& env, uint32_t version = 2) {
@@ -18,9 +17,9 @@ FileFormat format_of(const Env& env, uint32_t version = 2) {
 
 Result<Anchor> Anchor::read(Env& env) {
   Anchor anchor(env);
-  auto content = read_small_file(env.disk(), kName, format_of(env));
+  auto content = read_small_file(env.disk(), kFile, format_of(env));
   if (!content && content.failure().error_number == EPROTO) {
-    const auto old = read_small_file(env.disk(), kName, format_of(env, 1));
+    const auto old = read_small_file(env.disk(), kFile, format_of(env, 1));
     if (old) content = *old + encoded(IncarnationId{}) + encoded(MetaIndex());
     if (!old && old.failure().error_number != EPROTO) return old.failure();
   }
@@ -28,7 +27,9 @@ Result<Anchor> Anchor::read(Env& env) {
     anchor.saved_ = decode<Point>(*content).value_or(Point{});
   } else if (content.failure().error_number == EPROTO) {
     anchor.foreign_ = content.failure().message;
-  } else if (!is_missing_or_damaged(content.failure())) {
+  } else if (content.failure().error_number == EBADMSG) {
+    return Failure{content.failure().message, EBADMSG, kFile};
+  } else if (content.failure().error_number != ENOENT) {
     return content.failure();
   }
   return anchor;
@@ -80,10 +81,12 @@ Time Anchor::poll(const State& state) {
   save_at_ = env_.now + kSaveInterval;
   auto status = std::make_shared<Status>();
   env_.disk().start_job([&disk = env_.disk(), format = format_of(env_), point,
-                         status] { *status = rewrite_small_file(disk, kName, format, encoded(point)); },
-                        [this, point, status] {
+                         status] { *status = rewrite_small_file(disk, kFile, format, encoded(point)); },
+                        [this, point, status, erasures = state.erasures().count()] {
                           saving_ = false;
-                          if (*status) saved_ = point;
+                          if (!*status) return;
+                          saved_ = point;
+                          erasures_ = erasures;
                         });
   return kNever;
 }

@@ -10,9 +10,11 @@ namespace metalog::storage {
 
 class Anchor {
  public:
+  static constexpr const char* kFile = "anchor";
+
   // For an empty folder.
   explicit Anchor(Env& env) : env_(env) {}
-  // Blocking. A missing or damaged file vouches for nothing, and one that can't be read is a failure.
+  // Blocking. A missing file vouches for nothing. One that is damaged or can't be read is a failure.
   static Result<Anchor> read(Env& env);
 
   // Why this loop must not follow the metalog, if it mustn't. `current` says that the State is newer than
@@ -22,6 +24,8 @@ class Anchor {
   bool known() const { return saved_.origin != 0; }
   // Whether the disk says that it has seen this entry, so that no metalog without it is followed.
   bool covers(MetaIndex index) const { return saved_.index >= index; }
+  // How many erasures are among the entries that this boot has saved.
+  uint64_t erasures() const { return erasures_; }
   // The newest entry that the disk says it has seen.
   wire::SeenEntry seen() const;
   // Saves at the next poll. Call it when a replica comes, since an older placement would delete it.
@@ -41,6 +45,7 @@ class Anchor {
 
   Env& env_;
   Point saved_;
+  uint64_t erasures_ = 0;
   std::optional<std::string> foreign_;  // The file is of another cluster or version.
   IncarnationId incarnation_{};         // These two are as of the last poll.
   MetaIndex members_index_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "server/storage/anchor.h"
 #include "server/storage/index/job.h"
 
 namespace metalog::storage {
@@ -23,6 +24,17 @@ Status read_through(Disk& disk, const std::string& name) {
     if (Status status = (*file)->read(offset, step); !status) return status;
   }
   return {};
+}
+
+// The anchor goes last, so a crash leaves no data without it.
+Status remove_all_but_anchor(Disk& disk) {
+  const auto names = disk.list();
+  if (!names) return names.failure();
+  for (const std::string& name : *names) {
+    if (name == Anchor::kFile) continue;
+    if (Status status = disk.remove(name); !status) return status;
+  }
+  return disk.sync_folder();
 }
 
 }  // namespace
@@ -83,7 +95,8 @@ void BadFile::remove() {
   tag_index::start_job(
       env_.disk(),
       [&disk = env_.disk(), name = failure_.file] {
-        const Status removed = disk.remove(name);
+        Status removed = name == Anchor::kFile ? remove_all_but_anchor(disk) : Status();
+        if (removed) removed = disk.remove(name);
         return removed ? disk.sync_folder() : removed;
       },
       [this](const Status& status) {
@@ -93,10 +106,11 @@ void BadFile::remove() {
 }
 
 std::string BadFile::problem() const {
-  return text(failure_.message, failure_.error_number == EBADMSG ? ": it" : ": it keeps trying, and",
-              recomputable_
-                  ? " makes the file anew if this lasts"
-                  : " gives the file up only once every shard has enough healthy replicas elsewhere");
+  const std::string start =
+      text(failure_.message, failure_.error_number == EBADMSG ? ": it" : ": it keeps trying, and");
+  if (recomputable_) return start + " makes the file anew if this lasts";
+  return text(start, failure_.file == Anchor::kFile ? " refills the loop's folder" : " gives the file up",
+              " only once every shard has enough healthy replicas elsewhere");
 }
 
 }  // namespace metalog::storage

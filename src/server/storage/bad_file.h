@@ -1,7 +1,8 @@
 // A file that the loop can't go on with: a read of it has failed, or it is damaged beyond repair. A read that
 // fails proves nothing, and other replicas may have the same trouble. So the loop is silent, and starts again
 // as soon as the file can be read. If the trouble lasts, it starts again without the file, but only once
-// every shard has enough full copies elsewhere.
+// every shard has enough full copies elsewhere. Without the anchor, nothing says which history the other
+// files are of, so they go with it.
 #pragma once
 
 #include "server/storage/status_asker.h"

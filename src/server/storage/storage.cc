@@ -89,10 +89,12 @@ class Storage final : public Actor, private Feed::Listener {
     if (registered_) {
       if (!owner_.labelled()) claim_folder();
       checkpointer_.note_progress();
+      context_.anchored_erasures = std::max(anchor_.erasures(), context_.purged);
       poll_replicas();
       live_.poll();
       purger_.poll();
       checkpointer_.poll();
+      if (std::exchange(context_.awaits_anchor, false)) anchor_.hurry();
       context_.wake_at(anchor_.poll(feed_.state()));
     }
     if (leftovers_) context_.wake_at(leftovers_->poll());
@@ -508,8 +510,7 @@ class Storage final : public Actor, private Feed::Listener {
 std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
   auto anchor = storage::Anchor::read(env);
   const auto unopened = [&](const Failure& failure, bool recomputable = false) {
-    return storage::make_unopened(env, options, failure, anchor ? std::optional(*anchor) : std::nullopt,
-                                  recomputable);
+    return storage::make_unopened(env, options, failure, anchor, recomputable);
   };
   const auto owner = FolderOwner::read(env);
   if (!owner) return unopened(owner.failure());

@@ -62,9 +62,13 @@ class AwaitingFile final : public Actor, private Feed::Listener {
 }  // namespace
 
 std::unique_ptr<Actor> make_unopened(Env& env, const StorageOptions& options, const Failure& failure,
-                                     std::optional<Anchor> anchor, bool recomputable) {
+                                     const Result<Anchor>& anchor, bool recomputable) {
   if (failure.file.empty()) return std::make_unique<Ended>(env, failure);
-  return std::make_unique<AwaitingFile>(env, options, failure, std::move(anchor), recomputable);
+  std::optional<Anchor> known;
+  if (anchor) known.emplace(*anchor);
+  // A damaged disk is one of the f that may fail, and consents as an empty one would.
+  if (!anchor && anchor.failure().error_number == EBADMSG) known.emplace(env);
+  return std::make_unique<AwaitingFile>(env, options, failure, std::move(known), recomputable);
 }
 
 }  // namespace metalog::storage

@@ -6,8 +6,8 @@
 
 namespace metalog::storage {
 
-// `anchor` is empty if the failure came before that was read. `recomputable` is as for BadFile.
+// `anchor` is as it was read. `recomputable` is as for BadFile.
 std::unique_ptr<Actor> make_unopened(Env& env, const StorageOptions& options, const Failure& failure,
-                                     std::optional<Anchor> anchor = {}, bool recomputable = false);
+                                     const Result<Anchor>& anchor, bool recomputable);
 
 }  // namespace metalog::storage

@@ -113,7 +113,8 @@ std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pul
 }
 
 void Puller::repair(const Batch& batch, Offset vouched) {
-  if (batch.first < replica_log_.end().length && replica_log_.is_alive(batch, vouched)) {
+  if (batch.first < replica_log_.end().length && replica_log_.is_alive(batch, vouched) &&
+      context_.may_write_redacted(batch)) {
     std::string redacted;
     context_.log.repair(context_.redactor().clean(batch, redacted));
     failures_ = 0;

@@ -10,8 +10,16 @@ bool is_redacted(const Entry& entry) {
   return entry.erased && entry.record.data.find_first_not_of('\0') == Bytes::npos;
 }
 
-bool spares(const Erasure& erasure, const Entry& entry, const Batch& batch = {}) {
+bool spares(const Erasure& erasure, const Entry& entry, const Batch& batch) {
   return !erasure.spared.empty() && std::ranges::binary_search(erasure.spared, digest_of(entry, batch));
+}
+
+// For a record or a link of the erasure's tag.
+bool covers(const Erasure& erasure, const Entry& entry, const Batch& batch = {}, Offset offset = {}) {
+  const Attempt& attempt = entry.link.attempt;
+  return (entry.is_record() ? erasure.boundary.follows_entry(batch.epoch, offset)
+                            : erasure.boundary.follows_attempt(attempt.epoch, attempt.counter)) &&
+         !spares(erasure, entry, batch);
 }
 
 }  // namespace
@@ -25,15 +33,14 @@ uint64_t digest_of(const Entry& entry, const Batch& batch) {
 
 bool Redactor::covers_record(const Entry& record, const Batch& batch, Offset offset) const {
   const Erasure* erasure = erasures_.find(hasher_(record.record.tag));
-  return erasure != nullptr && erasure->boundary.follows_entry(batch.epoch, offset) &&
-         !spares(*erasure, record, batch);
+  return erasure != nullptr && covers(*erasure, record, batch, offset);
 }
 
 bool Redactor::covers_link(const Entry& link) const {
   const auto& [home, epoch, counter] = link.link.attempt;
   if (!erasures_.boundary_of(home).follows_attempt(epoch, counter)) return false;
   const Erasure* erasure = erasures_.find(hasher_(link.record.tag));
-  return erasure != nullptr && erasure->boundary.follows_attempt(epoch, counter) && !spares(*erasure, link);
+  return erasure != nullptr && covers(*erasure, link);
 }
 
 bool Redactor::operator()(const Batch& batch, std::string& redacted) const {
@@ -55,6 +62,24 @@ bool Redactor::operator()(const Batch& batch, std::string& redacted) const {
 Batch Redactor::clean(Batch batch, std::string& storage) const {
   if (erasures_.count() > 0 && (*this)(batch, storage) && !storage.empty()) batch.entries = storage;
   return batch;
+}
+
+bool Redactor::needs_later_than(uint64_t count, const Batch& batch) const {
+  if (count >= erasures_.count()) return false;
+  Entry entry;
+  Offset offset = batch.first;
+  for (Bytes rest = batch.entries; take_entry(rest, entry); ++offset) {
+    if (!entry.is_record() && entry.kind != EntryKind::kLink) continue;
+    if (entry.erased && count < erasures_.compacted()) return true;
+    const TagKey tag = hasher_(entry.record.tag);
+    const uint64_t newest = erasures_.newest_of(tag);
+    if (newest <= count || !covers(erasures_.at(newest), entry, batch, offset)) continue;
+    // A tag may be erased again and again, faster than anyone could wait for its newest erasure.
+    uint64_t earlier = count;
+    while (earlier > erasures_.compacted() && erasures_.at(earlier).tag != tag) --earlier;
+    if (earlier <= erasures_.compacted() || !covers(erasures_.at(earlier), entry, batch, offset)) return true;
+  }
+  return false;
 }
 
 Bytes Redactor::clean_chunks(Bytes chunks, uint64_t position, std::string& storage) const {

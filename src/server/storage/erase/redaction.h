@@ -30,7 +30,9 @@ class Redactor {
   bool operator()(const Batch& batch, std::string& redacted) const;
   // The batch, or else its redacted form, whose entries are in `storage`.
   Batch clean(Batch batch, std::string& storage) const;
-  // The same for whole chunks that belong at this position of a held file.
+  // Whether the batch, once clean, may have an erased entry that none of the first so many erasures covers.
+  bool needs_later_than(uint64_t count, const Batch& batch) const;
+  // As `clean`, for whole chunks that belong at this position of a held file.
   Bytes clean_chunks(Bytes chunks, uint64_t position, std::string& storage) const;
 
  private:

@@ -58,6 +58,13 @@ struct Context {
   bool is_erased(const Entry& entry, SeqNum seq) const {
     return is_purging() ? redactor().is_erased(entry, seq) : entry.erased;
   }
+  // Whether the batch, once redacted, may be written. Its zeros must not meet a metalog that was restored to
+  // a point before their erasure. If not, the anchor is saved soon.
+  bool may_write_redacted(const Batch& batch) {
+    const bool waits = redactor().needs_later_than(anchored_erasures, batch);
+    awaits_anchor |= waits;
+    return !waits;
+  }
   // Changes whenever a lookup that had to wait is worth repeating.
   uint64_t loads_finished() const {
     return log.loads_finished() + index.loads_finished() + held_disk.loads_finished();
@@ -117,7 +124,9 @@ struct Context {
   uint64_t checkpoints_wanted = 0;
   uint64_t checkpoints_begun = 0;
   uint64_t checkpoints_done = 0;
-  uint64_t purged = 0;  // The files and the caches have no data of so many erasures.
+  uint64_t anchored_erasures = 0;  // The loop follows no metalog that lacks one of so many.
+  bool awaits_anchor = false;      // A batch was refused for that in this turn.
+  uint64_t purged = 0;             // The files and the caches have no data of so many erasures.
 };
 
 }  // namespace metalog::storage

@@ -74,9 +74,11 @@ bool ReplicaLog::add_batch(const Batch& batch, Offset vouched, std::optional<uin
     sound =
         take_entry(rest, entry) &&
         note(entry, {batch.entries.size() - before, static_cast<uint32_t>(before - rest.size())}, nullptr);
-    may_be_erased |= sound && entry.kind == EntryKind::kLink && context_.redactor().covers_link(entry);
+    may_be_erased |=
+        sound && (entry.erased || (entry.kind == EntryKind::kLink && context_.redactor().covers_link(entry)));
   }
-  if (!sound || end_.length != batch.end()) {
+  if (!sound || end_.length != batch.end() ||
+      (may_be_erased && !position && !context_.may_write_redacted(batch))) {
     drop_staged();
     return false;
   }
