@@ -55,6 +55,7 @@ AppendChecks::Objection AppendChecks::objection(const Operation& op, uint64_t fi
       return {Flaw::kTornBatch, op.place, record->place};
     }
   }
+  if (const auto witness = repeated_record(op, first_seq)) return {Flaw::kRepeat, op.place, *witness};
   if (const auto witness = broken_condition(op, first_seq)) return {Flaw::kCondition, op.place, *witness};
   return {may_have_applied ? Flaw::kNone : Flaw::kRefused, op.place};
 }
@@ -64,6 +65,19 @@ AppendChecks::Objection AppendChecks::objection(const Operation& op, uint64_t fi
 bool AppendChecks::outlived_by_trim(const Operation& op, uint64_t first_seq) const {
   return op.answer == Answer::kDuplicate && first_seq < op.seq &&
          log_.trims().may_be_trimmed(first_seq, op.end, op.seq);
+}
+
+// An earlier record with one of the call's IDs, which was there at some time since the call got its date.
+std::optional<LinePosition> AppendChecks::repeated_record(const Operation& op, uint64_t first_seq) const {
+  if (!op.since || first_seq == 0) return std::nullopt;
+  for (const Sighting& record : op.records) {
+    const KnownRecord* earlier = log_.find(log_.with_key(record.key).last_upto(first_seq - 1));
+    if (earlier != nullptr && (earlier->seq >= *op.since || earlier->kept_at > op.start ||
+                               !log_.may_be_gone(*op.tag, earlier->seq, op.start))) {
+      return earlier->place;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<LinePosition> AppendChecks::broken_condition(const Operation& op, uint64_t seq) const {
@@ -91,6 +105,9 @@ void AppendChecks::report(uint64_t seq, const Objection& objection) {
     case Flaw::kSecondRecord:
       return findings_.add(Promise::kExactlyOnce, places, "record ", seq,
                            " can only have come from a call that was acknowledged with another record");
+    case Flaw::kRepeat:
+      return findings_.add(Promise::kExactlyOnce, places, "record ", seq,
+                           " repeats one that was still there when its call had got its date");
     case Flaw::kRefused:
       return findings_.add(Promise::kOutcomes, places, "record ", seq,
                            " is in the log, but its append was refused");
@@ -158,6 +175,7 @@ void AppendChecks::check_trimmed(const Operation& op) {
 }
 
 void AppendChecks::check_conflict(const Operation& op) {
+  if (op.upto && !op.if_last) return;  // A hold has overtaken its release.
   if (op.if_last.value_or(op.seq) == op.seq) {
     return findings_.add(Promise::kConditions, {op.place}, "a conflict, though the condition holds");
   }

@@ -16,7 +16,7 @@ class AppendChecks {
  private:
   // Why an append can't have made a record. Of several appends, the one with the latest flaw here came
   // nearest.
-  enum class Flaw : uint8_t { kNone, kTooLate, kSecondRecord, kCondition, kTornBatch, kRefused };
+  enum class Flaw : uint8_t { kNone, kTooLate, kSecondRecord, kRepeat, kCondition, kTornBatch, kRefused };
   struct Objection {
     Flaw flaw = Flaw::kNone;
     LinePosition append;
@@ -26,6 +26,7 @@ class AppendChecks {
   void note_origin(const Operation& op);
   Objection objection(const Operation& op, uint64_t first_seq) const;
   bool outlived_by_trim(const Operation& op, uint64_t first_seq) const;
+  std::optional<LinePosition> repeated_record(const Operation& op, uint64_t first_seq) const;
   std::optional<LinePosition> broken_condition(const Operation& op, uint64_t seq) const;
   void report(uint64_t seq, const Objection& objection);
   bool repeats(const Operation& op, uint64_t first_seq) const;

@@ -4,6 +4,7 @@
 
 #include "checker/history/append_checks.h"
 #include "checker/history/erase_checks.h"
+#include "checker/history/floor_checks.h"
 #include "checker/history/read_checks.h"
 #include "checker/history/scan_checks.h"
 
@@ -42,6 +43,12 @@ class Checker {
     LinePosition place;
   };
 
+  // The calls with one home tag and request ID that weren't told whether they had made a record.
+  struct Doubt {
+    uint64_t calls = 0;
+    uint64_t may_hide = 0;  // Those whose record may be one that no answer shows.
+  };
+
   void learn(const Operation& op) {
     if (op.verb == Verb::kPartial) {
       options_.partial = true;
@@ -55,10 +62,7 @@ class Checker {
       if (op.answer == Answer::kPage && op.strong()) least_tail_ = std::min(least_tail_, op.seq);
       if (op.answer == Answer::kOk && op.seq > 0) least_tail_ = std::min(least_tail_, op.seq - 1);
     }
-    if (op.verb == Verb::kAppend && op.answer == Answer::kUnknown) {
-      ++verdict_.unknown_appends;
-      unknown_records_ += op.records.size();
-    }
+    if (op.verb == Verb::kAppend && op.answer == Answer::kUnknown) ++verdict_.unknown_appends;
   }
 
   void check_records() {
@@ -81,12 +85,29 @@ class Checker {
 
   // A call that was told of another's record may have made one first, which a trim removed before anyone saw
   // it.
-  void note_overtaken(const Operation& append) {
-    if (append.answer != Answer::kDuplicate) return;
-    const uint64_t lowest = log_.tail_before(append.start).value + 1;
-    if (lowest < append.seq && log_.trims().may_be_trimmed(lowest, append.end, append.seq)) {
-      unknown_records_ += append.records.size();
+  bool may_be_overtaken(const Operation& duplicate) const {
+    const uint64_t lowest = log_.tail_before(duplicate.start).value + 1;
+    return lowest < duplicate.seq && log_.trims().may_be_trimmed(lowest, duplicate.end, duplicate.seq);
+  }
+
+  void note_doubt(const Operation& append) {
+    if (append.answer != Answer::kUnknown && append.answer != Answer::kDuplicate) return;
+    const bool may_hide = append.answer == Answer::kUnknown || may_be_overtaken(append);
+    for (const Sighting& record : append.records) {
+      ++doubts_[record.key].calls;
+      doubts_[record.key].may_hide += may_hide ? 1 : 0;
     }
+  }
+
+  // A call makes one record at most, so those that are needed for the known records fill no hole.
+  uint64_t most_unseen_records() const {
+    const auto lacks_maker = [&](uint64_t seq) { return !log_.find(seq)->made; };
+    uint64_t most = 0;
+    for (const auto& [key, doubt] : doubts_) {
+      const uint64_t needed = std::ranges::count_if(log_.with_key(key), lacks_maker);
+      most += std::min(doubt.may_hide, doubt.calls - std::min(doubt.calls, needed));
+    }
+    return most;
   }
 
   void check_density() {
@@ -95,34 +116,47 @@ class Checker {
     const bool has_dispatchers = std::ranges::any_of(log_.records(), &KnownRecord::by_dispatcher);
     uint64_t first = has_dispatchers ? std::clamp<uint64_t>(log_.trims().highest_point(), 1, upto + 1) : 1;
     const uint64_t holes = log_.holes(first - 1, upto);
-    if (holes <= unknown_records_) return;
+    const uint64_t most = most_unseen_records();
+    if (holes <= most) return;
     while (log_.find(first) != nullptr) ++first;
     findings_.add(Promise::kDense, {log_.tail_before(kNoBound).place}, holes, " numbers up to ", upto,
                   " have no record, the first being ", first,
-                  ", and appends of unknown outcome can fill only ", unknown_records_);
+                  ", and appends of unknown outcome can fill only ", most);
   }
 
   Status check_answers() {
     AppendChecks appends(log_, findings_);
     ReadChecks reads(log_, findings_);
+    FloorChecks floors(log_, findings_);
     Status parsed = for_each_operation(sources_, options_, [&](const Operation& op) {
       erasures_.check(op);
       if (erasures_.explains_trimmed(op)) return;
       if (op.verb == Verb::kAppend) {
         appends.check(op);
-        note_overtaken(op);
+        if (!options_.partial) note_doubt(op);
       } else {
         reads.check(op);
         scans_.check(op);
       }
+      floors.learn(op);
+      check_late_release(op);
       check_not_cut_off(op);
     });
+    floors.finish();
     if (!options_.partial) appends.check_origins();
     return parsed;
   }
 
+  void check_late_release(const Operation& op) {
+    if (op.answer == Answer::kConflict && op.upto && !op.if_last && !options_.partial &&
+        !log_.holds().may_be_overtaken(op)) {
+      findings_.add(Promise::kConditions, {op.place},
+                    "a release gets a conflict, though no hold overtook it");
+    }
+  }
+
   void check_not_cut_off(const Operation& op) {
-    const bool needs_quorum = op.answer == Answer::kOk || op.answer == Answer::kConflict ||
+    const bool needs_quorum = op.answer == Answer::kOk || (op.answer == Answer::kConflict && op.if_last) ||
                               op.answer == Answer::kDone || (op.answer == Answer::kPage && op.strong());
     const auto periods = cut_offs_.find(op.via);
     if (!needs_quorum || periods == cut_offs_.end()) return;
@@ -143,7 +177,7 @@ class Checker {
   EraseChecks erasures_{log_, findings_};
   std::map<std::string_view, std::vector<CutOff>> cut_offs_;  // By engine.
   uint64_t least_tail_ = kNoBound;  // The log may have been this long before the history began.
-  uint64_t unknown_records_ = 0;
+  boost::unordered_flat_map<uint64_t, Doubt> doubts_;
 };
 
 }  // namespace

@@ -79,15 +79,15 @@ bool EraseChecks::explains_trimmed(const Operation& op) const {
 bool EraseChecks::explains_read(const Operation& op) const {
   const auto erased = [&](uint64_t seq) { return may_be_erased(*op.tag, seq, op.end); };
   const uint64_t named = op.seq - 1;
-  if (op.limit == 0 || op.seq <= op.after + 1 || named > op.upto.value_or(kNoBound) || !erased(named))
-    return false;
+  if (op.seq <= op.after + 1 || named > op.upto.value_or(kNoBound) || !erased(named)) return false;
   if (op.key) {
     const KnownRecord* record = log_.find(named);
     return record == nullptr || record->only_tombstone || record->key == *op.key;
   }
   const SeqList tag = log_.with_tag(*op.tag);
   if (op.backward)
-    return tag.between(named, op.upto.value_or(log_.tail_before(op.start).value)).size() < op.limit;
+    return tag.between(named, op.upto.value_or(log_.tail_before(op.start).value)).size() <
+           std::max<uint64_t>(op.limit, 1);
   // A reader that goes on from there must skip nothing that it could have had.
   return std::ranges::all_of(tag.between(op.after, named), [&](uint64_t seq) {
     return erased(seq) || log_.may_be_gone(*op.tag, seq, op.end);

@@ -14,8 +14,8 @@ void HoldHistory::add(const Operation& op) {
   if (op.acknowledged()) change.high = op.seq + (op.hold == HoldKind::kRelease ? op.records.size() - 1 : 0);
   if (op.answer == Answer::kOk) change.low = change.high;
   if (op.hold == HoldKind::kGiveUp) change.low = std::min(op.before, op.upto.value_or(op.before) + 1);
-  // It ends no hold that is younger than `upto`.
-  if (op.hold == HoldKind::kEnd) change.high = op.upto.value_or(kNoBound);
+  change.upto = op.upto.value_or(kNoBound);
+  if (op.hold == HoldKind::kEnd) change.high = change.upto;
   by_tag_[*op.tag].push_back(change);
 }
 
@@ -68,9 +68,13 @@ bool HoldHistory::may_cover(const Change& hold, uint64_t seq) const {
   return hold.kind == HoldKind::kHold && seq >= log_.trims().surely_trimmed(hold.start).value;
 }
 
-bool HoldHistory::may_end(const Change& release, const Change& hold, uint64_t time) const {
+bool HoldHistory::may_release(const Change& release, const Change& hold, uint64_t time) {
   return (release.kind == HoldKind::kRelease || release.kind == HoldKind::kEnd) && release.start <= time &&
-         release.end >= hold.start && release.high >= hold.low &&
+         release.end >= hold.start && std::min(release.high, release.upto) >= hold.low;
+}
+
+bool HoldHistory::may_end(const Change& release, const Change& hold, uint64_t time) const {
+  return may_release(release, hold, time) &&
          log_.trims().may_be_trimmed(std::max(release.low, hold.low), time);
 }
 
@@ -87,6 +91,19 @@ uint64_t HoldHistory::surely_kept_from(uint64_t tag, uint64_t time) const {
   return std::max(lowest, given_up);
 }
 
+// An acknowledged release came before any hold that is later than its `upto`, unless another has ended that.
+uint64_t HoldHistory::highest_end(const Change& release, const Changes& all, SeqList records) const {
+  uint64_t last = log_.last_begun_by(records, release.end);
+  for (const Change& hold : all) {
+    if (hold.kind != HoldKind::kHold || !hold.sure || hold.low <= release.upto || hold.low > last) continue;
+    const auto ends_it = [&](const Change& other) { return may_release(other, hold, release.end); };
+    if (std::ranges::any_of(all, ends_it)) continue;
+    const uint64_t below = records.last_upto(hold.low - 1);
+    last = log_.holes(below, hold.low - 1) == 0 ? below : hold.low - 1;
+  }
+  return last;
+}
+
 bool HoldHistory::surely_ends(const Change& release, const Change& hold, const Changes& all, uint64_t seq,
                               const Operation& call) const {
   if (!release.sure) return false;
@@ -95,7 +112,7 @@ bool HoldHistory::surely_ends(const Change& release, const Change& hold, const C
   uint64_t last = release.low;
   if (release.kind == HoldKind::kEnd) {
     if (!in_between || hold.high > release.high) return false;
-    last = log_.last_begun_by(log_.with_tag(*call.tag), release.end);
+    last = highest_end(release, all, log_.with_tag(*call.tag));
   } else if (release.kind != HoldKind::kRelease || hold.high > release.low) {
     return false;
   }
@@ -120,6 +137,22 @@ bool HoldHistory::may_keep(uint64_t seq, const Operation& call) const {
 
 bool HoldHistory::may_ever_keep(uint64_t tag, uint64_t seq) const {
   return has_past_ || std::ranges::any_of(of(tag), [&](const Change& hold) { return may_cover(hold, seq); });
+}
+
+bool HoldHistory::may_be_overtaken(const Operation& release) const {
+  if (has_past_) return true;
+  const Changes& all = of(*release.tag);
+  const auto is_later = [&](const Change& hold) {
+    return hold.kind == HoldKind::kHold && hold.start <= release.end && hold.high > *release.upto;
+  };
+  if (release.hold != HoldKind::kGiveUp) return std::ranges::any_of(all, is_later);
+  // A give-up doesn't mind a hold that only prolongs an earlier one.
+  const auto lasts = [&](const Change& hold) {
+    return hold.kind == HoldKind::kHold && hold.sure && hold.high <= *release.upto &&
+           std::ranges::none_of(all, [&](const Change& other) { return may_end(other, hold, release.end); });
+  };
+  return release.before > *release.upto + 1 ||
+         (std::ranges::any_of(all, is_later) && std::ranges::none_of(all, lasts));
 }
 
 }  // namespace metalog::history

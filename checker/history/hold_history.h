@@ -3,6 +3,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "checker/history/seq_lists.h"
 #include "checker/history/timeline.h"
 
 namespace metalog::history {
@@ -27,6 +28,8 @@ class HoldHistory {
   bool may_keep(uint64_t seq, const Operation& call) const;
   // The same for any moment at all.
   bool may_ever_keep(uint64_t tag, uint64_t seq) const;
+  // Whether a release, with or without a record, may have met a hold that is later than its `upto`.
+  bool may_be_overtaken(const Operation& release) const;
 
  private:
   struct Change {
@@ -38,6 +41,7 @@ class HoldHistory {
     uint64_t low = 0;
     uint64_t high = kNoBound;
     bool is_signal = false;
+    uint64_t upto = kNoBound;  // A release ends no hold that is later than this.
   };
   using Changes = std::vector<Change>;
 
@@ -45,6 +49,8 @@ class HoldHistory {
   const Changes& of(uint64_t tag) const;
   uint64_t highest_floor(const Change& hold) const;
   bool may_cover(const Change& hold, uint64_t seq) const;
+  static bool may_release(const Change& release, const Change& hold, uint64_t time);
+  uint64_t highest_end(const Change& release, const Changes& all, SeqList records) const;
   bool may_end(const Change& release, const Change& hold, uint64_t time) const;
   bool surely_ends(const Change& release, const Change& hold, const Changes& all, uint64_t seq,
                    const Operation& call) const;

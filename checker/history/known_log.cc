@@ -38,6 +38,7 @@ void KnownLog::learn_acknowledgement(const Operation& op) {
     if (record == nullptr) continue;
     if (!record->made) record->place = op.place;
     record->acknowledged = true;
+    record->kept_at = std::max(record->kept_at, op.start);
     if (op.answer != Answer::kOk) continue;
     if (record->made) {
       findings_.add(Promise::kExactlyOnce, {record->place, op.place},
@@ -56,6 +57,8 @@ void KnownLog::learn_page(const Operation& op) {
   for (const Sighting& sighting : op.records) {
     KnownRecord* record = sight(op, sighting, sighting.seq);
     if (record == nullptr) continue;
+    if (op.strong() && op.tag.value_or(record->tag) == record->tag)
+      record->kept_at = std::max(record->kept_at, op.start);
     if (record->read_at == LinePosition{}) {
       record->time_ms = sighting.time_ms;
       record->read_at = op.place;

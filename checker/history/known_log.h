@@ -19,6 +19,7 @@ struct KnownRecord {
   uint64_t time_ms = 0;           // Zero until it is read.
   uint64_t not_before = 0;        // The start of the append that made it, if one said so,
   uint64_t not_after = kNoBound;  // and its end.
+  uint64_t kept_at = 0;           // The start of the last call that found it under its home tag.
   LinePosition place;             // An acknowledgement if there is one, or else a read.
   LinePosition read_at;
   uint32_t also = 0;  // A hash of its further tags, which a tombstone keeps.

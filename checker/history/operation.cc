@@ -31,7 +31,7 @@ struct AnswerName {
 constexpr std::array<AnswerName, 10> kAnswers{{{"page", Answer::kPage, Verb::kRead, true},
                                                {"ok", Answer::kOk, Verb::kAppend, true},
                                                {"duplicate", Answer::kDuplicate, Verb::kAppend, true},
-                                               {"conflict", Answer::kConflict, Verb::kAppend, true},
+                                               {"conflict", Answer::kConflict, {}, true},
                                                {"id_reused", Answer::kIdReused, Verb::kAppend, true},
                                                {"trimmed", Answer::kTrimmed, {}, true},
                                                {"done", Answer::kDone, {}, false},
@@ -145,6 +145,8 @@ class Parser {
       op_.upto = number(value);
     } else if (name == "if_last") {
       op_.if_last = number(value);
+    } else if (name == "since") {
+      op_.since = number(value);
     } else if (name == "before") {
       op_.before = number(value);
     } else if (name == "id") {
@@ -182,7 +184,9 @@ class Parser {
   void parse_answer() {
     const auto* known = std::ranges::find(kAnswers, word(), &AnswerName::name);
     const bool is_command = op_.verb == Verb::kTrim || op_.verb == Verb::kRelease || op_.verb == Verb::kErase;
+    const bool may_conflict = op_.verb == Verb::kAppend || (op_.verb == Verb::kRelease && op_.upto);
     require(known != kAnswers.end() && known->only_for.value_or(op_.verb) == op_.verb &&
+                (may_conflict || known->answer != Answer::kConflict) &&
                 known->answer != (is_command ? Answer::kTrimmed : Answer::kDone),
             "not an answer to this kind of call");
     if (!mistake_.empty()) return;

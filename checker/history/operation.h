@@ -72,6 +72,7 @@ struct Operation {
   std::optional<uint64_t> tag;
   std::optional<uint64_t> key;  // Of a read by ID.
   std::optional<uint64_t> if_last;
+  std::optional<uint64_t> since;  // An append's date, if its caller had that before the start.
   std::optional<uint64_t> upto;
   uint64_t after = 0;
   uint64_t limit = 0;

@@ -16,6 +16,7 @@ void ReadChecks::check(const Operation& op) {
     const auto [after, upto] = op.covered();
     check_records(op, after, upto);
     if (op.limit > 0) check_cursor(op);
+    if (op.limit == 0 && op.tag && !op.key) check_peek(op);
   } else if (op.answer == Answer::kTrimmed) {
     check_trim_point(op);
     check_something_trimmed(op);
@@ -124,6 +125,15 @@ void ReadChecks::check_cursor(const Operation& op) {
   const bool has_more = op.tag ? wanted(op).first_after(op.next) <= op.seq || log_.holes(op.next, op.seq) > 0
                                : op.next < op.seq;
   if (!has_more) findings_.add(Promise::kExactReads, {op.place}, "`more`, though the snapshot has no more");
+}
+
+// A page with no room says only whether the tag has a record in the range.
+void ReadChecks::check_peek(const Operation& op) {
+  const uint64_t last = wanted(op).last_upto(op.seq);
+  if (op.more && last <= op.after && log_.holes(op.after, op.seq) == 0)
+    findings_.add(Promise::kExactReads, {op.place}, "`more`, though the snapshot has no more");
+  if (!op.more && last > op.after && !log_.may_be_new(*op.tag, last, kNoBound, op.end))
+    report_left_out(op, last);
 }
 
 // A floor may lie anywhere between two of the tag's records, so only the next one can show that it is stale.

@@ -20,6 +20,7 @@ class ReadChecks {
   void check_nothing_left_out(const Operation& op, uint64_t after, uint64_t upto);
   void report_left_out(const Operation& op, uint64_t seq);
   void check_cursor(const Operation& op);
+  void check_peek(const Operation& op);
   bool may_be_floor(const Operation& op, uint64_t trimmed_before) const;
   void check_trim_point(const Operation& op);
   void check_something_trimmed(const Operation& op);

@@ -26,12 +26,21 @@ Recorder::Recorder() : text_(kHeader) { text_ += '\n'; }
 
 void Recorder::add(const Call& call, const wire::DatedAppend& request, const wire::Appended& answer) {
   put_request(call, request);
-  put(answer.duplicate ? " -> duplicate " : " -> ok ", answer.seq.value);
-  text_ += '\n';
+  put_answer(answer);
 }
 
 void Recorder::add(const Call& call, const wire::DatedAppend& request, const wire::Error& answer) {
   put_request(call, request);
+  put_error(answer.maybe_applied ? kNoAnswer : answer);
+}
+
+void Recorder::add(const Call& call, const wire::ReleasingAppend& request, const wire::Appended& answer) {
+  put_request(call, request.append, request.upto);
+  put_answer(answer);
+}
+
+void Recorder::add(const Call& call, const wire::ReleasingAppend& request, const wire::Error& answer) {
+  put_request(call, request.append, request.upto);
   put_error(answer.maybe_applied ? kNoAnswer : answer);
 }
 
@@ -82,7 +91,7 @@ void Recorder::add(const Call& call, const wire::Release& request, const wire::D
 
 void Recorder::add(const Call& call, const wire::Release& request, const wire::Error& answer) {
   put_request(call, request);
-  if (answer.code == wire::ErrorCode::kConflict && !answer.maybe_applied)
+  if (answer.code == wire::ErrorCode::kConflict && !answer.maybe_applied && !request.upto)
     return void(text_ += " -> not_applied\n");
   put_error(answer.maybe_applied ? kNoAnswer : answer);
 }
@@ -127,8 +136,10 @@ void Recorder::begin(std::string_view verb, const Call& call) {
   put_name(" ", call.via.empty() ? "-" : call.via);
 }
 
-void Recorder::put_request(const Call& call, const wire::DatedAppend& request) {
+void Recorder::put_request(const Call& call, const wire::DatedAppend& request, std::optional<SeqNum> upto) {
   begin("append", call);
+  if (request.since != SeqNum()) put(" since=", request.since.value);
+  if (upto) put(" upto=", upto->value);
   if (request.if_last) put(" if_last=", request.if_last->value);
   if (request.hold == wire::HoldChange::kHold) text_ += " hold";
   if (request.hold == wire::HoldChange::kHoldIfNew) text_ += " hold_if_new";
@@ -176,6 +187,11 @@ void Recorder::put_request(const Call& call, const wire::EraseCommand& request) 
   begin("erase", call);
   put_name(" tag=", request.tag);
   put(" upto=", request.upto.value);
+}
+
+void Recorder::put_answer(const wire::Appended& answer) {
+  put(answer.duplicate ? " -> duplicate " : " -> ok ", answer.seq.value);
+  text_ += '\n';
 }
 
 void Recorder::put_error(const wire::Error& error) {

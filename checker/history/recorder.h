@@ -33,6 +33,8 @@ class Recorder {
 
   void add(const Call& call, const wire::DatedAppend& request, const wire::Appended& answer);
   void add(const Call& call, const wire::DatedAppend& request, const wire::Error& answer);
+  void add(const Call& call, const wire::ReleasingAppend& request, const wire::Appended& answer);
+  void add(const Call& call, const wire::ReleasingAppend& request, const wire::Error& answer);
   template <class Answer>
   requires std::same_as<Answer, wire::Appended> || std::same_as<Answer, wire::Error>
   void add(const Call& call, const wire::Append& request, const Answer& answer) {
@@ -65,11 +67,12 @@ class Recorder {
 
  private:
   void begin(std::string_view verb, const Call& call);
-  void put_request(const Call& call, const wire::DatedAppend& request);
+  void put_request(const Call& call, const wire::DatedAppend& request, std::optional<SeqNum> upto = {});
   void put_request(const Call& call, const wire::Release& request);
   void put_request(const Call& call, const wire::Scan& scan);
   void put_request(const Call& call, const wire::Trim& request);
   void put_request(const Call& call, const wire::EraseCommand& request);
+  void put_answer(const wire::Appended& answer);
   void put_error(const wire::Error& error);
   void put_record(const RecordView& record);
   void put(std::string_view prefix, uint64_t number);

@@ -7,6 +7,7 @@ void print(std::ostream& out, const Append& append) {
   out << "append " << append.tag;
   if (append.if_last) out << " if_last=" << *append.if_last;
   if (append.since) out << " since=" << *append.since;
+  if (append.upto) out << " upto=" << *append.upto;
   if (append.hold != wire::HoldChange::kNone) out << " hold=" << static_cast<int>(append.hold);
   for (const NewRecord& record : append.records) {
     out << " (" << record.id << ", " << record.data.size() << " bytes";

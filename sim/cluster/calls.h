@@ -26,6 +26,7 @@ struct Append {
   std::optional<SeqNum> if_last;
   std::optional<SeqNum> since;  // Without it, the engine dates the append.
   wire::HoldChange hold{};
+  std::optional<SeqNum> upto;  // Only for one that releases its tag, and has no condition.
 };
 
 struct Read {

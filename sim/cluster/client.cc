@@ -11,12 +11,11 @@ void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const App
     const std::vector<Bytes> also(record.also.begin(), record.also.end());
     append_record(records, append.tag, record.id, also, record.data);
   }
-  if (append.since) {
-    append_message(out, wire::DatedAppend{number, timeout_ms, *append.since, append.if_last, records.view(),
-                                          append.hold});
-  } else {
-    append_message(out, wire::Append{number, timeout_ms, append.if_last, records.view()});
-  }
+  if (!append.since)
+    return append_message(out, wire::Append{number, timeout_ms, append.if_last, records.view()});
+  const wire::DatedAppend dated{number,         timeout_ms,     *append.since,
+                                append.if_last, records.view(), append.hold};
+  append.upto ? append_message(out, wire::ReleasingAppend{dated, *append.upto}) : append_message(out, dated);
 }
 
 void encode_request(Buffer& out, uint64_t number, uint32_t timeout_ms, const Read& read) {
@@ -227,6 +226,7 @@ void Client::finish(const Call& call, const Reply& reply) {
                     record<wire::Scan>(evidence_.history, period, sent, reply) ||
                     record<wire::Trim>(evidence_.history, period, sent, reply) ||
                     record<wire::DatedAppend>(evidence_.history, period, sent, reply) ||
+                    record<wire::ReleasingAppend>(evidence_.history, period, sent, reply) ||
                     record<wire::Release>(evidence_.history, period, sent, reply) ||
                     sent.type == wire::Admin::kType || sent.type == wire::ListHeld::kType;
   if constexpr (requires { evidence_.history.add(period, wire::EraseCommand(), reply); }) {

@@ -1,9 +1,11 @@
 #include "sim/cluster/cluster.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "checker/history/checker.h"
 #include "server/relay/relay.h"
+#include "server/storage/replica/entry.h"
 #include "sim/cluster/describe.h"
 
 namespace metalog::sim {
@@ -139,6 +141,15 @@ std::string SimCluster::tag_on(ShardId shard, Bytes stem) const {
   for (size_t number = 0;; ++number) {
     std::string tag = text(stem, "/", number);
     if (home_of(tag) == shard) return tag;
+  }
+}
+
+std::pair<std::string, std::string> SimCluster::ids_with_one_hash() {
+  boost::unordered_flat_map<uint32_t, size_t> seen;
+  const auto id = [](size_t number) { return "id-" + std::to_string(number); };
+  for (size_t number = 0;; ++number) {
+    const auto [first, is_new] = seen.emplace(storage::id_hash(world_.cluster(), id(number)), number);
+    if (!is_new) return {id(first->second), id(number)};
   }
 }
 

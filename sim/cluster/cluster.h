@@ -84,6 +84,8 @@ class SimCluster {
   ShardId home_of(Bytes tag) const { return state().home_of(key_of(tag)); }
   // A tag of this shard that begins with `stem`.
   std::string tag_on(ShardId shard, Bytes stem = "tag") const;
+  // Two request IDs that this cluster's index can't tell apart.
+  std::pair<std::string, std::string> ids_with_one_hash();
 
   void run_for(Duration duration) { world_.run_for(duration); }
   // It is a problem if `done` doesn't come true in time.

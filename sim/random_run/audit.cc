@@ -19,7 +19,7 @@ class Audit {
           &Audit::meet_conditions, &Audit::cross_conditions, &Audit::work_around_a_fault,
           &Audit::trim_beside_a_dead_shard, &Audit::close_links, &Audit::settle, &Audit::erase_for_good,
           &Audit::lose_nodes, &Audit::read_back, &Audit::read_held, &Audit::outlast_a_forgetting,
-          &Audit::outlast_a_release}) {
+          &Audit::give_up_ids, &Audit::forge_a_tombstone, &Audit::outlast_a_release}) {
       if (!cluster_.evidence().problems().empty()) return;
       (this->*step)();
     }
@@ -55,26 +55,39 @@ class Audit {
       Client& reader = any_engine();
       const Pending waiter = reader.start(Read{.tag = awaited, .wait = 50s});
       const SeqNum tail_before = cluster_.state().tail();
-      const Append append = append_of(cluster_.tag_on(shard, "audit"), awaited, {.also = {awaited}});
-      Client& writer = any_engine();
-      const Answer first = writer.call(append);
-      if (first.retryable()) cluster_.world().run_for(100ms);
-      const Answer appended = first.retryable() ? writer.insist(append) : first;
-      // Retention may take the record first.
-      const auto trimmed = [&] { return appended.seq < cluster_.state().trims().before; };
+      const Answer appended =
+          append_once(append_of(cluster_.tag_on(shard, "audit"), awaited, {.also = {awaited}}));
+      // Retention may take the record first, and forget it too. The history's checker judges a `trimmed`.
+      const auto trimmed = [&] {
+        return (appended.ok() ? appended.seq : tail_before + 1) < cluster_.state().trims().before;
+      };
+      if (!sound()) return;
       cluster_.run_until(
           "a blocking read to wake", [&] { return waiter->arrived || trimmed(); }, 10s);
-      // It may also have taken and forgotten an earlier attempt's record, which the reader is then told of.
-      const bool told_trimmed = waiter->error == wire::ErrorCode::kTrimmed && waiter->seq > tail_before + 1 &&
-                                waiter->seq <= appended.seq;
-      // Or the reader woke for the record of a first call, which was told that it had been trimmed.
       const std::vector<SeqNum> got = waiter->seqs();
-      const bool got_earlier = first.error == wire::ErrorCode::kTrimmed && got.size() == 1 &&
-                               waiter->records[0].id == awaited && got[0] > tail_before && got[0] < first.seq;
-      if (sound() && !trimmed() && !told_trimmed && !got_earlier && got != std::vector{appended.seq}) {
-        cluster_.evidence().problem("a reader that waited for ", appended.seq, " got: ", *waiter);
-      }
+      const bool is_own = got.size() == 1 && (!appended.ok() || got[0] == appended.seq);
+      if (sound() && !is_own && !(got.empty() && trimmed()))
+        cluster_.evidence().problem("a reader that waited for ", appended, " got: ", *waiter);
     }
+  }
+
+  // As the clients do: all attempts have one date, until a refusal says that none has made a record.
+  Answer append_once(Append append) {
+    Client& writer = any_engine();
+    append.since = cluster_.state().trims().before;
+    bool in_doubt = false;
+    Answer answer;
+    for (const Time deadline = cluster_.world().now() + 20s; cluster_.world().now() < deadline;) {
+      answer = writer.call(append);
+      const bool trimmed = answer.error == wire::ErrorCode::kTrimmed;
+      if (answer.ok() || (trimmed && (in_doubt || !answer.retry))) break;
+      if (trimmed) append.since = answer.seq;
+      in_doubt |= !trimmed && answer.maybe_applied;
+      cluster_.run_for(100ms);
+    }
+    if (!answer.ok() && answer.error != wire::ErrorCode::kTrimmed)
+      cluster_.evidence().problem("no progress: ", append, " -> ", answer);
+    return answer;
   }
 
   // An open link that nobody settles would block these for good.
@@ -208,6 +221,33 @@ class Audit {
       if (sound() && !erased && page.seqs() != std::vector{held.first})
         cluster_.evidence().problem(held.tag, " is listed as held from ", held.first, ", but reads: ", page);
     }
+  }
+
+  // A tag gives up a record after each trim. An ID that it never had is free at once, also if it has the hash
+  // of one that it gave up. And that one is free after the next trim.
+  void give_up_ids() {
+    if (random_.chance(0.9)) return;
+    const std::string tag = cluster_.tag_on(0, "giving up");
+    const auto take = [&](const std::string& id) {
+      const Answer answer = append_once(append_of(tag, id, {.hold = wire::HoldChange::kHold}));
+      if (sound() && !answer.ok())
+        cluster_.evidence().problem(tag, " refuses the free ID ", id, ": ", answer);
+      return answer.seq;
+    };
+    const auto give_up = [&](SeqNum last) {
+      insist(Trim{last + 1});
+      insist(Release{.tag = tag, .before = last + 1, .upto = last});
+    };
+    const auto [first, twin] = cluster_.ids_with_one_hash();
+    for (const std::string& id : {first, twin, std::string("third"), first}) {
+      if (const SeqNum seq = take(id); sound()) give_up(seq);
+    }
+  }
+
+  void forge_a_tombstone() {
+    const Answer answer = insist(append_of(workload_.tags()[0], std::string(kErasedId)));
+    if (sound() && answer.error != wire::ErrorCode::kInvalid)
+      cluster_.evidence().problem("a tombstone can be appended: ", answer);
   }
 
   // The disks are over half full, so held records are copied forward in steps. The call has found one.

@@ -41,6 +41,7 @@ Workload::Workload(SimCluster& cluster, uint64_t seed)
     mix_.maybe_add(random_, &Workload::release, 4);
     mix_.maybe_add(random_, &Workload::list_held, 1);
     mix_.maybe_add(random_, &Workload::outlast_a_hold, 4);
+    mix_.maybe_add(random_, &Workload::live_through_holds, 6);
   }
   erases_ = seed % 3 == 0;
   if (erases_) mix_.add(&Workload::erase, 1 + seed / 3 % 5);
@@ -118,26 +119,6 @@ void Workload::straggle() {
   attempt();
   for (size_t left = 2; left > 0; --left)
     cluster_.world().scheduler().after(any_scale(random_, 100us, 1s), attempt);
-}
-
-// The call is dated after its record's trim, finds it held, and has attempts that come after the release.
-void Workload::outlast_a_hold() {
-  Append append = new_append(tags_.emplace_back(text("t", tags_.size())));
-  append.hold = wire::HoldChange::kHold;
-  const auto trim_all = [this] { return Trim{tail_ + 1, random_.chance(0.3)}; };
-  send_in_turn({[append] { return append; }, trim_all}, [=, this]() mutable {
-    append.since = trimmed_before_;
-    const auto attempt = attempts_of(append);
-    attempt();
-    Append last = new_append(append.tag);
-    last.hold = wire::HoldChange::kRelease;
-    const Request release = random_.chance(0.5) ? Request(last) : Release{append.tag};
-    const auto other = [this] { return new_append(any_tag()); };
-    send_in_turn({other, [release] { return Request(release); }, other, trim_all}, [this, attempt] {
-      for (size_t left = 4; left > 0; --left)
-        cluster_.world().scheduler().after(any_scale(random_, 1ms, 2s), attempt);
-    });
-  });
 }
 
 std::function<void()> Workload::attempts_of(const Append& append) {
@@ -238,8 +219,9 @@ void Workload::read_news() {
 }
 
 void Workload::read_range() {
-  Read read{
-      .tag = any_tag(), .limit = one_of<uint32_t>(random_, {1, 2, 5, 1000}), .backward = random_.chance(0.3)};
+  Read read{.tag = any_tag(),
+            .limit = one_of<uint32_t>(random_, {0, 1, 2, 5, 1000}),
+            .backward = random_.chance(0.3)};
   if (random_.chance(0.6)) read.after = any_position();
   if (random_.chance(0.4)) read.upto = std::max(read.after, any_position());
   read_pages(read, 4);
@@ -285,16 +267,6 @@ void Workload::follow() {
 void Workload::trim() {
   send(Trim{random_.chance(0.2) ? tail_ + 1 : any_position(), random_.chance(0.4)}, nullptr);
 }
-
-void Workload::release() {
-  Release release{.tag = any_tag()};
-  if (random_.chance(0.5)) release.before = random_.chance(0.5) ? last_[release.tag] : any_position();
-  if (random_.chance(0.8)) release.upto = tail_;
-  const Duration delay = random_.chance(0.2) ? any_scale(random_, 100us, 1s) : 0s;
-  cluster_.world().scheduler().after(delay, [this, release] { send(release, nullptr); });
-}
-
-void Workload::list_held() { send(ListHeld{}, nullptr); }
 
 // Its second attempt may come long after the first.
 void Workload::erase() {
@@ -348,8 +320,14 @@ Client& Workload::any_engine() {
 void Workload::send(Request request, Client::Callback done) {
   if (stopped_) return;
   if (auto* append = std::get_if<Append>(&request)) {
-    for (NewRecord& record : append->records)
+    for (NewRecord& record : append->records) {
       record.data = (mark_of(append->tag) + record.data).substr(0, kMaxDataBytes);
+      ++attempts_[record.id];
+    }
+    // Clients up to 0.2.0 send no tail.
+    if (append->hold == wire::HoldChange::kRelease && !append->if_last && !append->upto &&
+        random_.chance(0.7))
+      append->upto = tail_;
   }
   ++in_flight_;
   const Duration timeout = random_.chance(0.8) ? 2s : any_scale(random_, 1ms, 500ms);
@@ -378,7 +356,7 @@ void Workload::submit(const Append& append, size_t retries) {
 
 void Workload::read_pages(const Read& read, size_t pages) {
   send(read, [this, read, pages](const Answer& page) {
-    if (page.ok() && page.more && pages > 1) read_pages(next_page(read, page), pages - 1);
+    if (page.ok() && page.more && read.limit > 0 && pages > 1) read_pages(next_page(read, page), pages - 1);
   });
 }
 
@@ -391,6 +369,15 @@ void Workload::keep_following(const Read& read, size_t rounds) {
   });
 }
 
+// A history doesn't say whether a client may begin again after `trimmed`. It must be able to, unless another
+// attempt had one of the IDs, or this one may have made a record.
+void Workload::check_refusal(const Append& append, const Answer& answer) {
+  const auto is_new = [&](const NewRecord& record) { return attempts_[record.id] == 1; };
+  if (answer.error == wire::ErrorCode::kTrimmed && !answer.retryable() &&
+      std::ranges::all_of(append.records, is_new))
+    cluster_.evidence().problem("a new ID is refused for good: ", append, " -> ", answer);
+}
+
 void Workload::learn(const Request& request, const Answer& answer) {
   if (answer.error == wire::ErrorCode::kInvalid || answer.error == wire::ErrorCode::kTooLarge) {
     cluster_.evidence().problem("a sound request was refused: ", request, " -> ", answer);
@@ -401,7 +388,8 @@ void Workload::learn(const Request& request, const Answer& answer) {
     tail_ = std::max(tail_, seq);
   };
   if (const auto* append = std::get_if<Append>(&request)) {
-    if (answer.error == wire::ErrorCode::kConflict) last_[append->tag] = answer.seq;
+    check_refusal(*append, answer);
+    if (answer.error == wire::ErrorCode::kConflict && append->if_last) last_[append->tag] = answer.seq;
     for (size_t i = 0; answer.ok() && !answer.duplicate && i < append->records.size(); ++i) {
       saw(append->tag, answer.seq + i);
       for (const std::string& tag : append->records[i].also) saw(tag, answer.seq + i);

@@ -35,6 +35,7 @@ class Workload {
   void repeat_append();
   void straggle();
   void outlast_a_hold();
+  void live_through_holds();
   void reuse_id();
   void regroup();
   void race_on_condition();
@@ -64,10 +65,13 @@ class Workload {
   // Makes an attempt of one call each time, and compares their answers.
   std::function<void()> attempts_of(const Append& append);
   void send_in_turn(std::vector<std::function<Request()>> requests, std::function<void()> done);
+  void change_hold(const std::shared_ptr<std::vector<Append>>& appends, size_t changes);
+  Request any_change(std::vector<Append>& appends);
   void send(Request request, Client::Callback done);
   void submit(const Append& append, size_t retries = 3);
   void read_pages(const Read& read, size_t pages);
   void keep_following(const Read& read, size_t rounds);
+  void check_refusal(const Append& append, const Answer& answer);
   void learn(const Request& request, const Answer& answer);
 
   SimCluster& cluster_;
@@ -83,7 +87,8 @@ class Workload {
   size_t hot_tags_;
   std::vector<Append> sent_;
   std::vector<Append> abandoned_;
-  std::map<std::string, SeqNum> last_;  // As far as the answers have shown.
+  std::map<std::string, SeqNum> last_;      // As far as the answers have shown.
+  std::map<std::string, size_t> attempts_;  // By request ID.
   SeqNum tail_;
   SeqNum trimmed_before_{1};
   uint64_t ids_ = 0;

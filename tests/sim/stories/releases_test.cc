@@ -1,5 +1,4 @@
 // What a release gives up stays gone, its IDs are judged exactly, and the answers to it are true.
-#include "server/storage/replica/entry.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -27,15 +26,6 @@ class Releases : public Story {
     Append call = append_of(tag, id);
     call.since = cluster.state().trims().before;
     return engine(0).call(call);
-  }
-
-  std::pair<std::string, std::string> ids_with_one_hash() {
-    std::map<uint32_t, std::string> seen;
-    for (size_t i = 0;; ++i) {
-      const std::string id = text("id-", i);
-      const auto [first, is_new] = seen.emplace(storage::id_hash(cluster.world().cluster(), id), id);
-      if (!is_new) return {first->second, id};
-    }
   }
 };
 
@@ -72,7 +62,7 @@ TEST_F(Releases, ARepeatThatBeginsWhileTheReleaseIsUnderWayMakesNoSecondRecord) 
 }
 
 TEST_F(Releases, AnIdThatOnlySharesItsHashWithAGivenUpOneIsNew) {
-  const auto [used, unused] = ids_with_one_hash();
+  const auto [used, unused] = cluster.ids_with_one_hash();
   hold(used);
   const SeqNum summary = append(tag, "summary");
   trim_all();
@@ -83,7 +73,7 @@ TEST_F(Releases, AnIdThatOnlySharesItsHashWithAGivenUpOneIsNew) {
 }
 
 TEST_F(Releases, SoIsOneWhoseTwinIsLeftOnlyAsAnId) {
-  const auto [used, unused] = ids_with_one_hash();
+  const auto [used, unused] = cluster.ids_with_one_hash();
   hold(used);
   const SeqNum summary = append(tag, "summary");
   trim_all();
@@ -95,7 +85,7 @@ TEST_F(Releases, SoIsOneWhoseTwinIsLeftOnlyAsAnId) {
 }
 
 TEST_F(Releases, SoIsOneWhoseTwinWasCopiedBeforeItWasGivenUp) {
-  const auto [used, unused] = ids_with_one_hash();
+  const auto [used, unused] = cluster.ids_with_one_hash();
   hold(used);
   const SeqNum summary = append(tag, "summary");
   lap();
