@@ -24,11 +24,7 @@ void KnownLog::learn(const Operation& op) {
 }
 
 void KnownLog::allow_past(uint64_t tail) {
-  Operation trim;
-  trim.answer = Answer::kUnknown;
-  trim.before = tail + 1;
-  trim.forget = true;
-  trims_.add(trim);
+  trims_.allow_past(tail);
   holds_.allow_past();
 }
 

@@ -32,6 +32,12 @@ void TrimHistory::add(const Operation& trim) {
   if (trim.forget) forgettings_.push_back(bounds);
 }
 
+void TrimHistory::allow_past(uint64_t tail) {
+  const Bounds bounds{.before = tail + 1, .is_past = true};
+  trims_.push_back(bounds);
+  forgettings_.push_back(bounds);
+}
+
 void TrimHistory::finish(const Watermark& tail) {
   done_.finish();
   take_minima(trims_, tail);
@@ -42,7 +48,7 @@ void TrimHistory::take_minima(std::vector<Bounds>& trims, const Watermark& tail)
   std::ranges::sort(trims, {}, &Bounds::before);
   const Bounds* later = nullptr;
   for (auto trim = trims.rbegin(); trim != trims.rend(); later = &*trim++) {
-    trim->tail = std::max(tail.before(trim->start).value + 1, trim->before) - 1;
+    if (!trim->is_past) trim->tail = std::max(tail.before(trim->start).value + 1, trim->before) - 1;
     if (later == nullptr) continue;
     trim->start = std::min(trim->start, later->start);
     trim->tail = std::min(trim->tail, later->tail);

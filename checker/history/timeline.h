@@ -32,6 +32,8 @@ class TrimHistory {
  public:
   // Takes a trim that was done, or whose outcome is unknown. The latter may take effect at any later time.
   void add(const Operation& trim);
+  // Until the log reached `tail`, any number of unseen trims may have trimmed and forgotten all of it.
+  void allow_past(uint64_t tail);
   void finish(const Watermark& tail);
 
   // Every record below the mark's value was trimmed before `time`.
@@ -54,6 +56,7 @@ class TrimHistory {
     uint64_t tail = 0;
     uint64_t done = kNoBound;
     LinePosition place;  // Of the one that was done first.
+    bool is_past = false;
   };
 
   static void take_minima(std::vector<Bounds>& trims, const Watermark& tail);

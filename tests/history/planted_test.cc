@@ -416,6 +416,18 @@ TEST(Partial, AllowsWhatCameBeforeTheHistoryAndNothingLater) {
       holds("trim 10 11 e0 before=6 -> done\nread 30 31 e1 tag=held limit=9 -> page 5 5 end 2,5,held,a,x"));
 }
 
+// A held further tag keeps a trimmed record, whose home tag has used its ID again.
+TEST(Partial, AllowsATrimBetweenTwoRecordsOfThePast) {
+  const auto holds = [](int tail_at_first) {
+    return check(with_header(text("partial\nread 1 2 e0 limit=0 -> page ", tail_at_first, " 0 more\n",
+                                  "read 30 31 e1 tag=held limit=9 -> page 5 5 end 2,5,t,a,x,held\n",
+                                  "read 32 33 e1 tag=t after=3 limit=9 -> page 5 5 end 4,5,t,a,x")))
+        ->ok();
+  };
+  EXPECT_TRUE(holds(5));
+  EXPECT_FALSE(holds(1));
+}
+
 TEST(Partial, WithNoPastFindsATrimmedRecordInAReadByTag) {
   const std::string history = with_header(
       "partial\nread 1 2 e0 limit=0 -> page 5 0 more\ntrim 10 11 e0 before=6 -> done\n"
