@@ -114,6 +114,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [shapes-from-cores](shapes-from-cores.md): Choosing loops and shards from a number of cores.
 - [other-paths](other-paths.md): The slowest paths outside the main job.
 - [strain-on-one-machine](strain-on-one-machine.md): Faults and floods near the peak.
+- [cost-of-correctness](cost-of-correctness.md): What the fixes of 0.3.0 cost in speed, all together.
 
 ## Testing
 - [bugs-found-by-simulation](bugs-found-by-simulation.md): What the simulator found, and what it missed.

@@ -1,0 +1,37 @@
+# What the fixes of 0.3.0 cost
+
+The last stretch of work before 0.3.0 went to correctness alone, and nothing was tuned. Each file in [bugs/](bugs) has its own fix's cost, most of them by reasoning. This entry has the sum, measured.
+
+## Method
+Commit a4a6fed against de2ce96, which has some 200 of the fixes, by turns, three times each. A 32-core AMD EPYC virtual machine ran nothing else. Each row had a fresh cluster from `metalog up --cores 32`, and every answer was checked: none was wrong.
+
+| row | `metalog bench` |
+| --- | --- |
+| peak | `--warmup 7 --seconds 4 --trim 3 --threads 8 --functions 36000` |
+| tokens | The same, with a secret, so that nodes use TLS, and a token for every right. |
+| holds | The peak's, with `--hold`. |
+| 500,000 a second | `--warmup 4 --seconds 10 --trim 3 --threads 6 --functions 16000 --rate 500000` |
+| fill, scan | `fill --records 5000000 --per-tag 20 --functions 4000`, and then `scan` |
+
+## Results
+All three runs, in their order.
+
+| | a4a6fed | de2ce96 | by the medians |
+| --- | --- | --- | --- |
+| peak, M steps/s | 1.41, 1.33, 1.44 | 1.29, 1.37, 1.39 | −2%, within the old range |
+| its server CPU, µs a step | 10.4, 10.7, 9.7 | 11.6, 11.0, 10.3 | +5% |
+| tokens, M steps/s | 1.19, 1.25, 1.33 | 1.12, 1.13, 1.24 | −10% |
+| its CPU | 13.5, 13.1, 12.1 | 14.8, 14.5, 13.5 | +11% |
+| holds, M steps/s | 0.85, 0.85, 0.88 | 0.80, 0.75, 0.81 | −7% |
+| its CPU | 18.0, 17.3, 16.1 | 19.1, 20.0, 17.9 | +10% |
+| its p99 of appends, ms | 80, 84, 73 | 145, 122, 91 | +53% |
+| 500,000 a second, CPU | 18.0, 17.6, 17.3 | 18.8, 18.7, 17.2 | +6% |
+| its p99 of appends, ms | 7.5, 12.5, 9.8 | 11.1, 11.3, 7.9 | within the old range |
+| its p99 of reads, ms | 2.4, 2.4, 2.5 | 2.7, 2.4, 2.1 | the same |
+| fill, M records/s | 0.81, 0.79, 0.82 | 0.79, 0.76, 0.87 | −2%, within the old range |
+| one reader's scan, M records/s | 3.0, 3.2, 3.4 | 2.5, 2.5, 3.2 | −23% |
+
+The host grew quieter from the first pair to the last, which explains much of each range. In every pair the new build took more CPU a step at the peak, with tokens and with holds, and scanned more slowly.
+No profile was taken, so the causes are guesses: SHA-256 of each tag in the engines, and credit for a scan's small fetches.
+
+Not in these rows is a cluster from before 0.3.0, which keeps its old hash of tags. There the first append to a cold tag [reads the disk](bugs/upgraded-cluster-times-out-appends-to-cold-tags.md).
