@@ -47,6 +47,10 @@ class Packages(unittest.TestCase):
             (self.folder / name).write_text(self.unit(name))
             self.assertNotIn("metalog", output("systemd-analyze", "verify", self.folder / name))
 
+    def test_an_engine_may_make_the_socket_that_the_manual_names(self) -> None:
+        for name in ("metalog.service", "metalog@.service"):
+            self.assertIn("\nRuntimeDirectory=metalog\nRuntimeDirectoryPreserve=yes\n", self.unit(name))
+
     @unittest.skipUnless(os.geteuid() == 0, "only root can write the account files")
     def test_installing_makes_the_user(self) -> None:
         output(self.folder / "metalog/postinst", "configure", DPKG_ROOT=str(self.root))
