@@ -64,7 +64,7 @@ class Format1(Released, WithDrivers):
 
 
 class Format2(Released, WithDrivers):
-    release = "0.3.0"
+    release = "0.3.0-2cda94a"
 
 
 class Format3(Released, WithDrivers):

@@ -9,7 +9,7 @@ namespace metalog::backup {
 namespace {
 
 constexpr Bytes kClaimSuffix = ".metalog-claim";
-// Release 0.3.0's name for the unfinished manifest. A user's file may have it too.
+// The first format's name for the unfinished manifest. A user's file may have it too.
 constexpr const char* kOldUnfinishedName = "draft";
 
 Status remove_if_there(Disk& disk, const std::string& name) {
