@@ -12,7 +12,7 @@
 - An engine acknowledges a trim 150 ms late, when the dates from before it have run out. That is the commit wait of a lease.
 - An engine answers a request for a date after a fence, so it can't give a stale one.
 
-Safety rests on none of these times. If they fail, as for a frozen client, a reused ID is refused once, and the error renews the date.
+Safety rests on none of these times. If they fail, as for a frozen client, a reused ID was refused once, until [a call was dated by its beginning](slow-repeat-makes-a-second-record.md).
 
 **Cost.** A trim takes 150 ms longer. An append that follows 100 ms without an append or a read first asks for its date, which takes a fence. Both are reasoned.
 

@@ -113,8 +113,9 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
                                          silence_limit_ / 4, engine.rotation);
     append_message(engine.connection->output(), wire::Hello{.token = token_});
     engine.resumed_seq = mark_.seq;
-    append_message(engine.connection->output(),
-                   wire::Resume{.incarnation = IncarnationId{mark_.life}, .seq = SeqNum(mark_.seq)});
+    append_message(engine.connection->output(), wire::Resume{.wishes = wire::Resume::kTellTrimPoints,
+                                                             .incarnation = IncarnationId{mark_.life},
+                                                             .seq = SeqNum(mark_.seq)});
   }
   engine.request_bytes += size_bytes;
   if (engine.request_bytes > kQuickBytes && !engine.reports_progress) {
@@ -129,10 +130,6 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
     clock_.ring_by(now + silence_limit_ / 2);
   }
   return engine.connection->output();
-}
-
-void Engines::ask_trim_point(size_t index, Time now) {
-  append_message(output_for_request(index, now, 0), wire::DatedAppend{.request = kPing});
 }
 
 void Engines::note_reach(size_t index, const Message& answer) { note_reach(index, reach_of(answer)); }
@@ -207,6 +204,7 @@ void Engines::on_message(size_t label, const Message& message) {
   if (!engine.welcomed) return on_greeting(label, message);
   if (message.type == wire::Progress::kType) return;
   if (message.type == wire::Incarnation::kType && on_incarnation(label, message)) return;
+  if (message.type == wire::TrimPoints::kType && on_trim_points(label, message)) return;
   uint64_t request = 0;
   Bytes body = message.body;
   if (!take(body, request) || engine.answers_owed == 0) return on_lost(label, "it sent an answer to nothing");
@@ -216,10 +214,7 @@ void Engines::on_message(size_t label, const Message& message) {
     if (!owner_.on_answer(label, request, message)) on_lost(label, "it sent a malformed answer");
   } else if (request == kTrial) {
     end_trial(label, message);
-  } else if (request == kPing) {
-    const auto error = message.as<wire::Error>();
-    if (error && error->code == wire::ErrorCode::kTrimmed) owner_.note_trim_point(error->seq);
-  } else {
+  } else if (request != kPing) {
     const auto error = message.as<wire::Error>();
     on_lost(label, error ? std::string(error->message) : "it sent an answer to nothing");
   }
@@ -238,6 +233,14 @@ bool Engines::on_incarnation(size_t index, const Message& message) {
   if (mark_.life == old_incarnation || news->tail.value >= mark_.seq) {
     mark_ = {engine.life, std::max(mark_.seq, news->tail.value)};
   }
+  return true;
+}
+
+bool Engines::on_trim_points(size_t index, const Message& message) {
+  auto told = message.as<wire::TrimPoints>();
+  if (!told || told->newest_first.empty()) return false;
+  engines_[index].trimmed_before = told->newest_first.front().before;
+  owner_.on_trim_points(std::move(told->newest_first));
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include "client/awake_clock.h"
 #include "client/connection.h"
 #include "common/base/random.h"
+#include "common/wire/client.h"
 #include "metalog/types.h"
 
 namespace metalog::wire {
@@ -31,7 +32,8 @@ class Engines final : public Connection::Listener {
     virtual void expect(const Message& answer) = 0;
     // False if the answer is malformed. It must call `note_reach` before it passes the answer on.
     virtual bool on_answer(size_t engine, uint64_t request, const Message& answer) = 0;
-    virtual void note_trim_point(SeqNum trimmed_before) = 0;
+    // There is at least one.
+    virtual void on_trim_points(std::vector<wire::AgedTrim> newest_first) = 0;
     // Nothing that was sent to this engine will be answered. The owner must withdraw what is unsent.
     virtual void on_lost(size_t engine, const Error& error) = 0;
   };
@@ -57,8 +59,8 @@ class Engines final : public Connection::Listener {
   }
   // Where to write one request. It connects if need be.
   Buffer& output_for_request(size_t engine, Time now, size_t size_bytes = 0);
-  // The answer goes to `Owner::note_trim_point`.
-  void ask_trim_point(size_t engine, Time now);
+  // The newest that its connection has told, or zero.
+  SeqNum trim_point_of(size_t engine) const { return engines_[engine].trimmed_before; }
   // An answer of this engine has shown that the log has reached `seq`.
   void note_reach(size_t engine, SeqNum seq) {
     if (seq.value > mark_.seq) mark_ = {engines_[engine].life, seq.value};
@@ -93,6 +95,7 @@ class Engines final : public Connection::Listener {
     bool welcomed = false;
     uint64_t life = 0;         // Of the answers on this connection.
     uint64_t resumed_seq = 0;  // The mark that it began with.
+    SeqNum trimmed_before;
     bool reports_progress = false;
     size_t request_bytes = 0;
     size_t answers_owed = 0;
@@ -110,7 +113,9 @@ class Engines final : public Connection::Listener {
   void on_message(size_t label, const Message& message) override;
   void on_lost(size_t label, const std::string& reason) override;
   void on_greeting(size_t index, const Message& message);
-  [[gnu::noinline]] bool on_incarnation(size_t index, const Message& message);  // False if it is malformed.
+  // These are false if it is malformed.
+  [[gnu::noinline]] bool on_incarnation(size_t index, const Message& message);
+  [[gnu::noinline]] bool on_trim_points(size_t index, const Message& message);
   size_t choose_past_suspects(size_t first, Time now);
   void start_trial(size_t index, Time now);
   void end_trial(size_t index, const Message& answer);

@@ -18,10 +18,6 @@ constexpr size_t kKeptBufferBytes = 8 * kKiB;
 // Finding what has expired means looking at every operation, so it is done no more often than this.
 constexpr Duration kExpiryGrain = 5ms;
 
-// An append first asks for the date if the last one is too old. That is rare: the answer to an append brings
-// a date, and a read asks for one in passing.
-using wire::kDateLifetime;
-
 // Few enough that their requests are still in the cache when they are launched.
 constexpr size_t kMostQueued = 16;
 constexpr size_t kCallerStateBytes = 6 * kCacheLineBytes;
@@ -123,6 +119,7 @@ void Multiplexer::admit(Operation& operation) {
   pending_bytes_ += operation.request.message.size();
   operation.stage = Stage::kQueued;
   operation.deadline = kNever;
+  if (operation.request.needs_date) operation.began = dates_.begin(clock_now());
   queued_.push_back(&operation);
   // With few operations pending, another round of the loop would cost more than the readings that it saves.
   if (queued_.size() >= kMostQueued || under_way() <= kMostQueued) return launch_queued();
@@ -209,12 +206,8 @@ void Multiplexer::attempt(Operation& operation, size_t first_engine, Time now) {
   operation.sent_at = now;
   const Request& request = operation.request;
   if (request.needs_date && !request.needs_tail && operation.since == SeqNum() &&
-      clock_.real() < date_is_fresh_until_)
-    set_date(operation, trimmed_before_);
-  if ((!request.changes_log || request.needs_tail) && clock_.real() >= ask_date_at_) {
-    ask_date_at_ = clock_.real() + kDateLifetime / 2;
-    engines_->ask_trim_point(engine, now);
-  }
+      dates_.is_fresh(clock_.real()))
+    set_date(operation, dates_.date_of(operation.began));
   const Duration wait = std::max(operation.wait_until - clock_.real(), Duration::zero());
   operation.request.write_attempt(engines_->output_for_request(engine, now, operation.request.message.size()),
                                   operation.number, attempt_timeout(operation, now + wait),
@@ -230,10 +223,8 @@ void Multiplexer::set_date(Operation& operation, SeqNum since) {
   operation.since = since;
 }
 
-void Multiplexer::note_trim_point(SeqNum trimmed_before) {
-  trimmed_before_ = trimmed_before;
-  date_is_fresh_until_ = clock_.real() + kDateLifetime;
-  ask_date_at_ = clock_.real() + kDateLifetime / 2;
+void Multiplexer::on_trim_points(std::vector<wire::AgedTrim> newest_first) {
+  dates_.hear(std::move(newest_first), clock_now());
 }
 
 // A little short of the deadline, so that the engine's own account of a failure arrives in time. If there are
@@ -285,7 +276,6 @@ void Multiplexer::expect(const Message& answer) {
       std::holds_alternative<Callback<Appended>>(operation->done)) {
     const auto dated = answer.as<wire::DatedAppended>();
     if (!dated) return false;
-    note_trim_point(dated->trimmed_before);
     return succeed(*operation, std::optional(Appended{dated->seq.value, dated->duplicate}));
   }
   return on_rare_answer(*operation, answer);
@@ -325,10 +315,13 @@ void Multiplexer::on_error(Operation& operation, const Error& error) {
   if (error.code != ErrorCode::kTrimmed || !request.needs_date || seq <= operation.since)
     return on_failed_attempt(operation, error);
   const Time now = clock_.read();
-  note_trim_point(seq);
-  if (!error.retry || !operation.may_be_dated(seq)) return on_failed_attempt(operation, error);
-  // The trim has taken no record of this call, nor one that is known to have had its ID.
-  set_date(operation, seq);
+  dates_.renew(seq, clock_.real());
+  // The trim may turn out to be older than the call. If it isn't, the call begins again only if no record is
+  // known to have had its ID. Neither may pass a record that an attempt of its own can have made.
+  SeqNum date = dates_.date_of(operation.began);
+  if (date <= operation.since && error.retry) date = seq;
+  if (date <= operation.since || !operation.may_be_dated(date)) return on_failed_attempt(operation, error);
+  set_date(operation, date);
   attempt(operation, operation.engine, now);
 }
 
@@ -353,6 +346,12 @@ bool Multiplexer::on_sequel(Operation& operation, std::optional<Page> page) {
   return true;
 }
 
+void Multiplexer::note_served(size_t engine) {
+  engines_->note_served(engine);
+  if (const SeqNum point = engines_->trim_point_of(engine); point != SeqNum())
+    dates_.renew(point, clock_.real());
+}
+
 void Multiplexer::on_tail(Operation& operation, SeqNum tail) {
   engines_->note_reach(operation.engine, tail);
   operation.maybe_applied = operation.in_doubt();
@@ -364,7 +363,7 @@ template <class T>
 bool Multiplexer::succeed(Operation& operation, std::optional<T>&& value) {
   if (!value) return false;
   engines_->note_reach(operation.engine, reach_of(*value));
-  if (operation.request.needs_quorum) engines_->note_served(operation.engine);
+  if (operation.request.needs_quorum) note_served(operation.engine);
   backlog_.note_answer(operation.place, clock_.last_read() - operation.sent_at);
   const Callback<T> done = std::get<Callback<T>>(std::move(operation.done));
   release(operation);

@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "client/backlog.h"
+#include "client/dates.h"
 #include "client/engines.h"
 #include "client/fork_watch.h"
 #include "client/request.h"
@@ -85,6 +86,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
     Time sent_at;
     SeqNum since;  // An append's date. While it is zero, attempts only ask for one, and can't take effect.
     SeqNum tail_seen;  // When it was dated. A record that it makes comes later.
+    Dates::Beginning began;
     Request request;
     AnyCallback done;
     std::unique_ptr<Error> last_error;
@@ -100,11 +102,12 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void expect(const Message& answer) override;
   bool on_answer(size_t engine, uint64_t request, const Message& answer) override;
   void on_lost(size_t engine, const Error& error) override;
-  void note_trim_point(SeqNum trimmed_before) override;
+  void on_trim_points(std::vector<wire::AgedTrim> newest_first) override;
   [[gnu::noinline]] bool on_rare_answer(Operation& operation, const Message& answer);
   void on_error(Operation& operation, const Error& error);
   bool on_sequel(Operation& operation, std::optional<Page> page);  // False if the answer is no page.
   void on_tail(Operation& operation, SeqNum tail);
+  void note_served(size_t engine);
   void on_alarm();
   void on_fork();
 
@@ -164,9 +167,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retry_queue_;
   Backlog backlog_;
   Time first_deadline_ = kNever;  // No pending operation's is earlier.
-  SeqNum trimmed_before_;  // As an engine last said. It dates appends until the time below, in real time.
-  Time date_is_fresh_until_{};
-  Time ask_date_at_{};
+  Dates dates_;
   size_t pending_bytes_ = 0;
   size_t posted_ = 0;  // Refusals and exceptions.
   uint64_t retries_ = 0;

@@ -100,7 +100,7 @@ class WithBrokenEngine(unittest.TestCase):
         def serve():
             with listener.accept()[0] as peer, peer.makefile("rb") as stream:
                 peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                for _ in ("hello", "resume", "question for a date", "read"):
+                for _ in ("hello", "resume", "read"):
                     request = stream.read(*struct.unpack("<I", stream.read(4)))
                 for byte in message(2, struct.pack("<HQ", 1, 7)) + make_answer(request[1:9]):
                     peer.sendall(bytes([byte]))

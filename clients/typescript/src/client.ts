@@ -190,6 +190,7 @@ export class Client {
   async #appendAndRelease(make: () => request.Request<Appended>, options: BatchOptions): Promise<Appended> {
     const append = make();
     if (append.type !== RELEASING_APPEND) return this.#call(() => append, options);
+    append.began = this.#session.dates.begin();
     const { upto, rest } = await this.#readTail(options);
     request.extendRelease(append, upto);
     return this.#call(() => append, rest);

@@ -38,6 +38,8 @@ export class Connection {
   life = 0n;
   /** The mark that it began with. */
   readonly resumedSeq: bigint;
+  /** As it has told. */
+  trimmedBefore = 0n;
   answersOwed = 0;
   silentSince = 0;
   pingedAt = Infinity;

@@ -1,10 +1,11 @@
 // One endpoint: its connection, the attempts on that, and how far it is trusted.
 import type { Clock } from "./clock.js";
+import type { Dates } from "./dates.js";
 import type { Rotation } from "./dialer.js";
 import type { Failure } from "./errors.js";
 import { Connection, PING, TRIAL } from "./connection.js";
 import type { Mark } from "./mark.js";
-import { ASK_DATE, dated, isAppend, read, type Request } from "./request.js";
+import { dated, isAppend, read, type Request } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
 import {
   clusterOf,
@@ -16,9 +17,9 @@ import {
   LIST_HELD,
   Malformed,
   PROGRESS,
-  READ,
   type Reader,
   tailOf,
+  TRIM_POINTS,
 } from "./wire.js";
 
 const PING_REQUEST = read(tailOf, undefined, { upto: 0, limit: 0 }); // Needs no other node.
@@ -50,12 +51,11 @@ export interface Owner {
   readonly settings: Settings;
   readonly clock: Clock;
   readonly mark: Mark;
+  readonly dates: Dates;
   ringBy(time: number): void;
   acceptsCluster(cluster: bigint): boolean;
   /** Gives an append a date if it has none and a fresh one is known, and returns its date. */
   dateOf(operation: Operation): bigint;
-  noteTrimPoint(trimmedBefore: bigint): void;
-  takeTurnToAskDate(): boolean;
   succeed(operation: Operation, result: unknown): void;
   onFailedAttempt(operation: Operation, failure: Failure, engine: number): void;
 }
@@ -207,7 +207,6 @@ export class Engine {
     if (retry && endpoints.length > 1)
       left = Math.min(left, silenceLimitMs * (1 << Math.min(operation.failures, 2)));
     const { request } = operation;
-    if (request.type === READ && this.owner.takeTurnToAskDate()) connection.send(ASK_DATE, PING, left);
     const attempt = isAppend(request) ? dated(request, this.owner.dateOf(operation)) : request;
     connection.send(attempt, number, left, waitMs);
   }
@@ -227,7 +226,11 @@ export class Engine {
 
   #onAnswer(connection: Connection, answer: Reader): void {
     if (answer.type === PROGRESS) return;
-    const { mark } = this.owner;
+    const { mark, dates, clock } = this.owner;
+    if (answer.type === TRIM_POINTS) {
+      connection.trimmedBefore = dates.hear(answer);
+      return;
+    }
     if (answer.type === LIFE) {
       const life = mark.onLife(connection, answer);
       if (life === undefined)
@@ -251,9 +254,11 @@ export class Engine {
       const result = operation.request.decode(answer);
       if (operation.request.type === LIST_HELD)
         for (const { first } of (result as HeldPage).tags) mark.note(connection.life, first);
-      if (isAppend(operation.request)) this.owner.noteTrimPoint(answer.u64());
       this.#operations.delete(number);
-      if (operation.request.needsQuorum) this.#noteServed(now);
+      if (operation.request.needsQuorum) {
+        this.#noteServed(now);
+        if (connection.trimmedBefore > 0n) dates.renew(connection.trimmedBefore, clock.real);
+      }
       this.owner.succeed(operation, result);
     } else if (number === TRIAL) {
       this.#endTrial(undefined, now);
@@ -273,8 +278,6 @@ export class Engine {
       this.owner.onFailedAttempt(operation, failure, this.index);
     } else if (number === TRIAL) {
       this.#endTrial(failure, now);
-    } else if (number === PING && failure.code === "trimmed") {
-      this.owner.noteTrimPoint(failure.seq ?? 0n);
     } else if (number === 0) {
       this.#onLost(failure.message);
     }

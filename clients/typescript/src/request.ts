@@ -2,6 +2,7 @@
 import { randomFillSync } from "node:crypto";
 import { existsSync, openSync, readSync } from "node:fs";
 
+import type { TrimPoint } from "./dates.js";
 import { invalid, MetalogError } from "./errors.js";
 import type {
   Appended,
@@ -39,6 +40,8 @@ export interface Request<T> {
   paged?: boolean;
   /** An append's date, if its caller gave one. Then it never begins again with a later one. */
   since?: bigint | undefined;
+  /** When an append's call began, and the trim point that was known then. */
+  began?: TrimPoint | undefined;
 }
 
 const out = new Writer();
@@ -241,7 +244,15 @@ function finishAppend(start: number, options: BatchOptions): Request<Appended> {
   if (needsUpto) out.u64(0);
   const type = needsUpto ? wire.RELEASING_APPEND : wire.DATED_APPEND;
   const since = options.since === undefined ? undefined : BigInt(checkedWhole("since", options.since)) || 1n;
-  return { type, body: out.take(), decode: wire.appendedOf, waitMs: 0, needsQuorum: true, since };
+  return {
+    type,
+    body: out.take(),
+    decode: wire.appendedOf,
+    waitMs: 0,
+    needsQuorum: true,
+    since,
+    began: undefined,
+  };
 }
 
 function optionalSeq(what: string, value: Seq | undefined): void {

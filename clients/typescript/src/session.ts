@@ -1,6 +1,7 @@
 // Takes each operation through its attempts: which engine, when to retry, when to give up, and the outcome.
 import { Aborts } from "./aborts.js";
 import { Clock } from "./clock.js";
+import { Dates } from "./dates.js";
 import { backoff, Engine, type Operation, type Owner, unavailable } from "./engine.js";
 import { type Failure, MetalogError } from "./errors.js";
 import { Mark } from "./mark.js";
@@ -12,13 +13,6 @@ import { FUNCTION_KEYS, LIST_HELD, READ, SCAN } from "./wire.js";
 const CLOSED: Failure = { code: "unavailable", message: "the client was closed" };
 const FULL: Failure = { code: "overloaded", message: "the client has too much pending", retry: true };
 
-/**
- * An append first asks for the date if the last one is this old. That is rare: the answer to an append brings
- * a date, and a read asks for one in passing. An engine waits longer before it acknowledges a trim, so a call
- * that begins afterwards is dated by that trim.
- */
-const DATE_LIFETIME_MS = 100;
-
 function inDoubt({ maybeApplied, request, since }: Operation): boolean {
   const reads = [READ, SCAN, LIST_HELD, FUNCTION_KEYS].includes(request.type);
   return maybeApplied && !reads && (!isAppend(request) || since > 0n);
@@ -27,14 +21,11 @@ function inDoubt({ maybeApplied, request, since }: Operation): boolean {
 export class Session implements Owner {
   readonly clock = new Clock();
   readonly mark = new Mark();
+  readonly dates = new Dates();
   readonly #engines: Engine[];
   readonly #resting = new Map<Operation, NodeJS.Timeout>();
   readonly #aborts = new Aborts<Operation>((operation) => this.#abort(operation));
   #cluster: bigint | undefined;
-  /** As an engine last said. It dates appends until the time below. */
-  #trimmedBefore = 0n;
-  #dateIsFreshUntil = -Infinity;
-  #askDateAt = -Infinity;
   #pending = 0;
   #pendingBytes = 0;
   #firstDeadline = Infinity;
@@ -61,8 +52,11 @@ export class Session implements Owner {
     }
     const timeoutMs = checkedMs("timeoutMs", options.timeoutMs ?? settings.timeoutMs);
     const now = this.clock.read();
-    if (request === ASK_DATE && this.clock.real < this.#dateIsFreshUntil)
-      return resolve(this.#trimmedBefore as T);
+    if (request === ASK_DATE) {
+      if (this.clock.real < this.dates.freshUntil) return resolve(this.dates.trimmedBefore as T);
+    } else if (isAppend(request)) {
+      request.began ??= this.dates.begin();
+    }
     const deadline = now + request.waitMs + timeoutMs;
     const operation: Operation = {
       request,
@@ -109,20 +103,9 @@ export class Session implements Owner {
 
   dateOf(operation: Operation): bigint {
     if (operation.request === ASK_DATE) return 0n;
-    if (operation.since === 0n && this.clock.real < this.#dateIsFreshUntil) this.#setDate(operation);
+    if (operation.since === 0n && this.clock.real < this.dates.freshUntil)
+      this.#setDate(operation, this.dates.dateOf(operation.request.began));
     return operation.since;
-  }
-
-  noteTrimPoint(trimmedBefore: bigint): void {
-    this.#trimmedBefore = trimmedBefore;
-    this.#dateIsFreshUntil = this.clock.real + DATE_LIFETIME_MS;
-    this.#askDateAt = this.clock.real + DATE_LIFETIME_MS / 2;
-  }
-
-  takeTurnToAskDate(): boolean {
-    if (this.clock.real < this.#askDateAt) return false;
-    this.#askDateAt = this.clock.real + DATE_LIFETIME_MS / 2;
-    return true;
   }
 
   succeed(operation: Operation, result: unknown): void {
@@ -145,28 +128,30 @@ export class Session implements Owner {
   }
 
   /**
-   * The call begins again if the trim has taken no record of it, nor one that is known to have had its ID.
-   * Otherwise a retry could make a second record.
+   * The trim may turn out to be older than the call. If it isn't, the call begins again only if no record is
+   * known to have had its ID. Neither may pass a record that its own attempts can have made.
    */
   #onTrim(operation: Operation, failure: Failure, engine: number): void {
     const { seq = 0n } = failure;
-    const isSafe = failure.retry && (!inDoubt(operation) || seq <= operation.tailSeen + 1n);
-    const isNewer = seq > operation.since;
+    const { request, since } = operation;
     const now = this.clock.read();
-    if (isNewer) this.noteTrimPoint(seq);
-    if (operation.request === ASK_DATE) return this.succeed(operation, seq);
-    if (!isSafe || !isNewer || operation.request.since !== undefined)
+    if (seq > since) this.dates.renew(seq, this.clock.real);
+    if (request === ASK_DATE) return this.succeed(operation, seq);
+    let date = this.dates.dateOf(request.began);
+    if (date <= since && failure.retry) date = seq;
+    const isSafe = !inDoubt(operation) || date <= operation.tailSeen + 1n;
+    if (!isSafe || date <= since || request.since !== undefined)
       return this.#fail(operation, { ...failure, retry: false });
-    this.#setDate(operation);
+    this.#setDate(operation, date);
     this.#attempt(operation, engine, now);
   }
 
-  #setDate(operation: Operation): void {
+  #setDate(operation: Operation, date: bigint): void {
     if (!inDoubt(operation)) {
       operation.maybeApplied = false;
       operation.tailSeen = this.mark.seq;
     }
-    operation.since = this.#trimmedBefore;
+    operation.since = date;
   }
 
   #attempt(operation: Operation, first: number, now: number): void {

@@ -19,6 +19,7 @@ export const DATED_APPENDED = 17;
 export const RELEASE = 19;
 export const LIST_HELD = 20;
 export const RELEASING_APPEND = 22;
+export const TRIM_POINTS = 23;
 export const ERASE_COMMAND = 5;
 export const SCAN = 24;
 export const FUNCTION_KEYS = 28;
@@ -140,7 +141,6 @@ export function failureOf(answer: Reader): Failure {
   };
 }
 
-/** It leaves the answer's `trimmed_before` to be read. */
 export function appendedOf(answer: Reader): Appended {
   answer.expect(DATED_APPENDED);
   return { seq: answer.u64(), duplicate: answer.u8() !== 0 };

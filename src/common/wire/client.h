@@ -2,6 +2,8 @@
 // answer, in any order, with the `request` number that the client chose.
 #pragma once
 
+#include <vector>
+
 #include "common/wire/hold_change.h"
 #include "common/wire/message.h"
 #include "common/wire/record.h"
@@ -10,8 +12,8 @@ namespace metalog::wire {
 
 inline constexpr uint32_t kClientMagic = 0x474f4c4d;  // "MLOG"
 inline constexpr uint16_t kClientVersion = 1;
-// A client dates appends by a trim point for this long after it has learned it. An engine waits longer before
-// it acknowledges a trim, so a call that begins afterwards is dated by that trim.
+// An append first asks for a date, unless its client has learned the trim point within this time. An engine
+// waits longer before it acknowledges a trim, so a call that begins afterwards is dated by that trim at once.
 inline constexpr Duration kDateLifetime = 100ms;
 // A page ends at the first record that takes it past this.
 inline constexpr size_t kPageBytes = 4 * kMiB;
@@ -52,7 +54,7 @@ struct DatedAppend {
   static constexpr uint8_t kType = 16;
   uint64_t request = 0;
   uint32_t timeout_ms = 0;
-  // A `trimmed_before` that the client had learned before the call's first attempt, the same in all of them.
+  // A trim point that the log had reached before the call began.
   // Zero only asks for one: the rest is ignored, and the answer is the error kTrimmed.
   SeqNum since;
   std::optional<SeqNum> if_last;
@@ -74,6 +76,20 @@ struct DatedAppended {
   SeqNum seq;
   bool duplicate = false;
   SeqNum trimmed_before;  // For the client's next calls.
+};
+
+// The log was trimmed before this number at least so long ago.
+struct AgedTrim {
+  SeqNum before;
+  uint64_t age_us = 0;
+};
+
+// Tells a client which trims came before a call began. If its Resume has asked for that, this comes ahead of
+// the first answer that may show a new trim, and ahead of an append's kTrimmed. It answers no request.
+struct TrimPoints {
+  static constexpr uint8_t kType = 23;
+  uint64_t request = 0;
+  std::vector<AgedTrim> newest_first;
 };
 
 // An Append that the engine's own HTTP server passes on. The two share a clock.

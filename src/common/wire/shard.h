@@ -91,6 +91,10 @@ struct ShardAppendReply {
   Claim claim;            // Otherwise the status holds if this gets ordered,
   Ordinal ordinal;        // and this is the record.
   SeqNum trimmed_before;  // With kTrimmed, kTooOld and kEnded.
+  // With kTrimmed, as in AgedTrim: the first trim that a date must have passed for the ID to be free. An
+  // engine that was paused or cut off takes that trim for younger than it is.
+  SeqNum freed_by;
+  uint64_t freed_us_ago = 0;
 };
 
 // As a fetch's `min_through`, only toward a relay: it takes a fence, and puts that here.

@@ -10,8 +10,9 @@ namespace metalog::wire {
 // kRestored.
 struct Resume {
   static constexpr uint8_t kType = 14;
-  uint64_t request = 0;  // This and the timeout are zero. They give it the shape of a request.
-  uint32_t timeout_ms = 0;
+  static constexpr uint32_t kTellTrimPoints = 1;
+  uint64_t request = 0;  // Zero. It gives it the shape of a request.
+  uint32_t wishes = 0;
   IncarnationId incarnation{};
   SeqNum seq;
 };

@@ -275,6 +275,9 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   const AppendStatus status = reply.status;
   if (status == AppendStatus::kTrimmed || status == AppendStatus::kTooOld ||
       status == AppendStatus::kHoldsLost || status == AppendStatus::kErased) {
+    constexpr uint64_t kMaxAgeUs = 1h / 1us;
+    context_.feed.hear_of_trim(reply.freed_by,
+                               std::chrono::microseconds(std::min(reply.freed_us_ago, kMaxAgeUs)));
     // That primary may have been replaced, and the next may have given the ID to a new record.
     append.keep(reply);
     append.stage = Stage::kConfirmingTrim;
@@ -536,6 +539,8 @@ void Appends::acknowledge_command(Append& append) {
 }
 
 void Appends::refuse(Append& append, const Refusal& refusal) {
+  // The client's ages are off by the time that they took to reach it, so it gets another sample.
+  if (refusal.code == ErrorCode::kTrimmed) context_.clients.tell_trim_points(append.caller);
   context_.clients.refuse(append.caller, refusal);
   close(append);
 }

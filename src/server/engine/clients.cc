@@ -26,11 +26,16 @@ constexpr Duration kTimeToTakeAPage = 1s;
 // However little memory a loop has, it has room for the largest pages, and for one client's unread answers.
 constexpr size_t kLeastPageBytes = 2 * wire::kPageBytes;
 constexpr size_t kLeastClientBytes = kMaxUnreadBytes + kLeastPageBytes;
+// They reach back further than a call lasts, unless trims come several times a second.
+constexpr size_t kMaxToldTrimPoints = 64;
 
 }  // namespace
 
-Clients::Clients(Env& env, size_t budget_bytes)
-    : env_(env), budget_bytes_(budget_bytes), most_page_bytes_(std::max(budget_bytes, kMaxUnreadBytes)) {
+Clients::Clients(Env& env, size_t budget_bytes, const Rising& trim_points)
+    : env_(env),
+      trim_points_(trim_points),
+      budget_bytes_(budget_bytes),
+      most_page_bytes_(std::max(budget_bytes, kMaxUnreadBytes)) {
   env.outbox.limits = {.kept_bytes = std::max(budget_bytes / 2, 2 * kLeastPageBytes),
                        .client_bytes = std::max(2 * budget_bytes, kLeastClientBytes)};
 }
@@ -145,6 +150,23 @@ bool Clients::may_send(const Caller& caller, size_t page_bytes) {
   refuse(caller, {ErrorCode::kOverloaded, is_reading ? "the engine has too many answers to send"
                                                      : "this connection has too many unread answers"});
   return false;
+}
+
+void Clients::subscribe_to_trim_points(Address client) {
+  turn_to(client);
+  latest_account_->told_trim_point = {};
+}
+
+void Clients::tell_trim_points(const Caller& caller) {
+  if (caller.account->told_trim_point == SeqNum::max()) return;
+  caller.account->told_trim_point = trim_points_.newest();
+  const Time now = env_.read_clock();
+  wire::TrimPoints told;
+  const std::deque<Rising::Point>& points = trim_points_.points();
+  for (auto point = points.rbegin(); point != points.rend() && told.newest_first.size() < kMaxToldTrimPoints;
+       ++point)
+    told.newest_first.push_back({point->value, static_cast<uint64_t>(point->age(now) / 1us)});
+  env_.send(caller.client, told);
 }
 
 void Clients::refuse(const Caller& caller, const Refusal& refusal) {

@@ -10,6 +10,7 @@
 #include "common/actor/env.h"
 #include "common/wire/client.h"
 #include "server/engine/request_lists.h"
+#include "server/ordering/rising.h"
 
 namespace metalog::engine {
 
@@ -75,12 +76,13 @@ struct Account : Usage {
   Tenant* tenant = nullptr;
   RequestLists::List requests{};
   Time greedy_until;
+  SeqNum told_trim_point = SeqNum::max();  // It stays so unless the client wants to be told.
 };
 
 class Clients {
  public:
   // Answers that are on their way get a multiple of the budget too.
-  Clients(Env& env, size_t budget_bytes);
+  Clients(Env& env, size_t budget_bytes, const Rising& trim_points);
 
   // Reserves memory for a request, or else refuses it. A client that floods gets at most half of the budget,
   // and a tenant four fifths, so there is room for those that don't. Blocking reads stay for hours, so they
@@ -127,9 +129,16 @@ class Clients {
   // For an admitted request, before an answer that may be large. If not, it has refused the request.
   [[nodiscard]] bool may_send(const Caller& caller, size_t page_bytes);
 
+  // The client asks for wire::TrimPoints.
+  void subscribe_to_trim_points(Address client);
+  // For an admitted request, if its client has asked for them. An answer does this itself after a new trim.
+  [[gnu::noinline]] void tell_trim_points(const Caller& caller);
+
   // Each of these ends the request.
   template <class T>
   void answer(const Caller& caller, const T& message) {
+    if (caller.held_bytes != 0 && caller.account->told_trim_point < trim_points_.newest())
+      tell_trim_points(caller);
     env_.send(caller.client, message);
     release(caller);
   }
@@ -181,6 +190,7 @@ class Clients {
   size_t unread_bytes(Address client) const;
 
   Env& env_;
+  const Rising& trim_points_;
   const size_t budget_bytes_;
   // One record can wake thousands of reads, and the driver sees their pages only when the turn ends.
   const size_t most_page_bytes_;  // In a turn.

@@ -1,20 +1,8 @@
 #include "server/engine/dates.h"
 
-#include <algorithm>
+#include <utility>
 
 namespace metalog::engine {
-
-void Dates::Rising::add(Time now, SeqNum value) {
-  constexpr size_t kMaxPoints = 4096;
-  if (points_.size() == kMaxPoints) points_.pop_front();
-  points_.push_back({now, value});
-}
-
-SeqNum Dates::Rising::at(Time time) const {
-  if (!points_.empty() && points_.back().learned_at < time) return newest();
-  const auto later = std::ranges::lower_bound(points_, time, {}, &Point::learned_at);
-  return later == points_.begin() ? SeqNum() : std::prev(later)->value;
-}
 
 Dates::Dates(const Context& context) : context_(context), slots_(Pool::kDates, 0), fencing_(context.feed) {}
 
@@ -23,9 +11,7 @@ bool Dates::follow_log() {
   const State& state = context_.state();
   if (founded_at_ == kNever) founded_at_ = context_.env.read_clock();
   if (state.tail() > tails_.newest()) tails_.add(context_.env.read_clock(), state.tail());
-  if (state.trims().before <= trim_point_at(kNever)) return false;
-  trim_points_.add(context_.env.read_clock(), state.trims().before);
-  return true;
+  return std::exchange(trimmed_before_, state.trims().before) != state.trims().before;
 }
 
 void Dates::await_date_for_appends(const Caller& caller) { fencing_.add(add(caller, std::nullopt)); }

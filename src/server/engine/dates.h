@@ -2,8 +2,6 @@
 // at a moment before they arrived. A date that is too early is always safe.
 #pragma once
 
-#include <deque>
-
 #include "common/wire/date.h"
 #include "server/engine/context.h"
 #include "server/engine/fence_queue.h"
@@ -16,7 +14,7 @@ class Dates {
 
   // Call it after each entry and each snapshot. True if the trim point has moved.
   bool follow_log();
-  SeqNum trim_point_at(Time time) const { return std::max(trim_points_.at(time), SeqNum(1)); }
+  SeqNum trim_point_at(Time time) const { return std::max(context_.feed.trim_points().at(time), SeqNum(1)); }
   SeqNum tail_at(Time time) const { return tails_.at(time); }
   bool had_metalog_at(Time time) const { return founded_at_ < time; }
 
@@ -30,23 +28,6 @@ class Dates {
   Time next_timer() const { return slots_.next_timer(); }
 
  private:
-  // The newest values of a number that only rises, and when each was learned.
-  class Rising {
-   public:
-    SeqNum newest() const { return points_.empty() ? SeqNum() : points_.back().value; }
-    void add(Time now, SeqNum value);
-    // Zero for a time before all that it has.
-    SeqNum at(Time time) const;
-
-   private:
-    struct Point {
-      Time learned_at;
-      SeqNum value;
-    };
-
-    std::deque<Point> points_;
-  };
-
   struct Question {
     Token token = 0;
     Caller caller;
@@ -57,7 +38,7 @@ class Dates {
   void answer(Question& question);
 
   Context context_;
-  Rising trim_points_;
+  SeqNum trimmed_before_{1};
   Rising tails_;
   Time founded_at_ = kNever;
   Slots<Question> slots_;

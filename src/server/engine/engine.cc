@@ -39,7 +39,7 @@ class Engine final : public Actor, Feed::Listener {
                .engine = options.self,
                .keeps_seq_ranges = false},
               *this),
-        clients_(env, options.memory_bytes / 4),
+        clients_(env, options.memory_bytes / 4, feed_.trim_points()),
         router_(env, feed_, env.peers),
         context_{env, feed_, clients_, router_, seq_ranges_},
         reads_(context_, options.memory_bytes / 4),
@@ -72,7 +72,7 @@ class Engine final : public Actor, Feed::Listener {
   Time poll() override {
     watermarks_.poll();
     if (router_.poll()) appends_.resend_unanswered();
-    dates_.poll();  // A date that a read asks for in passing must be there for the append that follows.
+    dates_.poll();
     reads_.poll();
     for (const Check& check : reads_.checks()) appends_.on_check(check);
     reads_.checks().clear();
@@ -170,7 +170,10 @@ class Engine final : public Actor, Feed::Listener {
               wire::Scan, wire::Release, wire::ListHeld, wire::ListPartitions, wire::ListErasures,
               wire::AskDate, wire::ReleasingAppend>(client, message))
       return;
-    if (const auto resume = message.as<wire::Resume>()) return watermarks_.on_resume(client, *resume);
+    if (const auto resume = message.as<wire::Resume>()) {
+      if ((resume->wishes & wire::Resume::kTellTrimPoints) != 0) clients_.subscribe_to_trim_points(client);
+      return watermarks_.on_resume(client, *resume);
+    }
     const uint64_t request = message.body.size() < sizeof(uint64_t) ? 0 : load<uint64_t>(message.body.data());
     clients_.refuse({client, request}, {wire::ErrorCode::kInvalid, text("a message of type ", +message.type,
                                                                         " is malformed or is no request")});

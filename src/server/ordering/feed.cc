@@ -118,6 +118,7 @@ void Feed::pass_fences() {
 }
 
 void Feed::applied(Bytes entry, const Change& change) {
+  hear_of_trim(state().trims().before);
   notice_members();
   pass_fences();
   listener_.on_entry_bytes(entry);
@@ -125,6 +126,7 @@ void Feed::applied(Bytes entry, const Change& change) {
 }
 
 void Feed::jumped() {
+  hear_of_trim(state().trims().before);
   notice_members();
   pass_fences();
   listener_.on_snapshot();

@@ -74,6 +74,8 @@ class BlockingDriver(Driver):
 
     def _submit_part(self, requests: list[Request[Any]]) -> list[_Slot]:
         """One read of the tail, before anything else, dates all that need it."""
+        for request in requests:
+            self._settings.dates.begin(request)
         date, spent = _Slot(self), 0.0
         if undated := next((request for request in requests if request.body_at), None):
             began = self._submit(tail(timeout=undated.timeout), date, 0)

@@ -86,6 +86,7 @@ class Connection:
         self.welcomed = False
         self.life = 0  # Of its answers.
         self.resumed_seq = 0  # The mark that it began with.
+        self.trimmed_before = 0  # As it has told.
         self.on_trial = False
         self.closed = False
         self.answers_owed = 0

@@ -6,6 +6,7 @@ from . import _wire
 
 _RESUME = Struct("<IBQIQQ")
 _LIFE = Struct("<9xQQ")
+_TELL_TRIM_POINTS = 1
 
 
 class Mark:
@@ -16,7 +17,9 @@ class Mark:
 
     def resume(self) -> bytes:
         """The message that follows a connection's hello."""
-        return _RESUME.pack(_RESUME.size - _wire.U32.size, _wire.RESUME, 0, 0, *self._life_and_seq)
+        return _RESUME.pack(
+            _RESUME.size - _wire.U32.size, _wire.RESUME, 0, _TELL_TRIM_POINTS, *self._life_and_seq
+        )
 
     @property
     def seq(self) -> int:

@@ -22,10 +22,6 @@ from .request import Request
 
 # A name's next address is dialled after this part of the silence limit: 250 ms by default, as in RFC 8305.
 _DIAL_STAGGER = 0.25
-# An append first asks for the date if the last one is this many seconds old. That is rare: the answer to an
-# append brings a date, and a read asks for one in passing. An engine waits longer before it acknowledges a
-# trim, so a call that begins afterwards is dated by that trim.
-_DATE_LIFETIME = 0.1
 _DATE_REQUEST = request.date()
 _PING_REQUEST = request.read(upto=0, limit=0)  # Needs no other node.
 _TRIAL_REQUEST = request.tail()  # Needs the quorum.
@@ -45,8 +41,7 @@ class Session:
         self._queued: deque[Operation] = deque()
         self._window = Window(window)  # Blocking reads don't count, since they may take any time.
         self._first_deadline = math.inf
-        self._trimmed_before = 0  # As an engine last said. It dates appends until the time below.
-        self._dated_at = self._date_is_fresh_until = self._ask_date_at = -math.inf
+        self._dates = settings.dates
         self._pending: set[Operation] = set()
         self._pending_bytes = 0
         self._last_failure = MetalogError("unavailable", "no engine could be reached", retry=True)
@@ -66,8 +61,8 @@ class Session:
         """`spent` is the time that its call has taken so far."""
         timeout = self._settings.timeout if request.timeout is None else request.timeout
         operation = Operation(request, waiter, self.clock.now + request.wait + timeout - spent)
-        if request.only_asks_date() and self.clock.real < self._date_is_fresh_until:
-            self._succeed(operation, self._trimmed_before)
+        if request.only_asks_date() and self.clock.real < self._dates.fresh_until:
+            self._succeed(operation, self._dates.trimmed_before)
             return operation
         if not self.has_room():
             self._fail(operation, MetalogError("overloaded", "the client has too much pending", retry=True))
@@ -214,8 +209,8 @@ class Session:
             wait = max(operation.wait_until - self.clock.real, 0)
             body, left = request.body_waiting(wait), left - wait
         elif request.is_append() and operation.may_apply:
-            if not request.since and self.clock.real < self._date_is_fresh_until:
-                self._set_date(request)
+            if not request.since and self.clock.real < self._dates.fresh_until:
+                self._set_date(request, self._dates.date_of(request))
             if request.since:
                 body = _wire.SINCE.pack(request.since) + body
             else:
@@ -226,9 +221,6 @@ class Session:
         left = left - 0.05 if left > 0.5 else max(left * 0.9, 0)
         if self._fails_over:
             left = min(left, settings.silence_limit * (1 << min(operation.failures, 2)))
-        if request.kind == _wire.READ and self.clock.real >= self._ask_date_at:
-            self._ask_date_at = self.clock.real + _DATE_LIFETIME / 2
-            connection.send(_DATE_REQUEST, PING, left, _DATE_REQUEST.body)
         connection.send(request, operation.number, left, body)
 
     def _try_out(self, engine: Engine) -> None:
@@ -251,6 +243,9 @@ class Session:
         if kind == _wire.PROGRESS:
             self._window.note_transfer(self.clock.now)
             return
+        if kind == _wire.TRIM_POINTS:
+            connection.trimmed_before = self._dates.hear(message)
+            return
         if kind == _wire.LIFE:
             if self._settings.mark.is_unjudged(connection.resumed_seq, message):
                 self.on_lost(connection, "the log has started again, so the client must show its mark anew")
@@ -267,20 +262,14 @@ class Session:
             result = operation.request.decode(message)
             self._settings.mark.note(connection.life, _wire.reach_of(message, result))
             del connection.operations[number]
-            if kind == _wire.DATED_APPENDED and self._dated_at != self.clock.real:
-                self._note_trim_point(_wire.trimmed_before_of(message))
             if operation.request.needs_quorum:
                 self._engines[connection.index].note_served(self.clock.now)
+                if connection.trimmed_before:
+                    self._dates.renew(connection.trimmed_before, self.clock.real)
             self._window.note_answer(operation, self.clock.now)
             self._succeed(operation, result)
         elif number == TRIAL:
             self._end_trial(connection, None)
-
-    def _note_trim_point(self, trimmed_before: int) -> None:
-        self._trimmed_before = trimmed_before
-        self._dated_at = self.clock.real
-        self._date_is_fresh_until = self.clock.real + _DATE_LIFETIME
-        self._ask_date_at = self.clock.real + _DATE_LIFETIME / 2
 
     def _on_refusal(self, connection: Connection, number: int, error: MetalogError) -> None:
         engine = self._engines[connection.index]
@@ -295,8 +284,6 @@ class Session:
             self._on_failed_attempt(connection, operation, error, error.outcome == "unknown")
         elif number == TRIAL:
             self._end_trial(connection, error)
-        elif number == PING and error.code == "trimmed":
-            self._note_trim_point(error.seq)
         elif number == 0:
             self.on_lost(connection, error.message)
 
@@ -336,25 +323,28 @@ class Session:
             self._fail(operation, error)
 
     def _on_trim(self, connection: Connection, operation: Operation, error: MetalogError) -> None:
-        """The call begins again if the trim has taken no record of it, nor one that is known to have had its
-        ID. Otherwise a retry could make a second record."""
+        """The trim may turn out to be older than the call. If it isn't, the call begins again only if no
+        record is known to have had its ID. Neither may pass a record that its own attempts can have made."""
         request = operation.request
-        is_safe = error.retry and (not request.open_attempts or error.seq <= request.tail_seen + 1)
-        is_newer = error.seq > request.since
-        if is_newer:
-            self._note_trim_point(error.seq)
+        if error.seq > request.since:
+            self._dates.renew(error.seq, self.clock.real)
         if request.only_asks_date():
             self._succeed(operation, error.seq)
-        elif is_safe and is_newer and not request.keeps_date:
-            self._set_date(request)
+            return
+        date = self._dates.date_of(request)
+        if date <= request.since and error.retry:
+            date = error.seq
+        is_safe = not request.open_attempts or date <= request.tail_seen + 1
+        if is_safe and date > request.since and not request.keeps_date:
+            self._set_date(request, date)
             self._attempt(operation, connection.index)
         else:
             self._fail(operation, error_for(error.code, error.message, error.outcome, False, error.seq))
 
-    def _set_date(self, request: Request[Any]) -> None:
+    def _set_date(self, request: Request[Any], date: int) -> None:
         if not request.open_attempts:
             request.tail_seen = self._settings.mark.seq
-        request.since = self._trimmed_before
+        request.since = date
 
     def _rest(self, operation: Operation, error: MetalogError, next_engine: int) -> None:
         pause = backoff(0.005 if error.code == "unavailable" else 0.02, operation.failures)

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 from . import _wire
+from ._dates import Dates
 from ._mark import Mark
 from .errors import invalid
 from .request import checked_seconds
@@ -62,6 +63,7 @@ class Configured:
             max_pending_bytes=max_pending_bytes,
             identity={},
             mark=Mark(),
+            dates=Dates(),
         )
         self._start()
 
@@ -71,7 +73,7 @@ class Configured:
     def _successor(self) -> Self:
         """A client with the same settings, which has seen nothing of the log."""
         client = object.__new__(type(self))
-        client._closed, client._settings = False, self._settings._replace(mark=Mark())
+        client._closed, client._settings = False, self._settings._replace(mark=Mark(), dates=Dates())
         client._start()
         return client
 
@@ -86,6 +88,7 @@ class Settings(NamedTuple):
     max_pending_bytes: int
     identity: dict[str, int]
     mark: Mark
+    dates: Dates
 
     def accepts_cluster(self, cluster: int) -> bool:
         """Whether this is the cluster that the client first reached, on any thread."""

@@ -44,6 +44,7 @@ class Request(Generic[T]):
     """An operation whose result is a T. This module's functions make them."""
 
     __slots__ = (
+        "began",
         "body",
         "body_at",
         "decode",
@@ -73,6 +74,7 @@ class Request(Generic[T]):
         self.body_at: Callable[[int], bytes] | None = None
         # An append's date. While it is 0, attempts only ask for one, and can't take effect.
         self.since = 0
+        self.began: tuple[int, float] | None = None  # Its first call: the trim point known then, and when.
         self.tail_seen = 0  # When it was dated. A record that it makes comes later.
         self.keeps_date = False  # Its caller gave the date, so it never begins again with a later one.
         # Those of all its calls that may have taken effect, or may yet. Only its own refusal closes one.

@@ -112,7 +112,7 @@ Ruling Admission::rule_on_ids(const Proposal& proposal) {
   }
   if (!first) {
     const SeqNum since = proposal.conditions.since;
-    if (trimmed != SeqNum() && trimmed >= since) return refuse_for_trim(AppendStatus::kTrimmed, trimmed);
+    if (trimmed != SeqNum() && trimmed >= since) return refuse_as_repeat(trimmed, since);
     if (const auto refusal = rule_on_lost_holds(proposal.tag, since, trimmed)) return *refusal;
     return rule_on_age(proposal.tag, since);
   }
@@ -149,6 +149,15 @@ Ruling Admission::refuse_for_trim(AppendStatus status, SeqNum seq) const {
   CHECK((status == AppendStatus::kTrimmed) == (seq != SeqNum()));
   return {Ruling::Kind::kAnswer,
           {.status = status, .seq = seq, .trimmed_before = context_.state().trims().before}};
+}
+
+Ruling Admission::refuse_as_repeat(SeqNum record, SeqNum since) const {
+  Ruling ruling = refuse_for_trim(AppendStatus::kTrimmed, record);
+  if (const Rising::Point* trim = context_.feed.trim_points().first_above(std::max(record, since))) {
+    ruling.reply.freed_by = trim->value;
+    ruling.reply.freed_us_ago = trim->age(context_.env.now) / 1us;
+  }
+  return ruling;
 }
 
 Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,

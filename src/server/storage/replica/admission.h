@@ -79,6 +79,7 @@ class Admission {
   Ruling refuse_for_lost_holds(const TagKey& tag, SeqNum since);
   Ruling rule_on_age(const TagKey& tag, SeqNum since);
   Ruling refuse_for_trim(wire::AppendStatus status, SeqNum seq) const;
+  Ruling refuse_as_repeat(SeqNum record, SeqNum since) const;
   Ruling rule_on_condition(const TagKey& tag, SeqNum if_last, const Conditions& conditions);
 
   // `trimmed_id` is the newest trimmed record that may have had one of the IDs.

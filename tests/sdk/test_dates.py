@@ -1,0 +1,110 @@
+"""An append is dated by the trims that came before its call began, however late each client hears of them."""
+
+import asyncio
+import os
+import signal
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import metalog
+from gate import Gate
+from local_cluster import LocalCluster
+from test_conformance import COMMANDS
+from test_late_calls import CommandLine, Sdk
+from watching import PATIENCE_S, eventually
+
+READ, DATED_APPEND = 5, 16
+
+
+def is_request(message):
+    return message[0] in (READ, DATED_APPEND)
+
+
+class Dates(unittest.TestCase):
+    def setUp(self):
+        cluster = LocalCluster("--engines", "2", "--shards", "1")
+        self.addCleanup(cluster.close)
+        self.engine, other = cluster.nodes("engine")
+        self.log = self.enterContext(metalog.Client(other["address"], timeout=PATIENCE_S))
+
+    def for_each_client(self, check, stops):
+        for caller in [*map(Sdk, COMMANDS), CommandLine()]:
+            self.addCleanup(caller.close)
+            gate = Gate(self.engine["address"], stops)
+            self.addCleanup(gate.close)
+            with self.subTest(caller.name):
+                check(caller, gate, caller.name)
+
+    def repeat_slowly(self, **options):
+        def check(caller, gate, tag):
+            first = self.log.append(tag, "charge", id="once").seq
+            call = caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once", **options)
+            gate.await_held()
+            self.log.trim(first + 1)
+            gate.open()
+            self.assertEqual(call(), ("trimmed", "not_applied"))
+            self.assertEqual(self.log.tail(), first)
+
+        self.for_each_client(check, is_request)
+
+    def test_a_repeat_that_gets_its_date_only_after_a_trim_makes_no_second_record(self):
+        self.repeat_slowly()
+
+    def test_nor_does_one_that_first_reads_the_tail(self):
+        self.repeat_slowly(release=True)
+
+    def test_a_new_call_that_gets_its_date_only_after_another_trim_is_a_new_append(self):
+        def check(caller, gate, tag):
+            self.log.trim(self.log.append(tag, "charge", id="once").seq + 1)
+            call = caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once")
+            gate.await_held()
+            self.log.trim(self.log.append("other", "").seq + 1)
+            gate.open()
+            self.assertIsNone(call())
+
+        self.for_each_client(check, is_request)
+
+    def test_so_is_one_whose_engine_slept_through_the_trim(self):
+        def check(caller, gate, tag):
+            first = self.log.append(tag, "charge", id="once").seq
+            os.kill(self.engine["pid"], signal.SIGSTOP)
+            try:
+                self.log.trim(first + 1)
+                call = caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once")
+                eventually("it asks for a date", lambda: any(map(is_request, gate.passed)))
+            finally:
+                os.kill(self.engine["pid"], signal.SIGCONT)
+            self.assertIsNone(call())
+
+        self.for_each_client(check, lambda _: False)
+
+    def test_so_is_one_whose_date_was_long_on_its_way(self):
+        """The event loop is blocked while the answer that brings the trim point lies in its socket."""
+
+        async def scene():
+            async with metalog.AsyncClient(gate.endpoint, timeout=PATIENCE_S) as client:
+                first = (await client.append("t", "charge", id="once")).seq
+                slow = asyncio.create_task(client.append("other", "slow"))
+                while not gate.held():
+                    await asyncio.sleep(0.001)
+                gate.open()
+                gate.await_answers()
+                self.log.trim(first + 1)
+                await slow
+                return await client.append("t", "charge", id="once")
+
+        gate = Gate(self.engine["address"], lambda message: b"slow" in message)
+        self.addCleanup(gate.close)
+        self.assertFalse(asyncio.run(scene()).duplicate)
+
+    def test_a_client_that_has_seen_a_trim_may_use_its_ids_at_once(self):
+        with (
+            metalog.Client(self.engine["address"], timeout=PATIENCE_S) as client,
+            ThreadPoolExecutor() as pool,
+        ):
+            for _ in range(5):
+                first = client.append("t", "charge", id="once", if_last=0).seq
+                pool.submit(self.log.trim, first + 1, forget=True)
+                while client.latest("t"):
+                    time.sleep(0.001)
