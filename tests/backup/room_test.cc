@@ -58,5 +58,56 @@ TEST(RestoredIndex, FitsOnTheSmallestDiskThatARestoreAccepts) {
   EXPECT_EQ(restored.engine(0).read(text(kRecords - 1, ".0")).records.size(), 1U);
 }
 
+class FullCluster : public testing::Test, public Rig {
+ protected:
+  explicit FullCluster(uint64_t capacity_bytes = 0)
+      : Rig({.shards = 2, .log = {.capacity_bytes = capacity_bytes}, .id_grace_records = 0}) {}
+
+  void fill_and_restore(size_t data_bytes) {
+    size_t count = 0;
+    for (int refusals = 0; refusals < 3;) {
+      if (cluster.engine(0).append(text("tag/", count), "id", {.data = std::string(data_bytes, 'd')}).ok()) {
+        ++count;
+      } else {
+        ++refusals;
+        cluster.run_for(2s);
+      }
+    }
+    ASSERT_GT(count * data_bytes, 2 * kMiB);
+    back_up();
+    const Status restored = restore(cluster);
+    ASSERT_TRUE(restored) << restored.failure().message;
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.engine(0).read(text("tag/", count - 1)).records.size(), 1U);
+    trim(SeqNum(count / 2));
+    ASSERT_TRUE(cluster.settle()) << cluster.unsettled();
+    append("later", 10, 2000);
+  }
+};
+
+TEST_F(FullCluster, IsRestoredOntoDisksOfTheSameSize) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 16 * kMiB;
+  cluster.run_for(2s);
+  fill_and_restore(900'000);
+}
+
+struct ClusterAtItsCapacity : FullCluster {
+  ClusterAtItsCapacity() : FullCluster(4 * kMiB) {}
+};
+
+TEST_F(ClusterAtItsCapacity, IsRestoredWithTheSameSetting) { fill_and_restore(900'000); }
+
+TEST(RestoredLog, IsRefusedFarPastItsCapacity) {
+  Rig rig({.shards = 1});
+  rig.append("tag", 100, 60'000);
+  rig.back_up();
+  ClusterOptions shape = rig.same_shape();
+  shape.log.capacity_bytes = kMiB;
+  SimCluster small(shape);
+  const Status restored = rig.restore(small);
+  ASSERT_FALSE(restored);
+  EXPECT_THAT(restored.failure().message, testing::HasSubstr("no room"));
+}
+
 }  // namespace
 }  // namespace metalog::sim

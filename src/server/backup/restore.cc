@@ -62,6 +62,13 @@ class SequencerRestore final : public Restore {
   raft::Log log_;
 };
 
+// A replica goes a little past its limits before it counts as full, and its backup must still fit.
+LogOptions with_slack(LogOptions options) {
+  if (options.capacity_bytes != 0) options.capacity_bytes += options.capacity_bytes / 16 + kMaxBatchBytes;
+  options.reserve_percent = 50;
+  return options;
+}
+
 // It leaves what a replica has when it has copied a peer's markers, held file and log, and has yet to index
 // the log.
 class StorageRestore final : public Restore {
@@ -75,7 +82,7 @@ class StorageRestore final : public Restore {
   enum class Stage { kCopyingMarkers, kCopyingLogs, kSyncingLog, kCheckpointing, kAnchoring };
 
   Status open() {
-    auto log = Log::open(env_, options_.storage.log);
+    auto log = Log::open(env_, with_slack(options_.storage.log));
     if (!log) return log.failure();
     auto index = Index::open(env_, options_.storage.index);
     if (!index) return index.failure();

@@ -23,6 +23,7 @@ struct LogOptions {
   size_t scrub_bytes_per_second = 4 * kMiB;  // Zero: no scrub.
   size_t write_depth = 2;                    // Writes in flight, from 1 to 4.
   Duration linger = 1ms;                     // How long a busy log may wait to fill a block.
+  unsigned reserve_percent = 100;            // Of the room that it usually leaves free on the disk.
 };
 
 inline constexpr uint64_t kNoPurgeMark = UINT64_MAX;

@@ -39,7 +39,9 @@ uint64_t DiskSpace::free_bytes() const {
 uint64_t DiskSpace::reserve_bytes() const {
   const uint64_t largest = shared_.options.segment_bytes;
   const uint64_t room = free_bytes() + shared_.catalog.size_bytes();
-  return std::clamp(room / 8, std::min(2 * largest, 4 * kMiB), std::max(8 * largest, room / 64));
+  const uint64_t usual =
+      std::clamp(room / 8, std::min(2 * largest, 4 * kMiB), std::max(8 * largest, room / 64));
+  return usual * shared_.options.reserve_percent / 100;
 }
 
 bool DiskSpace::is_tight() const {
