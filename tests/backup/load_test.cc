@@ -68,5 +68,52 @@ TEST(BackupSize, ARepeatedOneKeepsNothingThatTheReplicasHaveFreed) {
   rig.expect_exact_restore();
 }
 
+class RepeatedBackup : public testing::Test, public Rig {
+ protected:
+  static constexpr size_t kTags = 2000;
+  static constexpr size_t kAllMarkersBytes = kTags * sizeof(Marker);
+
+  RepeatedBackup() : Rig({.shards = 1, .id_grace_records = 0}) {
+    append_and_trim("old/", kTags);
+    back_up();
+  }
+
+  // It then frees all of the log but its newest part.
+  void append_and_trim(const std::string& prefix, size_t tags) {
+    for (size_t i = 0; i < tags; ++i) append(text(prefix, i), 1, 1);
+    trim(append("filler", 40, 20'000).back());
+    cluster.run_for(3s);  // For so long a replica keeps what a backup has asked for.
+  }
+  uint64_t markers_bytes() {
+    const Result<backup::Manifest> found = manifest();
+    uint64_t total = 0;
+    for (const backup::Piece& piece : found->shards[0].markers) total += piece.size_bytes;
+    return total;
+  }
+};
+
+TEST_F(RepeatedBackup, CopiesOnlyTheNewMarkers) {
+  for (const char* prefix : {"new/", "old/", "newer/"}) {
+    const Offset base = manifest()->shards[0].base.extent.length;
+    append_and_trim(prefix, 20);
+    const BackupSummary summary = back_up();
+    ASSERT_GT(manifest()->shards[0].base.extent.length, base);
+    uint64_t log_bytes = 0;
+    const Result<backup::Manifest> found = manifest();
+    for (const backup::Piece& piece : found->shards[0].log) log_bytes += piece.size_bytes;
+    EXPECT_LT(summary.copied_bytes, log_bytes + kAllMarkersBytes / 10);
+    expect_exact_restore();
+  }
+}
+
+TEST_F(RepeatedBackup, PilesUpNoOutdatedMarkers) {
+  for (int round = 0; round < 6; ++round) {
+    append_and_trim("old/", kTags / 10);
+    back_up();
+    EXPECT_LT(markers_bytes(), kAllMarkersBytes * 12 / 10);
+  }
+  expect_exact_restore();
+}
+
 }  // namespace
 }  // namespace metalog::sim

@@ -20,6 +20,9 @@ constexpr uint32_t kLeastShareOfChunk = 8;
 // The folder drops what is trimmed in whole pieces, so they are a small part of their shard.
 constexpr uint64_t kPiecesPerShard = 8;
 constexpr uint64_t kLeastFullPieceBytes = kMiB;
+// New markers are added to the folder's, until this share of those is outdated, or they have so many pieces.
+constexpr uint64_t kOutdatedMarkersShare = 8;
+constexpr size_t kMaxMarkerPieces = 100;
 
 Address replica_after(const ShardState& shard, Address previous) {
   CHECK(!shard.replicas.empty());
@@ -174,7 +177,7 @@ void ShardCopy::ask() {
   storage::BackupPull pull{shard_, shared_.state.incarnations().current_in_short()};
   const ShardManifest& next = markers_.next;
   if (stage_ == Stage::kMarkers && markers_.cursor) {
-    pull.request = storage::PullMarkers{shard_, next.base.extent.length, *markers_.cursor};
+    pull.request = storage::PullMarkers{shard_, next.base.extent.length, *markers_.cursor, markers_.after};
   } else if (stage_ == Stage::kMarkers) {
     pull.request = storage::PullHeld{shard_, next.base.extent.length, next.holds.file.number,
                                      next.holds.file.size_bytes};
@@ -238,21 +241,44 @@ void ShardCopy::begin_markers(Address source, const storage::TruncationPoint& ba
   if (stage_ == Stage::kLog) count_overtaking();
   // A held file only grows, so the folder's copy serves again if it is of this replica's present file.
   markers_ = {.next = {.base = base, .holds = manifest_.holds, .held = manifest_.held}};
+  if (manifest_.markers.size() < kMaxMarkerPieces) {
+    markers_.next.markers = manifest_.markers;
+    markers_.after = manifest_.base.max_seq;
+  }
   enter(Stage::kMarkers);
   source_ = source;
+}
+
+void ShardCopy::begin_all_markers() {
+  markers_.next.markers.clear();
+  markers_ = {.next = std::move(markers_.next)};
+}
+
+// Those of tags that have since been trimmed further, or forgotten.
+bool ShardCopy::has_many_outdated_markers() const {
+  uint64_t size_bytes = markers_.unwritten.size() * sizeof(Marker);
+  for (const Piece& piece : markers_.next.markers) size_bytes += piece.size_bytes;
+  return size_bytes / sizeof(Marker) > markers_.count + markers_.count / kOutdatedMarkersShare;
 }
 
 void ShardCopy::on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes) {
   charge(from, size_bytes);
   if (stage_ != Stage::kMarkers || job_.running() || from != source_) return;
   if (page.base != markers_.next.base.extent.length || page.cursor != markers_.cursor) return;
+  // The next backup takes the folder to have all markers up to its base.
+  if (page.after != markers_.after || page.before <= markers_.next.base.max_seq) return;
   drop_request();
   failures_ = 0;
   shared_.note_progress();
+  const bool adds = markers_.after != SeqNum();
+  // The folder's markers may be of records that this replica has yet to carry into its held file.
+  if (adds && page.before < manifest_.holds.points.copied_forward) return begin_all_markers();
   markers_.cursor = page.next;
+  markers_.count += page.markers.size() + page.left_out;
   markers_.before = std::max(markers_.before, page.before);
   std::vector<Marker>& unwritten = markers_.unwritten;
   unwritten.insert(unwritten.end(), page.markers.begin(), page.markers.end());
+  if (adds && !page.next && has_many_outdated_markers()) return begin_all_markers();
   if (!unwritten.empty() &&
       (!page.next || unwritten.size() * sizeof(Marker) >= shared_.options.chunk_bytes)) {
     write(markers_.next.markers, encoded(std::exchange(unwritten, {})), Offset());

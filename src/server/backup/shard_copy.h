@@ -66,7 +66,9 @@ class ShardCopy {
     ShardManifest next;  // With no log. Its held file has the size that is copied.
     std::optional<TagKey> cursor = TagKey{};
     std::vector<Marker> unwritten;
-    SeqNum before;  // Every marker is below this.
+    SeqNum after;        // Those up to this are in pieces that the folder had.
+    SeqNum before;       // Every marker is below this.
+    uint64_t count = 0;  // Of the replica's, up to the cursor.
     bool has_held = false;
   };
 
@@ -85,6 +87,8 @@ class ShardCopy {
   void begin_anew();
   void enter(Stage stage);
   void begin_markers(Address source, const storage::TruncationPoint& base);
+  void begin_all_markers();
+  bool has_many_outdated_markers() const;
   void end_markers();
   void take_batches(const storage::Pulled& pulled);
   void write(std::vector<Piece>& pieces, std::string body, Offset end);

@@ -117,6 +117,8 @@ bool PeerService::serve(Address from, const PullMarkers& pull) {
   PulledMarkers page{pull.shard, pull.base, pull.cursor, replica_log_.holds().copied_forward(), pull.cursor};
   page.forgotten_before = context_.index.reclaimed(pull.shard).forgotten_before();
   const Lookup lookup = context_.index.markers(pull.shard, page.before, page.next, page.markers);
+  page.after = pull.after;
+  page.left_out = std::erase_if(page.markers, [&](const Marker& marker) { return marker.seq <= pull.after; });
   if (lookup == Lookup::kReady) context_.send(from, page);
   return lookup != Lookup::kWait;
 }

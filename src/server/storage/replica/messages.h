@@ -76,6 +76,7 @@ struct PullMarkers {
   ShardId shard = 0;
   Offset base;
   TagKey cursor;
+  SeqNum after;  // The asker has the markers up to this.
   Stamp stamp{};
 };
 
@@ -88,6 +89,8 @@ struct PulledMarkers {
   std::optional<TagKey> next;
   std::vector<Marker> markers;
   SeqNum forgotten_before;  // The sender may lack forgotten tags' markers below this.
+  SeqNum after;
+  uint32_t left_out = 0;  // How many of the page's markers aren't after that.
   Stamp stamp{};
 };
 
