@@ -121,7 +121,7 @@ Result<std::string> take_step(const SecretFlags& flags, Secrets& secrets) {
 }
 
 Status change_secret(const SecretFlags& flags) {
-  Result<Secrets> secrets = read_secrets(flags.file);
+  Result<Secrets> secrets = read_secrets(flags.file, OddText::kTakeItsBytes);
   if (!secrets) return secrets.failure();
   const Result<std::string> then = take_step(flags, *secrets);
   if (!then) return then.failure();

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "common/base/text.h"
 #include "runtime/scratch_folder.h"
 #include "server/node/files.h"
 
@@ -52,6 +53,22 @@ TEST_F(SecretFile, AnEditorDoesNotMakeItAnother) {
 TEST_F(SecretFile, RandomBytesAreTakenAsTheyAre) {
   const std::string bytes = "\xff\xfe\r\n" + std::string(32, '\x80');
   EXPECT_EQ(*save(bytes), *Secret::from_text(bytes));
+}
+
+TEST_F(SecretFile, OtherLettersAreTheSameSecretOrTheirEncodingIsNamed) {
+  const std::string digits = Secret::generate();
+  const std::string plain = digits + "\xc3\xbc\n";
+  EXPECT_EQ(*save(plain), *Secret::from_text(plain));
+  EXPECT_EQ(*save(digits + "\xc3\xbc\r\n"), *Secret::from_text(plain));
+  for (const auto& [content, cause] : {std::pair{"\xef\xbb\xbf" + plain, "a byte order mark"},
+                                       {as_windows_saves(digits + "\xfc\n", true), "UTF-16"},
+                                       {text(digits, "\r\n", plain), "Windows line ends"},
+                                       {digits + "\xfc\n", "isn't UTF-8"}}) {
+    const Result<Secrets> secrets = save(content);
+    ASSERT_FALSE(secrets) << cause;
+    EXPECT_THAT(secrets.failure().message, HasSubstr(cause));
+    EXPECT_EQ(*read_secrets(path, OddText::kTakeItsBytes), *Secret::from_text(content));
+  }
 }
 
 TEST_F(SecretFile, AMistakeIsNamed) {

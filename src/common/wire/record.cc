@@ -9,15 +9,6 @@
 namespace metalog {
 namespace {
 
-bool is_utf8(Bytes bytes) {
-  namespace utf = boost::locale::utf;
-  for (const char* at = bytes.begin(); at != bytes.end();) {
-    const utf::code_point point = utf::utf_traits<char>::decode(at, bytes.end());
-    if (point == utf::illegal || point == utf::incomplete) return false;
-  }
-  return true;
-}
-
 BrokenLimit too_large(const char* what, size_t size, size_t limit) {
   return {true, text(what, " has ", size, " bytes; the limit is ", limit)};
 }
@@ -36,6 +27,15 @@ std::vector<Bytes> also_set(const RecordView& record) {
 }
 
 }  // namespace
+
+bool is_utf8(Bytes bytes) {
+  namespace utf = boost::locale::utf;
+  for (const char* at = bytes.begin(); at != bytes.end();) {
+    const utf::code_point point = utf::utf_traits<char>::decode(at, bytes.end());
+    if (point == utf::illegal || point == utf::incomplete) return false;
+  }
+  return true;
+}
 
 std::optional<BrokenLimit> examine_name(const char* what, Bytes name, size_t limit) {
   if (name.empty()) return BrokenLimit{false, text(what, " is empty")};

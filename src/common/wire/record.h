@@ -72,6 +72,7 @@ struct BrokenLimit {
   std::string message;
 };
 
+bool is_utf8(Bytes bytes);
 inline bool is_ascii(Bytes bytes) {
   uint64_t bits = 0;
   if (bytes.size() < sizeof bits)

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <filesystem>
 #include <fstream>
 
+#include "common/wire/record.h"
 #include "server/node/files.h"
 #include "server/runtime/logging.h"
 #include "server/runtime/system.h"
@@ -12,16 +14,38 @@
 namespace metalog {
 namespace {
 
-bool is_plain_text(Bytes content) {
-  return std::ranges::all_of(content, [](char letter) {
-    return (letter >= ' ' && letter <= '~') || letter == '\n' || letter == '\r' || letter == '\t';
-  });
+bool is_plain(char letter) {
+  return (letter >= ' ' && letter <= '~') || letter == '\n' || letter == '\r' || letter == '\t';
 }
 
-Result<Secrets> parse_as_saved(const std::string& content) {
+// How an editor has made other bytes of a text than plain UTF-8 has. Nothing for random bytes.
+std::optional<Bytes> oddity_of(Bytes content, Bytes decoded) {
+  if (std::ranges::any_of(decoded, [](char letter) { return !is_plain(letter) && (letter & 0x80) == 0; }))
+    return std::nullopt;
+  const size_t plain_letters = std::ranges::count_if(decoded, is_plain);
+  if (!is_utf8(decoded)) {
+    if (4 * plain_letters < 3 * decoded.size()) return std::nullopt;
+    return "in an encoding that isn't UTF-8";
+  }
+  if (content.starts_with("\xef\xbb\xbf")) return "with a byte order mark";
+  // Nearly any bytes pass for UTF-16.
+  if (content != decoded) return plain_letters > 0 ? std::optional<Bytes>("as UTF-16") : std::nullopt;
+  if (boost::algorithm::trim_copy(std::string(content)).find("\r\n") == Bytes::npos) return std::nullopt;
+  return "with Windows line ends";
+}
+
+Result<Secrets> parse_as_saved(const std::string& content, OddText odd_text) {
   const std::string decoded = as_utf8(content);
   // Random bytes are a secret too, and none of them may be changed.
-  if (!is_plain_text(decoded)) return Secrets::parse(content);
+  if (!std::ranges::all_of(decoded, is_plain)) {
+    if (const auto oddity = oddity_of(content, decoded); oddity && odd_text == OddText::kRefuse) {
+      return Failure{
+          text("it has letters outside ASCII and was saved ", *oddity,
+               ", which makes it another secret. Save it as plain UTF-8 with Unix line ends. If a "
+               "cluster has its keys from this very file, keep them with `metalog secret FILE --add`")};
+    }
+    return Secrets::parse(content);
+  }
   // Others have these, so they must never pass for a secret.
   if (decoded.starts_with(kTokenPrefix)) return Failure{"it holds a token, and not the cluster's secret"};
   if (decoded.starts_with("-----BEGIN CERTIFICATE-----")) {
@@ -32,14 +56,14 @@ Result<Secrets> parse_as_saved(const std::string& content) {
 
 }  // namespace
 
-Result<Secrets> read_secrets(const std::string& path) {
+Result<Secrets> read_secrets(const std::string& path, OddText odd_text) {
   std::ifstream file(path, std::ios::binary);
   std::string content(4 * kKiB, '\0');
   if (file) file.read(content.data(), static_cast<std::streamsize>(content.size()));
   if (!file.is_open() || file.bad()) return system_failure("can't read the secret " + path);
   if (!file.eof()) return Failure{path + " is too large to be a secret (`metalog secret` makes one)"};
   content.resize(file.gcount());
-  Result<Secrets> secrets = parse_as_saved(content);
+  Result<Secrets> secrets = parse_as_saved(content, odd_text);
   if (!secrets) return Failure{path + ": " + secrets.failure().message};
   return secrets;
 }

@@ -5,8 +5,11 @@
 
 namespace metalog {
 
+// Text outside ASCII whose bytes differ from its plain UTF-8. A cluster may have its keys from either.
+enum class OddText { kRefuse, kTakeItsBytes };
+
 // An editor's byte order mark, UTF-16 or line ends don't make it another secret.
-Result<Secrets> read_secrets(const std::string& path);
+Result<Secrets> read_secrets(const std::string& path, OddText odd_text = OddText::kRefuse);
 
 class SecretWatch {
  public:
