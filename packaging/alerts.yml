@@ -27,7 +27,7 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "A node is down or can't do its job." }
       - alert: MetalogDiskDamage
-        expr: metalog_log_bad_blocks > 0 or increase(metalog_log_repaired_blocks_total[1h]) > 0
+        expr: metalog_log_bad_blocks > 0 or metalog_disk_recent_damage > 0
         labels: { severity: ticket }
         annotations: { summary: "A disk has returned wrong bytes." }
       - alert: MetalogRefusing

@@ -37,6 +37,7 @@ class Host::HostEnv final : public Env {
 
   void log(Severity /*severity*/, const std::string& line) override { host_.world_.trace(host_.name_, line); }
 
+  void note_damage() override { host_.has_found_damage_ = true; }
   void reboot(const std::string& reason) override {
     if (quit("reboots: ", reason)) host_.reboot_reasons_.push_back(reason);
   }

@@ -61,6 +61,7 @@ class Host final : private SimDisk::Owner {
   uint64_t boots() const { return boots_; }
   // The reasons that were given to Env::reboot, and to Env::halt in the latest boot.
   const std::vector<std::string>& reboot_reasons() const { return reboot_reasons_; }
+  bool has_found_damage() const { return has_found_damage_; }
   const std::optional<std::string>& halt_reason() const { return halt_reason_; }
 
   // The latest boot's. It stays valid until the next boot, or for good on a host without an actor.
@@ -154,6 +155,7 @@ class Host final : private SimDisk::Owner {
   bool fuse_blown_ = false;
   bool quitting_ = false;  // The actor has asked to reboot or halt.
   std::vector<std::string> reboot_reasons_;
+  bool has_found_damage_ = false;
   std::optional<std::string> halt_reason_;
 
   Time clock_base_;   // What the host's clock read

@@ -59,6 +59,8 @@ class Env {
   // Unix milliseconds. It may jump either way.
   virtual uint64_t wall_clock_ms() const = 0;
   virtual void log(Severity severity, const std::string& line) = 0;
+  // A file is damaged, or a read of it has failed. The driver remembers that past a reboot.
+  virtual void note_damage() {}
   // The actor is polled no more. After this turn, whose messages are dropped, it is destroyed, and a new one
   // boots shortly.
   virtual void reboot(const std::string& reason) = 0;

@@ -40,7 +40,7 @@ Status check_role_of_files(Env& env) {
 
 Result<FolderOwner> FolderOwner::read(Env& env) {
   const Result<std::string> content = read_small_file(env.disk(), kName, format_of(env));
-  if (!content && !is_missing_or_damaged(content.failure())) return content.failure();
+  if (!content && !is_missing_or_damaged(env, content.failure())) return content.failure();
   const std::optional<Label> label = content ? decode<Label>(*content) : std::nullopt;
   if (!label) {
     if (Status status = check_role_of_files(env); !status) return status.failure();

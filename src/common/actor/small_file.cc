@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "common/actor/env.h"
 #include "common/base/text.h"
 
 namespace metalog {
@@ -54,7 +55,8 @@ Result<std::string> read_small_file(Disk& disk, const std::string& name, const F
   return std::string(envelope.content);
 }
 
-bool is_missing_or_damaged(const Failure& failure) {
+bool is_missing_or_damaged(Env& env, const Failure& failure) {
+  if (failure.error_number == EBADMSG) env.note_damage();
   return failure.error_number == ENOENT || failure.error_number == EBADMSG;
 }
 

@@ -8,6 +8,8 @@
 
 namespace metalog {
 
+class Env;
+
 Result<std::string> read_whole_file(Disk& disk, const std::string& name);
 
 // Durable on success. A crash leaves the old content or the new.
@@ -20,6 +22,7 @@ Status rewrite_small_file(Disk& disk, const std::string& name, const FileFormat&
 // Fails with ENOENT if it is missing, EBADMSG if it is damaged, and otherwise as `check_format` does.
 Result<std::string> read_small_file(Disk& disk, const std::string& name, const FileFormat& format);
 // After any other failure of that, the file may be sound.
-bool is_missing_or_damaged(const Failure& failure);
+// It tells `env` of damage.
+bool is_missing_or_damaged(Env& env, const Failure& failure);
 
 }  // namespace metalog

@@ -24,6 +24,8 @@ constexpr Duration kSlowTurn = 3ms;
 constexpr Duration kHandOverInterval = 2ms;
 constexpr Duration kFirstRebootDelay = 50ms;
 constexpr Duration kLastRebootDelay = 5s;
+// A counter wouldn't do: most damage is found at a boot, before a monitor has seen the counter at zero.
+constexpr Duration kRecentDamage = 1h;
 
 Address address_for(const LoopOptions& options) {
   const Member& node = options.node;
@@ -82,6 +84,7 @@ class Loop::Boot final : public Env {
   Time read_clock() const override { return monotonic_now(); }
   uint64_t wall_clock_ms() const override { return unix_time_ms(); }
   void log(Severity severity, const std::string& line) override { log_line(severity, loop_.name_, line); }
+  void note_damage() override { loop_.damage_is_recent_until_ = monotonic_now() + kRecentDamage; }
   void reboot(const std::string& reason) override { end(Ending::kReboot, reason); }
   void halt(const std::string& reason) override { end(Ending::kHalt, reason); }
 
@@ -228,7 +231,11 @@ class Loop::Boot final : public Env {
     health.counter("loop_slow_turns_total", "Turns that took over 3 ms.", slow_turns_);
     health.gauge("loop_queue_seconds", "How long it takes to get round to a message, or has been behind.",
                  queue_delay.get());
-    if (loop_.disk_) loop_.disk_->queue().describe(health);
+    if (loop_.disk_) {
+      loop_.disk_->queue().describe(health);
+      health.gauge("disk_recent_damage", "1 for an hour after a file was found damaged or unreadable.",
+                   now < loop_.damage_is_recent_until_ ? 1 : 0);
+    }
     health.counter("socket_reads_total", "System calls that read a socket.", space_.reads);
     health.counter("socket_writes_total", "System calls that wrote a socket.", space_.writes);
     health.counter("socket_received_bytes_total", "Bytes read from sockets.", space_.received_bytes);

@@ -73,6 +73,7 @@ class Loop {
   std::atomic<bool> booted_ = false;
   std::atomic<size_t> clients_ = 0;
   uint64_t boots_ = 0;
+  Time damage_is_recent_until_{};
   std::thread thread_;
 };
 

@@ -47,6 +47,7 @@ BadFile::BadFile(Env& env, const Feed& feed, Failure failure, bool recomputable)
       reads_left_(failure_.error_number == EBADMSG ? 0 : kReadsOfALastingFault),
       read_at_(reads_left_ == 0 ? kNever : env.now) {
   CHECK(!failure_.file.empty());
+  env_.note_damage();
   env_.log(Severity::kWarning, problem());
 }
 

@@ -521,7 +521,7 @@ std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
   auto index = Index::open(env, options.index,
                            is_trimmed ? Index::Remains::kKeepUntilCheckpoint : Index::Remains::kRemove);
   if (!index) return unopened(index.failure(), !is_trimmed);
-  const auto purged = storage::load_purged(env.disk(), env.cluster);
+  const auto purged = storage::load_purged(env);
   if (!purged) return unopened(purged.failure());
   return std::make_unique<storage::Storage>(env, options, *owner, std::move(*anchor), *purged,
                                             std::move(*log), std::move(*index));

@@ -28,12 +28,12 @@ Status save_purged(Disk& disk, ClusterId cluster, uint64_t erasures) {
   return {};
 }
 
-Result<uint64_t> load_purged(Disk& disk, ClusterId cluster) {
+Result<uint64_t> load_purged(Env& env) {
   std::optional<uint64_t> purged;
   Result<uint64_t> none(0);
   for (const char* name : kNames) {
-    const auto content = read_small_file(disk, name, format_of(cluster));
-    if (!content && !is_missing_or_damaged(content.failure())) none = content.failure();
+    const auto content = read_small_file(env.disk(), name, format_of(env.cluster));
+    if (!content && !is_missing_or_damaged(env, content.failure())) none = content.failure();
     if (content) purged = std::max(purged, decode<uint64_t>(*content));
   }
   return purged ? *purged : none;

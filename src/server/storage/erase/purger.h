@@ -11,7 +11,7 @@ namespace metalog::storage {
 Status save_purged(Disk& disk, ClusterId cluster, uint64_t erasures);
 // It blocks. A missing or damaged file vouches for nothing, and one that can't be read is a failure unless
 // the other is sound.
-Result<uint64_t> load_purged(Disk& disk, ClusterId cluster);
+Result<uint64_t> load_purged(Env& env);
 
 class Purger {
  public:

@@ -141,7 +141,7 @@ Lookup HeldFile::tags(std::optional<TagKey>& cursor, std::vector<Marker>& found)
 }
 
 Lookup HeldFile::note(Lookup lookup) {
-  damaged_ |= lookup == Lookup::kDamaged;
+  if (lookup == Lookup::kDamaged && !std::exchange(damaged_, true)) env_.note_damage();
   return lookup;
 }
 

@@ -42,7 +42,7 @@ class HeldFile {
   void mark_fresh() { disk_.mark_fresh(info_->number); }
   // It has lost all that it had when the damage was found.
   void mark_sound() { damaged_ = false; }
-  void note_lost() { damaged_ = true; }
+  void note_lost() { note(Lookup::kDamaged); }
   // It is of no use afterwards.
   void drop_postings();
 

@@ -78,6 +78,7 @@ Result<Recovered> recover(Env& env, bool keeps_remains) {
   Result<Recovered> recovered = open_files(env);
   if (!recovered) {
     if (!is_damage(recovered.failure())) return recovered;
+    env.note_damage();
     env.log(Severity::kWarning, text("the index starts empty: ", recovered.failure().message));
     if (Status status = keeps_remains ? Status() : remove_manifest(env.disk()); !status)
       return status.failure();

@@ -37,6 +37,7 @@ void RunSet::write(Checkpoint checkpoint, Slice slice) {
 void RunSet::fail(const Failure& failure) {
   if (failed()) return;
   if (failure.file.empty()) {
+    env_.note_damage();
     damage_ = text("the index is damaged, and will be rebuilt: ", failure.message);
   } else {
     bad_file_ = failure;

@@ -107,6 +107,7 @@ class Recovery {
       if (!whole) return whole.failure();
       return *whole ? Status() : beyond_repair(segment.file);
     }
+    shared_.env.note_damage();
     warn(text(file_name(segment.file), " is lost: its shards fetch the rest of their logs from their peers"));
     shared_.layout.lose(segment.id);
     return {};

@@ -30,6 +30,7 @@ void Repairs::on_restored_from_memory(const Segment& segment, uint64_t block) {
 }
 
 void Repairs::warn(const Segment& segment, uint64_t block) {
+  shared_.env.note_damage();
   shared_.env.log(Severity::kWarning,
                   text(file_name(segment.file), " has a bad block at byte ", segment.file_offset(block)));
 }
