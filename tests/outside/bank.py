@@ -4,12 +4,12 @@ import collections
 import dataclasses
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import metalog
-from calls import DEPOSITS, OPENING_BALANCE, PREFIX, REFUSALS, Call, Entry, as_row, gain, save
+from calls import DEPOSITS, OPENING_BALANCE, PREFIX, REFUSALS, TOMBSTONE_ID, Call, Entry, as_row, gain, save
 from clocks import now
 from deposits import Deposits
 from ways import Access, Engine
@@ -51,6 +51,7 @@ class Teller:
         self.recent: collections.deque[Call] = collections.deque(maxlen=50)
         self.old: collections.deque[Call] = collections.deque(maxlen=200)
         self.refused_at: dict[Engine, float] = {}
+        self.slow_reads: collections.deque[tuple[Call, Iterator[None]]] = collections.deque()
         self.twins = ThreadPoolExecutor(2)
         self.known = self.trimmed_before = self.ids = 0
 
@@ -62,6 +63,7 @@ class Teller:
             self.resend: 2,
             self.look: 4,
             self.look_back: 2,
+            self.read_slowly: 0.5,
             self.scan: 2,
             self.scan_some: 1,
             self.revisit: 8,
@@ -83,6 +85,9 @@ class Teller:
         engine = self.random.choice(answering or self.engines)
         ways = ["once"] * 2 + ["http"] * (len(call.entries) < 2)
         way = self.random.choice(ways + ["sdk"] * 2 * (len(self.engines) > 1 and not call.deserves))
+        if call.since:
+            way = "http"
+        call.dated = self.random.random() < 0.5
         # The shortest leaves appends in doubt even on a calm cluster.
         call.timeout = 5 if way == "sdk" else self.random.choices([0.002, 0.3, 2.0], [1, 90, 9])[0]
         records = engine.perform(call, way)
@@ -140,15 +145,15 @@ class Teller:
         id, also, data = first.entries[0]
         changed = [[(id, also, data + "!")], [(id, also[1:], data)], [(id, also[::-1], data)]]
         change = len(first.entries) == 1 and self.random.random() < 0.4
-        self.do(
-            Call("append", first.tag, self.random.choice(changed) if change else first.entries, first.if_last)
-        )
+        entries = self.random.choice(changed) if change else first.entries
+        # With its old date it is a late attempt of the same call.
+        self.do(Call("append", first.tag, entries, first.if_last, since=self.random.choice([0, first.since])))
         self.do(Call("by_id", self.random.choice([first.tag, first.tag, *also[:1]]), id=id))
 
     def page_through(self, call: Call) -> None:
         for _ in range(4):
             self.do(call)
-            if call.error or not call.more:
+            if call.error or not call.more or not call.limit:
                 return
             after, upto = (call.after, call.next) if call.backward else (call.next, call.snapshot)
             kept = ("limit", "backward", "prefix", "share", "batches")
@@ -156,7 +161,7 @@ class Teller:
 
     def look(self) -> None:
         """Pages through one snapshot of an account, or follows it."""
-        tag, limit = self.account(), self.random.choice([1, 7, 1000])
+        tag, limit = self.account(), self.random.choice([0, 1, 7, 1000])
         if self.random.random() < 0.8:
             self.page_through(Call("read", tag, limit=limit, backward=self.random.random() < 0.5))
             return
@@ -164,6 +169,17 @@ class Teller:
         for _ in range(3):
             self.do(call := Call("read", tag, after=after, limit=limit, wait=0.04))
             after = max(after, call.next)
+
+    def read_slowly(self) -> None:
+        """Begins to read an account, and ends another's reading once the trims have had time to pass it."""
+        if self.slow_reads and now() > self.slow_reads[0][0].start + self.site.keep_s + 5:
+            call, rest = self.slow_reads.popleft()
+            next(rest, None)
+            self.calls.append(call)
+        elif len(self.engines) > 1 and len(self.slow_reads) < 20:
+            call = Call("records", self.account(), limit=1, backward=self.random.random() < 0.5)
+            next(rest := self.random.choice(self.engines).read_slowly(call), None)
+            self.slow_reads.append((call, rest))
 
     def look_back(self) -> None:
         """The ordered prefix, which a cut-off engine may serve, and positions just past it."""
@@ -247,6 +263,7 @@ class Teller:
         error = self.random.choice(list(self.site.access.tokens()))
         also = [] if error else DORMANT[:32]
         self.do(Call("append", self.account(), [self.entry(also)], deserves=error or "too_large"))
+        self.do(Call("append", self.account(), [(TOMBSTONE_ID, [], "")], deserves="invalid"))
         if error:
             self.do(Call("read", self.random.choice([None, self.account()]), limit=1, deserves=error))
 

@@ -26,10 +26,12 @@ Entry = tuple[str, list[str], str]  # ID, further tags and data.
 
 @dataclasses.dataclass(slots=True)
 class Call:
-    kind: str  # append, read, latest, by_id, by_seq, tail, release, erase or trim
+    kind: str  # append, read, records, latest, by_id, by_seq, tail, release, erase or trim
     tag: str | None = None
     entries: list[Entry] = dataclasses.field(default_factory=list)
     if_last: int | None = None
+    dated: bool = False  # Over HTTP it sends `since`: this one, or else the last that it was given.
+    since: int = 0
     id: str = ""
     after: int = 0
     upto: int | None = None
@@ -54,6 +56,7 @@ class Call:
 
     error: str = ""
     outcome: str = ""
+    retry: bool = False
     seq: int = 0  # Of an append or an error.
     duplicate: bool = False
     seen: list[int] = dataclasses.field(default_factory=list)

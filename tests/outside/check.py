@@ -9,6 +9,7 @@ from calls import NEVER_ANSWERED, OPENING_BALANCE, REFUSALS, Call, gain
 from clocks import DRIFT
 from erasures import EraseChecker
 from facts import Evidence, Facts, has_content
+from repeats import RepeatChecker
 from scans import ScanChecker
 
 Breaches = Iterator[tuple[str, object]]
@@ -22,6 +23,7 @@ class Checker:
         # Where a forget raced a tag's next record, whether the first reader afterwards found the tag new.
         self.found_new: dict[tuple[str | None, int], bool] = {}
         self.scans = ScanChecker(self.facts)
+        self.repeats = RepeatChecker(self.facts)
         self.erasures = EraseChecker(self.facts, evidence.calls)
 
     def breaches(self) -> Breaches:
@@ -81,6 +83,8 @@ class Checker:
             yield "truthful outcomes"
         elif all(record.seq <= self.facts.floor(call) for call, _ in makers):
             yield "2: nothing new below"
+        elif all(self.repeats.is_late_for(record.seq - index, call) for call, index in makers):
+            yield "4: a late attempt makes no record"
         elif not any(self.condition_holds(call, record.seq - index) for call, index in makers):
             yield "conditions"
         elif not any(self.is_stored(call, record.seq - index) for call, index in makers):
@@ -89,10 +93,7 @@ class Checker:
     def may_have_made(self, seq: int, call: Call, index: int) -> bool:
         if call.outcome == "unknown" or (not call.error and call.seq + index == seq):
             return True
-        if call.error:
-            return False
-        # A trim may take the call's record before the answer, which then names a later call's record.
-        return call.duplicate and seq < call.seq and self.facts.trims.may_reach(seq, call)
+        return not call.error and self.repeats.may_be_outlived(seq, call)
 
     def condition_holds(self, call: Call, first: int) -> bool:
         last = self.facts.last(call.tag, first - 1)
@@ -125,6 +126,8 @@ class Checker:
             yield "1: kept"
         elif call.kind == "append":
             yield from self.check_append(call)
+        elif call.kind == "records":
+            yield from self.check_history(call)
         elif call.error == "trimmed" and self.erasures.explains_read(call):
             self.met["a read of an erased tag"] += 1
         elif call.error == "trimmed" and self.may_page_through_forgetting(call):
@@ -170,6 +173,8 @@ class Checker:
         same_id = facts.by_id[call.tag, call.entries[0][0]]
         if any(seq <= facts.floor(call) and not facts.may_lose(call.tag, seq, call) for seq in same_id):
             yield "4: a retry is a duplicate"
+        else:
+            yield from self.repeats.check_refusal(call)
 
     def check_conflict(self, call: Call) -> Iterator[str]:
         facts = self.facts
@@ -227,7 +232,7 @@ class Checker:
         if call.kind == "by_id":
             answerable = any(seq in kept for seq in facts.by_id[call.tag, call.id])
         else:
-            answerable = len(kept) >= (1 if call.kind == "latest" else call.limit)
+            answerable = len(kept) >= (1 if call.kind == "latest" else max(call.limit, 1))
             answerable &= call.kind == "latest" or (call.backward and not call.prefix)
         # A held tag names its own trim point.
         held = call.tag in facts.holds
@@ -258,16 +263,39 @@ class Checker:
                 yield "a trim holds"
             elif call.seen and min(call.seen) < facts.trims.acknowledged(call):
                 self.met["a held record read past a trim"] += 1
-        if call.wait and not call.seen:
+        if call.wait and not call.seen and not call.more:
             self.met["a wait that ran out"] += 1
             if call.end - call.start < (1 - DRIFT) * call.wait:
                 yield "a blocking read waits"
         if call.prefix:
             yield from self.scans.check(call, self.met)
         elif call.kind == "read":
-            yield from self.check_page(call)
+            yield from self.check_page(call) if call.limit else self.check_peek(call)
         elif call.kind != "tail":
             yield from self.check_one(call)
+
+    def check_history(self, call: Call) -> Iterator[str]:
+        """All pages of a tag. Only a forgetting before the first of them may hide older records."""
+        facts, seen = self.facts, sorted(call.seen)
+        self.met[f"a slow reading that ended {'with an error' if call.error else 'whole'}"] += 1
+        if call.error:
+            if call.error != "trimmed":
+                yield "no other error"
+            return
+        due = list(facts.between(call.tag, 0, max([facts.floor(call), *seen])))
+        missing = len(due) - len(seen)
+        start = self.new_after(call, due[missing - 1]) if missing > 0 else 0
+        if due[missing:] != seen or start is None or (seen and start >= seen[0]):
+            yield "a trimmed history never looks whole"
+
+    def check_peek(self, call: Call) -> Iterator[str]:
+        """A page with no room says only whether its range has a record."""
+        self.met["a page with no room"] += 1
+        due = self.facts.between(call.tag, call.after, call.snapshot or 0)
+        if call.seen or (call.more and not due):
+            yield "exact reads"
+        elif due and not call.more and self.new_after(call, due[-1]) is None:
+            yield self.name_omission(call, due[-1], "exact reads")
 
     def check_one(self, call: Call) -> Iterator[str]:
         moment = call.upto or max(call.position, self.facts.floor(call))

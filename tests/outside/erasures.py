@@ -63,7 +63,7 @@ class EraseChecker:
             return facts.records[seq].id == call.id
         if call.kind == "latest" or call.backward:
             newer = facts.between(call.tag, seq, call.upto or facts.floor(call))
-            return len(newer) < (1 if call.kind == "latest" else call.limit)
+            return len(newer) < (1 if call.kind == "latest" else max(call.limit, 1))
         # A reader that goes on from there must skip nothing that it could have had.
         skipped = facts.between(call.tag, call.after, seq)
         return all(is_own_erased(it) or facts.may_lose(call.tag, it, call) for it in skipped)

@@ -65,7 +65,7 @@ def spoil_answers(checker: Checker) -> Iterator[Trial]:
         return page(call) and min(call.seen) < facts.trims.acknowledged(checker.evidence.calls[-1])
 
     def waited(call: Call) -> bool:
-        return call.wait > 0 and not call.error and not call.seen
+        return call.wait > 0 and not call.error and not call.seen and not call.more
 
     def trimmed(call: Call) -> bool:
         if call.kind != "latest" or call.error != "trimmed" or not is_plain(call):

@@ -239,13 +239,46 @@ class Trims(Case):
 
     def test_a_retry_is_trimmed_only_if_its_record_is(self) -> None:
         self.story.trim(2)
-        self.story.attempt(A, "id1", error="trimmed", seq=2)
+        self.story.attempt(A, "id1", error="trimmed", seq=2, start=4.05)
         with self.breach("4: a retry is a duplicate") as story:
             story.attempt(A, "id3", error="trimmed", seq=2)
         with self.breach("trimmed only by a trim") as story:
             story.attempt(B, error="trimmed", seq=2)
         with self.breach("a trim holds") as story:
             story.attempt(A, "id1", seq=1, duplicate=True)
+
+    def test_a_new_id_is_refused_only_by_a_trim_during_its_call_and_not_for_good(self) -> None:
+        self.story.trim(2)
+        self.story.attempt(A, error="trimmed", seq=2, retry=True, start=4.05)
+        self.story.attempt(A, error="trimmed", seq=2, retry=True, since=1)
+        with self.breach("a new ID is not called a repeat") as story:
+            story.attempt(A, error="trimmed", seq=2, start=4.05)
+        with self.breach("a trim frees its IDs") as story:
+            story.attempt(A, error="trimmed", seq=2, outcome="unknown")
+        with self.breach("a trim frees its IDs") as story:
+            story.attempt(A, "id1", error="trimmed", seq=2)
+
+    def test_a_late_attempt_makes_no_record(self) -> None:
+        self.story.trim(3)
+        self.story.append(A, id="id1", since=3)
+        with self.breach("4: a late attempt makes no record") as story:
+            story.append(B, id="id2", since=2)
+
+    def test_a_slow_reading_ends_whole_or_with_an_error(self) -> None:
+        self.story.read(A, [3, 1], "records", backward=True)
+        self.story.trim(4, forget=True)
+        self.story.trimmed(A, 4, "records", start=4.5, seen=[1])
+        with self.breach("a trimmed history never looks whole") as story:
+            story.read(A, [1], "records", start=4.5)
+        with self.breach("a trimmed history never looks whole") as story:
+            story.read(A, [3], "records", start=4.5, backward=True)
+
+    def test_a_page_with_no_room_says_whether_there_is_more(self) -> None:
+        self.story.read(A, [], limit=0, more=True)
+        self.story.read(A, [], limit=0, after=3)
+        for after, more in (0, False), (3, True):
+            with self.breach("exact reads") as story:
+                story.read(A, [], limit=0, after=after, more=more)
 
     def test_a_forgotten_tag_is_new(self) -> None:
         self.story.trim(4, forget=True)

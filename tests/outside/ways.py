@@ -1,12 +1,14 @@
 """The ways of sending a call: the SDK with retries, the SDK with one attempt, and HTTP."""
 
 import base64
+import contextlib
 import dataclasses
 import http.client
 import json
 import ssl
 import threading
 import urllib.parse
+from collections.abc import Iterator
 from typing import Any
 
 import metalog
@@ -45,22 +47,36 @@ class Engine:
         }
         self.web = Web(access.urls[index], access.ca_file)
 
-    def perform(self, call: Call, way: str) -> list[metalog.Record]:
-        """Fills in the call's answer, and gives the records that came with it."""
-        records = []
-        token = self.tokens.get(call.deserves, self.tokens[""])
+    @contextlib.contextmanager
+    def recording(self, call: Call, way: str) -> Iterator[list[metalog.Record]]:
+        """Fills in the call's times, its error, and the records that the block has put in the list."""
+        records: list[metalog.Record] = []
         call.way, call.engine, call.clock, call.start = way, self.endpoint, self.clock, now()
         try:
-            if way == "http":
-                records = self.web.send(call, token)
-            else:
-                records = by_sdk(self.retrying if way == "sdk" else self.once[token], call)
+            yield records
         except metalog.MetalogError as error:
-            call.error, call.outcome, call.seq = error.code, error.outcome, error.seq
+            call.error, call.outcome, call.retry, call.seq = error.code, error.outcome, error.retry, error.seq
         call.end = now()
         call.seen, call.digest = [record.seq for record in records], sum(map(digest, records))
         call.erased = [record.seq for record in records if record.id == TOMBSTONE_ID]
+
+    def perform(self, call: Call, way: str) -> list[metalog.Record]:
+        """Fills in the call's answer, and gives the records that came with it."""
+        token = self.tokens.get(call.deserves, self.tokens[""])
+        with self.recording(call, way) as records:
+            if way == "http":
+                records += self.web.send(call, token)
+            else:
+                records += by_sdk(self.retrying if way == "sdk" else self.once[token], call)
         return records
+
+    def read_slowly(self, call: Call) -> Iterator[None]:
+        """A tag's whole history, in the SDK's own pages. It pauses once, after the first record."""
+        with self.recording(call, "sdk") as records:
+            for record in self.retrying.records(call.tag, backward=call.backward, page_size=call.limit):
+                records.append(record)
+                if len(records) == 1:
+                    yield
 
 
 def by_sdk(client: metalog.Client, call: Call) -> list[metalog.Record]:
@@ -122,6 +138,7 @@ class Web:
         self.url = urllib.parse.urlsplit(url)
         self.tls = ssl.create_default_context(cafile=ca_file) if self.url.scheme == "https" else None
         self.kept = threading.local()
+        self.since = 0
 
     def send(self, call: Call, token: str | None) -> list[metalog.Record]:
         def ask(path: str, data: str | None = None, key: str = "", **query: object) -> Any:
@@ -140,7 +157,10 @@ class Web:
         if call.kind == "append":
             [(id, also, data)] = call.entries
             upto = tail() if call.release and call.if_last is None else None
+            if call.dated:
+                call.since = call.since or self.since
             query: dict[str, object] = {
+                "since": call.since or None,
                 "also": also,
                 "if_last": call.if_last,
                 "upto": upto,
@@ -204,11 +224,14 @@ class Web:
         connection = self.connection(timeout)
         try:
             connection.request("GET" if data is None else "POST", target, data, headers)
-            answer = json.load(connection.getresponse())
+            answer = json.load(response := connection.getresponse())
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             raise metalog.MetalogError("unavailable", str(error), "unknown") from error
+        self.since = int(response.headers.get("Metalog-Since", self.since))
         if "error" in answer:
             seq = next((answer[key] for key in ("last", "seq", "trimmed_before", "tail") if key in answer), 0)
-            raise metalog.MetalogError(answer["error"], answer["message"], answer["outcome"], seq=seq)
+            raise metalog.MetalogError(
+                answer["error"], answer["message"], answer["outcome"], answer["retry"], seq
+            )
         return answer
