@@ -15,6 +15,7 @@ class Deposit:
     tag: str
     opens_at: float
     closes_at: float
+    activity: float  # The chance that a visit changes it.
     records: list[Call] = dataclasses.field(default_factory=list)  # The acknowledged appends.
     pending: Call | None = None  # The next change, which is repeated until it is answered.
     held: bool = False
@@ -41,7 +42,9 @@ class Deposits:
         self.count += 1
         opens_at = now() + self.random.choice([0, 0, self.random.uniform(0, 1.5 * self.keep_s)])
         closes_at = opens_at + self.random.uniform(0, 4 * self.keep_s)
-        return Deposit(f"{DEPOSITS}{self.name}/{self.count}", opens_at, closes_at)
+        return Deposit(
+            f"{DEPOSITS}{self.name}/{self.count}", opens_at, closes_at, self.random.choice([0.03, 0.03, 0.5])
+        )
 
     def visit(self) -> None:
         index = self.random.randrange(EACH_TELLER)
@@ -63,7 +66,7 @@ class Deposits:
             return self.random.choice(
                 [Call("release", tag), Call("append", tag, [self.entry([])], release=True)]
             )
-        if records and self.random.random() > 0.03:
+        if records and self.random.random() > deposit.activity:
             return None
         changes = [Call("append", tag, [self.entry([])]), Call("append", f"{tag}/payer", [self.entry([tag])])]
         if deposit.held:

@@ -40,8 +40,12 @@ class RepeatChecker:
         point = facts.trims.acknowledged(call)
         if call.seq > point or 0 < call.since < point or not (trim := facts.trims.first_past(point - 1)):
             return False
-        hold = facts.holds.get(call.tag)
-        releases = hold.attempts(call) if hold else []
-        return all(facts.clocks.precedes(it.ended, trim.began) for it in releases) and all(
-            facts.has_lost(call.tag, seq, call) for seq in self.same_ids(call) if seq <= facts.floor(call)
+        same_ids = [seq for seq in self.same_ids(call) if seq <= facts.floor(call)]
+        releases = hold.attempts(call) if (hold := facts.holds.get(call.tag)) else []
+        before_trim = [it for it in releases if facts.clocks.precedes(it.ended, trim.began)]
+        given_up = max((it.before for it in before_trim if not it.error), default=0)
+        # A later release with `before` can take only what earlier ones have left.
+        harmless = [it for it in releases if it.before and all(seq < given_up for seq in same_ids)]
+        return all(it in before_trim or it in harmless for it in releases) and all(
+            facts.has_lost(call.tag, seq, call) for seq in same_ids
         )

@@ -334,6 +334,16 @@ class Holds(Case):
         self.story.append(A, hold=True)
         self.story.trim(5, forget=True)
 
+    def test_a_given_up_id_is_free_after_the_next_trim_whatever_is_given_up_since(self) -> None:
+        self.story.call("release", A, before=2)
+        self.story.attempt(A, "id1", error="trimmed", seq=5)
+        self.story.append(B)
+        self.story.trim(6)
+        self.story.call("release", A, before=4)
+        self.story.attempt(A, "id3", error="trimmed", seq=6)
+        with self.breach("a trim frees its IDs") as story:
+            story.attempt(A, "id1", error="trimmed", seq=6)
+
     def test_a_held_tag_keeps_its_records_ids_and_conditions(self) -> None:
         self.story.read(A, [1, 3, 4])
         self.story.attempt(A, "id1", seq=1, duplicate=True)
