@@ -116,7 +116,7 @@ void add_backup_command(CLI::App& app) {
   command.add_flag("--quick", flags->quick, "Checks only the sizes of the files that the folder has");
   command
       .add_option("--timeout", flags->timeout_seconds, "Seconds without progress, after which it gives up")
-      ->check(CLI::Range(1, 86'400))
+      ->transform(whole_number(1, 86'400))
       ->capture_default_str();
   on_run(command, [flags] { return run_backup(*flags); });
 }

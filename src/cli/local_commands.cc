@@ -6,6 +6,7 @@
 
 #include "cli/cluster/bring_up.h"
 #include "cli/function_flags.h"
+#include "cli/validators.h"
 #include "server/node/local_endpoints.h"
 
 namespace metalog::cli {
@@ -22,7 +23,6 @@ size_t default_storage_nodes(const Config& config) { return config.sequencer.f +
 
 Result<LocalCluster> create(const std::string& dir, const ShapeFlags& given) {
   Config config;
-  if (given.nodes.at(Role::kStorage) == 1) config.sequencer.f = 0;
   // What the cores choose depends on f, so that is set first.
   if (const Status applied = given.apply(config); !applied) return applied.failure();
   const ShapeFlags flags = given.for_one_machine(default_storage_nodes(config));
@@ -132,12 +132,14 @@ void add_local_commands(CLI::App& app) {
       *app.add_subcommand("up", "Start a local cluster, or those of its nodes that aren't running");
   CLI::App& down_command = *app.add_subcommand("down", "Stop a local cluster, and keep its data");
   for (CLI::App* command : {&up_command, &down_command}) {
-    command->add_option("--dir", flags->dir, "The cluster's folder")->capture_default_str();
+    command->add_option("--dir", flags->dir, "The cluster's folder")
+        ->check(not_empty())
+        ->capture_default_str();
   }
   flags->shape.add_to(up_command);
   flags->functions.add_to(up_command);
   up_command.add_option("--timeout", flags->timeout_seconds, "Seconds to wait until it serves")
-      ->check(CLI::Range(1, 86'400))
+      ->transform(whole_number(1, 86'400))
       ->capture_default_str();
   on_run(up_command, [flags] { return up(*flags); });
   on_run(down_command, [flags] { return down(flags->dir); });

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "cli/commands.h"
+#include "cli/validators.h"
 #include "server/node/config_file.h"
 #include "server/node/host.h"
 #include "server/node/node.h"
@@ -119,7 +120,7 @@ void add_node_command(CLI::App& app) {
   joining("--listen", flags->listen, "Where clients connect")->check(endpoint)->capture_default_str();
   joining("--http", flags->http, "Where it serves HTTP")->check(endpoint);
   joining("--socket", flags->socket, "A Unix socket for clients");
-  joining("--loops", flags->loops, "Threads")->check(CLI::Range(1, int{kMaxLoops}));
+  joining("--loops", flags->loops, "Threads")->transform(whole_number(1, kMaxLoops));
   on_run(command, [flags] { return run_node_command(*flags); });
 }
 

@@ -7,6 +7,7 @@
 #include "cli/cluster/host_list.h"
 #include "cli/function_flags.h"
 #include "cli/shape_flags.h"
+#include "cli/validators.h"
 #include "common/security/certificates.h"
 #include "common/security/token.h"
 #include "server/node/config_file.h"
@@ -82,15 +83,16 @@ void add_config_command(CLI::App& app) {
   flags->shape.add_to(command);
   flags->functions.add_to(command);
   command.add_option("--port", flags->layout.first_port, "Each host's first port")
-      ->check(CLI::Range(1, 65'534))
+      ->transform(whole_number(1, 65'534))
       ->capture_default_str();
   command.add_option("--data-dir", flags->layout.data_dir, "Where the nodes' folders go")
+      ->check(not_empty())
       ->capture_default_str();
   auto* secret = command.add_option("--secret-file", flags->secret_file,
                                     "From the file's folder. Made if it is missing");
   command.add_flag("--insecure", flags->insecure, "No secret: the nodes then need --insecure too")
       ->excludes(secret);
-  secret->capture_default_str();
+  secret->check(not_empty())->capture_default_str();
   on_run(command, [flags] { return make_config(*flags); });
 }
 
@@ -136,7 +138,8 @@ void add_secret_command(CLI::App& app) {
   const auto flags = std::make_shared<SecretFlags>();
   CLI::App& command = *app.add_subcommand("secret", "Make a new secret, or change a running cluster's");
   auto* file =
-      command.add_option("file", flags->file, "The file, which only you can read. Default: standard output");
+      command.add_option("file", flags->file, "The file, which only you can read. Default: standard output")
+          ->check(not_empty());
   auto* add =
       command.add_flag("--add", flags->add, "Step 1 of a change: also accept a new secret")->needs(file);
   auto* promote =

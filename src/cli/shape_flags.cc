@@ -10,7 +10,7 @@ namespace metalog::cli {
 void ShapeFlags::add_to(CLI::App& command) {
   constexpr int kMaxNodes = 2000;
   const auto count = [&](const char* flag, Role role, int least, int most, const char* help) {
-    command.add_option(flag, nodes[role], help)->check(CLI::Range(least, most));
+    command.add_option(flag, nodes[role], help)->transform(whole_number(least, most));
   };
   command
       .add_option("--cores", cores, "Choose what other flags leave open, for a machine with so many cores")
@@ -19,13 +19,14 @@ void ShapeFlags::add_to(CLI::App& command) {
   count("--storage", Role::kStorage, 1, kMaxNodes, "Storage nodes");
   count("--engines", Role::kEngine, 1, kMaxNodes, "Engines");
   count("--relays", Role::kRelay, 0, kMaxNodes, "Relays, which only a large cluster needs");
-  command.add_option("--shards", shards, "Shards (default 16)");
-  command.add_option("--f", f, "How many of a shard's replicas may fail (default 1)");
+  command.add_option("--shards", shards, "Shards (default 16)")->transform(whole_number());
+  command.add_option("--f", f, "How many of a shard's replicas may fail (default 1)")
+      ->transform(whole_number());
   for (const Role role : {Role::kStorage, Role::kEngine, Role::kRelay}) {
     command
         .add_option(text("--", name_of(role), "-loops"), loops[role],
                     text("Threads of each ", name_of(role), " node"))
-        ->check(CLI::Range(1, int{kMaxLoops}));
+        ->transform(whole_number(1, kMaxLoops));
   }
   command.add_option("--set", settings, "A setting, such as retention.age=1h or engine.memory=1GiB")
       ->type_name("KEY=VALUE");
@@ -33,6 +34,8 @@ void ShapeFlags::add_to(CLI::App& command) {
 
 Status ShapeFlags::apply(Config& config) const {
   std::vector<std::string> assignments = settings;
+  if (const auto storage = nodes.find(Role::kStorage); storage != nodes.end() && storage->second == 1)
+    assignments.insert(assignments.begin(), "cluster.f=0");
   if (shards) assignments.push_back(text("cluster.shards=", *shards));
   if (f) assignments.push_back(text("cluster.f=", *f));
   for (const std::string& assignment : assignments) {

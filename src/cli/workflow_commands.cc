@@ -20,7 +20,7 @@ using client::Reply;
 struct Arguments {
   Target target;
   std::string id;
-  std::string value;
+  std::string value = "null";
   std::string name;
   std::string event;
   std::string signal_id;
@@ -54,7 +54,10 @@ class Connection {
 };
 
 Result<std::string> value_of(const Arguments& arguments) {
-  return arguments.value == "-" ? data_from_standard_input() : Result(arguments.value);
+  Result<std::string> value = arguments.value == "-" ? data_from_standard_input() : Result(arguments.value);
+  // More likely an unset variable or a failed pipe than a wish for null, and a start can't be taken back.
+  if (value && value->empty()) return Failure{"the value is empty: give JSON, or leave it out for null"};
+  return value;
 }
 
 Status print_verdict(const Arguments& arguments, const Reply<bool>& reply, const char* verb,

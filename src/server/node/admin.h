@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/base/result.h"
+#include "common/base/text.h"
 #include "common/wire/admin.h"
 #include "metalog/client.h"
 
@@ -11,7 +12,10 @@ namespace metalog {
 template <class Answer>
 Result<Answer> ask_sequencer(client::Client& client, const wire::Command& command) {
   const client::Reply<std::string> reply = client.admin(encoded(command));
-  if (!reply) return Failure{reply.error().message, reply.error().retry ? EAGAIN : EINVAL};
+  if (!reply) {
+    const client::Error& error = reply.error();
+    return Failure{text(name_of(error.code), ": ", error.message), error.retry ? EAGAIN : EINVAL};
+  }
   std::optional<Answer> answer = decode<Answer>(*reply);
   if (!answer) return Failure{"the cluster's answer is malformed: is it of another version?"};
   return *std::move(answer);

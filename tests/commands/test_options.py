@@ -1,0 +1,63 @@
+"""Options and words that a shell script may get wrong."""
+
+import subprocess
+import tempfile
+import tomllib
+import unittest
+from pathlib import Path
+from typing import Any
+
+from command_case import CommandCase
+from local_cluster import METALOG
+
+
+class Config(unittest.TestCase):
+    def setUp(self) -> None:
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.folder = Path(folder.name)
+
+    def attempt(self, *words: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(
+            [METALOG, *words], input="a\nb\nc\n", cwd=self.folder, capture_output=True, text=True, check=False
+        )
+
+    def written(self, *flags: str) -> dict[str, Any]:
+        self.assertEqual(self.attempt("config", "-", *flags).returncode, 0)
+        return tomllib.loads((self.folder / "cluster.toml").read_text())
+
+    def test_a_leading_zero_makes_no_number_octal(self) -> None:
+        config = self.written("--shards", "010", "--engines", "010", "--port", "07400")
+        self.assertEqual(config["cluster"]["shards"], 10)
+        self.assertEqual(sum(node["role"] == "engine" for node in config["node"]), 10)
+        self.assertEqual(config["node"][0]["address"], "a:7400")
+
+    def test_one_storage_node_means_that_none_may_fail(self) -> None:
+        self.assertEqual(self.written("--storage", "1")["cluster"]["f"], 0)
+
+    def test_an_empty_path_is_refused(self) -> None:
+        for words in (
+            ("config", "-", "--data-dir", ""),
+            ("config", "-", "--secret-file", ""),
+            ("secret", ""),
+            ("down", "--dir", ""),
+        ):
+            with self.subTest(words):
+                self.assertIn("must not be empty", self.attempt(*words).stderr)
+                self.assertEqual(list(self.folder.iterdir()), [])
+
+
+class Workflows(CommandCase):
+    def test_an_empty_value_is_no_json(self) -> None:
+        for words in (("start", "w", ""), ("signal", "w", "paid", ""), ("signal", "w", "paid", "-")):
+            with self.subTest(words):
+                self.assertIn("empty", self.refusal("workflows", *words))
+        self.assertEqual(self.output("read", "w"), "")
+        self.output("workflows", "signal", "w", "paid")
+        self.assertIn('"value":null', self.output("read", "w"))
+
+
+class Status(CommandCase):
+    def test_an_error_begins_with_its_code(self) -> None:
+        self.target = ["--endpoint", f"unix:{self.cluster.dir}/missing.sock", "--timeout", "0.1"]
+        self.assertRegex(self.refusal("status"), "^metalog: unavailable: ")
