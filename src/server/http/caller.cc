@@ -53,10 +53,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Writes the request. It is told whether an earlier attempt may have arrived.
   using Render = std::function<void(std::string& request, bool after_lost_attempt)>;
 
-  Connection(asio::io_context& context, const client::Endpoint& endpoint, asio::ssl::context* trust)
-      : socket_(context), endpoint_(endpoint), trust_(trust) {}
+  // Of the name's addresses, it tries `shunned` last.
+  Connection(asio::io_context& context, const client::Endpoint& endpoint, asio::ssl::context* trust,
+             std::string shunned)
+      : socket_(context), endpoint_(endpoint), trust_(trust), shunned_(std::move(shunned)) {}
 
   bool is_open() const { return socket_.is_open(); }
+  bool was_answered() const { return parser_ && parser_->is_header_done(); }
+  // The one that it last reached, or else the shunned one.
+  const std::string& address() const { return rotation_->last_address; }
 
   void exchange(Render render, Done done) {
     render_ = std::move(render);
@@ -97,12 +102,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void connect() {
     input_.clear();
     opened_at_ = monotonic_now();
+    rotation_->last_address = shunned_;
     dialer_ = client::Dialer::start(
         socket_.get_executor().context(), to_look_up(endpoint_), client::Dialer::kUsualStagger, [] {},
         [self = shared_from_this()](const Result<int>& descriptor) {
           descriptor ? self->adopt(*descriptor)
                      : self->fail("can't connect to", descriptor.failure().message);
-        });
+        },
+        rotation_);
   }
 
   void adopt(int descriptor) {
@@ -207,6 +214,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<asio::ssl::stream<Socket&>> tls_;
   const client::Endpoint& endpoint_;
   asio::ssl::context* const trust_;
+  const std::string shunned_;
+  const std::shared_ptr<client::Dialer::Rotation> rotation_ = std::make_shared<client::Dialer::Rotation>();
   std::weak_ptr<client::Dialer> dialer_;
   bool reused_ = false;
   bool has_lost_attempt_ = false;
@@ -268,13 +277,16 @@ class CallingThread {
   // `on_answer` runs on this thread.
   CallingThread(const std::deque<Destination>& destinations,
                 std::function<void(uint64_t, const Answer&)> on_answer)
-      : destinations_(destinations), idle_(destinations.size()), on_answer_(std::move(on_answer)) {}
+      : destinations_(destinations),
+        idle_(destinations.size()),
+        unanswering_(destinations.size()),
+        on_answer_(std::move(on_answer)) {}
   CallingThread(const CallingThread&) = delete;
 
   ~CallingThread() {
     context_.stop();
     thread_.join();
-    for (const auto& [number, connection] : open_) connection->close();
+    for (const auto& [number, open] : open_) open.connection->close();
   }
 
   // Another thread calls these two.
@@ -283,21 +295,31 @@ class CallingThread {
   }
   void cancel(uint64_t number) {
     asio::post(context_, [this, number] {
-      if (const auto found = open_.find(number); found != open_.end()) found->second->close();
-      open_.erase(number);
+      const auto found = open_.find(number);
+      if (found == open_.end()) return;
+      const auto& [function, connection] = found->second;
+      unanswering_[function] = connection->address();
+      connection->close();
+      open_.erase(found);
     });
   }
 
  private:
+  struct Open {
+    size_t function = 0;
+    std::shared_ptr<Connection> connection;
+  };
+
   void begin(const SignedCall& signed_call) {
     const dispatcher::Call& call = signed_call.call;
-    Connection& connection = *(open_[call.number] = connection_to(call.function));
+    Connection& connection = *(open_[call.number] = {call.function, connection_to(call.function)}).connection;
     const auto render = [this, signed_call](std::string& out, bool after_lost_attempt) {
       write_request(out, signed_call, after_lost_attempt);
     };
     connection.exchange(render, [this, number = call.number, function = call.function](const Answer& answer) {
-      std::shared_ptr<Connection> used = std::move(open_.at(number));
+      std::shared_ptr<Connection> used = std::move(open_.at(number).connection);
       open_.erase(number);
+      if (!used->was_answered()) unanswering_[function] = used->address();
       used->idle_since = monotonic_now();
       if (used->is_open()) idle_[function].push_back(std::move(used));
       on_answer_(number, answer);
@@ -310,7 +332,8 @@ class CallingThread {
     const Time now = monotonic_now();
     while (!idle.empty() && !idle.front()->may_be_reused(now)) idle.pop_front();
     while (!idle.empty() && (!idle.back()->may_be_reused(now) || idle.back()->has_input())) idle.pop_back();
-    if (idle.empty()) return std::make_shared<Connection>(context_, to.endpoint, to.trust.get());
+    if (idle.empty())
+      return std::make_shared<Connection>(context_, to.endpoint, to.trust.get(), unanswering_[function]);
     std::shared_ptr<Connection> newest = std::move(idle.back());
     idle.pop_back();
     return newest;
@@ -335,8 +358,10 @@ class CallingThread {
   const std::deque<Destination>& destinations_;
   asio::io_context context_{1};
   std::vector<std::deque<std::shared_ptr<Connection>>> idle_;  // By function.
+  // Each function's address at which a call last got no answer. A paused server's kernel still accepts.
+  std::vector<std::string> unanswering_;
   const std::function<void(uint64_t, const Answer&)> on_answer_;
-  boost::unordered_flat_map<uint64_t, std::shared_ptr<Connection>> open_;
+  boost::unordered_flat_map<uint64_t, Open> open_;
   std::string body_;
   std::thread thread_{[this] {
     name_this_thread("caller");
