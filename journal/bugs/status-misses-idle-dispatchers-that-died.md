@@ -1,0 +1,10 @@
+# `status` couldn't tell that idle dispatchers had died
+
+**Found by.** A model auditing the journal's own leftovers.
+
+**Cause.** Idle dispatchers write no beats, and `status` knew nothing else of engines.
+
+**Fix.** No change of its own. Dispatchers run in the engines of the configuration, and since [the fix for engines that are down](rolling-restart-takes-every-engine-down.md), `status` names each of those that is down, and `--check` fails.
+The line about workflows still gives the last beat's names.
+
+**Cost and test.** As in that entry.
