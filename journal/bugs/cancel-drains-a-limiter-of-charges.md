@@ -14,6 +14,8 @@ In TypeScript, the job that a cancelled one lets in begins in the same turn as a
 fulfilled one. The SDK already has the first reaction on each of a workflow's promises, so it can tell. A limiter that calls its next job directly from its
 `catch` or `finally` still gets one job in for each of its places, unless that asks `context.cancelled`.
 
+That sign [proved too narrow](typescript-drops-a-refund-upon-the-cancel.md), and was replaced.
+
 **Cost:** In TypeScript, a branch's second compensation needs `cancellable: false` if another branch has passed the cancel on. Reasoned.
 
 **Test:** `tests/sdk/test_workflow_cancels.py`, `test_a_cancel_doesnt_drain_a_limiter`.

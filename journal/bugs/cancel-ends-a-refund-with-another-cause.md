@@ -10,8 +10,8 @@
 exception is handled, or in a task that was started then. A step can also say `cancellable=False`. Whether a step was cancelled is recorded, so runs needn't
 agree on any of this.
 
-In TypeScript, the second and later steps of a `catch` block need that option. `catch { await a; await b }` and `catch { await a } await b` look the same to the
-SDK.
+In TypeScript, the second and later steps of a `catch` block needed that option. `catch { await a; await b }` and `catch { await a } await b` looked the same to the
+SDK, until [it read their text](typescript-charge-after-a-timeout-ignores-the-cancel.md).
 
 **Cost:** One more step may run after a cancel, in answer to an error. A compensation that always fails holds the cancel up until it is mended, or the cancel is
 forced. Reasoned.

@@ -7,7 +7,7 @@ was made.
 
 **Cause:** Any step that began in the turn of an error [counted as a compensation](cancel-ends-a-refund-with-another-cause.md).
 
-**Fix:** Python goes only by its handlers. TypeScript can't tell this charge from a refund after a timeout, and keeps the rule.
+**Fix:** Python goes only by its handlers. TypeScript [had to learn to see its own](typescript-charge-after-a-timeout-ignores-the-cancel.md).
 
 **Cost:** None. Reasoned.
 

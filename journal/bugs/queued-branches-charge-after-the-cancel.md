@@ -13,6 +13,7 @@ cancelled, unless it handles an exception.
 
 For a queue, and in TypeScript, the SDK can't be right. A limiter's next job and an idle worker that is handed a refund both wake from a plain promise, in the
 same turn, and begin a step. One must be stopped and the other must not. So a program can ask `context.cancelled`, and the manual shows that.
+Later, TypeScript learnt to [defer such a step](typescript-limiter-charges-after-the-cancel.md).
 
 **Cost:** A run keeps a weak set of its tasks. Reasoned.
 

@@ -98,6 +98,20 @@ def lines_of(program: list[dict]) -> Iterator[dict]:
             yield from lines_of(lines)
 
 
+def may_compensate_beside_a_group(program: list[dict]) -> bool:
+    """A TaskGroup lets compensations finish, and TypeScript's abort doesn't. So the two differ then."""
+
+    def has(lines, do):
+        return any(it["do"] == do for it in lines_of(lines))
+
+    return has(program, "group") and any(
+        has(it.get("catch", []), "group")
+        or (it["do"] in ("gather", "group", "race") and has([it], "try"))
+        or (it["do"] == "gather" and has([it], "group"))
+        for it in lines_of(program)
+    )
+
+
 def signals_for(program: list[dict]) -> list[tuple[str, str]]:
     """One for each wait, so that every way through the program ends: its event, and its value and ID."""
     return [(line["event"], f"v{line['name']}") for line in lines_of(program) if line["do"] == "wait"]

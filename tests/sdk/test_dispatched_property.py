@@ -20,6 +20,7 @@ from drawn_workflows import (
     draw_consumer,
     draw_program,
     lines_of,
+    may_compensate_beside_a_group,
     rounds_of,
     signals_for,
     with_checkpoints,
@@ -51,7 +52,7 @@ class Dispatched(WithDrivers):
         signals = [*signals_for(program), ("stray", "vstray")]
         self.inboxes = {f"{seed}/{index}": signals + [CANCEL] * (index % 2) for index in range(TRIALS)}
         self.to_cancel = {id for id, inbox in self.inboxes.items() if CANCEL in inbox}
-        # A real TaskGroup has no equal in TypeScript once it is cancelled, so these stay in Python.
+        # A real TaskGroup has no equal in TypeScript once it compensates, so these stay in Python.
         self.in_python = [f"{seed}/python/{index}" for index in range(3)]
         self.inboxes |= {id: [*signals, CANCEL] for id in self.in_python}
         for id, inbox in self.inboxes.items():
@@ -102,7 +103,8 @@ class Dispatched(WithDrivers):
         signature = "v1=" + hmac.digest(key, call.encode(), "sha256").hex()
         crash_at = draw.choice([0, draw.randint(1, 4), draw.randint(1, 16)]) * may_crash
         arguments = {"program": program, "crash_at": crash_at, "call": call, "signature": signature}
-        arguments["may_be_cancelled"] = id in self.to_cancel
+        differs = id in self.to_cancel or may_compensate_beside_a_group(program)
+        arguments["aborts_groups"] = differs and id not in self.in_python
         kind = self.kinds[0] if id in self.in_python else draw.choice(self.kinds)
         return self.begin(kind, id, {"do": "call", **arguments})
 

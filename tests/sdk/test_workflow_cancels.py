@@ -115,8 +115,7 @@ class Cancels(Stories):
 
     @story(*CONCURRENT)
     def test_a_queued_branch_charges_nothing_after_the_cancel(self, prefix):
-        """In TypeScript it must ask."""
-        for asks in (True, False) if self.kind == "asyncio" else (True,):
+        for asks in (True, False):
             self.begin_with(id := f"{prefix}/{asks}", "queued", asks)
             self.cancel(id)
             self.call(id, "queued")
@@ -154,17 +153,45 @@ class Cancels(Stories):
         self.assert_ends(id, "cancelled")
         self.assertEqual(self.books(id), ["charge 0"])
 
-    @story("blocking", "asyncio")
+    @story()
     def test_a_step_after_a_handler_is_no_compensation(self, id):
         self.begin_with(id, "billing", status=500, fails=["charge"])
         self.cancel(id)
         self.assertEqual(self.call(id, "billing")["calls"], [])
 
     @story(*CONCURRENT)
-    def test_a_branchs_error_ends_no_others_compensation(self, id):
-        self.begin_with(id, "both_fail")
+    def test_a_branchs_error_ends_no_others_compensation(self, prefix):
+        for how in ("gather", "group", "body") if self.kind == "asyncio" else ("gather",):
+            self.begin_with(id := f"{prefix}/{how}", "both_fail", how)
+            self.assert_ends(id, "failed")
+            self.assertEqual(sorted(self.books(id)), ["refund a0", "refund b0", "refund b1", "refund b2"])
+
+    @story("asyncio")
+    def test_a_failed_group_does_nothing_but_compensate(self, id):
+        self.begin_with(id, "bystander", status=500, fails=["recall"])
+        self.signal(id, "refused")
+        self.signal(id, "paid")
+        self.assertEqual(self.call(id, "bystander", fields={"timeout_ms": 0})["calls"], ["recall"])
+        self.call(id, "bystander")
         self.assert_ends(id, "failed")
-        self.assertEqual(sorted(self.books(id)), ["refund a0", "refund b0", "refund b1", "refund b2"])
+        self.assertEqual(self.books(id), ["recall", "refund"])
+
+    @story("asyncio")
+    def test_a_failed_group_awaits_no_compensation_that_an_earlier_release_has_stopped(self, id):
+        self.begin_with(id, "bystander", status=500, fails=["recall"])
+        self.signal(id, "refused")
+        self.signal(id, "paid")
+        self.cancel(id)
+        self.client.append(id, '{"error": "", "classes": ["Cancelled"], "cancelled": true}', id="step/recall")
+        self.assertEqual(self.call(id, "bystander")["calls"], [])
+        self.assert_ends(id, "failed")
+
+    @story(*CONCURRENT)
+    def test_a_late_run_suspends_beside_a_stopped_wait(self, id):
+        self.begin_with(id, "late_refunds", status=500, fails=["refund 0"])
+        self.cancel(id)
+        self.signal(id, "packed")
+        self.assertEqual(self.call(id, "late_refunds", fields={"timeout_ms": 0})["calls"], ["refund 0"])
 
     @story(*CONCURRENT)
     def test_a_run_that_fails_with_a_step_under_way_says_so(self, id):
@@ -180,3 +207,57 @@ class Cancels(Stories):
             self.assertEqual(
                 sorted(it for it in self.books(id) if "refund" in it), [f"refund {n}" for n in range(3)]
             )
+
+    @story(*CONCURRENT)
+    def test_a_refund_that_waits_at_a_limiter_is_made(self, prefix):
+        for how in ("gather", "group") if self.kind == "asyncio" else ("gather",):
+            id = f"{prefix}/{how}"
+            for n, verdict in enumerate(("refused", "cleared", "refused")):
+                self.signal(id, f"customs {n}", verdict)
+            self.begin_with(id, "shared_limiter", how)
+            self.assert_ends(id, "failed" if how == "group" else "completed")
+            self.assertEqual(self.books(id), ["refund 0", "deliver 1", "refund 2"])
+
+    def books_after_a_cancel(self, id, name, input=None):
+        self.begin_with(id, name, input)
+        before = len(self.books(id))
+        self.cancel(id)
+        self.call(id, name)
+        self.assertIn("result", self.ids(id))
+        return sorted(self.books(id)[before:])
+
+    @story(*CONCURRENT)
+    def test_each_branch_makes_the_step_that_it_begins_upon_the_cancel(self, id):
+        self.assertEqual(self.books_after_a_cancel(id, "tolerant"), [f"refund {n}" for n in range(4)])
+
+    @story("asyncio")
+    def test_a_handlers_helper_compensates_after_a_failed_gather(self, id):
+        self.assertEqual(self.books_after_a_cancel(id, "helped"), ["refund"])
+
+    @story("asyncio")
+    def test_each_task_of_a_queued_branch_gets_the_cancel(self, id):
+        self.assertEqual(self.books_after_a_cancel(id, "nested_limiters"), ["refund"])
+
+    @story("asyncio")
+    def test_a_groups_body_ends_no_compensation(self, prefix):
+        expected = [f"{what} {n}" for what in ("recall", "refund") for n in range(3)]
+        for n in range(4):  # The ID decides in which order they get the cancel.
+            self.assertEqual(self.books_after_a_cancel(f"{prefix}/{n}", "waiting_body"), expected)
+
+    @story("node")
+    def test_a_limiters_jobs_charge_nothing_while_a_handler_refunds(self, prefix):
+        for how in ("directly", "chain", "limiter", "worker"):
+            self.assertEqual(self.books_after_a_cancel(f"{prefix}/{how}", "unaware", how), ["refund"], how)
+
+    @story("node")
+    def test_a_step_that_seems_queued_is_made_if_the_workflow_needs_it(self, id):
+        self.assertEqual(self.books_after_a_cancel(id, "barrier"), ["refund"])
+
+    @story(*CONCURRENT)
+    def test_a_step_that_another_run_took_for_a_compensation_is_replayed(self, id):
+        self.begin_with(id, "past_handler")
+        self.cancel(id)
+        for name in ("recall", "refund", "close"):
+            self.client.append(id, '{"in_step": false}', id=f"step/{name}")
+        self.assertEqual(self.call(id, "past_handler")["calls"], [])
+        self.assert_ends(id, "cancelled")

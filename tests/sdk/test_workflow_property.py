@@ -7,9 +7,9 @@ call on purpose. WORKFLOW_SEEDS=FIRST:END runs other seeds.
 import random
 import time
 
-from drawn_workflows import CONCURRENT, SEQUENTIAL, draw_program, signals_for
+from drawn_workflows import CONCURRENT, SEQUENTIAL, draw_program, may_compensate_beside_a_group, signals_for
 from metalog import workflow
-from workflow_checks import WithDrivers, seeds
+from workflow_checks import IN_PYTHON, WithDrivers, seeds
 
 
 class Property(WithDrivers):
@@ -29,6 +29,10 @@ class Property(WithDrivers):
             for point in range(1, points + 1)
             for first, second in ((python, "node"), ("node", python))
         }
+        if may_compensate_beside_a_group(program):
+            trials |= {
+                f"{seed}/{point}{IN_PYTHON}": (point, python, python) for point in range(1, points + 1)
+            }
         sending = [(id, *signal) for id in trials for signal in signals]
         draw.shuffle(sending)
         self.send(sending[: len(sending) // 3])

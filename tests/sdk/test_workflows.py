@@ -269,6 +269,30 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
         )
         self.assertEqual((inside, [it for it in made if it.startswith("AsyncRun")]), (32, []))
 
+    async def test_a_task_is_followed_though_its_first_step_bypasses_the_loop(self):
+        """As an eager task's does. Python 3.11 has none, so there the step is disguised."""
+
+        def factory(loop, work, **options):
+            usual = loop.call_soon
+            with mock.patch.object(
+                loop, "call_soon", lambda step, context: usual(lambda: step(), context=context)
+            ):
+                return asyncio.Task(work, loop=loop, **options)
+
+        async def undo(context):
+            await context.step("recall", lambda _: workflow.cancel_async(self.client, context.id))
+            return await context.step("refund", lambda _: "refunded")
+
+        async def body(context):
+            try:
+                await context.wait_for("paid", timeout=0)
+            except workflow.WaitTimeout:
+                undoing = asyncio.create_task(undo(context))
+            return await undoing
+
+        asyncio.get_running_loop().set_task_factory(getattr(asyncio, "eager_task_factory", factory))
+        self.assertEqual(await self.complete(body), "refunded")
+
     async def test_an_error_keeps_its_class_and_attributes_also_from_another_copy_of_the_sdk(self):
         spec = importlib.util.spec_from_file_location("vendored", metalog.__file__)
         sys.modules["vendored"] = copy = importlib.util.module_from_spec(spec)
@@ -334,7 +358,13 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
             workflow.run(self.blocking, self.tag, lambda context, _: context.sleep("s", 1e6))
 
     def test_node(self):
-        script = Path(__file__).with_name("node_workflows.js")
+        self.run_in_node("node_workflows.js")
+
+    def test_nodes_compensations(self):
+        self.run_in_node("node_compensations.js")
+
+    def run_in_node(self, name):
+        script = Path(__file__).with_name(name)
         environment = {**os.environ, "METALOG_ENDPOINT": self.endpoint}
         done = subprocess.run(["node", script], env=environment, capture_output=True, text=True, timeout=300)
         self.assertEqual(done.returncode, 0, done.stdout + done.stderr)

@@ -9,8 +9,10 @@ from collections import defaultdict
 
 import metalog
 from conformance_cluster import ConformanceCluster
-from drawn_workflows import lines_of, rounds_of
+from drawn_workflows import lines_of, may_compensate_beside_a_group, rounds_of
 from test_conformance import COMMANDS, Driver
+
+IN_PYTHON = "/in python"  # It ends the ID of a workflow that TypeScript never runs.
 
 
 def key_of(tag, id):
@@ -40,7 +42,9 @@ class WithDrivers(unittest.TestCase):
 
     def start(self, kind, id, program, crash_at=0):
         """Gives a function that waits for the run's report."""
-        return self.begin(kind, id, {"do": "program", "id": id, "program": program, "crash_at": crash_at})
+        call = {"do": "program", "id": id, "program": program, "crash_at": crash_at}
+        aborts_groups = may_compensate_beside_a_group(program) and not id.endswith(IN_PYTHON)
+        return self.begin(kind, id, call | {"aborts_groups": aborts_groups})
 
     def begin(self, kind, id, call):
         number = self.drivers[kind].start(call | {"client": self.options})

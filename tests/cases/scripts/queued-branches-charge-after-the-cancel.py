@@ -34,7 +34,7 @@ async function order(context, atOnce) {
     if (free > 0) free--;
     else await new Promise((resolve) => queue.push(resolve));
     try {
-      if (context.cancelled) return; // Nothing shows the SDK that a promise is a limiter's.
+      if (context.cancelled) return;
       await context.step(`charge ${n}`, (key) => bank(`charge ${n}`, key, context.id));
       charged.push(n);
       await context.waitFor(`scan ${n}`);

@@ -151,12 +151,9 @@ async def perform(do, client, **arguments):
         return await append_many(client, **arguments)
     if do == "workflow":
         return await Script(client, arguments.pop("script")).run(**arguments)
-    if do == "program":
-        return await Run(client, BLOCKING, arguments.pop("crash_at")).report(**arguments)
-    if do == "call":
-        return await Run(
-            client, BLOCKING, arguments.pop("crash_at"), arguments.pop("may_be_cancelled")
-        ).answer(**arguments)
+    if do in ("program", "call"):
+        run = Run(client, BLOCKING, arguments.pop("crash_at"), arguments.pop("aborts_groups", False))
+        return await (run.report if do == "program" else run.answer)(**arguments)
     if do == "story":
         return await Story(client, BLOCKING, **arguments).tell()
     if do in ("start", "signal", "result", "cancel", "show"):

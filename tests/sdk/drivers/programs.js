@@ -22,16 +22,6 @@ export async function runProgram(client, { id, program, crashAt, call, signature
   const report = { outcome: null, points: 0, seen: [], calls: [] };
   const isAlive = () => !crashAt || report.points < crashAt;
 
-  /** Python sees which steps are in a handler. */
-  const handlers = new Set();
-  (function mark(lines, handles) {
-    for (const line of lines) {
-      if (handles) handlers.add(line);
-      for (const inner of [line.body ?? [], ...(line.ways ?? [])]) mark(inner, handles);
-      mark(line.catch ?? [], true);
-    }
-  })(program, false);
-
   function point(counts = true) {
     if (counts && isAlive()) report.points++;
     if (!isAlive()) throw new Error("a crash");
@@ -73,12 +63,7 @@ export async function runProgram(client, { id, program, crashAt, call, signature
   function begin(context, line, signal, last) {
     const { attempts } = line;
     if (line.do === "step")
-      return context.step(line.name, (key) => work(line, key), {
-        retries: attempts ?? 0,
-        attempts,
-        signal,
-        cancellable: !handlers.has(line),
-      });
+      return context.step(line.name, (key) => work(line, key), { retries: attempts ?? 0, attempts, signal });
     if (line.do === "wait") return context.waitFor(line.event, { timeoutMs: line.ms, signal });
     if (line.do === "sleep") return context.sleep(line.name, line.ms, { signal });
     if (line.do === "child") return context.child(`${context.id}/${line.name}`, last, { signal });

@@ -27,8 +27,8 @@ async def resolved(value):
 class Run:
     """A crash is a point after which nothing that the run does reaches the log, the outside or the report."""
 
-    def __init__(self, client, blocking, crash_at, may_be_cancelled=False):
-        self.may_be_cancelled = may_be_cancelled
+    def __init__(self, client, blocking, crash_at, aborts_groups=False):
+        self.aborts_groups = aborts_groups
         self.client, self.blocking, self.crash_at = client, blocking, crash_at
         self.points, self.seen, self.calls = 0, [], []
 
@@ -195,8 +195,8 @@ class Run:
                 done, _ = await asyncio.wait(start(asyncio.create_task), return_when=asyncio.FIRST_COMPLETED)
                 (winner,) = done
                 return winner.result()
-            # A TaskGroup lets its tasks compensate after a cancel, which TypeScript's abort doesn't.
-            if line["do"] == "gather" or self.may_be_cancelled:
+            # A TaskGroup lets its tasks compensate, which TypeScript's abort doesn't.
+            if line["do"] == "gather" or self.aborts_groups:
                 values = await asyncio.gather(*start(asyncio.create_task))
             else:
                 async with asyncio.TaskGroup() as group:

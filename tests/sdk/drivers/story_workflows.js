@@ -69,7 +69,7 @@ export async function saga(_, __, { book }) {
     await book("deliver", { attempts: 1 });
   } catch (error) {
     await book("recall");
-    await book("refund", { cancellable: false });
+    await book("refund");
     throw error;
   }
 }
@@ -91,17 +91,17 @@ export async function branches(context, _, { book }) {
       () => book(`charge ${name}`).then(() => context.waitFor(`scan ${name}`)),
       async () => {
         await book(`recall ${name}`);
-        await book(`refund ${name}`, { cancellable: false });
+        await book(`refund ${name}`);
         await context.waitFor(`returned ${name}`);
       },
     );
   await Promise.all([parcel("a"), parcel("b"), ...[0, 1, 2, 3].map((n) => context.waitFor(`other ${n}`))]);
 }
 
-export function queued(context, _, { book }) {
+export function queued(context, asks, { book }) {
   const [lanes, charged] = [[Promise.resolve(), Promise.resolve()], []];
   async function parcel(n) {
-    if (context.cancelled) return;
+    if (asks && context.cancelled) return;
     charged.push(await book(`charge ${n}`));
     await context.waitFor(`scan ${n}`);
   }
@@ -190,7 +190,7 @@ export async function shop(context, order, { book, code }) {
     } catch (error) {
       if (!(error instanceof workflow.TerminalError)) throw error;
       await book(`recall ${name}`);
-      await book(`refund ${name}`, { cancellable: false });
+      await book(`refund ${name}`);
       if (!(error instanceof Cancelled)) throw error;
     }
   }
@@ -232,13 +232,31 @@ export function limited(_, __, { book }) {
   return Promise.all([...Array(9).keys()].map(parcel));
 }
 
+export async function billing(context, _, { book }) {
+  try {
+    await context.waitFor("quit", { timeoutMs: 0 });
+  } catch (error) {
+    if (!(error instanceof workflow.WaitTimeout)) throw error;
+  }
+  await book("charge");
+}
+
+export function late_refunds(context, _, { book }) {
+  const parcel = context.waitFor("never", { timeoutMs: 0 }).catch(async () => {
+    for (const n of [0, 1, 2]) await book(`refund ${n}`);
+  });
+  return Promise.all([parcel, context.waitFor("packed")]);
+}
+
 export function both_fail(context, _, { book }) {
   const parcel = (name) =>
     context
       .step(`lose ${name}`, () => Promise.reject(new workflow.TerminalError("lost")))
       .catch(async (error) => {
-        for (const n of name === "a" ? [0] : [0, 1, 2])
-          await book(`refund ${name}${n}`, { cancellable: false });
+        for (const n of name === "a" ? [0] : [0, 1, 2]) {
+          await book(`refund ${name}${n}`);
+          await context.signal(`${context.id}/till`, "refunded");
+        }
         throw error;
       });
   return Promise.all([parcel("a"), parcel("b")]);
@@ -246,4 +264,75 @@ export function both_fail(context, _, { book }) {
 
 export function side_by_side(_, __, { book }) {
   return Promise.all([book("charge"), book("label")]);
+}
+
+/** It gives a function that runs one job at a time. */
+function limiter() {
+  let queue;
+  return async (job) => {
+    if (queue) await new Promise((resolve) => queue.push(resolve));
+    else queue = [];
+    try {
+      return await job();
+    } finally {
+      if (queue.length > 0) queue.shift()();
+      else queue = undefined;
+    }
+  };
+}
+
+export async function shared_limiter(context, _, { book }) {
+  const limit = limiter();
+  async function parcel(n) {
+    try {
+      if ((await context.waitFor(`customs ${n}`)) !== "cleared") throw new workflow.TerminalError("refused");
+    } catch (error) {
+      await limit(() => book(`refund ${n}`));
+      throw error;
+    }
+    await limit(() => book(`deliver ${n}`));
+  }
+  await Promise.all([0, 1, 2].map(parcel)).catch(() => undefined);
+}
+
+export function tolerant(context, _, { book }) {
+  async function parcel(n) {
+    await Promise.allSettled([context.waitFor(`customs ${n}`)]);
+    await book(`refund ${n}`);
+    await book(`charge ${n}`);
+  }
+  return Promise.all([0, 1, 2, 3].flatMap((n) => [parcel(n), context.waitFor(`other ${n}`)]));
+}
+
+/** Its jobs don't ask for the cancel. Its limiter may be a chain. The refund may go through the limiter, or to a worker. */
+export async function unaware(context, how, { book }) {
+  let last = Promise.resolve();
+  const limit = how === "chain" ? (job) => (last = last.catch(() => undefined).then(job)) : limiter();
+  let hand;
+  const worker = new Promise((resolve) => (hand = resolve)).then((job) => job());
+  const parcel = (n) => limit(() => book(`charge ${n}`).then(() => context.waitFor(`scan ${n}`)));
+  try {
+    await Promise.all([0, 1, 2].map(parcel));
+  } catch (error) {
+    if (how === "worker") hand(() => book("refund"));
+    await (how === "worker" ? worker : how === "limiter" ? limit(() => book("refund")) : book("refund"));
+    throw error;
+  }
+}
+
+/** The SDK can't tell its refund from a limiter's next job. */
+export async function barrier(context, _, { book }) {
+  let open;
+  const opened = new Promise((resolve) => (open = resolve));
+  context.waitFor("scan").finally(() => open());
+  await opened;
+  await book("refund");
+}
+
+export function past_handler(context, _, { book }) {
+  async function parcel() {
+    await context.waitFor("customs").catch(() => undefined);
+    for (const what of ["recall", "refund", "close"]) await book(what);
+  }
+  return Promise.all([parcel(), context.waitFor("other")]);
 }

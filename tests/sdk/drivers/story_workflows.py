@@ -64,7 +64,7 @@ async def subscription(desk, state):
 
 
 async def saga(desk, _):
-    """It gives up for a cause of its own. In Python, its second compensation needs no mark."""
+    """It gives up for a cause of its own."""
     await desk.book("charge")
     try:
         await desk.book("deliver", attempts=1)
@@ -310,16 +310,56 @@ async def billing(desk, _):
     await desk.book("charge")
 
 
-async def both_fail(desk, _):
+async def both_fail(desk, how):
     async def parcel(name):
         try:
             await desk.step(f"lose {name}", lambda _: throw(workflow.TerminalError("lost")))
         except workflow.TerminalError:
             for n in range(1 if name == "a" else 3):
                 await desk.book(f"refund {name}{n}")
+                await desk.signal(f"{desk.context.id}/till", "refunded")
             raise
 
-    await asyncio.gather(parcel("a"), parcel("b"))
+    if how == "gather":
+        await asyncio.gather(parcel("a"), parcel("b"))
+    async with asyncio.TaskGroup() as group:
+        group.create_task(parcel("b"))
+        await (parcel("a") if how == "body" else asyncio.wait([group.create_task(parcel("a"))]))
+
+
+async def bystander(desk, _):
+    """A task fails while another refunds. A third's signal comes meanwhile."""
+
+    async def refund():
+        try:
+            await desk.wait_for("never", timeout=0)
+        except workflow.WaitTimeout:
+            await desk.book("recall")
+            await asyncio.gather(desk.book("refund"))
+        await desk.book("charge again")
+
+    async def charge():
+        await desk.wait_for("paid")
+        await desk.book("charge")
+
+    async def fail():
+        await desk.wait_for("refused")
+        raise workflow.TerminalError("refused")
+
+    async with asyncio.TaskGroup() as group:
+        for way in (refund, charge, fail):
+            group.create_task(way())
+
+
+async def late_refunds(desk, _):
+    async def parcel():
+        try:
+            await desk.wait_for("never", timeout=0)
+        except workflow.WaitTimeout:
+            for n in range(3):
+                await desk.book(f"refund {n}")
+
+    await asyncio.gather(parcel(), desk.wait_for("packed"))
 
 
 async def side_by_side(desk, _):
@@ -350,3 +390,96 @@ async def turns(desk, how):
     async with asyncio.TaskGroup() as group:
         for way in (*map(parcel, range(3)), desk.wait_for("other")):
             group.create_task(way)
+
+
+async def shared_limiter(desk, how):
+    """All calls of the bank take turns, so a refund may wait behind an ordinary step."""
+    semaphore = asyncio.Semaphore(1)
+
+    async def book(what):
+        async with semaphore:
+            await desk.book(what)
+
+    async def parcel(n):
+        try:
+            if await desk.wait_for(f"customs {n}") != "cleared":
+                raise workflow.TerminalError("refused")
+        except workflow.TerminalError:
+            await book(f"refund {n}")
+            raise
+        await book(f"deliver {n}")
+
+    if how != "group":
+        with contextlib.suppress(workflow.TerminalError):
+            await asyncio.gather(*map(parcel, range(3)))
+        return
+    async with asyncio.TaskGroup() as group:
+        for n in range(3):
+            group.create_task(parcel(n))
+
+
+async def tolerant(desk, _):
+    """Some branches hear of the cancel outside a handler."""
+
+    async def parcel(n):
+        await asyncio.gather(desk.wait_for(f"customs {n}"), return_exceptions=True)
+        await desk.book(f"refund {n}")
+        await desk.book(f"charge {n}")
+
+    await asyncio.gather(*map(parcel, range(4)), *(desk.wait_for(f"other {n}") for n in range(4)))
+
+
+async def helped(desk, _):
+    async def undo():
+        with contextlib.suppress(workflow.TerminalError):
+            await asyncio.gather(desk.step("recall", lambda _: throw(workflow.TerminalError("too late"))))
+        await desk.book("refund")
+
+    async def parcel():
+        try:
+            await desk.wait_for("customs")
+        except workflow.Cancelled:
+            await undo()
+
+    await asyncio.gather(parcel(), desk.wait_for("other"))
+
+
+async def nested_limiters(desk, _):
+    lock = asyncio.Lock()
+
+    async def order(name):
+        async def parcel(n):
+            async with semaphore:
+                await desk.book(f"charge {name}{n}")
+
+        async with lock:
+            semaphore = asyncio.Semaphore(1)
+            await asyncio.gather(*map(parcel, range(2)))
+            await desk.wait_for(f"customs {name}")
+
+    await asyncio.gather(order("a"), order("b"), return_exceptions=True)
+    await desk.book("refund")
+
+
+async def waiting_body(desk, _):
+    async def parcel(n):
+        try:
+            await desk.wait_for(f"customs {n}")
+        except workflow.Cancelled:
+            await asyncio.gather(desk.book(f"recall {n}"))
+            await desk.book(f"refund {n}")
+
+    async with asyncio.TaskGroup() as group:
+        for n in range(3):
+            group.create_task(parcel(n))
+        await desk.wait_for("other")
+
+
+async def past_handler(desk, _):
+    async def parcel():
+        with contextlib.suppress(workflow.Cancelled):
+            await desk.wait_for("customs")
+        for what in ("recall", "refund", "close"):
+            await desk.book(what)
+
+    await asyncio.gather(parcel(), desk.wait_for("other"))

@@ -20,8 +20,8 @@ export interface Context {
    *
    * `fn` may run more than once, even at the same time. Give `key` to whatever it calls, as an idempotency
    * key. Errors other than TerminalError are retried, and then end this run unrecorded. With `attempts`, so
-   * many of them in all runs together become a TerminalError. A cancel doesn't stop a step that begins in
-   * answer to an error, or one that isn't `cancellable`.
+   * many of them in all runs together become a TerminalError. A cancel doesn't stop a step that handles an
+   * error, or one that isn't `cancellable`.
    */
   step<T>(
     name: string,

@@ -2,6 +2,7 @@
 import type { CodeCheck } from "./code-check.js";
 import { type Entry, SIGNAL_PREFIX } from "./entries.js";
 import { HistoryMismatch, WaitTimeout } from "./errors.js";
+import { type Calls, handlesError } from "./calls.js";
 import type { History } from "./history.js";
 import { earlier, type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
@@ -13,6 +14,10 @@ export abstract class Operation {
   dropped = false;
   /** Whether the workflow's cancel ends it. */
   cancellable = false;
+  /** It is pending, but only the cancel can end it. */
+  isStopped = false;
+  /** Those that began it. */
+  calls: Calls | undefined;
   /** The step whose function began it. */
   within: string | undefined;
   protected readonly history: History;
@@ -52,12 +57,18 @@ export abstract class Operation {
 
 /** An operation that ends with one record of its own. */
 export class Recorded extends Operation {
+  protected isCompensation: boolean | undefined;
+
   constructor(
     recorder: Recorder,
     readonly tag: string,
     id: string,
   ) {
     super(recorder, id);
+  }
+
+  get compensates(): boolean {
+    return (this.isCompensation ??= handlesError(this.calls));
   }
 
   position(): Position | undefined {

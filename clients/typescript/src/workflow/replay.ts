@@ -4,8 +4,11 @@
 // is always that of the pending operation which ended first in the log. So the history alone decides what the
 // workflow sees, races included.
 import { checkNames } from "../request.js";
+import type { Branches } from "./branches.js";
+import type { Calls } from "./calls.js";
 import { ChildResult, Start } from "./children.js";
 import { CodeCheck } from "./code-check.js";
+import { Compensations } from "./compensations.js";
 import { type Entry, pairOf } from "./entries.js";
 import { hasSdksClass } from "./errors.js";
 import { Heap } from "./heap.js";
@@ -14,7 +17,6 @@ import { Names } from "./names.js";
 import { count, type Operation, Recorded, Send, Sleep, Wait } from "./operations.js";
 import { isSame, type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
-import { isAnsweringRejection } from "./scope.js";
 import { Step, type StepOptions } from "./steps.js";
 import { checkMs } from "./timer.js";
 import { Twins } from "./twins.js";
@@ -57,27 +59,30 @@ export class Replay {
   readonly #twins: Twins;
   /** The step whose function begins the next operation. */
   caller: Step | undefined;
-  /** In this turn. */
-  #gaveError = false;
+  /** Those that begin it. */
+  calls: Calls | undefined;
   #begunBeforeTurn = 0;
-  #begunBeforeResult: number | undefined;
-  /** In this round. */
-  gaveCancel = false;
+  #turnGivesCancel = false;
+  readonly #compensations: Compensations;
   readonly #wasCancelled: boolean;
-  /** Pending, but only the cancel can end them. */
-  #stopped: Set<Operation> | undefined;
   #toCancel: Operation[] = [];
 
-  constructor(recorder: Recorder) {
+  constructor(recorder: Recorder, branches: Branches) {
     this.#recorder = recorder;
     this.#history = recorder.history;
     this.#seen = this.#history.entries.length;
     this.#code = new CodeCheck(recorder);
     this.#names = new Names(this.#history, this.#code);
     this.#twins = new Twins(recorder);
+    this.#compensations = new Compensations(this.#pending, branches);
     // An earlier release gives the workflow a second cancel, if a trim has let one in.
     const { start, cancel } = this.#history;
     this.#wasCancelled = !!start.was_cancelled && (!cancel || recorder.beliefs.hold("one cancel"));
+  }
+
+  /** In this round. */
+  get gaveCancel(): boolean {
+    return this.#compensations.gaveCancel;
   }
 
   /** Whether the workflow has been given it. */
@@ -152,32 +157,27 @@ export class Replay {
   }
 
   /** Whether other branches may have to compensate before the round ends. */
-  holdsResult(result: Content): boolean {
-    const compensates = (it: Operation): boolean => it instanceof Step && it.outlastsResult && !it.inStep;
-    return this.gaveCancel || ("error" in result && [...this.#pending.keys()].some(compensates));
+  holdsResult(): boolean {
+    return this.gaveCancel || this.#compensations.areUnfinished();
   }
 
-  /**
-   * The workflow has its result, so only compensations go on. True once none is left. Any other step that
-   * begins from now on may be the next job of a limiter.
-   */
+  /** The workflow has its result, so only compensations go on. True once none is left. */
   windDown(): boolean {
-    this.#begunBeforeResult ??= this.gaveCancel ? this.#begunBeforeTurn : 0;
-    for (const [operation, number] of this.#pending) {
-      const goesOn =
-        operation instanceof Step
-          ? operation.outlastsResult || number <= this.#begunBeforeResult
-          : operation instanceof Send || this.#toCancel.includes(operation);
-      if (!goesOn && !operation.inStep) this.drop(operation);
+    this.#compensations.noteResult(this.#begunBeforeTurn);
+    const isDone =
+      !this.#toCancel.some((it) => this.#pending.has(it)) && !this.#compensations.areUnfinished();
+    for (const operation of this.#pending.keys()) {
+      const goesOn = operation instanceof Recorded || operation.inStep || this.#toCancel.includes(operation);
+      if (isDone || !goesOn) this.drop(operation);
     }
-    return [...this.#pending.keys()].every((it) => it.inStep);
+    return isDone;
   }
 
   /** The next outcome, if the history has it. Call it only when the workflow can go no further. */
   next(): [Operation, Content] | undefined {
     const ended = this.#next();
     this.#begunBeforeTurn = this.#begun;
-    this.#gaveError = ended?.[1].error !== undefined;
+    this.#turnGivesCancel = !!ended?.[1].cancelled;
     if (ended && hasSdksClass(ended[1]) && !this.#recorder.beliefs.hold("own classes"))
       return [ended[0], { ...ended[1], by_bare_name: true }];
     return ended;
@@ -202,7 +202,7 @@ export class Replay {
       const content = stopped ? {} : operation.finish();
       if (!stopped && !operation.inStep) this.#code.give(position[0]);
       if (stopped || (operation.cancellable && content.cancelled)) {
-        (this.#stopped ??= new Set()).add(operation);
+        operation.isStopped = true;
         continue;
       }
       this.#pending.delete(operation);
@@ -219,8 +219,9 @@ export class Replay {
     const [steps, { dispatch }] = [this.stepsBegunAfter(0), this.#recorder];
     // A late run leaves new steps to the next. Each run calls some, however long its replay took.
     const [isLate, due] = [dispatch?.hasCalledSteps && dispatch.isLate(), [] as Step[]];
+    this.#compensations.admitOneOf(steps);
     for (const step of steps) {
-      const isCancelled = step.isCancelled();
+      const isCancelled = this.#compensations.defers(step) ? undefined : step.isCancelled();
       const isDue = isCancelled !== undefined && (isCancelled || step.inStep || !isLate);
       (isDue ? due : this.#uncalled).push(step);
     }
@@ -258,7 +259,9 @@ export class Replay {
    */
   suspension(alarm: number): Content | undefined {
     const { dispatch } = this.#recorder;
-    const idle = this.#pending.size > 0 && this.#pending.size === this.#watched.size + this.#uncalled.length;
+    const stopped = this.#history.cancel ? [...this.#pending.keys()].filter((it) => it.isStopped).length : 0;
+    const resting = this.#watched.size + this.#uncalled.length + stopped;
+    const idle = this.#pending.size > 0 && this.#pending.size === resting;
     if (!dispatch || !idle || this.#recorder.hasQueued() || this.#seen < this.#history.entries.length)
       return undefined;
     if (this.#uncalled.length > 0) return { until: 0 };
@@ -291,12 +294,12 @@ export class Replay {
   #nextToCancel(): [Operation, Content] | undefined {
     if (!this.knowsOfCancel) {
       const pending = [...this.#pending.keys()].filter((it) => it.cancellable);
-      if (pending.length === 0 || !pending.every((it) => this.#stopped?.has(it) || this.#watched.has(it)))
+      if (pending.length === 0 || !pending.every((it) => it.isStopped || this.#watched.has(it)))
         return undefined;
       // The order in which branches begin differs between languages, and that of keys doesn't.
       const keyed = pending.map((it) => [this.#history.keyOf(it.id), it] as const);
       this.#toCancel = keyed.sort(([one], [other]) => (one < other ? 1 : -1)).map(([, it]) => it);
-      this.gaveCancel = true;
+      this.#compensations.gaveCancel = true;
     }
     for (let operation; (operation = this.#toCancel.pop());) {
       if (!this.#pending.has(operation)) continue;
@@ -335,8 +338,7 @@ export class Replay {
   #beginStep(step: Step): Step {
     step.caller = this.caller;
     step.twins = this.#twins;
-    step.outlastsResult = step.compensates || (this.#gaveError && isAnsweringRejection());
-    step.compensates ||= this.#gaveError;
+    step.followsCancel = this.#turnGivesCancel;
     this.#uncalled.push(this.#beginNamed(step));
     return step;
   }
@@ -349,6 +351,7 @@ export class Replay {
 
   #begin<Begun extends Operation>(operation: Begun): Begun {
     operation.within = this.caller?.id;
+    operation.calls = this.calls;
     operation.cancellable = !this.caller && !this.knowsOfCancel;
     operation.begin(this.#code);
     this.#alone = this.#pending.size === 0 ? operation : undefined;

@@ -4,13 +4,14 @@ import { setMaxListeners } from "node:events";
 
 import { MetalogError } from "../errors.js";
 import { LONGEST_MS } from "../request.js";
+import { Branches } from "./branches.js";
 import type { CancelOptions, Context } from "./context.js";
 import { endRound } from "./ending.js";
 import { HistoryMismatch, recordedForm, valueOf } from "./errors.js";
 import { type Operation, Sleep } from "./operations.js";
 import type { Recorder } from "./recorder.js";
 import { Replay } from "./replay.js";
-import { asStepOf, asWorkflow, markAsHandledInAnyScope, runningStepOf } from "./scope.js";
+import { asStepOf, asWorkflow, markAsHandledInAnyScope, runningBranches, runningStepOf } from "./scope.js";
 import type { Step, StepOptions } from "./steps.js";
 import { whenAtRest } from "./turns.js";
 import type { Content } from "./values.js";
@@ -32,6 +33,7 @@ export class Run implements Context {
   readonly #recorder: Recorder;
   readonly #replay: Replay;
   readonly #waiters = new Map<Operation, Waiter>();
+  readonly #branches = new Branches(asWorkflow);
   #life: AbortController | undefined;
   #writer: Promise<void> | undefined;
   #reading = false;
@@ -50,7 +52,7 @@ export class Run implements Context {
   constructor(recorder: Recorder) {
     this.id = recorder.history.tag;
     this.#recorder = recorder;
-    this.#replay = new Replay(recorder);
+    this.#replay = new Replay(recorder, this.#branches);
   }
 
   /** Making and aborting a signal costs as much as a step, and most runs need none. */
@@ -64,6 +66,7 @@ export class Run implements Context {
   }
 
   get cancelled(): boolean {
+    this.#branches.noteAsked();
     return this.#replay.knowsOfCancel;
   }
 
@@ -73,7 +76,7 @@ export class Run implements Context {
    */
   async complete(body: () => unknown): Promise<void> {
     const ending = new Promise<End>((resolve) => (this.#onEnd = resolve));
-    void asWorkflow(() => this.#runBody(body));
+    void asWorkflow(this.#branches, () => this.#runBody(body));
     this.#wake();
     const end = await ending;
     if (this.#writer) await this.#writer;
@@ -135,6 +138,7 @@ export class Run implements Context {
   }
 
   #perform<T>(begin: () => Operation, signal?: AbortSignal): Promise<T> {
+    this.#replay.calls = runningBranches()?.callsOf(this.#perform);
     const outcome = new Promise<T>((resolve, reject) => {
       if (!this.#end) signal?.throwIfAborted();
       const operation = this.#ask(begin);
@@ -202,7 +206,7 @@ export class Run implements Context {
   }
 
   #conclude(result: Content): void {
-    if (this.#replay.holdsResult(result)) this.#heldResult = result;
+    if (this.#replay.holdsResult()) this.#heldResult = result;
     else this.#end ??= { result };
   }
 
@@ -245,6 +249,7 @@ export class Run implements Context {
   #deliver(operation: Operation, content: Content): void {
     const waiter = this.#takeWaiter(operation);
     this.#turnIsRecorded = true;
+    this.#branches.beginTurn(content.error !== undefined, this.#replay.gaveCancel);
     try {
       waiter?.resolve(valueOf(content));
     } catch (error) {

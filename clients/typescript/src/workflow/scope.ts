@@ -2,18 +2,24 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { promiseHooks } from "node:v8";
 
+import { Branches } from "./branches.js";
 import type { Step } from "./steps.js";
 
-const WORKFLOW = Symbol("workflow");
-const scope = new AsyncLocalStorage<typeof WORKFLOW | { run: object; step: Step } | undefined>();
+const scope = new AsyncLocalStorage<Branches | { run: object; step: Step } | undefined>();
 let hooked = false;
 let marking = false;
-let rejections = 0;
 
-export function asWorkflow<T>(code: () => T): T {
-  if (!hooked) promiseHooks.onInit(markAsHandled);
+export function asWorkflow<T>(branches: Branches, code: () => T): T {
+  if (!hooked) {
+    promiseHooks.createHook({
+      init: onPromise,
+      settled: onSettled,
+      before: (promise) => void (Branches.reacting = promise),
+      after: () => (Branches.reacting = undefined),
+    });
+  }
   hooked = true;
-  return scope.run(WORKFLOW, code);
+  return scope.run(branches, code);
 }
 
 export function asStepOf<T>(run: object, step: Step, code: () => T): T {
@@ -22,7 +28,13 @@ export function asStepOf<T>(run: object, step: Step, code: () => T): T {
 
 export function runningStepOf(run: object): Step | undefined {
   const running = scope.getStore();
-  return running !== WORKFLOW && running?.run === run ? running.step : undefined;
+  return !(running instanceof Branches) && running?.run === run ? running.step : undefined;
+}
+
+/** Undefined unless a workflow's own code is running. */
+export function runningBranches(): Branches | undefined {
+  const running = scope.getStore();
+  return running instanceof Branches ? running : undefined;
 }
 
 export function outside<T>(code: () => T): T {
@@ -30,7 +42,7 @@ export function outside<T>(code: () => T): T {
 }
 
 export function markAsHandledInAnyScope<T>(promise: Promise<T>): Promise<T> {
-  if (scope.getStore() !== WORKFLOW) promise.catch(() => undefined);
+  if (!runningBranches()) promise.catch(() => undefined);
   return promise;
 }
 
@@ -39,20 +51,16 @@ export function markAsHandledInAnyScope<T>(promise: Promise<T>): Promise<T> {
  * every replay, through any async function of the workflow that is awaited late. So all the promises that a
  * workflow makes outside its steps count as handled.
  */
-function markAsHandled(promise: Promise<unknown>): void {
-  if (marking || scope.getStore() !== WORKFLOW || promise.constructor !== Promise) return;
+function onPromise(promise: Promise<unknown>, awaited: Promise<unknown> | undefined): void {
+  const branches = marking ? undefined : runningBranches();
+  if (!branches || promise.constructor !== Promise) return;
   marking = true;
-  promise.catch(noteRejection);
+  // It is the first reaction, so the others know what has woken them.
+  promise.catch(() => branches.noteRejected(promise));
   marking = false;
+  if (awaited) branches.noteReaction(promise, awaited, onPromise);
 }
 
-/** It is a promise's first reaction. The others are queued by now, and whatever they wake comes later. */
-function noteRejection(): void {
-  rejections++;
-  queueMicrotask(() => rejections--);
-}
-
-/** True in code that a rejected promise has woken, such as a `catch` block, and mostly false in other code. */
-export function isAnsweringRejection(): boolean {
-  return rejections > 0;
+function onSettled(promise: Promise<unknown>): void {
+  runningBranches()?.noteSettled(promise, onSettled);
 }

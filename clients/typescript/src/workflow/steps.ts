@@ -26,9 +26,10 @@ export interface StepOptions {
 export class Step extends Recorded {
   /** Its record has them beside the outcome. */
   fields: Content | undefined;
-  compensates: boolean;
-  /** Whether it goes on once the workflow has its result. */
-  outlastsResult = false;
+  /** Whether it began in a turn that gave the cancel. */
+  followsCancel = false;
+  /** Its branch would have been given the cancel, had it got this far. */
+  wasQueued = false;
   caller: Step | undefined;
   twins: Twins | undefined;
   /** It stands for the latest call of the function. */
@@ -47,7 +48,7 @@ export class Step extends Recorded {
     if (attempts !== undefined && !(Number.isInteger(attempts) && attempts >= 1))
       throw new RangeError(`\`attempts\` must be a whole number from 1 on, not ${attempts}`);
     super(recorder, recorder.history.tag, id);
-    this.compensates = !cancellable;
+    if (!cancellable) this.isCompensation = true;
     this.#retries = retries;
     this.#attempts = attempts;
   }
@@ -66,7 +67,7 @@ export class Step extends Recorded {
   /** Whether the function must not be called. Undefined until a queued record has settled that. */
   isCancelled(): boolean | undefined {
     const { cancel } = this.history;
-    if (!cancel || !this.twins || !this.#mayBeStopped()) return false;
+    if (!cancel || !this.twins || !this.#mayBeStopped()) return this.wasQueued;
     // A workflow that runs itself has no dispatcher to rule twins out later, so one call must do.
     if (this.#reachedAt > cancel.seq || (this.call && !this.recorder.dispatch)) return true;
     const mayBeCalling = this.twins.mayBeCalling(cancel);

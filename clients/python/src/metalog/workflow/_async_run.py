@@ -12,11 +12,11 @@ from types import FrameType
 from typing import Any, TypeVar, cast, overload
 
 from ..errors import MetalogError
-from ._branches import is_called_by_task_group
+from ._branches import Branches
 from ._ending import end_round, flush_at_end
 from ._errors import HistoryMismatch, recorded_form, value_of
 from ._io import AsyncIo
-from ._operations import Operation, Recorded, Sleep
+from ._operations import Operation, Sleep
 from ._recorder import Recorder
 from ._replay import Replay
 from ._steps import Step
@@ -127,11 +127,11 @@ class _Answer:
 class _Outcome(asyncio.Future[Content]):
     """Reports its cancelling at once. A callback would come after the task that cancelled it has gone on."""
 
-    on_cancel: Callable[[], bool]  # False if its task is to go on waiting.
+    on_cancel: Callable[[], None]
 
     def cancel(self, msg: Any = None) -> bool:
-        if not self.done() and not self.on_cancel():
-            return True
+        if not self.done():
+            self.on_cancel()
         return super().cancel(msg)
 
 
@@ -139,9 +139,10 @@ class AsyncRun:
     def __init__(self, io: AsyncIo, recorder: Recorder) -> None:
         self._io = io
         self._recorder = recorder
-        self._replay = Replay(recorder)
+        self._branches = Branches()
+        self._replay = Replay(recorder, self._branches.is_handler_blocked)
         self._loop = asyncio.get_running_loop()
-        self._turns = Turns(self._wake, self._replay.holds_groups_back)
+        self._turns = Turns(self._wake, self._branches, self._replay.holds_groups_back)
         self._variables = Turns.outside(contextvars.copy_context())
         self._outcomes: dict[Operation, _Outcome] = {}
         self._tasks: set[asyncio.Task[Any]] = set()  # All that end with the run.
@@ -155,9 +156,6 @@ class AsyncRun:
         self._ending: asyncio.Future[None] = self._loop.create_future()
         self._result: Content | None = None
         self._held_result: Content | None = None  # While other branches compensate.
-        self._spared: set[asyncio.Task[Any] | None] = (
-            set()
-        )  # Their group's cancelling awaits their next wait.
         self._failure: BaseException | None = None
         self._refusals = Refusals()
 
@@ -182,7 +180,7 @@ class AsyncRun:
             self._refusals.close()
 
     def knows_of_cancel(self) -> bool:
-        self._turns.branches.note_asked()
+        self._branches.note_asked()
         return self._replay.knows_of_cancel
 
     def ask(self, question: Callable[[Replay], T]) -> T:
@@ -191,8 +189,9 @@ class AsyncRun:
         if not self._ended:
             try:
                 self._replay.caller = caller
-                self._replay.is_in_handler = self._turns.branches.is_in_handler()
-                self._replay.is_queued = self._turns.branches.is_queued()
+                self._replay.is_in_handler = self._branches.is_in_handler()
+                branch = self._branches.running()
+                self._replay.is_queued, self._replay.is_idle = branch.is_queued, branch.is_idle
                 return question(self._replay)
             except Exception as failure:
                 self._end(failure)
@@ -204,16 +203,13 @@ class AsyncRun:
     async def perform(self, begin: Callable[[Replay], Operation]) -> Any:
         operation = self.ask(begin)
         outcome = self._outcomes[operation] = _Outcome(loop=self._loop)
-        task = asyncio.current_task()
-        outcome.on_cancel = lambda: self._cancel(operation, task)
-        if task:
+        outcome.on_cancel = lambda: self._cancel(operation)
+        if task := asyncio.current_task():
             self._tasks.add(task)
-            if task in self._spared and task.cancelling() and not isinstance(operation, Recorded):
-                outcome.cancel()
         self._wake()
         content = await outcome
         if "cancelled" in content:
-            self._turns.branches.note_told()
+            self._branches.note_told()
         return value_of(content)
 
     async def _run_body(self, body: Callable[[AsyncContext], Any]) -> None:
@@ -225,7 +221,7 @@ class AsyncRun:
                 return self._end(error)
         else:
             result = {"value": value}
-        if self._replay.holds_result(result):
+        if self._replay.holds_result():
             self._held_result = result
         else:
             self._end(None, result)
@@ -250,11 +246,7 @@ class AsyncRun:
             if not self._ending.done():
                 self._ending.set_result(None)
 
-    def _cancel(self, operation: Operation, task: asyncio.Task[Any] | None) -> bool:
-        may_spare = self._replay.gave_cancel and not self._ended and is_called_by_task_group()
-        if may_spare and self._replay.is_compensation(operation) and self._replay.holds_groups_back():
-            self._spared.add(task)
-            return False
+    def _cancel(self, operation: Operation) -> None:
         del self._outcomes[operation]
         self._replay.drop(operation)
         if step := self._steps.pop(operation, None):
@@ -263,7 +255,6 @@ class AsyncRun:
             problem = "was cancelled by something that the history doesn't record, such as asyncio's timeout"
             advice = "race it against context.sleep, or give the wait a timeout"
             self._end(RuntimeError(f"an operation of {self._recorder.history.tag} {problem}: {advice}"))
-        return True
 
     def _wake(self) -> None:
         if not self._awake:
@@ -288,20 +279,28 @@ class AsyncRun:
     def _take_turns(self) -> bool:
         """A long turn goes on in the loop's next round, and gets no further outcome meanwhile."""
         while (at_rest := self._turns.take()) or self._turns.is_polling():
-            if self._turns.has_held() and not self._replay.has_compensations():
+            if self._may_tell_groups():
+                self._turn_is_recorded = True
+                self._replay.resume()
                 self._turns.release()
                 continue
+            if self._turns.has_held():
+                self._replay.pause()
             if self._held_result and self._replay.wind_down():
                 self._end(None, self._held_result)
             gave_cancel = self._replay.gave_cancel
             ended = None if self._ended else self._replay.next()
             if self._replay.gave_cancel and not gave_cancel:
-                self._turns.branches.note_queued()
+                self._branches.note_queued()
             self._turn_is_recorded = ended is not None
-            if not ended:
+            if ended:
+                self._outcomes.pop(ended[0]).set_result(ended[1])
+            elif not self._may_tell_groups():
                 break
-            self._outcomes.pop(ended[0]).set_result(ended[1])
         return at_rest
+
+    def _may_tell_groups(self) -> bool:
+        return self._turns.has_held() and not self._replay.has_compensations()
 
     def _start_work(self, at_rest: bool) -> None:
         try:

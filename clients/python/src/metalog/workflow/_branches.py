@@ -1,71 +1,123 @@
 """What asyncio's tasks show of a workflow's branches: which compensate, and which a cancel hasn't reached."""
 
 import asyncio
+import contextlib
+import dataclasses
 import gc
+import inspect
 import sys
 import weakref
+from collections.abc import Iterator
 from types import AsyncGeneratorType, FrameType
 from typing import Any
 
+from ._handlers import is_handling
+
 _ACQUIRES = (asyncio.Semaphore.acquire.__code__, asyncio.Lock.acquire.__code__)
+_PRIMITIVES = (asyncio.Lock.__module__, asyncio.Queue.__module__)
+
+
+@dataclasses.dataclass
+class Branch:
+    """A task's. It inherits the flags of the one that starts it."""
+
+    starter: "Branch | None" = None
+    is_handler: bool = False
+    is_queued: bool = (
+        False  # It was behind a semaphore or a lock at the cancel, and hasn't heard of it since.
+    )
+    is_idle: bool = False  # The same for a queue, an event or a condition.
 
 
 class Branches:
-    """A task inherits both from the one that starts it."""
-
     def __init__(self) -> None:
         self.outer_exception = sys.exception()  # It is not the workflow's.
-        self._tasks: weakref.WeakSet[asyncio.Task[Any]] = weakref.WeakSet()
-        self._handlers: set[object] = set()
-        self._queued: dict[object, object] = {}  # With the task that waited for the lock.
-        self._told: set[object] = set()
+        self._branches: weakref.WeakKeyDictionary[asyncio.Task[Any], Branch] = weakref.WeakKeyDictionary()
+        self._starting: list[Branch] = []
+        self._count = 0
+
+    @contextlib.contextmanager
+    def starting(self) -> Iterator[None]:
+        """An eager task takes its first step within this, before anything else has seen it."""
+        self._starting.append(self._inherited())
+        try:
+            yield
+        finally:
+            self._starting.pop()
 
     def add(self, task: asyncio.Task[Any]) -> None:
-        if task in self._tasks:
-            return
-        self._tasks.add(task)
-        if self.is_in_handler():
-            self._handlers.add(task)
-        elif self.is_queued():
-            self._queued[task] = self._queued[asyncio.current_task()]
+        if task not in self._branches:
+            self._count += 1
+            self._branches[task] = self._starting[-1] if self._starting else self._inherited()
+
+    def running(self) -> Branch:
+        branch = self._branches.get(task) if (task := asyncio.current_task()) else None
+        return branch or (self._starting[-1] if self._starting else Branch())
 
     def is_in_handler(self) -> bool:
         """Whether the running task handles an exception."""
-        if sys.exception() not in (None, self.outer_exception):
+        if sys.exception() not in (None, self.outer_exception) or self.running().is_handler:
             return True
-        return bool(self._handlers) and asyncio.current_task() in self._handlers
+        return self._count > 1 and any(map(is_handling, _running_frames()))  # Another may have failed it.
+
+    def is_handler_blocked(self) -> bool:
+        """Whether a task that handles an exception is waiting for a lock, a queue or the like."""
+        for task, branch in self._branches.items():
+            frames = _frames_of(task)
+            if _awaits_primitive(frames) and (branch.is_handler or any(map(is_handling, frames))):
+                return True
+        return False
 
     def note_queued(self) -> None:
         """The workflow is about to be given its cancel, which these tasks have no operation to get."""
-        self._queued = {task: task for task in self._tasks if _awaits_lock(task)}
-
-    def is_queued(self) -> bool:
-        """Whether the running task was behind a semaphore or a lock then, and hasn't heard of it since."""
-        first = self._queued.get(asyncio.current_task()) if self._queued else None
-        return first is not None and first not in self._told
+        for task, branch in self._branches.items():
+            frames = _frames_of(task)
+            branch.is_queued = any(it.f_code in _ACQUIRES for it in frames)
+            branch.is_idle = _awaits_primitive(frames)
 
     def note_asked(self) -> None:
         """A queued task that asks for the cancel handles it in what it does next."""
-        if self.is_queued():
-            self._handlers.add(asyncio.current_task())
+        branch = self.running()
+        branch.is_handler |= branch.is_queued
 
     def note_told(self) -> None:
-        if self._queued:
-            self._told.add(self._queued.get(asyncio.current_task()))
+        """The tasks that started it hear of it too, but not their others."""
+        branch: Branch | None = self.running()
+        while branch and (branch.is_queued or branch.is_idle):
+            branch.is_queued = branch.is_idle = False
+            branch = branch.starter
+
+    def _inherited(self) -> Branch:
+        starter = self.running()
+        # Only a queued starter is kept, or a task that starts its successor would keep them all.
+        kept = starter if starter.is_queued or starter.is_idle else None
+        return Branch(kept, self.is_in_handler(), starter.is_queued, starter.is_idle)
 
 
-def is_called_by_task_group() -> bool:
-    frame: FrameType | None = sys._getframe()
-    while frame and frame.f_globals.get("__name__") != asyncio.TaskGroup.__module__:
-        frame = frame.f_back
-    return frame is not None
+def _running_frames() -> Iterator[FrameType]:
+    """Those of the running task, up to its outermost coroutine."""
+    task = asyncio.current_task()
+    outermost = getattr(task.get_coro(), "cr_frame", None) if task else None
+    frame = inspect.currentframe() if outermost else None
+    while frame:
+        yield frame
+        frame = None if frame is outermost else frame.f_back
 
 
-def _awaits_lock(task: asyncio.Task[Any]) -> bool:
-    awaited: Any = task.get_coro()
-    while awaited and getattr(awaited, "cr_code", None) not in _ACQUIRES:
-        # What awaits an async generator, as `asynccontextmanager` does, has no attribute for that.
-        generators = (it for it in gc.get_referents(awaited) if isinstance(it, AsyncGeneratorType))
-        is_coroutine = hasattr(awaited, "cr_await")
-        awaited = awaited.cr_await if is_coroutine else next((it.ag_await for it in generators), None)
-    return awaited is not None
+def _frames_of(task: asyncio.Task[Any]) -> list[FrameType]:
+    """Those of a task that is waiting, the outermost first."""
+    frames = []
+    awaited: Any = None if task.done() else task.get_coro()
+    while awaited:
+        if hasattr(awaited, "cr_await"):
+            frame, awaited = awaited.cr_frame, awaited.cr_await
+        else:
+            # What awaits an async generator, as `asynccontextmanager` does, has no attribute for that.
+            generators = (it for it in gc.get_referents(awaited) if isinstance(it, AsyncGeneratorType))
+            frame, awaited = next(((it.ag_frame, it.ag_await) for it in generators), (None, None))
+        frames += [frame] if frame else []
+    return frames
+
+
+def _awaits_primitive(frames: list[FrameType]) -> bool:
+    return bool(frames) and frames[-1].f_globals.get("__name__") in _PRIMITIVES

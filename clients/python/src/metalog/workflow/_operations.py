@@ -14,6 +14,8 @@ class Operation:
     timer: Timer | None = None
     dropped = False
     cancellable = False  # Whether the workflow's cancel ends it.
+    is_stopped = False  # It is pending, but only the cancel can end it.
+    compensates = False  # Whether it is a step or a signal that handles an error.
     within: str | None = None  # The step whose function began it.
 
     def __init__(self, recorder: Recorder, id: str) -> None:

@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 from .. import request
 from ._children import ChildResult, Start
 from ._code_check import CodeCheck
+from ._compensations import Compensations
 from ._errors import has_sdks_class
 from ._names import Names
 from ._operations import Operation, Recorded, Send, Sleep, Wait
@@ -32,7 +33,7 @@ _SHORT_WAIT_SECONDS = 0.05
 
 
 class Replay:
-    def __init__(self, recorder: Recorder) -> None:
+    def __init__(self, recorder: Recorder, is_handler_blocked: Callable[[], bool] = lambda: False) -> None:
         self._recorder = recorder
         self._history = recorder.history
         self._begun = 0
@@ -54,19 +55,25 @@ class Replay:
         self.caller: Step | None = None  # The step whose function begins the next operation.
         self.is_in_handler = False  # Whether code that handles an exception does.
         self.is_queued = False  # Whether a branch does that was waiting for a lock at the cancel.
+        self.is_idle = False  # The same for a queue or the like.
         self._begun_before_turn = 0
-        self._begun_before_result: int | None = None
-        self.gave_cancel = False  # In this round.
+        self._turn_gives_cancel = False
+        self._compensations = Compensations(self._pending, is_handler_blocked)
         # An earlier release gives the workflow a second cancel, if a trim has let one in.
         self._was_cancelled = "was_cancelled" in self._history.start and (
             not self._history.cancel or recorder.beliefs.hold("one cancel")
         )
-        self._stopped: set[Operation] = set()  # Pending, but only the cancel can end them.
         self._to_cancel: list[Operation] = []
+        self._set_aside: list[tuple[Position, int, Operation]] = []  # They have ended during a pause.
 
     @property
     def begun(self) -> int:
         return self._begun
+
+    @property
+    def gave_cancel(self) -> bool:
+        """In this round."""
+        return self._compensations.gave_cancel
 
     @property
     def knows_of_cancel(self) -> bool:
@@ -140,41 +147,43 @@ class Replay:
         self._pending.pop(operation, None)
         self._watched.pop(operation, None)
 
-    def is_compensation(self, operation: Operation) -> bool:
-        """Whether it is about to be given the cancel, or is work that has begun since."""
-        is_work = isinstance(operation, Recorded) and not operation.in_step
-        return self.gave_cancel and (is_work or operation in self._to_cancel)
-
     def has_compensations(self) -> bool:
-        return any(map(self.is_compensation, self._pending))
+        """Or operations that are about to be given the cancel."""
+        return any(it in self._pending for it in self._to_cancel) or self._compensations.are_unfinished()
 
     def holds_groups_back(self) -> bool:
-        """A TaskGroup cancels all its tasks when the first passes the cancel on. Earlier releases let it."""
-        return self.gave_cancel and self._code.patched("patch/$compensate in groups")
+        """A TaskGroup cancels all its tasks when the first fails. Earlier releases let it."""
+        if self.gave_cancel:
+            return self._code.patched("patch/$compensate in groups")
+        return self.has_compensations() and self._code.patched("patch/$compensate in failed groups")
 
-    def holds_result(self, result: Content) -> bool:
+    def pause(self) -> None:
+        """A group's other tasks must get no further while it waits to hear of a failure. So until `resume`,
+        no wait ends and ordinary steps are deferred. A cancel reaches each task by itself."""
+        self._compensations.holds_group = True
+
+    def resume(self) -> None:
+        self._compensations.holds_group = False
+        while self._set_aside:
+            heapq.heappush(self._ended, self._set_aside.pop())
+
+    def holds_result(self) -> bool:
         """Whether other branches may have to compensate before the round ends."""
-        compensates = (isinstance(it, Step) and it.compensates and not it.in_step for it in self._pending)
-        return self.gave_cancel or ("error" in result and any(compensates))
+        return self.gave_cancel or self.has_compensations()
 
     def wind_down(self) -> bool:
-        """The workflow has its result, so only compensations go on. True once none is left. Any other step
-        that begins from now on may be the next job of a limiter."""
-        if self._begun_before_result is None:
-            self._begun_before_result = self._begun_before_turn if self.gave_cancel else 0
-        for operation, number in list(self._pending.items()):
-            if isinstance(operation, Step):
-                goes_on = operation.compensates or operation.was_queued or number <= self._begun_before_result
-            else:
-                goes_on = isinstance(operation, Send) or operation in self._to_cancel
-            if not (goes_on or operation.in_step):
+        """The workflow has its result, so only compensations go on. True once none is left."""
+        self._compensations.note_result(self._begun_before_turn)
+        for operation in list(self._pending):
+            if not (isinstance(operation, Recorded) or operation.in_step or operation in self._to_cancel):
                 self.drop(operation)
-        return all(it.in_step for it in self._pending)
+        return not self.has_compensations()
 
     def next(self) -> tuple[Operation, Content] | None:
         """The next outcome, if the history has it. Call it only when the workflow can go no further."""
         ended = self._next()
         self._begun_before_turn = self._begun
+        self._turn_gives_cancel = ended is not None and "cancelled" in ended[1]
         if ended and has_sdks_class(ended[1]) and not self._recorder.beliefs.hold("own classes"):
             return ended[0], ended[1] | {"by_bare_name": True}
         return ended
@@ -187,6 +196,9 @@ class Replay:
             self._read_on()
         while self._ended:
             position, _, operation = self._ended[0]
+            if self._is_paused(operation):
+                self._set_aside.append(heapq.heappop(self._ended))
+                continue
             stopped = self._history.cancel and self._is_after_cancel(operation, position)
             if operation in self._pending and not stopped and not operation.is_certain(self._code):
                 return None
@@ -200,7 +212,7 @@ class Replay:
             if not stopped and not operation.in_step:
                 self._code.give(position[0])
             if stopped or (operation.cancellable and "cancelled" in content):
-                self._stopped.add(operation)
+                operation.is_stopped = True
                 continue
             del self._pending[operation]
             if operation is self._alone:
@@ -216,9 +228,10 @@ class Replay:
         # A late run leaves new steps to the next. Each run calls some, however long its replay took.
         is_late = dispatch and dispatch.has_called_steps and dispatch.is_late()
         steps: list[Step] = []
-        uncalled, self._uncalled = self._uncalled, []
-        for step in filter(self._pending.__contains__, uncalled):
-            is_cancelled = step.is_cancelled()
+        uncalled, self._uncalled = [it for it in self._uncalled if it in self._pending], []
+        self._compensations.admit_one_of(uncalled)
+        for step in uncalled:
+            is_cancelled = None if self._compensations.defers(step) else step.is_cancelled()
             is_due = is_cancelled is not None and (is_cancelled or step.in_step or not is_late)
             (steps if is_due else self._uncalled).append(step)
         if dispatch and steps:
@@ -239,8 +252,12 @@ class Replay:
         """What to tell the dispatcher, if the run should end here. Call it after `steps_to_call`, with what
         `poll_timers` gave. It holds for the history's last record."""
         dispatch = self._recorder.dispatch
-        idle = 0 < len(self._pending) == len(self._watched) + len(self._uncalled)
-        if not (dispatch and idle) or self._recorder.has_queued() or self._seen < len(self._history.entries):
+        if not dispatch or self._recorder.has_queued() or self._seen < len(self._history.entries):
+            return None
+        resting = {*self._uncalled, *(ended[2] for ended in self._set_aside)}
+        if not self._pending or not all(
+            it in self._watched or it in resting or it.is_stopped for it in self._pending
+        ):
             return None
         if self._uncalled:
             return {"until": 0}
@@ -251,6 +268,10 @@ class Replay:
         for times in (it.timer.wake_times() for it in self._watched if it.timer):
             content |= {field: min(at, content.get(field, at)) for field, at in times.items()}
         return content
+
+    def _is_paused(self, operation: Operation) -> bool:
+        is_pausing = self._compensations.holds_group and not self.gave_cancel
+        return is_pausing and not (isinstance(operation, Recorded) or operation.in_step)
 
     def _send(self) -> None:
         """Tombstones have no IDs, so signals are sent in an order that is the same in both languages."""
@@ -267,11 +288,11 @@ class Replay:
         that no branch takes its next step for a compensation."""
         if not self.knows_of_cancel:
             pending = [it for it in self._pending if it.cancellable]
-            if not pending or not all(it in self._stopped or it in self._watched for it in pending):
+            if not pending or not all(it.is_stopped or it in self._watched for it in pending):
                 return None
             # The order in which branches begin differs between languages, and that of keys doesn't.
             self._to_cancel = sorted(pending, key=lambda it: self._history.key_of(it.id), reverse=True)
-            self.gave_cancel = True
+            self._compensations.gave_cancel = True
         while self._to_cancel:
             if (operation := self._to_cancel.pop()) in self._pending:
                 assert self._history.cancel
@@ -302,7 +323,7 @@ class Replay:
     def _begin_step(self, step: Step) -> Step:
         step.caller, step.twins = self.caller, self._twins
         step.was_queued = self.is_queued and not (step.compensates or self.is_in_handler)
-        step.compensates |= self.is_in_handler
+        step.follows_cancel = self._turn_gives_cancel and not self.is_idle
         self._uncalled.append(self._begin_named(step))
         return step
 
@@ -315,6 +336,7 @@ class Replay:
         self._begun += 1
         operation.within = self.caller.id if self.caller else None
         operation.cancellable = not (self.caller or self.knows_of_cancel)
+        operation.compensates |= self.is_in_handler and isinstance(operation, Recorded)
         operation.begin(self._code)
         self._alone = None if self._pending else operation
         if self._alone:

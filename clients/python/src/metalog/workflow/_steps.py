@@ -35,7 +35,7 @@ class Step(Recorded):
         super().__init__(recorder, recorder.history.tag, id)
         self.variables = contextvars.copy_context()
         self.fields: Content = {}  # Its record has them beside the outcome.
-        self.compensates = False
+        self.follows_cancel = False  # Whether its branch began it upon the cancel.
         self.was_queued = False  # Its branch would have been given the cancel, had it got this far.
         self.twins: Twins | None = None
         self.caller: Step | None = None

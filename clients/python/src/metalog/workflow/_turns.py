@@ -8,7 +8,9 @@ callbacks pass through. journal/workflow-replay.md has the alternatives.
 import asyncio
 import contextvars
 import sys
+import weakref
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from ._branches import Branches
@@ -26,9 +28,11 @@ _Callback = tuple[asyncio.Handle, contextvars.Context, Callable[..., object], tu
 
 
 class Turns:
-    def __init__(self, wake: Callable[[], None], holds_groups_back: Callable[[], bool]) -> None:
+    def __init__(
+        self, wake: Callable[[], None], branches: Branches, holds_groups_back: Callable[[], bool]
+    ) -> None:
         """`wake` is called when there is something for `take`. While `holds_groups_back` says so, a TaskGroup
-        doesn't hear of a task's failure until `release`."""
+        doesn't hear of a task's failure, or cancel its tasks for its body's, until `release`."""
         self._holds_groups_back = holds_groups_back
         self._held: list[_Callback] = []
         self._loop = asyncio.get_running_loop()
@@ -36,9 +40,10 @@ class Turns:
         self._queue: list[_Callback] = []
         self._restless_takes = 0
         self._only_yielded = False
-        self.branches = Branches()
+        self.branches = branches
         if not hasattr(self._loop, _MARK):
             self._loop.call_soon = _routed(self._loop)  # type: ignore[assignment]
+            self._loop.create_task = _followed(self._loop)  # type: ignore[assignment]
             setattr(self._loop, _MARK, True)
 
     def inside(self) -> contextvars.Context:
@@ -66,6 +71,23 @@ class Turns:
                     self._call(*callback)
         self._restless_takes = self._restless_takes + 1 if self._queue else 0
         return not self._queue
+
+    def watch(self, group: asyncio.TaskGroup) -> None:
+        """A group whose body fails cancels its tasks at once, by this method. It has no public hook."""
+        abort: Any = getattr(asyncio.TaskGroup, "_abort", None)
+        if not abort or "_abort" in vars(group):
+            return
+        alive = weakref.ref(group)
+
+        def abort_or_hold() -> None:
+            now = partial(abort, alive())
+            if self._wake and isinstance(sys.exception(), Exception) and self._holds_groups_back():
+                variables = contextvars.copy_context()
+                self._held.append((asyncio.Handle(now, (), self._loop, variables), variables, now, ()))
+            else:
+                now()
+
+        vars(group)["_abort"] = abort_or_hold
 
     def has_held(self) -> bool:
         return bool(self._held)
@@ -106,6 +128,23 @@ class Turns:
 def _reports_failure_to_group(callback: Callable[..., object], arguments: tuple[Any, ...]) -> bool:
     is_groups = isinstance(getattr(callback, "__self__", None), asyncio.TaskGroup)
     return is_groups and not arguments[0].cancelled() and arguments[0].exception() is not None
+
+
+def _followed(loop: asyncio.AbstractEventLoop) -> Callable[..., asyncio.Task[Any]]:
+    """An eager task's first step doesn't pass through `call_soon`."""
+    loops_own = loop.create_task
+
+    def create_task(*arguments: Any, **options: Any) -> asyncio.Task[Any]:
+        turns = _turns.get()
+        if turns is None or turns._wake is None:
+            return loops_own(*arguments, **options)
+        if (caller := sys._getframe(1)).f_code is asyncio.TaskGroup.create_task.__code__:
+            turns.watch(caller.f_locals["self"])
+        with turns.branches.starting():
+            turns.branches.add(task := loops_own(*arguments, **options))
+        return task
+
+    return create_task
 
 
 def _routed(loop: asyncio.AbstractEventLoop) -> Callable[..., asyncio.Handle]:

@@ -1,0 +1,33 @@
+"""A cancel stops steps that haven't begun. Five parcels are charged one at a time behind a limiter, in
+TypeScript, and the workflow awaits them all with `Promise.allSettled`. It is cancelled while the first waits
+for its scan. No other may be charged.
+--control: the jobs ask `context.cancelled`.
+"""
+
+from kit.case import CONTROL, given, until, verdict
+from kit.workflows import World
+from metalog import workflow
+
+TS = """
+async function order(context, asks) {
+  const queue = [];
+  async function parcel(n) {
+    if (n > 0) await new Promise((resolve) => queue.push(resolve));
+    try {
+      if (asks && context.cancelled) return;
+      await context.step(`charge ${n}`, (key) => bank(`charge ${n}`, key, context.id));
+      if (n === 0) await context.waitFor("scan");
+    } finally {
+      queue.shift()?.();
+    }
+  }
+  await Promise.allSettled([0, 1, 2, 3, 4].map(parcel));
+}
+"""
+with World() as w:
+    w.serve("ts", TS)
+    w.start(id := "ts/order/1", CONTROL)
+    w.await_waiting(id, "scan")
+    given(workflow.cancel(w.client, id), "the cancel was refused")
+    given(until(lambda: w.has_ended(id)), f"it didn't end: {w.describe(id)}")
+    verdict(w.bank.effects(id) == ["charge 0"], f"the bank booked {w.bank.effects(id)}")

@@ -1,0 +1,84 @@
+// Which steps the TypeScript SDK takes for compensations. Each shape of code meets an error, and is cancelled
+// during its step `first`, or in place of it. Then the step `probe` is called only if it is one.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { runInThisContext } from "node:vm";
+
+import { Client, workflow } from "metalog";
+
+const client = new Client({ timeoutMs: 60_000, silenceLimitMs: 30_000 });
+
+/** They are text, so that the formatter leaves them alone. */
+const HANDLERS = [
+  "try { await fail() } catch { await probe() }",
+  "try { await fail() } catch ({ message }) { await first(); await probe() }",
+  "try { await fail() } catch (e) { for (const it of [first, probe]) { if (e) { await it() } } }",
+  "try { await first(); throw new TerminalError('own') } catch { await probe() }",
+  "try { await fail() } catch { await both() }",
+  "try { await fail() } catch { return both() }",
+  "try { await fail() } catch { const done = await Promise.all([0].map(() => both())) }",
+  "try { await fail() } catch { await first().then(probe) }",
+  "try { await fail() } catch { await later(probe) }",
+  "try { await fail() } finally { await probe() }",
+  "try { await fail() } catch (e) { throw e } finally { await later(probe) }",
+  "await fail().catch(probe)",
+  "await fail().catch(() => both())",
+  "await fail().then(undefined, () => probe())",
+  "await fail().catch(async () => { await first(); await probe() })",
+  'try { await fail() } catch { await first(); \'}\'; "\\"}"; /[/}]}/; `}${{ a: `}` }.a}}`; /* } */ // }\n await probe() }',
+  "try { await fail() } catch { let n = 4; n++ / 2; { (n) / 2 } n.return / 2; { n / 2 } await both() }",
+  "await new (class { async #go() { try { await fail() } catch { await both() } } go() { return this.#go() } })().go()",
+];
+const OTHERS = [
+  "try { await fail() } catch {} await probe()",
+  "try { await fail() } catch {} finally {} await later(probe)",
+  "try { await fail() } catch { await first() } await probe()",
+  "for (const n of [0, 1]) { if (n) await probe(); try { await fail() } catch {} }",
+  "await fail().catch(() => {}); await probe()",
+  "await Promise.allSettled([fail()]); await probe()",
+  "async function tolerate() { try { await fail() } catch {} } await tolerate(); await probe()",
+  "try { await fail() } catch { '{'; /{/; `{`; /* { */ } await probe()",
+  "try { await fail() } catch {} try { await first() } finally { await probe() }",
+  // A limiter starts its next job from a handler, and doesn't await it.
+  "let job; try { await fail() } catch { await null; job = both() } await job",
+  "let job; await fail().catch(() => { job = both() }); await job",
+];
+
+async function callsProbe(id, text) {
+  const shape = runInThisContext(
+    `async ({ fail, first, probe, both, later, TerminalError }) => { ${text} }`,
+    {
+      filename: `/${id}.js`,
+      lineOffset: 7,
+      columnOffset: 3,
+    },
+  );
+  let wasCalled = false;
+  const cancel = () => workflow.cancel(client, id);
+  async function body(context) {
+    const first = () => context.step("first", cancel);
+    const probe = () => context.step("probe", () => (wasCalled = true));
+    async function fail() {
+      await context.step("fail", async () => {
+        if (!/first|both/.test(text)) await cancel();
+        throw new workflow.TerminalError("declined");
+      });
+    }
+    async function both() {
+      await first();
+      await probe();
+    }
+    async function later(job) {
+      await null;
+      return job();
+    }
+    await shape({ fail, first, probe, both, later, TerminalError: workflow.TerminalError });
+  }
+  await workflow
+    .run(client, id, body)
+    .catch((error) => assert.ok(error instanceof workflow.TerminalError, error));
+  return wasCalled;
+}
+
+for (const [index, text] of [...HANDLERS, ...OTHERS].entries())
+  test(text, async () => assert.equal(await callsProbe(`shape/${index}`, text), HANDLERS.includes(text)));

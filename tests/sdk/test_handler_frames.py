@@ -1,0 +1,50 @@
+"""The SDK's reading of a frame's code agrees with Python's own `sys.exception()`."""
+
+import contextlib
+import itertools
+import sys
+import textwrap
+import unittest
+
+from metalog.workflow._handlers import is_handling
+
+# Each has a hole for the next. A probe stands in each other place.
+SHAPES = [
+    "try:\n HOLE\nexcept KeyError:\n probe()",
+    "try:\n probe(); 1 / 0\nexcept KeyError:\n pass\nexcept ZeroDivisionError as error:\n HOLE",
+    "try:\n 1 / 0\nexcept* ZeroDivisionError:\n HOLE",
+    "try:\n probe()\nexcept KeyError:\n pass\nelse:\n HOLE",
+    "try:\n probe()\nfinally:\n HOLE",
+    "with suppress(ZeroDivisionError):\n try:\n  1 / 0\n finally:\n  HOLE",
+    "with suppress(KeyError):\n HOLE",
+    "for _ in range(2):\n HOLE",
+]
+
+
+class Pause:
+    def __await__(self):
+        yield
+
+
+class HandlerFrames(unittest.TestCase):
+    def test_nested_blocks(self):
+        for shapes in itertools.product(SHAPES, repeat=3):
+            text = "probe(); await Pause()"
+            for shape in shapes:
+                indent = shape[shape.rindex("\n", 0, shape.index("HOLE")) + 1 : shape.index("HOLE")]
+                text = shape.replace(f"{indent}HOLE", textwrap.indent(text, indent)) + "\nprobe()"
+            self.check("async def function():\n" + textwrap.indent(text, " "))
+
+    def check(self, text):
+        expected = []
+
+        def probe():
+            expected.append(sys.exception() is not None)
+            self.assertEqual(is_handling(sys._getframe(1)), expected[-1], text)
+
+        names = {"probe": probe, "Pause": Pause, "suppress": contextlib.suppress}
+        exec(text, names)
+        coroutine = names["function"]()
+        for _ in coroutine.__await__():
+            self.assertEqual(is_handling(coroutine.cr_frame), expected[-1], text)
+        self.assertTrue(expected)
