@@ -115,8 +115,6 @@ struct Date {
   uint64_t tail_before = 0;  // At a moment before the request arrived.
   uint64_t tail = 0;
   uint64_t trimmed_before = 0;
-  uint64_t forgotten_before = 0;  // By the newest forgetting,
-  uint64_t forgotten_at = 0;      // which came when this was the tail.
 };
 
 // What an append does to its home tag's hold, unless it is a duplicate. Trims and retention pass over the
@@ -200,6 +198,10 @@ struct Read {
   std::string_view prefix{};  // Only the records that carry a tag which begins with this.
   Share share{};
   bool batches = false;  // Fills in Record::batch_continues.
+
+  // Its caller has the tag's records up to `after`. So going forward, it fails if a later one is forgotten.
+  bool follows = false;
+
   bool is_scan() const { return !prefix.empty() || share.index != 0 || share.count != 1 || batches; }
 };
 

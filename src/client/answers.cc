@@ -28,8 +28,7 @@ std::optional<std::string> result_of(const Message& answer) {
 std::optional<Date> date_of(const Message& answer) {
   const auto date = result_as<wire::Date>(answer);
   if (!date) return std::nullopt;
-  return Date{date->tail_before.value, date->tail.value, date->trimmed_before.value,
-              date->forgotten_before.value, date->forgotten_at.value};
+  return Date{date->tail_before.value, date->tail.value, date->trimmed_before.value};
 }
 
 std::optional<Erased> erased_of(const Message& answer, SeqNum upto) {

@@ -83,6 +83,7 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
       WireMessage::kType == wire::DatedAppend::kType || WireMessage::kType == wire::ReleasingAppend::kType;
   request.is_passed = WireMessage::kType == wire::PassedAppend::kType;
   request.changes_log = WireMessage::kType != wire::Read::kType && WireMessage::kType != wire::Scan::kType &&
+                        WireMessage::kType != wire::Follow::kType &&
                         WireMessage::kType != wire::ListHeld::kType;
   request.needs_quorum = true;
 }
@@ -183,7 +184,7 @@ void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_t
   } else if (wait_left == wait) {
     out.append(message.view());
   } else {
-    // A Scan begins with a Read too.
+    // A Scan and a Follow begin with a Read too.
     Bytes body = message.view().substr(kMessageHeaderBytes);
     wire::Read read;
     CHECK(take(body, read));
@@ -227,6 +228,8 @@ std::optional<Error> prepare(const Batch& batch, Request& request) { return prep
     const metalog::Share share{read.share.index, read.share.count};
     if (const auto broken = broken_limit(message, read.prefix, share)) return error_of(*broken);
     fill(request, wire::Scan{message, read.prefix, share, read.batches}, read.timeout);
+  } else if (read.follows && !read.tag.empty() && read.id.empty() && !read.backward) {
+    fill(request, wire::Follow{message}, read.timeout);
   } else {
     fill(request, message, read.timeout);
   }

@@ -14,6 +14,8 @@ from scans import ScanChecker
 
 Breaches = Iterator[tuple[str, object]]
 
+MARKER_GRACE_S = 30  # For so long after a forgetting, the cluster knows which tags it took.
+
 
 class Checker:
     def __init__(self, evidence: Evidence) -> None:
@@ -130,8 +132,8 @@ class Checker:
             yield from self.check_history(call)
         elif call.error == "trimmed" and self.erasures.explains_read(call):
             self.met["a read of an erased tag"] += 1
-        elif call.error == "trimmed" and self.may_page_through_forgetting(call):
-            self.met["a later page of a tag that may have been forgotten"] += 1
+        elif call.error == "trimmed" and self.may_have_missed_forgotten(call):
+            self.met["a later page of a tag that was forgotten"] += 1
         elif call.error == "trimmed":
             yield from self.check_trimmed(call)
         elif call.error == "beyond_tail":
@@ -212,18 +214,21 @@ class Checker:
             if self.found_new.setdefault((call.tag, seq), new) != new:
                 yield "readers agree on a forget"
 
-    def may_page_through_forgetting(self, call: Call) -> bool:
-        """Over HTTP, nothing tells a later page of a forgotten tag from a first one of an unused tag."""
-        if call.way != "http" or not call.tag or call.upto is None or call.kind in ("latest", "by_id"):
+    def may_have_missed_forgotten(self, call: Call) -> bool:
+        """Over HTTP, nothing tells a read that goes on from an earlier page from a first one."""
+        if call.way != "http" or not call.tag or call.kind != "read" or (call.upto is None and not call.wait):
             return False
-        facts, anchor = self.facts, call.upto + 1 if call.backward else call.after
-        last = facts.last(call.tag, max(anchor, call.upto))
-        if not 0 < anchor < call.seq or (last and not facts.may_lose(call.tag, last, call)):
-            return False
-        return any(
-            trim.before == call.seq and not facts.clocks.precedes(call.ended, trim.began)
+        facts, position = self.facts, (call.upto if call.backward else call.after) or 0
+        forgettings = [
+            trim
             for trim in facts.trims.forgettings
-        )
+            if 0 < position < trim.before - 1 and not facts.clocks.precedes(call.ended, trim.began)
+        ]
+        last = facts.last(call.tag, call.seq - 1)
+        if not forgettings or (last and not facts.may_lose(call.tag, last, call)):
+            return False
+        is_old = any(call.end - trim.start >= (1 - DRIFT) * MARKER_GRACE_S for trim in forgettings)
+        return last > position or is_old or call.tag in facts.holds
 
     def check_trimmed(self, call: Call) -> Iterator[str]:
         facts, strong = self.facts, call.upto is None

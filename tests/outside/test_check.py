@@ -292,6 +292,13 @@ class Trims(Case):
             with self.breach("forget makes a tag new") as story:
                 story.trimmed(tag, 4)
 
+    def test_an_http_reader_is_stopped_only_if_it_has_missed_a_forgotten_record(self) -> None:
+        self.story.trim(4, forget=True)
+        for upto, wait in (3, 0), (None, 0.1):
+            self.story.trimmed(A, 4, way="http", after=1, upto=upto, wait=wait)
+            with self.breach("trimmed only by a trim") as story:
+                story.trimmed("unused", 4, way="http", after=1, upto=upto, wait=wait)
+
     def test_no_other_tag_is_forgotten(self) -> None:
         self.story.append(A)
         self.story.trim(4, forget=True)

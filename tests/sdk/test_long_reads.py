@@ -11,7 +11,7 @@ from local_cluster import METALOG, LocalCluster
 from test_conformance import COMMANDS, Driver
 from watching import PATIENCE_S, eventually, fetch
 
-READ, SCAN = 5, 24
+READ, SCAN, FOLLOW = 5, 24, 25
 AFTER, HAS_UPTO, WAIT_MS = slice(13, 21), 21, slice(27, 31)
 LARGE = bytes(1 << 20)  # The command line's pages end only by their size.
 
@@ -81,6 +81,26 @@ class LongReads(unittest.TestCase):
                 gate.open()
                 self.assertEqual(result(), "trimmed", kind)
 
+    def test_a_follower_that_has_caught_up_is_told_just_if_its_own_records_are_forgotten(self):
+        def waits(message):
+            return message[0] in (READ, FOLLOW) and not message[HAS_UPTO] and any(message[WAIT_MS])
+
+        # The empty log comes first, where a follower's position is 0.
+        for known, missed, outcome in (0, 2, "trimmed"), (1, 2, "trimmed"), (1, 0, 2):
+            tag = f"history-{known}-{missed}"
+            self.fill(tag, known, b"")
+            readers = [
+                self.start(kind, waits, "follow", tag=tag, take=known + 1) for kind in (*COMMANDS, "cli")
+            ]
+            for gate, _ in readers:
+                gate.await_held()
+            self.fill(tag, missed, b"")
+            self.log.trim(self.log.append("other", b"").seq + 1, forget=True)
+            self.fill(tag, 1, b"")
+            for gate, _ in readers:
+                gate.open()
+            self.assertEqual([result() for _, result in readers], [outcome] * len(readers))
+
     def test_a_backward_read_may_end_with_an_empty_page(self):
         self.fill("other", 1, b"")
         self.fill("history", 4, b"")
@@ -98,8 +118,8 @@ class LongReads(unittest.TestCase):
         self.log.append("held", b"", hold=True)
         self.fill("history", 4, b"")
         self.log.trim(7, forget=True)
-        for query in "after=4&upto=6", "upto=4&backward=true":
-            self.assertEqual(read("history", query), "trimmed")
+        for query in "after=4&upto=6", "upto=4&backward=true", "after=4&wait=0.01":
+            self.assertEqual([read(tag, query) for tag in ("history", "unused")], ["trimmed", 200])
         self.assertEqual([read("history", query) for query in ("after=4", "upto=6")], [200] * 2)
         self.assertEqual(read("held", "after=2&upto=6"), 200)
 

@@ -26,7 +26,7 @@ import type {
   Seq,
   TrimOptions,
 } from "./values.js";
-import { firstRecordOf, pageOf, RELEASING_APPEND, tailOf } from "./wire.js";
+import { firstRecordOf, FOLLOW, pageOf, RELEASING_APPEND, tailOf } from "./wire.js";
 
 const PURGE_PAUSE_MS = 200;
 
@@ -170,7 +170,9 @@ export class Client {
 
   /** The records after `after`, and then each new one. Once it has begun, it outlasts any outage. */
   follow(tag?: string, options: FollowOptions = {}): AsyncGenerator<LogRecord> {
-    return recordsOf(followedPages((range) => this.#readPage(tag, range), tag !== undefined, options));
+    return recordsOf(
+      followedPages((range, follows) => this.#readPage(tag, range, follows), tag !== undefined, options),
+    );
   }
 
   /** Pending calls fail as `unavailable`. A client with none doesn't keep the process alive anyway. */
@@ -178,9 +180,12 @@ export class Client {
     this.#session.close();
   }
 
-  #readPage(tag: string | undefined, options: ReadOptions): Promise<Page> {
+  #readPage(tag: string | undefined, options: ReadOptions, follows = false): Promise<Page> {
     const paged = options.timeoutMs === undefined;
-    return this.#call(() => ({ ...request.read(pageOf, tag, options), paged }), options);
+    return this.#call(
+      () => ({ ...request.read(pageOf, tag, options), paged, ...(follows && { type: FOLLOW }) }),
+      options,
+    );
   }
 
   #append(make: () => request.Request<Appended>, options: BatchOptions): Promise<Appended> {

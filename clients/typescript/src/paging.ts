@@ -13,7 +13,8 @@ export const FOLLOW_WAIT_MS = 30_000;
 const SCAN_WAIT_MS = 1000;
 const OUTAGE_PAUSE_MS = 100;
 
-type Read = (options: ReadOptions) => Promise<Page>;
+/** Unless it `follows`, it takes a tag that was forgotten past `after` for a new one. */
+type Read = (options: ReadOptions, follows?: boolean) => Promise<Page>;
 
 /**
  * Reads a tag's page after one with `more`. A forgotten tag reads as empty. Only going backward may that page
@@ -58,13 +59,13 @@ export async function* followedPages(
   const limit = Math.max(options.pageSize ?? 1000, 1);
   const waitMs = (options.prefix ?? "") === "" && options.share === undefined ? FOLLOW_WAIT_MS : SCAN_WAIT_MS;
   // The first read doesn't wait, so that a cluster that can't be reached is reported promptly.
-  let page = await read({ ...options, limit });
+  let page = await read({ ...options, limit }, ofTag && (options.after ?? 0) > 0);
   for (;;) {
     yield page;
     const { more, upto } = page;
     const next = { ...options, limit, after: page.next };
     const fetch = (): Promise<Page> =>
-      more && ofTag ? readOn(read, { ...next, upto }) : read({ ...next, waitMs });
+      more && ofTag ? readOn(read, { ...next, upto }) : read({ ...next, waitMs }, ofTag);
     let following;
     while (!following) following = await unlessOutage(fetch());
     page = following;

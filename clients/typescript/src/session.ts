@@ -8,13 +8,13 @@ import { Mark } from "./mark.js";
 import { ASK_DATE, checkedMs, extendRelease, isAppend, type Request } from "./request.js";
 import type { Settings } from "./settings.js";
 import type { CallOptions } from "./values.js";
-import { FUNCTION_KEYS, LIST_HELD, READ, SCAN } from "./wire.js";
+import { FOLLOW, FUNCTION_KEYS, LIST_HELD, READ, SCAN } from "./wire.js";
 
 const CLOSED: Failure = { code: "unavailable", message: "the client was closed" };
 const FULL: Failure = { code: "overloaded", message: "the client has too much pending", retry: true };
 
 function inDoubt({ maybeApplied, request, since }: Operation): boolean {
-  const reads = [READ, SCAN, LIST_HELD, FUNCTION_KEYS].includes(request.type);
+  const reads = [READ, FOLLOW, SCAN, LIST_HELD, FUNCTION_KEYS].includes(request.type);
   return maybeApplied && !reads && (!isAppend(request) || since > 0n);
 }
 

@@ -22,6 +22,7 @@ export const RELEASING_APPEND = 22;
 export const TRIM_POINTS = 23;
 export const ERASE_COMMAND = 5;
 export const SCAN = 24;
+export const FOLLOW = 25;
 export const FUNCTION_KEYS = 28;
 export const MAX_MESSAGE_BYTES = 16 << 20;
 

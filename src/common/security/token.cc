@@ -126,6 +126,7 @@ std::string normal_form(Bytes token) {
 
 std::optional<std::string> refusal(const Rights& rights, const Message& request) {
   if (const auto read = request.as<wire::Read>()) return read_refusal(rights, *read);
+  if (const auto follow = request.as<wire::Follow>()) return read_refusal(rights, follow->read);
   if (const auto scan = request.as<wire::Scan>()) {
     if (rights.may_read(scan->prefix)) return std::nullopt;
     return scan->prefix.empty() ? "the token may not read the whole log"

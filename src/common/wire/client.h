@@ -120,6 +120,14 @@ struct Read {
   ShortBytes id;         // If not empty: only the record with this request ID and `tag` as its home tag.
 };
 
+// A forward Read by a caller that has the tag's records up to `after`, and must miss no later one. It gets
+// kTrimmed if a forgetting has taken one, or may have and was too long ago to tell. With `upto`, what was
+// forgotten before that snapshot doesn't count.
+struct Follow {
+  static constexpr uint8_t kType = 25;
+  Read read;
+};
+
 struct Page {
   static constexpr uint8_t kType = 6;
   uint64_t request = 0;

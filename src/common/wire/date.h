@@ -18,8 +18,6 @@ struct Date {
   // The rest is as a strong read would find it.
   SeqNum tail;
   SeqNum trimmed_before;
-  SeqNum forgotten_before;  // By the newest forgetting,
-  SeqNum forgotten_at;      // which came when this was the tail.
 };
 
 }  // namespace metalog::wire

@@ -116,7 +116,8 @@ struct Fetch {
   uint32_t limit = 0;
   uint32_t limit_bytes = 0;  // The answer ends at the first record that takes it past this.
   bool backward = false;
-  ShortBytes id;  // If not empty, `id_seq` is wanted. With a limit of 0, `items` is then that record.
+  bool follows = false;  // As in wire::Follow.
+  ShortBytes id;         // If not empty, `id_seq` is wanted. With a limit of 0, `items` is then that record.
   uint32_t incarnation = 0;  // As an append's.
   bool lists_held = false;   // Then `tag` is a cursor, `id` a prefix, and `items` will be a HeldPage.
   // Only with kWholeShard. Then `limit` is unused, and `id` is a prefix that one of a record's tags must

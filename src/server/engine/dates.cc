@@ -31,9 +31,7 @@ Token Dates::add(const Caller& caller, std::optional<SeqNum> date) {
 void Dates::answer(Question& question) {
   const State& state = context_.state();
   if (question.date) {
-    const Trims& trims = state.trims();
-    const Forgetting newest = trims.forgettings.empty() ? Forgetting() : trims.forgettings.back();
-    const wire::Date date{*question.date, state.tail(), trims.before, newest.before, newest.at};
+    const wire::Date date{*question.date, state.tail(), state.trims().before};
     context_.clients.answer(question.caller, wire::Done{question.caller.request, encoded(date)});
   } else {
     context_.clients.refuse(question.caller, {wire::ErrorCode::kTrimmed, "the append has no date yet",

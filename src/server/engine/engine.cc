@@ -18,6 +18,7 @@ constexpr size_t kMaxCommandBytes = 64 * kKiB;
 
 // What has the request's number and its timeout.
 const wire::Read& head_of(const wire::Scan& scan) { return scan.read; }
+const wire::Read& head_of(const wire::Follow& follow) { return follow.read; }
 const wire::DatedAppend& head_of(const wire::ReleasingAppend& releasing) { return releasing.append; }
 const auto& head_of(const auto& request) { return request; }
 
@@ -168,7 +169,7 @@ class Engine final : public Actor, Feed::Listener {
   void on_request(Address client, const Message& message) {
     if (serve<wire::Read, wire::DatedAppend, wire::Append, wire::PassedAppend, wire::Trim, wire::Admin,
               wire::Scan, wire::Release, wire::ListHeld, wire::ListPartitions, wire::ListErasures,
-              wire::AskDate, wire::ReleasingAppend>(client, message))
+              wire::AskDate, wire::ReleasingAppend, wire::Follow>(client, message))
       return;
     if (const auto resume = message.as<wire::Resume>()) {
       if ((resume->wishes & wire::Resume::kTellTrimPoints) != 0) clients_.subscribe_to_trim_points(client);
@@ -269,6 +270,15 @@ class Engine final : public Actor, Feed::Listener {
       return env_.send(client, wire::Page{request.request});
     if (request.tag.empty()) return scans_.start(caller_of(client, request), {request});
     reads_.start(client, request);
+  }
+
+  void start(Address client, const wire::Follow& request) {
+    const wire::Read& read = request.read;
+    if (read.tag.empty() || !read.id.empty() || read.backward) {
+      return clients_.refuse(caller_of(client, request),
+                             {wire::ErrorCode::kInvalid, "only a tag can be followed, forward and by no ID"});
+    }
+    if (is_valid(client, read)) reads_.start(client, read, true);
   }
 
   void start(Address client, const wire::Scan& request) {

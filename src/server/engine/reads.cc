@@ -13,7 +13,7 @@ Reads::Reads(const Context& context, size_t early_answer_bytes)
       credits_(context.env),
       waiters_(context.feed) {}
 
-[[gnu::flatten]] void Reads::start(Address client, const wire::Read& request) {
+[[gnu::flatten]] void Reads::start(Address client, const wire::Read& request, bool follows) {
   Read& read = slots_.acquire();
   read.caller.reset(client, request, context_.env.now);
   read.query.reset(request, read.caller, context_.env);
@@ -22,6 +22,7 @@ Reads::Reads(const Context& context, size_t early_answer_bytes)
   ++started_;
   name(read, request.tag);
   read.append = 0;
+  read.follows = follows;
   read.has_notes = wire::is_dispatchers(request.tag) && !context_.env.may_read(client, "");
   read.peeks = request.limit == 0 && request.id.empty();
   if (!request.id.empty() || read.peeks) read.query.limit = 1;
@@ -41,6 +42,7 @@ void Reads::check(Token append, Bytes tag, Bytes id, Time deadline) {
   read.query = {.limit = 1, .backward = true};
   name(read, tag);
   read.append = append;
+  read.follows = false;
   begin(read, id);
 }
 
@@ -119,6 +121,7 @@ void Reads::fetch(Read& read) {
   request.limit = read.is_by_id() ? 0 : query.limit;
   request.limit_bytes = large ? uint32_t{wire::kPageBytes} : kSmallPageBytes;
   request.backward = query.backward;
+  request.follows = read.follows;
   request.id = read.id ? Bytes(*read.id) : Bytes();
   const Time retry_at = context_.router.aim(request, read.token, read.tries, read.hot);
   if (large || !merger_.join(request, context_.env.now)) {

@@ -32,7 +32,8 @@ class Reads {
  public:
   Reads(const Context& context, size_t early_answer_bytes);
 
-  void start(Address client, const wire::Read& request);
+  // `follows` makes it a wire::Follow.
+  void start(Address client, const wire::Read& request, bool follows = false);
   // The outcome appears in checks(), unless the deadline comes first.
   void check(Token append, Bytes tag, Bytes id, Time deadline);
   std::vector<Check>& checks() { return checks_; }
@@ -77,6 +78,7 @@ class Reads {
     bool hot = false;
     bool has_notes = false;  // Its tag may have other tenants' records.
     bool peeks = false;      // Its limit is 0, so it fetches a record only to tell whether there is one.
+    bool follows = false;
     bool waited = false;
     bool answered = false;      // Before its fence.
     uint32_t waiter_place = 0;  // While it sleeps.

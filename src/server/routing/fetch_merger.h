@@ -61,11 +61,12 @@ class FetchMerger {
           limit_bytes(fetch.limit_bytes),
           incarnation(fetch.incarnation),
           shard(fetch.shard),
-          backward(fetch.backward) {}
+          backward(fetch.backward),
+          follows(fetch.follows) {}
 
     auto question() const {
       return std::tie(tag, after, upto, min_through, replica, partner, limit, limit_bytes, incarnation, shard,
-                      backward);
+                      backward, follows);
     }
 
     TagKey tag;
@@ -81,6 +82,7 @@ class FetchMerger {
     uint32_t incarnation;
     ShardId shard;
     bool backward;
+    bool follows;
   };
 
   bool join(const Sent& sent, const wire::Fetch& fetch, Time now);

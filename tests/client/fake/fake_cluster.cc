@@ -130,6 +130,8 @@ class FakeCluster::Server final : public client::Connection::Listener,
       log.answer(releasing->append, out);
     } else if (const auto passed = message.as<wire::PassedAppend>()) {
       log.answer({.request = passed->request, .if_last = passed->if_last, .records = passed->records}, out);
+    } else if (message.type == wire::Follow::kType) {
+      serve(label, {wire::Read::kType, message.body}, out);
     } else if (const auto read = message.as<wire::Read>()) {
       if (!log.answer(*read, out)) waiters_.push_back({label, std::string(message.body)});
     } else if (const auto trim = message.as<wire::Trim>()) {

@@ -1,6 +1,6 @@
 """Turns one long read into pages that skip and repeat nothing, whichever engines serve them."""
 
-from . import request
+from . import _wire, request
 from .errors import MetalogError, Trimmed
 from .values import Page, Record
 
@@ -56,6 +56,9 @@ class Cursor:
             batches=self._batches,
         )
         read.paged = True
+        # A plain read would take a tag that was forgotten past the follower's position for a new one.
+        if self._follows and self._tag is not None and self._upto is None and (self._waits or self._after):
+            read.kind = _wire.FOLLOW
         return read
 
     def advance(self, page: Page) -> list[Record]:

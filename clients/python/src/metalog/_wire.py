@@ -15,7 +15,7 @@ RELEASING_APPEND, TRIM_POINTS = 22, 23
 # What an append does to its tag's hold.
 UNCHANGED, HOLDS, RELEASES, HOLDS_IF_NEW = b"\0", b"\1", b"\2", b"\3"
 ERASE_COMMAND = b"\5"
-SCAN = 24
+SCAN, FOLLOW = 24, 25
 FUNCTION_KEYS = 28
 _BATCH_CONTINUES = 1 << 63  # In an item's time.
 MAX_MESSAGE_BYTES = 16 << 20

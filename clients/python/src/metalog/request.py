@@ -36,7 +36,7 @@ _PRESENT = Struct("<?Q")
 _SHARE = Struct("<II?")
 _TRIM = Struct("<Q?")
 _WAIT_AT = _READ.size - _wire.U32.size
-_READS = (_wire.READ, _wire.SCAN, _wire.LIST_HELD, _wire.FUNCTION_KEYS)
+_READS = (_wire.READ, _wire.FOLLOW, _wire.SCAN, _wire.LIST_HELD, _wire.FUNCTION_KEYS)
 _SIZES = [bytes([size]) for size in range(256)]
 
 

@@ -39,6 +39,7 @@ bool Answerer::answer_usual(const wire::Fetch& fetch, const Glance& glance, wire
       (count > 0 && glance.postings[count - 1].seq < trimmed_before)) {
     return false;
   }
+  if (fetch.follows && fetch.after + 1 < trimmed_before) return false;
   reply.more = fetch.backward && count == fetch.limit;
   if (history_.holds().copied_forward() > trimmed_before) return false;
   if (history_.holds().any() && !reply.more && fetch.after + 1 < trimmed_before &&
@@ -164,8 +165,10 @@ Lookup Answerer::answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::Fetc
 }
 
 Lookup Answerer::check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply) {
-  if (fetch.after >= fetch.upto) return Lookup::kReady;
-  const Lookup lookup = history_.marker(fetch.tag, hold_, fetch.after, reply.last_trimmed);
+  if (fetch.after >= fetch.upto && !fetch.follows) return Lookup::kReady;
+  Lookup lookup = history_.marker(fetch.tag, hold_, fetch.after, reply.last_trimmed);
+  if (fetch.follows && lookup == Lookup::kReady && reply.last_trimmed == SeqNum())
+    lookup = history_.forgotten(fetch.tag, hold_, fetch.after, fetch.upto, reply.last_trimmed);
   if (reply.last_trimmed != SeqNum()) reply.status = wire::FetchStatus::kTrimmed;
   return lookup;
 }

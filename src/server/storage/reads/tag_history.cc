@@ -183,6 +183,32 @@ Lookup TagHistory::marker(const TagKey& tag, const Hold& hold, SeqNum after, Seq
   return lookup;
 }
 
+Lookup TagHistory::forgotten(const TagKey& tag, const Hold& hold, SeqNum after, SeqNum snapshot,
+                             SeqNum& seq) {
+  seq = {};
+  const Trims& trims = context_.state().trims();
+  const SeqNum kept_from = hold.kept_from(trims.before);
+  if (std::min(trims.forgotten_before(), kept_from) <= after + 1) return Lookup::kReady;
+  // Only a release without a record lets an old forgetting take a tag later.
+  if (snapshot != SeqNum::max() && trims.forgettings.back().at < snapshot) {
+    bool released = false;
+    const Lookup lookup = holds().find_command_since(tag, trims.forgotten_before(), released);
+    if (lookup != Lookup::kReady || !released) return lookup;
+  }
+  Lookup lookup = newest_in(tag, after + 1, kept_from, seq);
+  if (lookup != Lookup::kReady || seq != SeqNum()) return lookup;
+
+  // The index keeps a void marker for a while, unless a held record has taken its place.
+  const Trims& reclaimed = context_.index.reclaimed(replica_log_.shard());
+  const SeqNum lost_before = (kept_from < reclaimed.before ? trims : reclaimed).forgotten_before();
+  if (lost_before <= after + 1) return Lookup::kReady;
+  // A forgetting takes all of a tag, so one that still has a marker has lost nothing to one since.
+  SeqNum older;
+  lookup = marker(tag, hold, {}, older);
+  if (lookup == Lookup::kReady && older == SeqNum()) seq = std::min(lost_before, kept_from) - 1;
+  return lookup;
+}
+
 Lookup TagHistory::last(const TagKey& tag, const Hold& hold, SeqNum& last) {
   if (hold.keeps_records()) return newest_below(tag, hold, SeqNum::max(), last);
   const Lookup lookup = find_one(tag, {{}, SeqNum::max(), 1, true}, last);

@@ -1,0 +1,13 @@
+# An HTTP page of an unused tag was `trimmed`
+
+**Found by.** a model reviewing the fix for paged reads.
+
+**How it showed.** After other tags were forgotten, a read of an unused tag with `after` and `upto` got 410.
+
+**Cause.** [That fix](paged-read-ends-early.md) judged an empty page by the newest forgetting alone, and didn't ask whether the tag had lost anything.
+
+**Fix.** After such a page, the engine asks the shard [as a follower does](follower-skips-a-forgotten-stretch.md). That is exact while the forgotten tags' markers are still in the index. [What is left after that](old-forgetting-stops-a-reader.md) can't be helped.
+
+**Cost.** A read of the tag in place of a fence, for an empty page with `upto` and a position (reasoned).
+
+**Test.** `test_nor_does_a_forgotten_tag_look_complete_over_http` in `tests/sdk/test_long_reads.py`. The checker in `tests/outside` now excuses an unused tag only 30 s after a forgetting.
