@@ -79,11 +79,13 @@ Status add(const MemberFlags& flags, client::Client& client, std::optional<Role>
   if (!member) return member.failure();
   if (role && member->role != *role) return Failure{text(member->name, " isn't a ", name_of(*role), " node")};
   if (replaces && member->role == Role::kStorage) {
-    Status begun = see_through(client, wire::ReplaceCommand{flags.old_name, *member},
-                               text(member->name, " takes over from ", flags.old_name, '.'));
+    Status begun =
+        see_through(client, wire::DatedChange{.change = wire::ReplaceCommand{flags.old_name, *member}},
+                    text(member->name, " takes over from ", flags.old_name, '.'));
     if (!begun) return begun;
   }
-  return see_through(client, wire::AddCommand{*member}, member->name + " is a member.");
+  return see_through(client, wire::DatedChange{.change = wire::AddCommand{*member}},
+                     member->name + " is a member.");
 }
 
 // Fails with ENOENT if there is no such member.
@@ -104,8 +106,8 @@ Status remove_member(const MemberFlags& flags, client::Client& client) {
   if (!is_local) {
     if (const Result<Role> role = role_of_member(client, flags.old_name); !role) return role.failure();
   }
-  Status removed =
-      see_through(client, wire::RemoveCommand{flags.old_name}, flags.old_name + " is no member.");
+  Status removed = see_through(client, wire::DatedChange{.change = wire::RemoveCommand{flags.old_name}},
+                               flags.old_name + " is no member.");
   if (!removed || !is_local) return removed;
   return change_local(flags.target.local_dir(),
                       [&](LocalCluster& fresh) { return retire_local(fresh, flags.old_name); });
@@ -137,7 +139,8 @@ Status replace(const MemberFlags& flags, client::Client& client) {
 }
 
 Status drain(const MemberFlags& flags, client::Client& client) {
-  return see_through(client, wire::DrainCommand{flags.old_name}, flags.old_name + " holds no replica.");
+  return see_through(client, wire::DatedChange{.change = wire::DrainCommand{flags.old_name}},
+                     flags.old_name + " holds no replica.");
 }
 
 }  // namespace

@@ -11,8 +11,25 @@ namespace {
 
 constexpr client::Milliseconds kPause{200};
 
-client::Reply<wire::Completion> ask(client::Client& client, const wire::Command& command,
-                                    Patience& patience) {
+client::Error malformed_answer() {
+  return {.outcome = client::Outcome::kUnknown,
+          .message = "the cluster's answer is malformed: is it of another version?"};
+}
+
+client::Reply<MetaIndex> learn_date(client::Client& client) {
+  const client::Reply<std::string> reply = client.admin(encoded(wire::Command{wire::StatusCommand{}}));
+  if (const auto status = reply ? decode<wire::ClusterStatus>(*reply) : std::nullopt) return status->index;
+  client::Error error = reply ? malformed_answer() : reply.error();
+  error.outcome = client::Outcome::kNotApplied;
+  return error;
+}
+
+client::Reply<wire::Completion> ask(client::Client& client, wire::Command command, Patience& patience) {
+  if (auto* change = std::get_if<wire::DatedChange>(&command)) {
+    const client::Reply<MetaIndex> date = learn_date(client);
+    if (!date) return date.error();
+    change->date = *date;
+  }
   const client::Reply<std::string> reply = client.admin(encoded(command));
   if (!reply) return reply.error();
   if (const auto completion = decode<wire::Completion>(*reply)) return *completion;
@@ -20,8 +37,7 @@ client::Reply<wire::Completion> ask(client::Client& client, const wire::Command&
     if ((patience.for_operator -= kPause) >= 0ms) return blocked->completion;
     return client::blocked_by(blocked->completion.waiting_for);
   }
-  return client::Error{.outcome = client::Outcome::kUnknown,
-                       .message = "the cluster's answer is malformed: is it of another version?"};
+  return malformed_answer();
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ struct Patience {
 };
 
 // Repeats the command until the sequencer says that it is done. It prints what that waits for, and then
-// `outcome`.
+// `outcome`. A DatedChange gets a new date each time.
 Status see_through(client::Client& client, const wire::Command& command, const std::string& outcome,
                    Patience patience = {});
 

@@ -51,8 +51,15 @@ struct ReplaceCommand {
   Member member;
 };
 
+// One of those that change the members, with the `index` of a status from before it was sent. It does nothing
+// if the members have changed since, or another such command was done. Without this, its date is its arrival.
+struct DatedChange {
+  MetaIndex date;
+  std::variant<AddCommand, DrainCommand, RemoveCommand, ReplaceCommand> change;
+};
+
 using Command = std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand,
-                             EraseCommand, ReplaceCommand>;
+                             EraseCommand, ReplaceCommand, DatedChange>;
 
 struct Completion {
   bool done = false;

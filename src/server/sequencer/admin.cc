@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxWaiting = 1024;
 constexpr size_t kMaxMembers = 4096;
+constexpr const char* kLastChange = "the last change of members to take effect";
 
 std::optional<std::string> flaw_of(const Member& member) {
   constexpr size_t kMaxTextBytes = 255;
@@ -64,7 +65,7 @@ void Admin::on_request(Address from, const wire::AdminRequest& request) {
   if (!command) return send(from, request.token, refusal("the command is malformed or unknown"));
   if (request.incarnation && *request.incarnation != raft_.tip().incarnations().current_in_short()) return;
   if (changes_members(*command) && request.members_index < raft_.tip().members_index())
-    return send(from, request.token, waiting_for("the last change of members to take effect"));
+    return send(from, request.token, waiting_for(kLastChange));
   std::visit([&](const auto& body) { serve({from, request.token}, body); }, *command);
 }
 
@@ -215,6 +216,14 @@ Admin::Answer Admin::run(const wire::DrainCommand& command) {
   next.draining.push_back(member->address());
   if (auto refused = refuse_shrinking(next, tip.policy().pins)) return std::move(*refused);
   return change_members(next);
+}
+
+Admin::Answer Admin::run(const wire::DatedChange& command) {
+  if (command.date < raft_.tip().members_index() || !may_change_members()) return waiting_for(kLastChange);
+  Answer answer = std::visit([&](const auto& change) { return run(change); }, command.change);
+  // It may have found nothing to change, and still no earlier command may take effect after it.
+  if (!answer.error && answer.result == done().result) raft_.propose(membership());
+  return answer;
 }
 
 std::optional<Admin::Answer> Admin::refuse_shrinking(const entry::Membership& next,
