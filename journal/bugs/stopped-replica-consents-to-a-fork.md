@@ -11,8 +11,7 @@ was down hasn't seen the growth either. Nor does a loop know anything that can't
 **Fix:** A sequencer is added to one or two only while every storage node is up, and `member add` is done only once all their anchors have that entry.
 A loop that can't read its anchor gives no consent.
 
-A storage node that was removed before the growth has never seen it. It counts as one of the f old disks if it is started again beside a sequencer's
-disk that still names it.
+A storage node that was removed before the growth has never seen it. That is [another bug](removed-replica-consents-to-a-fork.md).
 
 **Cost:** With one or two sequencers, a dead storage node must be started or replaced before a sequencer can be added. 8 bytes in a report (reasoned).
 

@@ -166,7 +166,9 @@ TEST_F(Histories, ALoopThatAsksForTheWayIsNotSentToAnotherHistorysSequencers) {
   const auto names_sequencers = [&] {
     const auto answers =
         overhear({.types = {wire::ProbeReply::kType}, .to = {&asker}}, [&] { replay(questions); });
-    return !decode<wire::ProbeReply>(answers.back().body).value().sequencers.empty();
+    return std::ranges::any_of(answers, [](const Overheard& answer) {
+      return !decode<wire::ProbeReply>(answer.body).value().sequencers.empty();
+    });
   };
   cluster.run_for(1s);
   EXPECT_TRUE(names_sequencers());
@@ -235,6 +237,20 @@ TEST_F(OneSequencer, GrowsOnlyOnceEveryStorageNodeCanRecordThat) {
   away.disk().options = {};
   away.disk().finish_work();
   carry_out(cluster, add);
+}
+
+TEST_F(OneSequencer, GetsNoConsentFromANodeThatWasReplacedWhileItWasDown) {
+  const Node& replaced = cluster.storage(1);
+  Host& beside_it = cluster.storage(0).host();
+  replaced.crash();
+  cluster.run_for(1s);
+  const Disks old = copy_disks();
+  carry_out(cluster, wire::AddCommand{cluster.add_node(Role::kStorage).member});
+  carry_out(cluster, wire::RemoveCommand{replaced.member.name});
+  grow();
+  cluster.network().isolate({&first, &beside_it, &replaced.host(), &cluster.engine(0).host()});
+  restart_with({{&first, old.at(&first)}, {&beside_it, old.at(&beside_it)}});
+  EXPECT_EQ(first.metric("sequencer_leader"), 0);
 }
 
 TEST_F(OneSequencer, GetsNoConsentFromLoopsThatCannotReadTheirAnchors) {

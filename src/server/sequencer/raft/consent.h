@@ -3,6 +3,9 @@
 // a founding, needs the *consent* of f+1 replicas of one shard: none of them has seen an entry that the
 // candidate lacks. At least one has a current disk, and a cluster grows only while all are there to record
 // that.
+//
+// A node that was removed while it was down has recorded nothing, and an old disk still names it. So if the
+// configuration has sequencers that the disk lacks, only the replicas of the configuration count.
 #pragma once
 
 #include <functional>
@@ -20,7 +23,8 @@ inline constexpr size_t kMostThatNeedConsent = 2;
 class Consent {
  public:
   // `tip` is at the end of the candidate's log. If that is empty, the replicas are those of `founding`.
-  Consent(Env& env, State tip, const std::function<entry::Founding()>& founding);
+  Consent(Env& env, State tip, const std::function<entry::Founding()>& founding,
+          const std::vector<Member>& configured);
 
   void on_answer(Address loop, const wire::Seen& seen);
   bool given() const { return given_; }
@@ -32,6 +36,7 @@ class Consent {
   const State tip_;
   entry::Founding placement_;  // Only its f and its replicas count.
   std::set<Address> consenting_;
+  bool doubts_replicas_ = false;  // Some don't count.
   bool refused_ = false;
   bool given_ = false;
 };

@@ -75,7 +75,7 @@ bool Raft::has_consent() {
   if (!consent_) {
     Result<State> tip = log_.tip();
     if (!tip) return true;  // It halts on taking office.
-    consent_.emplace(env_, std::move(*tip), setup_.founding);
+    consent_.emplace(env_, std::move(*tip), setup_.founding, setup_.members);
   }
   return consent_->given();
 }
