@@ -8,7 +8,7 @@
 
 **Fix:** The metalog says who the members are. For a member that the node's file lists too, the file says where it is, as at a4a6fed.
 
-**Left:** A member that moved by `member add` under the same name is named at its old endpoint by a node that hasn't been restarted with the new file, as at a4a6fed (by reading).
+**Left:** The file may be the older of the two, which was [fixed later](seed-hands-out-its-old-addresses.md).
 
 **Cost:** None (reasoned).
 

@@ -33,7 +33,8 @@ std::optional<std::string> find_sole_sequencers_twin(const Config& config, const
                                                      const TlsContext* tls) {
   if (node.role != Role::kSequencer || std::ranges::count(config.nodes, node.role, &NodeConfig::role) != 1)
     return std::nullopt;
-  const std::vector<Member> members = ask_storage_for_members(config, tls);
+  std::vector<Member> members = ask_storage_for_members(config, tls);
+  std::ranges::reverse(members);  // Of two endpoints, the second is the metalog's.
   const auto known = std::ranges::find(members, node.name, &Member::name);
   const std::string endpoint = known == members.end() ? node.address.text() : known->endpoint;
   // Anyone may come and go as an engine, and only that name of this cluster welcomes this hello.

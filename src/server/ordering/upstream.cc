@@ -24,15 +24,18 @@ Upstream::Upstream(Env& env, const std::vector<Member>& seeds, bool abridged, Is
       is_near_(std::move(is_near)),
       restraint_for_each_node_(env.random.between(2ms, 6ms)),
       served_at_(env.now) {
+  std::vector<Member> members;
   for (const Member& seed : seeds) {
     env_.introduce(seed);
+    if (!members.empty() && members.back().address() == seed.address()) continue;  // Its second endpoint.
+    members.push_back(seed);
     if (seed.role == Role::kSequencer) seeds_.push_back(seed.address());
   }
   sequencers_ = seeds_;
   configured_seeds_ = seeds_.size();
   // When a zone comes back, hundreds of nodes need a snapshot at once. Their relays have one too.
-  if (!Tree(seeds, env_.tuning.fan_out).is_large()) return;
-  set_members(seeds);
+  if (!Tree(members, env_.tuning.fan_out).is_large()) return;
+  set_members(members);
   current_ = last_relay_;
   take_spare_from(0);
 }
