@@ -22,7 +22,10 @@ class Vigil {
     if (look_at_ == kNever) look_at_ = now + kPeriod;
     if (now < look_at_) return false;
     look_at_ = now + kPeriod;
-    if (ticket_ > context_.feed.fenced()) return ++vain_looks_ >= kMostVainLooks;
+    if (ticket_ > context_.feed.fenced()) {
+      const bool hears = now - context_.feed.upstream().served_at() < kPeriod;
+      return ++vain_looks_ >= (hears ? kMostVainLooksWhileItHears : kMostVainLooks);
+    }
     ticket_ = context_.feed.request_fence();
     vain_looks_ = 0;
     return false;
@@ -34,6 +37,8 @@ class Vigil {
   static constexpr Duration kPeriod = 1s;
   // Longer than an election. Looks are counted, and not time, since the engine itself may have been paused.
   static constexpr uint32_t kMostVainLooks = 2;
+  // While a publisher serves it, new records wake its reads, and the fence may only have a slow way.
+  static constexpr uint32_t kMostVainLooksWhileItHears = 10;
 
   Context context_;
   FenceTicket ticket_;

@@ -55,6 +55,17 @@ TEST_F(StuckReads, SleepersAreRefusedWhenTheirEngineIsCutOff) {
   expect_refusals(reads);
 }
 
+TEST_F(StuckReads, SleepersStayWhileFencesAreOnlySlow) {
+  const std::vector<Pending> reads = start_sleepers();
+  cluster.run_for(1s);
+  const size_t slow = cluster.hold({.types = {wire::FenceReply::kType}, .to = {&engine(0).host()}});
+  cluster.run_for(5s);
+  network().remove_filter(slow);
+  network().release_held();
+  const SeqNum seq = append(tag, "awaited");
+  for (const Pending& read : reads) EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
+}
+
 TEST_F(StuckReads, TheirWaitIsNotForAFence) {
   const SeqNum tail = engine(0).tail();
   cut_off_engine(cluster.hosts(Role::kSequencer));
