@@ -13,8 +13,7 @@ that the shard's log has moved, and twice a second one link is sent to make it m
 quickly, so a shard that is only slow still gets its links.
 
 **Cost:** Other appends with links may wait for a second when a stall begins. After it, or after an election of over a second, those that waited take
-up to a second longer. Each waiting append is sent again two or three times a second. There is a new status between nodes (all reasoned). A home that
-is cut off from a shard which others write to doesn't take that for a stall.
+up to a second longer. Each waiting append is sent again two or three times a second. There is a new status between nodes (all reasoned).
 
 **Tried in vain:** A second's patience also for an unanswered link whose shard has moved since. That gave up attempts whose answer had merely got lost,
 so such a link gets 5 s.

@@ -39,6 +39,23 @@ TEST_F(StalledLinks, TakeNoCreditFromLinksBetweenOtherShards) {
   EXPECT_EQ(engine(1).read(other_tag).records.size(), stuck.size());
 }
 
+TEST_F(StalledLinks, NorDoThoseOfAHomeThatIsCutOffFromABusyShard) {
+  network().partition(replicas_of(0), replicas_of(2));
+  const auto keep_writing = [&](const char* stem) {
+    for (int i = 0; i < 40; ++i, cluster.run_for(200ms)) append(other_tag, text(stem, i));
+  };
+  std::vector<Pending> stuck(300);
+  for (Pending& pending : stuck) pending = start_stuck({other_tag});
+  for (const char* id : {"first", "later", "much later"}) {
+    const Pending sound = engine(0).start(append_of(tag, id, {.also = {sound_tag}}), 7s);
+    keep_writing(id);
+    EXPECT_TRUE(sound->ok()) << *sound;
+  }
+  network().heal();
+  keep_writing("healed");
+  for (const Pending& pending : stuck) EXPECT_TRUE(pending->ok()) << *pending;
+}
+
 TEST_F(StalledLinks, LeaveNoLinkOpenForAConditionOnAThirdShard) {
   SeqNum last = append(sound_tag, "first");
   pause();

@@ -112,8 +112,12 @@ void Linking::watch_for_stall(Link& link) {
   }
   // What moved the log may have been this link, whose answer got lost. So several repeats get their chance.
   const Duration least = link.has_seen_movement && !link.claim ? kLongestStandstill : Duration();
-  if (!context_.due(link.still_since + std::max(least, context_.link_stalls.patience(link.shard)))) return;
-  context_.link_stalls.note_stall(link.shard, context_.env.now);
+  LinkStalls& stalls = context_.link_stalls;
+  const Duration patience = stalls.patience(link.shard);
+  const Time asked_at = link.claim ? kNever : std::max(stalls.silent_since(link.shard), link.first_sent_at);
+  const bool silent = asked_at != kNever && context_.due(asked_at + std::max(kLongestStandstill, patience));
+  if (!silent && !context_.due(link.still_since + std::max(least, patience))) return;
+  stalls.note_stall(link.shard, context_.env.now, silent);
   refusal_ = wire::AppendStatus::kLinkStalled;
 }
 
@@ -144,6 +148,8 @@ void Linking::send(Link& link) {
   // A new primary drops the link if it is still reading its log.
   if (link.sent_in != Epoch() && link.sent_in != shard.epoch) link.sending = Backoff(kNewPrimaryPause, 1s);
   link.sent_in = shard.epoch;
+  link.first_sent_at = std::min(link.first_sent_at, context_.env.now);
+  context_.link_stalls.note_link(link.shard, context_.env.now);
   link.sending.tried(context_.env.now + context_.link_router.timeout(shard.primary, way));
   context_.wake_at(link.sending.next());
 }

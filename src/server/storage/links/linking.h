@@ -40,6 +40,7 @@ class Linking {
     Bytes bytes;
     ShardId shard = 0;
     Epoch sent_in;
+    Time first_sent_at = kNever;
     std::optional<Claim> claim;
     bool unanswered = false;  // The last copy has had no answer that asks for another.
     bool ordered = false;

@@ -263,6 +263,7 @@ void Primary::retry_kept_links() {
 
 void Primary::on_link_added(const LinkAdded& added) {
   if (added.way == Way::kRiding) context_.link_router.note_answer(added.sent);
+  context_.link_stalls.note_answer(added.shard);
   PendingAppend* pending = find(added.attempt);
   if (pending == nullptr || !is_answer_to_link(added.status)) return;
   pending->linking->on_added(added);
