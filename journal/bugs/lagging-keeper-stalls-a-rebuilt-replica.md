@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Only that seed, which failed before. Seeds drift, so it still needs a story. It wasn't shown on real processes.
+**Test.** `HeldRepair.ARebuiltReplicaGivesUpOnASourceThatLagsToo` in tests/sim/stories/held_repairs_test.cc. It wasn't shown on real processes.

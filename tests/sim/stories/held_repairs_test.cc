@@ -73,6 +73,25 @@ TEST_F(HeldRepair, ASlowReplicaCopiesTheHeldFileOnlyOnce) {
   EXPECT_EQ(copies, 1);
 }
 
+TEST_F(HeldRepair, ARebuiltReplicaGivesUpOnASourceThatLagsToo) {
+  Host& lagging = cluster.followers(0)[1]->host();
+  Host& primary = cluster.primary(0).host();
+  append_many(tag, 40, 20'000);
+  copy_forward();
+  const size_t stuck = cluster.drop({.types = kEntries, .to = {&lagging}});
+  append_many(tag, 40, 20'000);
+  copy_forward();
+  const size_t hidden = cluster.drop({.types = kEntries, .from = {&primary}});
+  count_copies();
+  node.wipe();
+  node.boot();
+  cluster.run_for(1s);
+  ASSERT_GT(copies, 0);
+  network().remove_filter(hidden);
+  EXPECT_TRUE(engine(0).call(append_of(tag, "needs the rebuilt one"), 10s).ok());
+  network().remove_filter(stuck);
+}
+
 TEST_F(HeldRepair, AReplicaWithNoRoomForTheHeldFileRestsBetweenAttempts) {
   hold_many(60);
   copy_forward();
