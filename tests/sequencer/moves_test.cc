@@ -138,5 +138,30 @@ TEST(Replacing, PassesThePinsOn) {
   EXPECT_THAT(nodes_of(rig, 1), UnorderedElementsAre("store3", "store4", "store5"));
 }
 
+TEST(AFullNode, ThatDoesNotLagLeavesItsShardsUnderReplicated) {
+  Rig rig;
+  rig.knobs(*rig.stores[0]).disk_full = true;
+  rig.world.run_for(1s);
+  EXPECT_TRUE(rig.status().shards[0].under_replicated);
+}
+
+TEST(AFullNode, ThatDoesNotLagTakesThePlaceOfNoReplicaWithRoom) {
+  Rig rig({.shards = 1});
+  rig.load();
+  const Member fresh = rig.start(Role::kStorage, "fresh");
+  StoreKnobs& knobs = rig.knobs(rig.host(fresh.address()));
+  knobs.catches_up = false;
+  rig.world.run_for(1s);
+  ASSERT_TRUE(rig.complete(wire::ReplaceCommand{"store0", fresh}));
+  rig.world.run_for(3s);
+  ASSERT_EQ(nodes_of(rig, 0).size(), 4);
+  rig.load(0ms);
+  knobs.disk_full = knobs.catches_up = true;
+  rig.world.run_for(3s);
+  EXPECT_THAT(nodes_of(rig, 0), testing::Contains("store0"));
+  knobs.disk_full = false;
+  EXPECT_TRUE(rig.complete(wire::RemoveCommand{"store0"}));
+}
+
 }  // namespace
 }  // namespace metalog::test

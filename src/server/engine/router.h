@@ -31,13 +31,19 @@ class Router {
 
   // The relay that first tries go through, or zero.
   Address relay() const { return feed_.upstream().gateway(); }
-  // Where to send a message for this replica. Every second timeout tries the other relay.
-  Address path_to(Address replica, unsigned timeouts) const {
+  // Where to send a message for this replica. Every second timeout tries the other relay, or none.
+  Address path_to(Address replica, unsigned timeouts) {
     const Address usual = relay();
     if (usual == Address() || path_ == Path::kDirect) return replica;
-    // A relay that serves well otherwise may be unable to reach this one replica.
-    const Address spare = feed_.upstream().spare();
-    return timeouts > 0 && timeouts % 2 == 0 && spare != Address() ? spare : usual;
+    if (timeouts == 0 || timeouts % 2 == 1) return usual;
+    // A relay that serves well otherwise may be unable to reach this one replica, and so may all relays.
+    const Upstream& upstream = feed_.upstream();
+    if (timeouts % kTimeoutsForEachDirectTry == 0 && upstream.through_relay() && upstream.connected() &&
+        !upstream.in_large_cluster()) {
+      keep_direct_connections();
+      return replica;
+    }
+    return upstream.spare() != Address() ? upstream.spare() : usual;
   }
   // Call it early in each turn. True if the relay has been left, so that what was sent through it may be
   // lost.
@@ -139,6 +145,9 @@ class Router {
 
  private:
   static constexpr int kQuickTries = 3;
+  // A direct try costs a connection, so it is rare. In a large cluster, all engines' would swamp the
+  // replicas.
+  static constexpr unsigned kTimeoutsForEachDirectTry = 8;
   static constexpr Duration kLargeAnswerTime = 40ms;
   static constexpr size_t kLargeAnswerBytes = 256 * kKiB;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/join.hpp>
+#include <set>
 
 #include "common/base/backoff.h"
 
@@ -89,9 +90,13 @@ void Connectivity::lost(Address peer) {
 void Connectivity::on_new_members() {
   add_guides(guides_, state_.members(), env_.self);
   std::erase_if(doubts_, [&](const auto& item) { return state_.member_at(item.first) == nullptr; });
-  // Whoever sends requests straight to replicas tries them all now, so that the first request isn't the test.
-  // A large cluster has too many for that.
-  if (role_of(env_.self) == Role::kStorage || upstream_.has_relays() || upstream_.in_large_cluster()) return;
+  if (!upstream_.has_relays()) doubt_storage();
+}
+
+// Whoever sends requests straight to replicas tries them all now, so that the first request isn't the test.
+// A large cluster has too many for that.
+void Connectivity::doubt_storage() {
+  if (role_of(env_.self) == Role::kStorage || upstream_.in_large_cluster()) return;
   for (const Member& member : state_.members()) {
     if (member.role != Role::kStorage) continue;
     for (uint8_t loop = 0; loop < member.loops; ++loop) doubts_.try_emplace(member.address(loop));
@@ -114,6 +119,19 @@ void Connectivity::probe_doubted() {
       doubt.probe_at = env_.now + doubled(kFirstProbeInterval, doublings, kMaxProbeDoublings);
     }
     probe_at_ = std::min(probe_at_, doubt.probe_at);
+  }
+}
+
+// Two followers have nothing to say to each other until one of them becomes the primary.
+void Connectivity::probe_fellow_replicas() {
+  probe_fellows_at_ = env_.now + wire::kPresenceInterval;
+  std::set<Address> fellows;
+  for (ShardId id = 0; id < state_.shard_count(); ++id) {
+    const ShardState& shard = state_.shard(id);
+    if (shard.has_replica(env_.self)) fellows.insert(shard.replicas.begin(), shard.replicas.end());
+  }
+  for (const Address fellow : fellows) {
+    if (fellow != env_.self && !doubts_.contains(fellow)) probe(fellow);
   }
 }
 
@@ -143,14 +161,16 @@ size_t Connectivity::count_unreachable_shards() const {
 void Connectivity::tell_leader() {
   // A backup has an engine's address and serves no client, so whom it can't reach must move no primary.
   if (role_of(env_.self) == Role::kEngine && presence_.engine.role != Role::kEngine) return;
+  const bool passes_relays_by = upstream_.has_relays() && upstream_.gateway() == Address();
+  if (!std::exchange(passes_relays_by_, passes_relays_by) && passes_relays_by) doubt_storage();
   const bool complained = !presence_.unreachable.empty();
   presence_.unreachable.clear();
   for (const auto& [loop, doubt] : doubts_) {
     if (doubt.failures >= kFailuresToComplain) presence_.unreachable.push_back(loop);
   }
   const bool complains = !presence_.unreachable.empty();
-  reaches_storage_ = !complains || count_unreachable_shards() <= state_.shard_count() / 2U;
-  presence_.bypassed = role_of(env_.self) == Role::kEngine ? upstream_.through_relay() : !reaches_storage_;
+  unreachable_shards_ = complains ? count_unreachable_shards() : 0;
+  presence_.bypassed = role_of(env_.self) == Role::kEngine ? upstream_.through_relay() : !reaches_storage();
   const bool repeats = complains || role_of(env_.self) != Role::kStorage;
   if (repeats || complained) env_.send(upstream_.current(), presence_);
   tell_at_ = env_.now + wire::kPresenceInterval;
@@ -159,6 +179,7 @@ void Connectivity::tell_leader() {
 // The upstream's keepalives and searches bring enough turns for asking and for repeating the presence.
 Time Connectivity::poll() {
   if (env_.now >= probe_at_) probe_doubted();
+  if (role_of(env_.self) == Role::kStorage && env_.now >= probe_fellows_at_) probe_fellow_replicas();
   if (is_lost()) ask_for_sequencers();
   if (env_.now >= tell_at_ && upstream_.connected()) tell_leader();
   return probe_at_;

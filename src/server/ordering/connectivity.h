@@ -25,8 +25,9 @@ class Connectivity {
   void on_new_members();
   void on_new_upstream() { tell_at_ = {}; }
   Time poll();
-  // As of the last presence. False if it fails to connect to every replica of most shards.
-  bool reaches_storage() const { return reaches_storage_; }
+  // Of how many it fails to connect to every replica, as of the last presence.
+  size_t unreachable_shards() const { return unreachable_shards_; }
+  bool reaches_storage() const { return unreachable_shards_ <= state_.shard_count() / 2U; }
   // Why no leader is heard, for a person.
   std::string outage() const;
 
@@ -46,7 +47,9 @@ class Connectivity {
   bool is_lost() const;
   void on_reply(Address from, const wire::ProbeReply& reply);
   void probe(Address loop);
+  void doubt_storage();
   void probe_doubted();
+  void probe_fellow_replicas();
   void ask_for_sequencers();
   size_t count_unreachable_shards() const;
   void tell_leader();
@@ -62,8 +65,10 @@ class Connectivity {
   Time ask_at_{};
   std::map<Address, Doubt> doubts_;
   Time probe_at_ = kNever;
+  Time probe_fellows_at_{};
+  bool passes_relays_by_ = false;
   wire::Presence presence_;  // As last sent.
-  bool reaches_storage_ = true;
+  size_t unreachable_shards_ = 0;
   Time tell_at_{};
 };
 

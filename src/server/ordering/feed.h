@@ -69,6 +69,7 @@ class Feed : Applier::Listener {
   bool gets_fences() const { return !fences_.failing(); }
   // False if it fails to connect to every replica of most shards.
   bool reaches_storage() const { return connectivity_.reaches_storage(); }
+  size_t unreachable_shards() const { return connectivity_.unreachable_shards(); }
   // Says that the caller waits for an entry, so that a silent publisher is found out sooner.
   void expect_entry() { upstream_.expect_entry(); }
   // Subscribes to the shard's fingerprints, for so long from now.

@@ -72,7 +72,9 @@ class Relay final : public Actor, Feed::Listener {
 
   void describe(Health& health) const override {
     health.problem = feed_.problem();
-    if (!feed_.reaches_storage()) health.problem = "it can't connect to the replicas of most shards";
+    if (const size_t count = feed_.unreachable_shards(); count > 0)
+      health.problem =
+          text("it can't connect to the replicas of ", count, " of ", feed_.state().shard_count(), " shards");
     if (feed_.connected() && feed_.state().index() > MetaIndex() &&
         feed_.state().member_at(env_.self) == nullptr)
       health.problem = "it is no member of the cluster";

@@ -11,22 +11,22 @@ constexpr Duration kPresenceLifetime = 4 * wire::kPresenceInterval;
 // Further loops are left out until others have gone.
 constexpr size_t kMaxLoops = 1 << 16;
 
-size_t as_sender(const wire::Presence& presence) {
-  const Role role = role_of(presence.loop);
-  return (role == Role::kEngine || role == Role::kRelay) && !presence.bypassed ? 1 : 0;
-}
-
 }  // namespace
+
+void Attendance::Count::add(const wire::Presence& presence, int step) {
+  const Role role = role_of(presence.loop);
+  all += step;
+  if (role == Role::kSequencer) sequencers += step;
+  if (role == Role::kEngine) (presence.bypassed ? relayed_engines : direct_engines) += step;
+  if (role == Role::kRelay && !presence.bypassed) relays += step;
+}
 
 void Attendance::on_presence(wire::Presence presence) {
   const Address loop = presence.loop;
   forget(loop);
   if (heard_.size() == kMaxLoops) return;
-  senders_ += as_sender(presence);
-  for (const Address peer : presence.unreachable) {
-    ++complaints_[peer].all;
-    complaints_[peer].of_senders += as_sender(presence);
-  }
+  present_.add(presence, 1);
+  for (const Address peer : presence.unreachable) complaints_[peer].add(presence, 1);
   heard_[loop] = {std::move(presence), clock_.now()};
 }
 
@@ -34,12 +34,12 @@ void Attendance::forget(Address loop) {
   const auto found = heard_.find(loop);
   if (found == heard_.end()) return;
   const wire::Presence& presence = found->second.presence;
-  senders_ -= as_sender(presence);
+  present_.add(presence, -1);
   for (const Address peer : presence.unreachable) {
     const auto count = complaints_.find(peer);
     CHECK(count != complaints_.end());
-    count->second.of_senders -= as_sender(presence);
-    if (--count->second.all == 0) complaints_.erase(count);
+    count->second.add(presence, -1);
+    if (count->second.all == 0) complaints_.erase(count);
   }
   heard_.erase(found);
 }
@@ -68,7 +68,17 @@ bool Attendance::complains(Address loop, Address about) const {
 
 bool Attendance::gets_requests(Address loop) const {
   const auto found = complaints_.find(loop);
-  return found == complaints_.end() || senders_ == 0 || found->second.of_senders < senders_;
+  if (found == complaints_.end()) return true;
+  // A relay has no requests of its own.
+  const auto senders_among = [&](const Count& count) {
+    return count.direct_engines + (present_.relayed_engines > 0 ? count.relays : 0);
+  };
+  return senders_among(present_) == 0 || senders_among(found->second) < senders_among(present_);
+}
+
+bool Attendance::is_reached_by_other_roles(Address sequencer) const {
+  const auto found = complaints_.find(sequencer);
+  return found == complaints_.end() || found->second.all == found->second.sequencers;
 }
 
 std::vector<const wire::Presence*> Attendance::all() const {

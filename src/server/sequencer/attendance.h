@@ -24,6 +24,7 @@ class Attendance {
   bool complains(Address loop, Address about) const;
   // False if all the engines and relays that send requests to replicas fail to connect to this one.
   bool gets_requests(Address loop) const;
+  bool is_reached_by_other_roles(Address sequencer) const;
   // In the order of their addresses.
   std::vector<const wire::Presence*> all() const;
 
@@ -33,15 +34,21 @@ class Attendance {
     Time at;
   };
 
-  struct Complaints {
-    size_t all = 0;
-    size_t of_senders = 0;
+  // Of loops.
+  struct Count {
+    void add(const wire::Presence& presence, int step);
+
+    int all = 0;
+    int sequencers = 0;
+    int direct_engines = 0;
+    int relayed_engines = 0;
+    int relays = 0;  // That pass requests on.
   };
 
   const AwakeClock& clock_;
   std::map<Address, Heard> heard_;
-  std::map<Address, Complaints> complaints_;  // None is zero.
-  size_t senders_ = 0;
+  std::map<Address, Count> complaints_;  // None is zero.
+  Count present_;
 };
 
 }  // namespace metalog

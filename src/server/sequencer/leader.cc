@@ -153,7 +153,8 @@ void Leader::do_chores() {
 }
 
 void Leader::keep_time() {
-  const bool serving = progress_.attendance().has_engine() && !first_shard_down(raft_.tip(), progress_);
+  const bool serving =
+      can_commit(raft_) && progress_.attendance().has_engine() && !first_shard_down(raft_.tip(), progress_);
   if (const auto tick = timekeeper_.advance(serving)) raft_.propose(*tick);
 }
 

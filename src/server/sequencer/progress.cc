@@ -321,6 +321,11 @@ bool Progress::serves(ShardId shard) const {
          works(shard, state.primary);
 }
 
+size_t Progress::count_writable(ShardId shard) const {
+  return std::ranges::count_if(tip_.shard(shard).replicas,
+                               [&](Address replica) { return writable(shard, replica); });
+}
+
 size_t Progress::count_healthy(ShardId shard, Address except) const {
   return std::ranges::count_if(tip_.shard(shard).replicas,
                                [&](Address replica) { return replica != except && healthy(shard, replica); });

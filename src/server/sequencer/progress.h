@@ -91,6 +91,11 @@ class Progress {
   // Live, undamaged, and holding what was ordered a moment ago.
   bool healthy(ShardId shard, Address replica) const;
   size_t count_healthy(ShardId shard, Address except = {}) const;
+  // Healthy, and its disk has room for the next append.
+  bool writable(ShardId shard, Address replica) const {
+    return healthy(shard, replica) && !loop(replica).disk_full;
+  }
+  size_t count_writable(ShardId shard) const;
   // It is heard, has loaded the shard, syncs, and is reached by the primary and by requests. A full disk
   // counts as working.
   bool works(ShardId shard, Address replica) const;

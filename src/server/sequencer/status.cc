@@ -41,7 +41,7 @@ wire::ShardStatus shard_status(const State& state, const Progress& progress, con
                            .epoch = shard.epoch,
                            .primary = name_at(state, shard.primary),
                            .records = shard.ordered.records.value,
-                           .under_replicated = progress.count_healthy(id) < mover.wanted_count(id),
+                           .under_replicated = progress.count_writable(id) < mover.wanted_count(id),
                            .problem = problem_of(state, progress, id)};
   for (const Address replica : shard.replicas) {
     status.replicas.push_back({name_at(state, replica), loop_of(replica), progress.healthy(id, replica),
@@ -53,16 +53,18 @@ wire::ShardStatus shard_status(const State& state, const Progress& progress, con
 // Any of the others may become the primary, so no one may fail to reach them.
 bool goes_on_without(const State& state, const Progress& progress, ShardId shard, Address stopped) {
   const size_t left = std::ranges::count_if(state.shard(shard).replicas, [&](Address replica) {
-    return replica != stopped && progress.healthy(shard, replica) && !progress.loop(replica).disk_full &&
+    return replica != stopped && progress.writable(shard, replica) &&
            progress.attendance().complaints(replica) == 0;
   });
   return left > state.f();
 }
 
-// Some other voter reaches a majority.
+// Some other voter reaches a majority, all of which the other nodes need for their fences and reports.
 bool elects_without(const raft::Raft& raft, const Attendance& attendance, Address stopped) {
   std::vector<Address> left = raft.sequencers();
-  std::erase_if(left, [&](Address other) { return other == stopped || !working_voter(raft, other); });
+  std::erase_if(left, [&](Address other) {
+    return other == stopped || !working_voter(raft, other) || !attendance.is_reached_by_other_roles(other);
+  });
   return std::ranges::any_of(left, [&](Address candidate) {
     const size_t reached = std::ranges::count_if(left, [&](Address other) {
       return !attendance.complains(candidate, other) && !attendance.complains(other, candidate);
@@ -120,6 +122,10 @@ size_t count_working_voters(const raft::Raft& raft, Address except) {
                                [&](Address other) { return other != except && working_voter(raft, other); });
 }
 
+bool can_commit(const raft::Raft& raft) {
+  return count_working_voters(raft, Address()) >= raft::majority_of(raft.sequencers().size());
+}
+
 std::optional<ShardId> first_shard_down(const State& tip, const Progress& progress) {
   for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
     if (!progress.serves(shard)) return shard;
@@ -154,6 +160,10 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
   }
   for (ShardId id = 0; id < tip.shard_count(); ++id)
     status.shards.push_back(shard_status(tip, progress, mover, id));
+  if (can_commit(raft)) return status;
+  for (wire::ShardStatus& shard : status.shards)
+    shard.problem = "it needs a majority of the sequencers that are up and whose disks answer";
+  for (wire::NodeStatus& node : status.nodes) node.safe_to_stop = false;
   return status;
 }
 

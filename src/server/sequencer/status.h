@@ -28,4 +28,7 @@ std::vector<std::string> absent_engines(std::vector<std::string> names, const wi
 // Records don't age while any shard is down: its writers could keep none of them alive.
 std::optional<ShardId> first_shard_down(const State& tip, const Progress& progress);
 
+// A leader whose majority's disks hang stays in office, and commits nothing.
+bool can_commit(const raft::Raft& raft);
+
 }  // namespace metalog

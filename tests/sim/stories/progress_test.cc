@@ -127,5 +127,77 @@ TEST_F(CutOffEngines, OneThatReachesOnlyTheLeaderFailsItsHealthCheck) {
   EXPECT_THAT(engine(0).host().health().problem, HasSubstr("majority"));
 }
 
+TEST_F(Ageing, StopsWhileMostSequencersDisksHang) {
+  std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
+  std::erase(followers, &cluster.leader()->host());
+  for (Host* host : followers) host->disk().options = {.min_latency = 1h, .max_latency = 1h};
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.leader()->host().metric("shards_stalled"), cluster.options().shards);
+  for (Host* host : followers) {
+    host->disk().options = {};
+    host->disk().finish_work();
+  }
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.state().trims().before, SeqNum(1));
+}
+
+class RelaysCutOffFromOneShard : public Story, public testing::WithParamInterface<size_t> {
+ protected:
+  RelaysCutOffFromOneShard() : Story({.storage_nodes = 9, .shards = 3, .relays = GetParam()}) {}
+};
+
+TEST_P(RelaysCutOffFromOneShard, ArePassedByForThatShardAndSaySo) {
+  put_firewall(network(), replicas_of(0), cluster.hosts(Role::kRelay));
+  cluster.run_for(3s);
+  EXPECT_TRUE(engine(0).call(append_of(tag, "first"), 5s).ok());
+  EXPECT_EQ(engine(1).call(Read{.tag = tag}, 5s).records.size(), 1U);
+  cluster.run_for(3s);
+  EXPECT_THAT(cluster.relay(0).host().health().problem, HasSubstr("1 of 3 shards"));
+  network().heal();
+}
+
+INSTANTIATE_TEST_SUITE_P(Relays, RelaysCutOffFromOneShard, testing::Values(1, 2));
+
+struct AgeingWithRelays : Ageing {
+  AgeingWithRelays() : Ageing({.relays = 2}) {}
+};
+
+TEST_F(AgeingWithRelays, StopsWhileOnlyThoseReachStorage) {
+  std::vector<Host*> beyond = cluster.hosts(Role::kStorage);
+  std::ranges::copy(cluster.hosts(Role::kRelay), std::back_inserter(beyond));
+  put_firewall(network(), beyond, cluster.hosts(Role::kEngine));
+  expect_no_ageing_until([&] { network().heal(); });
+}
+
+class SafeToStop : public Story {
+ protected:
+  SafeToStop() : Story({.shards = 1}) {}
+
+  bool is_safe_to_stop(const Node& node) {
+    cluster.run_for(5s);
+    const auto status = decode<wire::ClusterStatus>(engine(0).insist(wire::StatusCommand{}).text).value();
+    return std::ranges::find(status.nodes, node.member, &wire::NodeStatus::member)->safe_to_stop;
+  }
+};
+
+TEST_F(SafeToStop, IsNoPrimaryWhoseFollowersDoNotReachEachOther) {
+  const Node& primary = cluster.primary(0);
+  const std::vector<Node*> followers = cluster.followers(0);
+  EXPECT_TRUE(is_safe_to_stop(primary));
+  put_firewall(network(), followers[0]->loops, followers[1]->loops);
+  EXPECT_FALSE(is_safe_to_stop(primary));
+  network().heal();
+}
+
+TEST_F(SafeToStop, IsNoLeaderThatAloneIsReachedByStorage) {
+  const Node& leader = *cluster.leader();
+  std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
+  std::erase(followers, &leader.host());
+  EXPECT_TRUE(is_safe_to_stop(leader));
+  put_firewall(network(), cluster.hosts(Role::kStorage), followers);
+  EXPECT_FALSE(is_safe_to_stop(leader));
+  network().heal();
+}
+
 }  // namespace
 }  // namespace metalog::sim
