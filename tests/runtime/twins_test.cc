@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "runtime/rig.h"
+#include "server/runtime/name_check.h"
 
 namespace metalog {
 namespace {
@@ -38,6 +39,17 @@ TEST_F(Twins, ASilentIncumbentIsDisplacedAndThenRefused) {
   first_.keeps_greeting = &peer_.member();
   EXPECT_TRUE(first_.sees(kRefused));
   EXPECT_EQ(second_.count(kRefused), 0);
+}
+
+TEST(NameCheck, AStallIsNotTakenForTheIncumbentsSilence) {
+  using enum NameCheck::Verdict;
+  NameCheck check;
+  Time now(1h);
+  const auto dial_after = [&](Duration pause) { return check.on_arrival(BootId{2}, "host", now += pause); };
+  EXPECT_EQ(dial_after(0s), kAsk);
+  EXPECT_EQ(dial_after(3s), kWait);
+  for (int i = 0; i < 14; ++i) EXPECT_EQ(dial_after(50ms), kWait);
+  EXPECT_EQ(dial_after(50ms), kAdmit);
 }
 
 }  // namespace

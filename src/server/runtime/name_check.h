@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -23,17 +24,18 @@ class NameCheck {
   Verdict on_arrival(BootId newcomer, const std::string& host, Time now) {
     const bool known = std::exchange(newcomer_, newcomer) == newcomer;
     host_ = host;
-    if (asked_at_ != kNever && now - asked_at_ >= kPatience) return Verdict::kAdmit;
-    if (known && asked_at_ != kNever) return Verdict::kWait;
+    const Duration step = std::min(now - std::exchange(arrived_at_, now), kLongestStep);
+    if (silence_ && (*silence_ += step) >= kPatience) return Verdict::kAdmit;
+    if (known && silence_) return Verdict::kWait;
     if (known && std::exchange(answered_, false)) return Verdict::kRefuse;
     answered_ = false;
-    asked_at_ = std::min(asked_at_, now);
+    silence_ = silence_.value_or(Duration());
     return Verdict::kAsk;
   }
 
   // Whether this proves that two processes run.
   bool on_pong(BootId newcomer) {
-    asked_at_ = kNever;
+    silence_.reset();
     return answered_ = newcomer == newcomer_;
   }
 
@@ -41,10 +43,13 @@ class NameCheck {
 
  private:
   static constexpr Duration kPatience = 1s;
+  // Dials come more often, unless this node has stalled, and then the answer may be waiting unread.
+  static constexpr Duration kLongestStep = 250ms;
 
   BootId newcomer_{};
   std::string host_;
-  Time asked_at_ = kNever;  // Of the oldest question that has no answer.
+  Time arrived_at_{};
+  std::optional<Duration> silence_;  // Since the oldest question that has no answer.
   bool answered_ = false;
 };
 
