@@ -9,6 +9,7 @@ import argparse
 import collections
 import itertools
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -26,6 +27,7 @@ from trouble import FAULTS, Cluster
 from ways import Access
 
 ROOT = Path(__file__).resolve().parents[2]
+INSIDE = "METALOG_OUTSIDE_HAS_OWN_NETWORK"
 
 
 def make_trouble(cluster: Cluster, until: float) -> None:
@@ -69,6 +71,16 @@ def record(cluster: Cluster, folder: Path, options: argparse.Namespace) -> int:
     return int(report["wrong_answers"] + report["errors"])
 
 
+def enter_own_network() -> None:
+    """Where it may, runs again with ports that no other cluster can take while a node is down."""
+    launcher = str(ROOT / "tests/support/in-own-network")
+    if (
+        INSIDE not in os.environ
+        and not subprocess.run([launcher, "true"], capture_output=True, check=False).returncode
+    ):
+        os.execve(launcher, [launcher, sys.executable, *sys.orig_argv[1:]], os.environ | {INSIDE: "1"})
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--binary", type=Path, default=ROOT / "build/bin/metalog")
@@ -82,6 +94,7 @@ def main() -> int:
     options, flags = parser.parse_known_args()
     if options.judge:
         return 0 if judge([options.judge]) else 1
+    enter_own_network()
     folder = Path(tempfile.mkdtemp(prefix="metalog-outside-"))
     print("in", folder, flush=True)
     cluster = Cluster(options.binary.resolve(), folder / "cluster", options.seed)
