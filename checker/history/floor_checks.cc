@@ -5,8 +5,14 @@ namespace metalog::history {
 void FloorChecks::learn(const Operation& op) {
   if (op.answer == Answer::kDuplicate || op.answer == Answer::kIdReused) note_found(op, op.seq);
   if (op.verb != Verb::kRead || !op.strong()) return;
-  if (op.answer == Answer::kTrimmed) note_lost(op, op.seq);
+  if (op.answer == Answer::kTrimmed) learn_trimmed(op);
   if (op.answer == Answer::kPage) learn_page(op);
+}
+
+// The error also says where to read on, and so that the next record is kept.
+void FloorChecks::learn_trimmed(const Operation& op) {
+  note_lost(op, op.seq);
+  note_found(op, op.tag ? log_.with_tag(*op.tag).first_after(op.seq - 1) : op.seq);
 }
 
 void FloorChecks::learn_page(const Operation& op) {

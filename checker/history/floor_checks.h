@@ -24,6 +24,7 @@ class FloorChecks {
     LinePosition place;
   };
 
+  void learn_trimmed(const Operation& op);
   void learn_page(const Operation& op);
   void note_lost(const Operation& op, uint64_t before);
   void note_found(const Operation& op, uint64_t seq);

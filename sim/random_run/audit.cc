@@ -188,20 +188,25 @@ class Audit {
     if (random_.chance(0.5)) return;
     for (size_t i = 0; i < count_spare_replicas(cluster_.state()); ++i)
       pick(random_, cluster_.nodes(Role::kStorage))->crash();
-    if (within_f(corrupt)) return;
     // Some entry's only sound copy may be on a node that is down, so its shard may wait for that node.
-    cluster_.world().scheduler().after(2s, [nodes = cluster_.nodes(Role::kStorage)] {
-      for (const Node* node : nodes) node->boot();
-    });
+    const std::set<Address> awaited = replicas_beyond_f(corrupt);
+    for (const Node* node : cluster_.nodes(Role::kStorage)) {
+      if (std::ranges::any_of(node->loops,
+                              [&](const Host* loop) { return awaited.contains(loop->address()); }))
+        cluster_.world().scheduler().after(2s, [node] { node->boot(); });
+    }
   }
 
-  bool within_f(const std::set<Address>& corrupt) {
+  // Those of the shards that have more than f corrupt or down.
+  std::set<Address> replicas_beyond_f(const std::set<Address>& corrupt) {
     const auto failed = [&](Address loop) { return corrupt.contains(loop) || !cluster_.host_at(loop).up(); };
+    std::set<Address> found;
     for (ShardId shard = 0; shard < cluster_.state().shard_count(); ++shard) {
-      const size_t count = std::ranges::count_if(cluster_.state().shard(shard).replicas, failed);
-      if (count > cluster_.state().f()) return false;
+      const auto& replicas = cluster_.state().shard(shard).replicas;
+      const size_t count = std::ranges::count_if(replicas, failed);
+      if (count > cluster_.state().f()) found.insert(replicas.begin(), replicas.end());
     }
-    return true;
+    return found;
   }
 
   void read_back() {

@@ -127,7 +127,11 @@ TEST(MainJob, HandsShipmentsBetweenProcesses) {
     auto running = std::async(std::launch::async, run_part, 1);
     Result<Results> merged = run_part(0);
     const Result<Results> second = running.get();
-    if (!merged || !second) continue;
+    const auto is_late = [](const Result<Results>& part) {
+      return !part && part.failure().message.starts_with("--start-at passed");
+    };
+    if (is_late(merged) || is_late(second)) continue;
+    ASSERT_TRUE(merged && second) << (merged ? second : merged).failure().message;
     const bool has_handed_over = merged->totals.handoffs > 0 && merged->totals.steps > 0;
     ASSERT_TRUE(merged->merge(*second));
     EXPECT_EQ(merged->totals.wrong_answers + merged->error_count(), 0U) << text_report(*merged);

@@ -188,6 +188,10 @@ const Story kStories[] = {
      "append 16 17 e0 hold tag=v a,x -> ok 4\ntrim 18 19 e0 before=5 -> done\n"
      "release 20 21 e0 tag=v upto=4 -> unknown\nread 22 23 e0 tag=v limit=9 -> trimmed 5\n",
      "read 30 31 e0 tag=v limit=9 -> page 4 4 end 4,5,v,a,x", "read 30 31 e0 tag=v limit=9 -> trimmed 5"},
+    {"AHeldTagsFloorFalls", Promise::kTrim,
+     "append 16 17 e0 hold tag=t c,z -> ok 4\ntrim 18 19 e0 before=5 -> done\n"
+     "release 20 21 e0 tag=t before=4 -> unknown\nread 22 23 e0 tag=t limit=9 -> trimmed 4\n",
+     "read 30 31 e0 tag=t limit=9 -> trimmed 2", "read 30 31 e0 tag=t limit=9 -> trimmed 4"},
     {"AForgottenTagComesBack", Promise::kTrim,
      "trim 20 21 e0 before=4 forget -> unknown\nread 22 23 e0 tag=t limit=9 -> page 3 3 end\n",
      "append 30 31 e0 tag=t a,x -> duplicate 1", "append 30 31 e0 tag=t a,x -> ok 4"},

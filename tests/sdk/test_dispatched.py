@@ -5,6 +5,7 @@ import hmac
 import http.client
 import json
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -13,7 +14,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import metalog
-from conformance_cluster import ConformanceCluster
+from conformance_cluster import ConformanceCluster, signal_and_wait
 from conformance_cluster import metalog as command
 from metalog import workflow
 from test_conformance import HERE
@@ -49,8 +50,7 @@ class Dispatched(unittest.TestCase):
             f"--function={kind}/=http://127.0.0.1:{it.getsockname()[1]}/"
             for kind, it in cls.listeners.items()
         ]
-        # With two dispatchers, a stall could make one take over, and start twins.
-        cls.cluster = ConformanceCluster(True, *flags, "--set", f"dispatcher.timeout={PATIENCE}s", engines=1)
+        cls.cluster = ConformanceCluster(True, *flags, "--set", f"dispatcher.timeout={PATIENCE}s")
         cls.addClassCleanup(cls.cluster.close)
         names = cls.cluster.names
         options = {"token": names["token"], "ca_file": names["ca"], "timeout": 60, "silence_limit": 30}
@@ -175,6 +175,15 @@ class Dispatched(unittest.TestCase):
         id = self.start(kind, "saga", True)
         eventually(lambda: "charge" in self.effects(id))
         self.check_cancel(id)
+
+    def test_and_so_it_does_if_another_dispatcher_takes_over_meanwhile(self):
+        ids = [self.start(kind, "saga", True) for kind in KINDS]
+        eventually(lambda: all("charge" in self.effects(id) for id in ids))
+        for engine in ("engine0", "engine1"):
+            signal_and_wait(self.cluster.pid(engine), signal.SIGKILL)
+            self.cluster.run("up")
+        for id in ids:
+            self.check_cancel(id)
 
     def check_cancel(self, id):
         self.assertTrue(workflow.cancel(self.client, id, "out of stock"))

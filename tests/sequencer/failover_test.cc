@@ -156,6 +156,22 @@ TEST(LoopsThatFallBehindInTurn, NeverLeaveOneWithAllThePrimaries) {
   EXPECT_EQ(most, 3);
 }
 
+// Each then looks dead for a moment, and is on probation when the next does. So one may get all for a while.
+TEST(LoopsThatFallBehindInTurn, EachAtOnceStopNoShardAndGetTheirPrimariesBack) {
+  Loaded rig({.shards = 6});
+  for (Host* store : rig.stores) {
+    store->options.link.delay = 200ms;
+    rig.world.run_for(300ms);
+    const State before = rig.state();
+    rig.world.run_for(300ms);
+    for (ShardId shard = 0; shard < 6; ++shard)
+      EXPECT_GT(rig.state().shard(shard).ordered.length, before.shard(shard).ordered.length);
+    store->options.link.delay = {};
+  }
+  const auto has_two = [&](const Host* store) { return rig.primaries_on(*store) == 2; };
+  EXPECT_TRUE(rig.world.run_until([&] { return std::ranges::all_of(rig.stores, has_two); }, 30s));
+}
+
 TEST(NoNeedlessFailover, WhileAWholeShardIsPaused) {
   Loaded rig({.stores = 6, .shards = 2});
   const uint64_t epochs = rig.epochs();

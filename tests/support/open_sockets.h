@@ -5,13 +5,14 @@
 
 namespace metalog {
 
-// Other descriptors come and go with other threads: UndefinedBehaviorSanitizer opens a pipe whenever it meets
-// a new class.
+// It counts event and poll descriptors too. Others come and go with other threads: UndefinedBehaviorSanitizer
+// opens a pipe whenever it meets a new class.
 inline ptrdiff_t count_open_sockets() {
   using namespace std::filesystem;
   return std::ranges::count_if(directory_iterator("/proc/self/fd"), [](const directory_entry& entry) {
     std::error_code closed_meanwhile;
-    return read_symlink(entry, closed_meanwhile).string().starts_with("socket:");
+    const std::string target = read_symlink(entry, closed_meanwhile).string();
+    return target.starts_with("socket:") || target.starts_with("anon_inode:");
   });
 }
 

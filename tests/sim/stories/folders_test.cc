@@ -180,6 +180,7 @@ TEST_F(StorageTwins, TheNewcomerWaitsWhileTheIncumbentReports) {
   for (int turn = 0; turn < 100; ++turn) {
     network().attach(turn % 2 == 0 ? first : twin);
     cluster.run_for(10ms);
+    ASSERT_EQ(cluster.state().boot_of(first.address()), first.env().boot);
   }
   // The twin has missed half of the heartbeats, and may first complain of that.
   cluster.run_until("its complaint",
