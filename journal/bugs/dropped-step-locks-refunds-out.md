@@ -14,3 +14,5 @@ Python sees a handler that awaits a lock in its task's frames, and TypeScript a 
 **Tried in vain:** On paper: rejecting the dropped step. Its `catch` block would refund a parcel that nothing had gone wrong with.
 
 **Test:** `tests/sdk/test_workflow_cancels.py`, `test_a_refund_that_waits_at_a_limiter_is_made`.
+
+The random orders of `test_books_property.py` have a second kind since: a shared limiter, helpers, a `TaskGroup`, eager tasks, and a workflow that gives up. 13 of its 24 seeds fail with the SDKs from before this fix and its neighbours.

@@ -10,4 +10,4 @@
 
 **Cost:** A few microseconds for each operation of a workflow with several tasks. Measured roughly: a replayed step took 23 µs before, and 36 with the walk.
 
-**Test:** `tests/sdk/test_workflow_cancels.py`, `test_a_handlers_helper_compensates_after_a_failed_gather`. `test_handler_frames.py` compares the reading with `sys.exception()` in 512 nestings of blocks, and passed on 3.11 and 3.13.
+**Test:** `tests/sdk/test_workflow_cancels.py`, `test_a_handlers_helper_compensates_after_a_failed_gather`. `test_handler_frames.py` compares the reading with `sys.exception()` in 512 nestings of blocks, and passed on 3.11 to 3.14.

@@ -8,6 +8,6 @@
 
 **Fix:** The run holds that cancelling back as it does a task's failure, and spares no task any more. asyncio has no hook for it, so the run replaces `_abort` on the workflow's own groups.
 
-**Cost:** It relies on a private name, which Python 3.11 and 3.13 have. Without it, the group behaves as asyncio's does. Reasoned.
+**Cost:** It relies on a private name, which Python 3.11 to 3.14 have. Without it, the group behaves as asyncio's does. Reasoned.
 
 **Test:** `tests/sdk/test_workflow_cancels.py`, `test_a_groups_body_ends_no_compensation`.

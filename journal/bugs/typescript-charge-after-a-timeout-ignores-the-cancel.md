@@ -15,6 +15,8 @@ The file on disk wouldn't do, since a loader may have compiled it.
 So all three SDKs have one rule, and the later steps of a `catch` block need no mark any more. A function that a handler calls and doesn't await counts only for its first step: that is how a limiter
 starts its next job, and one declined card would otherwise shield all the rest. Without the text, the earlier rule holds.
 
+An explicit `cancellable` overrules all this, either way. And the text only chooses what a live run calls: a run whose history goes on past its result follows that, whatever it sees.
+
 **Cost:** Replaying a step took 7 to 10 µs, and still takes about 10 before the run's first error. After it, it takes about 40. Measured on a shared machine, with 3,000 steps.
 A step that is called costs an append, of a millisecond or more. The tests also passed on Node 18 and 24.
 
@@ -26,4 +28,4 @@ A step that is called costs an append, of a millisecond or more. The tests also 
 
 A first version asked whether a `catch` block lay *before* the step. In a loop that charges and then waits, it lies after.
 
-**Test:** `tests/sdk/node_compensations.js` has 29 shapes of code. Also `tests/sdk/test_workflow_cancels.py`, `test_a_step_after_a_handler_is_no_compensation`.
+**Test:** `tests/sdk/node_compensations.js` has 29 shapes of code, and `node_texts.js` resumes histories with other texts, and with none. Also `tests/sdk/test_workflow_cancels.py`, `test_a_step_after_a_handler_is_no_compensation`.

@@ -9,8 +9,8 @@
 **Fix:** The SDK needn't know which it is. It defers such a step while the handlers compensate. If the workflow then ends, nobody needed it. If nothing else can go on, it is called.
 Deferring changes no order of outcomes, so runs needn't agree on it.
 
-Node's promise hooks show two signs. One is a branch that has waited since before the cancel, and is woken by a call of `resolve` from outside a handler. If a `catch` block is still waiting when its turn comes, as for a
-place at the same limiter, that step is recorded as cancelled. The other is a step that no resumed function awaits, as when a limiter calls its next job. That one is only deferred.
+Node's promise hooks show two signs. One is a branch that has waited since before the cancel, and is woken by a call of `resolve` from outside a handler. If the workflow has its result, or a `catch` block is still waiting, as for a
+place at the same limiter, that step is recorded as cancelled, so that its own handler runs. The other is a step that no resumed function awaits, as when a limiter calls its next job. That one is only deferred.
 
 | charges after the cancel, of 4 queued jobs | no handler | the handler refunds | it refunds through the limiter | `allSettled` |
 | --- | --- | --- | --- | --- |

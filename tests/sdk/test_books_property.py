@@ -2,7 +2,9 @@
 
 Orders charge for parcels, and pay into a till that answers each of them. They are cancelled, twice and beside
 checkpoints. Their IDs are forgotten and used again. Runs fail, or freeze and wake much later, and each is in
-any SDK, with the code from before or after a patch. WORKFLOW_SEEDS=FIRST:END runs other seeds.
+any SDK, with the code from before or after a patch. A depot's orders also share a limiter, compensate in
+helpers, use a TaskGroup or eager tasks, and give up at a lost parcel.
+WORKFLOW_SEEDS=FIRST:END runs other seeds.
 """
 
 import random
@@ -16,13 +18,18 @@ ORDERS, LIVES, TICKS = 2, 2, 60
 
 
 class Order:
+    workflow, most_parcels, habits = "shop", 2, ("at_once", "goes_on")
+
     def __init__(self, draw, id, life, till):
         self.id, self.life, name = id, life, f"{id}.{life}"
         rounds = [
-            [[f"{name}.{round}.{index}", draw.random() < 0.3] for index in range(draw.randint(1, 2))]
+            [
+                [f"{name}.{round}.{index}", draw.random() < 0.3]
+                for index in range(draw.randint(1, self.most_parcels))
+            ]
             for round in range(draw.randint(1, 3))
         ]
-        habits = {habit: draw.random() < 0.5 for habit in ("at_once", "goes_on")}
+        habits = {habit: draw.random() < 0.5 for habit in self.habits}
         self.input = {"name": name, "till": till, "rounds": rounds, **habits}
         self.parcels = dict(parcel for round in rounds for parcel in round)
         self.unsent = [f"scan {parcel}" for parcel in self.parcels] + ["packed"] * len(rounds)
@@ -30,9 +37,25 @@ class Order:
         self.may_be_cancelled, self.was_cancelled = draw.random() < 0.7, False
         self.has_ended = False
 
+    def kinds(self):
+        return CONCURRENT if self.input["at_once"] else ["blocking", *CONCURRENT]
+
+
+class DepotOrder(Order):
+    workflow, most_parcels, habits = "depot", 4, ("goes_on", "gives_up", "marks", "tries_a_van")
+
+    def __init__(self, draw, *arguments):
+        super().__init__(draw, *arguments)
+        self.input["room"] = draw.choice([1, 1, 2, 9])
+        self.input |= {habit: draw.random() < 0.25 for habit in ("grouped", "eager")}
+
+    def kinds(self):
+        return ["asyncio"] if self.input["grouped"] or self.input["eager"] else CONCURRENT
+
 
 class Books(Stories):
-    def run_seed(self, seed):
+    def run_seed(self, seed, make_order=Order):
+        self.make_order = make_order
         self.draw, self.till, self.frozen, self.orders = random.Random(seed), f"{seed}/till", [], []
         workflow.start(self.client, self.till, self.draw.choice([1, 3, 100]))
         live = [self.place(f"{seed}/{index}", 0) for index in range(ORDERS)]
@@ -48,7 +71,7 @@ class Books(Stories):
         self.client.release(self.till)
 
     def place(self, id, life):
-        self.orders.append(order := Order(self.draw, id, life, self.till))
+        self.orders.append(order := self.make_order(self.draw, id, life, self.till))
         self.assertTrue(workflow.start(self.client, id, order.input))
         return order
 
@@ -72,7 +95,7 @@ class Books(Stories):
         if order.has_ended:
             return order
         if chance < 0.4:
-            self.run_once(order.id, "shop", order)
+            self.run_once(order.id, order.workflow, order)
         elif chance < 0.6:
             self.run_once(self.till, "till")
         elif chance < 0.8 and order.unsent:
@@ -87,7 +110,7 @@ class Books(Stories):
 
     def run_once(self, id, name, order=None, calm=False):
         draw = self.draw
-        self.kind = draw.choice(CONCURRENT if order and order.input["at_once"] else ["blocking", *CONCURRENT])
+        self.kind = draw.choice(order.kinds() if order else ["blocking", *CONCURRENT])
         overlaps = any(it == id for it, *_ in self.frozen)
         options = {"code": int(calm or draw.random() < 0.6), "fields": {"overlap_ms": 600_000 * overlaps}}
         if calm:
@@ -116,7 +139,7 @@ class Books(Stories):
             if self.has_ended(order):
                 return
             self.run_once(self.till, "till", calm=True)
-            self.run_once(order.id, "shop", order, calm=True)
+            self.run_once(order.id, order.workflow, order, calm=True)
         self.assertTrue(self.has_ended(order), workflow.show(self.client, order.id))
 
     def check_books(self):
@@ -129,7 +152,11 @@ class Books(Stories):
                 money = [it for it in entries if it in ("charge", "deliver", "refund")]
                 allowed = [["charge", "refund" if is_lost else "deliver"]]
                 allowed += [[], ["refund"], ["charge", "refund"]] * order.was_cancelled
+                # An order that gives up abandons its other parcels, but none that it has begun to undo.
+                if order.input.get("gives_up") and any(order.parcels.values()) and "recall" not in entries:
+                    allowed += [[], ["charge"]]
                 self.assertIn(money, allowed, parcel)
+                self.assertEqual("recall" in entries, "refund" in entries, parcel)
                 if "deliver" in money:
                     self.assertIn(f"deposit {parcel}", deposits)
                     self.assertTrue({"old label", "new label"} & set(entries), parcel)
@@ -139,3 +166,4 @@ class Books(Stories):
 
 for each in seeds("0:24"):
     setattr(Books, f"test_seed_{each}", lambda self, seed=each: self.run_seed(seed))
+    setattr(Books, f"test_depot_{each}", lambda self, seed=each: self.run_seed(f"depot {seed}", DepotOrder))

@@ -261,3 +261,12 @@ class Cancels(Stories):
             self.client.append(id, '{"in_step": false}', id=f"step/{name}")
         self.assertEqual(self.call(id, "past_handler")["calls"], [])
         self.assert_ends(id, "cancelled")
+
+    @story()
+    def test_a_mark_overrules_the_block(self, id):
+        workflow.start(self.client, id)
+        self.cancel(id)
+        self.call(id, "marked")
+        self.assert_ends(id, result="stopped")
+        self.assertEqual(self.books(id), [])
+        self.assertEqual(self.ids(f"{id}/refund")[:1], ["input"])

@@ -363,6 +363,9 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
     def test_nodes_compensations(self):
         self.run_in_node("node_compensations.js")
 
+    def test_nodes_replays_of_other_texts(self):
+        self.run_in_node("node_texts.js")
+
     def run_in_node(self, name):
         script = Path(__file__).with_name(name)
         environment = {**os.environ, "METALOG_ENDPOINT": self.endpoint}

@@ -12,19 +12,20 @@ from metalog import workflow
 SDK, SHAPES = "ts", {"caught": 1, "settled": 1, "helped": 1}
 SOURCE = """
 const book = (context, what, options) => context.step(what, (key) => bank(what, key, context.id), options);
+const markOf = (control) => (control ? { cancellable: false } : {});
 const beside = (context, parcel) => Promise.all([parcel(), context.waitFor("invoice")]);
 async function caught(context, control) {
   await beside(context, async () => {
     await book(context, "charge");
     const cleared = await context.waitFor("customs").catch(() => false);
-    if (!cleared) await book(context, "refund", { cancellable: !control });
+    if (!cleared) await book(context, "refund", markOf(control));
   });
 }
 async function settled(context, control) {
   await beside(context, async () => {
     await book(context, "charge");
     const all = await Promise.allSettled([context.waitFor("customs")]);
-    if (all.some((it) => it.status === "rejected")) await book(context, "refund", { cancellable: !control });
+    if (all.some((it) => it.status === "rejected")) await book(context, "refund", markOf(control));
   });
 }
 async function helped(context, control) {
@@ -34,7 +35,7 @@ async function helped(context, control) {
     try {
       await context.waitFor("customs");
     } catch (error) {
-      await book(context, await nameOfRefund(), { cancellable: !control });
+      await book(context, await nameOfRefund(), markOf(control));
       throw error;
     }
   });

@@ -1,7 +1,7 @@
 """A cancel stops steps that haven't begun. Five parcels are charged one at a time behind a limiter, in
 TypeScript, and the workflow awaits them all with `Promise.allSettled`. It is cancelled while the first waits
 for its scan. No other may be charged.
---control: the jobs ask `context.cancelled`.
+--control: the charges have `cancellable: true`.
 """
 
 from kit.case import CONTROL, given, until, verdict
@@ -9,13 +9,13 @@ from kit.workflows import World
 from metalog import workflow
 
 TS = """
-async function order(context, asks) {
+async function order(context, isMarked) {
   const queue = [];
   async function parcel(n) {
     if (n > 0) await new Promise((resolve) => queue.push(resolve));
     try {
-      if (asks && context.cancelled) return;
-      await context.step(`charge ${n}`, (key) => bank(`charge ${n}`, key, context.id));
+      const options = isMarked ? { cancellable: true } : {};
+      await context.step(`charge ${n}`, (key) => bank(`charge ${n}`, key, context.id), options);
       if (n === 0) await context.waitFor("scan");
     } finally {
       queue.shift()?.();

@@ -206,6 +206,46 @@ export async function shop(context, order, { book, code }) {
   return later.length > 0 ? new workflow.Checkpoint({ ...order, rounds: later }) : undefined;
 }
 
+export async function depot(context, order, desk) {
+  const limit = limiter(order.room);
+  const mark = (cancellable) => (order.marks ? { cancellable } : {});
+  const book = (what, cancellable) => limit(() => desk.book(what, mark(cancellable)));
+
+  async function undo(name) {
+    await book(`recall ${name}`, false);
+    if (order.tries_a_van) {
+      const noVan = () => Promise.reject(new workflow.TerminalError("no van"));
+      await Promise.all([context.step(`van ${name}`, noVan, mark(false))]).catch(() => undefined);
+    }
+    await book(`refund ${name}`, false);
+  }
+
+  async function parcel([name, isLost]) {
+    try {
+      await book(`charge ${name}`, true);
+      await context.signal(order.till, "deposit", { from: context.id, parcel: name });
+      await context.waitFor(`booked ${name}`);
+      await book(`old label ${name}`, true);
+      await context.waitFor(`scan ${name}`);
+      if (isLost) await context.step(`lose ${name}`, () => Promise.reject(new Cancelled("by the carrier")));
+      await book(`deliver ${name}`, true);
+    } catch (error) {
+      if (!(error instanceof workflow.TerminalError)) throw error;
+      await undo(name);
+      if (order.gives_up || !(error instanceof Cancelled)) throw error;
+    }
+  }
+
+  const [parcels, ...later] = order.rounds;
+  try {
+    await Promise.all([...parcels.map(parcel), context.waitFor("packed")]);
+  } catch (error) {
+    if (!(order.goes_on && error instanceof workflow.TerminalError)) throw error;
+    return undefined;
+  }
+  return later.length > 0 ? new workflow.Checkpoint({ ...order, rounds: later }) : undefined;
+}
+
 export async function till(context, every, { book }) {
   for (let n = 0; n < every; n++) {
     const { from, parcel } = await context.waitFor("deposit");
@@ -266,17 +306,17 @@ export function side_by_side(_, __, { book }) {
   return Promise.all([book("charge"), book("label")]);
 }
 
-/** It gives a function that runs one job at a time. */
-function limiter() {
-  let queue;
+/** It gives a function that runs so many jobs at a time. */
+function limiter(room = 1) {
+  const queue = [];
   return async (job) => {
-    if (queue) await new Promise((resolve) => queue.push(resolve));
-    else queue = [];
+    if (room > 0) room--;
+    else await new Promise((resolve) => queue.push(resolve));
     try {
       return await job();
     } finally {
       if (queue.length > 0) queue.shift()();
-      else queue = undefined;
+      else room++;
     }
   };
 }
@@ -335,4 +375,16 @@ export function past_handler(context, _, { book }) {
     for (const what of ["recall", "refund", "close"]) await book(what);
   }
   return Promise.all([parcel(), context.waitFor("other")]);
+}
+
+export async function marked(context, isLater, { book }) {
+  const charge = () =>
+    unlessCancelled(
+      () => book("charge", { cancellable: true }),
+      () => "stopped",
+    );
+  if (isLater) return charge();
+  await context.start(`${context.id}/refund`, null, { cancellable: false });
+  await context.waitFor("never", { timeoutMs: 0 }).catch(charge);
+  return new workflow.Checkpoint(true);
 }

@@ -276,6 +276,60 @@ async def shop(desk, order):
     return workflow.Checkpoint(order | {"rounds": later}) if later else None
 
 
+async def depot(desk, order):
+    """A shop whose parcels go at once, in the shapes that its order's habits name."""
+    limit = asyncio.Semaphore(order["room"])
+
+    async def book(what, cancellable):
+        async with limit:
+            await desk.book(what, cancellable=cancellable if order["marks"] else None)
+
+    async def undo(name):
+        await book(f"recall {name}", False)
+        if order["tries_a_van"]:
+            with contextlib.suppress(workflow.TerminalError):
+                no_van = workflow.TerminalError("no van")
+                mark = False if order["marks"] else None
+                await asyncio.gather(desk.step(f"van {name}", lambda _: throw(no_van), cancellable=mark))
+        await book(f"refund {name}", False)
+
+    async def parcel(name, is_lost):
+        try:
+            await book(f"charge {name}", True)
+            await desk.signal(order["till"], "deposit", {"from": desk.context.id, "parcel": name})
+            await desk.wait_for(f"booked {name}")
+            await book(f"old label {name}", True)
+            await desk.wait_for(f"scan {name}")
+            if is_lost:
+                await desk.step(f"lose {name}", lambda _: throw(Cancelled("by the carrier")))
+            await book(f"deliver {name}", True)
+        except workflow.TerminalError as error:
+            await undo(name)
+            if order["gives_up"] or not isinstance(error, Cancelled):
+                raise
+
+    def begin(start, parcels):
+        loop = asyncio.get_running_loop()
+        loop.set_task_factory(getattr(asyncio, "eager_task_factory", None) if order["eager"] else None)
+        tasks = [start(parcel(*it)) for it in parcels]
+        loop.set_task_factory(None)
+        return tasks
+
+    parcels, *later = order["rounds"]
+    try:
+        if order["grouped"]:
+            async with asyncio.TaskGroup() as group:
+                begin(group.create_task, parcels)
+                await desk.wait_for("packed")
+        else:
+            await asyncio.gather(*begin(asyncio.create_task, parcels), desk.wait_for("packed"))
+    except (workflow.TerminalError, ExceptionGroup):
+        if not order["goes_on"]:
+            raise
+        return None
+    return workflow.Checkpoint(order | {"rounds": later}) if later else None
+
+
 async def till(desk, every):
     for _ in range(every):
         deposit = await desk.wait_for("deposit")
@@ -483,3 +537,19 @@ async def past_handler(desk, _):
             await desk.book(what)
 
     await asyncio.gather(parcel(), desk.wait_for("other"))
+
+
+async def marked(desk, is_later):
+    """Its cancel precedes everything. A marked charge is stopped in a handler, and in the next round."""
+    if not is_later:
+        await desk.start(f"{desk.context.id}/refund", cancellable=False)
+        try:
+            await desk.wait_for("never", timeout=0)
+        except workflow.TerminalError:
+            with contextlib.suppress(workflow.Cancelled):
+                await desk.book("charge", cancellable=True)
+        return workflow.Checkpoint(True)
+    try:
+        return await desk.book("charge", cancellable=True)
+    except workflow.Cancelled:
+        return "stopped"

@@ -14,6 +14,7 @@ interface Script {
 }
 
 const MAX_SITES = 32;
+const MAX_SCRIPTS = 64;
 const scripts = new Map<string, Script | undefined>();
 
 /** The innermost first, from the caller of `inner` to the callee of `outer`. */
@@ -54,6 +55,7 @@ function scriptOf(site: Site): Script | undefined {
   const [file, hash] = [site.getFileName() ?? "", (site as Partial<Site>).getScriptHash?.() ?? ""];
   const key = hash || file;
   if (!scripts.has(key)) {
+    if (scripts.size >= MAX_SCRIPTS) scripts.delete(scripts.keys().next().value as string);
     try {
       scripts.set(key, readScript(file, hash));
     } catch {

@@ -29,10 +29,11 @@ export class Start extends Step {
     private readonly child: string,
     input: unknown,
     private readonly awaited: boolean,
+    cancellable: boolean | undefined,
   ) {
     const { history } = recorder;
     const nonce = history.keyOf(`${awaited ? "child" : "start"}/${child}`);
-    super(recorder, `start/${nonce}`, () => this.#start(), { retries: 0 });
+    super(recorder, `start/${nonce}`, () => this.#start(), { retries: 0, cancellable });
     const parent = awaited
       ? { id: history.tag, note: noteOf(history, child), round: history.round }
       : undefined;

@@ -34,9 +34,11 @@ export class Compensations {
     return work.some(goesOn) || (work.length > 0 && this.#isHandlerBlocked());
   }
 
-  /** The workflow has its result. After a cancel, the steps of earlier turns go on. */
+  /** The workflow has its result. After a cancel, the steps of earlier turns go on, and queued branches get it. */
   noteResult(begunBeforeTurn: number): void {
     for (const [operation, number] of this.pending) {
+      if (this.gaveCancel && operation instanceof Step && this.defers(operation))
+        operation.isRefused = wasLetIn(operation.calls);
       if (!(operation instanceof Recorded)) this.#handlerWaits ||= handlesError(operation.calls);
       else if (!this.#hasResult && this.gaveCancel && number <= begunBeforeTurn && !mayBeAJob(operation))
         this.#admitted.add(operation);
@@ -47,7 +49,7 @@ export class Compensations {
   defers(operation: Operation): boolean {
     if (!(this.#hasResult || this.gaveCancel) || !(operation instanceof Step)) return false;
     if (operation.inStep || this.#admitted.has(operation) || operation.position()) return false;
-    if (operation.compensates) return false;
+    if (operation.compensates || operation.isRefused) return false;
     if (wasLetIn(operation.calls)) return true;
     if (this.#hasResult) return !operation.followsCancel || mayBeAJob(operation);
     return mayBeAJob(operation) && this.#hasCompensation();
@@ -59,7 +61,7 @@ export class Compensations {
     const [first] = deferred;
     if (!first || this.#work().length > deferred.length) return;
     this.#admitted.add(first);
-    first.wasQueued = this.gaveCancel && this.#isHandlerBlocked();
+    first.isRefused = this.gaveCancel && this.#isHandlerBlocked();
   }
 
   /** A twin of an earlier release may have stopped a compensation. */

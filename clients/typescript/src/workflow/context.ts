@@ -5,6 +5,11 @@ export interface CancelOptions {
   signal?: AbortSignal;
 }
 
+export interface Marked {
+  /** Whether the workflow's cancel stops it. By default, one doesn't stop what handles an error. */
+  cancellable?: boolean;
+}
+
 /** A workflow's first argument. Operations may overlap and race. */
 export interface Context {
   readonly id: string;
@@ -20,13 +25,12 @@ export interface Context {
    *
    * `fn` may run more than once, even at the same time. Give `key` to whatever it calls, as an idempotency
    * key. Errors other than TerminalError are retried, and then end this run unrecorded. With `attempts`, so
-   * many of them in all runs together become a TerminalError. A cancel doesn't stop a step that handles an
-   * error, or one that isn't `cancellable`.
+   * many of them in all runs together become a TerminalError.
    */
   step<T>(
     name: string,
     fn: (key: string) => T | PromiseLike<T>,
-    options?: CancelOptions & { retries?: number; attempts?: number; cancellable?: boolean },
+    options?: CancelOptions & Marked & { retries?: number; attempts?: number },
   ): Promise<T>;
   /** The value of the next signal named `event`, which may have come already. Or WaitTimeout. */
   waitFor<T = unknown>(event: string, options?: CancelOptions & { timeoutMs?: number }): Promise<T>;
@@ -35,9 +39,9 @@ export interface Context {
   /** Resolves `ms` after the first run got here. */
   sleep(name: string, ms: number, options?: CancelOptions): Promise<void>;
   /** Has the cluster run another workflow, on its own. False if that ID had been started already. */
-  start(workflow: string, input?: unknown): Promise<boolean>;
+  start(workflow: string, input?: unknown, options?: Marked): Promise<boolean>;
   /** Has the cluster run another workflow, and gives its result or rejects with its TerminalError. */
-  child<T = unknown>(workflow: string, input?: unknown, options?: CancelOptions): Promise<T>;
+  child<T = unknown>(workflow: string, input?: unknown, options?: CancelOptions & Marked): Promise<T>;
   /** True unless the workflow had passed this point without this patch. The same in every later run. */
   patched(name: string): boolean;
 }

@@ -180,7 +180,7 @@ export class History {
 
   /** The outcome of an operation that the cancel ends. */
   cancellation(): Content {
-    const reason = textOf(this.cancel as Entry, "reason") ?? "";
+    const reason = (this.cancel && textOf(this.cancel, "reason")) ?? "";
     const error = `${this.tag} was cancelled${reason && `: ${reason}`}`;
     return { error, classes: [Cancelled.name], cancelled: true };
   }

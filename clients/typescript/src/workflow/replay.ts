@@ -123,9 +123,9 @@ export class Replay {
     return this.#beginNamed(new Sleep(this.#recorder, this.#claim(`sleep/${name}`), ms));
   }
 
-  start(child: string, input: unknown, awaited: boolean): Step {
+  start(child: string, input: unknown, awaited: boolean, cancellable: boolean | undefined): Step {
     checkNames(child);
-    const start = new Start(this.#recorder, child, input, awaited);
+    const start = new Start(this.#recorder, child, input, awaited, cancellable);
     if (!this.#names.isFree(start.id, this.caller))
       throw new Error(`${this.#history.tag} starts ${child} twice`);
     return this.#beginStep(start);
@@ -158,7 +158,9 @@ export class Replay {
 
   /** Whether other branches may have to compensate before the round ends. */
   holdsResult(): boolean {
-    return this.gaveCancel || this.#compensations.areUnfinished();
+    // Another run may have seen a compensation where this one sees none. A replay must not depend on that.
+    const hasGoneOn = this.#pending.size > 0 && this.#code.firstUnreached() !== undefined;
+    return this.gaveCancel || hasGoneOn || this.#compensations.areUnfinished();
   }
 
   /** The workflow has its result, so only compensations go on. True once none is left. */
@@ -338,6 +340,7 @@ export class Replay {
   #beginStep(step: Step): Step {
     step.caller = this.caller;
     step.twins = this.#twins;
+    step.isRefused = step.mark === true && this.knowsOfCancel && !this.caller;
     step.followsCancel = this.#turnGivesCancel;
     this.#uncalled.push(this.#beginNamed(step));
     return step;

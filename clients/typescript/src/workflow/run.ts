@@ -5,7 +5,7 @@ import { setMaxListeners } from "node:events";
 import { MetalogError } from "../errors.js";
 import { LONGEST_MS } from "../request.js";
 import { Branches } from "./branches.js";
-import type { CancelOptions, Context } from "./context.js";
+import type { CancelOptions, Context, Marked } from "./context.js";
 import { endRound } from "./ending.js";
 import { HistoryMismatch, recordedForm, valueOf } from "./errors.js";
 import { type Operation, Sleep } from "./operations.js";
@@ -114,12 +114,16 @@ export class Run implements Context {
     return this.#perform(() => this.#replay.sleep(name, ms), signal);
   }
 
-  start(workflow: string, input?: unknown): Promise<boolean> {
-    return this.#perform(() => this.#replay.start(workflow, input, false));
+  start(workflow: string, input?: unknown, { cancellable }: Marked = {}): Promise<boolean> {
+    return this.#perform(() => this.#replay.start(workflow, input, false, cancellable));
   }
 
-  child<T>(workflow: string, input?: unknown, { signal }: CancelOptions = {}): Promise<T> {
-    const started = this.#perform(() => this.#replay.start(workflow, input, true), signal);
+  child<T>(
+    workflow: string,
+    input?: unknown,
+    { signal, cancellable }: CancelOptions & Marked = {},
+  ): Promise<T> {
+    const started = this.#perform(() => this.#replay.start(workflow, input, true, cancellable), signal);
     return markAsHandledInAnyScope(
       started.then(() => this.#perform<T>(() => this.#replay.childResult(workflow), signal)),
     );

@@ -28,8 +28,10 @@ export class Step extends Recorded {
   fields: Content | undefined;
   /** Whether it began in a turn that gave the cancel. */
   followsCancel = false;
-  /** Its branch would have been given the cancel, had it got this far. */
-  wasQueued = false;
+  /** It began after the cancel was given, and gets that all the same. */
+  isRefused = false;
+  /** What its options say as `cancellable`. */
+  readonly mark: boolean | undefined;
   caller: Step | undefined;
   twins: Twins | undefined;
   /** It stands for the latest call of the function. */
@@ -43,12 +45,13 @@ export class Step extends Recorded {
     recorder: Recorder,
     id: string,
     private readonly fn: (key: string, step: Step) => unknown,
-    { attempts, retries = attempts ?? DEFAULT_RETRIES, cancellable = true }: StepOptions,
+    { attempts, retries = attempts ?? DEFAULT_RETRIES, cancellable }: StepOptions,
   ) {
     if (attempts !== undefined && !(Number.isInteger(attempts) && attempts >= 1))
       throw new RangeError(`\`attempts\` must be a whole number from 1 on, not ${attempts}`);
     super(recorder, recorder.history.tag, id);
-    if (!cancellable) this.isCompensation = true;
+    this.mark = cancellable;
+    if (cancellable !== undefined) this.isCompensation = !cancellable;
     this.#retries = retries;
     this.#attempts = attempts;
   }
@@ -67,7 +70,7 @@ export class Step extends Recorded {
   /** Whether the function must not be called. Undefined until a queued record has settled that. */
   isCancelled(): boolean | undefined {
     const { cancel } = this.history;
-    if (!cancel || !this.twins || !this.#mayBeStopped()) return this.wasQueued;
+    if (!cancel || !this.twins || !this.#mayBeStopped()) return this.isRefused;
     // A workflow that runs itself has no dispatcher to rule twins out later, so one call must do.
     if (this.#reachedAt > cancel.seq || (this.call && !this.recorder.dispatch)) return true;
     const mayBeCalling = this.twins.mayBeCalling(cancel);

@@ -52,7 +52,7 @@ class AsyncContext:
         *,
         retries: int | None = ...,
         attempts: int | None = ...,
-        cancellable: bool = ...,
+        cancellable: bool | None = ...,
     ) -> T: ...
     @overload
     async def step(
@@ -62,7 +62,7 @@ class AsyncContext:
         *,
         retries: int | None = ...,
         attempts: int | None = ...,
-        cancellable: bool = ...,
+        cancellable: bool | None = ...,
     ) -> T: ...
     async def step(
         self,
@@ -71,14 +71,14 @@ class AsyncContext:
         *,
         retries: int | None = None,
         attempts: int | None = None,
-        cancellable: bool = True,
+        cancellable: bool | None = None,
     ) -> Any:
         """Gives the recorded result of `name`. If there is none, it calls `fn(key)` and records that.
 
         `fn` may run more than once, even at the same time. Give `key` to whatever it calls, as an
         idempotency key. Exceptions other than TerminalError are retried, and then end this run unrecorded.
-        With `attempts`, so many of them in all runs together become a TerminalError. A cancel doesn't
-        stop a step that handles an error, or one that isn't `cancellable`.
+        With `attempts`, so many of them in all runs together become a TerminalError. `cancellable` says
+        whether a cancel stops it. By default, one doesn't stop a step that handles an error.
         """
         return await self._run.perform(lambda replay: replay.step(name, fn, retries, attempts, cancellable))
 
@@ -94,15 +94,15 @@ class AsyncContext:
         """Returns `seconds` after the first run got here."""
         await self._run.perform(lambda replay: replay.sleep(name, seconds))
 
-    async def start(self, workflow: str, input: Any = None) -> bool:
+    async def start(self, workflow: str, input: Any = None, *, cancellable: bool | None = None) -> bool:
         """Has the cluster run another workflow, on its own. False if that ID had been started already."""
         return cast(
-            bool, await self._run.perform(lambda replay: replay.start(workflow, input, awaited=False))
+            bool, await self._run.perform(lambda replay: replay.start(workflow, input, False, cancellable))
         )
 
-    async def child(self, workflow: str, input: Any = None) -> Any:
+    async def child(self, workflow: str, input: Any = None, *, cancellable: bool | None = None) -> Any:
         """Has the cluster run another workflow, and gives its result or raises its TerminalError."""
-        await self._run.perform(lambda replay: replay.start(workflow, input, awaited=True))
+        await self._run.perform(lambda replay: replay.start(workflow, input, True, cancellable))
         return await self._run.perform(lambda replay: replay.child_result(workflow))
 
     def patched(self, name: str) -> "_Answer":

@@ -36,7 +36,7 @@ class Context:
         *,
         retries: int | None = None,
         attempts: int | None = None,
-        cancellable: bool = True,
+        cancellable: bool | None = None,
     ) -> T:
         """Gives the recorded result of `name`, or records `fn(key)`. `fn` may run more than once."""
         return cast(
@@ -52,11 +52,11 @@ class Context:
     def sleep(self, name: str, seconds: float) -> None:
         self._run.perform(lambda replay: replay.sleep(name, seconds))
 
-    def start(self, workflow: str, input: Any = None) -> bool:
-        return cast(bool, self._run.perform(lambda replay: replay.start(workflow, input, awaited=False)))
+    def start(self, workflow: str, input: Any = None, *, cancellable: bool | None = None) -> bool:
+        return cast(bool, self._run.perform(lambda replay: replay.start(workflow, input, False, cancellable)))
 
-    def child(self, workflow: str, input: Any = None) -> Any:
-        self._run.perform(lambda replay: replay.start(workflow, input, awaited=True))
+    def child(self, workflow: str, input: Any = None, *, cancellable: bool | None = None) -> Any:
+        self._run.perform(lambda replay: replay.start(workflow, input, True, cancellable))
         return self._run.perform(lambda replay: replay.child_result(workflow))
 
     def patched(self, name: str) -> bool:

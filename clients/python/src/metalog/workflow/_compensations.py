@@ -40,7 +40,7 @@ class Compensations:
             return False
         if not isinstance(operation, Step) or operation.in_step or operation.position():
             return False
-        goes_on = operation.compensates or operation.was_queued or operation.follows_cancel
+        goes_on = operation.compensates or operation.is_refused or operation.follows_cancel
         return not (goes_on or operation in self._admitted)
 
     def admit_one_of(self, uncalled: list[Step]) -> None:
@@ -48,7 +48,7 @@ class Compensations:
         deferred = [it for it in uncalled if self.defers(it)]
         if deferred and len(deferred) == len(self._work()):
             self._admitted.add(deferred[0])
-            deferred[0].was_queued = self.gave_cancel
+            deferred[0].is_refused = self.gave_cancel
 
     def _work(self) -> list[Operation]:
         """A twin of an earlier release may have stopped a compensation."""

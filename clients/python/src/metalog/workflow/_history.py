@@ -118,8 +118,7 @@ class History:
 
     def cancellation(self) -> Content:
         """The outcome of an operation that the cancel ends."""
-        assert self.cancel
-        reason = self.cancel.text("reason")
+        reason = self.cancel and self.cancel.text("reason")
         message = f"{self.tag} was cancelled" + (f": {reason}" if reason else "")
         return {"error": message, "classes": [Cancelled.__name__], "cancelled": True}
 

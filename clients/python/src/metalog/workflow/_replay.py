@@ -86,11 +86,10 @@ class Replay:
         fn: Callable[[str], Any],
         retries: int | None,
         attempts: int | None,
-        cancellable: bool,
+        cancellable: bool | None,
     ) -> Step:
         step = Step(self._recorder, self._claim(f"step/{name}"), fn, retries, attempts)
-        step.compensates = not cancellable
-        return self._begin_step(step)
+        return self._begin_step(step, cancellable)
 
     def wait(self, event: str, timeout: float | None) -> Wait:
         self._refuse_inside_step("wait")
@@ -110,6 +109,7 @@ class Replay:
         request.by_id(workflow, "signal")  # This refuses what is no tag.
         self._sent[workflow, check_event(event)] += 1
         send = Send(self._recorder, workflow, event, value, self._sent[workflow, event])
+        send.compensates = self.is_in_handler
         self._unsent.append(self._begin(send))
         return send
 
@@ -117,12 +117,12 @@ class Replay:
         check_seconds(seconds)
         return self._begin_named(Sleep(self._recorder, self._claim(f"sleep/{name}"), seconds))
 
-    def start(self, child: str, input: Any, awaited: bool) -> Start:
+    def start(self, child: str, input: Any, awaited: bool, cancellable: bool | None) -> Start:
         request.by_id(child, "input")
         start = Start(self._recorder, child, input, awaited)
         if not self._names.is_free(start.id, self.caller):
             raise ValueError(f"{self._history.tag} starts {child} twice")
-        self._begin_step(start)
+        self._begin_step(start, cancellable)
         return start
 
     def child_result(self, child: str) -> ChildResult:
@@ -169,7 +169,11 @@ class Replay:
 
     def holds_result(self) -> bool:
         """Whether other branches may have to compensate before the round ends."""
-        return self.gave_cancel or self.has_compensations()
+        return self.gave_cancel or self.has_compensations() or self._another_run_went_on()
+
+    def _another_run_went_on(self) -> bool:
+        """It may have seen a compensation where this one sees none. A replay must not depend on that."""
+        return bool(self._pending) and self._code.first_unreached() is not None
 
     def wind_down(self) -> bool:
         """The workflow has its result, so only compensations go on. True once none is left."""
@@ -320,9 +324,11 @@ class Replay:
             raise ValueError(f"{tag} uses the name {id!r} twice: in a loop, put the index in the name")
         return id
 
-    def _begin_step(self, step: Step) -> Step:
+    def _begin_step(self, step: Step, cancellable: bool | None) -> Step:
         step.caller, step.twins = self.caller, self._twins
-        step.was_queued = self.is_queued and not (step.compensates or self.is_in_handler)
+        step.compensates = self.is_in_handler if cancellable is None else not cancellable
+        is_owed_cancel = self.knows_of_cancel and not self.caller if cancellable else self.is_queued
+        step.is_refused = is_owed_cancel and not step.compensates
         step.follows_cancel = self._turn_gives_cancel and not self.is_idle
         self._uncalled.append(self._begin_named(step))
         return step
@@ -336,7 +342,6 @@ class Replay:
         self._begun += 1
         operation.within = self.caller.id if self.caller else None
         operation.cancellable = not (self.caller or self.knows_of_cancel)
-        operation.compensates |= self.is_in_handler and isinstance(operation, Recorded)
         operation.begin(self._code)
         self._alone = None if self._pending else operation
         if self._alone:

@@ -36,7 +36,7 @@ class Step(Recorded):
         self.variables = contextvars.copy_context()
         self.fields: Content = {}  # Its record has them beside the outcome.
         self.follows_cancel = False  # Whether its branch began it upon the cancel.
-        self.was_queued = False  # Its branch would have been given the cancel, had it got this far.
+        self.is_refused = False  # It began after the cancel was given, and gets that all the same.
         self.twins: Twins | None = None
         self.caller: Step | None = None
         self.call: object = None  # It stands for the latest call of the function.
@@ -63,7 +63,7 @@ class Step(Recorded):
         """Whether the function must not be called. None until a queued record has settled that."""
         cancel = self._history.cancel
         if not (cancel and self.twins and self._may_be_stopped()):
-            return self.was_queued
+            return self.is_refused
         # A workflow that runs itself has no dispatcher to rule twins out later, so one call must do.
         if self._reached_at > cancel.seq or (self.call and not self._recorder.dispatch):
             return True
