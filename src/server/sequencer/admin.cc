@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxWaiting = 1024;
 constexpr size_t kMaxMembers = 4096;
+// A storage loop saves its anchor once a second.
+constexpr Duration kRecordingTest = 5s;
 constexpr const char* kLastChange = "the last change of members to take effect";
 
 std::optional<std::string> flaw_of(const Member& member) {
@@ -179,6 +181,18 @@ const Member* Admin::find_unaware_of(MetaIndex entry) const {
   return nullptr;
 }
 
+const Member* Admin::find_unable_to_record() {
+  if (const Member* down = find_unaware_of(MetaIndex())) {
+    test_ends_ = {};
+    return down;
+  }
+  if (clock_.now() >= test_ends_) {
+    test_entry_ = raft_.tip().index() + 1;  // Every command commits one.
+    test_ends_ = clock_.now() + kRecordingTest;
+  }
+  return find_unaware_of(test_entry_);
+}
+
 Admin::Answer Admin::add_new(const Member& member) {
   if (const auto obstacle = obstacle_to(member)) return refusal(*obstacle);
   if (member.role == Role::kSequencer) {
@@ -191,10 +205,12 @@ Admin::Answer Admin::add_new(const Member& member) {
       return waiting_for(text(member.name, " to start and catch up"));
     // A storage node that missed this would consent to a sequencer's disk from before it.
     if (raft_.sequencers().size() <= raft::kMostThatNeedConsent && may_change_members()) {
-      if (const Member* node = find_unaware_of(MetaIndex()))
-        return waiting_for(
-            text(node->name, " to start, or to be removed: every storage node must record this change"));
+      if (const Member* node = find_unable_to_record())
+        return waiting_for(text(
+            node->name,
+            " to be up with a working disk, or to be removed: every storage node must record this change"));
       grown_at_ = raft_.tip().index() + 1;
+      test_ends_ = {};
     }
   }
   entry::Membership next = membership();

@@ -55,6 +55,8 @@ class Admin {
   std::optional<Answer> refuse_shrinking(const entry::Membership& next, const std::vector<Pin>& pins) const;
   // A storage node that is down, or whose disks haven't recorded this entry. Null if there is none.
   const Member* find_unaware_of(MetaIndex entry) const;
+  // The same for an entry that is at most a few seconds old, which a disk that hangs can't have recorded.
+  const Member* find_unable_to_record();
   Answer add_new(const Member& member);
   // One change at a time, so that any two majorities that could be in use overlap.
   bool may_change_members() const { return raft_.tip().members_index() <= raft_.log().commit(); }
@@ -72,7 +74,9 @@ class Admin {
   const SequencerOptions& options_;
   Eraser eraser_;
   std::deque<Waiting> waiting_;
-  MetaIndex grown_at_;   // The entry by which this leader last added a sequencer to one or two.
+  MetaIndex grown_at_;  // The entry by which this leader last added a sequencer to one or two.
+  MetaIndex test_entry_;
+  Time test_ends_{};
   bool resign_ = false;  // After the next answer.
 };
 

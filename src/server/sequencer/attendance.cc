@@ -56,6 +56,16 @@ bool Attendance::has_engine() const {
   return first != heard_.end() && role_of(first->first) == Role::kEngine;
 }
 
+bool Attendance::has_reading_engine(const std::vector<Address>& sequencers, size_t majority) const {
+  for (auto next = heard_.lower_bound(make_address(Role::kEngine, 0));
+       next != heard_.end() && role_of(next->first) == Role::kEngine; ++next) {
+    const size_t reached = std::ranges::count_if(
+        sequencers, [&](Address sequencer) { return !complains(next->first, sequencer); });
+    if (next->second.presence.bypassed || reached >= majority) return true;
+  }
+  return false;
+}
+
 size_t Attendance::complaints(Address loop) const {
   const auto found = complaints_.find(loop);
   return found == complaints_.end() ? 0 : found->second.all;

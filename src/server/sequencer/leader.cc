@@ -153,8 +153,10 @@ void Leader::do_chores() {
 }
 
 void Leader::keep_time() {
-  const bool serving =
-      can_commit(raft_) && progress_.attendance().has_engine() && !first_shard_down(raft_.tip(), progress_);
+  const std::vector<Address>& all = raft_.sequencers();
+  const bool serving = can_commit(raft_) &&
+                       progress_.attendance().has_reading_engine(all, raft::majority_of(all.size())) &&
+                       !first_shard_down(raft_.tip(), progress_);
   if (const auto tick = timekeeper_.advance(serving)) raft_.propose(*tick);
 }
 

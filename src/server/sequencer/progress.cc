@@ -309,8 +309,7 @@ bool Progress::works(ShardId shard, Address replica) const {
   const LoopProgress& progress = loop(replica);
   if (!heard(replica) || report(shard, replica) == nullptr) return false;
   const bool syncs = !progress.disk_hangs && stored(shard, replica) >= shards_[shard].lately_ordered[0];
-  return (syncs || progress.disk_full) && attendance_.gets_requests(replica) &&
-         !attendance_.complains(tip_.shard(shard).primary, replica);
+  return (syncs || progress.disk_full) && !attendance_.complains(tip_.shard(shard).primary, replica);
 }
 
 bool Progress::serves(ShardId shard) const {
@@ -318,7 +317,7 @@ bool Progress::serves(ShardId shard) const {
   const size_t working =
       std::ranges::count_if(state.replicas, [&](Address replica) { return works(shard, replica); });
   return working > tip_.f() && state.primary_boot == tip_.boot_of(state.primary) &&
-         works(shard, state.primary);
+         works(shard, state.primary) && attendance_.gets_requests(state.primary);
 }
 
 size_t Progress::count_writable(ShardId shard) const {

@@ -96,10 +96,10 @@ class Progress {
     return healthy(shard, replica) && !loop(replica).disk_full;
   }
   size_t count_writable(ShardId shard) const;
-  // It is heard, has loaded the shard, syncs, and is reached by the primary and by requests. A full disk
+  // It is heard, has loaded the shard, syncs, and is reached by the primary. A full disk
   // counts as working.
   bool works(ShardId shard, Address replica) const;
-  // Its primary and f more replicas work.
+  // Its primary and f more replicas work, and requests reach the primary.
   bool serves(ShardId shard) const;
 
  private:

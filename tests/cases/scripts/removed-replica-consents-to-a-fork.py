@@ -1,5 +1,5 @@
 """A cluster with one sequencer loses storage1's host. It is replaced by storage3, as `member add` of a
-sequencer asks ("to start, or to be removed"), and the cluster grows to three sequencers. After a power cut,
+sequencer asks ("or to be removed"), and the cluster grows to three sequencers. After a power cut,
 the host of sequencer0 and storage0 comes back with disks from before that, and storage1's repaired host boots
 with the file that it had. That is one old replica and one old sequencer of three, so no number may be given
 out twice, and no tail may go back. In the control storage1 stays off. With --old-file, sequencer0's file is

@@ -234,6 +234,7 @@ TEST_F(OneSequencer, GrowsOnlyOnceEveryStorageNodeCanRecordThat) {
   cluster.run_for(1s);
   away.disk().options = {.min_latency = 1h, .max_latency = 1h};
   expect_to_wait();
+  EXPECT_EQ(cluster.state().member_at(add.member.address()), nullptr);
   away.disk().options = {};
   away.disk().finish_work();
   carry_out(cluster, add);

@@ -61,6 +61,30 @@ TEST_F(Ageing, GoesOnWhileOneEngineAndOneReplicaAreCutOff) {
   EXPECT_GT(cluster.state().trims().before, SeqNum(1));
 }
 
+TEST_F(Ageing, StopsWhileNoEngineGetsAFence) {
+  std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
+  std::erase(followers, &cluster.leader()->host());
+  put_firewall(network(), cluster.hosts(Role::kEngine), followers);
+  cluster.run_for(1s);
+  expect_no_ageing_until([&] { network().heal(); });
+}
+
+TEST_F(Ageing, StopsWhileSyncsFail) {
+  const std::vector<Node*> failing = cluster.followers(0);
+  for (const Node* node : failing) node->disk().options.failing_syncs = 1'000'000;
+  expect_no_ageing_until([&] {
+    for (const Node* node : failing) node->disk().options.failing_syncs = 0;
+  });
+}
+
+TEST_F(Ageing, GoesOnWhileTheEnginesReachOnlyThePrimaries) {
+  put_firewall(network(), {&cluster.storage(1).host(), &cluster.storage(2).host()},
+               cluster.hosts(Role::kEngine));
+  cluster.run_for(20s);
+  EXPECT_GT(cluster.state().trims().before, SeqNum(1));
+  network().heal();
+}
+
 struct AgeingOfTwoGroups : Ageing {
   AgeingOfTwoGroups() : Ageing({.storage_nodes = 6, .shards = 4}) {}
 };
