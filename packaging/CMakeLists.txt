@@ -15,6 +15,7 @@ install_unit(metalog@ "Metalog node %i" "node --name %i" "on-failure")
 install(FILES metalog.conf DESTINATION lib/sysusers.d COMPONENT server)
 install(FILES alerts.yml DESTINATION share/metalog COMPONENT server)
 install(DIRECTORY ../docs/ DESTINATION share/doc/metalog COMPONENT server)
+install(FILES ../CHANGELOG.md DESTINATION share/doc/metalog COMPONENT server)
 install(FILES ../LICENSE DESTINATION share/doc/metalog RENAME copyright COMPONENT server)
 
 set(package_folder lib/cmake/metalog)
