@@ -27,6 +27,20 @@ class Releases : public Story {
     call.since = cluster.state().trims().before;
     return engine(0).call(call);
   }
+
+  void expect_release_beside_holds(const std::vector<std::string>& also) {
+    hold("first");
+    Pending releasing;
+    std::vector<Pending> appends;
+    for (int i = 0; i < 2000 && !(releasing && releasing->ok()); ++i) {
+      if (i >= 100 && (!releasing || releasing->arrived))
+        releasing = engine(0).start(append_of(tag, "result", {.also = also, .hold = kRelease}));
+      appends.push_back(engine(1).start(append_of(tag, text("step ", i), {.hold = kHold})));
+      cluster.run_for(100us);
+    }
+    EXPECT_TRUE(releasing->ok());
+    for (const Pending& pending : appends) EXPECT_TRUE(engine(1).await(pending).ok());
+  }
 };
 
 TEST_F(Releases, ASecondReleaseBringsNothingBack) {
@@ -265,18 +279,10 @@ TEST_F(Releases, WritersThatHoldCannotStarveAGiveUp) {
   for (const Pending& pending : appends) EXPECT_TRUE(engine(1).await(pending).ok());
 }
 
-TEST_F(Releases, WritersThatHoldCannotStarveAReleasingAppend) {
-  hold("first");
-  Pending releasing;
-  std::vector<Pending> appends;
-  for (int i = 0; i < 2000 && !(releasing && releasing->ok()); ++i) {
-    if (i >= 100 && (!releasing || releasing->arrived))
-      releasing = engine(0).start(append_of(tag, "result", {.hold = kRelease}));
-    appends.push_back(engine(1).start(append_of(tag, text("step ", i), {.hold = kHold})));
-    cluster.run_for(100us);
-  }
-  EXPECT_TRUE(releasing->ok());
-  for (const Pending& pending : appends) EXPECT_TRUE(engine(1).await(pending).ok());
+TEST_F(Releases, WritersThatHoldCannotStarveAReleasingAppend) { expect_release_beside_holds({}); }
+
+TEST_F(Releases, WritersThatHoldCannotStarveAReleasingAppendWithALink) {
+  expect_release_beside_holds({other_tag});
 }
 
 TEST_F(Releases, AHoldIfNewThatAForgettingOvertakesHolds) {

@@ -63,6 +63,8 @@ class Admission {
   bool stuck() const;
   // Whether the record should wait a moment, so that one of its tags' releases finds none on its way.
   bool holds_back(const RecordView& record);
+  // Only this ends that wait. An append with links is admitted twice, and no hold may come between.
+  void note_release_written(const TagKey& tag) { ending_.erase(tag); }
 
  private:
   // If the ID is taken, `earlier` says by which record, and whether its content is the same.

@@ -106,10 +106,7 @@ Ruling Admission::rule_on_release(const Proposal& proposal) {
   Hold hold;
   if (const Lookup lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
   const bool is_late = hold.state() == HoldState::kHeld && hold.newest() > proposal.conditions.upto;
-  if (!is_late) {
-    ending_.erase(tag);
-    return admit;
-  }
+  if (!is_late) return admit;
   wait_for_quiet(tag);  // Its caller may send it again, and must then meet no newer hold.
   return refuse_as_late(hold.newest());
 }

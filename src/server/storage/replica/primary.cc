@@ -87,6 +87,7 @@ ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold,
     writer_.add({.kind = EntryKind::kHold, .hold = hold});
     return {.status = AppendStatus::kAppended, .claim = writer_.claim()};
   }
+  if (hold.change == wire::HoldChange::kRelease) admission_.note_release_written(proposal.tag);
   // A hold goes with a batch's first record, and a release with its last.
   const size_t changes_at = hold.change == wire::HoldChange::kRelease ? proposal.records.size() - 1 : 0;
   for (size_t i = 0; i < proposal.records.size(); ++i) {
