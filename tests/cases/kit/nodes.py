@@ -1,10 +1,12 @@
 """Nodes that are started one by one, perhaps with reads that fail."""
 
+import ctypes
 import glob
 import json
 import os
 import shutil
 import signal
+import struct
 import subprocess
 import time
 import tomllib
@@ -160,3 +162,12 @@ def nodes_from_up(folder, *flags, start=True):
         nodes.start()
         given(nodes.healthy(), "the cluster didn't start")
     return nodes
+
+
+def go_without_io_uring():
+    """As in a container. The nodes then read with calls that strace can delay."""
+    setup, enosys, allow = 425, 0x50026, 0x7FFF0000
+    steps = [(0x20, 0, 0, 0), (0x15, 0, 1, setup), (6, 0, 0, enosys), (6, 0, 0, allow)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    program = struct.pack("HP", len(steps), ctypes.addressof(code))
+    given(ctypes.CDLL(None).prctl(22, 2, program, 0, 0) == 0, "it needs seccomp")

@@ -4,28 +4,17 @@ each is answered within 15 s, since the two other replicas are sound. The contro
 build, and `--stay` never upgrades it. METALOG_OLD_BINARY names the program of a4a6fed.
 """
 
-import ctypes
 import glob
 import os
 import shutil
-import struct
 import sys
 import time
 
 import metalog
 from kit.case import BIN, CONTROL, given, option, scratch, spawn, verdict
 from kit.hosts import Local, nodes_of
+from kit.nodes import go_without_io_uring
 from metalog import request
-
-
-def go_without_io_uring():
-    """As in a container. The nodes then read with calls that strace can delay."""
-    setup, enosys, allow = 425, 0x50026, 0x7FFF0000
-    steps = [(0x20, 0, 0, 0), (0x15, 0, 1, setup), (6, 0, 0, enosys), (6, 0, 0, allow)]
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
-    program = struct.pack("HP", len(steps), ctypes.addressof(code))
-    given(ctypes.CDLL(None).prctl(22, 2, program, 0, 0) == 0, "it needs seccomp")
-
 
 go_without_io_uring()
 old = os.environ.get("METALOG_OLD_BINARY")

@@ -38,6 +38,28 @@ TEST_F(HungDisks, APrimaryThatAnotherShardsEntriesHaveCongestedIsReplaced) {
   EXPECT_NE(&cluster.primary(0), &hung);
 }
 
+struct HungReads : Story {
+  HungReads() : Story({.shards = 1}) {
+    append(tag, "old");
+    append_many(cluster.tag_on(0, "filler"), 300, 4000);
+    cluster.power_cycle_all();
+    cluster.settle();
+    cluster.run_for(1s);
+  }
+};
+
+// Nothing is appended, so the disk has no other work by which its fault could show.
+TEST_F(HungReads, OnOneReplicaLeaveColdReadsToTheOthersAndAreReported) {
+  const Node& hung = cluster.primary(0);
+  DiskOptions& disk = hung.disk().options;
+  disk.min_latency = disk.max_latency = 1h;
+  const Pending scan = engine(0).start(Read{.limit = 10}, 5s);
+  EXPECT_EQ(engine(0).call(Read{.tag = tag}, 5s).records.size(), 1U);
+  EXPECT_EQ(engine(0).await(scan).records.size(), 10U);
+  cluster.run_for(1s);
+  EXPECT_NE(&cluster.primary(0), &hung);
+}
+
 struct NoCuts : Story {
   NoCuts() : Story({.shards = 1, .index = {.table_postings = 1 << 16, .cache_bytes = 4 * kMiB}}) {}
 };

@@ -44,6 +44,7 @@ class HeldDisk {
   void track_uncopied(const std::shared_ptr<const uint64_t>& bytes);
   // The bytes aren't checked, and stay until the next `poll`.
   Lookup read(const HeldFileInfo& file, Location location, Bytes& bytes);
+  bool is_loading() const { return loading_ > 0; }
   uint64_t loads_finished() const { return loads_finished_; }
   // They are durable once the outcome is a success. It is ENOSPC if less than `spare_bytes` would stay free.
   Outcome start_write(const std::shared_ptr<const HeldFileInfo>& file,

@@ -27,6 +27,7 @@ class BlockCache {
   // With its checksum, which is right. It stays until `poll`.
   const std::string* block(Run& run, const Section& section, size_t index);
 
+  bool is_loading() const { return reads_in_flight_ > 0; }
   uint64_t loads_finished() const { return loads_finished_; }
   void poll();
   void describe(Health& health) const;

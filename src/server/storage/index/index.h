@@ -128,6 +128,7 @@ class Index {
   // Before an announced `find`, this is told of the records that it will probably lead to.
   using Upcoming = std::function<void(std::span<const Location>)>;
   virtual void on_upcoming(Upcoming upcoming) = 0;
+  virtual bool is_loading() const = 0;
   virtual uint64_t loads_finished() const = 0;
 
   // A checkpoint makes all ordered postings so far durable, together with the caller's own state. One runs

@@ -225,6 +225,7 @@ void BlockCache::fill(const Load& load, const Blocks& buffer) {
 void BlockCache::finish(const Load& load) {
   CHECK(load.wave->loads_left > 0 && load.count <= unread_blocks_);
   unread_blocks_ -= load.count;
+  blocks_loaded_ += load.count;
   if (--load.wave->loads_left > 0) return;
   if (load.wave->is_stale) drop(load.wave->frames);
   for (Line& line : load.wave->frames) {

@@ -38,6 +38,7 @@ class BlockCache {
   bool is_loading(uint64_t block) const;
   // Those that the disk has yet to read.
   size_t loading_blocks() const { return unread_blocks_; }
+  uint64_t blocks_loaded() const { return blocks_loaded_; }
   bool is_overfull() const { return settled_.size() > capacity_blocks_; }
   void poll(bool writing);
   void describe(Health& health) const;
@@ -99,6 +100,7 @@ class BlockCache {
 
   std::deque<Load> loads_;
   size_t unread_blocks_ = 0;
+  uint64_t blocks_loaded_ = 0;
   size_t running_ = 0;
   Time wrote_at_ = Time::min();
   std::vector<std::shared_ptr<Blocks>> free_buffers_;

@@ -132,6 +132,8 @@ class Log {
   virtual bool congested() const = 0;
   // How many blocks have been asked for, and the disk has yet to read.
   virtual size_t loading_blocks() const = 0;
+  // And how many it has read, or given up.
+  virtual uint64_t blocks_loaded() const = 0;
   // Records should be refused. Room remains for the small entries and index files that a trim needs.
   virtual bool full() const = 0;
   // How much room that is, unless another program takes it.

@@ -188,7 +188,8 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
   const auto lane =
       std::ranges::count(long_reads_, request.fetch.tag) > 0 ? DiskLine::kLaterPages : DiskLine::kFirstPages;
   const bool may_queue = is_primary() && !context_.disk_line.is_full(lane);
-  if (placed_requests_ >= kMaxRequests || (place == places_.end() && !may_load && !may_queue)) {
+  if (context_.reads_hang || placed_requests_ >= kMaxRequests ||
+      (place == places_.end() && !may_load && !may_queue)) {
     if (place != places_.end()) place->second.asked_at = context_.env.now;
     return refuse(context_, request.from, request.fetch);
   }

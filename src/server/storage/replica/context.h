@@ -124,6 +124,7 @@ struct Context {
   uint64_t checkpoints_wanted = 0;
   uint64_t checkpoints_begun = 0;
   uint64_t checkpoints_done = 0;
+  bool reads_hang = false;
   uint64_t anchored_erasures = 0;  // The loop follows no metalog that lacks one of so many.
   bool awaits_anchor = false;      // A batch was refused for that in this turn.
   uint64_t purged = 0;             // The files and the caches have no data of so many erasures.
