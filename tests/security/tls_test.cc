@@ -5,6 +5,9 @@
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
+
+#include "common/base/text.h"
 #include "common/security/openssl.h"
 
 namespace metalog {
@@ -52,6 +55,23 @@ TEST(Tls, AnErrorThatOtherCodeLeftInTheThreadBreaksNoConnection) {
   ASSERT_TRUE(dialing->seal("a shipment", sealed));
   ERR_raise(ERR_LIB_PEM, PEM_R_NO_START_LINE);
   EXPECT_TRUE(accepting->open(sealed.view().substr(0, 1), plain, reply));
+}
+
+TEST(Tls, AHelloThatClaimsTooMuchIsRefusedBeforeItHasCome) {
+  const TlsContext context = context_of('a');
+  const auto record_of = [](Bytes body) { return text(Bytes("\x16\x03\x01\0", 4), char(body.size()), body); };
+  const auto is_taken = [&](Bytes stream) {
+    const auto accepting = context.accept();
+    Buffer plain;
+    Buffer reply;
+    return std::ranges::all_of(stream, [&](const char& byte) {
+      return accepting->open({&byte, 1}, plain, reply).ok();
+    });
+  };
+  const Bytes large("\x01\x01\0\0", 4);
+  EXPECT_TRUE(is_taken(record_of({"\x01\0\x40\0", 4})));
+  EXPECT_FALSE(is_taken(record_of(large)));
+  EXPECT_FALSE(is_taken(record_of(large.substr(0, 1)) + record_of(large.substr(1))));
 }
 
 TEST(Tls, NodesWithOneSecretTalkInPrivate) {

@@ -14,6 +14,12 @@ namespace {
 
 constexpr size_t kRecordBytes = 16 * kKiB;
 
+size_t big_endian(Bytes bytes) {
+  size_t value = 0;
+  for (const char byte : bytes) value = value << 8 | static_cast<uint8_t>(byte);
+  return value;
+}
+
 TlsChannel::Pipes& pipes_of(BIO* bio) { return *static_cast<TlsChannel::Pipes*>(BIO_get_data(bio)); }
 
 int read_input(BIO* bio, char* into, size_t room, size_t* count) {
@@ -100,6 +106,26 @@ NodeKey::NodeKey(const Secret& secret)
     : key(secret.key_for("TLS between nodes, version 1")),
       name(text("metalog node ", std::bit_cast<std::array<uint64_t, 4>>(sign(key, "name"))[0])) {}
 
+bool ClaimedSizes::take(Bytes stream) {
+  for (const char byte : stream) {
+    if (record_left_ == 0) {
+      if (record_header_.size() == SSL3_RT_HEADER_LENGTH) record_header_.clear();
+      record_header_ += byte;
+      if (record_header_.size() == SSL3_RT_HEADER_LENGTH) record_left_ = big_endian(record_header_.substr(3));
+      continue;
+    }
+    --record_left_;
+    if (record_header_[0] != SSL3_RT_HANDSHAKE) continue;
+    if (message_left_ > 0) {
+      --message_left_;
+    } else if ((message_header_ += byte).size() == SSL3_HM_HEADER_LENGTH) {
+      message_left_ = big_endian(std::exchange(message_header_, {}).substr(1));
+      if (message_left_ > kRecordBytes) return false;
+    }
+  }
+  return true;
+}
+
 TlsChannel::TlsChannel(SSL* session) : session_(session) {
   BIO* bio = BIO_new(pipes_method());
   CHECK(session_ && bio);
@@ -127,6 +153,8 @@ std::string TlsChannel::proof_of(const NodeKey& key, bool by_this_side) const {
 
 Status TlsChannel::open(Bytes sealed, Buffer& plain, Buffer& reply) {
   if (Status valid = check_key(); !valid) return valid;
+  if (!established() && !claimed_sizes_.take(sealed))
+    return Failure{"TLS failed: the hello is too large", EPROTO};
   pipes_ = {sealed, &reply};
   // SSL_get_error would take anything in this thread's queue for this connection's failure.
   if (ERR_peek_error() != 0) ERR_clear_error();

@@ -24,6 +24,20 @@ struct NodeKey {
   std::atomic<bool> retired = false;
 };
 
+// Reads the sizes that a handshake's plain messages claim. OpenSSL makes room for one at its fourth byte, and
+// has no setting for how much.
+class ClaimedSizes {
+ public:
+  // False once a message claims more than any real hello has.
+  [[nodiscard]] bool take(Bytes stream);
+
+ private:
+  std::string record_header_;
+  size_t record_left_ = 0;
+  std::string message_header_;
+  size_t message_left_ = 0;
+};
+
 // One between nodes fails once the key that the other side has proved is retired: whoever stole a secret must
 // not keep a connection.
 class TlsChannel {
@@ -65,6 +79,7 @@ class TlsChannel {
   std::shared_ptr<const NodeKey> node_key_;  // The one that the other side has proved,
   std::shared_ptr<const NodeKey> own_key_;   // and the one that this side has.
   Pipes pipes_;
+  ClaimedSizes claimed_sizes_;
   uint64_t records_with_key_ = 0;
 };
 
