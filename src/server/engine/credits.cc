@@ -6,7 +6,7 @@ namespace metalog::engine {
 
 void Credits::join_line(Account& account, Loan& loan, Address client, Token token) {
   loan.state = Loan::State::kWaiting;
-  account.lines[client].push_back(token);
+  account.lines.by_key[env_.tenant_of(client)].by_key[client].push_back(token);
   ++waiting_;
   ++tokens_;
 }
@@ -25,20 +25,24 @@ void Credits::end_round(Account& account) const {
 
 Token Credits::next_in_line(Account& account) {
   if (account.lines.empty() || !account.has_room()) return 0;
-  auto line = account.lines.upper_bound(account.served);
-  if (line == account.lines.end()) line = account.lines.begin();
-  account.served = line->first;
-  const Token token = line->second.front();
-  line->second.pop_front();
-  if (line->second.empty()) account.lines.erase(line);
   --tokens_;
+  return account.lines.take_next();
+}
+
+Token Credits::take_next_of(std::deque<Token>& line) {
+  const Token token = line.front();
+  line.pop_front();
   return token;
 }
 
 void Credits::keep_only(const std::function<bool(Token)>& waits) {
+  const auto is_empty = [](const auto& line) { return line.second.empty(); };
   for (Account& account : accounts_) {
-    for (auto& [client, line] : account.lines) tokens_ -= std::erase_if(line, std::not_fn(waits));
-    std::erase_if(account.lines, [](const auto& line) { return line.second.empty(); });
+    for (auto& [tenant, lines] : account.lines.by_key) {
+      for (auto& [client, line] : lines.by_key) tokens_ -= std::erase_if(line, std::not_fn(waits));
+      std::erase_if(lines.by_key, is_empty);
+    }
+    std::erase_if(account.lines.by_key, is_empty);
   }
 }
 

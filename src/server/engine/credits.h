@@ -3,8 +3,8 @@
 //
 // A shard's credit shrinks while nearly all of its answers say that a loop on their way is congested, and
 // grows otherwise: a queue that empties now and then is no overload. Delay alone counts only when it is
-// gross: sending less cures no network that is merely slow. What has no credit waits here, where clients take
-// turns, and other shards' work passes it.
+// gross: sending less cures no network that is merely slow. What has no credit waits here, where tenants take
+// turns, and each one's clients do, and other shards' work passes it.
 //
 // Quick answers to a few requests say nothing about thousands. So, as in TCP's slow start, the number under
 // way at most doubles in each round.
@@ -94,6 +94,25 @@ class Credits {
   static constexpr size_t kLeastCredit = 4 * kRequestCost;
   static constexpr int kWeightOfQuick = 4;
 
+  // A line for each key. They take turns, and none is empty.
+  template <class Key, class Line>
+  struct Lines {
+    bool empty() const { return by_key.empty(); }
+    Token take_next() {
+      auto line = by_key.upper_bound(served);
+      if (line == by_key.end()) line = by_key.begin();
+      served = line->first;
+      const Token token = take_next_of(line->second);
+      if (line->second.empty()) by_key.erase(line);
+      return token;
+    }
+
+    std::map<Key, Line> by_key;
+    Key served{};
+  };
+  static Token take_next_of(auto& lines) { return lines.take_next(); }
+  static Token take_next_of(std::deque<Token>& line);
+
   struct Account {
     bool has_room() const { return lent < credit && loans < window; }
 
@@ -106,9 +125,8 @@ class Credits {
     size_t most_lent = 0;
     uint32_t most_loans = 0;
     int slow_less_quick = 0;
-    Duration distance = Duration::max();         // The time that a request takes without any queue.
-    std::map<Address, std::deque<Token>> lines;  // None is empty.
-    Address served{};
+    Duration distance = Duration::max();  // The time that a request takes without any queue.
+    Lines<TenantId, Lines<Address, std::deque<Token>>> lines;
   };
 
   void lend(Account& account, Loan& loan) const {

@@ -135,6 +135,23 @@ class RoomyTenants : public Tenants {
   RoomyTenants() : Tenants(256 * kMiB) {}
 };
 
+TEST_F(RoomyTenants, TakeTurnsAtAShardHoweverManyConnectionsTheyHave) {
+  const size_t filter = cluster.hold({.types = {wire::ShardAppend::kType}});
+  std::vector<Pending> crowd;
+  for (int i = 0; i < 50; ++i) {
+    Client& client = connect(kFlooder);
+    for (int j = 0; j < 40; ++j) crowd.push_back(client.start(append_of(tag, text(i, '/', j)), 60s));
+  }
+  cluster.run_for(2ms);
+  Pending last;
+  for (int j = 0; j < 100; ++j) last = engine(0).start(append_of(tag, text(j)), 60s);
+  cluster.run_for(2ms);
+  network().remove_filter(filter);
+  EXPECT_TRUE(engine(0).await(last).ok());
+  EXPECT_LT(std::ranges::count_if(crowd, [](const Pending& call) { return call->arrived; }), 500);
+  for (const Pending& call : crowd) engine(0).await(call);
+}
+
 TEST_F(RoomyTenants, ACrowdsPagesFillOnlyItsTenantsShareOfATurn) {
   append_many(tag, 1, 15 * kKiB);
   const Read latest{.tag = tag, .limit = 1, .backward = true};
