@@ -104,7 +104,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
  private:
-  enum class Stage { kHeader, kBody, kServing, kAnswering, kLingering, kClosed };
+  enum class Stage { kHeader, kBody, kServing, kAnswering, kResting, kLingering, kClosed };
 
   bool uses_reserved_file() {
     return static_cast<uint64_t>(socket_.native_handle()) >= budgets_.first_reserved_file;
@@ -185,7 +185,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // A caller may close its own side and still await the answer, so only a blocking read is given up.
   void on_hang_up() {
     hung_up_ = true;
-    const bool owed_answer = stage_ == Stage::kAnswering || (stage_ == Stage::kServing && !call_.blocking);
+    const bool owed_answer = stage_ == Stage::kAnswering || stage_ == Stage::kResting ||
+                             (stage_ == Stage::kServing && !call_.blocking);
     if (!owed_answer) close();
   }
 
@@ -304,20 +305,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     slot_.renew(now);
     memory_.renew(now);
-    std::string message = header_of(response, old_client, closing_);
-    if (!head) message += response.body;
-    send(message);
+    send(header_of(response, old_client, closing_), head ? Bytes() : Bytes(response.body));
   }
 
-  void send(Bytes bytes) {
+  void send(std::string header, Bytes body = {}) {
+    // Room for all at once, since doubling would take up to twice as much.
+    const size_t before = output_.size();
+    output_.extend(header.size() + body.size() + (tls_ ? body.size() / 256 + 256 : 0));
+    output_.shrink_to(before);
     if (!tls_) {
-      output_.append(bytes);
+      output_.append(header);
+      output_.append(body);
     } else {
-      // Room for all records at once, since doubling would take up to twice as much.
-      const size_t before = output_.size();
-      output_.extend(bytes.size() + bytes.size() / 256 + 256);
-      output_.shrink_to(before);
-      if (!tls_->seal(bytes, output_)) return close();
+      if (!tls_->seal(header.append(body), output_)) return close();
       if (closing_) tls_->close(output_);
     }
     flush();
@@ -342,6 +342,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void on_sent() {
     if (!output_.empty()) return flush();
     if (stage_ != Stage::kAnswering) return;
+    if (tenant_ || closing_) return end_request();
+    if (!account()) return close();
+    stage_ = Stage::kResting;
+    budgets_.strangers.join(socket_.get_executor(), [weak = weak_from_this()] {
+      const auto self = weak.lock();
+      if (self && self->stage_ == Stage::kResting) self->end_request();
+    });
+  }
+
+  void end_request() {
     tenant_.reset();
     slot_.release();
     memory_.release();
