@@ -12,5 +12,5 @@ The engine of the case reached 245 MiB (measured once).
 
 **Cost:** None (reasoned).
 
-**Test:** The case itself, tests/cases/scripts/unread-answers-swell-engines.py, whose verdict goes by memory alone. It covers `ListPartitions`, and no
-test covers the other two.
+**Test:** The case itself, tests/cases/scripts/unread-answers-swell-engines.py, whose verdict goes by memory alone. It covers `ListPartitions`.
+`UnreadAnswers.Lists*` in tests/sim/stories/unread_answers_test.cc cover the other two.

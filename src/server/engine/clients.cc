@@ -90,11 +90,14 @@ size_t Clients::unread_bytes(Address client) const {
 
 // One large record may answer reads on thousands of connections, and is fetched faster than they take it.
 // A connection that is slow or has stopped soon counts no more, since it would keep all others waiting.
-size_t Clients::bytes_on_the_way(Tenant& tenant) {
-  size_t sum_bytes = 0;
+// The pages of the tenant's other connections count from their permits, and whole until they are taken.
+size_t Clients::bytes_on_the_way(const Caller& caller) {
+  Tenant& tenant = *caller.account->tenant;
+  size_t sum_bytes = (tenant.large_pages - caller.account->large_pages) * tenant.large_page_bytes;
   for (auto next = tenant.receivers.begin(); next != tenant.receivers.end();) {
     const size_t size_bytes = env_.now < next->second + kTimeToTakeAPage ? unread_bytes(next->first) : 0;
-    sum_bytes += size_bytes;
+    if (size_bytes > 0)
+      sum_bytes += size_bytes + (next->first == caller.client ? 0 : tenant.large_page_bytes);
     next = size_bytes == 0 ? tenant.receivers.erase(next) : std::next(next);
   }
   return sum_bytes;
@@ -110,7 +113,7 @@ bool Clients::permit_large_page(Caller& caller) {
   if (total_.large_pages == kMaxLargePages ||
       (tenants_.size() > 1 && account.tenant->large_pages >= kMaxLargePagesOfATenant) ||
       unread_bytes(caller.client) + (account.large_pages + 1) * wire::kPageBytes > kMaxUnreadBytes ||
-      bytes_on_the_way(*account.tenant) > std::max(budget_bytes_, kLeastPageBytes)) {
+      bytes_on_the_way(caller) > std::max(budget_bytes_, kLeastPageBytes)) {
     return false;
   }
   for_each_usage(caller, [](Usage& usage) { ++usage.large_pages; });

@@ -70,6 +70,7 @@ struct Tenant : Usage {
   uint64_t turn = 0;
   size_t page_bytes = 0;              // Sent in that turn.
   std::map<Address, Time> receivers;  // When each was last sent a large page, if it may still be taking that.
+  size_t large_page_bytes = 0;        // Of the last one.
 };
 
 struct Account : Usage {
@@ -143,7 +144,10 @@ class Clients {
     release(caller);
   }
   void answer_page(const Caller& caller, const wire::Page& page) {
-    if (caller.large_page) caller.account->tenant->receivers[caller.client] = env_.now;
+    if (caller.large_page) {
+      caller.account->tenant->receivers[caller.client] = env_.now;
+      caller.account->tenant->large_page_bytes = page.items.size();
+    }
     if (page.items.size() <= kTinyPageBytes || caller.large_page || may_send(caller, page.items.size()))
       answer(caller, page);
   }
@@ -183,7 +187,7 @@ class Clients {
   void turn_to(Address client);
   bool turn_away(const Caller& caller);  // Always false.
   bool is_within_share(const Caller& caller, size_t size_bytes);
-  size_t bytes_on_the_way(Tenant& tenant);
+  size_t bytes_on_the_way(const Caller& caller);
   bool fits_in_turn(const Caller& caller, size_t page_bytes);
   bool has_neighbours(Address client) const;
   bool is_greedy(Address client) const;

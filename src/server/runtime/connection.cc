@@ -130,13 +130,13 @@ Status Connection::write_or_queue(Workspace& space, Bytes bytes) {
 }
 
 Status Connection::flush(Workspace& space) {
-  if (queued_.empty()) return {};
-  const Result<size_t> count = write_stream(space, queued_.view().substr(flushed_bytes_));
-  if (!count) return count.failure();
-  space.output_left |= *count > 0;
-  flushed_bytes_ += *count;
-  if (flushed_bytes_ >= backlog_bytes()) queued_.drop_front(std::exchange(flushed_bytes_, 0));
-  if (queued_.empty()) queued_ = Buffer();
+  for (bool takes_more = true; takes_more && !queued_.empty();) {
+    const Result<size_t> count = write_stream(space, queued_.front());
+    if (!count) return count.failure();
+    space.output_left |= *count > 0;
+    takes_more = *count == queued_.front().size();
+    queued_.drop_front(*count);
+  }
   return {};
 }
 

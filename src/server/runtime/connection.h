@@ -6,6 +6,7 @@
 #include "common/security/tls.h"
 #include "common/wire/inbox.h"
 #include "server/runtime/poller.h"
+#include "server/runtime/send_queue.h"
 
 namespace metalog {
 
@@ -90,7 +91,7 @@ class Connection {
 
   // Whether the last read stopped at its limit, or within a message.
   bool left_some_unread() const { return read_to_limit_ || !unread_.empty(); }
-  size_t backlog_bytes() const { return queued_.size() - flushed_bytes_; }
+  size_t backlog_bytes() const { return queued_.size(); }
   size_t unread_bytes() const { return unread_.size(); }
 
  private:
@@ -115,8 +116,7 @@ class Connection {
   uint64_t socket_bytes_ = 0;          // All that has been read from it,
   uint64_t written_socket_bytes_ = 0;  // and written to it, without bells.
   Buffer unread_;
-  Buffer queued_;
-  size_t flushed_bytes_ = 0;  // Of `queued_`.
+  SendQueue queued_;
   uint32_t watched_events_ = 0;
   bool read_to_limit_ = false;
 };
