@@ -4,7 +4,7 @@
 
 **How it shows:** `try: ship finally: free`. A cancel comes during the shipping, which returns. `free` then raises `Cancelled`, and the reservation stays.
 
-**Cause:** A step counts as a compensation while an error is handled, and here there is none.
+**Cause:** A step counts as a compensation while an error is handled, and here there is none. TypeScript can't see whether a `finally` block still has one, so it counts only the step that begins directly upon it.
 
 **Fix:** None. `cancellable=False` is right, and the manual asks for it there.
 

@@ -270,3 +270,7 @@ class Cancels(Stories):
         self.assert_ends(id, result="stopped")
         self.assertEqual(self.books(id), [])
         self.assertEqual(self.ids(f"{id}/refund")[:1], ["input"])
+
+    @story(*CONCURRENT)
+    def test_a_queued_branch_gets_the_cancel_though_the_workflow_has_its_result(self, id):
+        self.assertEqual(self.books_after_a_cancel(id, "queued_handlers"), ["refund 1", "refund 2"])

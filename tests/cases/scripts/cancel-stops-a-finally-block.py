@@ -17,10 +17,22 @@ async def ship(context, control):
     finally:
         await context.step("free", lambda key: bank("free", key, context.id))
 """
+TS = """
+async function ship(context, control) {
+  const book = (what) => context.step(what, (key) => bank(what, key, context.id));
+  await book("reserve");
+  try {
+    await book("ship");
+    if (control) await context.waitFor("customs");
+  } finally {
+    await book("free");
+  }
+}
+"""
 with World() as w:
     findings = []
-    for sdk in sdks("py", "aio"):
-        w.serve(sdk, PYTHON)
+    for sdk in sdks("py", "aio", "ts"):
+        w.serve(sdk, TS if sdk == "ts" else PYTHON)
         id = f"{sdk}/ship/1"
         slow = w.bank.delay("ship", id)
         w.start(id, CONTROL)

@@ -388,3 +388,16 @@ export async function marked(context, isLater, { book }) {
   await context.waitFor("never", { timeoutMs: 0 }).catch(charge);
   return new workflow.Checkpoint(true);
 }
+
+export function queued_handlers(context, _, { book }) {
+  const limit = limiter();
+  async function parcel(n) {
+    try {
+      await limit(() => (n ? book(`deliver ${n}`) : context.waitFor("customs")));
+    } catch (error) {
+      if (n) await book(`refund ${n}`);
+      throw error;
+    }
+  }
+  return Promise.all([0, 1, 2].map(parcel));
+}

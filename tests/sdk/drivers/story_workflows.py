@@ -553,3 +553,18 @@ async def marked(desk, is_later):
         return await desk.book("charge", cancellable=True)
     except workflow.Cancelled:
         return "stopped"
+
+
+async def queued_handlers(desk, _):
+    semaphore = asyncio.Semaphore(1)
+
+    async def parcel(n):
+        try:
+            async with semaphore:
+                await (desk.book(f"deliver {n}") if n else desk.wait_for("customs"))
+        except workflow.Cancelled:
+            if n:
+                await desk.book(f"refund {n}")
+            raise
+
+    await asyncio.gather(*map(parcel, range(3)))
