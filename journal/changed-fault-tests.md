@@ -266,3 +266,44 @@ A model that wrote none of these changes read every change to the tests, the sim
 | c675846 | the case `charge-after-a-timeout-ignores-the-cancel` | It gains a TypeScript form, which is a case of its own. | As strict. Python and asyncio are judged as before. |
 | c675846 | `expected-failures` | 58 cases leave it, and 12 join. | Stricter for those that leave. Of those that join, six are new, and six came with b368136 and c849b8c. They are open bugs, and listing them fixes nothing. |
 | c675846 | `timed` | Six of those 58 go here, so `ctest` leaves them out. | No weaker, since they were allowed to fail before. But these cases guard their fixes only when run by hand. |
+
+## The changes that had no second reader
+The readings above left out 7c42019..2cda94a, and some later commits. An audit listed those that relax a test or change its model, and a model that wrote none of them read each. These verdicts are model-made.
+The audit didn't open all 71 commits of that range which change a test, and nor did this reading.
+
+| commit | test | was it as strict as the promise? | now |
+| --- | --- | --- | --- |
+| f0332d0 | The handlers' tests have one engine. | No. It hid a bug: the twin's cancel that its message describes is [a charge that lands after its refund](bugs/charge-lands-after-its-refund.md). | Two engines again, and a new test kills each in turn while a step is under way. |
+| a89e13a | A held tag's `trimmed_before` may be below the log's. | Nearly. That is the tag's floor, and the next record must be one that may be kept. But the floor could fall again. | It may not. |
+| 39de95b, 5901b51, d9fc601 | The backups' model. | Yes. The first is stricter: it works out a forgetting from the records, where it had believed the product's entry. The second adds trims that it had missed. The third follows the manual. The model does share the class `Hold` with the product, so only the history checkers would see a fault in that. | Unchanged. |
+| 93e1c73 | `LoopsThatFallBehindInTurn` lets the delay grow. | It is narrower, and the old form fails today: one loop gets all six primaries (run). A jump of 200 ms is a silence, so each loop counts as dead, and the one before it is still on probation. No promise forbids that. | The jump is back as a second story: no shard may stop, and the primaries must spread again. The pile is left as it is. |
+| ba41151 | The simulated function backs off on `overloaded`. | Yes. Every client does, and other errors still fail the run. | Unchanged. |
+| 414eac8 | The storage twin's story waits for its complaint. | Yes. The incumbent must keep its name for longer than before. | It must keep it after every turn, too. |
+| c5bfe13 | Retries, and the benchmark's tests. | The retries, yes: they expect the same counts and outcomes. Not `HandsShipmentsBetweenProcesses`, which began again after any failure. | Only after a start that came too late. |
+| 3c5fff1 | The SDKs' lost attempts. | Stricter. The attempt is now certain to have been sent. | Unchanged. |
+| ac369b9 | A dial leaves no socket open. | No. It stopped seeing the event and poll descriptors that each lookup has. | It counts those too. |
+| b776e03 | Traces. | Yes. It wants the same legs, which are sampled. | Unchanged. |
+| 58d03fb | `ItsOwnAppendIsReadWithoutAFetch` was deleted. | Yes. It tested a cache that [was taken out](engine-index.md). Promise 3 for one's own append is judged in every random run. | Unchanged. |
+| 4715e25 | A damaged loop counts as failed until it reports afresh. | Yes. It only delays a further loss, which would be beyond f, and relaxes no check. | Unchanged, and still without a story. |
+| 3cd82e6, 73c893e | Trimmed numbers may be missing beside dispatchers. | Yes, as strict as a history allows. | [Unchanged](why-the-checkers-passed.md#the-excuses). |
+| 41212c8 | A late release may stand at its tag's last record. | That lower bound is right. The upper one was too high, and passed [a release that did nothing](bugs/overtaken-release-is-acknowledged-and-ignored.md). | It stands below any hold after its `upto`. |
+| 9dc7972, f982b83, 772c899 | The audit's reader may be told of a trim, or get an earlier record. | No, as the third reader said. | Both are gone. The append has one date, and a second record is a breach. |
+| e6e6b71 | `links.pml` was deleted, and `outcomes.pml` rewritten. | For today's links, yes: it fails without each of eight rules. But the rules of the deleted model still serve the links in old data. No model has those now, or trims beside links. | Unchanged. Stories catch each of the four mutations of those rules (run). |
+| ecc5f6f | The grid's tests. | Yes. It only adds one. | Unchanged. |
+| 6f58aa3, ef563ac | `HeldRoom.IsNotNeededForAPurge`, and the mutations. | Stricter. The secret now lies all over the file, and the story fails without its rule (run). | Unchanged. |
+| bc154cc | A releasing append got 100 ms and not 10. | No. | 10 ms again since b6e3798. |
+| e420520 | The final audit brings all stopped nodes back if a shard is beyond f. | No. | Only those with a replica of such a shard. A flipped bit still counts against all shards of its loop, which share a log. |
+| de2ce96 | The change of secret passes `--no-past`. | Yes, as strict as at a4a6fed. The flag only takes allowances away, and its cluster is new and never trimmed. | Unchanged. |
+
+The planted history `NumberIsSkippedByACallThatATrimOvertook` changed with the checker. Its right form had one call make two records, and is now a breach of its own.
+
+### Tests that failed now and then
+All runs shared three cores with other work, on a machine with a load of 100 to 190 (measured). None was sanitized.
+
+| test | result |
+| --- | --- |
+| The checks for a twin | [One cause is fixed](bugs/stalled-node-admits-a-twin.md). `operations.identity` passed 12 of 12. It must still fail if the incumbent alone stalls for a second just as it is asked, since it is then rightly displaced. |
+| `Scale.paused-shard` | 13 of 13 passed. A look asks each node with a timeout of 2 s, so a starved primary explains the one failure, but that isn't shown. |
+| `http.crowds` | 12 of 12 passed. |
+| `tests/outside/run.py` | Seed 31 passed three times, and 5 and 7201 once, with no refusal in the benchmark. The checker now also judges such refusals of its own appends. With root it takes a network of its own, so no other cluster can take a port. |
+| `metalog-sim` | The two open seeds were [a repeat that was told `trimmed`](bugs/repeat-told-trimmed-while-record-is-kept.md) and [a damaged held file](bugs/damaged-held-file-waits-for-the-trims-grace.md). Both are fixed. 10,500 seeds passed the stricter checks. |
