@@ -78,7 +78,7 @@ enum class AppendStatus : uint8_t {
   kOvertaken,   // The same, but it would have changed nothing by coming before that hold.
   kForeignKey,  // One of the tags has the key of another.
   // No record from `since` on has had the ID, so no copy has made one. But an older one that was held may
-  // have.
+  // have, or the append may be meant for a workflow that has been forgotten since.
   kHoldsLost,
   kLinkStalled,  // The shard of a further tag orders nothing. The engine sends the append again later.
 };

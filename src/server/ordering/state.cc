@@ -268,6 +268,7 @@ bool State::take_in(const entry::Trim& trim) {
   // A hold needs the forgettings of its cut, so they stay until its shard's log has them.
   SeqNum needed_from = before;
   for (ShardState& shard : shards_) {
+    if (before > trims_.before) shard.length_at_trim = shard.ordered.length;
     const Ordinal end = shard.ordered.records;
     // No cut of an idle shard comes to drop these, and they would keep every later forgetting.
     if (!shard.trim_points.empty() && shard.trim_points.back().end <= shard.ordered.numbered &&

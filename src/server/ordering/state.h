@@ -71,6 +71,8 @@ struct ShardState {
   // For those of the sequence ranges that a later trim has followed. A hold begins at the trim point of its
   // cut.
   std::vector<TrimPoint> trim_points;
+  Offset
+      length_at_trim;  // What was ordered when the trim point last moved. It dates entries without a record.
   ShardLinks links;
 };
 

@@ -1,5 +1,5 @@
-// A snapshot is a State::Image, State::Additions, the packed erasures, a LinksImage and the version of the
-// tags' hash in the common encoding, and then a u64 checksum.
+// A snapshot is a State::Image, State::Additions, the packed erasures, a LinksImage, the version of the tags'
+// hash and each shard's length at the last trim in the common encoding, and then a u64 checksum.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -81,14 +81,16 @@ std::string State::snapshot() const {
   Additions additions{served_ms_, policies_, incarnations_};
   additions.erasures = erasures_.image();
   LinksImage links{unlisted_through_};
+  std::vector<Offset> lengths_at_trim;
   for (const ShardState& shard : shards_) {
     links.shards.push_back(shard.links);
+    if (trims_.before > SeqNum(1)) lengths_at_trim.push_back(shard.length_at_trim);
     additions.trim_points.push_back(shard.trim_points);
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
                             shard.ordered, shard.epochs, pack_seq_ranges(shard.seq_ranges)});
   }
   const std::string content = encoded(image) + encoded(additions) + encoded(erasures_.packed()) +
-                              encoded(links) + encoded(tag_hash_version_);
+                              encoded(links) + encoded(tag_hash_version_) + encoded(lengths_at_trim);
   return content + encoded(hash64(content));
 }
 
@@ -107,14 +109,16 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   std::optional<LinksImage> links = LinksImage{image->tail};
   if (!rest.empty() && !take(rest, *links)) return damaged;
   // Snapshots of the formats up to 4 end here.
-  const std::optional<uint8_t> tag_hash_version = rest.empty() ? kForgeableTagHash : decode<uint8_t>(rest);
-  if (!tag_hash_version) return damaged;
+  uint8_t tag_hash_version = kForgeableTagHash;
+  if (!rest.empty() && !take(rest, tag_hash_version)) return damaged;
+  std::vector<Offset> lengths_at_trim;
+  if (!rest.empty() && (!take(rest, lengths_at_trim) || !rest.empty())) return damaged;
 
   State state;
   if (image->index == MetaIndex(0)) return state;
   if (!state.set_slots(image->slot_pattern, image->shards.size())) return damaged;
-  if (!is_tag_hash_version(*tag_hash_version)) return damaged;
-  state.tag_hash_version_ = *tag_hash_version;
+  if (!is_tag_hash_version(tag_hash_version)) return damaged;
+  state.tag_hash_version_ = tag_hash_version;
   state.index_ = image->index;
   state.hash_ = image->hash;
   state.origin_ = image->origin;
@@ -141,6 +145,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   if (!state.trims_are_in_order() || state.tail_ > SeqNum(uint64_t{1} << 63)) return damaged;
   additions->trim_points.resize(image->shards.size());
   links->shards.resize(image->shards.size());
+  lengths_at_trim.resize(image->shards.size());
   for (ShardImage& shard : image->shards) {
     if (shard.ordered.numbered > shard.ordered.records) return damaged;
     state.shards_.push_back({.primary = shard.primary,
@@ -149,6 +154,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
                              .last_removal = shard.last_removal,
                              .ordered = shard.ordered,
                              .trim_points = std::move(additions->trim_points[state.shards_.size()]),
+                             .length_at_trim = lengths_at_trim[state.shards_.size()],
                              .links = std::move(links->shards[state.shards_.size()])});
     for (const EpochStart& start : shard.epochs) state.shards_.back().add_epoch(start);
     if (!unpack_seq_ranges(shard.seq_ranges, state.shards_.back())) return damaged;

@@ -15,7 +15,7 @@ class Dates : public Story {
   }
 };
 
-TEST_F(Dates, ANewIdMayBeginAgainAfterItsTagWasReleasedAndTrimmed) {
+TEST_F(Dates, ANewIdIsTakenThoughItsTagWasReleasedAndTrimmedMeanwhile) {
   cluster.run_for(100ms);
   const Append call = dated("new");
   network().isolate({&engine(1).host()});
@@ -25,8 +25,7 @@ TEST_F(Dates, ANewIdMayBeginAgainAfterItsTagWasReleasedAndTrimmed) {
   cluster.run_for(500ms);
   network().heal();
   const Answer answer = engine(1).await(pending);
-  EXPECT_TRUE(answer.error == ErrorCode::kTrimmed && answer.retry && !answer.maybe_applied) << answer;
-  EXPECT_TRUE(engine(1).call(dated("new")).ok());
+  EXPECT_TRUE(answer.ok() && !answer.duplicate) << answer;
 }
 
 TEST_F(Dates, TheRepeatOfAHeldRecordMayNotBeginAgain) {

@@ -33,15 +33,15 @@ struct StoredHold {
   SeqNum floor;             // Zero unless it is held or released.
   SeqNum forgotten_before;  // The tag's records below this were forgotten when the hold began.
   SeqNum marker;            // Its newest record below `copied_from`.
-  SeqNum commanded;         // The latest date of its Takings, for a replica that lacks those.
+  SeqNum commanded;         // The latest date of its commands' Takings, for a replica that lacks those.
   SeqNum copied_from;       // The file has the records from the floor on, and their IDs from here on.
   SeqNum copied_before;
   uint64_t bytes = 0;  // Of its chunks.
   SeqNum began_by;     // The record that set the floor.
 };
 
-// A release without a record takes effect at once. Appends dated up to `date` may be attempts of calls that
-// had found its records, so those stay for their IDs.
+// A release has taken effect: at once, or by a trim of its record. Appends dated up to `date` may be attempts
+// of calls that had found the tag's records, so those stay for their IDs.
 struct Taking {
   SeqNum date;
   SeqNum from;  // It took none below this.
@@ -71,17 +71,9 @@ class Hold {
   // `forgotten_before` is right if the tag's records are known up to here.
   SeqNum assumes_through() const { return assumes_through_; }
 
-  // Whether a call with this date may have found a record that the tag has lost since: this one, to a
-  // command, or any, to a releasing record.
-  bool command_took(SeqNum record, SeqNum since) const {
-    return state_ != HoldState::kUnheld && record >= taken_from(since);
-  }
-  bool release_took_some(SeqNum since) const {
-    return !passed_releases_.empty() && since <= passed_releases_.back().date;
-  }
-  // Which of those: any that isn't older than that hold.
+  // Whether a call with this date may have found this record, which the tag has lost to a release since.
   bool release_took(SeqNum record, SeqNum since) const {
-    return record != SeqNum() && record >= first_taken(passed_releases_, since);
+    return state_ != HoldState::kUnheld && record >= taken_from(since);
   }
 
   // What the held file should say, once appends that are dated below this point need no IDs.
@@ -115,6 +107,12 @@ class Hold {
     state_ = HoldState::kReleased;
     released_ = seq;
   }
+  // Right after `on_release`, if a trim has passed its record. If the stored part reflects the release, that
+  // no longer has the floor of its hold.
+  void on_trimmed_release(SeqNum seq) {
+    if (state_ == HoldState::kEnded || state_ == HoldState::kHeld) takings_.push_back({seq});
+    if (state_ == HoldState::kReleased && released_ == seq) takings_.push_back({seq, stored_.floor});
+  }
   // The rest come after those.
   void on_trim(SeqNum before) {
     if (state_ != HoldState::kReleased || released_ >= before) return;
@@ -128,7 +126,6 @@ class Hold {
     takings_.push_back(taking);
     stored_.commanded = std::max(stored_.commanded, taking.date);
   }
-  void on_trimmed_release(SeqNum seq) { passed_releases_.push_back({seq, stored_.floor}); }
   // One that made the tag new while the hold was on its way.
   void on_forgetting(SeqNum at, SeqNum before) {
     stored_.forgotten_before = std::max(stored_.forgotten_before, before);
@@ -136,23 +133,19 @@ class Hold {
   }
 
  private:
-  // The first record that one of these may have taken from a call with this date, or SeqNum::max().
-  static SeqNum first_taken(const std::vector<Taking>& takings, SeqNum since) {
+  // The first record that a release may have taken from a call with this date, or SeqNum::max().
+  SeqNum taken_from(SeqNum since) const {
     SeqNum from = SeqNum::max();
-    for (const Taking& taking : takings) {
+    for (const Taking& taking : takings_) {
       if (since <= taking.date) from = std::min(from, taking.from);
     }
-    return from;
-  }
-  SeqNum taken_from(SeqNum since) const {
-    return std::max(first_taken(takings_, since), stored_.copied_from);
+    return std::max(from, stored_.copied_from);
   }
 
   StoredHold stored_;
   HoldState state_ = HoldState::kUnheld;
   std::vector<Taking> takings_;
-  SeqNum released_;                      // While it is kReleased.
-  std::vector<Taking> passed_releases_;  // Those of the releasing records that are trimmed, rising.
+  SeqNum released_;  // While it is kReleased.
   SeqNum assumes_through_;
 };
 

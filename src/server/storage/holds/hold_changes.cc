@@ -57,9 +57,8 @@ void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range) {
     const HoldEntry& command = commands_.front().entry;
     const auto kind =
         command.change == HoldChange::kEnd ? HoldCommand::Kind::kEnd : HoldCommand::Kind::kGiveUp;
-    // Only records' trim points are kept. The next one's cut is no earlier than the command's.
     holds_.add_command(command.tag, {kind, command.seq, command.point}, command.known,
-                       trim_point_of(commands_.front().record), commands_.front().offset);
+                       trim_point_of(commands_.front()), commands_.front().offset);
   }
 }
 
@@ -82,6 +81,15 @@ void HoldChanges::settle_hold(Change& change, SeqNum seq) {
 SeqNum HoldChanges::trim_point_of(Ordinal record) const {
   const auto logged = std::ranges::upper_bound(logged_points_, record, {}, &TrimPoint::end);
   return (logged != logged_points_.end() ? *logged : context_.state().trim_point_of(shard_, record)).before;
+}
+
+// Only records' trim points are kept, and the next one's cut is no earlier than the command's. But it may be
+// later than the newest trim, which must free the command's IDs on a replica that settles it late, too.
+SeqNum HoldChanges::trim_point_of(const Change& command) const {
+  const State& state = context_.state();
+  const SeqNum next_records = trim_point_of(command.record);
+  if (command.offset >= state.shard(shard_).length_at_trim) return next_records;
+  return std::min(next_records, state.trims().before - 1);
 }
 
 Offset HoldChanges::first_command(const TagKey& tag, Offset end) const {

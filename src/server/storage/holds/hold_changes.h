@@ -48,6 +48,8 @@ class HoldChanges {
   void settle_hold(Change& change, SeqNum seq);
   // At its cut, or else the present one.
   SeqNum trim_point_of(Ordinal record) const;
+  // No lower than at its cut.
+  SeqNum trim_point_of(const Change& command) const;
 
   const Context& context_;
   const ShardId shard_;

@@ -114,6 +114,7 @@ Ruling Admission::rule_on_ids(const Proposal& proposal) {
     const SeqNum since = proposal.conditions.since;
     if (trimmed != SeqNum() && trimmed >= since) return refuse_as_repeat(trimmed, since);
     if (const auto refusal = rule_on_lost_holds(proposal.tag, since, trimmed)) return *refusal;
+    if (const auto refusal = rule_on_forgotten_workflow(proposal)) return *refusal;
     return rule_on_age(proposal.tag, since);
   }
   // An answer names a record that is kept, or one that has no number yet.

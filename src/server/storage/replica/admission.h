@@ -86,6 +86,7 @@ class Admission {
 
   // `trimmed_id` is the newest trimmed record that may have had one of the IDs.
   std::optional<Ruling> rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id);
+  std::optional<Ruling> rule_on_forgotten_workflow(const Proposal& proposal);
   // For an append that may otherwise be admitted.
   Ruling rule_on_hold(const TagKey& tag, wire::HoldChange change);
   // The same, for one that is meant for a workflow which goes on.

@@ -21,9 +21,7 @@ Ruling refuse_as_late(SeqNum last) {
 // A call may have been told `duplicate` for a held record that lies below its date. Once that record is gone,
 // the date alone would let a late attempt of that call in.
 std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id) {
-  if (hold_.command_took(trimmed_id, since) || hold_.release_took(trimmed_id, since))
-    return refuse_as_repeat(trimmed_id, since);
-  if (hold_.release_took_some(since)) return refuse_for_lost_holds(tag, since);
+  if (hold_.release_took(trimmed_id, since)) return refuse_as_repeat(trimmed_id, since);
   if (since >= replica_log_.holds().points().ids_lost_before) return std::nullopt;
   bool commanded = false;
   Lookup lookup = replica_log_.holds().find_command_since(tag, since, commanded);

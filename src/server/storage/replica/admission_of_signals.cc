@@ -4,6 +4,19 @@
 
 namespace metalog::storage {
 
+// A call that began before a workflow's result was trimmed may be meant for that workflow. Once the tag is
+// forgotten, it would land in the next one.
+std::optional<Ruling> Admission::rule_on_forgotten_workflow(const Proposal& proposal) {
+  const SeqNum since = proposal.conditions.since;
+  if (context_.state().trims().forgotten_before() <= since) return std::nullopt;
+  std::optional<wire::ShardAppendReply> kept;
+  SeqNum trimmed;
+  const Lookup lookup = find_id(proposal.tag, wire::kResultId, proposal.records[0], kept, trimmed);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  if (trimmed < since || !hold_.release_took(trimmed, since)) return std::nullopt;
+  return refuse_for_lost_holds(proposal.tag, since);
+}
+
 Ruling Admission::rule_on_signal(const Proposal& proposal) {
   const TagKey& tag = proposal.tag;
   const RecordView& record = proposal.records[0];
