@@ -168,5 +168,31 @@ TEST_F(OnlyHeldCopy, OutlastsAPowerCutWheneverItsFileHasLostItsFront) {
                 ElementsAre(seq));
 }
 
+// The file shifts past the copies that a pass made before it ran out of room.
+TEST_F(OnlyHeldCopy, OutlastsAShiftAfterAPassWasGivenUp) {
+  const wire::EraseCommand erasure{"person", hold("person", 100)};
+  for (int i = 0; i < 40; ++i) hold("old", 100'000);
+  copy_forward();
+  // The first of its records keeps later passes from getting anywhere.
+  hold("large", kMaxDataBytes);
+  std::vector<SeqNum> kept;
+  for (int i = 0; i < 20; ++i) kept.push_back(hold(text("new/", i), 35'000));
+  for (int i = 0; i < 8; ++i) hold("large", kMaxDataBytes);
+  const auto held_bytes = [&] { return node.host().metric("storage_held_file_bytes"); };
+  const double before = held_bytes();
+  engine(0).start(Trim{cluster.state().tail() + 1});
+  ASSERT_TRUE(cluster.run_until("some copies", [&] { return held_bytes() > before + 2.5 * kMiB; }));
+  leave_room(0);
+  cluster.run_for(1s);
+  for (int i = 0; i < 3; ++i, cluster.run_for(2s)) leave_room(kMiB);
+  engine(0).erase(erasure);
+  cluster.run_for(5s);
+  leave_room(100 * kMiB);
+  cluster.run_for(15s);
+  cluster.power_cycle_all();
+  for (size_t i = 0; i < kept.size(); ++i)
+    ASSERT_THAT(engine(0).insist(Read{.tag = text("new/", i)}).seqs(), ElementsAre(kept[i]));
+}
+
 }  // namespace
 }  // namespace metalog::sim
