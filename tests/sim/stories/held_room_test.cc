@@ -175,8 +175,8 @@ TEST_F(OnlyHeldCopy, OutlastsAShiftAfterAPassWasGivenUp) {
   copy_forward();
   // The first of its records keeps later passes from getting anywhere.
   hold("large", kMaxDataBytes);
-  std::vector<SeqNum> kept;
-  for (int i = 0; i < 20; ++i) kept.push_back(hold(text("new/", i), 35'000));
+  std::vector<SeqNum> kept(20);
+  for (size_t i = 0; i < kept.size(); ++i) kept[i] = hold(text("new/", i), 35'000);
   for (int i = 0; i < 8; ++i) hold("large", kMaxDataBytes);
   const auto held_bytes = [&] { return node.host().metric("storage_held_file_bytes"); };
   const double before = held_bytes();
