@@ -8,13 +8,15 @@
 namespace metalog::http {
 namespace {
 
-TEST(AnswerParser, AGatewayThatGivesUpLeavesTheRunOpen) {
-  for (const int status : {200, 500, 502, 503, 504}) {
-    const std::string answer = text("HTTP/1.1 ", status, " X\r\nContent-Length: 0\r\n\r\n");
-    Bytes input = answer;
-    AnswerParser parser;
-    ASSERT_FALSE(parser.parse(input));
-    EXPECT_EQ(parser.answer(0).may_still_run, status == 502 || status == 504);
+TEST(AnswerParser, OnlyTheHandlerCanSayThatAFailedRunIsOver) {
+  for (const int status : {200, 408, 429, 500, 502, 503, 504, 524}) {
+    for (const Bytes mark : {"", "metalog-workflow: stopped\r\n"}) {
+      const std::string answer = text("HTTP/1.1 ", status, " X\r\n", mark, "Content-Length: 0\r\n\r\n");
+      Bytes input = answer;
+      AnswerParser parser;
+      ASSERT_FALSE(parser.parse(input));
+      EXPECT_EQ(parser.answer(0).may_still_run, status != 200 && mark.empty()) << answer;
+    }
   }
 }
 

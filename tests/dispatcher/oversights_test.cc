@@ -31,6 +31,16 @@ TEST_F(Dispatched, ACallSaysForHowLongOneThatGotNoAnswerMayStillRun) {
   EXPECT_EQ(overlaps["ship/hung"], 0s);
 }
 
+TEST_F(Dispatched, ACallThatWasAnsweredWithSuccessAndNoSuspensionMayStillRun) {
+  cluster.run_for(3s);
+  fate = [&](const std::string& id) {
+    return calls[id].size() > 1 ? Fate::kRuns : Fate::kAnswersWithoutRunning;
+  };
+  start("ship/1");
+  ASSERT_TRUE(await_end("ship/1"));
+  EXPECT_GT(overlaps["ship/1"], 1s);
+}
+
 TEST_F(Dispatched, ACallAfterATakeoverSaysThatThePredecessorsMayStillRun) {
   cluster.run_for(3s);
   fate = [&](const std::string& id) { return calls[id].size() > 1 ? Fate::kRuns : Fate::kHangs; };

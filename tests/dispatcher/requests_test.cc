@@ -19,6 +19,7 @@ class Meddler final : public dispatcher::Log {
 
   void append(const client::Batch& batch, Callback<client::Appended> done) override {
     const Verdict error = on_append(batch.tag);
+    if (repeats_appends) log_.append(batch, [](const auto& /*lost*/) {});
     error ? done(*error) : log_.append(batch, done);
   }
   void read(const client::Read& read, Callback<client::Page> done) override {
@@ -33,6 +34,7 @@ class Meddler final : public dispatcher::Log {
 
   std::function<Verdict(Bytes tag)> on_append = [](Bytes /*tag*/) { return Verdict(); };
   Verdict read_error;
+  bool repeats_appends = false;
 
  private:
   Log& log_;
@@ -92,6 +94,12 @@ TEST_F(Requests, AStartKeepsTheDoubtOfItsAppendWhenItsReadFails) {
   meddler.on_append = [](Bytes /*tag*/) { return client::Error{ErrorCode::kConflict, Outcome::kUnknown}; };
   meddler.read_error = client::Error();
   EXPECT_EQ(start_once("ship/1").error().outcome, Outcome::kUnknown);
+}
+
+TEST_F(Requests, AStartTellsItsOwnRepeatFromAnothersStart) {
+  meddler.repeats_appends = true;
+  EXPECT_TRUE(*start_once("ship/1"));
+  EXPECT_FALSE(*start_once("ship/1"));
 }
 
 TEST_F(Requests, ASecondStartNeedsNoRightToRead) {

@@ -667,7 +667,8 @@ TEST_F(Family, TheParentOfAnErasedChildIsToldAndTheChildIsEndedAndReleased) {
   erase("ship/child");
   expect_both_to_go();
   EXPECT_THAT(history("ship/parent"),
-              testing::Contains(testing::Field(&client::Record::data, R"({"child":"ship/child"})")));
+              testing::Contains(
+                  testing::Field(&client::Record::data, R"({"child":"ship/child","workflow_format":3})")));
   EXPECT_THAT(cluster.engine(0).held("ship/"), IsEmpty());
   EXPECT_THAT(calls["ship/child"], SizeIs(1));
 }

@@ -150,7 +150,7 @@ class Dispatched(unittest.TestCase):
     @for_each_kind
     def test_a_late_run_leaves_steps_and_retries_to_the_next(self, kind):
         self.client.append(id := f"{kind}/flaky/late", '{"value": 1000000}', id="input")
-        self.assertEqual(self.post(kind, self.call(kind, id, timeout_ms=0)), (500, None))
+        self.assertEqual(self.post(kind, self.call(kind, id, timeout_ms=0)), (500, "stopped"))
         self.client.append(id := f"{kind}/saga/late", "{}", id="input")
         for steps in (["reserve"], ["reserve", "charge"]):
             self.assertEqual(self.post(kind, self.call(kind, id, timeout_ms=0)), (200, None))
@@ -256,7 +256,7 @@ class Dispatched(unittest.TestCase):
             "\xe9",
             "v1=" + hmac.digest(other_key, call, "sha256").hex(),
         ):
-            self.assertEqual(self.post(kind, call, signature), (401, None))
+            self.assertEqual(self.post(kind, call, signature), (401, "stopped"))
         for body in (
             b"",
             b"[]",
@@ -266,7 +266,7 @@ class Dispatched(unittest.TestCase):
             self.call(kind, id + "x" * 255),
         ):
             self.assertEqual(self.post(kind, body), (400, None))
-        self.assertEqual(self.post(kind, self.call(kind, f"{kind}/unknown/1")), (404, None))
+        self.assertEqual(self.post(kind, self.call(kind, f"{kind}/unknown/1")), (404, "stopped"))
         self.assertEqual(self.post(kind, b"", method="GET"), (405, None))
         self.assertEqual(self.post(kind, call.ljust((16 << 10) + 1)), (413, None))
         self.assertEqual(len(list(self.client.records(id))), 1)

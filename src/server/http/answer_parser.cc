@@ -29,8 +29,8 @@ Answer AnswerParser::answer(uint64_t now_ms) const {
   return {.error = text("HTTP ", status_, redirects ? " (redirects aren't followed) to " + location_ : "",
                         body.empty() ? "" : ": ", body),
           .retry_after = is_busy ? retry_after(retry_after_, date_, now_ms) : 0s,
-          // A gateway says these when it has given up on the function.
-          .may_still_run = status_ == 502 || status_ == 504};
+          // Whatever stands before the handler may have given up on it, and with any status.
+          .may_still_run = !says_stopped_};
 }
 
 void AnswerParser::on_response_impl(int status, Text /*reason*/, int /*version*/, Error& /*error*/) {
@@ -41,7 +41,9 @@ void AnswerParser::on_header_field(Field field, Text name, Text value, Error& /*
   if (field == Field::location) location_ = value.substr(0, kBodyBytes);
   if (field == Field::retry_after) retry_after_ = value;
   if (field == Field::date) date_ = value;
-  says_gone_ |= boost::beast::iequals(name, "Metalog-Workflow") && value == "gone";
+  if (!boost::beast::iequals(name, "Metalog-Workflow")) return;
+  says_gone_ |= value == "gone";
+  says_stopped_ |= value == "stopped";
 }
 
 void AnswerParser::on_body(Text part) { body_.append(part.substr(0, kBodyBytes - body_.size())); }

@@ -23,6 +23,7 @@ class AnswerParser final : public GuardedParser<false> {
 
   unsigned status_ = 0;
   bool says_gone_ = false;
+  bool says_stopped_ = false;
   std::string location_;
   std::string retry_after_;
   std::string date_;

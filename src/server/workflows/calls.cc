@@ -201,13 +201,16 @@ std::optional<Table::Handle> Calls::find(const Target& target, Activity activity
   return workflow.activity == activity && workflow.call == target.call ? handle : std::nullopt;
 }
 
+void Calls::note_unanswered(size_t function, const std::string& id) {
+  lanes_[function].unanswered.add(id, context_.now() + context_.options.functions[function].timeout);
+}
+
 void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
   Lane& lane = lanes_[function];
   auto node = lane.open.extract(number);
   CHECK(!node.empty());
   Open& open = node.mapped();
-  if (answer.may_still_run)
-    lane.unanswered.add(open.target.id, context_.now() + context_.options.functions[function].timeout);
+  if (answer.may_still_run) note_unanswered(function, open.target.id);
   Partition* partition = partitions_[open.target.shard].get();
   const std::optional<Table::Handle> called = find(open.target, Activity::kCalled);
   if (called) {
@@ -248,6 +251,8 @@ void Calls::check_history(const Target& target, Answer::Kind answer) {
     Partition& partition = *partitions_[target.shard];
     if (standing && standing->state != Standing::State::kLive) return partition.lose(*handle);
     if (!standing) context_.note_error(standing.error());
+    // A gateway may answer at once, and leave the run to go on.
+    if (const auto function = function_for(target.id)) note_unanswered(*function, target.id);
     on_failure(target,
                answer == Answer::Kind::kGone
                    ? "the function can't find the workflow's history: does its client use this cluster?"

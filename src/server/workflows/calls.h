@@ -69,6 +69,7 @@ class Calls {
   void fire_wall_timers();
   void start_calls(size_t function);
   void start(size_t function, const Queued& queued, bool is_retry);
+  void note_unanswered(size_t function, const std::string& id);
   void on_answer(size_t function, uint64_t number, const Answer& answer);
   // The workflow, if it is in that state of this call.
   std::optional<Table::Handle> find(const Target& target, Activity activity) const;

@@ -25,8 +25,10 @@ bool may_yet_succeed(const Appended& reply) {
 
 void tell_of_loss(Context& context, Bytes parent, Bytes child,
                   std::function<void(const std::optional<client::Error>&)> done) {
+  // The note comes once. An SDK that doesn't know it must fail, and so be called again, and not suspend past
+  // it.
   context.log.append_one({.tag = parent,
-                          .data = text(R"({"child":)", json::quoted(child), '}'),
+                          .data = text(R"({"child":)", json::quoted(child), R"(,"workflow_format":3})"),
                           .id = context.fresh_id(kLostPrefix),
                           .hold = client::Hold::kHoldIfNew},
                          [done = std::move(done)](const Appended& told) {

@@ -80,13 +80,18 @@ void adopt(Log& log, const Addressee& to, const Callback<bool>& done) {
   });
 }
 
+struct Start {
+  std::string input;
+  std::string note;  // Its nonce tells a repeat of this start from another's.
+};
+
 // A trim ends the protection of an ID, so the start is conditional on a history that has no input.
-void start_after(Log& log, const Addressee& to, const std::string& input, uint64_t last,
+void start_after(Log& log, const Addressee& to, const Start& start, uint64_t last,
                  const Callback<bool>& done) {
-  const std::array<client::Batch::Entry, 2> entries{{{input, kInputId}, {"{}", kStartId}}};
+  const std::array<client::Batch::Entry, 2> entries{{{start.input, kInputId}, {start.note, kStartId}}};
   log.append(
       {to.id, entries, last, {}, Hold::kHold, to.passed}, [=, &log](const Reply<client::Appended>& reply) {
-        if (reply) return done(!reply->duplicate);
+        if (reply) return done(true);
         const client::Error& error = reply.error();
         const Callback<bool> finish = after(error, done);
         if (error.code == ErrorCode::kIdReused) return adopt(log, to, finish);
@@ -94,7 +99,7 @@ void start_after(Log& log, const Addressee& to, const std::string& input, uint64
         log.read(client::Read::by_id(to.id, kInputId), [=, &log,
                                                         actual = error.seq](const Reply<client::Page>& page) {
           if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
-          page && page->empty() ? start_after(log, to, input, actual, finish) : adopt(log, to, finish);
+          page && page->empty() ? start_after(log, to, start, actual, finish) : adopt(log, to, finish);
         });
       });
 }
@@ -104,7 +109,9 @@ void start_after(Log& log, const Addressee& to, const std::string& input, uint64
 void start_workflow(Log& log, const Addressee& to, Bytes input, Bytes name, const Callback<bool>& done) {
   const Reply<Bytes> value = checked_value(input);
   if (!value) return done(value.error());
-  start_after(log, to, text(R"({"value":)", *value, ',', kFormatField, field("name", name), '}'), 0, done);
+  const Start start{.input = text(R"({"value":)", *value, ',', kFormatField, field("name", name), '}'),
+                    .note = text(R"({"nonce":")", random_id(""), R"("})")};
+  start_after(log, to, start, 0, done);
 }
 
 void signal_workflow(Log& log, const Addressee& to, Bytes event, Bytes value, Bytes signal_id,

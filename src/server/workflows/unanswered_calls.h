@@ -1,5 +1,5 @@
-// The workflows of one function whose calls went out and got no answer. Their runs may go on, and a later run
-// that meets a cancel must know, or it would compensate for a step that has yet to take effect.
+// The workflows of one function whose calls got no answer of the handler's own. Their runs may go on, and a
+// later run that meets a cancel must know, or it would compensate for a step that has yet to take effect.
 #pragma once
 
 #include <deque>

@@ -21,12 +21,12 @@ export class Dispatch {
   }
 
   /**
-   * Whether another call may be running. A step that hangs would renew that for ever, so it holds only for
+   * Whether another run may be going on. A step that hangs would renew that for ever, so it holds only for
    * two timeouts after this time of the log.
    */
-  mayOverlap(since: number): boolean {
+  mayOverlap(since: number, hasOwnRun: boolean): boolean {
     const elapsedMs = performance.now() - this.#began;
-    const isAlone = this.overlapMs <= elapsedMs && elapsedMs < this.timeoutMs;
+    const isAlone = !hasOwnRun && this.overlapMs <= elapsedMs && elapsedMs < this.timeoutMs;
     return !isAlone && this.logTime + elapsedMs < since + 2 * this.timeoutMs;
   }
 

@@ -15,10 +15,14 @@ const MAX_CACHED_PREFIXES = 1024;
 const KEY_REFRESH_MS = 1000;
 const KEY_LIFE_MS = 5000; // A retired key causes no mismatch, so only its age ends it.
 const TEXT = { "content-type": "text/plain; charset=utf-8" };
+/** After a failure without it, the dispatcher tells the next run that this one may still have an effect. */
+const STOPPED = { "metalog-workflow": "stopped" };
 const HEADERS_BY_STATUS: Record<number, Record<string, string>> = {
-  401: { "www-authenticate": "Metalog-Signature" },
+  401: { "www-authenticate": "Metalog-Signature", ...STOPPED },
+  404: STOPPED,
   405: { allow: "POST" },
   410: { "metalog-workflow": "gone" },
+  500: STOPPED,
 };
 
 export interface Answer {
@@ -82,7 +86,6 @@ export class Functions {
     } catch (error) {
       console.error("a run of %j failed:", id, error);
       await replaceIfRestored(this.#client, client, error);
-      // After a 502, the dispatcher tells the next run that this one may still have an effect.
       return answerOf(dispatch.openCalls > 0 ? 502 : 500, describe(error));
     }
   }

@@ -5,6 +5,7 @@ import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import type { Recorder } from "./recorder.js";
 import { Run } from "./run.js";
+import { announceOwnRun } from "./twins.js";
 
 /** A workflow with an input of any type. */
 export type Workflow = (context: Context, input: never) => Promise<unknown>;
@@ -50,6 +51,7 @@ export async function runRounds(recorder: Recorder, workflow: Workflow): Promise
     const { history } = recorder;
     try {
       if (history.round > 0) await recorder.releaseEarlierRounds();
+      await announceOwnRun(recorder);
       // Rounds that only take signals have no step at which a late run would stop.
       const isLate = history.round > firstRound && !history.hasEnded && recorder.dispatch?.isLate();
       if (isLate && (await recorder.suspend({ until: 0, between_rounds: true }))) return;

@@ -19,11 +19,11 @@ class Dispatch:
         """The monotonic time at which the dispatcher expects the log to reach this time."""
         return self._began + (log_time - self._log_time) / 1000
 
-    def may_overlap(self, since: float) -> bool:
-        """Whether another call may be running. A step that hangs would renew that for ever, so it holds only
+    def may_overlap(self, since: float, has_own_run: bool) -> bool:
+        """Whether another run may be going on. A step that hangs would renew that for ever, so it holds only
         for two timeouts after this time of the log."""
         elapsed_ms = (time.monotonic() - self._began) * 1000
-        is_alone = self._overlap_ms <= elapsed_ms < self._timeout_ms
+        is_alone = not has_own_run and self._overlap_ms <= elapsed_ms < self._timeout_ms
         return not is_alone and self._log_time + elapsed_ms < since + 2 * self._timeout_ms
 
     def is_late(self) -> bool:

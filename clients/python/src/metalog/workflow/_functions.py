@@ -20,10 +20,14 @@ MAX_BODY_BYTES = 16 << 10
 _MAX_CACHED_PREFIXES = 1024
 _KEY_REFRESH_SECONDS = 1
 _KEY_LIFE_SECONDS = 5  # A retired key causes no mismatch, so only its age ends it.
+# After a failure without it, the dispatcher tells the next run that this one may still have an effect.
+_STOPPED = ("metalog-workflow", "stopped")
 _HEADERS_BY_STATUS = {
-    401: [("www-authenticate", "Metalog-Signature")],
+    401: [("www-authenticate", "Metalog-Signature"), _STOPPED],
+    404: [_STOPPED],
     405: [("allow", "POST")],
     410: [("metalog-workflow", "gone")],
+    500: [_STOPPED],
 }
 
 
@@ -78,7 +82,6 @@ class Functions:
             return await self._run(io, id, workflow, dispatch)
         except Exception as error:
             log.exception("a run of %r failed", id)
-            # After a 502, the dispatcher tells the next run that this one may still have an effect.
             return Answer(502 if dispatch.open_calls else 500, _describe(error))
 
     async def _is_signed(self, io: Io, prefix: str, voucher: str, signature: bytes, body: bytes) -> bool:

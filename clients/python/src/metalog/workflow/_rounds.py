@@ -12,6 +12,7 @@ from ._errors import HistoryMismatch
 from ._history import History
 from ._io import BlockingIo, Io
 from ._recorder import Recorder
+from ._twins import announce_own_run
 
 Workflow = Callable[[Any, Any], Any]
 
@@ -52,6 +53,7 @@ async def run_rounds(io: Io, recorder: Recorder, workflow: Workflow) -> None:
         history = recorder.history
         try:
             await recorder.release_earlier_rounds()
+            await announce_own_run(recorder)
             # Rounds that only take signals have no step at which a late run would stop.
             is_late = (
                 history.round > first_round and not history.has_ended and dispatch and dispatch.is_late()
