@@ -90,6 +90,12 @@ TEST_F(Requests, ACancellationThatAnEarlierRoundWasGivenIsNotRecordedAgain) {
   EXPECT_EQ(last_id_of("ship/1"), "checkpoint");
 }
 
+TEST_F(Requests, ACancellationThatACheckpointCarriesIsNotRecordedAgain) {
+  checkpoint_and_trim("ship/1", R"(,"cancel":{"seq":1,"reason":""})");
+  EXPECT_TRUE(*cancel("ship/1", false));
+  EXPECT_EQ(last_id_of("ship/1"), "checkpoint");
+}
+
 TEST_F(Requests, AStartKeepsTheDoubtOfItsAppendWhenItsReadFails) {
   meddler.on_append = [](Bytes /*tag*/) { return client::Error{ErrorCode::kConflict, Outcome::kUnknown}; };
   meddler.read_error = client::Error();
