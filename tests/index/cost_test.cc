@@ -56,6 +56,16 @@ TEST(IndexCost, NewTagsAndNewIdsRarelyReadTheDisk) {
   }
 }
 
+TEST(IndexCost, APageOfMarkersGathersLittleMoreThanItself) {
+  IndexRig rig({});
+  rig.fill(100'000, own_tag);
+  std::vector<Marker> page;
+  std::optional<TagKey> cursor = TagKey{};
+  ASSERT_EQ(rig.index->markers(0, SeqNum(rig.tail + 1), cursor, page), Lookup::kReady);
+  EXPECT_LE(page.capacity(), 4 * page.size());
+  EXPECT_LT(page.size(), 10'000);
+}
+
 TEST(IndexCost, MemoryAndDiskForEachPostingAreBounded) {
   for (const auto tag_of : {shipment, own_tag, one_tag}) {
     IndexRig rig(kOptions);
