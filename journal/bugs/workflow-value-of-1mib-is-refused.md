@@ -8,4 +8,6 @@
 
 **Fix.** None yet. The manual now states the real limit, and [such a step counts against its `attempts`](unrecordable-outcome-ignores-attempts.md). Allowing the full size needs a larger limit for every record, which wasn't tried.
 
+**Cost.** None, since no code was changed for it.
+
 **Test.** The case of this name, which is expected to fail.
