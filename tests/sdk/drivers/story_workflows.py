@@ -568,3 +568,33 @@ async def queued_handlers(desk, _):
             raise
 
     await asyncio.gather(*map(parcel, range(3)))
+
+
+async def recalled_by_child(desk, is_beside):
+    async def parcel():
+        try:
+            await desk.wait_for("customs", timeout=None if is_beside else 0)
+        except workflow.TerminalError:
+            await desk.child(f"{desk.context.id}/recall", cancellable=False)
+            await desk.book("refund", cancellable=False)
+            raise
+
+    await (asyncio.gather(parcel(), desk.wait_for("other")) if is_beside else parcel())
+
+
+async def own_groups(desk, _):
+    """Each parcel fails in a group of its own. A bystander is in none."""
+
+    async def parcel(n):
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(desk.step(f"book {n}", lambda _: throw(workflow.TerminalError("no room"))))
+        except* workflow.TerminalError:
+            await desk.book(f"refund {n}")
+            raise
+
+    async def bystander():
+        await desk.wait_for("paid")
+        await desk.book("deliver")
+
+    await asyncio.gather(*map(parcel, range(3)), bystander())
