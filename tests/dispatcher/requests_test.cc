@@ -115,6 +115,15 @@ TEST_F(Requests, ASecondStartNeedsNoRightToRead) {
   EXPECT_TRUE(second && !*second);
 }
 
+TEST_F(Requests, AStartThatMayNotReadFollowsAnEarlySignalButNoTrimmedInput) {
+  checkpoint_and_trim("ship/begun");
+  EXPECT_TRUE(send("ship/1", "payment"));
+  meddler.read_error = client::Error{ErrorCode::kForbidden};
+  const auto first = start_once("ship/1");
+  EXPECT_TRUE(first && *first);
+  EXPECT_EQ(start_once("ship/begun").error().code, ErrorCode::kForbidden);
+}
+
 TEST_F(Requests, AStartHandsOverAWorkflowWhoseFirstRoundIsTrimmedUnlessTheClusterRunsIt) {
   checkpoint_and_trim("ship/own");
   checkpoint_and_trim("ship/started", R"(,"started":true)");

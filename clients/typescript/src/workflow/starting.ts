@@ -44,7 +44,12 @@ export async function appendStart(
       if (!hasCode(error, "conflict") && !hasCode(error, "id_reused") && !hasCode(error, "trimmed"))
         throw error;
       refusals?.push(error);
-      if (error.code === "id_reused" || (await mayHaveInput(client, workflow))) return false;
+      try {
+        if (error.code === "id_reused" || (await mayHaveInput(client, workflow))) return false;
+      } catch (problem) {
+        if (!hasCode(problem, "forbidden") || error.code === "trimmed") throw problem;
+        since = 0n; // The token can't look, so the log must refuse it if the tag may ever have had one.
+      }
       if (error.code === "trimmed") throw error;
       ifLast = error.seq;
     }

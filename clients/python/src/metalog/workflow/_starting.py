@@ -50,8 +50,13 @@ async def append_start(
         except (Conflict, IdReused, Trimmed) as refusal:
             if refusals is not None:
                 refusals.append(refusal)
-            if isinstance(refusal, IdReused) or await may_have_input(io, workflow):
-                return False
+            try:
+                if isinstance(refusal, IdReused) or await may_have_input(io, workflow):
+                    return False
+            except MetalogError as error:
+                if error.code != "forbidden" or isinstance(refusal, Trimmed):
+                    raise
+                since = 0  # The token can't look, so the log must refuse it if the tag may ever have had one.
             if isinstance(refusal, Trimmed):
                 raise
             last = refusal.seq
