@@ -176,5 +176,21 @@ TEST(IndexCost, SteadyForgettingKeepsItFlat) {
   }
 }
 
+// A listing of markers asks for a checkpoint, and a loop with holds makes one listing after another.
+TEST(IndexUnderLoad, CheckpointsThatCanWaitDoNotOutrunTheMerges) {
+  IndexRig rig({.table_postings = 4096});
+  double most_files = 0;
+  for (uint64_t seq = 0; seq < 800'000;) {
+    for (const uint64_t end = seq + 1900; seq++ < end;) rig.index->add(0, tag_number(seq), record(seq));
+    std::optional<TagKey> cursor = TagKey{};
+    std::vector<Marker> markers;
+    (void)rig.index->markers(0, SeqNum::max(), cursor, markers);
+    while (!rig.index->wants_checkpoint()) rig.world.run_for(1ms);
+    rig.checkpoint();
+    most_files = std::max(most_files, rig.metric("index_files"));
+  }
+  EXPECT_LT(most_files, 45);
+}
+
 }  // namespace
 }  // namespace metalog

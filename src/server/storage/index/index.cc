@@ -119,7 +119,8 @@ class FileIndex final : public Index {
   uint64_t loads_finished() const override { return cache_.loads_finished(); }
 
   bool wants_checkpoint() const override {
-    return !checkpoint_running() && (markers_unsorted_ || recent_.wants_checkpoint());
+    return !checkpoint_running() &&
+           ((markers_unsorted_ && !waits_for_merges()) || recent_.wants_checkpoint());
   }
 
   bool checkpoint_running() const override { return frozen_.has_value() || files_.writing(); }
@@ -160,6 +161,7 @@ class FileIndex final : public Index {
   const std::string& checkpoint_state() const override { return files_.durable().state; }
 
   bool congested() const override { return recent_.congested(); }
+  bool waits_for_merges() const override { return files_.waits_for_merges(); }
 
   Time poll() override {
     cache_.poll();

@@ -146,6 +146,8 @@ class Index {
   virtual const std::string& checkpoint_state() const = 0;
   // The disk is too far behind. Postings are still taken, but the caller should hold back.
   virtual bool congested() const = 0;
+  // Merges lag far behind, and the last checkpoint was recent. So one that can wait should.
+  virtual bool waits_for_merges() const = 0;
 
   virtual Time poll() = 0;
   virtual void describe(Health& health) const = 0;
