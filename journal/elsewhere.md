@@ -2,7 +2,7 @@
 
 Each tester's report on a4a6fed named other places that might have the same mistake, and ended with leads. A model that wrote none of the fixes went through them afterwards.
 "Closed" means that the named fix covers it, by reading that fix's account and, where it left doubt, the code. "Run" means that it was tried again on real processes.
-What is marked open is a delay, a refusal or a cost. Worse things that remain link to their accounts.
+What is marked open is a delay, a refusal or a cost. Anything worse that remains links to its account.
 
 ## Lost data, rights and crashes
 | the place | outcome |
@@ -45,8 +45,8 @@ What is marked open is a delay, a refusal or a cost. Worse things that remain li
 | Refunds that a branch or a cancel ends | Closed: [one](bugs/first-cancelled-ends-other-branches-refunds.md), [two](bugs/cancel-ends-a-refund-with-another-cause.md). |
 | Users' classes named `WaitTimeout` or `ChildCancelled` | [Closed](bugs/own-error-named-cancelled.md). Two of a user's own with one name are one in TypeScript, where the manual says that errors go by name. |
 | Sleeps, starts and steps inside a step | Closed: [one](bugs/name-used-inside-a-step-skips-the-charge.md), [two](bugs/retry-of-a-step-that-sleeps.md). |
-| An old run's result, or its note to a parent, in the next workflow | [Closed](bugs/frozen-run-writes-its-step-into-the-next-workflow.md). For `hold=False`, see [its own account](bugs/unheld-run-writes-into-the-next-workflow.md). |
-| Step keys repeat in a second life | See [its own account](bugs/reused-id-repeats-step-keys.md). |
+| An old run's result, or its note to a parent, in the next workflow | [Closed](bugs/frozen-run-writes-its-step-into-the-next-workflow.md). [So it is with `hold=False`](bugs/unheld-run-writes-into-the-next-workflow.md). |
+| Step keys repeat in a second life | [A known issue](bugs/reused-id-repeats-step-keys.md). |
 | The deploy that deletes a `patched` call | Can't do harm. Run: the older code stops with a mismatch and calls nothing, and the newer finishes. |
 | Late or odd copies of signals; outcomes during a long turn | Closed: [one](bugs/one-odd-signal.md), [two](bugs/long-turn-halts-an-asyncio-workflow.md). |
 | `$erased` with data, in the dispatcher and both SDKs | [Closed](bugs/appended-record-passes-for-a-tombstone.md). |

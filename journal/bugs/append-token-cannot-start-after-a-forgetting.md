@@ -8,4 +8,6 @@
 
 **Not fixed:** A later date would let a second input into a live workflow whose first round is trimmed. A cure needs a new condition in the shards: that the tag has lost no record.
 
+**Cost:** None, since nothing was changed.
+
 **Test:** The case of this name, which is expected to fail.

@@ -12,4 +12,6 @@
 - The new SDK passes over the signal too, and appends it again under a new ID. Signals would then leave the log's order, long after any upgrade.
 - The new SDK takes it only where no run has passed, as with a patch. A checkpoint's backlog can't express a signal that was skipped, so it would still be lost.
 
+**Cost:** None, since nothing was changed.
+
 **Test:** The case of this name, which is expected to fail. It needs the git history.

@@ -8,4 +8,6 @@
 
 **Not fixed:** Recording the patch before the step wouldn't stop old code, which can't be told from later code that has dropped the patch. Waiting out each overlap before a cancel would delay all cancels after a fault, and still not cover a step that outlasts that wait. Old code has no compensation for the step either way.
 
+**Cost:** None, since nothing was changed.
+
 **Test:** The case of this name, which is expected to fail.

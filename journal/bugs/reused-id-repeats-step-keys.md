@@ -14,4 +14,6 @@
 
 The second is the best for a release that needn't run beside 0.2.0.
 
+**Cost:** None, since nothing was changed.
+
 **Test:** The case of this name, which is expected to fail. Its control adds the order to the key, as the manual advises.

@@ -11,4 +11,6 @@
 **Tried in vain:** On paper only. A queued *step* is [recorded as cancelled](typescript-limiter-charges-after-the-cancel.md), so runs needn't agree on whether it was queued. A wait has no such record, so a replay would depend on
 the code's text, unless the format changed. It would also end the wait of a branch that [only looks like a job](typescript-settled-limiter-charges-after-the-cancel.md).
 
+**Cost:** None, since nothing was changed.
+
 **Test:** The case of this name, which is expected to fail.
