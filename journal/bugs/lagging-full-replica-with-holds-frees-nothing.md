@@ -16,4 +16,6 @@ it would copy again and again if the kept log doesn't fit. Taking a peer's marke
 Two lesser delays of the same kind were only read, and each ends with its cause. On a tight disk, a shard that waits for a dead shard's link holds up its loop's other shards until that shard is back. And a rewrite of a held
 file holds up that shard's next pass until it is done.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** The case, which is expected to fail.

@@ -11,4 +11,6 @@ nodes free nothing. One node with room is also fewer than the f+1 that an append
 possible at each step, and on a disk that has no room. Punching holes instead would free only whole blocks of one shard, which small records never make, and the scrub and the purge would have to know of them.
 Either is a new feature, with a new format. The manual no longer gives that advice, and names `member replace` with a larger disk.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** The case, which is expected to fail.
