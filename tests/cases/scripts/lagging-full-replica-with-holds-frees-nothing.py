@@ -1,6 +1,6 @@
 """One of three storage nodes has a disk of 48 MiB, which fills while the others go on. Some tags are held. A
-trim then leaves 25 MiB of the log, but doesn't reach that node's last record. Right: it frees what is trimmed,
-and catches up. The control holds no tag. With --all, every disk is that small.
+trim then leaves 25 MiB of the log, but doesn't reach that node's last record. Right: it frees what is
+trimmed, and catches up. The control holds no tag. With --all, every disk is that small.
 """
 
 import os
