@@ -58,6 +58,10 @@ class FileIndex final : public Index {
     return known(id) ? recent_.first_pending(shards_[id], tag) : Offset::max();
   }
 
+  bool has_pending_from(ShardId id, const TagKey& tag, Offset from) override {
+    return known(id) && recent_.has_pending_from(shards_[id], tag, from);
+  }
+
   void find_pending(ShardId id, const TagKey& tag, uint32_t id_hash,
                     std::vector<PendingPosting>& found) override {
     found.clear();
