@@ -215,8 +215,9 @@ class Checker:
                 yield "readers agree on a forget"
 
     def may_have_missed_forgotten(self, call: Call) -> bool:
-        """Over HTTP, nothing tells a read that goes on from an earlier page from a first one."""
-        if call.way != "http" or not call.tag or call.kind != "read" or (call.upto is None and not call.wait):
+        """Nothing tells a read that goes on from an earlier page from a first one."""
+        may_go_on = call.upto is not None or (call.way == "http" and call.wait)
+        if not call.tag or call.kind not in ("read", "records") or not may_go_on:
             return False
         facts, position = self.facts, (call.upto if call.backward else call.after) or 0
         forgettings = [
