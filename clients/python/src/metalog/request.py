@@ -15,7 +15,7 @@ from .values import Appended, Entry, HeldPage, Hold, Page, Record
 
 T = TypeVar("T")
 
-MAX_DATA_BYTES = 1 << 20
+MAX_DATA_BYTES = 1028 << 10
 MAX_TAG_BYTES = 255
 MAX_ID_BYTES = 128
 MAX_ALSO_TAGS = 31
