@@ -296,3 +296,11 @@ class Cancels(Stories):
         self.signal(id, "paid")
         calls = self.call(id, "own_groups", fields={"timeout_ms": 0})["calls"]
         self.assertEqual(sorted(calls), ["deliver", "refund 0", "refund 1", "refund 2"])
+
+    @story("asyncio")
+    def test_a_group_that_fails_after_the_cancel_stops_its_tasks(self, id):
+        self.assertEqual(self.books_after_a_cancel(id, "settles_up"), [])
+
+    @story("asyncio")
+    def test_an_outer_group_awaits_the_handlers_of_inner_ones(self, id):
+        self.assertEqual(self.books_after_a_cancel(id, "nested_groups"), ["refund 0", "refund 1"])

@@ -21,18 +21,17 @@ class Compensations:
         self._admitted: set[Operation] = set()
 
     def are_unfinished(self, group: object = None) -> bool:
-        """Whether the round may not end yet, or this group abort. After a cancel, all work counts."""
-        group = None if self.gave_cancel else group
+        """Whether the round may not end yet, or this group abort."""
         work = (it for it in self._work() if group is None or group in it.groups)
         if self._has_result:
-            go_on = (not self.defers(it) for it in work)
+            go_on: Iterator[bool] = (not self.defers(it) for it in work)
         else:
-            go_on = (self.gave_cancel or it.compensates for it in work)
+            go_on = map(_goes_on, work)
         return any(go_on) or (any(self._work()) and self._is_handler_blocked(group))
 
     def is_paused(self, operation: Operation) -> bool:
-        """Whether its group is about to drop it. A cancel reaches each task by itself."""
-        is_held = not (self.gave_cancel or self.held_groups.isdisjoint(operation.groups))
+        """Whether its group is about to drop it."""
+        is_held = not self.held_groups.isdisjoint(operation.groups)
         return is_held and not (operation.compensates or operation.in_step)
 
     def note_result(self, begun_before_turn: int) -> None:
@@ -46,8 +45,7 @@ class Compensations:
             return False
         if not isinstance(operation, Step) or operation.in_step or operation.position():
             return False
-        goes_on = operation.compensates or operation.is_refused or operation.follows_cancel
-        return not (goes_on or operation in self._admitted)
+        return not (_goes_on(operation) or operation in self._admitted)
 
     def admit_one_of(self, uncalled: list[Step]) -> None:
         """If nothing else is under way, a handler needs a deferred step to end."""
@@ -60,3 +58,8 @@ class Compensations:
         """A twin of an earlier release may have stopped a compensation."""
         work = (it for it in self._pending if isinstance(it, Recorded) or it.compensates)
         return (it for it in work if not (it.in_step or it.is_stopped))
+
+
+def _goes_on(operation: Operation) -> bool:
+    answers_cancel = isinstance(operation, Step) and (operation.is_refused or operation.follows_cancel)
+    return operation.compensates or answers_cancel

@@ -11,7 +11,7 @@ import sys
 import weakref
 from collections.abc import Callable
 from functools import partial
-from itertools import chain
+from itertools import chain, count
 from typing import Any
 
 from ._branches import Branches
@@ -39,6 +39,8 @@ class Turns:
         self._loop = asyncio.get_running_loop()
         self._wake: Callable[[], None] | None = wake
         self._queue: list[_Callback] = []
+        self._births: weakref.WeakKeyDictionary[asyncio.TaskGroup, int] = weakref.WeakKeyDictionary()
+        self._numbers = count(1)
         self._restless_takes = 0
         self._only_yielded = False
         self.branches = branches
@@ -80,6 +82,7 @@ class Turns:
             return
         alive = weakref.ref(group)
         self.branches.enter(alive)
+        self._births[group] = next(self._numbers)
 
         def abort_or_hold() -> None:
             now = partial(abort, alive())
@@ -96,9 +99,10 @@ class Turns:
         return set(self._held)
 
     def release(self, groups: set[object]) -> None:
-        for group in [it for it in self._held if it in groups]:
-            for callback in self._held.pop(group):
-                self._call(*callback)
+        """Only the youngest one. Its handler may begin a compensation, which the outer ones must await."""
+        youngest = max(groups, key=lambda it: self._births.get(it(), 0))  # type: ignore[operator]
+        for callback in self._held.pop(youngest):
+            self._call(*callback)
 
     def is_polling(self) -> bool:
         """Whether the tasks seem to spin until an operation ends, and not just to take a long turn."""
