@@ -9,7 +9,7 @@ That happened in four of five runs. The fifth was on a quieter machine.
 `index_files` passed 230 and rose with each checkpoint. Every lookup and every checkpoint takes time for each run, so the loop stayed busy, and the merges stayed behind.
 
 **Fix.** While the index has 16 runs more than when no merge was due, checkpoints that can wait are 2 s apart. Those for memory, for the log's length and on a full disk don't wait. The same flood now leaves 42 files, and
-its backlog is gone 17 s after it.
+its backlog is gone 17 s after it. It ended in three of three runs.
 
 **Cost.** Reasoned: while merges lag, a trim frees its room and a purge ends a few seconds later, and listing markers walks more of the memory.
 
