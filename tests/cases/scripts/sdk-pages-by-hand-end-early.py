@@ -1,5 +1,6 @@
-"""A program pages through one snapshot with the SDK's `read`, passing `next` and `upto` on. It must get all of
-the snapshot, or `trimmed`. Here `trim --forget` runs between two pages. The control trims without --forget.
+"""A program pages through one snapshot with the SDK's `read`, passing `next` and `upto` on. It must get all
+of the snapshot, or `trimmed`. Here `trim --forget` runs between two pages. The control trims without
+--forget.
 """
 
 import metalog

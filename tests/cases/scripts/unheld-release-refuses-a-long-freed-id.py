@@ -1,6 +1,6 @@
-"""A tag that was never held has a record, which a trim takes. A new call with that freed ID begins. While it is
-on its way, an append with `release` comes, which releases nothing, and a trim passes it. No record had the ID
-during the call, so it is a new append. In the control that append has no `release`.
+"""A tag that was never held has a record, which a trim takes. A new call with that freed ID begins. While
+it is on its way, an append with `release` comes, which releases nothing, and a trim passes it. No record
+had the ID during the call, so it is a new append. In the control that append has no `release`.
 """
 
 from kit.case import CONTROL, verdict

@@ -1,5 +1,6 @@
-"""A tag gets 200,000 records, and a trim takes them. Calls that began before that append 300,000 IDs which the
-tag never had. None is a repeat, so none may be told that it was appended before. The control has no trim.
+"""A tag gets 200,000 records, and a trim takes them. Calls that began before that append 300,000 IDs which
+the tag never had. None is a repeat, so none may be told that it was appended before. The control has no
+trim.
 """
 
 from kit.case import CONTROL, given, verdict
