@@ -8,4 +8,6 @@
 
 **Tried in vain:** A run whose call had timed out stopped once a twin had ended its round. TypeScript then finished three rounds in 91 s, and Python in 207 s. Such a run also neither suspends nor ends, which the random workflows rightly refuse of a call that succeeds, and they allow it no failure. It was undone. A cure reads only as much of the backlog as the round takes.
 
+**Fix and cost:** None.
+
 **Test:** The case of this name, which is expected to fail. Its verdict depends on the machine's speed.

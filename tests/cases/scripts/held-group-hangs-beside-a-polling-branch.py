@@ -1,15 +1,10 @@
 """A failed `TaskGroup` waits for a handler that needs a lock, and lets the step that holds the lock go on.
 Here a branch outside the group polls by steps until the group is over. Right: the workflow ends.
---control: no branch polls. --old: the previous release's SDK.
+--control: no branch polls.
 """
-
-import sys
 
 from kit import workflows
 from kit.case import CONTROL, until, verdict
-
-if "--old" in sys.argv:
-    workflows.PYTHON_SDK = "/work/team/a4a6fed/clients/python/src"
 
 SOURCE = """
 import itertools

@@ -1,16 +1,18 @@
 """A follower that would miss a record by a forgetting fails with `trimmed`. Here it is the previous release's
 `metalog read --follow`, on the new servers. It is paused while its tag gets two records and is forgotten. The
-control trims without --forget. `--old` names that release's checkout.
+control trims without --forget.
 """
 
+import os
 import signal
 import subprocess
 import time
 
-from kit.case import CONTROL, given, option, spawn, verdict
+from kit.case import CONTROL, given, spawn, verdict
 from kit.local import Cluster, client_of
 
-OLD = option("--old", "/work/team/a4a6fed") + "/build/bin/metalog"
+OLD = os.environ.get("METALOG_OLD_BINARY")
+given(OLD, "METALOG_OLD_BINARY must name a build of a4a6fed")
 
 with Cluster(engines=1) as c:
     client, address = client_of(c), c.nodes("engine")[0]["address"]

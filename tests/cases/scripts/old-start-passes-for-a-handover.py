@@ -1,9 +1,10 @@
 """The previous release's command line starts a workflow, which waits for customs. Much later, while its
 function is being deployed, customs clears it and it is cancelled. No run is under way, and no call has
 failed with a run behind it. Right: the cancel stops the charge, which hasn't begun.
---control: this release's command line starts it. --old: the previous release's SDK serves it.
+--control: this release's command line starts it.
 """
 
+import os
 import sys
 import time
 from pathlib import Path
@@ -24,7 +25,8 @@ from kit.local import Cluster
 from kit.workflows import Bank
 from metalog import workflow
 
-OLD = "/work/team/a4a6fed"
+OLD = os.environ.get("METALOG_OLD_BINARY")
+given(OLD, "METALOG_OLD_BINARY must name a build of a4a6fed")
 HANDLER = """
 import json, sys, urllib.request
 sys.path.insert(0, sys.argv[1])
@@ -41,7 +43,7 @@ app = workflow.wsgi_app(metalog.Client(sys.argv[2]), {"ship/": ship})
 make_server("127.0.0.1", int(sys.argv[3]), app).serve_forever()
 """
 port, bank = free_port(), Bank()
-sdk = OLD + "/clients/python/src" if "--old" in sys.argv else PYTHON_SDK
+sdk = PYTHON_SDK
 with Cluster(cores=2, engines=1, shards=4, function=f"=http://127.0.0.1:{port}/") as c:
     c.run("down")
     file = Path(c.dir, "cluster.toml")
@@ -58,7 +60,7 @@ with Cluster(cores=2, engines=1, shards=4, function=f"=http://127.0.0.1:{port}/"
 
     function = serve()
     must_run(
-        BIN if CONTROL else OLD + "/build/bin/metalog",
+        BIN if CONTROL else OLD,
         "workflows",
         "start",
         "ship/1",

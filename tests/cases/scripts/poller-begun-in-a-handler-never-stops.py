@@ -1,17 +1,11 @@
 """The first carrier declines, and the handler falls back on a second. It tracks the parcel in the background,
 by steps. "background" never awaits the tracker, and returns. In "group" the tracker's sibling is declined.
 Right: the workflow ends, as in the previous release.
---control: the fallback follows the handler. --old: the previous release's SDKs.
+--control: the fallback follows the handler.
 """
-
-import sys
 
 from kit import workflows
 from kit.case import CONTROL, finish, until
-
-if "--old" in sys.argv:
-    workflows.PYTHON_SDK = "/work/team/a4a6fed/clients/python/src"
-    workflows.TS_SDK = "/work/team/a4a6fed/clients/typescript/dist/index.js"
 
 PY = """
 import itertools

@@ -1,6 +1,6 @@
 """A workflow of 50 steps is run with `hold=False`, while three senders signal it one signal after another.
 Right: it ends, as it did in the previous release.
---control: it is held. --old: the previous release's SDK runs it.
+--control: it is held.
 """
 
 import os
@@ -20,7 +20,7 @@ def meter(context, _):
         context.step(f"bill {n}", lambda key: time.sleep(0.02))
 workflow.run(metalog.Client(sys.argv[1]), "meter/1", meter, None, hold=sys.argv[2] == "True")
 """
-sdk = "/work/team/a4a6fed/clients/python/src" if "--old" in sys.argv else PYTHON_SDK
+sdk = PYTHON_SDK
 with World() as w:
     done = threading.Event()
 
