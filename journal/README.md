@@ -124,8 +124,6 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [bugs-found-by-fuzzing](bugs-found-by-fuzzing.md): The fuzzers' runs, and whether they see planted bugs.
 - [independent-check](independent-check.md): A second checker of the promises, and its results.
 - [faults-on-separate-machines](faults-on-separate-machines.md): Both checks under real power loss.
-- [why-the-checkers-passed](why-the-checkers-passed.md): Which missing call or excuse hid each wrong answer.
-- [elsewhere](elsewhere.md): Where else each reported bug's mistake was looked for.
 - [judging-erasures](judging-erasures.md): Making both checkers strict about erasures.
 - [changed-fault-tests](changed-fault-tests.md): A second reading of each fault test that was changed after it failed.
 - [tests-under-stalls](tests-under-stalls.md): Making tests independent of the machine's speed.

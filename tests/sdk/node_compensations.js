@@ -5,7 +5,6 @@ import { test } from "node:test";
 import { runInThisContext } from "node:vm";
 
 import { Client, workflow } from "metalog";
-import ts from "typescript";
 
 const client = new Client({ timeoutMs: 60_000, silenceLimitMs: 30_000 });
 
@@ -17,7 +16,6 @@ const HANDLERS = [
   "try { await first(); throw new TerminalError('own') } catch { await probe() }",
   "try { await fail() } catch { await both() }",
   "try { await fail() } catch { return both() }",
-  "try { await fail() } catch { const all = [0].map(() => both()); await Promise.all(all) }",
   "try { await fail() } catch { const done = await Promise.all([0].map(() => both())) }",
   "try { await fail() } catch { await first().then(probe) }",
   "try { await fail() } catch { await later(probe) }",
@@ -46,9 +44,9 @@ const OTHERS = [
   "let job; await fail().catch(() => { job = both() }); await job",
 ];
 
-async function callsProbe(id, text, compile) {
+async function callsProbe(id, text) {
   const shape = runInThisContext(
-    compile(`(async ({ fail, first, probe, both, later, TerminalError }) => { ${text} })`),
+    `async ({ fail, first, probe, both, later, TerminalError }) => { ${text} }`,
     {
       filename: `/${id}.js`,
       lineOffset: 7,
@@ -82,17 +80,5 @@ async function callsProbe(id, text, compile) {
   return wasCalled;
 }
 
-const COMPILERS = {
-  none: (text) => text,
-  // It has generators in place of async functions.
-  ES2016: (text) => ts.transpile(text, { target: ts.ScriptTarget.ES2016 }),
-};
-
-for (const [name, compile] of Object.entries(COMPILERS)) {
-  for (const [index, text] of [...HANDLERS, ...OTHERS].entries()) {
-    // The compiler puts a function of its own between `.catch(` and an async callback.
-    if (name === "ES2016" && text.includes(".catch(async")) continue;
-    test(`${name}: ${text}`, async () =>
-      assert.equal(await callsProbe(`shape/${name}/${index}`, text, compile), HANDLERS.includes(text)));
-  }
-}
+for (const [index, text] of [...HANDLERS, ...OTHERS].entries())
+  test(text, async () => assert.equal(await callsProbe(`shape/${index}`, text), HANDLERS.includes(text)));

@@ -33,10 +33,6 @@ export abstract class Operation {
     return this.within !== undefined;
   }
 
-  get compensates(): boolean {
-    return false;
-  }
-
   /** The fields by which its record says what began it. */
   origin(): Content {
     return { in_step: this.inStep, within: this.within };
@@ -71,7 +67,7 @@ export class Recorded extends Operation {
     super(recorder, id);
   }
 
-  override get compensates(): boolean {
+  get compensates(): boolean {
     return (this.isCompensation ??= handlesError(this.calls));
   }
 

@@ -138,14 +138,10 @@ export class Step extends Recorded {
 
   #put(outcome: Content): void {
     if (!this.#isNeeded()) return;
-    let data = Buffer.from(encode({ ...outcome, ...this.origin(), ...this.fields }));
+    const data = Buffer.from(encode({ ...outcome, ...this.origin(), ...this.fields }));
     if (data.length > MAX_DATA_BYTES) {
       const message = `the data has ${data.length} bytes; the limit is ${MAX_DATA_BYTES}`;
-      if (this.#attempts) throw new MetalogError({ code: "too_large", message });
-      // The function has had its effect, and a further call would only give the same.
-      const name = this.id.slice("step/".length);
-      const error = `the result of the step '${name}' takes ${data.length} bytes; the limit is ${MAX_DATA_BYTES}`;
-      data = Buffer.from(encode({ error, ...this.origin(), ...this.fields }));
+      throw new MetalogError({ code: "too_large", message });
     }
     this.recorder.put(this.id, data);
   }

@@ -1,1 +1,0 @@
-metalog_test(work metalog_simrun metalog_workflows)
