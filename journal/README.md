@@ -7,6 +7,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 [bugs/](bugs) has a file for each bug that testers reported: how it showed, its cause, the fix, what that cost, and its test.
 
 ## Start here
+- [work-set-aside](work-set-aside.md): Later fixes and cases that wait for one failing story.
 - [prior-art](prior-art.md): What limits Scalog, Boki and IndiLog, and how this design answers each.
 - [own-consensus](own-consensus.md): Why the sequencers don't use a Raft library: a disk may come back old or empty.
 - [way-of-a-step](way-of-a-step.md): Where a step's time goes on many machines.
