@@ -7,7 +7,6 @@ the figures of its own time, and later entries may replace it. For today's produ
 [bugs/](bugs) has a file for each bug that testers reported: how it showed, its cause, the fix, what that cost, and its test.
 
 ## Start here
-- [work-set-aside](work-set-aside.md): Later fixes and cases that wait for one failing story.
 - [prior-art](prior-art.md): What limits Scalog, Boki and IndiLog, and how this design answers each.
 - [own-consensus](own-consensus.md): Why the sequencers don't use a Raft library: a disk may come back old or empty.
 - [way-of-a-step](way-of-a-step.md): Where a step's time goes on many machines.
@@ -125,6 +124,8 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [bugs-found-by-fuzzing](bugs-found-by-fuzzing.md): The fuzzers' runs, and whether they see planted bugs.
 - [independent-check](independent-check.md): A second checker of the promises, and its results.
 - [faults-on-separate-machines](faults-on-separate-machines.md): Both checks under real power loss.
+- [why-the-checkers-passed](why-the-checkers-passed.md): Which missing call or excuse hid each wrong answer.
+- [elsewhere](elsewhere.md): Where else each reported bug's mistake was looked for.
 - [judging-erasures](judging-erasures.md): Making both checkers strict about erasures.
 - [changed-fault-tests](changed-fault-tests.md): A second reading of each fault test that was changed after it failed.
 - [tests-under-stalls](tests-under-stalls.md): Making tests independent of the machine's speed.

@@ -307,3 +307,27 @@ All runs shared three cores with other work, on a machine with a load of 100 to 
 | `http.crowds` | 12 of 12 passed. |
 | `tests/outside/run.py` | Seed 31 passed three times, and 5 and 7201 once, with no refusal in the benchmark. The checker now also judges such refusals of its own appends. With root it takes a network of its own, so no other cluster can take a port. |
 | `metalog-sim` | The two open seeds were [a repeat that was told `trimmed`](bugs/repeat-told-trimmed-while-record-is-kept.md) and [a damaged held file](bugs/damaged-held-file-waits-for-the-trims-grace.md). Both are fixed. 10,500 seeds passed the stricter checks. |
+
+## The changes after de2ce96, up to 6892744
+A model that wrote none of them read each file in `tests`, `sim` and `checker` that lost or changed a line. These verdicts are model-made, and by reading unless they say otherwise.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The audit's slow append (dde3e72) | Its date is the trim that it waited for. | As strict as the promise: the old date could precede an acknowledged trim. That this explains seed 7003002 isn't confirmed, since the seed didn't repeat. |
+| The rest of the audit, and the workload | One date for each append, fewer restarts, more holds. | Stricter. A `trimmed` append is left to the history's checker. Seeds draw other runs. |
+| The checker's past (8332161) | It may have many trims. | Looser only for records from before a partial history, and rightly. `--no-past` and whole histories are as before. |
+| The checker's other rules, and the planted histories | Dates, floors, holes, late releases and `limit=0`. | Stricter. An erasure may now explain `trimmed` for `limit=0`, which [now reads its tag](bugs/empty-page-says-more.md). Recorded reads never use `Follow`, so this checker doesn't judge it. |
+| The second checker's excuse for forgettings | It covers the SDKs and waits, but an unused tag only after 30 s. | The wider reach follows the open case `old-forgetting-stops-a-reader`. But it was weaker without need: the error could name a point that no trim had (run). It must name a trim's again. |
+| The rest of the second checker | Refusals, late attempts and slow readers. | Stricter. Of three runs, seed 5 breached "a trim frees its IDs": an ID was refused for good 3 s after the trim that followed its release. The cause isn't known. |
+| `test_workflow_property.py` | `gather` stands in for a `TaskGroup` that may compensate. | Narrower, and needed: an abort is another program. That is 12 of the 14 default seeds with a group (counted). They gain trials with a real one in Python alone. |
+| `test_dispatched_property.py` | The same. | Weaker without need. In all 7 default seeds with a group, a real one ran only in trials that have a cancel. Three trials without one are back. |
+| `SilentAddressesArePassedAndLeaveNothingOpen` | It counts more descriptors, but waits up to 60 s. | Stricter for those, and weaker without need for a socket that closes late. Sockets are counted at once again. |
+| The case `secret-depends-on-its-encoding` | It accepts a refusal that names the form. | Weaker. It still allows no other keys in silence, and adds a form. But a4a6fed promised that the encoding makes no difference. Decoding would change a running cluster's keys. |
+| The case `typescript-drops-a-refund-upon-the-cancel` | No mark, in place of `cancellable: true`. | As strict. That was the default when it was found, and now asks for the step to be stopped. |
+| The record's limit, in four tests | 1,052,672 bytes. | As strict: each is still one byte past it. The case of a 1 MiB value is unchanged. |
+| `LoopsThatFallBehindInTurn` | A second story. | It only adds. It allows the pile of primaries that the form before 93e1c73 forbade. |
+| `expected-failures` and `timed` | 16 cases leave the first, and 18 join. | Two that leave, `http-followers-swell-engines` and `metrics-flood-stalls-http`, go to `timed`, so CI doesn't show their fixes. `flood-leaves-small-caches-on-the-disk` is on both. |
+| `ALoopThatAsksForTheWay…` | It looks at every answer. | Stricter for the promise. Its control needs only one answer. |
+| `test_books_property.py` | A depot's orders may give up. | The allowance is for those new orders alone. Each recall now needs its refund. |
+| `Dates`, `Releases`, `HandsShipments…`, `AnswerParser`, and the SDKs' other tests and drivers | Fewer marks and excuses, and more forms. | As strict or stricter. |
+| Three other cases, the mutations, the fake engine, old snapshots, the lost note, and versions' names | They follow the product. | As strict. |

@@ -35,3 +35,22 @@ The host grew quieter from the first pair to the last, which explains much of ea
 No profile was taken, so the causes are guesses: SHA-256 of each tag in the engines, and credit for a scan's small fetches.
 
 Not in these rows is a cluster from before 0.3.0, which keeps its old hash of tags. There the first append to a cold tag [reads the disk](bugs/upgraded-cluster-times-out-appends-to-cold-tags.md).
+
+## After more fixes
+The same runs, with a4a6fed against 6892744, on a quieter host.
+
+| | a4a6fed | 6892744 | by the medians |
+| --- | --- | --- | --- |
+| peak, M steps/s | 1.48, 1.47, 1.39 | 1.40, 1.37, 1.36 | −7% |
+| its server CPU, µs a step | 9.8, 9.4, 9.9 | 10.8, 11.0, 11.0 | +12% |
+| tokens, M steps/s | 1.35, 1.27, 1.27 | 1.23, 1.24, 1.19 | −3% |
+| its CPU | 12.1, 12.8, 12.7 | 13.6, 13.4, 13.8 | +7% |
+| holds, M steps/s | 0.82, 0.84, 0.87 | 0.90, 0.86, 0.84 | within the old range |
+| its p99 of appends, ms | 178, 107, 122 | 67, 94, 93 | −23% |
+| 500,000 a second, CPU | 16.9, 17.5, 16.5 | 17.5, 17.6, 17.9 | +4% |
+| its p99 of appends, ms | 7.7, 8.8, 11.1 | 6.7, 8.1, 8.1 | within the old range |
+| its p99 of reads, ms | 2.2, 2.2, 2.0 | 2.2, 2.1, 2.1 | the same |
+| fill, M records/s | 0.89, 0.82, 0.79 | 0.91, 0.87, 0.87 | within the old range |
+| one reader's scan, M records/s | 3.4, 3.2, 3.3 | 3.4, 3.3, 3.1 | within the old range |
+
+The slower scan and the worse tail with holds didn't show again. The extra CPU at the peak did, in all six pairs.

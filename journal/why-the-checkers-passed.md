@@ -46,3 +46,11 @@ The new calls also showed that `metalog check` accused a correct cluster: a read
 ## Tried in vain
 We also demanded that a new ID gets a final `trimmed` with the outcome `unknown` only if the trim passed the true tail at the call's start. About 3% of the seeds failed. Their shards keep trimmed IDs for 20 records or none, and an engine
 that lags knows only an older tail, so its doubt is honest. The rule now covers only refusals without doubt.
+
+## The mutations
+Two of the 102 no longer matched the source, and ten are new. All 112 were run near ae0d9f6 (simulated): those twelve on up to 2,000 seeds, the others on up to 300, and then on the stories, less the slowest. A seed caught 59, and a story 51. Two survived, and have stories now, which fail with them.
+
+| mutation | why it survived | story |
+| --- | --- | --- |
+| `a-shift-trusts-an-abandoned-pass` | It takes a pass that runs out of room halfway, and a large record that holds the next ones back while the file shifts. Held records are then lost. | `OnlyHeldCopy.OutlastsAShiftAfterAPassWasGivenUp` |
+| `a-replica-reports-before-it-syncs` | A guard that came later hides it unless two batches await their syncs. Seed 402 catches it, where seed 19 once did. | `Syncs.OneBatchsSyncDoesNotCountForTheNext` |

@@ -80,7 +80,9 @@ void Channel::read(const client::Read& read, client::Callback<client::Page> done
     done = read.is_scan() ? recorded<wire::Scan>(*history_, via_, read, std::move(done))
                           : recorded<wire::Read>(*history_, via_, read, std::move(done));
   }
-  session_.read(read, std::move(done));
+  client::Read plain = read;
+  plain.follows = false;  // As it is recorded.
+  session_.read(plain, std::move(done));
 }
 
 void Channel::release(const client::Release& release, client::Callback<std::string> done) {

@@ -173,7 +173,9 @@ struct Share {
 
 // One page of the records in (after, upto].
 struct Read {
-  static Read latest(std::string_view tag = {}) { return {.tag = tag, .limit = 1, .backward = true}; }
+  static Read latest(std::string_view tag = {}) {
+    return {.tag = tag, .limit = 1, .backward = true, .follows = false};
+  }
   // The page is empty, and its `upto` is the last sequence number.
   static Read tail() { return {.limit = 0}; }
   static Read by_id(std::string_view tag, std::string_view id) {
@@ -199,8 +201,9 @@ struct Read {
   Share share{};
   bool batches = false;  // Fills in Record::batch_continues.
 
-  // Its caller has the tag's records up to `after`. So going forward, it fails if a later one is forgotten.
-  bool follows = false;
+  // It goes on from an earlier page, and so fails if its tag was forgotten with records that it has yet to
+  // get. By default that holds if it has `upto`, and is `backward` or has `after`.
+  std::optional<bool> follows{};
 
   bool is_scan() const { return !prefix.empty() || share.index != 0 || share.count != 1 || batches; }
 };

@@ -7,7 +7,7 @@
 **Cause:** A replica counted as getting requests if any engine or relay reached it, and a relay has no requests of its own.
 
 **Fix:** Relays count only while some engine goes through one. And an engine that leaves the relays probes every storage loop, as it does in a
-cluster without any, since an idle one would otherwise pass for one that reaches them. In a large cluster it doesn't, so there an idle engine still hides this.
+cluster without any, since an idle one would otherwise pass for one that reaches them. In a large cluster it probes only the first shard's replicas.
 
 **Cost:** Those probes' connections (reasoned).
 

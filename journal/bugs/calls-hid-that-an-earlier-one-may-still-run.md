@@ -14,5 +14,5 @@ timeout. To keep that rare, a kept connection that the function has closed is no
 **Cost:** A field in each call, and one `poll` system call for each reuse of a connection (reasoned). A function that runs on for more than a further
 timeout is still beyond what a call can say.
 
-**Test:** The two tests about calls in tests/dispatcher/oversights_test.cc. `AnswerParser.AGatewayThatGivesUpLeavesTheRunOpen` in
+**Test:** The two tests about calls in tests/dispatcher/oversights_test.cc. `AnswerParser.OnlyTheHandlerCanSayThatAFailedRunIsOver` in
 tests/dispatcher/call_headers_test.cc.

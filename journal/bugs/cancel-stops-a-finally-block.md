@@ -11,4 +11,6 @@
 **Tried in vain:** On paper only: counting every step of a `finally` block. A pool starts its next job there, as in `finally { await next() }`, so no cancel would stop any job but the first.
 TypeScript would also have to note the stack at every step of every workflow.
 
+**Cost:** None, since nothing was changed.
+
 **Test:** The case of this name, which is expected to fail.

@@ -10,6 +10,6 @@
 the silence limit, and for twice as long with each further failure, up to 64 times. A suspect that is connected is still used if there is no other.
 
 **Cost:** After an outage, a client may stay with a further engine for up to a minute. An engine without storage still delays a call about once a
-minute, or every append of a client whose reads of the tail it serves meanwhile (reasoned).
+minute (reasoned). Reads of the tail [undid the fix](engine-without-storage-is-kept-for-its-tail.md) at first.
 
 **Test:** `Retry.StaysAwayFromAnEngineThatPassesTrialsAndWastesTime` in tests/client/retry_test.cc, and tests/sdk/test_leaving_engines.py.

@@ -9,4 +9,6 @@
 **Not fixed.** Without the bound, each erased and held tag that is no workflow would cost three reads for each of its records, and a few large ones would hold up the census that finds live workflows.
 Searching from the oldest record as well only moves the gap. A cure needs evidence that outlasts an erasure, which is a change of the stored format. No data is lost or shown, and `metalog release` ends it.
 
+**Cost.** None, since no code was changed for it.
+
 **Test.** The case of this name, which is expected to fail.

@@ -10,4 +10,5 @@
 
 **Cost.** Each storage loop keeps all note tags: about 300 KiB with 4,096 shards (reasoned).
 
-**Test.** The case `first-notes-with-4096-shards`, which failed before. The 20,000 signals now take 0.8 s, and the other tenant waits at most 0.1 s (measured, one run).
+**Test.** `Notes.TheFirstOfEachShardCostsLittleMoreThanAPlainRecord` in `tests/work/stalls_test.cc` counts allocations. With a search for each replica, first signals took 23 times as many as plain appends.
+The case of this name goes by time: its 20,000 signals now take 0.8 s, and the other tenant waits at most 0.1 s (measured, one run).

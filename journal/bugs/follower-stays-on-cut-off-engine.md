@@ -11,4 +11,4 @@ waited as long for its fence.
 
 **Cost:** See there.
 
-**Test:** The same.
+**Test:** The `StuckReads` stories that are named there.

@@ -8,8 +8,7 @@
 
 **Fix.** Unless the tag is held, the primary now writes a conditional hold, with the tag's last record. It counts if a forgetting passes that record before the cut. Every replica can tell that from the log, with no lookup.
 
-If the tag's last record is still on its way, the entry has a lower bound for its number. A forgetting that lands between that bound and the record, in the moments before the cut, then holds a tag that isn't new. That takes a `trim --forget` at the
-very tail, loses nothing, and is the same on every replica.
+If the tag's last record was still on its way, the entry had only a lower bound for its number. That [could hold a tag that wasn't new](hold-if-new-holds-a-second-record.md).
 
 **Cost.** Segments are at version 3. An append with `hold_if_new` to a tag that has records and no hold logs 42 more bytes, and each one looks the tag's hold up.
 

@@ -12,4 +12,5 @@ A tag that is held and released by turns, or calls `release --before` all the ti
 
 **Cost.** None seen. The last 2,000 of 100,000 appends took 0.07 s (measured, one run).
 
-**Test.** The case of this name, which compares the last rounds with the first. `Releases.ATagThatHoldsWithEveryAppendIsReleasedLikeAnyOther` in `tests/sim/stories/releases_test.cc` checks that nothing which matters is dropped.
+**Test.** `Holds.OneWithEveryAppendDoesNotReplayTheEarlierOnes` in `tests/work/stalls_test.cc` counts the index's reads, and fails if no tag counts as busy. The case of this name times the last rounds against the first.
+`Releases.ATagThatHoldsWithEveryAppendIsReleasedLikeAnyOther` in `tests/sim/stories/releases_test.cc` checks that nothing which matters is dropped.

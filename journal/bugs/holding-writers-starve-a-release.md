@@ -1,6 +1,8 @@
 # Writers that hold could starve a release
 
-**Found by** a model testing the core, as a lead: `release --before` slowed from 3 ms to 340 ms while writers appended with `hold`. A story then showed it waiting for as long as they went on.
+**Found by** a model testing the core, as a lead.
+
+**How it showed.** `release --before` slowed from 3 ms to 340 ms while writers appended with `hold`. A story then showed it waiting for as long as they went on.
 
 **Cause.** A release without a record waits until its tag has no change of its hold on its way, and a busy writer always has one.
 

@@ -6,8 +6,8 @@
 
 **Cause.** [That fix](paged-read-ends-early.md) judged an empty page by the newest forgetting alone, and didn't ask whether the tag had lost anything.
 
-**Fix.** After such a page, the engine asks the shard [as a follower does](follower-skips-a-forgotten-stretch.md). That is exact while the forgotten tags' markers are still in the index. [What is left after that](old-forgetting-stops-a-reader.md) can't be helped.
+**Fix.** The shard judges such a page [as a follower's](follower-skips-a-forgotten-stretch.md). That is exact while the forgotten tags' markers are still in the index. [What is left after that](old-forgetting-stops-a-reader.md) can't be helped.
 
-**Cost.** A read of the tag in place of a fence, for an empty page with `upto` and a position (reasoned).
+**Cost.** None: an empty page no longer takes a fence (reasoned).
 
 **Test.** `test_nor_does_a_forgotten_tag_look_complete_over_http` in `tests/sdk/test_long_reads.py`. The checker in `tests/outside` now excuses an unused tag only 30 s after a forgetting.

@@ -14,4 +14,4 @@ An engine also gives a date only after a fence. One that has lost the sequencers
 
 **Tried in vain.** The fence alone can't do it: an engine needs about a second to notice that it is cut off.
 
-**Test.** The story `Dates.ANewIdMayBeginAgainAfterItsTagWasReleasedAndTrimmed`, and its two neighbours.
+**Test.** The story `Dates.ANewIdIsTakenThoughItsTagWasReleasedAndTrimmedMeanwhile`, and its two neighbours.

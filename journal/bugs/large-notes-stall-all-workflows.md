@@ -11,4 +11,4 @@ dispatcher doesn't need that.
 
 **Cost:** None. The other tenant's workflow now takes 0.1 s after the same flood (measured, one run).
 
-**Test:** The case itself, since only time shows it. `JsonView.TakesHalfASurrogatePairAndAnyDepth` covers the reader.
+**Test:** `Notes.ALargeOneBuildsNoTree` in `tests/work/stalls_test.cc` counts allocations, and fails if the note is parsed whole. The case of this name goes by time.

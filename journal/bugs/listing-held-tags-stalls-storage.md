@@ -10,4 +10,5 @@
 
 **Cost.** A long tag takes a round trip for each 32,000 records. Its count is no longer from one moment, which the pages of a list never were. Each page still walks the postings in memory once, until the checkpoint that it asks for has written them.
 
-**Test.** `HeldLists.ALongTagIsCountedOverSeveralFetches` in `tests/sim/stories/held_lists_test.cc`. The sorting has only the case of this name, which times another tag's appends.
+**Test.** `HeldLists.ALongTagIsCountedOverSeveralFetches` in `tests/sim/stories/held_lists_test.cc`. `IndexCost.APageOfMarkersGathersLittleMoreThanItself` in `tests/index/cost_test.cc` fails if the walk doesn't narrow its range.
+The case of this name times another tag's appends.

@@ -6,7 +6,7 @@
 
 **Cause.** Forgetting exists to drop a tag's last trace. Once the markers are gone, the cluster is in the same state whether or not the tag had records past the position, and the request is the same too. One of the two readers must get the wrong answer.
 
-**Fix.** None is possible without keeping the markers. Both get `trimmed`, since a reader can go on after that, and would never learn of a gap. The clients' paged reads are exact, since they know of the page before.
+**Fix.** None is possible without keeping the markers. Both get `trimmed`, since a reader can go on after that, and would never learn of a gap. The later pages of the clients' iterators are exact, since those know of the page before.
 
 **Cost.** None.
 

@@ -10,10 +10,9 @@ only the spare relay.
 
 **Fix:** A request's every eighth timeout sends it straight to the replica, while a relay serves the engine. A relay fails its health check if it misses any shard.
 
-In a large cluster no request goes past the relays, since hundreds of engines would dial the replicas in any overload. There it still takes the spare. If that
-is cut off too, the shard is unavailable to that engine, and both relays say why.
+In a large cluster it is every sixteenth, so that a short overload doesn't have hundreds of engines dial the replicas.
 
-**Cost:** Each call to such a shard waits for eight timeouts, which is up to 1.6 s. While a shard is down, the relays are unhealthy too (reasoned).
+**Cost:** Each call to such a shard waits for eight timeouts, which is up to 1.6 s, or twice that in a large cluster. While a shard is down, the relays are unhealthy too (reasoned).
 
 **Tried in vain:** Going straight also when no relay serves. That defeated the restraint by which a crowd of engines leaves dead relays bit by bit, as its story showed.
 

@@ -17,4 +17,6 @@ first.finally(() => open());  await opened;  await context.step("refund", refund
 
 **Tried in vain:** Cancelling every step that was woken in this way. The case then passes, and `test_a_step_that_seems_queued_is_made_if_the_workflow_needs_it` loses its refund.
 
+**Cost:** None, since nothing was changed.
+
 **Test:** The case of this name, which is expected to fail.

@@ -9,4 +9,6 @@
 **Fix:** None. The SDK must choose, and calls the step. A charge that had been tried before the cancel is then made and recorded, so the workflow knows of it and can refund it. The release before chose the other side, and
 [dropped a refund that had begun](cancel-ends-a-refund-with-another-cause.md) with nothing to show for it, which is worse. `cancellable` is right either way.
 
+**Cost:** None beyond that choice.
+
 **Test:** The case of this name, which is expected to fail.

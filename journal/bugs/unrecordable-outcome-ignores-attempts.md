@@ -7,7 +7,7 @@
 **Cause:** The outcome was encoded and appended outside the code that counts attempts.
 
 **Fix:** It is encoded and measured inside, so such a failure counts as an attempt. An error's message is cut to fit. Without `attempts` the run fails at once,
-as before, until the code is mended.
+as before, until the code is mended, unless the result is [too large](workflow-value-of-1mib-is-refused.md).
 
 **Cost:** Messages end at 131,072 characters. Reasoned.
 

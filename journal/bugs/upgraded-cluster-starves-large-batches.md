@@ -10,4 +10,4 @@
 
 **Cost.** Up to 192,000 keys, or about 12 MiB, for each storage loop of such a cluster (reasoned). The six batches take 5 to 20 s (measured, one run on a busy machine), against 0.7 s before the check existed.
 
-**Test.** The case of this name, which needs a build of a4a6fed. The simulator has only the story of the other bug.
+**Test.** `KnownOwnersOfBatches.*` in `tests/replica/known_owners_test.cc`, which fail with one batch's room and no renewal. The case of this name goes by time, and needs a build of a4a6fed.

@@ -286,9 +286,11 @@ class Audit {
   void outlast_a_forgetting() {
     const std::string filler = cluster_.tag_on(0, "audit");
     if (random_.chance(0.7)) return;
-    insist(Trim{insist(append_of(filler, "before the date")).seq + 1});
+    // The cluster's own State may hear of a trim later than its caller does.
+    const SeqNum date = insist(append_of(filler, "before the date")).seq + 1;
+    insist(Trim{date});
     Append slow = append_of(cluster_.tag_on(0, "slow"), "first", {.if_last = SeqNum()});
-    slow.since = cluster_.state().trims().before;
+    slow.since = date;
     insist(Trim{insist(append_of(filler, "after the date")).seq + 1, true});
     for (size_t i = 0; i <= cluster_.options().id_grace_records && sound(); ++i, cluster_.run_for(10ms))
       insist(append_of(filler, text("grace", i)));

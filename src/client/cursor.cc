@@ -39,7 +39,7 @@ Read Cursor::read() const {
   read.prefix = prefix_;
   read.continues = unfinished_.has_value();
   if (!read.upto) read.upto = unfinished_;
-  read.follows = follows_ && !read.upto && (started_ || read.after > 0);
+  if (follows_ && !read.upto) read.follows = started_ || read.after > 0;
   read.paged = !read.timeout;
   read.limit = static_cast<uint32_t>(std::min<uint64_t>(read.limit, records_left_));
   // A follower's first read doesn't wait, so that a cluster that can't be reached is reported promptly.

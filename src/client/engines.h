@@ -104,7 +104,7 @@ class Engines final : public Connection::Listener {
     Time served_at;
     bool suspect = false;
     bool on_trial = false;
-    uint32_t failures = 0;  // Since it last served a call. A trial asks too little to count.
+    uint32_t failures = 0;  // Since it last served a call that needs storage.
     Time rest_until;
   };
 

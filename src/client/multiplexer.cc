@@ -346,10 +346,10 @@ bool Multiplexer::on_sequel(Operation& operation, std::optional<Page> page) {
   return true;
 }
 
-void Multiplexer::note_served(size_t engine) {
-  engines_->note_served(engine);
-  if (const SeqNum point = engines_->trim_point_of(engine); point != SeqNum())
-    dates_.renew(point, clock_.real());
+void Multiplexer::note_served(const Operation& operation) {
+  if (operation.request.needs_storage) engines_->note_served(operation.engine);
+  const SeqNum point = engines_->trim_point_of(operation.engine);
+  if (point != SeqNum()) dates_.renew(point, clock_.real());
 }
 
 void Multiplexer::on_tail(Operation& operation, SeqNum tail) {
@@ -363,7 +363,7 @@ template <class T>
 bool Multiplexer::succeed(Operation& operation, std::optional<T>&& value) {
   if (!value) return false;
   engines_->note_reach(operation.engine, reach_of(*value));
-  if (operation.request.needs_quorum) note_served(operation.engine);
+  if (operation.request.needs_quorum) note_served(operation);
   backlog_.note_answer(operation.place, clock_.last_read() - operation.sent_at);
   const Callback<T> done = std::get<Callback<T>>(std::move(operation.done));
   release(operation);

@@ -107,7 +107,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void on_error(Operation& operation, const Error& error);
   bool on_sequel(Operation& operation, std::optional<Page> page);  // False if the answer is no page.
   void on_tail(Operation& operation, SeqNum tail);
-  void note_served(size_t engine);
+  void note_served(const Operation& operation);  // One that needed the quorum.
   void on_alarm();
   void on_fork();
 

@@ -86,6 +86,7 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
                         WireMessage::kType != wire::Follow::kType &&
                         WireMessage::kType != wire::ListHeld::kType;
   request.needs_quorum = true;
+  request.needs_storage = request.needs_date || request.is_passed;
 }
 
 // Every message that appends has its records, so far none, before its last `bytes_behind`. They are encoded
@@ -149,6 +150,11 @@ std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
   if (auto error = insert_records(batch, request.message, sizeof(hold) + sizeof(SeqNum))) return error;
   leave_room_for_upto(request);
   return date_by(std::nullopt, request);
+}
+
+bool follows_a_tag(const Read& read) {
+  const bool may_go_on = read.upto && !read.continues && (read.backward || read.after > 0);
+  return !read.tag.empty() && read.id.empty() && read.follows.value_or(may_go_on);
 }
 
 }  // namespace
@@ -228,7 +234,7 @@ std::optional<Error> prepare(const Batch& batch, Request& request) { return prep
     const metalog::Share share{read.share.index, read.share.count};
     if (const auto broken = broken_limit(message, read.prefix, share)) return error_of(*broken);
     fill(request, wire::Scan{message, read.prefix, share, read.batches}, read.timeout);
-  } else if (read.follows && !read.tag.empty() && read.id.empty() && !read.backward) {
+  } else if (follows_a_tag(read)) {
     fill(request, wire::Follow{message}, read.timeout);
   } else {
     fill(request, message, read.timeout);
@@ -238,6 +244,7 @@ std::optional<Error> prepare(const Batch& batch, Request& request) { return prep
   if (read.continues && read.upto && !read.tag.empty())
     request.sequel = read.backward ? Request::Sequel::kBackward : Request::Sequel::kForward;
   request.needs_quorum = !read.upto;
+  request.needs_storage = !read.upto && !read.tag.empty();
   return std::nullopt;
 }
 

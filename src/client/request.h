@@ -26,7 +26,8 @@ struct Request {
   uint32_t upto_at = 0;  // Where the message has it, if anywhere.
   bool needs_tail = false;
   bool changes_log = false;
-  bool needs_quorum = false;  // An engine that is cut off can't answer it.
+  bool needs_quorum = false;   // An engine that is cut off can't answer it.
+  bool needs_storage = false;  // Nor can one that reaches only the sequencers.
   bool paged = false;
   // A forgotten tag reads as empty. Only going backward may a page after `more` be so by itself, and then the
   // request goes on to verify that the last record of the page before is still there.

@@ -72,6 +72,18 @@ TEST(Retry, StaysAwayFromAnEngineThatPassesTrialsAndWastesTime) {
   EXPECT_GE(std::chrono::steady_clock::now() - began, 4 * fake::kStorageWait);
 }
 
+TEST(Retry, DoesSoThoughThatEngineServesReadsOfTheTail) {
+  FakeCluster cluster(2);
+  cluster.set_mood(0, Mood::kReachesNoStorage);
+  Client client(options_for(cluster));
+  const Time began = std::chrono::steady_clock::now();
+  while (cluster.appends_at(0) < 3) {
+    for (int reads = 0; reads < 100; ++reads) ASSERT_TRUE(client.read(Read::tail()));
+    ASSERT_TRUE(client.append(kAppend));
+  }
+  EXPECT_GE(std::chrono::steady_clock::now() - began, (3 + 2 + 4) * fake::kStorageWait);
+}
+
 TEST(Retry, KeepsADrawnIdWhenTheAnswerIsLost) {
   FakeCluster cluster(2);
   cluster.set_mood(0, Mood::kAppliesAndHangsUp);

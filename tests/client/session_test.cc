@@ -38,7 +38,7 @@ TEST(Limits, AreCheckedBeforeSending) {
   const std::vector<std::string_view> tags(32, "tag");
   const std::vector<Batch::Entry> twins(2, {.id = "same"});
   const std::vector<Batch::Entry> heavy(2, {.data = most});
-  EXPECT_THAT(client.append(Append{.tag = "t", .data = huge}).error().message, HasSubstr("1048576"));
+  EXPECT_THAT(client.append(Append{.tag = "t", .data = huge}).error().message, HasSubstr("1052672"));
   EXPECT_THAT(client.append(Append{.tag = most.substr(0, 256)}).error().message, HasSubstr("255"));
   EXPECT_THAT(client.append(Append{.tag = "t", .id = most.substr(0, 129)}).error().message, HasSubstr("128"));
   EXPECT_THAT(client.append(Append{.tag = "t", .also = tags}).error().message, HasSubstr("31"));

@@ -59,10 +59,12 @@ TEST_F(Slowness, SilentAddressesArePassedAndLeaveNothingOpen) {
 
   Client client({.endpoints = {at("silent.test")}, .retry = false});
   const ptrdiff_t before = count_open_sockets();
+  const ptrdiff_t sockets_before = count_descriptors("socket:");
   ASSERT_TRUE(client.tail());
+  EXPECT_EQ(count_descriptors("socket:"), sockets_before + 2);  // The two ends of the connection.
   // The lookup's thread may have yet to end.
   for (int i = 0; i < 6000 && count_open_sockets() != before + 2; ++i) std::this_thread::sleep_for(10ms);
-  EXPECT_EQ(count_open_sockets(), before + 2);  // The two ends of the connection.
+  EXPECT_EQ(count_open_sockets(), before + 2);
 }
 
 TEST(Names, AnAddressWhoseEngineIsPausedOrCutOffIsLeft) {

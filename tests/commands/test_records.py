@@ -32,7 +32,7 @@ class Records(CommandCase):
         self.assertEqual(self.output("tail"), "1\n")
 
     def test_bad_input_appends_nothing(self) -> None:
-        self.assertIn("1048576", self.refusal("append", "t", stdin=bytes(2**20 + 1)))
+        self.assertIn("1052672", self.refusal("append", "t", stdin=bytes(1052673)))
         self.assertIn("empty", self.refusal("append", "", "x"))
         self.assertIn("empty", self.refusal("append", "t", "x", "--id", ""))
         self.assertIn("whole number", self.refusal("append", "t", "x", "--if-last", ""))

@@ -90,6 +90,12 @@ TEST_F(Requests, ACancellationThatAnEarlierRoundWasGivenIsNotRecordedAgain) {
   EXPECT_EQ(last_id_of("ship/1"), "checkpoint");
 }
 
+TEST_F(Requests, ACancellationThatACheckpointCarriesIsNotRecordedAgain) {
+  checkpoint_and_trim("ship/1", R"(,"cancel":{"seq":1,"reason":""})");
+  EXPECT_TRUE(*cancel("ship/1", false));
+  EXPECT_EQ(last_id_of("ship/1"), "checkpoint");
+}
+
 TEST_F(Requests, AStartKeepsTheDoubtOfItsAppendWhenItsReadFails) {
   meddler.on_append = [](Bytes /*tag*/) { return client::Error{ErrorCode::kConflict, Outcome::kUnknown}; };
   meddler.read_error = client::Error();
@@ -107,6 +113,15 @@ TEST_F(Requests, ASecondStartNeedsNoRightToRead) {
   EXPECT_TRUE(*start_once("ship/1", "1"));
   const auto second = start_once("ship/1", "2");
   EXPECT_TRUE(second && !*second);
+}
+
+TEST_F(Requests, AStartThatMayNotReadFollowsAnEarlySignalButNoTrimmedInput) {
+  checkpoint_and_trim("ship/begun");
+  EXPECT_TRUE(send("ship/1", "payment"));
+  meddler.read_error = client::Error{ErrorCode::kForbidden};
+  const auto first = start_once("ship/1");
+  EXPECT_TRUE(first && *first);
+  EXPECT_EQ(start_once("ship/begun").error().code, ErrorCode::kForbidden);
 }
 
 TEST_F(Requests, AStartHandsOverAWorkflowWhoseFirstRoundIsTrimmedUnlessTheClusterRunsIt) {

@@ -30,6 +30,8 @@ void WireLog::send(const auto& operation, client::Callback<T> done) {
   const auto on_answer = [done = std::move(done)](const Message& answer) {
     if (const auto error = answer.as<wire::Error>()) return done(client::error_of(*error));
     if constexpr (std::is_same_v<T, client::Appended>) {
+      if (const auto passed = answer.as<wire::Appended>())
+        return done(client::Appended{passed->seq.value, passed->duplicate});
       const auto appended = answer.as<wire::DatedAppended>().value();
       done(client::Appended{appended.seq.value, appended.duplicate});
     } else if constexpr (std::is_same_v<T, client::Page>) {

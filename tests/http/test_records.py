@@ -162,9 +162,9 @@ class Records(unittest.TestCase):
         self.assertEqual(self.seqs(tag="typo"), [])
 
     def test_limits_are_named(self):
-        self.assertEqual(self.api.append(bytes(1 << 20), "k" * 128, tag="t" * 255)[0], 201)
+        self.assertEqual(self.api.append(bytes(1028 << 10), "k" * 128, tag="t" * 255)[0], 201)
         for reply, limit in (
-            (self.api.append(bytes((1 << 20) + 1), tag="big"), "1048576"),
+            (self.api.append(bytes((1028 << 10) + 1), tag="big"), "1052672"),
             (self.api.append(b"", tag="t" * 256), "255"),
             (self.api.append(b"", "k" * 129, tag="big"), "128"),
             (self.api.append(b"", tag="big", also=list(range(32))), "31"),

@@ -56,6 +56,16 @@ TEST(IndexCost, NewTagsAndNewIdsRarelyReadTheDisk) {
   }
 }
 
+TEST(IndexCost, APageOfMarkersGathersLittleMoreThanItself) {
+  IndexRig rig({});
+  rig.fill(100'000, own_tag);
+  std::vector<Marker> page;
+  std::optional<TagKey> cursor = TagKey{};
+  ASSERT_EQ(rig.index->markers(0, SeqNum(rig.tail + 1), cursor, page), Lookup::kReady);
+  EXPECT_LE(page.capacity(), 4 * page.size());
+  EXPECT_LT(page.size(), 10'000);
+}
+
 TEST(IndexCost, MemoryAndDiskForEachPostingAreBounded) {
   for (const auto tag_of : {shipment, own_tag, one_tag}) {
     IndexRig rig(kOptions);
@@ -164,6 +174,22 @@ TEST(IndexCost, SteadyForgettingKeepsItFlat) {
     }
     EXPECT_LT(rig.metric("index_merged_bytes_total"), 2 * rig.metric("index_flushed_bytes_total"));
   }
+}
+
+// A listing of markers asks for a checkpoint, and a loop with holds makes one listing after another.
+TEST(IndexUnderLoad, CheckpointsThatCanWaitDoNotOutrunTheMerges) {
+  IndexRig rig({.table_postings = 4096});
+  double most_files = 0;
+  for (uint64_t seq = 0; seq < 800'000;) {
+    for (const uint64_t end = seq + 1900; seq++ < end;) rig.index->add(0, tag_number(seq), record(seq));
+    std::optional<TagKey> cursor = TagKey{};
+    std::vector<Marker> markers;
+    (void)rig.index->markers(0, SeqNum::max(), cursor, markers);
+    while (!rig.index->wants_checkpoint()) rig.world.run_for(1ms);
+    rig.checkpoint();
+    most_files = std::max(most_files, rig.metric("index_files"));
+  }
+  EXPECT_LT(most_files, 45);
 }
 
 }  // namespace

@@ -271,6 +271,7 @@ class Scenario {
     const std::deque<Pending>& pending = logs_[shard].pending;
     const auto first = std::ranges::find(pending, tag, &Pending::tag);
     EXPECT_EQ(rig_.index->first_pending(shard, tag), first != pending.end() ? first->offset : Offset::max());
+    EXPECT_EQ(rig_.index->has_pending_from(shard, tag, {}), first != pending.end());
     if (tag == kWholeShard) return;
     const uint32_t id_hash = first != pending.end() && random_.chance(0.5) ? first->id_hash : random_id();
     std::vector<PendingPosting> found;

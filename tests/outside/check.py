@@ -215,10 +215,13 @@ class Checker:
                 yield "readers agree on a forget"
 
     def may_have_missed_forgotten(self, call: Call) -> bool:
-        """Over HTTP, nothing tells a read that goes on from an earlier page from a first one."""
-        if call.way != "http" or not call.tag or call.kind != "read" or (call.upto is None and not call.wait):
+        """Nothing tells a read that goes on from an earlier page from a first one."""
+        may_go_on = call.upto is not None or (call.way == "http" and call.wait)
+        if not call.tag or call.kind not in ("read", "records") or not may_go_on:
             return False
         facts, position = self.facts, (call.upto if call.backward else call.after) or 0
+        if call.seq <= position or not self.names_a_trim_point(call):
+            return False
         forgettings = [
             trim
             for trim in facts.trims.forgettings
@@ -230,6 +233,11 @@ class Checker:
         is_old = any(call.end - trim.start >= (1 - DRIFT) * MARKER_GRACE_S for trim in forgettings)
         return last > position or is_old or call.tag in facts.holds
 
+    def names_a_trim_point(self, call: Call) -> bool:
+        """A held tag names its own."""
+        trims, held = self.facts.trims, call.tag in self.facts.holds
+        return (held or call.seq in trims.befores) and trims.may_reach(call.seq - 1, call)
+
     def check_trimmed(self, call: Call) -> Iterator[str]:
         facts, strong = self.facts, call.upto is None
         marker = facts.last(call.tag, call.seq - 1)
@@ -239,11 +247,9 @@ class Checker:
         else:
             answerable = len(kept) >= (1 if call.kind == "latest" else max(call.limit, 1))
             answerable &= call.kind == "latest" or (call.backward and not call.prefix)
-        # A held tag names its own trim point.
         held = call.tag in facts.holds
-        asked = (held or call.seq in facts.trims.befores) and facts.trims.may_reach(call.seq - 1, call)
         first_kept = facts.following(call.tag, call.seq - 1) if call.tag and held else call.seq
-        if not asked or marker <= call.after or answerable:
+        if not self.names_a_trim_point(call) or marker <= call.after or answerable:
             yield "trimmed only by a trim"
         elif not facts.may_lose(call.tag, marker, call):
             yield "a hold keeps"

@@ -298,6 +298,9 @@ class Trims(Case):
             self.story.trimmed(A, 4, way="http", after=1, upto=upto, wait=wait)
             with self.breach("trimmed only by a trim") as story:
                 story.trimmed("unused", 4, way="http", after=1, upto=upto, wait=wait)
+            with self.breach("trimmed only by a trim") as story:
+                story.append(B)
+                story.trimmed(A, 5, way="http", after=1, upto=upto, wait=wait)
 
     def test_no_other_tag_is_forgotten(self) -> None:
         self.story.append(A)

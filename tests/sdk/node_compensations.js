@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { runInThisContext } from "node:vm";
 
 import { Client, workflow } from "metalog";
+import ts from "typescript";
 
 const client = new Client({ timeoutMs: 60_000, silenceLimitMs: 30_000 });
 
@@ -16,6 +17,7 @@ const HANDLERS = [
   "try { await first(); throw new TerminalError('own') } catch { await probe() }",
   "try { await fail() } catch { await both() }",
   "try { await fail() } catch { return both() }",
+  "try { await fail() } catch { const all = [0].map(() => both()); await Promise.all(all) }",
   "try { await fail() } catch { const done = await Promise.all([0].map(() => both())) }",
   "try { await fail() } catch { await first().then(probe) }",
   "try { await fail() } catch { await later(probe) }",
@@ -44,9 +46,9 @@ const OTHERS = [
   "let job; await fail().catch(() => { job = both() }); await job",
 ];
 
-async function callsProbe(id, text) {
+async function callsProbe(id, text, compile) {
   const shape = runInThisContext(
-    `async ({ fail, first, probe, both, later, TerminalError }) => { ${text} }`,
+    compile(`(async ({ fail, first, probe, both, later, TerminalError }) => { ${text} })`),
     {
       filename: `/${id}.js`,
       lineOffset: 7,
@@ -80,5 +82,17 @@ async function callsProbe(id, text) {
   return wasCalled;
 }
 
-for (const [index, text] of [...HANDLERS, ...OTHERS].entries())
-  test(text, async () => assert.equal(await callsProbe(`shape/${index}`, text), HANDLERS.includes(text)));
+const COMPILERS = {
+  none: (text) => text,
+  // It has generators in place of async functions.
+  ES2016: (text) => ts.transpile(text, { target: ts.ScriptTarget.ES2016 }),
+};
+
+for (const [name, compile] of Object.entries(COMPILERS)) {
+  for (const [index, text] of [...HANDLERS, ...OTHERS].entries()) {
+    // The compiler puts a function of its own between `.catch(` and an async callback.
+    if (name === "ES2016" && text.includes(".catch(async")) continue;
+    test(`${name}: ${text}`, async () =>
+      assert.equal(await callsProbe(`shape/${name}/${index}`, text, compile), HANDLERS.includes(text)));
+  }
+}

@@ -10,6 +10,7 @@ dns.lookup = (_host, _options, done) => setImmediate(done, null, found);
 
 const client = new Client({ endpoints, timeoutMs: 30_000, silenceLimitMs: silenceLimit * 1000 });
 for (let i = 0; i < count; i++) {
+  for (let reads = 0; reads < 3; reads++) await client.tail();
   await client.append("t", "x");
   await sleep(50);
 }

@@ -55,6 +55,10 @@ class Dispatched(WithDrivers):
         # A real TaskGroup has no equal in TypeScript once it compensates, so these stay in Python.
         self.in_python = [f"{seed}/python/{index}" for index in range(3)]
         self.inboxes |= {id: [*signals, CANCEL] for id in self.in_python}
+        if may_compensate_beside_a_group(program):
+            uncancelled = {f"{seed}/python/whole/{index}": list(signals) for index in range(3)}
+            self.in_python += uncancelled
+            self.inboxes |= uncancelled
         for id, inbox in self.inboxes.items():
             draw.shuffle(inbox)
             self.assertTrue(workflow.start(self.client, id))

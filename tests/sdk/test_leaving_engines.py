@@ -77,6 +77,8 @@ def python(endpoints, count, silence_limit):
         metalog.Client(endpoints, timeout=30, silence_limit=silence_limit) as client,
     ):
         for _ in range(count):
+            for _ in range(3):
+                client.tail()  # An engine that reaches no storage can serve that.
             client.append("t", "x")
             time.sleep(0.05)
 
@@ -103,7 +105,7 @@ class LeavingEngines(unittest.TestCase):
         for append in (python, typescript):
             with self.subTest(sdk=append.__name__):
                 first, second = self.engine("reaches no storage"), self.engine("serves")
-                append([f"127.0.0.1:{engine.port}" for engine in (first, second)], 40, 60)
+                append([f"127.0.0.1:{engine.port}" for engine in (first, second)], 60, 60)
                 times = first.appends_at
                 self.assertTrue(times)
                 for refusals, (earlier, later) in enumerate(itertools.pairwise(times), 1):

@@ -101,6 +101,20 @@ class LongReads(unittest.TestCase):
                 gate.open()
             self.assertEqual([result() for _, result in readers], [outcome] * len(readers))
 
+    def test_nor_does_it_when_a_program_pages_by_hand(self):
+        self.fill("history", 4, b"")
+        self.log.trim(5, forget=True)
+        for kind in COMMANDS:
+            driver = Driver(kind)
+            self.addCleanup(driver.close)
+            client = {"endpoints": [self.engine["address"]], "timeout": PATIENCE_S}
+            for page in {"after": 2, "upto": 4}, {"upto": 2, "backward": True}:
+                calls = [
+                    {"do": "read", "client": client, "tag": tag, **page} for tag in ("history", "unused")
+                ]
+                errors = [driver.result(driver.start(call)).get("error") for call in calls]
+                self.assertEqual(errors, ["trimmed", None], kind)
+
     def test_a_backward_read_may_end_with_an_empty_page(self):
         self.fill("other", 1, b"")
         self.fill("history", 4, b"")

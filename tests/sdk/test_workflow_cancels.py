@@ -274,3 +274,33 @@ class Cancels(Stories):
     @story(*CONCURRENT)
     def test_a_queued_branch_gets_the_cancel_though_the_workflow_has_its_result(self, id):
         self.assertEqual(self.books_after_a_cancel(id, "queued_handlers"), ["refund 1", "refund 2"])
+
+    @story()
+    def test_a_marked_child_is_awaited_through_a_cancel(self, prefix):
+        for is_beside in (False, True) if self.kind in CONCURRENT else (False,):
+            self.begin_with(id := f"{prefix}/{is_beside}", "recalled_by_child", is_beside)
+            self.cancel(id)
+            self.call(id, "recalled_by_child")
+            status = workflow.show(self.client, id)
+            self.assertEqual((status.state, status.until), ("waiting", None))
+            self.call(f"{id}/recall", "echo")
+            self.call(id, "recalled_by_child")
+            self.assert_ends(id, "cancelled" if is_beside else "failed")
+            self.assertEqual(self.books(id), ["refund"])
+
+    @story("asyncio")
+    def test_a_failed_group_holds_up_only_its_own_tasks(self, id):
+        workflow.start(self.client, id)
+        for n in range(3):
+            self.client.append(id, '{"error": "no room", "in_step": false}', id=f"step/book {n}")
+        self.signal(id, "paid")
+        calls = self.call(id, "own_groups", fields={"timeout_ms": 0})["calls"]
+        self.assertEqual(sorted(calls), ["deliver", "refund 0", "refund 1", "refund 2"])
+
+    @story("asyncio")
+    def test_a_group_that_fails_after_the_cancel_stops_its_tasks(self, id):
+        self.assertEqual(self.books_after_a_cancel(id, "settles_up"), [])
+
+    @story("asyncio")
+    def test_an_outer_group_awaits_the_handlers_of_inner_ones(self, id):
+        self.assertEqual(self.books_after_a_cancel(id, "nested_groups"), ["refund 0", "refund 1"])

@@ -76,6 +76,25 @@ class OldRuns(Stories):
         thaw = self.held(id, "labelled", "label for Oslo", fails=["label for Oslo"])
         self.check_next_workflow(id, lambda: self.call(id, "labelled"), thaw)
 
+    @story()
+    def test_it_writes_nothing_into_the_next_workflow_if_its_own_is_unheld(self, prefix):
+        for id in (f"{prefix}/step", f"{prefix}/attempt"):
+            self.client.append(id, '{"value": "Oslo", "workflow_format": 2, "hold": false}', id="input")
+            self.signal(id, "packed")
+            if id.endswith("step"):
+                answer, first, gate = self.stalled(id, "labelled", "step/label", "step/label")
+                self.signal(id, "other")
+                first.open()
+                gate.await_run()
+            else:
+                answer, gate = self.stalled(id, "labelled", "attempt/", fails=["label for Oslo"])
+            self.trim(forget=True)
+            self.begin_with(id, "labelled", "Lima")
+            before = self.ids(id)
+            gate.open()
+            answer()
+            self.assertEqual(self.ids(id), before)
+
     def checkpoint_amid_signals(self, id):
         """A deposit comes before each try. The last one is left at its gate."""
         workflow.start(self.client, id, {"every": 1})

@@ -269,6 +269,21 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
         )
         self.assertEqual((inside, [it for it in made if it.startswith("AsyncRun")]), (32, []))
 
+    async def test_a_cancel_of_twice_the_waits_takes_twice_the_work(self):
+        async def body(context, count):
+            await context.step("cancel", lambda _: workflow.cancel_async(self.client, context.id))
+            await asyncio.gather(*(context.wait_for(str(n)) for n in range(count)))
+
+        calls = {200: [], 400: []}
+        for count, events in calls.items():
+            sys.setprofile(lambda *_, events=events: events.append(None))
+            try:
+                with self.assertRaises(workflow.Cancelled):
+                    await workflow.run_async(self.client, f"{self.tag}/{count}", body, count)
+            finally:
+                sys.setprofile(None)
+        self.assertLess(len(calls[400]), 2.5 * len(calls[200]))
+
     async def test_a_task_is_followed_though_its_first_step_bypasses_the_loop(self):
         """As an eager task's does. Python 3.11 has none, so there the step is disguised."""
 

@@ -26,7 +26,7 @@ import type {
   Seq,
   TrimOptions,
 } from "./values.js";
-import { firstRecordOf, FOLLOW, pageOf, RELEASING_APPEND, tailOf } from "./wire.js";
+import { firstRecordOf, RELEASING_APPEND, tailOf } from "./wire.js";
 
 const PURGE_PAUSE_MS = 200;
 
@@ -74,7 +74,7 @@ export class Client {
 
   /** One page of (after, upto]. */
   read(tag?: string, options: ReadOptions = {}): Promise<Page> {
-    return this.#call(() => request.read(pageOf, tag, options), options);
+    return this.#call(() => request.page(tag, options), options);
   }
 
   latest(tag?: string, options: LatestOptions = {}): Promise<LogRecord | undefined> {
@@ -160,7 +160,7 @@ export class Client {
 
   /** The pages of (after, upto], all from the snapshot of the first. */
   pages(tag?: string, options: RecordsOptions = {}): AsyncGenerator<Page> {
-    return snapshotPages((range) => this.#readPage(tag, range), tag !== undefined, options);
+    return snapshotPages((range, follows) => this.#readPage(tag, range, follows), tag !== undefined, options);
   }
 
   /** The records of `pages`, one by one. */
@@ -180,12 +180,9 @@ export class Client {
     this.#session.close();
   }
 
-  #readPage(tag: string | undefined, options: ReadOptions, follows = false): Promise<Page> {
+  #readPage(tag: string | undefined, options: ReadOptions, follows?: boolean): Promise<Page> {
     const paged = options.timeoutMs === undefined;
-    return this.#call(
-      () => ({ ...request.read(pageOf, tag, options), paged, ...(follows && { type: FOLLOW }) }),
-      options,
-    );
+    return this.#call(() => ({ ...request.page(tag, options, follows), paged }), options);
   }
 
   #append(make: () => request.Request<Appended>, options: BatchOptions): Promise<Appended> {

@@ -74,7 +74,7 @@ export class Engine {
   #operations = new Map<number, Operation>();
   #lastNumber = TRIAL;
   readonly #rotation: Rotation = { hasOthers: false };
-  /** Since it last served a call. A trial asks too little to count. */
+  /** Since it last served a call that needs storage. */
   #failures = 0;
   #restUntil = 0;
   #servedAt = -Infinity;
@@ -255,10 +255,11 @@ export class Engine {
       if (operation.request.type === LIST_HELD)
         for (const { first } of (result as HeldPage).tags) mark.note(connection.life, first);
       this.#operations.delete(number);
-      if (operation.request.needsQuorum) {
-        this.#noteServed(now);
-        if (connection.trimmedBefore > 0n) dates.renew(connection.trimmedBefore, clock.real);
-      }
+      const { request } = operation;
+      // An engine that reaches only the sequencers can serve the rest.
+      if (isAppend(request) || request.readsTag) this.#noteServed(now);
+      if (request.needsQuorum && connection.trimmedBefore > 0n)
+        dates.renew(connection.trimmedBefore, clock.real);
       this.owner.succeed(operation, result);
     } else if (number === TRIAL) {
       this.#endTrial(undefined, now);

@@ -13,7 +13,7 @@ export const FOLLOW_WAIT_MS = 30_000;
 const SCAN_WAIT_MS = 1000;
 const OUTAGE_PAUSE_MS = 100;
 
-/** Unless it `follows`, it takes a tag that was forgotten past `after` for a new one. */
+/** `follows` is as in `request.page`. */
 type Read = (options: ReadOptions, follows?: boolean) => Promise<Page>;
 
 /**
@@ -21,10 +21,11 @@ type Read = (options: ReadOptions, follows?: boolean) => Promise<Page>;
  * be so by itself, and then the last record that was given is still there.
  */
 async function readOn(read: Read, range: ReadOptions): Promise<Page> {
-  const page = await read(range);
+  const page = await read(range, false);
   if (page.records.length > 0) return page;
   const seq = page.upto + 1n;
-  if (range.backward && (await read({ ...range, upto: seq, limit: 1 })).records.length > 0) return page;
+  if (range.backward && (await read({ ...range, upto: seq, limit: 1 }, false)).records.length > 0)
+    return page;
   const message = "the tag was forgotten while it was being read";
   throw new MetalogError({ code: "trimmed", message, seq: range.backward ? seq + 1n : seq });
 }

@@ -10,6 +10,7 @@ import type {
   BatchOptions,
   Data,
   Entry,
+  Page,
   ReadOptions,
   RecordOptions,
   Seq,
@@ -17,7 +18,7 @@ import type {
 import * as wire from "./wire.js";
 import { Writer } from "./writer.js";
 
-export const MAX_DATA_BYTES = 1 << 20;
+export const MAX_DATA_BYTES = 1028 << 10;
 const MAX_TAG_BYTES = 255;
 const MAX_ID_BYTES = 128;
 const MAX_ALSO_TAGS = 31;
@@ -36,6 +37,8 @@ export interface Request<T> {
   decode: (answer: wire.Reader) => T;
   waitMs: number;
   needsQuorum: boolean;
+  /** It is a strong read of a tag. */
+  readsTag?: boolean;
   /** It is part of a long read, so it doesn't time out while its page is arriving. */
   paged?: boolean;
   /** An append's date, if its caller gave one. Then it never begins again with a later one. */
@@ -136,7 +139,19 @@ export function read<T>(
     decode,
     waitMs,
     needsQuorum: upto === undefined,
+    readsTag: upto === undefined && tag !== undefined,
   };
+}
+
+/**
+ * Unless it `follows`, it takes a tag that was forgotten past its position for a new one. By default it does
+ * if it may be a later page of a snapshot.
+ */
+export function page(tag: string | undefined, options: ReadOptions, follows?: boolean): Request<Page> {
+  const request = read(wire.pageOf, tag, options);
+  follows ??= options.upto !== undefined && (options.backward === true || (options.after ?? 0) > 0);
+  if (follows && tag !== undefined) request.type = wire.FOLLOW;
+  return request;
 }
 
 function selection(prefix: string, share: unknown, batches: boolean): void {

@@ -120,9 +120,10 @@ struct Read {
   ShortBytes id;         // If not empty: only the record with this request ID and `tag` as its home tag.
 };
 
-// A forward Read by a caller that has the tag's records up to `after`, and must miss no later one. It gets
-// kTrimmed if a forgetting has taken one, or may have and was too long ago to tell. With `upto`, what was
-// forgotten before that snapshot doesn't count.
+// A Read by a caller that goes on from an earlier page, and must miss no record of its tag. It gets kTrimmed
+// if a forgetting has taken one past `after`, or going backward past `upto`, or may have and was too long ago
+// to tell. With `upto`, that holds only for an empty page, and not for what was forgotten before that
+// snapshot.
 struct Follow {
   static constexpr uint8_t kType = 25;
   Read read;

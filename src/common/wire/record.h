@@ -12,7 +12,8 @@
 
 namespace metalog {
 
-inline constexpr size_t kMaxDataBytes = kMiB;
+// A workflow's value may have 1 MiB, and its record has further fields.
+inline constexpr size_t kMaxDataBytes = kMiB + 4 * kKiB;
 inline constexpr size_t kMaxTagBytes = 255;
 inline constexpr size_t kMaxIdBytes = 128;
 inline constexpr size_t kMaxAlsoTags = 31;

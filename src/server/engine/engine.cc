@@ -274,9 +274,9 @@ class Engine final : public Actor, Feed::Listener {
 
   void start(Address client, const wire::Follow& request) {
     const wire::Read& read = request.read;
-    if (read.tag.empty() || !read.id.empty() || read.backward) {
+    if (read.tag.empty() || !read.id.empty()) {
       return clients_.refuse(caller_of(client, request),
-                             {wire::ErrorCode::kInvalid, "only a tag can be followed, forward and by no ID"});
+                             {wire::ErrorCode::kInvalid, "only a tag can be followed, and by no ID"});
     }
     if (is_valid(client, read)) reads_.start(client, read, true);
   }

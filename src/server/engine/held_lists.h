@@ -1,4 +1,4 @@
-// Lists the held tags. Each request fetches one page from one shard, and the cursor leads through the shards.
+// Lists the held tags. Each request gets one page of one shard, and the cursor leads through the shards.
 #pragma once
 
 #include <string>
@@ -26,19 +26,21 @@ class HeldLists {
     Token token = 0;
     Caller caller;
     std::string prefix;
-    Place place;
+    TagKey from;  // Where the page begins,
+    Place place;  // and its next fetch.
     SeqNum fenced_tail;
     Offset fenced_length;
     Tries tries;
-    // While a long tag is being counted: the page so far, which ends with that tag, and how far it is
-    // counted.
     wire::HeldPage page;
-    SeqNum counted;
+    SeqNum counted;  // Unless it is zero, the page's last tag is counted only so far.
   };
 
   void on_fence(List& list);
   void fetch(List& list);
   static void add_to_page(List& list, std::vector<wire::HeldTag> tags);
+  // Gives where the next page begins, and drops the tags from there on. Nothing if it needs another fetch.
+  std::optional<Place> end_page_of_prefix(List& list, const std::optional<TagKey>& reached) const;
+  void answer(List& list, const Place& next);
   void refuse(List& list, const Refusal& refusal);
 
   Context context_;

@@ -38,8 +38,8 @@ class Router {
     if (timeouts == 0 || timeouts % 2 == 1) return usual;
     // A relay that serves well otherwise may be unable to reach this one replica, and so may all relays.
     const Upstream& upstream = feed_.upstream();
-    if (timeouts % kTimeoutsForEachDirectTry == 0 && upstream.through_relay() && upstream.connected() &&
-        !upstream.in_large_cluster()) {
+    const unsigned period = kTimeoutsForEachDirectTry * (upstream.in_large_cluster() ? 2 : 1);
+    if (timeouts % period == 0 && upstream.through_relay() && upstream.connected()) {
       keep_direct_connections();
       return replica;
     }
@@ -145,8 +145,7 @@ class Router {
 
  private:
   static constexpr int kQuickTries = 3;
-  // A direct try costs a connection, so it is rare. In a large cluster, all engines' would swamp the
-  // replicas.
+  // A direct try costs a connection, so it is rare, and in a large cluster rarer still.
   static constexpr unsigned kTimeoutsForEachDirectTry = 8;
   static constexpr Duration kLargeAnswerTime = 40ms;
   static constexpr size_t kLargeAnswerBytes = 256 * kKiB;

@@ -7,7 +7,6 @@
 #include "client/json/answers.h"
 #include "common/base/text.h"
 #include "common/wire/client.h"
-#include "server/http/paging.h"
 #include "server/http/web_pages.h"
 #include "server/runtime/system.h"
 #include "server/workflows/requests.h"
@@ -344,6 +343,7 @@ void Api::read(Exchange& exchange) {
   read.prefix = prefix;
   read.share = share.value_or(read.share);
   read.batches = query.take_flag("batches");
+  if (read.wait > 0ms && read.after > 0) read.follows = true;  // HTTP has no other way to follow.
   start_read(exchange, read, json::of);
 }
 
@@ -365,7 +365,7 @@ void Api::start_read(Exchange& exchange, client::Read read, std::string (*render
     const auto done = Exchange::answer_through(&session, respond, [render](const client::Page& page) {
       return Response{200, render(page)};
     });
-    render == render_latest ? session.read(sent, done) : read_page(session, sent, done);
+    session.read(sent, done);
   };
   exchange.call.blocking = read.wait > 0ms;
   if (exchange.call.blocking && !exchange.mark) {

@@ -90,18 +90,23 @@ void Connectivity::lost(Address peer) {
 void Connectivity::on_new_members() {
   add_guides(guides_, state_.members(), env_.self);
   std::erase_if(doubts_, [&](const auto& item) { return state_.member_at(item.first) == nullptr; });
-  if (!upstream_.has_relays()) doubt_storage();
+  if (!upstream_.has_relays() || passes_relays_by_) doubt_storage();
 }
 
 // Whoever sends requests straight to replicas tries them all now, so that the first request isn't the test.
-// A large cluster has too many for that.
+// A large cluster has too many for that, so there the first shard's stand for all.
 void Connectivity::doubt_storage() {
-  if (role_of(env_.self) == Role::kStorage || upstream_.in_large_cluster()) return;
+  if (role_of(env_.self) == Role::kStorage) return;
+  probe_at_ = {};
+  if (upstream_.in_large_cluster()) {
+    if (role_of(env_.self) != Role::kEngine || state_.shard_count() == 0) return;
+    for (const Address replica : state_.shard(0).replicas) doubts_.try_emplace(replica);
+    return;
+  }
   for (const Member& member : state_.members()) {
     if (member.role != Role::kStorage) continue;
     for (uint8_t loop = 0; loop < member.loops; ++loop) doubts_.try_emplace(member.address(loop));
   }
-  probe_at_ = {};
 }
 
 void Connectivity::probe(Address loop) {

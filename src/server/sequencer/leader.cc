@@ -59,7 +59,7 @@ void Leader::receive(Address from, const Message& message) {
   } else if (auto presence = message.as<wire::Presence>()) {
     progress_.attendance().on_presence(std::move(*presence));
   } else if (const auto broken = message.as<wire::Disconnected>()) {
-    progress_.lost(broken->loop);
+    progress_.lost(broken->loop, true);
   } else if (const auto reply = message.as<PolicyReply>()) {
     declarations_.on_reply(from, *reply);
   } else if (auto seekers = message.as<Seekers>(); seekers && raft_.followers().find(from) != nullptr) {

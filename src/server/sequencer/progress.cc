@@ -108,12 +108,14 @@ void Progress::on_shard_report(const wire::Report& sender, const wire::ShardRepo
   }
 }
 
-void Progress::lost(Address loop) {
+void Progress::lost(Address loop, bool relayed) {
   attendance_.forget(loop);
   const auto found = loops_.find(loop);
   if (found == loops_.end()) return;
   found->second.disconnected = true;
-  found->second.heard = std::min(found->second.heard, clock_.now() - kSilence + kReconnectGrace);
+  // Its next heartbeat through the other relay may be a whole interval away, and take a slower way.
+  const Duration grace = relayed ? wire::kReportInterval * 3 / 2 : kReconnectGrace;
+  found->second.heard = std::min(found->second.heard, clock_.now() - kSilence + grace);
 }
 
 const std::string* Progress::twin_of(Address node) const {

@@ -41,7 +41,8 @@ class Progress {
 
   // The report is from the boot that `tip` names.
   void on_report(const wire::Report& report, bool relayed);
-  void lost(Address loop);
+  // `relayed`: the connection was to one of its relays.
+  void lost(Address loop, bool relayed = false);
   void note_twin(Address loop, const std::string& host) { twins_[with_loop(loop, 0)] = {host, clock_.now()}; }
   // The host on which a second process has lately run under this node's name, or null.
   const std::string* twin_of(Address node) const;

@@ -36,6 +36,7 @@ bool Checkpointer::is_due() {
   if (context_.index.unwritten_bytes() > context_.log.reserve_bytes() / 2) return true;
   if (context_.checkpoints_wanted <= context_.checkpoints_begun) return false;
   if (context_.log.full()) return true;
+  if (context_.index.waits_for_merges()) return false;
   if (begin_at_ == kNever) {
     const Duration span = std::clamp<Duration>(context_.env.now - frozen_time_, 1ms, 1s);
     if (logged_bytes < kBusyBytesPerSecond * (span / 1ms) / 1000) return true;

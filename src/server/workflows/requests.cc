@@ -85,23 +85,40 @@ struct Start {
   std::string note;  // Its nonce tells a repeat of this start from another's.
 };
 
+// For a token that can't look for an input. The log then refuses the start if the tag may ever have had one.
+Addressee with_oldest_date(Addressee to) {
+  to.passed = to.passed.value_or(client::Passed{});
+  to.passed->since = 0;
+  return to;
+}
+
+// No repeat can help that refusal, so the caller hears of the right that it lacks.
+Callback<bool> unless_trimmed(const client::Error& forbidden, const Callback<bool>& done) {
+  return [=](const Reply<bool>& reply) {
+    if (reply || reply.error().code != ErrorCode::kTrimmed) return done(reply);
+    after(reply.error(), done)(forbidden);
+  };
+}
+
 // A trim ends the protection of an ID, so the start is conditional on a history that has no input.
 void start_after(Log& log, const Addressee& to, const Start& start, uint64_t last,
                  const Callback<bool>& done) {
   const std::array<client::Batch::Entry, 2> entries{{{start.input, kInputId}, {start.note, kStartId}}};
-  log.append(
-      {to.id, entries, last, {}, Hold::kHold, to.passed}, [=, &log](const Reply<client::Appended>& reply) {
-        if (reply) return done(true);
-        const client::Error& error = reply.error();
-        const Callback<bool> finish = after(error, done);
-        if (error.code == ErrorCode::kIdReused) return adopt(log, to, finish);
-        if (error.code != ErrorCode::kConflict) return done(error);
-        log.read(client::Read::by_id(to.id, kInputId), [=, &log,
-                                                        actual = error.seq](const Reply<client::Page>& page) {
-          if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
-          page && page->empty() ? start_after(log, to, start, actual, finish) : adopt(log, to, finish);
-        });
-      });
+  log.append({to.id, entries, last, {}, Hold::kHold, to.passed}, [=, &log](
+                                                                     const Reply<client::Appended>& reply) {
+    if (reply) return done(true);
+    const client::Error& error = reply.error();
+    const Callback<bool> finish = after(error, done);
+    if (error.code == ErrorCode::kIdReused) return adopt(log, to, finish);
+    if (error.code != ErrorCode::kConflict) return done(error);
+    log.read(client::Read::by_id(to.id, kInputId), [=, &log,
+                                                    actual = error.seq](const Reply<client::Page>& page) {
+      if (!page && page.error().code == ErrorCode::kForbidden)
+        return start_after(log, with_oldest_date(to), start, actual, unless_trimmed(page.error(), finish));
+      if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
+      page && page->empty() ? start_after(log, to, start, actual, finish) : adopt(log, to, finish);
+    });
+  });
 }
 
 }  // namespace

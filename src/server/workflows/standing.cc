@@ -100,7 +100,8 @@ class Search : public std::enable_shared_from_this<Search> {
     standing_.round = record.seq;
     standing_.checkpointed = record.id != kInputId;
     standing_.dispatched |= round["started"].exists();
-    standing_.was_cancelled = standing_.checkpointed && round["was_cancelled"].spelling() == "true";
+    standing_.was_cancelled = standing_.checkpointed &&
+                              (round["was_cancelled"].spelling() == "true" || round["cancel"].is_object());
     if (is_workflows(round)) standing_.evidence = record.seq;
     const json::View parent = round["parent"];
     std::string id = parent["id"].text();

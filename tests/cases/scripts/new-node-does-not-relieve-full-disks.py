@@ -1,5 +1,5 @@
-"""All three storage nodes are full. docs/monitoring.md says that appends resume by themselves once you "add
-a storage node, which takes its share of the replicas". The control trims instead.
+"""All three storage nodes are full. Right: appends resume by themselves once a storage node is added, and
+takes its share of the replicas. The control trims instead.
 """
 
 import os

@@ -401,3 +401,12 @@ export function queued_handlers(context, _, { book }) {
   }
   return Promise.all([0, 1, 2].map(parcel));
 }
+
+export function recalled_by_child(context, isBeside, { book }) {
+  const parcel = context.waitFor("customs", { timeoutMs: isBeside ? undefined : 0 }).catch(async (error) => {
+    await context.child(`${context.id}/recall`, null, { cancellable: false });
+    await book("refund", { cancellable: false });
+    throw error;
+  });
+  return isBeside ? Promise.all([parcel, context.waitFor("other")]) : parcel;
+}

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import sys
 
 from metalog import workflow
 from programs import resolved
@@ -568,3 +569,62 @@ async def queued_handlers(desk, _):
             raise
 
     await asyncio.gather(*map(parcel, range(3)))
+
+
+async def recalled_by_child(desk, is_beside):
+    async def parcel():
+        try:
+            await desk.wait_for("customs", timeout=None if is_beside else 0)
+        except workflow.TerminalError:
+            await desk.child(f"{desk.context.id}/recall", cancellable=False)
+            await desk.book("refund", cancellable=False)
+            raise
+
+    await (asyncio.gather(parcel(), desk.wait_for("other")) if is_beside else parcel())
+
+
+async def own_groups(desk, _):
+    """Each parcel fails in a group of its own. A bystander is in none."""
+
+    async def parcel(n):
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(desk.step(f"book {n}", lambda _: throw(workflow.TerminalError("no room"))))
+        except* workflow.TerminalError:
+            await desk.book(f"refund {n}")
+            raise
+
+    async def bystander():
+        await desk.wait_for("paid")
+        await desk.book("deliver")
+
+    await asyncio.gather(*map(parcel, range(3)), bystander())
+
+
+async def settles_up(desk, _):
+    async def instalments():
+        for n in range(3):
+            await desk.book(f"charge {n}")
+
+    with contextlib.suppress(workflow.Cancelled):
+        await desk.wait_for("end")
+    await desk.step("close", lambda _: resolved(None))
+    async with asyncio.TaskGroup() as group:
+        group.create_task(instalments())
+        await asyncio.sleep(0)
+        raise workflow.TerminalError("declined")
+
+
+async def nested_groups(desk, _):
+    async def parcel(n):
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(desk.wait_for(f"customs {n}"))
+        except* workflow.Cancelled:
+            # From Python 3.13 on, a task that the outer group has cancelled loses its next operation.
+            if asyncio.current_task().cancelling() <= (sys.version_info < (3, 13)):
+                await desk.book(f"refund {n}")
+
+    async with asyncio.TaskGroup() as group:
+        for way in (parcel(0), parcel(1), *(desk.wait_for(f"other {n}") for n in range(4))):
+            group.create_task(way)

@@ -1,4 +1,6 @@
 // A list of held tags is exact, and no page of it is more than a short turn's work.
+#include <set>
+
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -39,6 +41,64 @@ TEST_F(HeldLists, ALongTagIsCountedOverSeveralFetches) {
   EXPECT_EQ(listed, expected);
   EXPECT_THAT(most_at_once, testing::AllOf(testing::Gt(1), testing::Lt(40'000)));
 }
+
+TEST_F(HeldLists, APrefixsLongTagsAreCountedExactlyToo) {
+  std::map<std::string, uint64_t> expected;
+  for (int i = 0; i < 300; ++i) {
+    const std::string held = cluster.tag_on(0, text(i < 6 ? "shop/" : "other/", i, '/'));
+    append(held, "first", {.hold = wire::HoldChange::kHold});
+    for (int batch = 0; i < 3 && batch < 40; ++batch) {
+      Append call{held};
+      for (int record = 0; record < 1000; ++record) call.records.push_back({text(batch, '/', record)});
+      ASSERT_TRUE(engine(0).insist(call).ok());
+    }
+    if (i < 6) expected[held] = i < 3 ? 40'001 : 1;
+  }
+  std::map<std::string, uint64_t> listed;
+  for (const wire::HeldTag& held : engine(0).held("shop/"))
+    EXPECT_TRUE(listed.emplace(held.tag, held.records).second);
+  EXPECT_EQ(listed, expected);
+}
+
+// With the parameter, all keys lie in one slice, which then takes several fetches and pages.
+class SharedHeldLists : public Story, public testing::WithParamInterface<bool> {
+ protected:
+  SharedHeldLists() : Story({.shards = 1, .log = {}, .index = {}}) {
+    for (int i = 0; own.size() < 300 || foreign.size() < 700; ++i) {
+      const std::string name = text(own.size() < 300 ? "shop/" : "patient/", i);
+      if (GetParam() && cluster.key_of(name).high >> 56 != 0) continue;
+      append(name, "first", {.hold = wire::HoldChange::kHold});
+      own.size() < 300 ? void(own.insert(name)) : void(foreign.insert(cluster.key_of(name)));
+    }
+  }
+
+  wire::HeldPage page_at(const std::string& cursor) {
+    return *decode<wire::HeldPage>(engine(0).insist(ListHeld{"shop/", cursor}).text);
+  }
+
+  std::set<std::string> own;
+  std::set<TagKey> foreign;
+};
+
+TEST_P(SharedHeldLists, APrefixsCursorsHaveNoKeyOfAnothersTag) {
+  std::vector<std::string> listed;
+  for (wire::HeldPage page = page_at("");; page = page_at(page.cursor)) {
+    for (const wire::HeldTag& held : page.tags) listed.push_back(held.tag);
+    if (page.cursor.empty()) break;
+    EXPECT_FALSE(foreign.contains(wire::HeldPlace::of(page.cursor)->tag));
+  }
+  EXPECT_THAT(listed, testing::UnorderedElementsAreArray(own));
+}
+
+TEST_P(SharedHeldLists, NorDoesAPageShowWhetherItsCursorHasPassedOne) {
+  for (const TagKey& key : foreign) {
+    const wire::HeldPage at = page_at(wire::HeldPlace{0, key}.cursor());
+    const wire::HeldPage past = page_at(wire::HeldPlace{0, {key.high, key.low + 1}}.cursor());
+    ASSERT_EQ(encoded(at), encoded(past));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(InOneSlice, SharedHeldLists, testing::Bool());
 
 }  // namespace
 }  // namespace metalog::sim

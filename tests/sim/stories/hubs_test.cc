@@ -113,6 +113,21 @@ TEST_F(Hubs, ABrokenConnectionToARelayMakesNoIdleReplicaLookDead) {
   EXPECT_EQ(failovers(), 0);
 }
 
+TEST_F(Hubs, NorDoesOneThatIsReportedJustAfterAHeartbeat) {
+  Host& primary = cluster.primary(0).host();
+  cluster.run_for(1s);
+  const size_t late = cluster.hold({.types = {wire::Report::kType}, .from = {&primary}});
+  cluster.run_until("a heartbeat", [&] { return network().held() > 0; });
+  network().release_held();
+  cluster.run_for(5ms);
+  hubs[0]->host().send(cluster.leader()->host().address(), wire::Disconnected{primary.address()});
+  cluster.run_for(54ms);
+  network().remove_filter(late);
+  network().release_held();
+  cluster.run_for(100ms);
+  EXPECT_EQ(failovers(), 0);
+}
+
 TEST_F(Hubs, ACrashedOneSendsNoEngineOutOfAnotherRack) {
   const auto engines = [&] {
     std::vector<double> counts;

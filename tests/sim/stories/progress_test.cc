@@ -165,9 +165,14 @@ TEST_F(Ageing, StopsWhileMostSequencersDisksHang) {
   EXPECT_EQ(cluster.state().trims().before, SeqNum(1));
 }
 
+// With three relays, the cluster counts as large.
 class RelaysCutOffFromOneShard : public Story, public testing::WithParamInterface<size_t> {
  protected:
-  RelaysCutOffFromOneShard() : Story({.storage_nodes = 9, .shards = 3, .relays = GetParam()}) {}
+  RelaysCutOffFromOneShard()
+      : Story({.storage_nodes = 9,
+               .shards = 3,
+               .relays = GetParam(),
+               .tuning = {.fan_out = GetParam() > 2 ? 4U : 24U}}) {}
 };
 
 TEST_P(RelaysCutOffFromOneShard, ArePassedByForThatShardAndSaySo) {
@@ -180,18 +185,21 @@ TEST_P(RelaysCutOffFromOneShard, ArePassedByForThatShardAndSaySo) {
   network().heal();
 }
 
-INSTANTIATE_TEST_SUITE_P(Relays, RelaysCutOffFromOneShard, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Relays, RelaysCutOffFromOneShard, testing::Values(1, 2, 3));
 
-struct AgeingWithRelays : Ageing {
-  AgeingWithRelays() : Ageing({.relays = 2}) {}
+// With a fan-out of 2, the cluster counts as large.
+struct AgeingWithRelays : Ageing, testing::WithParamInterface<uint32_t> {
+  AgeingWithRelays() : Ageing({.relays = 2, .tuning = {.fan_out = GetParam()}}) {}
 };
 
-TEST_F(AgeingWithRelays, StopsWhileOnlyThoseReachStorage) {
+TEST_P(AgeingWithRelays, StopsWhileOnlyThoseReachStorage) {
   std::vector<Host*> beyond = cluster.hosts(Role::kStorage);
   std::ranges::copy(cluster.hosts(Role::kRelay), std::back_inserter(beyond));
   put_firewall(network(), beyond, cluster.hosts(Role::kEngine));
   expect_no_ageing_until([&] { network().heal(); });
 }
+
+INSTANTIATE_TEST_SUITE_P(FanOut, AgeingWithRelays, testing::Values(24, 2));
 
 class SafeToStop : public Story {
  protected:

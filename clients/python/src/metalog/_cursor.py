@@ -59,6 +59,8 @@ class Cursor:
         # A plain read would take a tag that was forgotten past the follower's position for a new one.
         if self._follows and self._tag is not None and self._upto is None and (self._waits or self._after):
             read.kind = _wire.FOLLOW
+        elif self._continues:
+            read.kind = _wire.READ  # `advance` can tell exactly.
         return read
 
     def advance(self, page: Page) -> list[Record]:

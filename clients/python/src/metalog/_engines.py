@@ -22,7 +22,7 @@ class Engine:
         self.connection: Connection | None = None
         self.suspect = False
         self.rotation = Rotation()
-        self.failures = 0  # Since it last served a call. A trial asks too little to count.
+        self.failures = 0  # Since it last served a call that needs storage.
         self.rest_until = 0.0
         self.served_at = -math.inf
 

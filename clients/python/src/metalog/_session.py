@@ -262,10 +262,10 @@ class Session:
             result = operation.request.decode(message)
             self._settings.mark.note(connection.life, _wire.reach_of(message, result))
             del connection.operations[number]
-            if operation.request.needs_quorum:
+            if operation.request.needs_storage:
                 self._engines[connection.index].note_served(self.clock.now)
-                if connection.trimmed_before:
-                    self._dates.renew(connection.trimmed_before, self.clock.real)
+            if operation.request.needs_quorum and connection.trimmed_before:
+                self._dates.renew(connection.trimmed_before, self.clock.real)
             self._window.note_answer(operation, self.clock.now)
             self._succeed(operation, result)
         elif number == TRIAL:

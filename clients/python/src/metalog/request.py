@@ -15,7 +15,7 @@ from .values import Appended, Entry, HeldPage, Hold, Page, Record
 
 T = TypeVar("T")
 
-MAX_DATA_BYTES = 1 << 20
+MAX_DATA_BYTES = 1028 << 10
 MAX_TAG_BYTES = 255
 MAX_ID_BYTES = 128
 MAX_ALSO_TAGS = 31
@@ -51,6 +51,7 @@ class Request(Generic[T]):
         "keeps_date",
         "kind",
         "needs_quorum",
+        "needs_storage",
         "open_attempts",
         "paged",
         "since",
@@ -68,6 +69,7 @@ class Request(Generic[T]):
         self.timeout = None if timeout is None else checked_seconds("timeout", timeout)
         self.wait = 0.0
         self.needs_quorum = True
+        self.needs_storage = self.is_append()  # An engine that reaches only the sequencers can't answer it.
         self.paged = False  # It is part of a long read, so it doesn't time out while its page is arriving.
         # A trim, release or erasure touches nothing past the tail at its start, however late it comes.
         # Until the client has read that, this makes the body of it.
@@ -178,6 +180,9 @@ def read(
         if upto is not None:
             raise invalid("a read with `upto` can't wait")
         request.wait = checked_seconds("wait", wait)
+    # It may be a later page, which a plain read would find empty if the tag has been forgotten.
+    if tag is not None and upto is not None and (backward or after):
+        request.kind = _wire.FOLLOW
     if prefix != "" or share != (0, 1) or batches:
         if tag is not None:
             raise invalid("`prefix`, `share` and `batches` are for the whole log, and can't go with a tag")
@@ -357,7 +362,9 @@ def _read(
     timeout: float | None,
 ) -> Request[T]:
     if upto is None:
-        return Request(_wire.READ, _READ.pack(after, limit, backward, 0) + names, decode, timeout)
+        request = Request(_wire.READ, _READ.pack(after, limit, backward, 0) + names, decode, timeout)
+        request.needs_storage = names[0] > 0
+        return request
     head = _READ_UPTO.pack(after, True, checked_number("upto", upto), limit, backward, 0)
     request = Request(_wire.READ, head + names, decode, timeout)
     request.needs_quorum = False

@@ -4,7 +4,7 @@
 export interface Place {
   /** `besideCatch` is outside the others, in a function that has a `catch` block. */
   block: "catch" | "finally" | "besideCatch" | "plain";
-  /** Whether the statement awaits or returns what it calls. */
+  /** Whether the statement awaits or returns what it calls, or the rest of its `catch` block awaits anything. */
   awaits: boolean;
   /** Whether an earlier statement has an `await`. */
   followsAwait: boolean;
@@ -32,20 +32,26 @@ export function placeAt(source: string, functionStart: number, position: number)
   const open: Bracket[] = [{ owner: isCallback ? "catch" : "", awaits: false }];
   let [last, owner, hasCatch, hasAwait, followsAwait] = ["", "", false, false, false];
   let place: Place | undefined;
+  let handler: Bracket | undefined;
   for (const [token, end] of tokensOf(source, functionStart)) {
     const inner = open.at(-1) as Bracket;
     const isClosing = [")", "]", "}"].includes(token);
     const endsItem = token === ";" || token === "," || (last === ")" && NAME.test(token));
     if (endsItem || (last === "=>" && token === "{")) inner.awaits = false;
     followsAwait ||= hasAwait && !open.some((it) => it.awaits);
-    if (end > position) place ??= placeWithin(open, followsAwait);
+    if (end > position && !place) {
+      place = placeWithin(open, followsAwait);
+      handler = open.find((it) => it.owner === "catch");
+    }
     if (place && open.length === 1 && (isClosing || endsItem || last === "}")) break;
     if (isClosing) open.length = Math.max(open.length - 1, 1);
     else if (["[", "{", "${"].includes(token)) open.push({ owner, awaits: false });
     else if (token === "(") open.push({ owner: `${owner}(`, awaits: false });
-    else if (["await", "return", "=>"].includes(token)) inner.awaits = true;
+    else if (["await", "yield", "return", "=>"].includes(token)) inner.awaits = true;
     hasCatch ||= token === "catch";
-    hasAwait ||= token === "await";
+    const isAwait = token === "await" || token === "yield"; // Compilers write that for ES2015 and ES2016.
+    hasAwait ||= isAwait;
+    if (isAwait && place && handler && open.includes(handler)) place.awaits = true;
     [last, owner] = [token, isClosing && inner.owner === "catch(" ? "catch" : token];
   }
   place ??= placeWithin(open, followsAwait);

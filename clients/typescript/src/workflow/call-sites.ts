@@ -32,7 +32,17 @@ export function sitesBetween(inner: (...words: never[]) => unknown, outer: { nam
   Reflect.set(Error, "prepareStackTrace", usual.prepareStackTrace);
   Reflect.set(Error, "stackTraceLimit", usual.limit);
   const end = sites.findIndex((it) => it.isAsync() || it.getFunctionName() === outer.name);
-  return sites.slice(0, end < 0 ? undefined : end).filter((it) => !it.getFileName()?.startsWith("node:"));
+  const own = sites
+    .slice(0, end < 0 ? undefined : end)
+    .filter((it) => !it.getFileName()?.startsWith("node:"));
+  return withoutDriver(own);
+}
+
+/** An async function that is compiled to a generator is resumed by one or two functions of the compiler's. */
+function withoutDriver(sites: Site[]): Site[] {
+  const index = sites.map(isBuiltIn).lastIndexOf(true);
+  const resumes = /^(next|throw)$/.test(sites[index]?.getFunctionName() ?? "");
+  return resumes && sites.length - index <= 3 ? sites.slice(0, index) : sites;
 }
 
 export function isBuiltIn(site: Site): boolean {

@@ -16,6 +16,17 @@ export async function findCheckpoint(client: Client, tag: string): Promise<Entry
   return (await search(client, tag)) ?? search(client, tag);
 }
 
+/** Whether one has come since that record, or records have been lost among which one may have been. */
+export async function mayHaveCheckpoint(client: Client, tag: string, after: bigint): Promise<boolean> {
+  try {
+    for await (const record of client.records(tag, { after })) if (asCheckpoint(record, tag)) return true;
+    return false;
+  } catch (error) {
+    if (hasCode(error, "trimmed")) return true;
+    throw error;
+  }
+}
+
 /** A page that reaches a trimmed record fails whole, so pages shrink toward it. */
 async function search(client: Client, tag: string): Promise<Entry | undefined> {
   let upto: bigint | undefined;

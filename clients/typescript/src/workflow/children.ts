@@ -80,8 +80,14 @@ export class ChildResult extends Operation {
   constructor(
     recorder: Recorder,
     private readonly child: string,
+    private readonly mark: boolean | undefined,
   ) {
     super(recorder, noteOf(recorder.history, child));
+  }
+
+  /** No record says whether a cancel stopped it, so only its mark may decide that. */
+  override get compensates(): boolean {
+    return this.mark === false;
   }
 
   position(): Position | undefined {

@@ -13,12 +13,17 @@ function mayBeAJob({ calls }: Operation): boolean {
   return wasLetIn(calls) || !isNextOfItsFunction(calls);
 }
 
+function isWork(operation: Operation): boolean {
+  return operation instanceof Recorded || operation.compensates;
+}
+
 export class Compensations {
   /** In this round. */
   gaveCancel = false;
   #hasResult = false;
   /** If a handler awaits a signal or a timer, then it needs no step. */
   #handlerWaits = false;
+  #unswept: Operation[] = [];
   readonly #admitted = new WeakSet<Operation>();
 
   /** `pending` has the order in which they began. */
@@ -29,21 +34,37 @@ export class Compensations {
 
   /** Whether the round may not end yet. */
   areUnfinished(): boolean {
-    const work = this.#work();
-    const goesOn = (it: Recorded): boolean => (this.#hasResult ? !this.defers(it) : it.compensates);
-    return work.some(goesOn) || (work.length > 0 && this.#isHandlerBlocked());
+    let hasWork = false;
+    for (const it of this.#work()) {
+      if (this.#hasResult ? !this.defers(it) : it.compensates) return true;
+      hasWork = true;
+    }
+    return hasWork && this.#isHandlerBlocked();
   }
 
-  /** The workflow has its result. After a cancel, the steps of earlier turns go on, and queued branches get it. */
+  /** The workflow has its result. After a cancel, the steps of earlier turns go on. */
   noteResult(begunBeforeTurn: number): void {
+    if (this.#hasResult) return;
     for (const [operation, number] of this.pending) {
-      if (this.gaveCancel && operation instanceof Step && this.defers(operation))
-        operation.isRefused = wasLetIn(operation.calls);
-      if (!(operation instanceof Recorded)) this.#handlerWaits ||= handlesError(operation.calls);
-      else if (!this.#hasResult && this.gaveCancel && number <= begunBeforeTurn && !mayBeAJob(operation))
+      if (this.gaveCancel && operation instanceof Step && number <= begunBeforeTurn && !mayBeAJob(operation))
         this.#admitted.add(operation);
     }
-    this.#hasResult = true;
+    [this.#hasResult, this.#unswept] = [true, [...this.pending.keys()]];
+  }
+
+  noteBegun(operation: Operation): void {
+    if (this.#hasResult) this.#unswept.push(operation);
+  }
+
+  /** Of what has begun since the last call, it has queued steps get the cancel, and gives the waits to drop. */
+  sweep(): Operation[] {
+    const fresh = this.#unswept.splice(0).filter((it) => this.pending.has(it) && !it.inStep);
+    for (const it of fresh) {
+      if (this.gaveCancel && it instanceof Step && this.defers(it)) it.isRefused = wasLetIn(it.calls);
+    }
+    const waits = fresh.filter((it) => !isWork(it));
+    this.#handlerWaits ||= !this.gaveCancel && waits.some((it) => handlesError(it.calls));
+    return waits;
   }
 
   defers(operation: Operation): boolean {
@@ -59,21 +80,18 @@ export class Compensations {
   admitOneOf(uncalled: Step[]): void {
     const deferred = uncalled.filter((it) => this.defers(it));
     const [first] = deferred;
-    if (!first || this.#work().length > deferred.length) return;
+    if (!first || [...this.#work()].length > deferred.length) return;
     this.#admitted.add(first);
     first.isRefused = this.gaveCancel && this.#isHandlerBlocked();
   }
 
   /** A twin of an earlier release may have stopped a compensation. */
-  #work(): Recorded[] {
-    return [...this.pending.keys()].filter(
-      (it): it is Recorded => it instanceof Recorded && !it.inStep && !it.isStopped,
-    );
+  *#work(): Generator<Operation> {
+    for (const it of this.pending.keys()) if (isWork(it) && !it.inStep && !it.isStopped) yield it;
   }
 
   #hasCompensation(): boolean {
-    for (const it of this.pending.keys())
-      if (it instanceof Recorded && !it.inStep && it.compensates) return true;
+    for (const it of this.#work()) if (it.compensates) return true;
     return false;
   }
 

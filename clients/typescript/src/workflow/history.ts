@@ -64,6 +64,7 @@ export class History {
   start: SavedInbox & {
     value?: unknown;
     name?: string;
+    hold?: false;
     parent?: Parent;
     started?: true;
     was_cancelled?: true;

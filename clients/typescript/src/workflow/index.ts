@@ -99,7 +99,7 @@ export function cancel(client: Client, workflow: string, reason = ""): Promise<b
     if (typeof reason !== "string") throw new TypeError("the reason must be a string");
     const reader = new Reader(client, workflow);
     if (!(await reader.openIfKept()) || reader.history.get("result")) return false;
-    if (reader.history.start.was_cancelled) return true;
+    if (reader.history.cancel || reader.history.start.was_cancelled) return true;
     try {
       return await appendNote(
         client,

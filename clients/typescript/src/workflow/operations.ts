@@ -33,6 +33,10 @@ export abstract class Operation {
     return this.within !== undefined;
   }
 
+  get compensates(): boolean {
+    return false;
+  }
+
   /** The fields by which its record says what began it. */
   origin(): Content {
     return { in_step: this.inStep, within: this.within };
@@ -67,7 +71,7 @@ export class Recorded extends Operation {
     super(recorder, id);
   }
 
-  get compensates(): boolean {
+  override get compensates(): boolean {
     return (this.isCompensation ??= handlesError(this.calls));
   }
 

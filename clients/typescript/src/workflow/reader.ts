@@ -3,7 +3,7 @@ import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
 import { FOLLOW_WAIT_MS, unlessOutage } from "../paging.js";
 import type { Page } from "../values.js";
-import { findCheckpoint } from "./checkpoints.js";
+import { findCheckpoint, mayHaveCheckpoint } from "./checkpoints.js";
 import { type Entry, forgotten } from "./entries.js";
 import { History } from "./history.js";
 import { mayHaveLargeNumber } from "./values.js";
@@ -22,7 +22,7 @@ export class Reader {
 
   /**
    * False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a search, so
-   * it is gone only if it stood still meanwhile.
+   * it is gone only if none came meanwhile.
    */
   async openIfKept(): Promise<boolean> {
     for (let last: bigint | undefined; ;) {
@@ -34,6 +34,7 @@ export class Reader {
         const before = last;
         last = await this.#lastRecord();
         if (last === before) return false;
+        if (before && !(await mayHaveCheckpoint(this.client, this.history.tag, before))) return false;
       }
     }
   }

@@ -16,6 +16,7 @@ import {
   pairOf,
   REFUSAL_FORMAT,
   SIGNAL_PREFIX,
+  START,
   SUSPEND_PREFIX,
   TOMBSTONE_ID,
 } from "./entries.js";
@@ -50,7 +51,6 @@ export class Recorder extends Reader {
    * that it is refused if a trim may have taken a twin's record, or the whole workflow, since.
    */
   date: bigint | undefined;
-  readonly #hold: boolean;
   readonly #queued = new Map<string, Queued>();
   #riders: Queued[] = [];
   /** The workflows that have refused a batch for one of its IDs. */
@@ -61,11 +61,10 @@ export class Recorder extends Reader {
   constructor(
     client: Client,
     tag: string,
-    hold = true,
+    readonly hold = true,
     readonly dispatch?: Dispatch,
   ) {
     super(client, tag);
-    this.#hold = hold;
   }
 
   hasQueued(): boolean {
@@ -91,14 +90,15 @@ export class Recorder extends Reader {
   /** It may overlap with `flush`. A twin's record with this ID will do too. */
   async appendNow(id: string, content: Content): Promise<void> {
     while (!this.history.get(id) && !this.history.hasEnded) {
-      const since = this.date;
+      const [since, ifLast] = [this.date, this.#needsConditions() ? this.history.last : undefined];
       try {
-        await this.#append(this.history.tag, [this.#recordOf(id, content)], { since });
+        await this.#append(this.history.tag, [this.#recordOf(id, content)], { since, ifLast });
       } catch (error) {
         if (hasCode(error, "trimmed") && (await this.renewDate(since))) continue;
-        this.#expectRefusal(error);
+        this.#expectRefusal(error, ifLast);
       }
-      return this.catchUp();
+      await this.catchUp();
+      if (ifLast === undefined || ifLast === this.history.last) return;
     }
   }
 
@@ -139,7 +139,7 @@ export class Recorder extends Reader {
   /** Its input didn't hold the tag. The condition keeps this from following a twin's result. */
   async holdFormat1(): Promise<void> {
     const { history } = this;
-    while (this.#hold && !("workflow_format" in history.start) && !history.get("hold") && !history.hasEnded) {
+    while (this.hold && !("workflow_format" in history.start) && !history.get("hold") && !history.hasEnded) {
       await this.extend("hold", {});
     }
   }
@@ -172,7 +172,17 @@ export class Recorder extends Reader {
   }
 
   isHeld(): boolean {
-    return this.history.round > 0 || (this.#hold && "workflow_format" in this.history.start);
+    const { history } = this;
+    if (history.round > 0 || history.get(START) || history.get("hold")) return true;
+    return this.hold && "workflow_format" in history.start && history.start.hold !== false;
+  }
+
+  /**
+   * A date shows that a whole workflow has gone only by its hold. Otherwise a late record would land in the
+   * next workflow of that ID.
+   */
+  #needsConditions(): boolean {
+    return !this.isHeld() && this.history.get("input") !== undefined;
   }
 
   /** A split one says how far it goes, and needs no condition. A workflow that has ended refuses the note. */
@@ -223,8 +233,9 @@ export class Recorder extends Reader {
   /** Appends a batch for each home tag, so that a wide fan-out costs few appends and few reads. */
   flushSome(): Promise<void> {
     const records = this.#nextRecords();
-    const own = records.length > 0 && records.every(({ tag }) => tag === this.history.tag);
-    return own ? this.#extend(records, true) : this.#appendWithoutCondition(records);
+    const own = records.filter(({ tag }) => tag === this.history.tag);
+    const extendsOwn = own.length > 0 && (own.length === records.length || this.#needsConditions());
+    return extendsOwn ? this.#extend(own, true) : this.#appendWithoutCondition(records);
   }
 
   /** As many of the queued ones as one round trip can take. */
@@ -269,6 +280,7 @@ export class Recorder extends Reader {
     }
     await this.catchUp();
     const isRefused = insists && !this.#hasAnyOf(batch);
+    if (isRefused && history.last !== last && this.#needsConditions()) return;
     // A twin may have taken the other path, so the run must check its code again.
     if (
       isRefused &&
@@ -360,7 +372,7 @@ export class Recorder extends Reader {
     const also = own ? undefined : [this.history.tag];
     // A signal may be its workflow's first record. With this kind of hold, one that has ended refuses it.
     const holds = ({ id }: Queued): boolean =>
-      id === "checkpoint" || (this.#hold && (id === "input" || id === "hold"));
+      id === "checkpoint" || (this.hold && (id === "input" || id === "hold"));
     const hold = own ? batch.some(holds) : "ifNew";
     const release = own && batch.some(({ id }) => id === "result");
     const storedId = (id: string): string =>

@@ -131,8 +131,8 @@ export class Replay {
     return this.#beginStep(start);
   }
 
-  childResult(child: string): ChildResult {
-    return this.#begin(new ChildResult(this.#recorder, child));
+  childResult(child: string, cancellable: boolean | undefined): ChildResult {
+    return this.#begin(new ChildResult(this.#recorder, child, cancellable));
   }
 
   patched(name: string): boolean {
@@ -166,13 +166,13 @@ export class Replay {
   /** The workflow has its result, so only compensations go on. True once none is left. */
   windDown(): boolean {
     this.#compensations.noteResult(this.#begunBeforeTurn);
-    const isDone =
-      !this.#toCancel.some((it) => this.#pending.has(it)) && !this.#compensations.areUnfinished();
-    for (const operation of this.#pending.keys()) {
-      const goesOn = operation instanceof Recorded || operation.inStep || this.#toCancel.includes(operation);
-      if (isDone || !goesOn) this.drop(operation);
-    }
-    return isDone;
+    while (this.#toCancel.length > 0 && !this.#pending.has(this.#toCancel.at(-1) as Operation))
+      this.#toCancel.pop();
+    if (this.#toCancel.length > 0) return false;
+    for (const wait of this.#compensations.sweep()) this.drop(wait);
+    if (this.#compensations.areUnfinished()) return false;
+    for (const operation of this.#pending.keys()) this.drop(operation);
+    return true;
   }
 
   /** The next outcome, if the history has it. Call it only when the workflow can go no further. */
@@ -266,7 +266,7 @@ export class Replay {
     const idle = this.#pending.size > 0 && this.#pending.size === resting;
     if (!dispatch || !idle || this.#recorder.hasQueued() || this.#seen < this.#history.entries.length)
       return undefined;
-    if (this.#uncalled.length > 0) return { until: 0 };
+    if (this.#uncalled.some((it) => !this.#compensations.defers(it))) return { until: 0 };
     if (alarm < performance.now() + SHORT_WAIT_MS && !dispatch.isLate()) return undefined;
     const events = [...this.#watched].flatMap((it) => (it instanceof Wait ? [it.event] : [])).sort();
     const first: Record<string, number> = {};
@@ -355,11 +355,13 @@ export class Replay {
   #begin<Begun extends Operation>(operation: Begun): Begun {
     operation.within = this.caller?.id;
     operation.calls = this.calls;
-    operation.cancellable = !this.caller && !this.knowsOfCancel;
+    const isSpared = operation instanceof ChildResult && operation.compensates;
+    operation.cancellable = !this.caller && !this.knowsOfCancel && !isSpared;
     operation.begin(this.#code);
     this.#alone = this.#pending.size === 0 ? operation : undefined;
     if (this.#alone) this.#counts?.record(operation);
     this.#pending.set(operation, ++this.#begun);
+    this.#compensations.noteBegun(operation);
     this.#locate(operation);
     return operation;
   }

@@ -19,7 +19,8 @@ export async function openOrBegin(
     throw new TypeError("a workflow's name must be a string");
   await recorder.takeDate();
   await recorder.open();
-  recorder.put("input", { value: input, workflow_format: FORMAT, name: name || undefined });
+  const hold = recorder.hold ? undefined : false;
+  recorder.put("input", { value: input, workflow_format: FORMAT, name: name || undefined, hold });
   await recorder.flush();
   const { tag, start } = recorder.history;
   if ((start.name ?? name) === name) return recorder.holdFormat1();

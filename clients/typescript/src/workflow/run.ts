@@ -125,7 +125,7 @@ export class Run implements Context {
   ): Promise<T> {
     const started = this.#perform(() => this.#replay.start(workflow, input, true, cancellable), signal);
     return markAsHandledInAnyScope(
-      started.then(() => this.#perform<T>(() => this.#replay.childResult(workflow), signal)),
+      started.then(() => this.#perform<T>(() => this.#replay.childResult(workflow, cancellable), signal)),
     );
   }
 

@@ -7,6 +7,8 @@ import type { Parent } from "./history.js";
 import { Reader } from "./reader.js";
 import { encode } from "./values.js";
 
+const MAX_CONFLICTS = 4;
+
 /** The nonce tells a repeat of this start from another's. */
 export function startRecords(input: unknown, nonce: string, also?: string[], parent?: Parent): Entry[] {
   return [
@@ -29,14 +31,19 @@ export async function startOrAdopt(client: Client, workflow: string, records: En
   }
 }
 
-/** False if the workflow had begun. Its input may be trimmed, and no longer guard its ID. */
+/**
+ * False if the workflow had begun. Its input may be trimmed, and no longer guard its ID. So the append is
+ * conditional on a history that has none. If signals keep overtaking that, it has a date from before the last
+ * look instead, by which it is refused if an input has been trimmed since.
+ */
 export async function appendStart(
   client: Client,
   workflow: string,
   records: Entry[],
   { since, refusals }: { since?: bigint; refusals?: MetalogError[] },
 ): Promise<boolean> {
-  for (let ifLast = 0n; ;) {
+  let ifLast: bigint | undefined = 0n;
+  for (let conflicts = 0; ;) {
     try {
       await client.appendBatch(workflow, records, { ifLast, hold: true, since });
       return true;
@@ -44,9 +51,15 @@ export async function appendStart(
       if (!hasCode(error, "conflict") && !hasCode(error, "id_reused") && !hasCode(error, "trimmed"))
         throw error;
       refusals?.push(error);
-      if (error.code === "id_reused" || (await mayHaveInput(client, workflow))) return false;
+      if (error.code === "conflict" && ++conflicts === MAX_CONFLICTS) since ??= await client.date();
+      try {
+        if (error.code === "id_reused" || (await mayHaveInput(client, workflow))) return false;
+      } catch (problem) {
+        if (!hasCode(problem, "forbidden") || error.code === "trimmed") throw problem;
+        since = 0n; // The token can't look, so the log must refuse it if the tag may ever have had one.
+      }
       if (error.code === "trimmed") throw error;
-      ifLast = error.seq;
+      ifLast = conflicts < MAX_CONFLICTS ? error.seq : undefined;
     }
   }
 }

@@ -35,8 +35,16 @@ export function show(client: Client, workflow: string): Promise<Status | undefin
   return withCurrent(client, async (client) => {
     const reader = new Reader(client, workflow);
     await reader.open();
-    return reader.history.get("input") && fold(reader.history);
+    return isWorkflows(reader.history) ? fold(reader.history) : undefined;
   });
+}
+
+/** A plain record may have the ID `input` too. One of format 1 has nothing but its value. */
+function isWorkflows(history: History): boolean {
+  const fields = Object.keys(history.start);
+  const isSdks =
+    history.round > 0 || fields.includes("workflow_format") || fields.every((it) => it === "value");
+  return history.get("input") !== undefined && isSdks;
 }
 
 /** The workflows with this prefix that haven't ended, in no useful order. It reads each one's history. */

@@ -138,10 +138,14 @@ export class Step extends Recorded {
 
   #put(outcome: Content): void {
     if (!this.#isNeeded()) return;
-    const data = Buffer.from(encode({ ...outcome, ...this.origin(), ...this.fields }));
+    let data = Buffer.from(encode({ ...outcome, ...this.origin(), ...this.fields }));
     if (data.length > MAX_DATA_BYTES) {
       const message = `the data has ${data.length} bytes; the limit is ${MAX_DATA_BYTES}`;
-      throw new MetalogError({ code: "too_large", message });
+      if (this.#attempts) throw new MetalogError({ code: "too_large", message });
+      // The function has had its effect, and a further call would only give the same.
+      const name = this.id.slice("step/".length);
+      const error = `the result of the step '${name}' takes ${data.length} bytes; the limit is ${MAX_DATA_BYTES}`;
+      data = Buffer.from(encode({ error, ...this.origin(), ...this.fields }));
     }
     this.recorder.put(this.id, data);
   }

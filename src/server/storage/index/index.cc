@@ -58,6 +58,10 @@ class FileIndex final : public Index {
     return known(id) ? recent_.first_pending(shards_[id], tag) : Offset::max();
   }
 
+  bool has_pending_from(ShardId id, const TagKey& tag, Offset from) override {
+    return known(id) && recent_.has_pending_from(shards_[id], tag, from);
+  }
+
   void find_pending(ShardId id, const TagKey& tag, uint32_t id_hash,
                     std::vector<PendingPosting>& found) override {
     found.clear();
@@ -119,7 +123,8 @@ class FileIndex final : public Index {
   uint64_t loads_finished() const override { return cache_.loads_finished(); }
 
   bool wants_checkpoint() const override {
-    return !checkpoint_running() && (markers_unsorted_ || recent_.wants_checkpoint());
+    return !checkpoint_running() &&
+           ((markers_unsorted_ && !waits_for_merges()) || recent_.wants_checkpoint());
   }
 
   bool checkpoint_running() const override { return frozen_.has_value() || files_.writing(); }
@@ -160,6 +165,7 @@ class FileIndex final : public Index {
   const std::string& checkpoint_state() const override { return files_.durable().state; }
 
   bool congested() const override { return recent_.congested(); }
+  bool waits_for_merges() const override { return files_.waits_for_merges(); }
 
   Time poll() override {
     cache_.poll();

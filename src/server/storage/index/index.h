@@ -95,6 +95,8 @@ class Index {
                              std::vector<TaggedPosting>& ordered) = 0;
   // The lowest offset among the tag's, or Offset::max().
   virtual Offset first_pending(ShardId shard, const TagKey& tag) = 0;
+  // Whether the tag has one from this offset on.
+  virtual bool has_pending_from(ShardId shard, const TagKey& tag, Offset from) = 0;
   // The tag's with this hash, newest first. They replace the content of `found`.
   virtual void find_pending(ShardId shard, const TagKey& tag, uint32_t id_hash,
                             std::vector<PendingPosting>& found) = 0;
@@ -146,6 +148,8 @@ class Index {
   virtual const std::string& checkpoint_state() const = 0;
   // The disk is too far behind. Postings are still taken, but the caller should hold back.
   virtual bool congested() const = 0;
+  // Merges lag far behind, and the last checkpoint was recent. So one that can wait should.
+  virtual bool waits_for_merges() const = 0;
 
   virtual Time poll() = 0;
   virtual void describe(Health& health) const = 0;

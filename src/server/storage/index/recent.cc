@@ -88,6 +88,14 @@ Offset Recent::first_pending(const RecentShard& shard, const TagKey& tag) {
   return first != 0 ? ring_[first].offset() : Offset::max();
 }
 
+bool Recent::has_pending_from(const RecentShard& shard, const TagKey& tag, Offset from) {
+  if (shard.pending.empty()) return false;
+  for (Number at = newest(shard.space, tag); at >= shard.pending.front(); at = ring_.previous(at)) {
+    if (ring_[at].is_pending()) return ring_[at].offset() >= from;
+  }
+  return false;
+}
+
 void Recent::find_pending(Space space, const TagKey& tag, uint32_t id_hash,
                           std::vector<PendingPosting>& found) {
   chains_.catch_up();

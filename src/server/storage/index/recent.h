@@ -41,6 +41,7 @@ class Recent {
   void order_pending(RecentShard& shard, Offset end, const SeqRange& seq_range,
                      std::vector<TaggedPosting>& ordered);
   Offset first_pending(const RecentShard& shard, const TagKey& tag);
+  bool has_pending_from(const RecentShard& shard, const TagKey& tag, Offset from);
   void find_pending(Space space, const TagKey& tag, uint32_t id_hash, std::vector<PendingPosting>& found);
 
   Chains& chains() { return chains_; }

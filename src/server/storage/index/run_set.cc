@@ -13,6 +13,8 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kMergeRetryDelay = 5s;
 constexpr size_t kLeastStepPostings = 256;
 constexpr uint64_t kUsualPostingBytes = 22;
+constexpr size_t kMostUnmergedRuns = 16;
+constexpr Duration kWaitForMerges = 2s;
 
 }  // namespace
 
@@ -32,6 +34,11 @@ void RunSet::write(Checkpoint checkpoint, Slice slice) {
   flush_ =
       std::make_unique<Flush>(Flush{std::make_shared<Checkpoint>(std::move(checkpoint)), std::move(slice)});
   start_jobs();
+}
+
+// Each run slows every lookup, and a loop that is busy with those leaves the merges no time to catch up.
+bool RunSet::waits_for_merges() const {
+  return runs_.size() > runs_at_rest_ + kMostUnmergedRuns && env_.now < flushed_at_ + kWaitForMerges;
 }
 
 void RunSet::fail(const Failure& failure) {
@@ -110,6 +117,7 @@ void RunSet::adopt_flush(std::shared_ptr<Run> run) {
     run->generation = flush_->slice.generation;
     flushed_bytes_ += run->size_bytes();
     runs_.push_back(std::move(run));
+    flushed_at_ = env_.now;
   }
   current_ = flush_->checkpoint;
   flush_.reset();
@@ -183,6 +191,7 @@ void RunSet::plan() {
     }
   }
   const MergePlan plan = plan_merge(idle, *current_, oldest_generation_, table_postings_);
+  if (plan.inputs.empty() && merges_.empty()) runs_at_rest_ = runs_.size();
   if (plan.inputs.empty() || (!merges_.empty() && 2 * plan.postings > merges_.back().postings)) return;
   for (const auto& run : plan.inputs) run->merging = true;
   merges_.push_back({std::make_shared<Merge>(plan.inputs, runs_, current_, new_target(plan.size_bytes),

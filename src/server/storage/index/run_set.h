@@ -27,6 +27,7 @@ class RunSet {
   void write(Checkpoint checkpoint, Slice slice);
   bool writing() const { return flush_ != nullptr || current_ != durable_; }
   const Checkpoint& durable() const { return *durable_; }
+  bool waits_for_merges() const;
 
   // After damage it discards the files, and then reboots. After a failed read it only stops.
   void fail(const Failure& failure);
@@ -79,7 +80,9 @@ class RunSet {
   std::vector<Merging> merges_;  // Each is smaller than the one before. Only the last runs.
   Runs replaced_;                // A manifest may still name these,
   Runs unnamed_;                 // and a lookup or a merge may still use these.
+  size_t runs_at_rest_ = 0;      // Their number when no merge was last due.
   uint64_t oldest_generation_ = 1;
+  Time flushed_at_{};
   Time plan_at_{};
   Time retry_at_{};  // For flushes and manifests.
   std::string trouble_;

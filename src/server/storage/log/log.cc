@@ -212,7 +212,7 @@ class SegmentedLog final : public Log {
 
   Time poll() override {
     if (shared_.failed) return kNever;
-    scratch_.poll();
+    scratch_.poll(shared_.env.now);
     Time wake = writer_.poll();
     wake = std::min(wake, advance_round());
     warm_tail_.poll(writer_.added_bytes());

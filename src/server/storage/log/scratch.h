@@ -18,7 +18,9 @@ class Scratch {
     return current_.back().extend(size_bytes);
   }
 
-  void poll() {
+  void poll(Time now) {
+    if (!current_.empty()) used_at_ = now;
+    if (now >= used_at_ + kIdleTime) free_.clear();
     for (Buffer& chunk : previous_) {
       if (free_.size() < kMaxFreeChunks && chunk.capacity() < 2 * kChunkBytes)
         free_.push_back(std::move(chunk));
@@ -30,6 +32,7 @@ class Scratch {
  private:
   static constexpr size_t kChunkBytes = 256 * kKiB;
   static constexpr size_t kMaxFreeChunks = 16;
+  static constexpr Duration kIdleTime = 500ms;  // Then it gives them back.
 
   Buffer take_chunk(size_t size_bytes) {
     Buffer chunk;
@@ -46,6 +49,7 @@ class Scratch {
   std::vector<Buffer> current_;
   std::vector<Buffer> previous_;
   std::vector<Buffer> free_;
+  Time used_at_{};
 };
 
 }  // namespace metalog::wal

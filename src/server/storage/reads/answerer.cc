@@ -116,7 +116,9 @@ Lookup Answerer::answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::Fe
   if (reply.status != wire::FetchStatus::kOk) return Lookup::kReady;
   keep_live(fetch);
   reply.more = taken < found || found == wanted;
-  return fetch.backward && !reply.more ? check_trimmed(fetch, reply) : Lookup::kReady;
+  const Lookup lookup = fetch.backward && !reply.more ? check_trimmed(fetch, reply) : Lookup::kReady;
+  const bool is_page = lookup == Lookup::kReady && reply.status == wire::FetchStatus::kOk;
+  return is_page && fetch.follows ? check_forgotten(fetch, reply) : lookup;
 }
 
 // An erased history must never look complete, so only the record's further tags show its tombstone.
@@ -165,10 +167,18 @@ Lookup Answerer::answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::Fetc
 }
 
 Lookup Answerer::check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply) {
-  if (fetch.after >= fetch.upto && !fetch.follows) return Lookup::kReady;
-  Lookup lookup = history_.marker(fetch.tag, hold_, fetch.after, reply.last_trimmed);
-  if (fetch.follows && lookup == Lookup::kReady && reply.last_trimmed == SeqNum())
-    lookup = history_.forgotten(fetch.tag, hold_, fetch.after, fetch.upto, reply.last_trimmed);
+  if (fetch.after >= fetch.upto) return Lookup::kReady;
+  const Lookup lookup = history_.marker(fetch.tag, hold_, fetch.after, reply.last_trimmed);
+  if (reply.last_trimmed != SeqNum()) reply.status = wire::FetchStatus::kTrimmed;
+  return lookup;
+}
+
+// A forgetting takes all of a tag, so a snapshot that still has a record has lost none.
+Lookup Answerer::check_forgotten(const wire::Fetch& fetch, wire::FetchReply& reply) {
+  if (fetch.after >= fetch.upto || (fetch.upto != SeqNum::max() && !postings_.empty())) return Lookup::kReady;
+  if (fetch.backward && fetch.upto == SeqNum::max()) return Lookup::kReady;
+  const SeqNum position = fetch.backward ? fetch.upto : fetch.after;
+  const Lookup lookup = history_.forgotten(fetch.tag, hold_, position, fetch.upto, reply.last_trimmed);
   if (reply.last_trimmed != SeqNum()) reply.status = wire::FetchStatus::kTrimmed;
   return lookup;
 }

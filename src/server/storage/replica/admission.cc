@@ -72,8 +72,7 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
   if (ruling.kind != Ruling::Kind::kAdmit || change == wire::HoldChange::kNone) return ruling;
   if (change == wire::HoldChange::kHoldIfNew && wire::is_signal(proposal.records[0].id))
     return rule_on_signal(proposal);
-  return change == wire::HoldChange::kRelease ? rule_on_release(proposal)
-                                              : rule_on_hold(proposal.tag, change);
+  return change == wire::HoldChange::kRelease ? rule_on_release(proposal) : rule_on_hold(proposal, change);
 }
 
 Ruling Admission::wait_for(Lookup lookup) {

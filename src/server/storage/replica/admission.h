@@ -61,6 +61,10 @@ class Admission {
   Ruling rule(const Proposal& proposal);
   // A ruling has waited long for a disk that has finished no read since.
   bool stuck() const;
+  // Whether a ruling since `begin_review` has waited for something that a new record could bring, too.
+  bool awaits_records() const { return awaits_records_; }
+  // All that wait are about to be ruled on again.
+  void begin_review() { awaits_records_ = false; }
   // Whether the record should wait a moment, so that one of its tags' releases finds none on its way.
   bool holds_back(const RecordView& record);
   // Only this ends that wait. An append with links is admitted twice, and no hold may come between.
@@ -88,7 +92,7 @@ class Admission {
   std::optional<Ruling> rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id);
   std::optional<Ruling> rule_on_forgotten_workflow(const Proposal& proposal);
   // For an append that may otherwise be admitted.
-  Ruling rule_on_hold(const TagKey& tag, wire::HoldChange change);
+  Ruling rule_on_hold(const Proposal& proposal, wire::HoldChange change);
   // The same, for one that is meant for a workflow which goes on.
   Ruling rule_on_signal(const Proposal& proposal);
   Ruling rule_on_release(const Proposal& proposal);
@@ -110,6 +114,7 @@ class Admission {
   // Of the tag that is being ruled on. Most rulings meet nothing below the trim point, and so go without it.
   Hold hold_;
   bool met_trimmed_ = false;
+  bool awaits_records_ = false;
   std::optional<uint64_t> loads_at_wait_;
   Time waiting_since_;
   std::map<TagKey, Time> ending_;  // Tags whose release waits, and until when their records do.

@@ -55,7 +55,8 @@ bool Admission::may_gain_records(const TagKey& tag) const {
   return (links != nullptr && links->has_undecided()) || replica_log_.has_pending(tag);
 }
 
-Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
+Ruling Admission::rule_on_hold(const Proposal& proposal, HoldChange change) {
+  const TagKey& tag = proposal.tag;
   CHECK(change == HoldChange::kHold || change == HoldChange::kHoldIfNew);
   // Whether the tag is forgotten depends on all its records up to the newest trim, those of open links too.
   if (history_.coverage(tag).through < context_.state().trims().at) return {Ruling::Kind::kWait};
@@ -75,14 +76,20 @@ Ruling Admission::rule_on_hold(const TagKey& tag, HoldChange change) {
       if (lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
       const bool is_held = hold.state() == HoldState::kHeld;
       if (has_pending ? replica_log_.hold_changes().will_be_held(tag, is_held) : is_held) return {};
-      // A forgetting may yet come before the cut, and make this the tag's first record.
-      const SeqNum least_last = has_pending ? replica_log_.through() + 1 : last;
-      return {.hold = {HoldChange::kHoldIfNew, tag, least_last, forgotten, known_forgetting}};
+    }
+    // A forgetting may yet come before the cut, and make this the tag's first record. That can be told only
+    // by the number of the tag's last one, unless the two share a batch, and so a cut.
+    if (has_pending) {
+      writer_.make_room(proposal.bytes.size());
+      if (replica_log_.has_staged(tag)) return {};
+      awaits_records_ = true;
+      return {Ruling::Kind::kWait};
     }
     // An open link's record may have been acknowledged already, so this waits as a condition does.
     const TagLinks* links = replica_log_.links().of_tag(tag);
     if (links != nullptr && links->has_undecided())
       return {Ruling::Kind::kWait, {}, links->oldest_condition()};
+    if (last != SeqNum()) return {.hold = {HoldChange::kHoldIfNew, tag, last, forgotten, known_forgetting}};
   }
 
   if (context_.held_disk.is_crowded(context_.log.stored_bytes())) {

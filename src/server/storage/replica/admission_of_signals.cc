@@ -66,13 +66,13 @@ Ruling Admission::rule_on_signal(const Proposal& proposal) {
   if (renewed) return outdated;
   // Only a signal may come before its workflow's start.
   if (!record.id.starts_with(wire::kSignalPrefix)) return {};
-  if (hold_.state() == HoldState::kHeld) return rule_on_hold(tag, proposal.conditions.hold);
+  if (hold_.state() == HoldState::kHeld) return rule_on_hold(proposal, proposal.conditions.hold);
   // Until the workflow has begun, the signal must be kept whatever other records the tag has. After that, an
   // unheld workflow is so by its own choice.
   std::optional<wire::ShardAppendReply> input;
   if (lookup = find_id(tag, wire::kInputId, record, input, trimmed); lookup != Lookup::kReady)
     return wait_for(lookup);
-  return rule_on_hold(tag, input ? proposal.conditions.hold : wire::HoldChange::kHold);
+  return rule_on_hold(proposal, input ? proposal.conditions.hold : wire::HoldChange::kHold);
 }
 
 }  // namespace metalog::storage

@@ -338,12 +338,15 @@ void Primary::advance_all() {
   const size_t were_active = active_.size();
   waitlist_.take_ended(context_.state(), context_.env.now, active_);
   if (active_.size() > were_active) advance_at_ = {};
+  const uint64_t records = replica_log_.end().records.value;
+  if (std::exchange(seen_records_, records) != records && admission_.awaits_records()) advance_at_ = {};
   const uint64_t events = context_.state().index().value + replica_log_.settled().length.value +
                           replica_log_.links().news() + context_.loads_finished() +
                           context_.link_line.turns() + owners_.served();
   if (std::exchange(seen_events_, events) != events || advance_at_ <= context_.env.now) {
     const Time others = context_.next_turn;
     advance_at_ = kNever;
+    admission_.begin_review();
     std::erase_if(active_, [this](Waitlist::Id id) { return advance_and_park(id); });
     context_.next_turn = others;
   }

@@ -116,6 +116,7 @@ class Primary {
   size_t pending_bytes_ = 0;
   uint64_t seen_events_ = 0;
   Time advance_at_{};
+  uint64_t seen_records_ = 0;
 };
 
 }  // namespace metalog::storage

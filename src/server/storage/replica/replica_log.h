@@ -65,6 +65,9 @@ class ReplicaLog {
   void close_batch(const Batch& batch);
   // Whether the entry still waits for `close_batch`, and so has no location yet.
   bool staged(Offset offset) const { return offset >= closed().length; }
+  bool has_staged(const TagKey& tag) const {
+    return context_.index.has_pending_from(shard_, tag, closed().length);
+  }
 
   // Call it when the shard has a new epoch. Staged entries go too.
   void drop_dead();

@@ -103,7 +103,7 @@ class AsyncContext:
     async def child(self, workflow: str, input: Any = None, *, cancellable: bool | None = None) -> Any:
         """Has the cluster run another workflow, and gives its result or raises its TerminalError."""
         await self._run.perform(lambda replay: replay.start(workflow, input, True, cancellable))
-        return await self._run.perform(lambda replay: replay.child_result(workflow))
+        return await self._run.perform(lambda replay: replay.child_result(workflow, cancellable))
 
     def patched(self, name: str) -> "_Answer":
         """True unless the workflow had passed this point without this patch. The same in every later run."""
@@ -142,7 +142,7 @@ class AsyncRun:
         self._branches = Branches()
         self._replay = Replay(recorder, self._branches.is_handler_blocked)
         self._loop = asyncio.get_running_loop()
-        self._turns = Turns(self._wake, self._branches, self._replay.holds_groups_back)
+        self._turns = Turns(self._wake, self._branches, self._replay.holds_group_back)
         self._variables = Turns.outside(contextvars.copy_context())
         self._outcomes: dict[Operation, _Outcome] = {}
         self._tasks: set[asyncio.Task[Any]] = set()  # All that end with the run.
@@ -192,6 +192,7 @@ class AsyncRun:
                 self._replay.is_in_handler = self._branches.is_in_handler()
                 branch = self._branches.running()
                 self._replay.is_queued, self._replay.is_idle = branch.is_queued, branch.is_idle
+                self._replay.groups = branch.groups
                 return question(self._replay)
             except Exception as failure:
                 self._end(failure)
@@ -279,13 +280,11 @@ class AsyncRun:
     def _take_turns(self) -> bool:
         """A long turn goes on in the loop's next round, and gets no further outcome meanwhile."""
         while (at_rest := self._turns.take()) or self._turns.is_polling():
-            if self._may_tell_groups():
+            if groups := self._groups_to_tell():
                 self._turn_is_recorded = True
-                self._replay.resume()
-                self._turns.release()
+                self._turns.release(groups)
                 continue
-            if self._turns.has_held():
-                self._replay.pause()
+            self._replay.pause(self._turns.held_groups())
             if self._held_result and self._replay.wind_down():
                 self._end(None, self._held_result)
             gave_cancel = self._replay.gave_cancel
@@ -295,12 +294,12 @@ class AsyncRun:
             self._turn_is_recorded = ended is not None
             if ended:
                 self._outcomes.pop(ended[0]).set_result(ended[1])
-            elif not self._may_tell_groups():
+            elif not self._groups_to_tell():
                 break
         return at_rest
 
-    def _may_tell_groups(self) -> bool:
-        return self._turns.has_held() and not self._replay.has_compensations()
+    def _groups_to_tell(self) -> set[object]:
+        return {it for it in self._turns.held_groups() if not self._replay.has_compensations(it)}
 
     def _start_work(self, at_rest: bool) -> None:
         try:

@@ -57,7 +57,7 @@ class Context:
 
     def child(self, workflow: str, input: Any = None, *, cancellable: bool | None = None) -> Any:
         self._run.perform(lambda replay: replay.start(workflow, input, True, cancellable))
-        return self._run.perform(lambda replay: replay.child_result(workflow))
+        return self._run.perform(lambda replay: replay.child_result(workflow, cancellable))
 
     def patched(self, name: str) -> bool:
         return self._run.ask(lambda replay: replay.patched(name))

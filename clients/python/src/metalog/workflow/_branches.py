@@ -27,6 +27,7 @@ class Branch:
         False  # It was behind a semaphore or a lock at the cancel, and hasn't heard of it since.
     )
     is_idle: bool = False  # The same for a queue, an event or a condition.
+    groups: frozenset[Any] = frozenset()  # Weak references to the TaskGroups whose task or body it is in.
 
 
 class Branches:
@@ -37,13 +38,19 @@ class Branches:
         self._count = 0
 
     @contextlib.contextmanager
-    def starting(self) -> Iterator[None]:
+    def starting(self, group: object) -> Iterator[None]:
         """An eager task takes its first step within this, before anything else has seen it."""
-        self._starting.append(self._inherited())
+        self._starting.append(branch := self._inherited())
+        branch.groups |= {group} - {None}
         try:
             yield
         finally:
             self._starting.pop()
+
+    def enter(self, group: object) -> None:
+        """The running task is its body. A group that has been left holds nothing back, so it may linger."""
+        branch = self.running()
+        branch.groups = frozenset(it for it in branch.groups if it()) | {group}
 
     def add(self, task: asyncio.Task[Any]) -> None:
         if task not in self._branches:
@@ -60,10 +67,11 @@ class Branches:
             return True
         return self._count > 1 and any(map(is_handling, _running_frames()))  # Another may have failed it.
 
-    def is_handler_blocked(self) -> bool:
-        """Whether a task that handles an exception is waiting for a lock, a queue or the like."""
+    def is_handler_blocked(self, group: object) -> bool:
+        """Whether a task that handles an exception is waiting for a lock, a queue or the like. Any, or one of
+        this group."""
         for task, branch in self._branches.items():
-            frames = _frames_of(task)
+            frames = _frames_of(task) if group is None or group in branch.groups else []
             if _awaits_primitive(frames) and (branch.is_handler or any(map(is_handling, frames))):
                 return True
         return False
@@ -91,7 +99,7 @@ class Branches:
         starter = self.running()
         # Only a queued starter is kept, or a task that starts its successor would keep them all.
         kept = starter if starter.is_queued or starter.is_idle else None
-        return Branch(kept, self.is_in_handler(), starter.is_queued, starter.is_idle)
+        return Branch(kept, self.is_in_handler(), starter.is_queued, starter.is_idle, starter.groups)
 
 
 def _running_frames() -> Iterator[FrameType]:

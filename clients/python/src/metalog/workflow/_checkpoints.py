@@ -1,10 +1,13 @@
 """Checkpoints divide a workflow's history into rounds, so that the earlier ones can go."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
 from .. import request
+from .._cursor import Cursor
 from ..errors import Trimmed
+from ..values import Record
 from ._entries import Entry
 from ._io import Io
 
@@ -21,6 +24,23 @@ async def find_checkpoint(io: Io, tag: str) -> Entry | None:
     return await _search(io, tag) or await _search(io, tag)
 
 
+async def may_have_checkpoint(io: Io, tag: str, after: int) -> bool:
+    """Whether one has come since that record, or records have been lost among which one may have been."""
+    cursor = Cursor(tag, after, page_size=10_000)
+    try:
+        while not cursor.done:
+            if _checkpoint_among(cursor.advance(await io.call(cursor.next_read())), tag):
+                return True
+    except Trimmed:
+        return True
+    return False
+
+
+def _checkpoint_among(records: Iterable[Record], tag: str) -> Entry | None:
+    entries = (Entry(it.seq, it.tag, it.id, it.time, it.data) for it in records)
+    return next((entry for entry in entries if entry.as_checkpoint(tag)), None)
+
+
 async def _search(io: Io, tag: str) -> Entry | None:
     """A page that reaches a trimmed record fails whole, so pages shrink toward it."""
     upto, limit = None, 64
@@ -32,9 +52,7 @@ async def _search(io: Io, tag: str) -> Entry | None:
         except Trimmed:
             limit //= 2
             continue
-        for record in page.records:
-            entry = Entry(record.seq, record.tag, record.id, record.time, record.data)
-            if entry.as_checkpoint(tag):
-                return entry
+        if entry := _checkpoint_among(page.records, tag):
+            return entry
         upto, limit = page.next, min(2 * limit, 4096) if page.more else 0
     return None

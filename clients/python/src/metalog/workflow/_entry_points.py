@@ -138,7 +138,7 @@ async def _cancel(io: Io, workflow: str, reason: str) -> bool:
     reader = Reader(io, workflow)
     if not await reader.open_if_kept() or reader.history.get("result"):
         return False
-    if reader.history.start.get("was_cancelled"):
+    if reader.history.cancel or reader.history.start.get("was_cancelled"):
         return True
     data = encode({"workflow_format": FORMAT} | ({"reason": reason} if reason else {}))
     try:

@@ -15,7 +15,8 @@ class Operation:
     dropped = False
     cancellable = False  # Whether the workflow's cancel ends it.
     is_stopped = False  # It is pending, but only the cancel can end it.
-    compensates = False  # Whether it is a step or a signal that handles an error.
+    compensates = False  # Whether it is a step, a signal or a marked child that handles an error.
+    groups: frozenset[object] = frozenset()  # The TaskGroups whose failure would drop it.
     within: str | None = None  # The step whose function began it.
 
     def __init__(self, recorder: Recorder, id: str) -> None:

@@ -6,7 +6,7 @@ from .. import request
 from .._cursor import FOLLOW_WAIT_SECONDS, OUTAGE_PAUSE_SECONDS, Cursor
 from ..errors import MetalogError, Trimmed
 from ..values import Page
-from ._checkpoints import find_checkpoint
+from ._checkpoints import find_checkpoint, may_have_checkpoint
 from ._entries import Entry, forgotten
 from ._history import History
 from ._io import Io
@@ -21,15 +21,15 @@ class Reader:
 
     async def open_if_kept(self) -> bool:
         """False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a
-        search, so it is gone only if it stood still meanwhile."""
-        last = None
+        search, so it is gone only if none came meanwhile."""
+        tag, last = self.history.tag, None
         while True:
             try:
                 await self.open()
                 return bool(self.history.get("input") or self.history.get("result"))
             except Trimmed:
                 before, last = last, await self._last_record()
-                if last == before:
+                if last == before or (before and not await may_have_checkpoint(self.io, tag, after=before)):
                     return False
 
     async def open(self) -> None:

@@ -12,6 +12,7 @@ from ._entries import (
     NEWEST_FORMAT,
     REFUSAL_FORMAT,
     SIGNAL_PREFIX,
+    START,
     SUSPEND_PREFIX,
     TOMBSTONE_ID,
     Entry,
@@ -43,7 +44,7 @@ class Recorder(Reader):
         # A trim point from before the last read. An append that has no condition on the history carries it,
         # so that it is refused if a trim may have taken a twin's record, or the whole workflow, since.
         self.date: int | None = None
-        self._hold = hold
+        self.hold = hold
         self._queued: dict[tuple[str, str], bytes] = {}
         self._riders: dict[str, bytes] = {}
         self._one_by_one: set[str] = set()  # The workflows that have refused a batch for one of its IDs.
@@ -67,10 +68,12 @@ class Recorder(Reader):
     async def append_now(self, id: str, content: Content) -> None:
         """It may overlap with `flush`. A twin's record with this ID will do too."""
         while not (self.history.get(id) or self.history.has_ended):
-            since = self.date
+            since, last = self.date, self.history.last if self._needs_conditions() else None
             try:
-                await self._append(self.history.tag, {id: encode(content)}, since=since)
-                return await self.catch_up()
+                await self._append(self.history.tag, {id: encode(content)}, last, since)
+                await self.catch_up()
+                if last in (None, self.history.last):
+                    return
             except Trimmed:
                 if not await self.renew_date(since):
                     raise
@@ -107,7 +110,7 @@ class Recorder(Reader):
     async def hold_format_1(self) -> None:
         """Its input didn't hold the tag. The condition keeps this from following a twin's result."""
         history = self.history
-        while self._hold and "workflow_format" not in history.start:
+        while self.hold and "workflow_format" not in history.start:
             if history.get("hold") or history.has_ended:
                 return
             await self.extend({"hold": b"{}"})
@@ -133,7 +136,15 @@ class Recorder(Reader):
         self._begin_round(entry)
 
     def is_held(self) -> bool:
-        return self.history.round > 0 or (self._hold and "workflow_format" in self.history.start)
+        history = self.history
+        if history.round or history.get(START) or history.get("hold"):
+            return True
+        return self.hold and "workflow_format" in history.start and history.start.get("hold") is not False
+
+    def _needs_conditions(self) -> bool:
+        """A date shows that a whole workflow has gone only by its hold. Otherwise a late record would land in
+        the next workflow of that ID."""
+        return self.history.get("input") is not None and not self.is_held()
 
     async def checkpoint_amid_signals(self, batch: dict[str, bytes]) -> None:
         """A split one says how far it goes, and needs no condition. An ended workflow refuses its note."""
@@ -177,9 +188,12 @@ class Recorder(Reader):
     async def flush_some(self) -> None:
         """Appends a batch for each home tag, so that a wide fan-out costs few appends and few reads."""
         batches = self._batches()
-        if len(batches) == 1 and self.history.tag in batches:
+        last, needs_condition = self.history.last, self._needs_conditions()
+        if self.history.tag in batches and (len(batches) == 1 or needs_condition):
             if await self.extend(batches[self.history.tag]):
                 self._conflicts = 0
+                return
+            if needs_condition and self.history.last != last:
                 return
             # A twin may have taken the other path, so the run must check its code again.
             if (self._riders or self.history.has_patch) and self._conflicts < _CONFLICTS_UNDER_A_PATCH:
@@ -286,7 +300,7 @@ class Recorder(Reader):
         own = tag == self.history.tag
         also = () if own else (self.history.tag,)
         # A signal may be its workflow's first record. With this kind of hold, one that has ended refuses it.
-        holds = "checkpoint" in batch or (self._hold and ("input" in batch or "hold" in batch))
+        holds = "checkpoint" in batch or (self.hold and ("input" in batch or "hold" in batch))
         hold = hold or (holds if own else "if_new")
         release = own and "result" in batch
         entries = [

@@ -10,6 +10,7 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable
+from itertools import takewhile
 from typing import Any, TypeVar
 
 from .. import request
@@ -33,7 +34,9 @@ _SHORT_WAIT_SECONDS = 0.05
 
 
 class Replay:
-    def __init__(self, recorder: Recorder, is_handler_blocked: Callable[[], bool] = lambda: False) -> None:
+    def __init__(
+        self, recorder: Recorder, is_handler_blocked: Callable[[object], bool] = lambda _: False
+    ) -> None:
         self._recorder = recorder
         self._history = recorder.history
         self._begun = 0
@@ -56,6 +59,8 @@ class Replay:
         self.is_in_handler = False  # Whether code that handles an exception does.
         self.is_queued = False  # Whether a branch does that was waiting for a lock at the cancel.
         self.is_idle = False  # The same for a queue or the like.
+        self.groups: frozenset[object] = frozenset()  # Those of that branch.
+        self._swept = 0  # Since the result, the waits among so many operations have been dropped.
         self._begun_before_turn = 0
         self._turn_gives_cancel = False
         self._compensations = Compensations(self._pending, is_handler_blocked)
@@ -125,8 +130,11 @@ class Replay:
         self._begin_step(start, cancellable)
         return start
 
-    def child_result(self, child: str) -> ChildResult:
-        return self._begin(ChildResult(self._recorder, child))
+    def child_result(self, child: str, cancellable: bool | None) -> ChildResult:
+        """No record says whether a cancel stopped it, so only its mark may decide that."""
+        result = ChildResult(self._recorder, child)
+        result.compensates = cancellable is False
+        return self._begin(result)
 
     def patched(self, name: str) -> bool:
         self._refuse_inside_step("ask for a patch")
@@ -147,25 +155,23 @@ class Replay:
         self._pending.pop(operation, None)
         self._watched.pop(operation, None)
 
-    def has_compensations(self) -> bool:
+    def has_compensations(self, group: object = None) -> bool:
         """Or operations that are about to be given the cancel."""
-        return any(it in self._pending for it in self._to_cancel) or self._compensations.are_unfinished()
+        return self._is_giving_cancel() or self._compensations.are_unfinished(group)
 
-    def holds_groups_back(self) -> bool:
+    def holds_group_back(self, group: object) -> bool:
         """A TaskGroup cancels all its tasks when the first fails. Earlier releases let it."""
         if self.gave_cancel:
             return self._code.patched("patch/$compensate in groups")
-        return self.has_compensations() and self._code.patched("patch/$compensate in failed groups")
+        return self.has_compensations(group) and self._code.patched("patch/$compensate in failed groups")
 
-    def pause(self) -> None:
-        """A group's other tasks must get no further while it waits to hear of a failure. So until `resume`,
-        no wait ends and ordinary steps are deferred. A cancel reaches each task by itself."""
-        self._compensations.holds_group = True
-
-    def resume(self) -> None:
-        self._compensations.holds_group = False
-        while self._set_aside:
-            heapq.heappush(self._ended, self._set_aside.pop())
+    def pause(self, groups: set[object]) -> None:
+        """These groups' tasks must get no further while they wait to hear of a failure. So none of their
+        waits ends, and their ordinary steps are deferred."""
+        if groups != self._compensations.held_groups:
+            self._compensations.held_groups = groups
+            while self._set_aside:
+                heapq.heappush(self._ended, self._set_aside.pop())
 
     def holds_result(self) -> bool:
         """Whether other branches may have to compensate before the round ends."""
@@ -178,10 +184,16 @@ class Replay:
     def wind_down(self) -> bool:
         """The workflow has its result, so only compensations go on. True once none is left."""
         self._compensations.note_result(self._begun_before_turn)
-        for operation in list(self._pending):
-            if not (isinstance(operation, Recorded) or operation.in_step or operation in self._to_cancel):
+        if self._is_giving_cancel():
+            return False
+        for operation in list(takewhile(lambda it: self._pending[it] > self._swept, reversed(self._pending))):
+            if not (isinstance(operation, Recorded) or operation.in_step or operation.compensates):
                 self.drop(operation)
+        self._swept = self._begun
         return not self.has_compensations()
+
+    def _is_giving_cancel(self) -> bool:
+        return any(it in self._pending for it in reversed(self._to_cancel))
 
     def next(self) -> tuple[Operation, Content] | None:
         """The next outcome, if the history has it. Call it only when the workflow can go no further."""
@@ -200,7 +212,7 @@ class Replay:
             self._read_on()
         while self._ended:
             position, _, operation = self._ended[0]
-            if self._is_paused(operation):
+            if self._compensations.is_paused(operation) and not isinstance(operation, Recorded):
                 self._set_aside.append(heapq.heappop(self._ended))
                 continue
             stopped = self._history.cancel and self._is_after_cancel(operation, position)
@@ -263,7 +275,7 @@ class Replay:
             it in self._watched or it in resting or it.is_stopped for it in self._pending
         ):
             return None
-        if self._uncalled:
+        if not all(map(self._compensations.defers, self._uncalled)):
             return {"until": 0}
         if alarm < time.monotonic() + _SHORT_WAIT_SECONDS and not dispatch.is_late():
             return None
@@ -272,10 +284,6 @@ class Replay:
         for times in (it.timer.wake_times() for it in self._watched if it.timer):
             content |= {field: min(at, content.get(field, at)) for field, at in times.items()}
         return content
-
-    def _is_paused(self, operation: Operation) -> bool:
-        is_pausing = self._compensations.holds_group and not self.gave_cancel
-        return is_pausing and not (isinstance(operation, Recorded) or operation.in_step)
 
     def _send(self) -> None:
         """Tombstones have no IDs, so signals are sent in an order that is the same in both languages."""
@@ -341,7 +349,9 @@ class Replay:
     def _begin(self, operation: Begun) -> Begun:
         self._begun += 1
         operation.within = self.caller.id if self.caller else None
-        operation.cancellable = not (self.caller or self.knows_of_cancel)
+        is_spared = isinstance(operation, ChildResult) and operation.compensates
+        operation.cancellable = not (self.caller or self.knows_of_cancel or is_spared)
+        operation.groups = self.groups
         operation.begin(self._code)
         self._alone = None if self._pending else operation
         if self._alone:
@@ -349,7 +359,7 @@ class Replay:
         self._pending[operation] = self._begun
         self._locate(operation)
         is_owed_cancel = self.is_queued and not self.is_in_handler and not isinstance(operation, Recorded)
-        if is_owed_cancel and self._code.patched("patch/$cancel queued waits"):
+        if is_owed_cancel and not is_spared and self._code.patched("patch/$cancel queued waits"):
             self._to_cancel.append(operation)
         return operation
 

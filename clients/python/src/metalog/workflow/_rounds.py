@@ -22,7 +22,8 @@ async def open_or_begin(recorder: Recorder, name: str | None, input: Any) -> Non
         raise TypeError(f"a workflow's name must be a string, not {name!r}")
     await recorder.take_date()
     await recorder.open()
-    recorder.put("input", {"value": input, "workflow_format": FORMAT} | ({"name": name} if name else {}))
+    fields = ({"name": name} if name else {}) | ({} if recorder.hold else {"hold": False})
+    recorder.put("input", {"value": input, "workflow_format": FORMAT} | fields)
     await recorder.flush()
     history = recorder.history
     if (first := history.start.get("name", name)) != name:

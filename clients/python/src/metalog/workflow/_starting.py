@@ -12,6 +12,8 @@ from ._io import Io
 from ._reader import Reader
 from ._values import Content, encode
 
+_MAX_CONFLICTS = 4
+
 
 def start_records(input: Any, nonce: str, also: Sequence[str] = (), **fields: Content) -> list[Entry]:
     """The nonce tells a repeat of this start from another's."""
@@ -41,8 +43,12 @@ async def append_start(
     since: int | None = None,
     refusals: list[MetalogError] | None = None,
 ) -> bool:
-    """False if the workflow had begun. Its input may be trimmed, and no longer guard its ID."""
-    last = 0
+    """False if the workflow had begun. Its input may be trimmed, and no longer guard its ID.
+
+    So the append is conditional on a history that has none. If signals keep overtaking that, it has a date
+    from before the last look instead, by which it is refused if an input has been trimmed since."""
+    last: int | None = 0
+    conflicts = 0
     while True:
         try:
             await io.call(request.append_batch(workflow, records, if_last=last, hold=True, since=since))
@@ -50,11 +56,20 @@ async def append_start(
         except (Conflict, IdReused, Trimmed) as refusal:
             if refusals is not None:
                 refusals.append(refusal)
-            if isinstance(refusal, IdReused) or await may_have_input(io, workflow):
-                return False
+            conflicts += isinstance(refusal, Conflict)
+            if conflicts == _MAX_CONFLICTS and since is None:
+                date = await io.call(request.date())
+                since = date
+            try:
+                if isinstance(refusal, IdReused) or await may_have_input(io, workflow):
+                    return False
+            except MetalogError as error:
+                if error.code != "forbidden" or isinstance(refusal, Trimmed):
+                    raise
+                since = 0  # The token can't look, so the log must refuse it if the tag may ever have had one.
             if isinstance(refusal, Trimmed):
                 raise
-            last = refusal.seq
+            last = refusal.seq if conflicts < _MAX_CONFLICTS else None
 
 
 async def may_have_input(io: Io, tag: str) -> bool:

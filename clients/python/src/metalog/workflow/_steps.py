@@ -125,7 +125,12 @@ class Step(Recorded):
             return
         data = encode(outcome | self.origin() | self.fields)
         if len(data) > request.MAX_DATA_BYTES:
-            request.append(self.tag, data)  # It raises the error.
+            if self._attempts:
+                request.append(self.tag, data)  # It raises the error, which counts as an attempt.
+            # The function has had its effect, and a further call would only give the same.
+            name, limit = self.id.removeprefix("step/"), request.MAX_DATA_BYTES
+            error = f"the result of the step '{name}' takes {len(data)} bytes; the limit is {limit}"
+            data = encode({"error": error} | self.origin() | self.fields)
         self._recorder.put(self.id, data)
 
     async def _count_attempt(self, error: Exception) -> None:

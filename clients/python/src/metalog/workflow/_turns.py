@@ -11,6 +11,7 @@ import sys
 import weakref
 from collections.abc import Callable
 from functools import partial
+from itertools import chain, count
 from typing import Any
 
 from ._branches import Branches
@@ -29,15 +30,17 @@ _Callback = tuple[asyncio.Handle, contextvars.Context, Callable[..., object], tu
 
 class Turns:
     def __init__(
-        self, wake: Callable[[], None], branches: Branches, holds_groups_back: Callable[[], bool]
+        self, wake: Callable[[], None], branches: Branches, holds_group_back: Callable[[object], bool]
     ) -> None:
-        """`wake` is called when there is something for `take`. While `holds_groups_back` says so, a TaskGroup
+        """`wake` is called when there is something for `take`. While `holds_group_back` says so, a TaskGroup
         doesn't hear of a task's failure, or cancel its tasks for its body's, until `release`."""
-        self._holds_groups_back = holds_groups_back
-        self._held: list[_Callback] = []
+        self._holds_group_back = holds_group_back
+        self._held: dict[object, list[_Callback]] = {}  # By a weak reference to the group.
         self._loop = asyncio.get_running_loop()
         self._wake: Callable[[], None] | None = wake
         self._queue: list[_Callback] = []
+        self._births: weakref.WeakKeyDictionary[asyncio.TaskGroup, int] = weakref.WeakKeyDictionary()
+        self._numbers = count(1)
         self._restless_takes = 0
         self._only_yielded = False
         self.branches = branches
@@ -65,8 +68,8 @@ class Turns:
             queue, self._queue = self._queue, []
             for callback in queue:
                 self._only_yielded &= not callback[-1]
-                if _reports_failure_to_group(*callback[2:]) and self._holds_groups_back():
-                    self._held.append(callback)
+                if (group := _group_told_of_failure(*callback[2:])) and self._holds_group_back(group):
+                    self._held.setdefault(group, []).append(callback)
                 else:
                     self._call(*callback)
         self._restless_takes = self._restless_takes + 1 if self._queue else 0
@@ -78,23 +81,27 @@ class Turns:
         if not abort or "_abort" in vars(group):
             return
         alive = weakref.ref(group)
+        self.branches.enter(alive)
+        self._births[group] = next(self._numbers)
 
         def abort_or_hold() -> None:
             now = partial(abort, alive())
-            if self._wake and isinstance(sys.exception(), Exception) and self._holds_groups_back():
+            if self._wake and isinstance(sys.exception(), Exception) and self._holds_group_back(alive):
                 variables = contextvars.copy_context()
-                self._held.append((asyncio.Handle(now, (), self._loop, variables), variables, now, ()))
+                handle = asyncio.Handle(now, (), self._loop, variables)
+                self._held.setdefault(alive, []).append((handle, variables, now, ()))
             else:
                 now()
 
         vars(group)["_abort"] = abort_or_hold
 
-    def has_held(self) -> bool:
-        return bool(self._held)
+    def held_groups(self) -> set[object]:
+        return set(self._held)
 
-    def release(self) -> None:
-        held, self._held = self._held, []
-        for callback in held:
+    def release(self, groups: set[object]) -> None:
+        """Only the youngest one. Its handler may begin a compensation, which the outer ones must await."""
+        youngest = max(groups, key=lambda it: self._births.get(it(), 0))  # type: ignore[operator]
+        for callback in self._held.pop(youngest):
             self._call(*callback)
 
     def is_polling(self) -> bool:
@@ -107,9 +114,9 @@ class Turns:
     def close(self) -> None:
         """From now on the loop runs the tasks."""
         self._wake = None
-        for callback in self._held + self._queue:
+        for callback in chain(*self._held.values(), self._queue):
             self._loop.call_soon(self._call, *callback)
-        self._held, self._queue = [], []
+        self._held, self._queue = {}, []
 
     def _call(
         self,
@@ -125,9 +132,11 @@ class Turns:
             self._loop.call_exception_handler({"message": f"Exception in {handle}", "exception": error})
 
 
-def _reports_failure_to_group(callback: Callable[..., object], arguments: tuple[Any, ...]) -> bool:
-    is_groups = isinstance(getattr(callback, "__self__", None), asyncio.TaskGroup)
-    return is_groups and not arguments[0].cancelled() and arguments[0].exception() is not None
+def _group_told_of_failure(callback: Callable[..., object], arguments: tuple[Any, ...]) -> object:
+    group = getattr(callback, "__self__", None)
+    if not isinstance(group, asyncio.TaskGroup) or arguments[0].cancelled():
+        return None
+    return None if arguments[0].exception() is None else weakref.ref(group)
 
 
 def _followed(loop: asyncio.AbstractEventLoop) -> Callable[..., asyncio.Task[Any]]:
@@ -138,9 +147,10 @@ def _followed(loop: asyncio.AbstractEventLoop) -> Callable[..., asyncio.Task[Any
         turns = _turns.get()
         if turns is None or turns._wake is None:
             return loops_own(*arguments, **options)
+        group = None
         if (caller := sys._getframe(1)).f_code is asyncio.TaskGroup.create_task.__code__:
-            turns.watch(caller.f_locals["self"])
-        with turns.branches.starting():
+            turns.watch(group := caller.f_locals["self"])
+        with turns.branches.starting(group and weakref.ref(group)):
             turns.branches.add(task := loops_own(*arguments, **options))
         return task
 

@@ -1,0 +1,14 @@
+# A broken connection to a spare relay cost a failover
+
+**Found by:** the story `Hubs.ABrokenConnectionToARelayMakesNoIdleReplicaLookDead`, when another change shifted its random draws.
+
+**How it showed:** A sound primary was replaced as silent, 40 ms after one of its two relays had reported a broken connection. It wasn't tried on real processes.
+
+**Cause:** The leader then waits for 40 ms, which is also the time between heartbeats. One that had passed just before, and a next one that took a few
+milliseconds longer, were enough.
+
+**Fix:** After a relay's word it waits for an interval and a half.
+
+**Cost:** In a large cluster, a crashed primary is replaced 20 ms later (reasoned).
+
+**Test:** That story, and `Hubs.NorDoesOneThatIsReportedJustAfterAHeartbeat`, which stages that moment.

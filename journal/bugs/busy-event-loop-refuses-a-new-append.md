@@ -1,0 +1,19 @@
+# A slow answer gets a new append refused for good (a regression of 6384439) (open)
+
+**Found by.** A model that tried to break the fixes of dates and forgetting, at 439eaaa. The causes are its reading.
+
+**Promise.** Late appends: "A new call after the trim is a new append." The exceptions are a trim that *hasn't been acknowledged*, and an engine and primary that both heard of it late. Neither applies here.
+
+**Harm.** An append with a freed ID, begun after `trim` has returned, fails with `trimmed`, `retry=false`, "appended before". A caller that believes this drops a new record. A second call works.
+
+**How often.** Every run, if the call begins right after the trim and each answer is read over 150 ms after it left. In general, if the trim's age at the call's beginning is less than that delay. Two triggers:
+- `busy-event-loop-refuses-a-new-append.py`: TypeScript, with other tasks of 200 ms each in its event loop. No fault at all. It makes six rounds, since an answer may slip in between two tasks.
+- `slow-answers-refuse-a-new-append.py`: Python, with 0.3 s on the way back.
+
+**Cause.** A trim counts as older than the call only if `time read - age <= began` (`clients/python/src/metalog/_dates.py:38,48`, `clients/typescript/src/dates.ts:29,45`, `src/client/dates.h:25`). The answer's delay is all charged against the trim, and only the 150 ms of the late acknowledgement cover that. The refusal's fresh ages have the same delay, so `_on_trim` (`_session.py:334`) gives up.
+
+**Previous release.** a4a6fed passes both scripts.
+
+**Fix.** None has been tried yet, so there is no cost.
+
+**Test.** The case of this name, which is expected to fail.

@@ -1,0 +1,21 @@
+# A full replica that lags frees nothing if its shard has holds
+
+**Found by.** a model that read the journal for faults left open.
+
+**How it showed.** One of three nodes had a disk of 48 MiB, which filled while the others went on. A trim left 25 MiB of the log, but didn't reach that node's last record. 45 s later it was still full, and every shard was
+under-replicated. Without holds it caught up. With three such disks, all filling together, the trim freed them all (one run each).
+
+**Cause.** The entries that it lacks may hold a tag whose older records lie in the trimmed part. So it can't free that part before it has caught up, and has no room to catch up in. It starts again from its peers' base only
+once that has passed all it has.
+
+**Fix.** None: it is open. A later trim past its last record ends it, as does a larger disk or a spare node. Nothing is lost, and `status --check` fails meanwhile.
+
+**Tried in vain.** Two designs were worked out, and neither was built. Dropping its copy at once is unsafe, since it may be one of the f+1 that made a record durable: it must first learn that f+1 others have all of it, and
+it would copy again and again if the kept log doesn't fit. Taking a peer's markers and held file and keeping its own log above that base must free the log first, to have room, and a crash between the two leaves a trimmed log with no index.
+
+Two lesser delays of the same kind were only read, and each ends with its cause. On a tight disk, a shard that waits for a dead shard's link holds up its loop's other shards until that shard is back. And a rewrite of a held
+file holds up that shard's next pass until it is done.
+
+**Cost.** None, since nothing was changed.
+
+**Test.** The case, which is expected to fail.

@@ -1,0 +1,17 @@
+# The previous release's followers still skip forgotten records on the new servers (open)
+
+**Found by.** A model that tried to break the fixes of dates and forgetting, at 439eaaa. The causes are its reading.
+
+**Promise.** Forgetting: "A long read or a follower that would miss a record by it fails with `trimmed`." Neither the promises nor the changelog exempt old clients from this, as they do for restores and dates.
+
+**Harm.** `follow` gives records 1, 2 and 4, with no error.
+
+**How often.** Every run. Seen with a4a6fed's Python SDK, TypeScript SDK and command line. The three new ones fail with `trimmed`.
+
+**Cause.** The guard is the new message `Follow` (`src/server/engine/engine.cc:275`). Old clients send a `Read` with `wait_ms` and `after`, which the engine doesn't guard, though its HTTP server guards just that form (`src/server/http/api.cc:346`). That rule in the engine would also cover [waiting reads by hand](sdk-waiting-read-skips-forgotten-records.md), but the workflow SDKs' waiting reads would then have to expect it.
+
+**Previous release.** It has the bug. 1c206d0 fixed it only for new clients.
+
+**Fix.** None has been tried yet, so there is no cost.
+
+**Test.** The case of this name, which is expected to fail.

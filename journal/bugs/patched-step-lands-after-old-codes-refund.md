@@ -1,0 +1,13 @@
+# A patched step's effect lands after old code's refund (open)
+
+**Found by:** A model testing the SDKs, once, in a rolling deploy. The case shows it every time.
+
+**How it shows:** New code was in a slow step under a patch when its call timed out. The workflow was cancelled, and the next call reached old code. The bank booked the charge, the refund, and then the patched step's fee.
+
+**Cause:** A run waits for a twin's step by calling it again with its key. Old code has no such step.
+
+**Not fixed:** Recording the patch before the step wouldn't stop old code, which can't be told from later code that has dropped the patch. Waiting out each overlap before a cancel would delay all cancels after a fault, and still not cover a step that outlasts that wait. Old code has no compensation for the step either way.
+
+**Cost:** None, since nothing was changed.
+
+**Test:** The case of this name, which is expected to fail.

@@ -1,0 +1,19 @@
+# A forgotten ID that is used again has the same step keys (open)
+
+**Found by:** A model reading the SDKs' workflow code.
+
+**How it shows:** Two orders ran under one ID, with a forgetting between them. Both completed, and a bank that honours keys booked one charge.
+
+**Cause:** A key comes from the workflow's ID, its round and the step's name. A forgotten tag looks like a new one, so no start knows that it is the second.
+
+**Not fixed:** Three designs were worked through, and none was built, since each trades this for a double charge or for more:
+
+- The input's number or the start's nonce in every new workflow's keys. An order that is started again after a restore, or by a late repeat after a forgetting, would be charged twice. Today its keys prevent that.
+- A digest of the input. That keeps those repeats safe, and still drops a second order with an equal input. Earlier SDKs would make other keys for the same step. Naming a newer format stops those of formats 2 and 3 at every new workflow during an upgrade, and 0.2.0 doesn't look at it.
+- Letting the first run choose. An earlier SDK's run may have called the step already, and left no record.
+
+The second is the best for a release that needn't run beside 0.2.0.
+
+**Cost:** None, since nothing was changed.
+
+**Test:** The case of this name, which is expected to fail. Its control adds the order to the key, as the manual advises.

@@ -1,0 +1,24 @@
+"""A program appends a record of its own to a waiting workflow's tag, with the request ID `result`. Either
+that is refused, or the workflow must go on. --control: the ID is `test result`.
+"""
+
+import contextlib
+
+import metalog
+from kit.case import CONTROL, until, verdict
+from kit.workflows import World
+
+PYTHON = """
+async def ship(context, order):
+    await context.wait_for("customs")
+    return "shipped"
+"""
+with World() as w:
+    w.serve("py", PYTHON)
+    w.start(id := "py/ship/1")
+    w.await_waiting(id)
+    with contextlib.suppress(metalog.MetalogError):
+        w.client.append(id, '{"lab": "passed"}', id="test result" if CONTROL else "result")
+    is_accepted = w.signal(id, "customs")
+    status = until(lambda: w.has_ended(id))
+    verdict(status and status.result == "shipped", f"`signal` gave {is_accepted}, and it is {w.describe(id)}")

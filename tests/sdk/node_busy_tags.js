@@ -1,0 +1,47 @@
+// The twin of test_busy_tags.py.
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { test } from "node:test";
+
+import { Client, workflow } from "metalog";
+
+const options = { timeoutMs: 60_000, silenceLimitMs: 30_000 };
+const client = new Client(options);
+
+/** Before each of its reads and appends, another client appends to the tag. */
+function overtaken(tag, kind = "plain") {
+  const slow = new Client(options);
+  let calls = 0;
+  for (const method of ["read", "latest", "byId", "appendBatch"]) {
+    const call = slow[method].bind(slow);
+    slow[method] = async (...given) => {
+      assert.ok(++calls < 200, "the call never ends");
+      await client.append(tag, '{"event": "e"}', { id: `${kind}/${randomUUID()}` });
+      return call(...given);
+    };
+  }
+  return slow;
+}
+
+test("a queue that has lost records is no workflow", async () => {
+  await client.append("node/queue", "", { hold: true });
+  const { seq: kept } = await client.append("node/queue", "");
+  await client.release("node/queue", { before: kept });
+  await client.trim(kept + 1n);
+  assert.equal(await workflow.cancel(overtaken("node/queue"), "node/queue"), false);
+  assert.equal(await workflow.start(overtaken("node/queue"), "node/queue"), false);
+});
+
+test("steady signals keep no start out", async () => {
+  assert.equal(await workflow.start(overtaken("node/new", "signal"), "node/new"), true);
+  assert.equal(await workflow.start(client, "node/new"), false);
+});
+
+test("a record with the ID input makes no workflow", async () => {
+  await client.append("node/form/plain", '{"field": 1}', { id: "input", hold: true });
+  await workflow.start(client, "node/form/started");
+  assert.equal(await workflow.show(client, "node/form/plain"), undefined);
+  const listed = [];
+  for await (const { id } of workflow.unfinished(client, "node/form/")) listed.push(id);
+  assert.deepEqual(listed, ["node/form/started"]);
+});

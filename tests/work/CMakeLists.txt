@@ -1,0 +1,1 @@
+metalog_test(work metalog_simrun metalog_workflows)
