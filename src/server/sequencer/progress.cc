@@ -55,8 +55,8 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   loop.heard = clock_.now();
   loop.disconnected = false;
   loop.applied = std::max(loop.applied, report.applied);
-  const Time due = std::exchange(
-      loop.next_report, loop.heard + (report.busy ? wire::kBusyReportInterval : wire::kReportInterval));
+  loop.interval = report.busy ? wire::kBusyReportInterval : wire::kReportInterval;
+  const Time due = std::exchange(loop.next_report, loop.heard + loop.interval);
   delays_.note(report.replica, std::max(loop.heard - std::min(due, loop.heard), absence(report.replica)));
   if (relayed) loop.relayed_at = loop.heard;
   loop.leaving |= report.leaving;
@@ -114,7 +114,7 @@ void Progress::lost(Address loop, bool relayed) {
   if (found == loops_.end()) return;
   found->second.disconnected = true;
   // Its next heartbeat through the other relay may be a whole interval away, and take a slower way.
-  const Duration grace = relayed ? wire::kReportInterval * 3 / 2 : kReconnectGrace;
+  const Duration grace = std::max(kReconnectGrace, relayed ? found->second.interval * 3 / 2 : Duration());
   found->second.heard = std::min(found->second.heard, clock_.now() - kSilence + grace);
 }
 

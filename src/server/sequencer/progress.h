@@ -14,8 +14,9 @@ namespace metalog {
 struct LoopProgress {
   BootId boot{};  // Zero until it has reported to this leader.
   Time heard{};
-  Time steady_since{};        // It has been live without a break since then.
-  Time next_report = kNever;  // When that is due.
+  Time steady_since{};                        // It has been live without a break since then.
+  Duration interval = wire::kReportInterval;  // Its last report promised the next within this.
+  Time next_report = kNever;                  // When that is due.
   MetaIndex applied;
   Time relayed_at;            // When a report last came through a relay.
   bool disconnected = false;  // Since its last report.
