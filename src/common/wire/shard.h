@@ -77,8 +77,8 @@ enum class AppendStatus : uint8_t {
   kLate,        // The release would touch a hold or a record past `upto`. `seq` is such a record.
   kOvertaken,   // The same, but it would have changed nothing by coming before that hold.
   kForeignKey,  // One of the tags has the key of another.
-  // No record from `since` on has had the ID, so no copy has made one. But an older one that was held may
-  // have, or the append may be meant for a workflow that has been forgotten since.
+  // No record from `since` on has had the ID, so no copy has made one yet. But an older one that was held
+  // may have, or the append may be meant for a workflow that has been forgotten since.
   kHoldsLost,
   kLinkStalled,  // The shard of a further tag orders nothing. The engine sends the append again later.
 };

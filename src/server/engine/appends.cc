@@ -334,8 +334,10 @@ void Appends::confirm_trim(Append& append, const Check& check) {
     return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
   ++met_trim_;
   // Sent again it has a new date, which is safe unless a copy may have made a record that is trimmed.
-  const bool maybe_applied = reply.status != AppendStatus::kHoldsLost && has_other_copies(append);
-  const bool may_begin_again = !maybe_applied || !may_have_lost_record(append, reply.trimmed_before);
+  const bool may_begin_again =
+      reply.status == AppendStatus::kHoldsLost || !may_have_lost_record(append, reply.trimmed_before);
+  // Replicas drop IDs at different times, so another primary may yet admit what this one refused.
+  const bool maybe_applied = has_other_copies(append);
   const std::string why =
       "so much was trimmed while the append was on its way that it can't be told from a repeat";
   if (may_begin_again && append.form.lacks_since)
