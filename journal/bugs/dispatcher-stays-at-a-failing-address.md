@@ -1,4 +1,4 @@
-# One lost call moves a function to a failing address for good (open)
+# One lost call moves a function to a failing address for good
 
 **Found by.** A model that tried to break the latest fixes of workflows, at 439eaaa. The causes are its reading.
 
@@ -14,6 +14,11 @@
 
 The script mounts over /etc/hosts, so it needs run.py's namespaces (`unshare --net --mount --pid --fork --mount-proc`).
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** Every second retry of a workflow goes by the name's own order again, and a success there ends the avoidance. So each workflow meets both addresses, whatever the others do.
+An idle connection is used only by a call that would have dialled it the same way.
 
-**Test.** The case of this name, which is expected to fail.
+**Tried in vain.** On paper: leaving an address after any failure, or after failures with no success between. A gateway's error looks like a workflow's own, so a few failing workflows could keep sending a healthy one to a paused server.
+
+**Cost.** Reasoned. While the first address is paused, every second retry of a failing workflow waits for the timeout. A lost call closes that function's idle connections.
+
+**Test.** The case of this name, and `dispatcher-keeps-a-paused-address` for the other side.

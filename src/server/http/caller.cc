@@ -62,6 +62,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool was_answered() const { return parser_ && parser_->is_header_done(); }
   // The one that it last reached, or else the shunned one.
   const std::string& address() const { return rotation_->last_address; }
+  const std::string& shunned() const { return shunned_; }
 
   void exchange(Render render, Done done) {
     render_ = std::move(render);
@@ -312,28 +313,37 @@ class CallingThread {
 
   void begin(const SignedCall& signed_call) {
     const dispatcher::Call& call = signed_call.call;
-    Connection& connection = *(open_[call.number] = {call.function, connection_to(call.function)}).connection;
+    Connection& connection = *(open_[call.number] = {call.function, connection_for(call)}).connection;
     const auto render = [this, signed_call](std::string& out, bool after_lost_attempt) {
       write_request(out, signed_call, after_lost_attempt);
     };
     connection.exchange(render, [this, number = call.number, function = call.function](const Answer& answer) {
       std::shared_ptr<Connection> used = std::move(open_.at(number).connection);
       open_.erase(number);
-      if (!used->was_answered()) unanswering_[function] = used->address();
+      std::string& unanswering = unanswering_[function];
+      if (!used->was_answered()) unanswering = used->address();
+      if (answer.kind != Answer::Kind::kFailed && (used->shunned().empty() || used->address() == unanswering))
+        unanswering.clear();
       used->idle_since = monotonic_now();
       if (used->is_open()) idle_[function].push_back(std::move(used));
       on_answer_(number, answer);
     });
   }
 
-  std::shared_ptr<Connection> connection_to(size_t function) {
-    const Destination& to = destinations_.at(function);
-    auto& idle = idle_[function];
+  std::shared_ptr<Connection> connection_for(const dispatcher::Call& call) {
+    const Destination& to = destinations_.at(call.function);
+    // The other address may answer only with errors, and those look like a workflow's own. So every second
+    // retry goes by the name's own order.
+    const bool goes_back = call.attempt > 1 && call.attempt % 2 == 1;
+    const std::string shunned = goes_back ? "" : unanswering_[call.function];
+    auto& idle = idle_[call.function];
     const Time now = monotonic_now();
+    const auto fits = [&](Connection& connection) {
+      return connection.shunned() == shunned && connection.may_be_reused(now) && !connection.has_input();
+    };
     while (!idle.empty() && !idle.front()->may_be_reused(now)) idle.pop_front();
-    while (!idle.empty() && (!idle.back()->may_be_reused(now) || idle.back()->has_input())) idle.pop_back();
-    if (idle.empty())
-      return std::make_shared<Connection>(context_, to.endpoint, to.trust.get(), unanswering_[function]);
+    while (!idle.empty() && !fits(*idle.back())) idle.pop_back();
+    if (idle.empty()) return std::make_shared<Connection>(context_, to.endpoint, to.trust.get(), shunned);
     std::shared_ptr<Connection> newest = std::move(idle.back());
     idle.pop_back();
     return newest;
@@ -358,7 +368,8 @@ class CallingThread {
   const std::deque<Destination>& destinations_;
   asio::io_context context_{1};
   std::vector<std::deque<std::shared_ptr<Connection>>> idle_;  // By function.
-  // Each function's address at which a call last got no answer. A paused server's kernel still accepts.
+  // Each function's address at which a call last got no answer, until one succeeds without avoiding it. A
+  // paused server's kernel still accepts.
   std::vector<std::string> unanswering_;
   const std::function<void(uint64_t, const Answer&)> on_answer_;
   boost::unordered_flat_map<uint64_t, Open> open_;
