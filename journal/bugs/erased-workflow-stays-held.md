@@ -11,6 +11,6 @@ held for good.
 for each of the tag's last 64 records. A forced cancel takes the same evidence.
 
 **Cost:** Up to about 200 reads for each held tag that is erased, in a census only. A workflow that has no suspension among its last 64 kept records
-is still missed in this situation, and needs `metalog release`: see [that bug](erased-workflow-with-many-signals-stays-held.md).
+was still missed in this situation: see [that bug](erased-workflow-with-many-signals-stays-held.md).
 
 **Test:** `Undispatched.AnErasedWorkflowIsReleasedThoughATrimHasTakenItsStartAndAnotherTagIsNot` in tests/dispatcher/oversights_test.cc.

@@ -89,7 +89,7 @@ TEST_F(Undispatched, AnErasedWorkflowIsReleasedThoughATrimHasTakenItsStartAndAno
     append({.tag = tag,
             .data = "{}",
             .id = text(Bytes(tag) == "plain" ? "other/" : dispatcher::kSuspendPrefix, checkpoint)});
-    append({.tag = tag, .id = "signal/1"});
+    for (int i = 0; i < 100; ++i) append({.tag = tag, .id = text("signal/", i)});
     release_before(*this, tag, checkpoint);
   }
   trim_all();

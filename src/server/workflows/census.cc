@@ -20,7 +20,8 @@ void Census::begin() {
   if (!served_.empty() || waiting_.empty()) return;
   served_ = std::exchange(waiting_, {});
   const auto on_end = [this](const std::optional<client::Error>& /*none*/) {
-    for (const auto& [shard, customer] : std::exchange(served_, {})) customer.on_done();
+    for (const auto& [shard, customer] : std::exchange(served_, {}))
+      searches_.empty() ? customer.on_done() : searches_.back().on_done.push_back(customer.on_done);
     begin();
   };
   const auto retry = [this](const client::Error& error, std::function<void()> again) {
@@ -48,7 +49,10 @@ void Census::check(const std::string& tag) {
 
 void Census::take(const std::string& tag, const Standing& standing) {
   const Customer* customer = customer_for(tag);
-  if (standing.state == State::kGone && customer != nullptr) check_erased(tag);
+  if (standing.state == State::kGone && customer != nullptr) {
+    searches_.push_back({tag, customer->on_erased, {}});
+    if (searches_.size() == 1) search_first();
+  }
   if (standing.state != State::kLive) return;
   if (standing.dispatched && customer != nullptr)
     customer->on_live(tag, standing.start.value_or(standing.round),
@@ -58,13 +62,17 @@ void Census::take(const std::string& tag, const Standing& standing) {
   }
 }
 
-void Census::check_erased(const std::string& tag) {
-  walk_->add([this, tag](const Finish& finish) {
-    find_erased_workflow(context_.log, tag, [=, this](const Reply<uint64_t>& start) {
-      if (!start) return finish(start.error());
-      if (*start != 0) customer_for(tag)->on_erased(tag, *start);
-      finish({});
-    });
+void Census::search_first() {
+  find_erased_workflow(context_.log, searches_.front().tag, [this](const Reply<uint64_t>& start) {
+    if (!start) {
+      context_.note_error(start.error());
+      return context_.after(Context::kPause, [this] { search_first(); });
+    }
+    const Search search = std::move(searches_.front());
+    searches_.pop_front();
+    if (!searches_.empty()) search_first();
+    if (*start != 0) search.on_erased(search.tag, *start);
+    for (const auto& on_done : search.on_done) on_done();
   });
 }
 

@@ -2,6 +2,8 @@
 // but a workflow holds its own history, and a parent's has the starts of its children.
 #pragma once
 
+#include <deque>
+
 #include "common/wire/workflow.h"
 #include "server/workflows/context.h"
 #include "server/workflows/held_walk.h"
@@ -24,10 +26,16 @@ class Census {
   void ask(ShardId shard, Customer customer);
 
  private:
+  struct Search {
+    std::string tag;
+    std::function<void(Bytes id, uint64_t started)> on_erased;
+    std::vector<std::function<void()>> on_done;  // Of the customers whose last search this is.
+  };
+
   void begin();
   void check(const std::string& tag);
   void take(const std::string& tag, const Standing& standing);
-  void check_erased(const std::string& tag);
+  void search_first();
   void check_child(const std::string& parent, const std::string& child, uint64_t started);
   void tell(const std::string& parent, const std::string& child);
   const Customer* customer_for(Bytes tag) const;
@@ -37,6 +45,8 @@ class Census {
   std::map<ShardId, Customer> served_;
   std::map<ShardId, Customer> waiting_;
   std::optional<HeldWalk> walk_;
+  // An erased tag's search may take long, so these run one at a time, beside this pass and the next.
+  std::deque<Search> searches_;
 };
 
 }  // namespace metalog::dispatcher

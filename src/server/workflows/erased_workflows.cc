@@ -7,19 +7,18 @@ namespace metalog::dispatcher {
 namespace {
 
 constexpr Bytes kUnusedId = "workflow/";
-constexpr int kMostRecordsTried = 64;
 
 // A suspension's request ID has the number of the record before it. This tries each of those up to `upto`.
-void find_erased_suspension(Log& log, const std::string& tag, std::optional<uint64_t> upto, int tries,
+void find_erased_suspension(Log& log, const std::string& tag, std::optional<uint64_t> upto,
                             const Callback<uint64_t>& done) {
   const client::Read read{.tag = tag, .upto = upto, .limit = 1, .backward = true};
   log.read(read, [=, &log](const Reply<client::Page>& page) {
     if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error());
     const uint64_t seq = !page ? page.error().seq - 1 : page->empty() ? 0 : page->first()->seq;
     // A trim's error names its point, which may lie past the range.
-    if (seq == 0 || seq > upto.value_or(seq) || tries == 0) return done(0);
+    if (seq == 0 || seq > upto.value_or(seq)) return done(0);
     find_erased(log, tag, text(kSuspendPrefix, seq), [=, &log](const Reply<uint64_t>& found) {
-      !found || *found != 0 ? done(found) : find_erased_suspension(log, tag, seq - 1, tries - 1, done);
+      !found || *found != 0 ? done(found) : find_erased_suspension(log, tag, seq - 1, done);
     });
   });
 }
@@ -41,7 +40,7 @@ void find_erased(Log& log, const std::string& tag, Bytes id, const Callback<uint
 
 void find_erased_workflow(Log& log, const std::string& tag, const Callback<uint64_t>& done) {
   find_erased(log, tag, kStartId, [=, &log](const Reply<uint64_t>& start) {
-    !start || *start != 0 ? done(start) : find_erased_suspension(log, tag, {}, kMostRecordsTried, done);
+    !start || *start != 0 ? done(start) : find_erased_suspension(log, tag, {}, done);
   });
 }
 
