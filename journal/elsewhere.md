@@ -52,7 +52,7 @@ What is marked open is a delay, a refusal or a cost. Anything worse that remains
 | `$erased` with data, in the dispatcher and both SDKs | [Closed](bugs/appended-record-passes-for-a-tombstone.md). |
 | A tag with an early record isn't listed as `unstarted` | [Closed](bugs/list-leaves-out-self-run-workflows.md). |
 | The SDKs' search for a history, on a busy tag | Run, and **[fixed now](bugs/busy-tag-keeps-a-cancel-from-ending.md)**. |
-| Signals starve a start | Run, and **[fixed now](bugs/steady-signals-starve-a-start.md)** in the SDKs. Open for the command line, HTTP and a hand-over, by reading. It ends with the signals. |
+| Signals starve a start | Run, and **[fixed now](bugs/steady-signals-starve-a-start.md)**, also for the command line, HTTP and a hand-over. |
 | A plain `input` is listed as running | Run, and **[fixed now](bugs/plain-input-passes-for-a-workflow.md)**. |
 | Doubts that `adopt` or a forced cancel drops, over HTTP too | [Closed](bugs/forced-cancel-fails-with-no-doubt-after-the-refund.md). |
 | Engines that disagree on `concurrency` during a rolling restart; beats after each trim | Open, and not run. They are delays of seconds, and a few records. |

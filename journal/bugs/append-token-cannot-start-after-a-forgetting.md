@@ -1,4 +1,4 @@
-# After a forgetting, a token that may only append can't start a signalled workflow (open)
+# After a forgetting, a token that may only append can't start a signalled workflow
 
 **Found by:** The model that fixed [the general case](append-token-cannot-start-after-an-early-signal.md), as the limit of its fix.
 
@@ -6,8 +6,9 @@
 
 **Cause:** Once storage has dropped what it knew of forgotten tags, it refuses every append with an older date.
 
-**Not fixed:** A later date would let a second input into a live workflow whose first round is trimmed. A cure needs a new condition in the shards: that the tag has lost no record.
+**Fix:** The shard refuses a start, which is a batch of `input` and `workflow/start`, as `ended` if its tag has lost a record. That is what the clients read for, so the start needs no old date.
+A repeated start of a workflow whose first round is trimmed now gives false for such a token too, and no longer `forbidden`.
 
-**Cost:** None, since nothing was changed.
+**Cost:** One lookup of the tag's marker for each start, which its hold has just loaded (reasoned). An earlier release's servers lack the rule, so they must be upgraded before the SDKs, as the changelog says.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name, `Requests.AStartThatMayNotReadFollowsAnEarlySignalButNoTrimmedInput`, and `tests/sdk/cases/workflow_starts.json`.

@@ -8,6 +8,6 @@
 
 **Fix:** If it may not read, it appends again with the oldest date. The shard then refuses it if the tag may ever have had an input.
 
-**Cost:** None for other tokens. It doesn't help [once the cluster has forgotten tags](append-token-cannot-start-after-a-forgetting.md).
+**Cost:** None for other tokens. It didn't help once the cluster had forgotten tags, so [a rule in the shards](append-token-cannot-start-after-a-forgetting.md) has replaced it.
 
 **Test:** The case of this name, `Requests.AStartThatMayNotReadFollowsAnEarlySignalButNoTrimmedInput`, and `tests/sdk/cases/workflow_starts.json`.

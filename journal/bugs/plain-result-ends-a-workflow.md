@@ -1,4 +1,4 @@
-# A plain record with the request ID `result` ends a workflow (open)
+# A plain record with the request ID `result` ends a workflow
 
 **Found by:** A model reading the SDKs' workflow code.
 
@@ -6,8 +6,11 @@
 
 **Cause:** Shards, dispatchers and SDKs all know a workflow's end by that ID alone.
 
-**Not fixed:** Nothing tells such a record from a real result. Stored results may lack `value` and have unknown fields, and those of 0.2.0 release no hold. Passing over it wouldn't do either, since the real result needs the same ID. A cure needs a reserved ID, and a migration that old SDKs can't follow.
+**Fix:** The shard refuses it as `invalid`. A real result releases the hold, or is of release 0.2.0 and has one of three forms. Any other record with that ID is refused if the tag keeps an `input` that has a `workflow_format`.
+Tags that are no workflows may use both IDs as before. [Two cases are left](plain-result-that-looks-real-ends-a-workflow.md).
 
-**Cost:** None, since nothing was changed.
+**Tried in vain:** On paper, passing over the record. The real result needs the same ID, and earlier SDKs know the end by it alone.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost:** A lookup and a read of the input, only for such a record (reasoned).
+
+**Test:** The case of this name, and `Requests.APlainResultIsRefusedOnlyOnAWorkflowsTag`.

@@ -8,8 +8,9 @@
 
 **Fix.** After four conflicts both SDKs take a date, look for an input once more, and append with that date and no condition, [as a checkpoint does](steady-signals-starve-a-checkpoint.md). The ID `input` then keeps a second start out, and the date does if that record is trimmed.
 
-**Left.** The command line and HTTP still keep the condition, so by reading they can fail at their timeout, with nothing started. Beside the same threads the command took 0.1 s. Handing a self-run workflow over keeps its condition everywhere.
+**The same elsewhere.** The command line, HTTP and every hand-over of a self-run workflow kept their condition. They now drop it after one conflict, and the shard decides: it refuses
+[a start on a tag that has lost records](append-token-cannot-start-after-a-forgetting.md), and a hand-over of a workflow that has ended or hasn't begun.
 
 **Cost.** One request for a date, after four conflicts (reasoned).
 
-**Test.** `test_steady_signals_keep_no_start_out` in `tests/sdk/test_busy_tags.py`, and its twin for Node. Both run on a real cluster, and failed without the fix.
+**Test.** `test_steady_signals_keep_no_start_out` in `tests/sdk/test_busy_tags.py`, and its twin for Node. Both run on a real cluster, and failed without the fix. For the rest, `test_steady_signals_keep_no_hand_over_out`, `Requests.SteadySignalsKeepNeitherAStartNorAHandOverOut` and `Requests.AHandOverWithoutAConditionNeedsAWorkflowThatGoesOn`.

@@ -1,4 +1,4 @@
-# An unheld run hardly advances beside steady signals (open)
+# An unheld run hardly advances beside steady signals
 
 **Found by.** A model that tried to break the latest fixes of workflows, at 439eaaa. The causes are its reading.
 
@@ -10,6 +10,9 @@
 
 **Previous release.** Right (`--old`).
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** The condition stood in for something that a date couldn't show. Now the shard refuses a dated append without a condition if the tag's `input` was kept at that date, and a forgetting has passed it since.
+An unheld run therefore drops its condition after a conflict, as a held one does, while its date is no later than its input. Past that, the tag has lost records and takes no more signals.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** One more lookup of an ID, only for an append that a forgetting has overtaken (reasoned). The first checkpoint of an unheld workflow keeps its condition, as in earlier releases.
+
+**Test.** The case of this name, `test_steady_signals_stop_no_unheld_run` in `tests/sdk/test_busy_tags.py` and its twin for Node. For the other side, `unheld-run-writes-into-the-next-workflow` and `LateCalls.AStepOfAnUnheldWorkflowDoesNotReachTheNextWorkflowWithThatId`.

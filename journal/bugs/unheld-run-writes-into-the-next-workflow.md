@@ -6,7 +6,7 @@
 
 **Cause:** Such an append is dated, and a shard refuses it if a trim has since taken its ID or a hold of its tag. Here there was neither.
 
-**Fix:** An unheld workflow's own records always have a condition. Its input says `"hold": false`, so that every run knows.
+**Fix:** An unheld workflow's own records always have a condition. Its input says `"hold": false`, so that every run knows. That starved runs, and [a rule in the shards](unheld-run-starves-beside-signals.md) now does most of the work.
 
 **Cost:** Signals that come faster than a round trip keep such a workflow from recording, as they already kept it from a checkpoint. Reasoned. A late signal that it sends to another workflow can have no condition on the sender, and may still show in the next one's history.
 

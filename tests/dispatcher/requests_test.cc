@@ -96,10 +96,61 @@ TEST_F(Requests, ACancellationThatACheckpointCarriesIsNotRecordedAgain) {
   EXPECT_EQ(last_id_of("ship/1"), "checkpoint");
 }
 
-TEST_F(Requests, AStartKeepsTheDoubtOfItsAppendWhenItsReadFails) {
-  meddler.on_append = [](Bytes /*tag*/) { return client::Error{ErrorCode::kConflict, Outcome::kUnknown}; };
-  meddler.read_error = client::Error();
-  EXPECT_EQ(start_once("ship/1").error().outcome, Outcome::kUnknown);
+TEST_F(Requests, AStartKeepsTheDoubtOfItsAppendWhenALaterRequestFails) {
+  for (const ErrorCode code : {ErrorCode::kConflict, ErrorCode::kIdReused, ErrorCode::kEnded}) {
+    client::Error error{code, Outcome::kUnknown};
+    meddler.on_append = [&](Bytes /*tag*/) { return std::exchange(error, client::Error()); };
+    meddler.read_error = client::Error();
+    EXPECT_EQ(start_once("ship/1").error().outcome, Outcome::kUnknown);
+  }
+}
+
+TEST_F(Requests, SteadySignalsKeepNeitherAStartNorAHandOverOut) {
+  append({.tag = "ship/own", .data = R"({"workflow_format":2})", .id = "input"});
+  int appends = 0;
+  meddler.on_append = [&](Bytes tag) -> Meddler::Verdict {
+    if (++appends > 20) return client::Error();
+    const std::string id = text("signal/", appends);
+    log().append_one({.tag = tag, .data = "{}", .id = id}, [](const auto& /*reply*/) {});
+    return std::nullopt;
+  };
+  const auto first = start_once("ship/new");
+  EXPECT_TRUE(first && *first);
+  const auto second = start_once("ship/own");
+  EXPECT_TRUE(second && !*second);
+  EXPECT_EQ(last_id_of("ship/own"), dispatcher::kStartId);
+  EXPECT_THAT(cluster.engine(0).held("ship/own"), testing::SizeIs(1));
+}
+
+TEST_F(Requests, AHandOverWithoutAConditionNeedsAWorkflowThatGoesOn) {
+  append({.tag = "ship/ended", .data = "{}", .id = "input", .hold = Hold::kHold});
+  append({.tag = "ship/ended", .data = "{}", .id = "result", .hold = Hold::kRelease});
+  EXPECT_TRUE(send("ship/early", "payment"));
+  checkpoint_and_trim("ship/own");
+  const auto hand_over = [&](Bytes tag) {
+    return await<client::Appended>([&](WireLog& log, auto done) {
+      log.append_one({.tag = tag, .data = "{}", .id = dispatcher::kStartId, .hold = Hold::kHold}, done);
+    });
+  };
+  for (const Bytes tag : {"ship/ended", "ship/early", "ship/unknown"}) {
+    const auto reply = hand_over(tag);
+    EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kEnded) << tag;
+  }
+  EXPECT_TRUE(hand_over("ship/own"));
+}
+
+TEST_F(Requests, APlainResultIsRefusedOnlyOnAWorkflowsTag) {
+  const auto result = [&](Bytes tag, Bytes data) {
+    return await<client::Appended>(
+        [&](WireLog& log, auto done) { log.append_one({.tag = tag, .data = data, .id = "result"}, done); });
+  };
+  EXPECT_TRUE(*start_once("ship/1"));
+  append({.tag = "form", .data = R"({"field":1})", .id = "input", .hold = Hold::kHold});
+  trim_all();
+  const auto plain = result("ship/1", R"({"lab":"passed"})");
+  EXPECT_TRUE(!plain && plain.error().code == ErrorCode::kInvalid);
+  EXPECT_TRUE(result("form", R"({"lab":"passed"})"));
+  EXPECT_TRUE(result("ship/1", R"({"value":1})"));  // As the SDKs of 0.2.0 write it.
 }
 
 TEST_F(Requests, AStartTellsItsOwnRepeatFromAnothersStart) {
@@ -121,7 +172,9 @@ TEST_F(Requests, AStartThatMayNotReadFollowsAnEarlySignalButNoTrimmedInput) {
   meddler.read_error = client::Error{ErrorCode::kForbidden};
   const auto first = start_once("ship/1");
   EXPECT_TRUE(first && *first);
-  EXPECT_EQ(start_once("ship/begun").error().code, ErrorCode::kForbidden);
+  const auto second = start_once("ship/begun");
+  EXPECT_TRUE(second && !*second);
+  EXPECT_EQ(last_id_of("ship/begun"), "checkpoint");
 }
 
 TEST_F(Requests, AStartHandsOverAWorkflowWhoseFirstRoundIsTrimmedUnlessTheClusterRunsIt) {

@@ -12,7 +12,7 @@ const client = new Client(options);
 function overtaken(tag, kind = "plain") {
   const slow = new Client(options);
   let calls = 0;
-  for (const method of ["read", "latest", "byId", "appendBatch"]) {
+  for (const method of ["read", "latest", "byId", "append", "appendBatch"]) {
     const call = slow[method].bind(slow);
     slow[method] = async (...given) => {
       assert.ok(++calls < 200, "the call never ends");
@@ -35,6 +35,18 @@ test("a queue that has lost records is no workflow", async () => {
 test("steady signals keep no start out", async () => {
   assert.equal(await workflow.start(overtaken("node/new", "signal"), "node/new"), true);
   assert.equal(await workflow.start(client, "node/new"), false);
+});
+
+test("steady signals keep no hand-over out", async () => {
+  await client.append("node/own", '{"workflow_format": 2}', { id: "input", hold: true });
+  assert.equal(await workflow.start(overtaken("node/own", "signal"), "node/own"), false);
+  assert.ok(await client.byId("node/own", "workflow/start"));
+});
+
+test("steady signals stop no unheld run", async () => {
+  const [id, ship] = ["node/unheld", (context) => context.step("label", () => "done")];
+  await client.append(id, '{"workflow_format": 2, "hold": false}', { id: "input" });
+  assert.equal(await workflow.run(overtaken(id, "signal"), id, ship, null, { hold: false }), "done");
 });
 
 test("a record with the ID input makes no workflow", async () => {

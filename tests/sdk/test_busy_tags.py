@@ -50,6 +50,18 @@ class BusyTags(unittest.TestCase):
         self.assertTrue(workflow.start(self.overtaken("new", "signal"), "new"))
         self.assertFalse(workflow.start(self.client, "new"))
 
+    def test_steady_signals_keep_no_hand_over_out(self):
+        self.client.append("own", '{"workflow_format": 2}', id="input", hold=True)
+        self.assertFalse(workflow.start(self.overtaken("own", "signal"), "own"))
+        self.assertTrue(self.client.by_id("own", "workflow/start"))
+
+    def test_steady_signals_stop_no_unheld_run(self):
+        def ship(context, _):
+            return context.step("label", lambda key: "done")
+
+        self.client.append("unheld", '{"workflow_format": 2, "hold": false}', id="input")
+        self.assertEqual(workflow.run(self.overtaken("unheld", "signal"), "unheld", ship, hold=False), "done")
+
     def test_a_record_with_the_id_input_makes_no_workflow(self):
         self.client.append("form/plain", '{"field": 1}', id="input", hold=True)
         workflow.start(self.client, "form/started")

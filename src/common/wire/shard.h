@@ -81,6 +81,7 @@ enum class AppendStatus : uint8_t {
   // may have, or the append may be meant for a workflow that has been forgotten since.
   kHoldsLost,
   kLinkStalled,  // The shard of a further tag orders nothing. The engine sends the append again later.
+  kNoResult,     // A plain record has the ID of a workflow's result, and would end that workflow.
 };
 
 struct ShardAppendReply {

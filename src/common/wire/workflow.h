@@ -16,6 +16,7 @@ inline constexpr Bytes kSignalPrefix = "signal/";
 inline constexpr Bytes kWorkflowPrefix = "workflow/";
 inline constexpr Bytes kSuspendPrefix = "workflow/suspend/";
 inline constexpr Bytes kInputId = "input";
+inline constexpr Bytes kStartId = "workflow/start";
 inline constexpr Bytes kResultId = "result";
 
 // A user's signal, or one of the system's own. With kHoldIfNew, it is refused once its workflow has ended.

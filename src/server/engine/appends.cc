@@ -299,6 +299,11 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
                     maybe_applied});
   } else if (status == AppendStatus::kForeignKey) {
     refuse(append, {ErrorCode::kInvalid, std::string(kForeignKeyRefusal), {}, maybe_applied});
+  } else if (status == AppendStatus::kNoResult) {
+    refuse(append, {ErrorCode::kInvalid,
+                    "this tag is a workflow's, and the request ID `result` would end it; use another ID",
+                    {},
+                    maybe_applied});
   } else if (status == AppendStatus::kTooMuchHeld) {
     refuse(append,
            {ErrorCode::kDiskFull,

@@ -8,7 +8,7 @@
 
 namespace metalog::dispatcher {
 
-inline constexpr Bytes kStartId = "workflow/start";
+using wire::kStartId;
 inline constexpr Bytes kCancelId = "workflow/cancel";
 using wire::kSuspendPrefix;
 inline constexpr Bytes kFailurePrefix = "workflow/failure/";

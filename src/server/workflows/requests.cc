@@ -57,7 +57,8 @@ bool is_same_signal(Bytes recorded, Bytes sent) {
 }
 
 // A workflow that its own process has run so far has an input and no start. The cluster takes it over.
-void adopt(Log& log, const Addressee& to, const Callback<bool>& done) {
+// Once its condition has been overtaken, the shard alone keeps that from a workflow which has ended.
+void adopt(Log& log, const Addressee& to, const Callback<bool>& done, bool was_overtaken = false) {
   // A token that may only append can't look, and its repeated start is no error.
   const auto fail = [done](const client::Error& error) {
     error.code == ErrorCode::kForbidden ? done(false) : done(error);
@@ -66,12 +67,15 @@ void adopt(Log& log, const Addressee& to, const Callback<bool>& done) {
     if (!standing) return fail(standing.error());
     if (standing->state != State::kLive || standing->dispatched) return done(false);
     const client::Batch::Entry start{"{}", kStartId};
-    log.append({to.id, {&start, 1}, standing->last, {}, Hold::kHold, to.passed},
-               [=, &log](const Reply<client::Appended>& reply) {
-                 if (reply || reply.error().code == ErrorCode::kIdReused) return done(false);
-                 reply.error().code == ErrorCode::kConflict ? adopt(log, to, after(reply.error(), done))
-                                                            : done(reply.error());
-               });
+    const std::optional<uint64_t> last = was_overtaken ? std::nullopt : std::optional(standing->last);
+    log.append(
+        {to.id, {&start, 1}, last, {}, Hold::kHold, to.passed},
+        [=, &log](const Reply<client::Appended>& reply) {
+          if (reply || reply.error().code == ErrorCode::kIdReused || reply.error().code == ErrorCode::kEnded)
+            return done(false);
+          reply.error().code == ErrorCode::kConflict ? adopt(log, to, after(reply.error(), done), true)
+                                                     : done(reply.error());
+        });
   };
   // After a trim, only the newest checkpoint says whether it had a start.
   log.read(client::Read::by_id(to.id, kStartId), [=, &log](const Reply<client::Page>& start) {
@@ -85,40 +89,20 @@ struct Start {
   std::string note;  // Its nonce tells a repeat of this start from another's.
 };
 
-// For a token that can't look for an input. The log then refuses the start if the tag may ever have had one.
-Addressee with_oldest_date(Addressee to) {
-  to.passed = to.passed.value_or(client::Passed{});
-  to.passed->since = 0;
-  return to;
-}
-
-// No repeat can help that refusal, so the caller hears of the right that it lacks.
-Callback<bool> unless_trimmed(const client::Error& forbidden, const Callback<bool>& done) {
-  return [=](const Reply<bool>& reply) {
-    if (reply || reply.error().code != ErrorCode::kTrimmed) return done(reply);
-    after(reply.error(), done)(forbidden);
-  };
-}
-
-// A trim ends the protection of an ID, so the start is conditional on a history that has no input.
-void start_after(Log& log, const Addressee& to, const Start& start, uint64_t last,
-                 const Callback<bool>& done) {
+// Signals could keep overtaking a condition, so only the first attempt has one. The shard refuses the second
+// if the tag has an input, or has lost records among which one may have been.
+void append_start(Log& log, const Addressee& to, const Start& start, std::optional<uint64_t> last,
+                  const Callback<bool>& done) {
   const std::array<client::Batch::Entry, 2> entries{{{start.input, kInputId}, {start.note, kStartId}}};
-  log.append({to.id, entries, last, {}, Hold::kHold, to.passed}, [=, &log](
-                                                                     const Reply<client::Appended>& reply) {
-    if (reply) return done(true);
-    const client::Error& error = reply.error();
-    const Callback<bool> finish = after(error, done);
-    if (error.code == ErrorCode::kIdReused) return adopt(log, to, finish);
-    if (error.code != ErrorCode::kConflict) return done(error);
-    log.read(client::Read::by_id(to.id, kInputId), [=, &log,
-                                                    actual = error.seq](const Reply<client::Page>& page) {
-      if (!page && page.error().code == ErrorCode::kForbidden)
-        return start_after(log, with_oldest_date(to), start, actual, unless_trimmed(page.error(), finish));
-      if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
-      page && page->empty() ? start_after(log, to, start, actual, finish) : adopt(log, to, finish);
-    });
-  });
+  log.append(
+      {to.id, entries, last, {}, Hold::kHold, to.passed}, [=, &log](const Reply<client::Appended>& reply) {
+        if (reply) return done(true);
+        const client::Error& error = reply.error();
+        const Callback<bool> finish = after(error, done);
+        if (error.code == ErrorCode::kIdReused || error.code == ErrorCode::kEnded)
+          return adopt(log, to, finish);
+        error.code == ErrorCode::kConflict ? append_start(log, to, start, std::nullopt, finish) : done(error);
+      });
 }
 
 }  // namespace
@@ -128,7 +112,7 @@ void start_workflow(Log& log, const Addressee& to, Bytes input, Bytes name, cons
   if (!value) return done(value.error());
   const Start start{.input = text(R"({"value":)", *value, ',', kFormatField, field("name", name), '}'),
                     .note = text(R"({"nonce":")", random_id(""), R"("})")};
-  start_after(log, to, start, 0, done);
+  append_start(log, to, start, 0, done);
 }
 
 void signal_workflow(Log& log, const Addressee& to, Bytes event, Bytes value, Bytes signal_id,

@@ -1,8 +1,10 @@
 """A program appends a record of its own to a waiting workflow's tag, with the request ID `result`. Either
-that is refused, or the workflow must go on. --control: the ID is `test result`.
+that is refused, or the workflow must go on. --control: the ID is `test result`. --lookalike: its data has a
+result's form.
 """
 
 import contextlib
+import sys
 
 import metalog
 from kit.case import CONTROL, until, verdict
@@ -18,7 +20,8 @@ with World() as w:
     w.start(id := "py/ship/1")
     w.await_waiting(id)
     with contextlib.suppress(metalog.MetalogError):
-        w.client.append(id, '{"lab": "passed"}', id="test result" if CONTROL else "result")
+        data = '{"value": "passed"}' if "--lookalike" in sys.argv else '{"lab": "passed"}'
+        w.client.append(id, data, id="test result" if CONTROL else "result")
     is_accepted = w.signal(id, "customs")
     status = until(lambda: w.has_ended(id))
     verdict(status and status.result == "shipped", f"`signal` gave {is_accepted}, and it is {w.describe(id)}")

@@ -42,6 +42,18 @@ TEST_F(LateCalls, ACancelOrASignalDoesNotReachTheNextWorkflowWithThatId) {
   EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(again));
 }
 
+TEST_F(LateCalls, AStepOfAnUnheldWorkflowDoesNotReachTheNextWorkflowWithThatId) {
+  Append step = append_of(tag, "step/label");
+  step.since = cluster.state().trims().before;
+  append(tag, "input");
+  trim(cluster.state().tail() + 1, true);
+  EXPECT_EQ(engine(0).call(step).error, ErrorCode::kTrimmed);
+  const SeqNum again = append(tag, "input", {.if_last = SeqNum(), .hold = kHold});
+  for (int laps = 0; laps < 4; ++laps, lap())
+    EXPECT_EQ(engine(0).call(step).error, ErrorCode::kTrimmed) << laps;
+  EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(again));
+}
+
 // Its engine had sent it twice, and one copy was still on its way.
 TEST_F(LateCalls, ASignalThatWasToldEndedDoesNotReachTheNextWorkflowWithThatId) {
   append(tag, "input", {.hold = kHold});

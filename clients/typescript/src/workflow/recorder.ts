@@ -178,11 +178,12 @@ export class Recorder extends Reader {
   }
 
   /**
-   * A date shows that a whole workflow has gone only by its hold. Otherwise a late record would land in the
-   * next workflow of that ID.
+   * A date shows that a whole workflow has gone by its hold, or by an input that was kept then. Otherwise a
+   * late record would land in the next workflow of that ID.
    */
   #needsConditions(): boolean {
-    return !this.isHeld() && this.history.get("input") !== undefined;
+    const input = this.history.get("input");
+    return input !== undefined && !this.isHeld() && (this.date === undefined || this.date > input.seq);
   }
 
   /** A split one says how far it goes, and needs no condition. A workflow that has ended refuses the note. */

@@ -48,6 +48,10 @@ export async function appendStart(
       await client.appendBatch(workflow, records, { ifLast, hold: true, since });
       return true;
     } catch (error) {
+      if (hasCode(error, "ended")) {
+        refusals?.push(error);
+        return false;
+      }
       if (!hasCode(error, "conflict") && !hasCode(error, "id_reused") && !hasCode(error, "trimmed"))
         throw error;
       refusals?.push(error);
@@ -55,8 +59,8 @@ export async function appendStart(
       try {
         if (error.code === "id_reused" || (await mayHaveInput(client, workflow))) return false;
       } catch (problem) {
+        // A token that can't look relies on the shard, which refuses a start if records are lost.
         if (!hasCode(problem, "forbidden") || error.code === "trimmed") throw problem;
-        since = 0n; // The token can't look, so the log must refuse it if the tag may ever have had one.
       }
       if (error.code === "trimmed") throw error;
       ifLast = conflicts < MAX_CONFLICTS ? error.seq : undefined;
@@ -74,13 +78,18 @@ async function adopt(client: Client, workflow: string): Promise<void> {
     // A checkpoint says what a trim has taken.
     if (!hasCode(error, "trimmed")) throw error;
   }
+  let wasOvertaken = false;
   for (const reader = new Reader(client, workflow); await reader.openIfKept();) {
     const { history } = reader;
     if (history.get(START) ?? history.start.started ?? history.get("result")) return;
+    // Signals could keep overtaking a condition. The shard refuses it too if the workflow has ended.
+    const ifLast = wasOvertaken ? undefined : history.last;
     try {
-      return void (await client.append(workflow, "{}", { id: START, ifLast: history.last, hold: true }));
+      return void (await client.append(workflow, "{}", { id: START, ifLast, hold: true }));
     } catch (error) {
-      if (!hasCode(error, "conflict") && !hasCode(error, "id_reused")) throw error;
+      if (hasCode(error, "id_reused") || hasCode(error, "ended")) return;
+      if (!hasCode(error, "conflict")) throw error;
+      wasOvertaken = true;
     }
   }
 }

@@ -69,7 +69,10 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
   Ruling ruling = rule_on_ids(proposal);
   if (ruling.kind == Ruling::Kind::kAdmit && if_last)
     ruling = rule_on_condition(proposal.tag, *if_last, proposal.conditions);
-  if (ruling.kind != Ruling::Kind::kAdmit || change == wire::HoldChange::kNone) return ruling;
+  if (ruling.kind != Ruling::Kind::kAdmit) return ruling;
+  if (const auto refusal = rule_on_plain_result(proposal)) return *refusal;
+  if (change == wire::HoldChange::kNone) return ruling;
+  if (change == wire::HoldChange::kHold) return rule_on_start(proposal);
   if (change == wire::HoldChange::kHoldIfNew && wire::is_signal(proposal.records[0].id))
     return rule_on_signal(proposal);
   return change == wire::HoldChange::kRelease ? rule_on_release(proposal) : rule_on_hold(proposal, change);

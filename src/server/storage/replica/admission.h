@@ -95,6 +95,11 @@ class Admission {
   Ruling rule_on_hold(const Proposal& proposal, wire::HoldChange change);
   // The same, for one that is meant for a workflow which goes on.
   Ruling rule_on_signal(const Proposal& proposal);
+  // The same, for one that holds its tag, and may begin a workflow or hand it to the cluster.
+  Ruling rule_on_start(const Proposal& proposal);
+  Ruling rule_on_hand_over(const Proposal& proposal);
+  std::optional<Ruling> rule_on_plain_result(const Proposal& proposal);
+  Ruling refuse_as_ended(SeqNum result) const;
   Ruling rule_on_release(const Proposal& proposal);
   Ruling rule_on_command(const Proposal& proposal);
   Ruling wait_for_quiet(const TagKey& tag);

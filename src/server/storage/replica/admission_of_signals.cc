@@ -1,56 +1,126 @@
-// The part of Admission that keeps signals from workflows which can't take them any more.
+// The part of Admission that keeps from workflows what they can't take.
 #include "common/wire/workflow.h"
 #include "server/storage/replica/admission.h"
 
 namespace metalog::storage {
+namespace {
 
-// A call that began before a workflow's result was trimmed may be meant for that workflow. Once the tag is
-// forgotten, it would land in the next one.
+// The SDKs of 0.2.0 and before release no hold, so only its data tells their result from a plain record.
+bool looks_like_result(Bytes data) {
+  return data == "{}" || data.starts_with(R"({"value":)") || data.starts_with(R"({"error":)");
+}
+
+}  // namespace
+
+// A call that began before a workflow's input or result was trimmed may be meant for that workflow. Once the
+// tag is forgotten, it would land in the next one.
 std::optional<Ruling> Admission::rule_on_forgotten_workflow(const Proposal& proposal) {
   const SeqNum since = proposal.conditions.since;
-  if (context_.state().trims().forgotten_before() <= since) return std::nullopt;
+  const SeqNum forgotten_before = context_.state().trims().forgotten_before();
+  if (forgotten_before <= since) return std::nullopt;
   std::optional<wire::ShardAppendReply> kept;
-  SeqNum trimmed;
-  const Lookup lookup = find_id(proposal.tag, wire::kResultId, proposal.records[0], kept, trimmed);
+  SeqNum result;
+  Lookup lookup = find_id(proposal.tag, wire::kResultId, proposal.records[0], kept, result);
   if (lookup != Lookup::kReady) return wait_for(lookup);
-  if (trimmed < since || !hold_.release_took(trimmed, since)) return std::nullopt;
+  if (result >= since && hold_.release_took(result, since)) return refuse_for_lost_holds(proposal.tag, since);
+  // An unheld workflow can be forgotten without a result. A condition shows that by itself.
+  if (proposal.conditions.if_last) return std::nullopt;
+  SeqNum input;
+  kept.reset();
+  lookup = find_id(proposal.tag, wire::kInputId, proposal.records[0], kept, input);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  if (kept && kept->seq == SeqNum()) return Ruling{Ruling::Kind::kWait};  // It hides the earlier ones.
+  if (input == SeqNum() || input < since || input >= forgotten_before) return std::nullopt;
   return refuse_for_lost_holds(proposal.tag, since);
+}
+
+Ruling Admission::refuse_as_ended(SeqNum result) const {
+  return {Ruling::Kind::kAnswer,
+          {.status = wire::AppendStatus::kEnded,
+           .seq = result,
+           .claim = writer_.claim(),
+           .trimmed_before = context_.state().trims().before}};
+}
+
+// A trimmed input no longer guards its ID, so a tag that has lost records takes no start.
+Ruling Admission::rule_on_start(const Proposal& proposal) {
+  const auto& records = proposal.records;
+  if (records.size() == 1 && records[0].id == wire::kStartId && !proposal.conditions.if_last)
+    return rule_on_signal(proposal);
+  const Ruling ruling = rule_on_hold(proposal, wire::HoldChange::kHold);
+  const bool is_start =
+      records.size() == 2 && records[0].id == wire::kInputId && records[1].id == wire::kStartId;
+  if (!is_start || ruling.kind == Ruling::Kind::kWait) return ruling;
+  SeqNum lost;
+  if (const Lookup lookup = history_.marker(proposal.tag, hold_, {}, lost); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  return lost == SeqNum() ? ruling : refuse_as_ended({});
+}
+
+// If its workflow has been forgotten, it would keep the next one's start out.
+Ruling Admission::rule_on_hand_over(const Proposal& proposal) {
+  const Ruling ruling = rule_on_hold(proposal, wire::HoldChange::kHold);
+  if (ruling.kind == Ruling::Kind::kWait) return ruling;
+  std::optional<wire::ShardAppendReply> input;
+  SeqNum lost;
+  Lookup lookup = find_id(proposal.tag, wire::kInputId, proposal.records[0], input, lost);
+  if (lookup == Lookup::kReady) lookup = history_.marker(proposal.tag, hold_, {}, lost);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  return input || lost != SeqNum() ? ruling : refuse_as_ended({});
+}
+
+// Other tags may use the IDs `input` and `result` as they like.
+std::optional<Ruling> Admission::rule_on_plain_result(const Proposal& proposal) {
+  const auto is_plain_result = [](const RecordView& record) {
+    return record.id == wire::kResultId && !looks_like_result(record.data);
+  };
+  if (proposal.conditions.hold == wire::HoldChange::kRelease ||
+      std::ranges::none_of(proposal.records, is_plain_result))
+    return std::nullopt;
+  // The hold may keep records that trims have passed.
+  Hold hold;
+  Lookup lookup = history_.hold_at_trim(proposal.tag, hold);
+  std::optional<Identified> input;
+  const auto is_workflows = [](const Entry& entry) {
+    return entry.record.id == wire::kInputId &&
+           entry.record.data.find(R"("workflow_format":)") != Bytes::npos;
+  };
+  if (lookup == Lookup::kReady) {
+    lookup = history_.identify(proposal.tag, id_hash(context_.env.cluster, wire::kInputId),
+                               hold.kept_from(context_.state().trims().before), is_workflows, input);
+  }
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  if (!input) return std::nullopt;
+  return Ruling{Ruling::Kind::kAnswer, {.status = wire::AppendStatus::kNoResult}};
 }
 
 Ruling Admission::rule_on_signal(const Proposal& proposal) {
   const TagKey& tag = proposal.tag;
   const RecordView& record = proposal.records[0];
-  const auto ended = [&](SeqNum result) -> Ruling {
-    return {Ruling::Kind::kAnswer,
-            {.status = wire::AppendStatus::kEnded,
-             .seq = result,
-             .claim = writer_.claim(),
-             .trimmed_before = context_.state().trims().before}};
-  };
   std::optional<wire::ShardAppendReply> result;
   SeqNum trimmed;
   Lookup lookup = find_id(tag, wire::kResultId, record, result, trimmed);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   // A result that isn't ordered yet may never be.
-  if (result) return result->seq == SeqNum() ? Ruling{Ruling::Kind::kWait} : ended(result->seq);
+  if (result) return result->seq == SeqNum() ? Ruling{Ruling::Kind::kWait} : refuse_as_ended(result->seq);
 
   // A checkpoint lets trims take the earlier rounds, but its tag is held. Any other history is of no use
   // without its beginning, and its result may have been trimmed too.
   if (hold_.state() != HoldState::kHeld) {
     if (history_.coverage(tag).through < context_.state().trims().at) return {Ruling::Kind::kWait};
     if (lookup = history_.marker(tag, hold_, {}, trimmed); lookup != Lookup::kReady) return wait_for(lookup);
-    if (trimmed != SeqNum()) return ended({});
+    if (trimmed != SeqNum()) return refuse_as_ended({});
   }
 
   bool erased = false;
   if (lookup = history_.begins_erased(tag, kept_from(), erased); lookup != Lookup::kReady)
     return wait_for(lookup);
-  if (erased) return ended({});
+  if (erased) return refuse_as_ended({});
 
   // The workflow may have been forgotten since this copy was sent, and its caller told `ended` before that.
   // An engine that still waits doesn't believe so old an answer, and sends another copy.
   const Trims& trims = context_.state().trims();
-  Ruling outdated = ended({});
+  Ruling outdated = refuse_as_ended({});
   outdated.reply.trimmed_before = {};
   if (const SeqNum sent_after = proposal.conditions.forgotten_before; sent_after < trims.forgotten_before()) {
     if (lookup = history_.newest_in(tag, sent_after, trims.before, trimmed); lookup != Lookup::kReady)
@@ -64,6 +134,7 @@ Ruling Admission::rule_on_signal(const Proposal& proposal) {
   if (lookup = find_renewal(tag, proposal.conditions, renewed); lookup != Lookup::kReady)
     return wait_for(lookup);
   if (renewed) return outdated;
+  if (proposal.conditions.hold == wire::HoldChange::kHold) return rule_on_hand_over(proposal);
   // Only a signal may come before its workflow's start.
   if (!record.id.starts_with(wire::kSignalPrefix)) return {};
   if (hold_.state() == HoldState::kHeld) return rule_on_hold(proposal, proposal.conditions.hold);

@@ -142,9 +142,10 @@ class Recorder(Reader):
         return self.hold and "workflow_format" in history.start and history.start.get("hold") is not False
 
     def _needs_conditions(self) -> bool:
-        """A date shows that a whole workflow has gone only by its hold. Otherwise a late record would land in
-        the next workflow of that ID."""
-        return self.history.get("input") is not None and not self.is_held()
+        """A date shows that a whole workflow has gone by its hold, or by an input that was kept then.
+        Otherwise a late record would land in the next workflow of that ID."""
+        input = self.history.get("input")
+        return input is not None and not self.is_held() and (self.date is None or self.date > input.seq)
 
     async def checkpoint_amid_signals(self, batch: dict[str, bytes]) -> None:
         """A split one says how far it goes, and needs no condition. An ended workflow refuses its note."""

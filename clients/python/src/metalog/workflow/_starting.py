@@ -1,6 +1,5 @@
 """Starts a workflow for the cluster to call, from outside or from another workflow."""
 
-import contextlib
 from collections.abc import Sequence
 from typing import Any
 
@@ -64,12 +63,18 @@ async def append_start(
                 if isinstance(refusal, IdReused) or await may_have_input(io, workflow):
                     return False
             except MetalogError as error:
+                # A token that can't look relies on the shard, which refuses a start if records are lost.
                 if error.code != "forbidden" or isinstance(refusal, Trimmed):
                     raise
-                since = 0  # The token can't look, so the log must refuse it if the tag may ever have had one.
             if isinstance(refusal, Trimmed):
                 raise
             last = refusal.seq if conflicts < _MAX_CONFLICTS else None
+        except MetalogError as error:
+            if error.code != "ended":
+                raise
+            if refusals is not None:
+                refusals.append(error)
+            return False
 
 
 async def may_have_input(io: Io, tag: str) -> bool:
@@ -91,11 +96,19 @@ async def _adopt(io: Io, workflow: str) -> None:
             return
         if not isinstance(error, Trimmed):  # A checkpoint says what a trim has taken.
             raise
-    reader = Reader(io, workflow)
+    reader, was_overtaken = Reader(io, workflow), False
     while await reader.open_if_kept():
         history = reader.history
         if history.get(START) or history.start.get("started") or history.get("result"):
             return
-        with contextlib.suppress(Conflict, IdReused):
-            await io.call(request.append(workflow, b"{}", id=START, if_last=history.last, hold=True))
-            return
+        # Signals could keep overtaking a condition. The shard refuses it too if the workflow has ended.
+        last = None if was_overtaken else history.last
+        try:
+            await io.call(request.append(workflow, b"{}", id=START, if_last=last, hold=True))
+        except Conflict:
+            was_overtaken = True
+            continue
+        except MetalogError as error:
+            if error.code not in ("id_reused", "ended"):
+                raise
+        return
