@@ -1,4 +1,4 @@
-# A secret in some encodings is still silently another secret (small) (open)
+# A secret in some encodings is still silently another secret (small)
 
 **Found by.** A model that tried to break the fixes of backups, disks and guards, at 439eaaa. The causes are its reading.
 
@@ -13,6 +13,13 @@ those, so the manual's sentence may be what has to change.
 
 **Previous release.** It has it too, with the same keys.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** Two more kinds of file are refused, with their cause and the way to keep their keys. One has a byte below 16 in every second place, as UTF-16 of an alphabet has. The other has no control byte, and three quarters of it
+are spaces or bytes from 0xa0 on, where most legacy encodings keep their letters. The manual now says what is recognised.
 
-**Test.** The case of this name, which is expected to fail.
+**Tried in vain.** On paper, refusing all that isn't UTF-8 and has no control byte: that is one in fifty files of 32 random bytes. And decoding bare UTF-16: a cluster that has its keys from such a file would silently get others.
+
+**Left.** Text in a legacy encoding that is as mixed as random bytes, such as half Latin and half Cyrillic, or Shift JIS. No rule tells 32 such bytes from a random secret, and earlier releases took those.
+
+**Cost.** About one in 100,000 files of 32 random bytes is refused as text, twice as many as before (reasoned). `metalog secret FILE --add` keeps its keys.
+
+**Test.** `SecretFile.OtherLettersAreTheSameSecretOrTheirEncodingIsNamed`, seen to fail without the fix, and the case of this name.

@@ -1,6 +1,7 @@
 #include "server/node/secret_file.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <filesystem>
@@ -18,13 +19,25 @@ bool is_plain(char letter) {
   return (letter >= ' ' && letter <= '~') || letter == '\n' || letter == '\r' || letter == '\t';
 }
 
+// Where older encodings keep the letters of Cyrillic, Greek, Chinese and the like.
+bool is_legacy_letter(char letter) { return letter == ' ' || static_cast<uint8_t>(letter) >= 0xa0; }
+
+// In UTF-16, every second byte of an alphabet's letters is small.
+bool is_bare_utf16(Bytes content) {
+  std::array<bool, 2> all_small{true, true};
+  for (size_t i = 0; i < content.size(); ++i) all_small[i % 2] &= static_cast<uint8_t>(content[i]) < 0x10;
+  return all_small[0] != all_small[1];
+}
+
 // How an editor has made other bytes of a text than plain UTF-8 has. Nothing for random bytes.
 std::optional<Bytes> oddity_of(Bytes content, Bytes decoded) {
+  if (is_bare_utf16(content)) return "as UTF-16 without a byte order mark";
   if (std::ranges::any_of(decoded, [](char letter) { return !is_plain(letter) && (letter & 0x80) == 0; }))
     return std::nullopt;
   const size_t plain_letters = std::ranges::count_if(decoded, is_plain);
   if (!is_utf8(decoded)) {
-    if (4 * plain_letters < 3 * decoded.size()) return std::nullopt;
+    const size_t legacy_letters = std::ranges::count_if(decoded, is_legacy_letter);
+    if (4 * std::max(plain_letters, legacy_letters) < 3 * decoded.size()) return std::nullopt;
     return "in an encoding that isn't UTF-8";
   }
   if (content.starts_with("\xef\xbb\xbf")) return "with a byte order mark";
@@ -40,7 +53,7 @@ Result<Secrets> parse_as_saved(const std::string& content, OddText odd_text) {
   if (!std::ranges::all_of(decoded, is_plain)) {
     if (const auto oddity = oddity_of(content, decoded); oddity && odd_text == OddText::kRefuse) {
       return Failure{
-          text("it has letters outside ASCII and was saved ", *oddity,
+          text("it was saved ", *oddity,
                ", which makes it another secret. Save it as plain UTF-8 with Unix line ends. If a "
                "cluster has its keys from this very file, keep them with `metalog secret FILE --add`")};
     }

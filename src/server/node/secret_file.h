@@ -5,7 +5,7 @@
 
 namespace metalog {
 
-// Text outside ASCII whose bytes differ from its plain UTF-8. A cluster may have its keys from either.
+// Text whose bytes differ from its plain UTF-8. A cluster may have its keys from either.
 enum class OddText { kRefuse, kTakeItsBytes };
 
 // An editor's byte order mark, UTF-16 or line ends don't make it another secret.
