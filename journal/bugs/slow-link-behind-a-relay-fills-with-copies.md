@@ -1,4 +1,4 @@
-# A slow link behind a relay carries copies (open)
+# A slow link behind a relay carries copies
 
 **Found by:** a model auditing the journal, and then tried on real processes.
 
@@ -7,11 +7,17 @@ worked again 0.1 to 20 s after the append, and later than 10 s in four runs of s
 
 **Cause:** An engine sees only its own connection, so it asks again while the answer is on its way.
 
-**Fix:** None was tried. A relay could drop a repeat while the replica is still receiving the first copy. Repeats come from a budget, a connection's backlog is bounded, and the first copy gets through. So the call ends, and the delay with it.
+A read had a second cause. After 300 ms of silence the engine took the shard for dead, gave its permit for a large page back and began afresh. So it had no use for the answer that then came.
+
+**Fix:** A relay notes each large append, and each fetch of a large page, until its answer passes. It drops a repeat to the same replica while a slow message is crossing that connection, which its driver already knew.
+For a fetch it answers `kQueued`, so the engine stays. After 5 s a repeat passes anyway, since other messages may keep the link busy.
+
+**Tried in vain:** Dropping repeats without an answer. That cured the append, and the read still took 13.9 s.
 
 The same audit noted that slow leaders and relays cause needless failovers. By reading, those end too: each doubles the shard's timeouts, and a slow leader
 loses the lead. That wasn't run on real processes.
 
-**Cost:** None.
+**Cost:** The read now takes 2.1 s, and small appends work 4.3 s after the large append (measured, one run each). A large request that is lost beyond a busy slow link is repeated after up to 5 s (reasoned).
+Each replica that was asked still sends the answer once.
 
-**Test:** The case of this name, also with `--read`. It is expected to fail.
+**Test:** The `SlowLinksBehindARelay` stories, seen to fail without the fix, and the case of this name, also with `--read`.

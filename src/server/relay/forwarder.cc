@@ -7,15 +7,25 @@ constexpr size_t kMaxWaitingFetches = 1 << 16;
 
 }  // namespace
 
+// After a silence the engine would begin the read afresh, and have no use for the answer that is on its way.
+template <class Request>
+void Forwarder::put_off(Address asker, const Request& repeat) {
+  if constexpr (std::is_same_v<Request, wire::Fetch>)
+    env_.send(asker, wire::FetchReply{.route = repeat.route, .status = wire::FetchStatus::kQueued});
+}
+
 template <class Request>
 void Forwarder::pass_request(Request request) {
   wire::Route& route = request.route;
   route.congested = env_.is_congested();
   const bool direct = role_of(route.partner) != Role::kRelay || route.partner == env_.self;
-  const Address partner = std::exchange(route.partner, direct ? Address() : env_.self);
+  const Address next = direct ? route.replica : route.partner;
+  if (direct) route.partner = {};
+  if (!large_.admit(next, request)) return put_off(route.engine, request);
+  if (!direct) route.partner = env_.self;
   ++passed_;
   env_.trace.request("relay out", route.engine, route.token, env_.now);
-  env_.send(direct ? route.replica : partner, request);
+  env_.send(next, request);
 }
 
 template <class Reply>
@@ -50,6 +60,7 @@ void Forwarder::on_requests(Address from, const Message& message) {
     // The first relay has merged its fetches, and taken their fences.
     const auto pass_on = [&](auto request) {
       if (request.route.partner != from || role_of(request.route.replica) != Role::kStorage) return;
+      if (!large_.admit(request.route.replica, request)) return put_off(from, request);
       request.route.congested |= env_.is_congested();
       ++passed_for_relays_;
       env_.send(request.route.replica, request);
@@ -76,6 +87,7 @@ void Forwarder::on_replies(Address from, const Message& message) {
   // False if it is for another relay's engine.
   const auto pass = [&](const auto& reply) {
     const wire::Route& route = reply.route;
+    large_.on_reply(reply);
     if (!from_partner && role_of(route.partner) == Role::kRelay && route.partner != env_.self)
       return env_.send(route.partner, reply), false;
     if (from_partner && std::exchange(noted, route.replica) != route.replica)
@@ -131,6 +143,7 @@ void Forwarder::poll() {
     on_fetch(fetch);
   }
   merger_.end_turn(env_.now);
+  large_.poll();
   gateways_.poll(feed_.state());
 }
 

@@ -1,5 +1,5 @@
 // A relay's part in appends and fetches. It sorts its engines' requests into a bundle for each storage loop,
-// and the answers into one for each engine. It keeps nothing of a request that has passed. Storage loops'
+// and the answers into one for each engine. It notes only the large requests that have passed. Storage loops'
 // messages about links ride with those bundles. In a grid it does the same for the other relays of its row.
 #pragma once
 
@@ -8,6 +8,7 @@
 
 #include "server/ordering/feed.h"
 #include "server/relay/gateway_watch.h"
+#include "server/relay/large_requests.h"
 #include "server/routing/fetch_merger.h"
 #include "server/routing/forward.h"
 
@@ -42,6 +43,8 @@ class Forwarder {
   void on_fetch(const wire::Fetch& fetch);
   void pass_forward(Address from, const wire::Forward& forward);
   template <class Request>
+  void put_off(Address asker, const Request& repeat);
+  template <class Request>
   void pass_request(Request request);
   template <class Reply>
   void pass_reply(Address from, const Reply& reply);
@@ -50,6 +53,7 @@ class Forwarder {
   Feed& feed_;
   FetchMerger merger_;
   GatewayWatch gateways_{env_};
+  LargeRequests large_{env_};
   std::deque<WaitingFetch> waiting_;                    // For a fence.
   boost::unordered_flat_map<Address, Answer> answers_;  // The last of each storage loop.
   uint64_t passed_ = 0;

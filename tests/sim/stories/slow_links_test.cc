@@ -46,5 +46,38 @@ TEST_P(SlowLinks, ARequestThatIsLostAfterwardsIsStillRepeated) {
 
 INSTANTIATE_TEST_SUITE_P(Relays, SlowLinks, testing::Values(0, 1));
 
+// The engine's own link is fast, so it can't see why the answer is late.
+class SlowLinksBehindARelay : public Story {
+ protected:
+  SlowLinksBehindARelay() : Story(large_cluster(2, 1)) {
+    append(tag, "first");
+    cluster.run_for(3s);
+  }
+
+  void slow_down(Role role) {
+    for (Host* host : cluster.hosts(role)) host->options.link.bytes_per_second = 2'000'000;
+  }
+  uint64_t bytes(Role from, Role to) { return network().traffic(from, to).bytes; }
+
+  const std::string data = std::string(kMiB, 'd');
+};
+
+// The primary is slow to replicate it too, so the engine may repeat it after the first copy has crossed.
+TEST_F(SlowLinksBehindARelay, ALargeAppendCrossesTwiceAtMost) {
+  cluster.primary(0).host().options.link.bytes_per_second = 2'000'000;
+  EXPECT_TRUE(engine(1).append(tag, "large", {data}).ok());
+  cluster.run_for(3s);
+  EXPECT_LT(bytes(Role::kRelay, Role::kStorage), 5 * kMiB / 2);
+}
+
+TEST_F(SlowLinksBehindARelay, ALargeRecordComesOnceFromEachReplicaAtMost) {
+  const SeqNum seq = append(tag, "large", {data});
+  cluster.run_for(1s);
+  slow_down(Role::kStorage);
+  EXPECT_THAT(engine(1).read(tag, seq - 1).seqs(), ElementsAre(seq));
+  cluster.run_for(3s);
+  EXPECT_LT(bytes(Role::kStorage, Role::kRelay), 7 * kMiB / 2);
+}
+
 }  // namespace
 }  // namespace metalog::sim
