@@ -1,4 +1,4 @@
-# A large append with further tags refuses itself, and fills the disks while it retries (open)
+# A large append with further tags refuses itself, and fills the disks while it retries
 
 **Found by.** A model that tried to break the fixes of backups, disks and guards, at 439eaaa. The causes are its reading.
 
@@ -17,6 +17,15 @@ doesn't cover the first link in another shard of that loop. The home passes the 
 
 **Previous release.** It has it too (a4a6fed: the same script fails, with 130 MiB).
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** Load no longer ends an attempt that has written something. The home refuses an append only if every link was refused, and otherwise repeats the refused links until there is room, for at most 5 s after the
+last that was ordered. The exception for an append's own links is now the loop's, so that they mostly go in one round.
 
-**Test.** The case of this name, which is expected to fail.
+The story then showed a second cause. The engine repeats a slow append, and the home refused that repeat for the load of the first copy's links, which ended the call. A repeat now joins its pending twin at any load.
+
+**Tried in vain.** On paper, only making the exception the loop's: a follower's copies congest it too, and two large appends would still refuse each other. And letting the home insist on a link: a shard with a
+hung disk would then have no bound.
+
+**Cost.** Under overload, an append with several links may wait with some of them open, where it was refused at once. A refused link is sent again after 100 ms to 1 s, with its record (both reasoned).
+A failover still begins a new attempt.
+
+**Test.** The `LargeLinks` stories, and the case of this name. Without the fix none of the stories' appends landed.

@@ -1,4 +1,6 @@
 // Many loaders send batches whose records have tags on other shards.
+#include <set>
+
 #include "sim/stories/load.h"
 #include "sim/stories/story.h"
 
@@ -139,6 +141,42 @@ TEST_F(LinkFlood, ALinkThatIsEarlyForANewPrimaryIsSoonSentAgain) {
   network().release_held();
   cluster.run_for(50ms);
   EXPECT_TRUE(linked->ok());
+}
+
+// Any one of these links is more than a loop may have unsynced.
+struct LargeLinks : Story {
+  static constexpr ShardId kShards = 8;
+
+  LargeLinks() : Story({.shards = kShards}) {
+    for (const Node* node : cluster.nodes(Role::kStorage))
+      node->disk().options.min_latency = node->disk().options.max_latency = 20ms;
+  }
+
+  Pending start_at(ShardId home) {
+    AppendOptions options{std::string(100'000, 'd')};
+    for (ShardId id = 0; id < kShards; ++id) options.also.push_back(cluster.tag_on(id, "also/"));
+    return engine(0).start(append_of(cluster.tag_on(home), "large", options));
+  }
+};
+
+TEST_F(LargeLinks, AnAppendIsNotRefusedForItsOwnLoad) { EXPECT_TRUE(engine(0).await(start_at(0)).ok()); }
+
+TEST_F(LargeLinks, AnAppendThatHasALinkWaitsForRoomForTheRest) {
+  std::set<ShardId> linked;
+  network().add_filter([&](const Host&, const Host&, const Message& message) {
+    const auto added = message.as<storage::LinkAdded>();
+    if (added && added->status == wire::AppendStatus::kAppended) linked.insert(added->home);
+    return Treatment::kDeliver;
+  });
+  const std::vector<Pending> appends{start_at(0), start_at(1), start_at(2), start_at(3)};
+  size_t landed = 0;
+  for (ShardId home = 0; home < appends.size(); ++home) {
+    const bool ok = engine(0).await(appends[home]).ok();
+    landed += ok ? 1 : 0;
+    // A new primary knows nothing of the attempt.
+    EXPECT_TRUE(ok || !linked.contains(home) || shard(home).epoch > Epoch(1)) << home;
+  }
+  EXPECT_GT(landed, 0U);
 }
 
 }  // namespace

@@ -57,6 +57,10 @@ void Linking::on_added(const LinkAdded& added) {
       link->unanswered = false;
       link->sending = Backoff(kNewPrimaryPause, 1s);
       link->sending.tried(context_.env.now);
+    } else if (added.status == wire::AppendStatus::kOverloaded) {
+      link->unanswered = false;
+      link->still_since = context_.env.now;  // Its shard has no reason to move, so that is no stall.
+      refused_for_load_ += std::exchange(link->met_overload, true) ? 0 : 1;
     } else {
       refusal_ = added.status;
     }
@@ -70,6 +74,12 @@ bool Linking::poll() {
     return false;
   }
   if (place_.waiting()) return false;
+  // Links that were written may be the very load that keeps the others out, and a new attempt would write
+  // them again. So once a shard has taken one, the others are repeated until there is room.
+  if (refused_for_load_ == links_.size() && std::ranges::none_of(links_, &Link::is_taken)) {
+    refusal_ = wire::AppendStatus::kOverloaded;
+    return false;
+  }
   bool ordered = true;
   for (Link& link : links_) {
     if (link.ordered) continue;

@@ -36,6 +36,8 @@ class Linking {
 
  private:
   struct Link {
+    bool is_taken() const { return claim.has_value(); }
+
     size_t record = 0;
     Bytes bytes;
     ShardId shard = 0;
@@ -43,6 +45,7 @@ class Linking {
     Time first_sent_at = kNever;
     std::optional<Claim> claim;
     bool unanswered = false;  // The last copy has had no answer that asks for another.
+    bool met_overload = false;
     bool ordered = false;
     // Its shard's log has had this length since then, or since the link was first sent.
     Offset still_length;
@@ -64,6 +67,7 @@ class Linking {
   const size_t records_;
   std::vector<Link> links_;         // By rising record.
   std::optional<Time> ordered_at_;  // When a link last was.
+  size_t refused_for_load_ = 0;     // The links that have met overload.
   std::optional<wire::AppendStatus> refusal_;
 };
 

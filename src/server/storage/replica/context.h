@@ -106,6 +106,8 @@ struct Context {
   LinkRouter link_router{env, feed};
   LinkLine link_line;
   LinkStalls link_stalls{feed.state()};
+  boost::unordered_flat_map<ShardId, Age>
+      newest_linked;  // The append that each home last put a link here for.
   PullLine pull_line;
   Counters counters;
   KnownOwners known_owners;

@@ -48,6 +48,10 @@ void Primary::admit_announced() {
   for (size_t i = 0; i < announced_; ++i) {
     const Ruling ruling = admission(proposals_[i], false);
     if (ruling.kind == Ruling::Kind::kAnswer) {
+      // A repeat of a pending append adds no load, and the load may be that of its own links.
+      if (ruling.reply.status == AppendStatus::kOverloaded && !pending_appends_.empty() &&
+          join_twin(arrivals_[i].asker, proposals_[i], hash64(proposals_[i].bytes)))
+        continue;
       reply(arrivals_[i].asker, ruling.reply);
     } else if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposals_[i])) {
       reply(arrivals_[i].asker, write(proposals_[i], ruling.hold, nullptr));
@@ -112,23 +116,25 @@ void Primary::reply(const Asker& asker, ShardAppendReply answer) {
   context_.env.send(asker.via, answer);
 }
 
+bool Primary::join_twin(const Asker& asker, const Proposal& proposal, uint64_t hash) {
+  const auto found = pending_by_hash_.find(hash);
+  if (found == pending_by_hash_.end()) return false;
+  PendingAppend& twin = *found->second;
+  // Each copy knows of more of the log, and the newest speaks for all.
+  Conditions conditions = proposal.conditions;
+  Offset& ordered = twin.proposal.conditions.ordered;
+  conditions.ordered = ordered;
+  if (twin.bytes != proposal.bytes || twin.proposal.conditions != conditions) return false;
+  ordered = std::max(ordered, proposal.conditions.ordered);
+  if (twin.askers.size() == kMaxAskers) twin.askers.erase(twin.askers.begin());
+  twin.askers.push_back(asker);
+  twin.expires = context_.env.now + kPendingLifetime;
+  return true;
+}
+
 void Primary::add_pending(const Asker& asker, const Proposal& proposal) {
-  const Time expires = context_.env.now + kPendingLifetime;
   const uint64_t hash = hash64(proposal.bytes);
-  if (const auto found = pending_by_hash_.find(hash); found != pending_by_hash_.end()) {
-    PendingAppend& twin = *found->second;
-    // Each copy knows of more of the log, and the newest speaks for all.
-    Conditions conditions = proposal.conditions;
-    Offset& ordered = twin.proposal.conditions.ordered;
-    conditions.ordered = ordered;
-    if (twin.bytes == proposal.bytes && twin.proposal.conditions == conditions) {
-      ordered = std::max(ordered, proposal.conditions.ordered);
-      if (twin.askers.size() == kMaxAskers) twin.askers.erase(twin.askers.begin());
-      twin.askers.push_back(asker);
-      twin.expires = expires;
-      return;
-    }
-  }
+  if (join_twin(asker, proposal, hash)) return;
   if (pending_appends_.size() >= kMaxPendingAppends || pending_bytes_ > kMaxPendingBytes) {
     ++context_.counters.refused;
     return reply(asker, {.status = AppendStatus::kOverloaded});
@@ -139,7 +145,7 @@ void Primary::add_pending(const Asker& asker, const Proposal& proposal) {
   pending.hash = hash;
   pending.askers = {asker};
   pending.age = age;
-  pending.expires = expires;
+  pending.expires = context_.env.now + kPendingLifetime;
   CHECK(pending.proposal.parse(context_, replica_log_.shard(), pending.bytes, proposal.conditions));
   active_.insert(pending.id());
   pending_by_hash_[hash] = &pending;
@@ -222,8 +228,9 @@ void Primary::on_link(Address from, const AddLink& request) {
   if (finding.kind == KeyOwners::Finding::Kind::kWait || admission_.holds_back(entry.record))
     return keep_link(from, request, finding.ticket);
 
-  // A large append's own links may overload a shard, and refusing the rest would keep it out for good.
-  Age& newest_linked = newest_linked_[attempt.home];
+  // A large append's own links may overload the loop, and the rest would each have to wait for the one
+  // before.
+  Age& newest_linked = context_.newest_linked[attempt.home];
   const bool under_way = newest_linked == request.header.age;
   LinkAdded added{attempt.home, replica_log_.shard(), attempt,     AppendStatus::kAppended,
                   {},           request.way,          request.sent};

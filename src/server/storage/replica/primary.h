@@ -78,6 +78,8 @@ class Primary {
   wire::ShardAppendReply write(const Proposal& proposal, const HoldEntry& hold, const Linking* linking);
   void reply(const Asker& asker, wire::ShardAppendReply answer);
 
+  // False if no pending append is the same.
+  bool join_twin(const Asker& asker, const Proposal& proposal, uint64_t hash);
   void add_pending(const Asker& asker, const Proposal& proposal);
   // The answer, once there is one.
   std::optional<wire::ShardAppendReply> advance(PendingAppend& pending);
@@ -111,8 +113,6 @@ class Primary {
   std::set<Waitlist::Id> active_;  // The asides that aren't on the waitlist.
   boost::unordered_flat_map<uint64_t, PendingAppend*> pending_by_hash_;
   std::map<Attempt, PendingAppend*> attempts_;
-  boost::unordered_flat_map<ShardId, Age>
-      newest_linked_;  // The append that each home last put a link here for.
   size_t pending_bytes_ = 0;
   uint64_t seen_events_ = 0;
   Time advance_at_{};
