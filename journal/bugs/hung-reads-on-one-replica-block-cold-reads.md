@@ -13,6 +13,6 @@ It refuses the fetches that need the disk, and the engine goes to another replic
 
 **Tried in vain.** On paper, the sum of all finished loads as the sign of progress: reads of the index would hide that the log's hang. And the log's count of finished waves: one large page on a slow disk can take longer than 2 s.
 
-**Left.** One read that hangs while others of its kind finish isn't noticed. The kernel fails such a read after its own timeout, and a failed read is handled.
+**Left.** One read that hung while others of its kind finished wasn't noticed, until [a later fix](one-hung-segment-blocks-its-reads.md).
 
 **Test.** `HungReads.OnOneReplicaLeaveColdReadsToTheOthersAndAreReported`, seen to fail without the fix, and the case of this name.

@@ -69,6 +69,7 @@ class SimDisk::OpenFile final : public File {
 
   void start_read(uint64_t offset, std::span<char> into, Callback done) override {
     check_alignment(offset, into.data(), into.size());
+    if (name_ == disk_.options.hung_file) return;
     disk_.start(
         {[=, this, done = std::move(done)]() mutable { report(std::move(done), read(offset, into)); }});
   }

@@ -16,15 +16,13 @@ class Congestion {
     const bool syncing = log.durable_position() < log.end_position() && !log.full();
     stuck_ = log_.stuck(log.congested() || syncing, log.durable_position(), context_.env.now);
     stuck_ |= index_.stuck(context_.index.congested(), context_.checkpoints_done, context_.env.now);
-    // Each by itself, so that reads of one kind of file can't hide that another's hang.
     const Time now = context_.env.now;
     bool& reads_hang = context_.reads_hang;
-    reads_hang = log_reads_.stuck(log.loading_blocks() > 0, log.blocks_loaded(), now);
-    reads_hang |= index_reads_.stuck(context_.index.is_loading(), context_.index.loads_finished(), now);
-    reads_hang |=
-        held_reads_.stuck(context_.held_disk.is_loading(), context_.held_disk.loads_finished(), now);
+    reads_hang = log_reads_.stuck(log.pending_reads(), now);
+    reads_hang |= index_reads_.stuck(context_.index.pending_reads(), now);
+    reads_hang |= held_reads_.stuck(context_.held_disk.pending_reads(), now);
   }
-  // The disk has long had work of some kind, and finished none.
+  // The disk has long had writes and finished none, or has long left its oldest read unfinished.
   bool stuck() const { return stuck_ || context_.reads_hang; }
 
  private:
@@ -33,6 +31,9 @@ class Congestion {
       const bool moved = std::exchange(seen, progress) != progress;
       since = has_work && !moved ? std::min(since, now) : kNever;
       return since < now - kDiskHangsAfter;
+    }
+    bool stuck(const PendingReads& reads, Time now) {
+      return stuck(reads.size() > 0, reads.oldest().value_or(0), now);
     }
 
     uint64_t seen = 0;

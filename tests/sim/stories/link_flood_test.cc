@@ -170,7 +170,7 @@ TEST_F(LargeLinks, AnAppendThatHasALinkWaitsForRoomForTheRest) {
   });
   const std::vector<Pending> appends{start_at(0), start_at(1), start_at(2), start_at(3)};
   size_t landed = 0;
-  for (ShardId home = 0; home < appends.size(); ++home) {
+  for (ShardId home = 0; home < 4; ++home) {
     const bool ok = engine(0).await(appends[home]).ok();
     landed += ok ? 1 : 0;
     // A new primary knows nothing of the attempt.

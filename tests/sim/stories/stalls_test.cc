@@ -60,6 +60,29 @@ TEST_F(HungReads, OnOneReplicaLeaveColdReadsToTheOthersAndAreReported) {
   EXPECT_NE(&cluster.primary(0), &hung);
 }
 
+using OneHungFile = Story;
+
+TEST_F(OneHungFile, LeavesItsReadsToOtherReplicasThoughOtherReadsFinish) {
+  constexpr size_t kOthers = 30;
+  append(tag, "old");
+  const Node& hung = cluster.primary(0);
+  const std::string first_segment = hung.disk().folder().files().lower_bound("segment-")->first;
+  append_many(tag, 30, 4000);
+  for (size_t i = 0; i < kOthers; ++i)
+    append(cluster.tag_on(0, text(i, '/')), "old", {std::string(20'000, 'd')});
+  append_many(other_tag, 300, 4000);
+  ASSERT_EQ(&cluster.primary(0), &hung);
+
+  hung.disk().options.hung_file = first_segment;
+  const Pending read = engine(0).start(Read{.tag = tag, .limit = 1}, 5s);
+  for (size_t i = 0; i < kOthers; ++i) {
+    cluster.run_for(200ms);
+    EXPECT_TRUE(engine(1).read(cluster.tag_on(0, text(i, '/'))).ok());
+  }
+  EXPECT_EQ(engine(0).await(read).records.size(), 1U);
+  EXPECT_NE(&cluster.primary(0), &hung);
+}
+
 struct NoCuts : Story {
   NoCuts() : Story({.shards = 1, .index = {.table_postings = 1 << 16, .cache_bytes = 4 * kMiB}}) {}
 };

@@ -95,19 +95,18 @@ Lookup HeldDisk::read(const HeldFileInfo& file, Location location, Bytes& bytes)
     }
   }
   const uint64_t load_end = std::clamp(location.position + kLeastLoadBytes, end, file.size_bytes);
-  if (loading_ < kMaxLoading) start_load({file.number, location.position, load_end - location.position});
+  if (reads_.size() < kMaxLoading) start_load({file.number, location.position, load_end - location.position});
   return Lookup::kWait;
 }
 
 void HeldDisk::start_load(const Range& range) {
   CHECK(loads_.try_emplace(range).second);
-  ++loading_;
   start_job(
       env_.disk(),
       [disk = &env_.disk(), range] {
         return std::optional(std::apply(std::bind_front(read_range, std::ref(*disk)), range));
       },
-      [this, range](std::optional<Loaded> loaded) {
+      [this, range, id = reads_.begin()](std::optional<Loaded> loaded) {
         // All replicas may run out of descriptors at once, and would take their files for damaged.
         if (!*loaded) return env_.reboot(text("can't open held records: ", loaded->failure().message));
         std::optional<std::string>& bytes = **loaded;
@@ -116,7 +115,7 @@ void HeldDisk::start_load(const Range& range) {
         load.used_at = env_.now;
         if (bytes) load.bytes = std::move(*bytes);
         loaded_bytes_ += load.bytes.size();
-        --loading_;
+        reads_.end(id);
         ++loads_finished_;
       });
 }

@@ -11,6 +11,7 @@
 #include "common/actor/actor.h"
 #include "common/actor/env.h"
 #include "server/storage/lookup.h"
+#include "server/storage/pending_reads.h"
 
 namespace metalog::storage {
 
@@ -44,7 +45,7 @@ class HeldDisk {
   void track_uncopied(const std::shared_ptr<const uint64_t>& bytes);
   // The bytes aren't checked, and stay until the next `poll`.
   Lookup read(const HeldFileInfo& file, Location location, Bytes& bytes);
-  bool is_loading() const { return loading_ > 0; }
+  const PendingReads& pending_reads() const { return reads_; }
   uint64_t loads_finished() const { return loads_finished_; }
   // They are durable once the outcome is a success. It is ENOSPC if less than `spare_bytes` would stay free.
   Outcome start_write(const std::shared_ptr<const HeldFileInfo>& file,
@@ -97,7 +98,7 @@ class HeldDisk {
   std::vector<std::weak_ptr<const uint64_t>> uncopied_;
   std::map<Range, Load> loads_;
   size_t loaded_bytes_ = 0;
-  size_t loading_ = 0;
+  PendingReads reads_;
   uint64_t loads_finished_ = 0;
   Time drop_at_{};
   uint64_t free_bytes_ = UINT64_MAX / 2;

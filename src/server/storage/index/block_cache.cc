@@ -11,9 +11,9 @@ constexpr uint64_t kProtectedRounds = 4;
 BlockCache::BlockCache(size_t capacity_bytes, std::function<void(const Failure&)> on_damage)
     : capacity_bytes_(capacity_bytes), on_damage_(std::move(on_damage)) {}
 
-void BlockCache::begin_lookup() { admitted_ = reads_in_flight_ == 0 || size_bytes_ < capacity_bytes_; }
+void BlockCache::begin_lookup() { admitted_ = reads_.size() == 0 || size_bytes_ < capacity_bytes_; }
 
-bool BlockCache::may_load() const { return admitted_ && reads_in_flight_ < kMaxReadsInFlight; }
+bool BlockCache::may_load() const { return admitted_ && reads_.size() < kMaxReadsInFlight; }
 
 bool BlockCache::summary(Run& run, Section& section) {
   if (section.loaded()) return true;
@@ -68,10 +68,10 @@ void BlockCache::start_gathered() {
 void BlockCache::start_read(Run& run, Region region, std::function<Status(const Mirror&)> use, int attempt) {
   auto mirror = std::make_shared<Mirror>();
   mirror->cover(region);
-  ++reads_in_flight_;
+  const PendingReads::Id id = reads_.begin();
   run.file->start_read(mirror->offset(), mirror->memory(),
                        [=, this, held = run.shared_from_this(), use = std::move(use)](Status status) {
-                         --reads_in_flight_;
+                         reads_.end(id);
                          if (!status && attempt < kReadAttempts)
                            return start_read(*held, region, use, attempt + 1);
                          ++loads_finished_;

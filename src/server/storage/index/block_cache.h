@@ -12,6 +12,7 @@
 
 #include "common/actor/actor.h"
 #include "server/storage/index/run.h"
+#include "server/storage/pending_reads.h"
 
 namespace metalog::tag_index {
 
@@ -27,7 +28,7 @@ class BlockCache {
   // With its checksum, which is right. It stays until `poll`.
   const std::string* block(Run& run, const Section& section, size_t index);
 
-  bool is_loading() const { return reads_in_flight_ > 0; }
+  const PendingReads& pending_reads() const { return reads_; }
   uint64_t loads_finished() const { return loads_finished_; }
   void poll();
   void describe(Health& health) const;
@@ -61,7 +62,7 @@ class BlockCache {
   size_t size_bytes_ = 0;  // With those that are loading.
   Neighbours gathered_;
   bool admitted_ = false;
-  size_t reads_in_flight_ = 0;
+  PendingReads reads_;
   uint64_t loads_finished_ = 0;
   uint64_t round_ = 0;
   uint64_t loads_at_round_ = 0;

@@ -119,7 +119,7 @@ class FileIndex final : public Index {
 
   void on_upcoming(Upcoming upcoming) override { recent_.chains().on_upcoming(std::move(upcoming)); }
 
-  bool is_loading() const override { return cache_.is_loading(); }
+  const PendingReads& pending_reads() const override { return cache_.pending_reads(); }
   uint64_t loads_finished() const override { return cache_.loads_finished(); }
 
   bool wants_checkpoint() const override {

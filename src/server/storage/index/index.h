@@ -15,6 +15,7 @@
 #include "server/ordering/seq_range.h"
 #include "server/ordering/trims.h"
 #include "server/storage/lookup.h"
+#include "server/storage/pending_reads.h"
 
 namespace metalog {
 
@@ -130,7 +131,7 @@ class Index {
   // Before an announced `find`, this is told of the records that it will probably lead to.
   using Upcoming = std::function<void(std::span<const Location>)>;
   virtual void on_upcoming(Upcoming upcoming) = 0;
-  virtual bool is_loading() const = 0;
+  virtual const PendingReads& pending_reads() const = 0;
   virtual uint64_t loads_finished() const = 0;
 
   // A checkpoint makes all ordered postings so far durable, together with the caller's own state. One runs

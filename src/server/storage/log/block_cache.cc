@@ -114,7 +114,8 @@ void BlockCache::form_wave() {
       }
     }
     const Segment* segment = shared_.catalog.find(line->block);
-    loads_.push_back({wave, segment != nullptr ? *segment : Segment{}, line, line});
+    loads_.push_back(
+        {wave, segment != nullptr ? *segment : Segment{}, line, line, shared_.pending_reads.begin()});
     ++wave->loads_left;
   }
 }
@@ -205,8 +206,14 @@ void BlockCache::start(const Load& load, const std::shared_ptr<File>& file) {
                        line->read_failed = !status && !status.failure().file.empty();
                      free_buffers_.push_back(buffer);
                      if (status || load.failures + 1 == kReadAttempts) return finish(load);
-                     ++loads_.emplace_back(load).failures;
+                     retry(load);
                    });
+}
+
+void BlockCache::retry(Load load) {
+  shared_.pending_reads.end(std::exchange(load.id, shared_.pending_reads.begin()));
+  ++load.failures;
+  loads_.push_back(load);
 }
 
 void BlockCache::fill(const Load& load, const Blocks& buffer) {
@@ -225,7 +232,7 @@ void BlockCache::fill(const Load& load, const Blocks& buffer) {
 void BlockCache::finish(const Load& load) {
   CHECK(load.wave->loads_left > 0 && load.count <= unread_blocks_);
   unread_blocks_ -= load.count;
-  blocks_loaded_ += load.count;
+  shared_.pending_reads.end(load.id);
   if (--load.wave->loads_left > 0) return;
   if (load.wave->is_stale) drop(load.wave->frames);
   for (Line& line : load.wave->frames) {

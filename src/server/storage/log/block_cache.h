@@ -38,7 +38,6 @@ class BlockCache {
   bool is_loading(uint64_t block) const;
   // Those that the disk has yet to read.
   size_t loading_blocks() const { return unread_blocks_; }
-  uint64_t blocks_loaded() const { return blocks_loaded_; }
   bool is_overfull() const { return settled_.size() > capacity_blocks_; }
   void poll(bool writing);
   void describe(Health& health) const;
@@ -65,6 +64,7 @@ class BlockCache {
     Segment segment;
     Frames::iterator first;
     Frames::iterator last;
+    PendingReads::Id id = 0;
     size_t count = 1;
     int failures = 0;
   };
@@ -87,6 +87,7 @@ class BlockCache {
   void on_opened(const std::vector<Opening>& openings);
   void keep_open(SegmentId segment, std::shared_ptr<File> file);
   void start(const Load& load, const std::shared_ptr<File>& file);
+  void retry(Load load);
   void fill(const Load& load, const Blocks& buffer);
   void finish(const Load& load);
 
@@ -100,7 +101,6 @@ class BlockCache {
 
   std::deque<Load> loads_;
   size_t unread_blocks_ = 0;
-  uint64_t blocks_loaded_ = 0;
   size_t running_ = 0;
   Time wrote_at_ = Time::min();
   std::vector<std::shared_ptr<Blocks>> free_buffers_;

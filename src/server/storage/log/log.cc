@@ -202,7 +202,7 @@ class SegmentedLog final : public Log {
     return writer_.unsynced_bytes() > std::clamp(shared_.options.recent_bytes / 8, 64 * kKiB, 16 * kMiB);
   }
   size_t loading_blocks() const override { return cache_.loading_blocks(); }
-  uint64_t blocks_loaded() const override { return cache_.blocks_loaded(); }
+  const PendingReads& pending_reads() const override { return shared_.pending_reads; }
   bool full() const override { return space_.full(writer_.unsynced_bytes()); }
   uint64_t reserve_bytes() const override { return space_.reserve_bytes(); }
   uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }

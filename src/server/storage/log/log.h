@@ -11,6 +11,7 @@
 #include "common/actor/env.h"
 #include "common/wire/batch.h"
 #include "server/storage/lookup.h"
+#include "server/storage/pending_reads.h"
 
 namespace metalog {
 
@@ -132,8 +133,8 @@ class Log {
   virtual bool congested() const = 0;
   // How many blocks have been asked for, and the disk has yet to read.
   virtual size_t loading_blocks() const = 0;
-  // And how many it has read, or given up.
-  virtual uint64_t blocks_loaded() const = 0;
+  // Of blocks and of tables, and the scrub's.
+  virtual const PendingReads& pending_reads() const = 0;
   // Records should be refused. Room remains for the small entries and index files that a trim needs.
   virtual bool full() const = 0;
   // How much room that is, unless another program takes it.

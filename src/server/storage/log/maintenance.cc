@@ -77,6 +77,7 @@ void Maintenance::start(std::function<Status()> job, std::function<void()> on_su
   shared_.env.disk().start_job([job = std::move(job), status] { *status = job(); },
                                [this, on_success = std::move(on_success), status] {
                                  running_ = false;
+                                 if (read_) shared_.pending_reads.end(*std::exchange(read_, std::nullopt));
                                  if (*status) return on_success();
                                  if (status->failure().error_number != ENOSPC)
                                    return shared_.fail(status->failure());
@@ -186,6 +187,7 @@ Time Maintenance::load_table() {
   if (wanted_tables_.empty()) return kNever;
   const Segment segment = shared_.catalog.at(wanted_tables_.front());
   auto table = std::make_shared<BatchTable>();
+  read_ = shared_.pending_reads.begin();
   start_on(
       segment,
       [segment, cluster = shared_.env.cluster, table](SegmentFile& file) {
@@ -280,6 +282,7 @@ Time Maintenance::end_scrub_round() {
 
 void Maintenance::scrub_closed(const Segment& segment, uint64_t first, size_t count) {
   auto bad = std::make_shared<std::vector<uint64_t>>();
+  read_ = shared_.pending_reads.begin();
   start_on(
       segment,
       [segment, first, count, bad, cluster = shared_.env.cluster](SegmentFile& file) {

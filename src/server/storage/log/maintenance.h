@@ -50,6 +50,7 @@ class Maintenance {
   Repairs& repairs_;
   Sweeper& sweeper_;
   bool running_ = false;
+  std::optional<PendingReads::Id> read_;  // If that job only reads.
 
   SegmentId sealed_below_ = 0;
   Time retry_at_{};       // After the disk had no room.

@@ -44,6 +44,7 @@ struct Shared {
   std::vector<FileId> replaced_files;
   uint64_t purge_mark = kNoPurgeMark;
   Rounds rounds;
+  PendingReads pending_reads;
   bool failed = false;
   std::optional<Failure> bad_file;
 };
