@@ -12,6 +12,13 @@
 - The new SDK passes over the signal too, and appends it again under a new ID. Signals would then leave the log's order, long after any upgrade.
 - The new SDK takes it only where no run has passed, as with a patch. A checkpoint's backlog can't express a signal that was skipped, so it would still be lost.
 
+**No fix exists** while an earlier SDK may run both workflows by turns. Its receiver drops a signal exactly if the checkpoint lists that ID, so new code can only choose the ID or the list.
+
+- The ID. The sender's tag was forgotten, the shard has dropped the first signal, and a sender may have no right to read the receiver. So a second life sees just what a first one does. A first life must use the earlier SDK's ID, or a twin of that SDK would send the signal again. So the second life uses it too.
+- The list. When the checkpoint is written, the next record with that ID may be a second life's signal, or an earlier SDK's late repeat of the first. The old receiver must take one and drop the other, by the same list. An earlier SDK may also have written it.
+
+Nor can a new receiver mend it afterwards, since the old one may end the round or the workflow first. What is left is to stop earlier SDKs at every workflow that signals, which ends rolling upgrades. The bug ends with the upgrade.
+
 **Cost:** None, since nothing was changed.
 
 **Test:** The case of this name, which is expected to fail. It needs the git history.

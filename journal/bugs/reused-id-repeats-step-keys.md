@@ -12,7 +12,14 @@
 - A digest of the input. That keeps those repeats safe, and still drops a second order with an equal input. Earlier SDKs would make other keys for the same step. Naming a newer format stops those of formats 2 and 3 at every new workflow during an upgrade, and 0.2.0 doesn't look at it.
 - Letting the first run choose. An earlier SDK's run may have called the step already, and left no record.
 
-The second is the best for a release that needn't run beside 0.2.0.
+**No fix exists** while keys stay as the manual of a4a6fed gives them. Take two runs of a cluster. In each, an earlier SDK completes a workflow, whose charge has the key K, and the tag is forgotten. Then a start comes with the input X.
+
+- In the first run, the first workflow had the input X too, and this start repeats it. The manual says that the key comes from the ID and the step's name, and programs rely on that against a second charge. So the key must be K.
+- In the second, the first workflow had the input Y. To end this bug, the key must differ from K.
+
+A forgetting drops all that tells these runs apart, and is there to do so. The cluster and the SDK have the same state and input in both, so they choose the same key. Only the caller knows which it means, and says so with a new ID or a suffix.
+
+The second design is the best for a release that needn't run beside 0.2.0.
 
 **Cost:** None, since nothing was changed.
 
