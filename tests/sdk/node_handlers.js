@@ -14,9 +14,9 @@ const client = new Client({ timeoutMs: 60_000, silenceLimitMs: 30_000 });
 const workflows = { "node/": async () => "done" };
 const handler = workflow.nodeHandler(client, workflows);
 
-async function callOf(id) {
+async function callOf(id, timeoutMs = 60_000) {
   await workflow.start(client, id);
-  const body = JSON.stringify({ id, time: 0, timeout_ms: 60_000, prefix: "node/" });
+  const body = JSON.stringify({ id, time: 0, timeout_ms: timeoutMs, prefix: "node/" });
   const [key] = await client.functionKeys("node/");
   const headers = { "Metalog-Signature": `v1=${createHmac("sha256", key).update(body).digest("hex")}` };
   return { method: "POST", body, headers };
@@ -84,4 +84,18 @@ test("a Request whose body was read gets an answer that says so", async () => {
   const request = new Request("http://function/", await callOf("node/used"));
   await request.text();
   assert.match(await (await workflow.fetchHandler(client, workflows)(request)).text(), /was read before/);
+});
+
+test("a call adds no run to one that has timed out and still reads", async () => {
+  const [slow, statuses] = [new Client({ timeoutMs: 60_000, silenceLimitMs: 30_000 }), []];
+  const [handle, call] = [workflow.fetchHandler(slow, workflows), await callOf("node/slow", 0)];
+  const post = async () => statuses.push((await handle(new Request("http://localhost/", call))).status);
+  slow.date = async () => {
+    delete slow.date;
+    await post();
+    return slow.date();
+  };
+  await post();
+  await post();
+  assert.deepEqual(statuses, [502, 200, 200]);
 });

@@ -91,6 +91,29 @@ class Handlers(unittest.TestCase):
         sent = self.asgi({"type": "lifespan"}, *({"type": it} for it in events))
         self.assertEqual(sent, [{"type": f"{it}.complete"} for it in events])
 
+    def test_a_call_adds_no_run_to_one_that_has_timed_out_and_still_reads(self):
+        body = json.dumps({"id": self.id(), "prefix": "", "time": 0, "timeout_ms": 0}).encode()
+        key = self.client.call(metalog.request.function_keys(""))[0]
+        signature, statuses, interruptions = "v1=" + hmac.digest(key, body, "sha256").hex(), [], []
+
+        def post():
+            environ = {"REQUEST_METHOD": "POST", "HTTP_METALOG_SIGNATURE": signature}
+            environ |= {"CONTENT_LENGTH": str(len(body)), "wsgi.input": io.BytesIO(body)}
+            app(environ, lambda status, _: statuses.append(int(status[:3])))
+
+        class Interrupted(metalog.Client):
+            def call(self, request):
+                if request.kind == metalog.request.date().kind and interruptions:
+                    interruptions.pop()()
+                return super().call(request)
+
+        client = self.enterContext(Interrupted(self.endpoint, timeout=60))
+        app = workflow.wsgi_app(client, {"": lambda *_: "done"})
+        interruptions.append(post)
+        post()
+        post()
+        self.assertEqual(statuses, [502, 200, 200])
+
     def test_node(self):
         environment = {**os.environ, "METALOG_ENDPOINT": self.endpoint}
         command = ["node", HERE / "node_handlers.js"]

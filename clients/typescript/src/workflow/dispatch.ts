@@ -30,6 +30,10 @@ export class Dispatch {
     return !isAlone && this.logTime + elapsedMs < since + 2 * this.timeoutMs;
   }
 
+  hasTimedOut(): boolean {
+    return performance.now() >= this.#began + this.timeoutMs;
+  }
+
   /** Past the call's timeout the cluster would start a twin. Half is left for the steps under way. */
   isLate(): boolean {
     return performance.now() >= this.#began + this.timeoutMs / 2;

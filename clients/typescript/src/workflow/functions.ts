@@ -50,6 +50,8 @@ export class Functions {
   readonly #client: Client;
   readonly #workflows: [string, Workflow][];
   readonly #keys = new Map<string, { fetchedAt: number; keys: Buffer[] }>();
+  /** By workflow, a call that is still reading its history. */
+  readonly #reading = new Map<string, Dispatch>();
 
   constructor(client: Client, workflows: Record<string, Workflow>) {
     this.#client = client;
@@ -77,8 +79,17 @@ export class Functions {
         return answerOf(401, "the signature is not that of the cluster which this function's client uses");
       }
       const recorder = new Recorder(client, id, true, dispatch);
-      await recorder.takeDate();
-      if (!(await recorder.openIfKept())) return answerOf(410, `the history of ${id} is gone`);
+      // Each timeout would add a run that reads the same, and slows the others down.
+      const first = this.#reading.get(id);
+      if (first?.hasTimedOut())
+        return answerOf(502, `an earlier call has timed out, and is still reading the history of ${id}`);
+      if (!first) this.#reading.set(id, dispatch);
+      try {
+        await recorder.takeDate();
+        if (!(await recorder.openIfKept())) return answerOf(410, `the history of ${id} is gone`);
+      } finally {
+        if (!first) this.#reading.delete(id);
+      }
       dispatch.openedAt = recorder.history.last;
       checkServedName(recorder.history, workflow);
       await runRounds(recorder, workflow);

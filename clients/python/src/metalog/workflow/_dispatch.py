@@ -26,5 +26,8 @@ class Dispatch:
         is_alone = not has_own_run and self._overlap_ms <= elapsed_ms < self._timeout_ms
         return not is_alone and self._log_time + elapsed_ms < since + 2 * self._timeout_ms
 
+    def has_timed_out(self) -> bool:
+        return time.monotonic() >= self._began + self._timeout_ms / 1000
+
     def is_late(self) -> bool:
         return time.monotonic() >= self._late_at

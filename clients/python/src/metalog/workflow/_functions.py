@@ -50,6 +50,7 @@ class Functions:
         self._workflows = sorted(workflows.items(), key=lambda it: -len(it[0]))
         # By prefix and voucher, with when they were fetched.
         self._keys: dict[tuple[str, str], tuple[float, list[bytes]]] = {}
+        self._reading: dict[str, Dispatch] = {}  # By workflow, a call that is still reading its history.
 
     async def answer(self, method: str, signature: bytes, body: bytes) -> Answer:
         if method != "POST":
@@ -100,9 +101,17 @@ class Functions:
 
     async def _run(self, io: Io, id: str, workflow: Workflow, dispatch: Dispatch) -> Answer:
         recorder = Recorder(io, id, dispatch=dispatch)
-        await recorder.take_date()
-        if not await recorder.open_if_kept():
-            return Answer(410, f"the history of {id} is gone")
+        # Each timeout would add a run that reads the same, and slows the others down.
+        first = self._reading.setdefault(id, dispatch)
+        if first is not dispatch and first.has_timed_out():
+            return Answer(502, f"an earlier call has timed out, and is still reading the history of {id}")
+        try:
+            await recorder.take_date()
+            if not await recorder.open_if_kept():
+                return Answer(410, f"the history of {id} is gone")
+        finally:
+            if first is dispatch:
+                del self._reading[id]
         dispatch.opened_at = recorder.history.last
         check_served_name(recorder.history, workflow)
         await run_rounds(io, recorder, workflow)
