@@ -12,6 +12,6 @@ A partition saves its table only after them, so a takeover meanwhile searches ag
 **Tried in vain.** On paper, searching from the oldest record as well, which only moves the gap.
 
 **Cost.** Three reads for each record of an erased and held tag that is no workflow, in each census (reasoned). Meanwhile the partitions' notes stay held, and other erased workflows wait for their release.
-By reading, a workflow that has never waited in its kept rounds still leaves no evidence, and needs `metalog release`.
+A workflow that [hasn't waited in its kept rounds](erased-workflow-that-never-waited-stays-held.md) still leaves no evidence.
 
 **Test.** The case of this name, and `Undispatched.AnErasedWorkflowIsReleasedThoughATrimHasTakenItsStartAndAnotherTagIsNot`, which now has 100 signals.

@@ -1,11 +1,13 @@
 """An erased workflow's hold is released within seconds. A started account has made a checkpoint. The
 engines are restarted without their function. Meanwhile the account gets 100 signals, a trim comes, and the
 account is erased. Once the function is back, the tag must be released. --control: it gets 10 signals.
+--busy: since its checkpoint, it has only failed.
 """
 
 import glob
 import os
 import re
+import sys
 from pathlib import Path
 
 from kit.case import CONTROL, finish, given, until
@@ -13,13 +15,17 @@ from kit.workflows import World
 
 PYTHON = """
 async def account(context, balance):
+    if balance and BUSY:
+        raise RuntimeError("the books are closed")
     return workflow.Checkpoint(balance + await context.wait_for("deposit"))
 """
 with World() as w:
-    w.serve("py", PYTHON)
+    is_busy = "--busy" in sys.argv
+    w.serve("py", PYTHON.replace("BUSY", str(is_busy)))
     w.start(id := "py/account/ada@example.com", 0)
     w.signal(id, "deposit", 5)
-    given(until(lambda: w.is_waiting(id) and w.show(id).input == 5), "there was no checkpoint")
+    state = "retrying" if is_busy else "waiting"
+    given(until(lambda: (it := w.show(id)).state == state and it.input == 5), "there was no checkpoint")
     (path,) = glob.glob(os.path.join(w.dir, "*.toml"))
     config = Path(path).read_text()
 
