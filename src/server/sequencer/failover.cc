@@ -14,8 +14,11 @@ constexpr Duration kMaxAllowance = 2s;
 constexpr Duration kRestfulInterval = 250ms;
 // How long a new shard waits for the primary that the placement meant it to have.
 constexpr Duration kFirstPrimaryWait = 1s;
-// Primaries move for balance one at a time, and only to a loop that has been live for a while.
+// Primaries move for balance a few at a time, and only to a loop that has been live for a while. Its peers
+// carry its load until then, so with many shards more go at once.
 constexpr Duration kSpreadInterval = 100ms;
+constexpr size_t kShardsPerSpreadMove = 12;
+constexpr size_t kMostSpreadMoves = 8;
 constexpr Duration kSteady = 2s;
 constexpr Duration kMaxProbation = 64s;
 // A shard that is only paused for a moment keeps its pending entries.
@@ -62,16 +65,19 @@ entry::ShardChanges Failover::review(MetaIndex commit) {
     restful_ &= fault == Fault::kNone;
     std::optional<entry::Boot> primary = fault == Fault::kNone ? std::nullopt : remedy(id, fault);
     if (!primary) primary = end_hopeless_epoch(id);
-    if (!primary) continue;
-    add_load(tip_.shard(id).primary, -1);
-    add_load(primary->address, 1);
-    entry.changes.push_back({.shard = id, .primary = primary});
+    if (primary) move_primary(id, *primary, entry);
   }
   if (entry.changes.empty() && clock_.now() >= spread_at_) {
     spread_at_ = clock_.now() + kSpreadInterval;
-    if (auto move = spread()) entry.changes.push_back(std::move(*move));
+    spread(entry);
   }
   return entry;
+}
+
+void Failover::move_primary(ShardId shard, const entry::Boot& primary, entry::ShardChanges& entry) {
+  add_load(tip_.shard(shard).primary, -1);
+  add_load(primary.address, 1);
+  entry.changes.push_back({.shard = shard, .primary = primary});
 }
 
 void Failover::watch(ShardId shard, MetaIndex commit) {
@@ -275,9 +281,10 @@ std::optional<entry::Boot> Failover::choose(ShardId shard, std::span<const Addre
 }
 
 // Each move evens out two loops, or leaves the loops as even and evens out two nodes, so the moves end.
-std::optional<entry::ShardChange> Failover::spread() const {
+void Failover::spread(entry::ShardChanges& entry) {
   const Time now = clock_.now();
-  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
+  const size_t most = std::clamp<size_t>(tip_.shard_count() / kShardsPerSpreadMove, 1, kMostSpreadMoves);
+  for (ShardId id = 0; id < tip_.shard_count() && entry.changes.size() < most; ++id) {
     const ShardState& state = tip_.shard(id);
     const Load from = load_of(state.primary);
     if (state.primary == Address{} || now - watches_[id].since < kSteady || watches_[id].heavy) continue;
@@ -288,9 +295,8 @@ std::optional<entry::ShardChange> Failover::spread() const {
       return !evens || !may_take_over(id, replica) || on_probation(replica) ||
              now - progress_.loop(replica).steady_since < kSteady;
     });
-    if (const auto primary = choose(id, lighter)) return entry::ShardChange{.shard = id, .primary = primary};
+    if (const auto primary = choose(id, lighter)) move_primary(id, *primary, entry);
   }
-  return std::nullopt;
 }
 
 const char* Failover::reason(ShardId shard, Fault fault) const {

@@ -66,7 +66,8 @@ class Failover {
   std::optional<entry::Boot> remedy(ShardId shard, Fault fault);
   std::optional<entry::Boot> replace(ShardId shard, Fault fault);
   std::optional<entry::Boot> first_primary(ShardId shard) const;
-  std::optional<entry::ShardChange> spread() const;
+  void spread(entry::ShardChanges& entry);
+  void move_primary(ShardId shard, const entry::Boot& primary, entry::ShardChanges& entry);
   const char* reason(ShardId shard, Fault fault) const;
   void blame(ShardId shard, Fault fault);
 

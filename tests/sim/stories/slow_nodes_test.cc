@@ -151,5 +151,25 @@ TEST_P(SlowNodes, ANodeThatJoinsAMomentLateIsNotSlow) {
 
 INSTANTIATE_TEST_SUITE_P(Relays, SlowNodes, testing::Values(0, 2));
 
+struct ManyPrimaries : Story {
+  ManyPrimaries() : Story({.shards = 60}) {}
+
+  size_t primaries_on(const Node& node) {
+    size_t count = 0;
+    for (ShardId id = 0; id < 60; ++id) count += &cluster.primary(id) == &node ? 1 : 0;
+    return count;
+  }
+};
+
+TEST_F(ManyPrimaries, GoBackSoonToANodeThatHasRestarted) {
+  const Node& node = cluster.storage(0);
+  node.crash();
+  cluster.run_for(300ms);
+  ASSERT_EQ(primaries_on(node), 0U);
+  node.boot();
+  cluster.run_for(3s);
+  EXPECT_GE(primaries_on(node), 19U);
+}
+
 }  // namespace
 }  // namespace metalog::sim
