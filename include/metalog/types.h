@@ -202,7 +202,7 @@ struct Read {
   bool batches = false;  // Fills in Record::batch_continues.
 
   // It goes on from an earlier page, and so fails if its tag was forgotten with records that it has yet to
-  // get. By default that holds if it has `upto`, and is `backward` or has `after`.
+  // get. By default that holds if it has `after` and either `upto` or `wait`, or is `backward` from `upto`.
   std::optional<bool> follows{};
 
   bool is_scan() const { return !prefix.empty() || share.index != 0 || share.count != 1 || batches; }

@@ -14,6 +14,12 @@
 
 **Previous release.** a4a6fed passes both scripts.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** None yet, so there is no cost. Undoing 6384439 would bring back a second record.
+
+**Tried in vain**, on paper.
+
+- No rule in a new client can tell. A new call whose answers take 0.3 s, and a repeat that began 0.3 s earlier and whose requests take 0.3 s, see the same messages at the same times. Further samples don't differ either.
+- Acknowledging a trim later only moves the limit, and slows every trim. At 0.5 s both scripts should pass, and longer delays would still fail.
+- Keeping the best earlier sample of the engine's clock would help a client that has had a quiet moment. But if that clock then stood still, as on a suspended host, a repeat would make a second record.
 
 **Test.** The case of this name, which is expected to fail.

@@ -12,6 +12,6 @@
 
 **Previous release.** a4a6fed refuses too, but as too old and with `retry`.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** None has been built, so there is no cost. On paper: the stored hold gets a field for the newest release that ended a hold, and no later release adds a Taking. That changes the held file's format. Going by `decided` instead would fail once a pass begins during the call.
 
 **Test.** The case of this name, which is expected to fail.

@@ -1,4 +1,4 @@
-# A long `gather` dates its later appends late, so a repeat makes a second record (open)
+# A long `gather` dates its later appends late, so a repeat makes a second record
 
 **Found by.** A model that tried to break the fixes of dates and forgetting, at 439eaaa. The causes are its reading.
 
@@ -12,6 +12,8 @@
 
 **Previous release.** a4a6fed has it too. 6384439 missed this path.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** `gather` notes its beginning once, before it takes its first request, and every request gets that.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** One reading of the clock for each blocking call, reads too (reasoned).
+
+**Test.** The case of this name.

@@ -1,4 +1,4 @@
-# 64 trims during a call get a new append refused for good (a regression of 6384439) (open)
+# 64 trims during a call get a new append refused for good (a regression of 6384439)
 
 **Found by.** A model that tried to break the fixes of dates and forgetting, at 439eaaa. The causes are its reading.
 
@@ -12,6 +12,8 @@
 
 **Previous release.** a4a6fed passes.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** The list that comes with a refusal also has the trim that freed the ID, however many came since. The client judges it by its age like any other, so no repeat gains a later date.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** 16 bytes in such a refusal (reasoned).
+
+**Test.** The case of this name.

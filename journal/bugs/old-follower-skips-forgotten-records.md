@@ -1,4 +1,4 @@
-# The previous release's followers still skip forgotten records on the new servers (open)
+# The previous release's followers still skip forgotten records on the new servers
 
 **Found by.** A model that tried to break the fixes of dates and forgetting, at 439eaaa. The causes are its reading.
 
@@ -12,6 +12,10 @@
 
 **Previous release.** It has the bug. 1c206d0 fixed it only for new clients.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** The engine takes that form for a `Follow` if the connection's `Resume` has no wishes, as the previous release's has. The rule isn't for all connections, since the dispatchers and the checker need plain waiting reads.
 
-**Test.** The case of this name, which is expected to fail.
+An old client's read that doesn't wait can't be told from a first one, and stays unguarded. That is a follower's first read, and a retry whose wait has run out.
+
+**Cost.** An old client's waiting read [may be stopped in vain](old-forgetting-stops-a-reader.md) long after a forgetting (reasoned).
+
+**Test.** The case of this name.

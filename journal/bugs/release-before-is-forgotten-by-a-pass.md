@@ -14,6 +14,6 @@ stands at a point below that record (`add_command`, holds.cc:54). Once `copied_f
 
 **Previous release.** It has it too.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** None has been built, so there is no cost. On paper: a give-up leaves a reminder at its point, so the pass that goes past it lists the tag.
 
 **Test.** The case of this name, which is expected to fail.

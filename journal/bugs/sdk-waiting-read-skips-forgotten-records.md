@@ -1,4 +1,4 @@
-# A follower that is written with the SDKs' `read(after=, wait=)` skips forgotten records (open)
+# A follower that is written with the SDKs' `read(after=, wait=)` skips forgotten records
 
 **Found by.** A model that tried to break the fixes of dates and forgetting, at 439eaaa. The causes are its reading.
 
@@ -12,6 +12,8 @@
 
 **Previous release.** a4a6fed has it, over HTTP too.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** All three clients send a tag's read with a wait and a position as a `Follow`. The workflow SDKs ignore its `trimmed`, since the read that comes next can tell exactly. The dispatchers have their own check, and keep plain reads.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** Such a read needs servers of this release, and [may be stopped in vain](old-forgetting-stops-a-reader.md) long after a forgetting (reasoned).
+
+**Test.** The case of this name.

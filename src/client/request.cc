@@ -153,7 +153,8 @@ std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
 }
 
 bool follows_a_tag(const Read& read) {
-  const bool may_go_on = read.upto && !read.continues && (read.backward || read.after > 0);
+  const bool may_go_on = read.upto ? !read.continues && (read.backward || read.after > 0)
+                                   : read.wait > Milliseconds::zero() && read.after > 0;
   return !read.tag.empty() && read.id.empty() && read.follows.value_or(may_go_on);
 }
 

@@ -145,11 +145,13 @@ export function read<T>(
 
 /**
  * Unless it `follows`, it takes a tag that was forgotten past its position for a new one. By default it does
- * if it may be a later page of a snapshot.
+ * if it may be a later page of a snapshot, or waits at a position.
  */
 export function page(tag: string | undefined, options: ReadOptions, follows?: boolean): Request<Page> {
   const request = read(wire.pageOf, tag, options);
-  follows ??= options.upto !== undefined && (options.backward === true || (options.after ?? 0) > 0);
+  const hasPosition = (options.after ?? 0) > 0;
+  follows ??=
+    options.upto === undefined ? hasPosition && request.waitMs > 0 : hasPosition || options.backward === true;
   if (follows && tag !== undefined) request.type = wire.FOLLOW;
   return request;
 }

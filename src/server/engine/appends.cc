@@ -546,8 +546,10 @@ void Appends::acknowledge_command(Append& append) {
 }
 
 void Appends::refuse(Append& append, const Refusal& refusal) {
-  // The client's ages are off by the time that they took to reach it, so it gets another sample.
-  if (refusal.code == ErrorCode::kTrimmed) context_.clients.tell_trim_points(append.caller);
+  // The client's ages are off by the time that they took to reach it, so it gets another sample. That has the
+  // trim which freed the ID, since the call is a new one just if it is younger than that.
+  if (refusal.code == ErrorCode::kTrimmed)
+    context_.clients.tell_trim_points(append.caller, std::max(append.answer.seq, append.since));
   context_.clients.refuse(append.caller, refusal);
   close(append);
 }

@@ -155,20 +155,26 @@ bool Clients::may_send(const Caller& caller, size_t page_bytes) {
   return false;
 }
 
-void Clients::subscribe_to_trim_points(Address client) {
+void Clients::on_resume(Address client, const wire::Resume& resume) {
   turn_to(client);
-  latest_account_->told_trim_point = {};
+  if ((resume.wishes & wire::Resume::kTellTrimPoints) != 0) latest_account_->told_trim_point = {};
+  latest_account_->follows_by_waiting = resume.wishes == 0;
 }
 
-void Clients::tell_trim_points(const Caller& caller) {
+void Clients::tell_trim_points(const Caller& caller, SeqNum with_first_above) {
   if (caller.account->told_trim_point == SeqNum::max()) return;
   caller.account->told_trim_point = trim_points_.newest();
   const Time now = env_.read_clock();
   wire::TrimPoints told;
+  const auto tell = [&](const Rising::Point& point) {
+    told.newest_first.push_back({point.value, static_cast<uint64_t>(point.age(now) / 1us)});
+  };
   const std::deque<Rising::Point>& points = trim_points_.points();
   for (auto point = points.rbegin(); point != points.rend() && told.newest_first.size() < kMaxToldTrimPoints;
        ++point)
-    told.newest_first.push_back({point->value, static_cast<uint64_t>(point->age(now) / 1us)});
+    tell(*point);
+  const Rising::Point* wanted = trim_points_.first_above(with_first_above);
+  if (wanted != nullptr && wanted->value < told.newest_first.back().before) tell(*wanted);
   env_.send(caller.client, told);
 }
 

@@ -9,6 +9,7 @@
 #include "common/actor/actor.h"
 #include "common/actor/env.h"
 #include "common/wire/client.h"
+#include "common/wire/watermark.h"
 #include "server/engine/request_lists.h"
 #include "server/ordering/rising.h"
 
@@ -78,6 +79,7 @@ struct Account : Usage {
   RequestLists::List requests{};
   Time greedy_until;
   SeqNum told_trim_point = SeqNum::max();  // It stays so unless the client wants to be told.
+  bool follows_by_waiting = false;         // It is of a release that has no wire::Follow.
 };
 
 class Clients {
@@ -130,10 +132,10 @@ class Clients {
   // For an admitted request, before an answer that may be large. If not, it has refused the request.
   [[nodiscard]] bool may_send(const Caller& caller, size_t page_bytes);
 
-  // The client asks for wire::TrimPoints.
-  void subscribe_to_trim_points(Address client);
+  void on_resume(Address client, const wire::Resume& resume);
   // For an admitted request, if its client has asked for them. An answer does this itself after a new trim.
-  [[gnu::noinline]] void tell_trim_points(const Caller& caller);
+  // It tells the newest ones, and the first above `with_first_above` however old that is.
+  [[gnu::noinline]] void tell_trim_points(const Caller& caller, SeqNum with_first_above = SeqNum::max());
 
   // Each of these ends the request.
   template <class T>

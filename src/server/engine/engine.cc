@@ -172,7 +172,7 @@ class Engine final : public Actor, Feed::Listener {
               wire::AskDate, wire::ReleasingAppend, wire::Follow>(client, message))
       return;
     if (const auto resume = message.as<wire::Resume>()) {
-      if ((resume->wishes & wire::Resume::kTellTrimPoints) != 0) clients_.subscribe_to_trim_points(client);
+      clients_.on_resume(client, *resume);
       return watermarks_.on_resume(client, *resume);
     }
     const uint64_t request = message.body.size() < sizeof(uint64_t) ? 0 : load<uint64_t>(message.body.data());

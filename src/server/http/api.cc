@@ -343,7 +343,6 @@ void Api::read(Exchange& exchange) {
   read.prefix = prefix;
   read.share = share.value_or(read.share);
   read.batches = query.take_flag("batches");
-  if (read.wait > 0ms && read.after > 0) read.follows = true;  // HTTP has no other way to follow.
   start_read(exchange, read, json::of);
 }
 

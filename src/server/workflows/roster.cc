@@ -102,7 +102,7 @@ void Roster::follow() {
     for (auto& [name, member] : members_) member.last = {};
     follow();
   };
-  context_.log.read({.tag = kRosterTag, .after = position_, .wait = kWait}, on_reply);
+  context_.log.read({.tag = kRosterTag, .after = position_, .wait = kWait, .follows = false}, on_reply);
 }
 
 void Roster::on_page(const client::Page& page) {

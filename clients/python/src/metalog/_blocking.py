@@ -48,8 +48,11 @@ class BlockingDriver(Driver):
 
     def run(self, requests: Iterable[Request[Any]]) -> list[Any]:
         slots: list[_Slot] = []
+        began = self._settings.dates.begin()
         rest = iter(requests)
         while part := self._take_part(rest, has_begun=bool(slots)):
+            for request in part:
+                request.began = request.began or began
             slots += self._submit_part(part)
         self._wake()
         while self.unanswered:
@@ -74,8 +77,6 @@ class BlockingDriver(Driver):
 
     def _submit_part(self, requests: list[Request[Any]]) -> list[_Slot]:
         """One read of the tail, before anything else, dates all that need it."""
-        for request in requests:
-            self._settings.dates.begin(request)
         date, spent = _Slot(self), 0.0
         if undated := next((request for request in requests if request.body_at), None):
             began = self._submit(tail(timeout=undated.timeout), date, 0)

@@ -26,10 +26,9 @@ class Dates:
         self.fresh_until = -math.inf
         self._trims: list[tuple[int, float]] = []  # Newest first, and by when each had come.
 
-    def begin(self, request: Request[Any]) -> None:
-        """Must come before its call waits for anything."""
-        if request.began is None and request.is_append():
-            request.began = self.trimmed_before, time.monotonic()
+    def begin(self) -> tuple[int, float]:
+        """Must come before a call waits for anything."""
+        return self.trimmed_before, time.monotonic()
 
     def date_of(self, request: Request[Any]) -> int:
         known, began = request.began or (1, -math.inf)

@@ -55,7 +55,7 @@ class LoopDriver(Driver):
         self._timer_at = math.inf
 
     async def call(self, request: Request[T]) -> T:
-        self._dates.begin(request)
+        request.began = request.began or self._dates.begin()
         spent = 0.0
         if request.body_at:
             began, pid = self._now(), self._pid

@@ -81,7 +81,10 @@ export class Reader {
     const waitMs = Math.min(Math.max(ms, 0), FOLLOW_WAIT_MS);
     // On a slow link a large page would outlast a plain read's timeout, again and again.
     const first = this.client.read(this.history.tag, { after: this.readUpto, limit: 1, waitMs, signal });
-    await unlessOutage(first.then(() => this.catchUp(signal)));
+    const woken = first.catch((error: unknown) => {
+      if (!hasCode(error, "trimmed")) throw error; // `catchUp` can tell exactly.
+    });
+    await unlessOutage(woken.then(() => this.catchUp(signal)));
   }
 
   /** Waits up to `ms`. It reads the history only to learn of checkpoints, or that it is gone. */

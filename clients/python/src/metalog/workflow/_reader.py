@@ -73,7 +73,8 @@ class Reader:
         read = request.read(self.history.tag, after=self._read_upto, limit=1, wait=wait)
         read.paged = True
         try:
-            await self.io.call(read)
+            with contextlib.suppress(Trimmed):  # `catch_up` can tell exactly.
+                await self.io.call(read)
             await self.catch_up()
         except MetalogError as error:
             if not error.retry:
