@@ -19,6 +19,10 @@
 
 Nor can a new receiver mend it afterwards, since the old one may end the round or the workflow first. What is left is to stop earlier SDKs at every workflow that signals, which ends rolling upgrades. The bug ends with the upgrade.
 
+**A second model's verdict: refuted,** for a sender of this release. A second life doesn't see just what a first one does: the receiver's checkpoint is kept, and lists the ID that the old receiver will drop.
+If it lists a signal that the sender's own history lacks, the sender can [move](signal-token-halts-another-tenants-workflow.md) it, as it does while the first record is kept. That stops earlier SDKs only at that sender.
+With such a `moved/` record appended by hand, the case credited 7, 10 and 25 (run). A sender that may read the receiver could do this, at a search for the checkpoint with each signal. For other tokens the shard would have to look. Neither was built, so a fix is left to try.
+
 **Cost:** None, since nothing was changed.
 
 **Test:** The case of this name, which is expected to fail. It needs the git history.

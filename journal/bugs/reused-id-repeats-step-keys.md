@@ -19,6 +19,9 @@
 
 A forgetting drops all that tells these runs apart, and is there to do so. The cluster and the SDK have the same state and input in both, so they choose the same key. Only the caller knows which it means, and says so with a new ID or a suffix.
 
+**A second model's verdict: it holds, but shows less than it says.** Its condition, that keys come from the ID and the name alone, is the bug itself. What it does show is that a first workflow of an earlier SDK leaves no way out.
+Nor does any design end the whole bug, since a second order with an equal input can't be told from a repeat. But where no earlier SDK ever runs, as in the case, a digest of the input keeps repeats safe and books both orders. That takes a new setting and a change of the manual, so it is declined and not impossible. This is by reading.
+
 The second design is the best for a release that needn't run beside 0.2.0.
 
 **Cost:** None, since nothing was changed.
