@@ -1,0 +1,31 @@
+"""One of three storage nodes has a disk of 48 MiB, which fills while the others go on. Some of the six shards
+have a held tag. A trim then leaves 31 MiB of the log, which fits, but doesn't reach that node's last record.
+Right: it frees what is trimmed, and catches up. In the control no tag is held.
+"""
+
+import os
+from pathlib import Path
+
+import metalog
+from kit.case import CONTROL, given, later, must_run, option, run, scratch, verdict
+from kit.hosts import Hosts
+
+RECORD_BYTES, RECORDS, KEPT = 100_000, 550, 330
+c = Hosts(scratch() + "/c", [f"127.0.0.{i}" for i in (1, 2, 3)], "--shards", 6)
+disk = c.nodes["storage0"]["dir"]
+os.makedirs(disk)
+must_run("mount", "-t", "tmpfs", "-o", "size=48m", "none", disk)
+later(lambda: run("umount", "-l", disk))
+c.start()
+given(c.healthy(), "the cluster doesn't serve")
+with metalog.Client(c.nodes["engine0"]["address"], timeout=3) as client:
+    for i in range(option("--held", 5)):
+        client.append(f"held/{i}", "x", hold=not CONTROL)
+    for step in range(RECORDS // 50):
+        client.gather([metalog.request.append(f"{step}/{i}", bytes(RECORD_BYTES)) for i in range(50)])
+    given(any(n.get("disk_full") for n in c.status()["nodes"]), "no disk is full")
+    client.trim(client.tail() - KEPT)
+is_whole = c.healthy(45)
+starts = Path(f"{c.dir}/storage0.log").read_text().count("starts again")
+state = "it has caught up" if is_whole else c.cli("status", "--check")[1].split("\n")[-1]
+verdict(is_whole, f"{starts} shards started again: {state}")
