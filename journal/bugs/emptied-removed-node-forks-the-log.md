@@ -1,4 +1,4 @@
-# Emptying a removed node, as the README advises, lets the log fork (open)
+# Emptying a removed node, as the README advises, lets the log fork
 
 **Found by.** A model that tried to break the fixes of members and health, at 439eaaa. The causes are its reading.
 
@@ -17,6 +17,8 @@ that may fail, but a removed one is none of today's replicas. An empty loop's co
 
 **Previous release.** a4a6fed forks too (1 of 1).
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** Loops whose disks are empty don't count toward the f+1, except at a founding. So that a shard with two replicas still restarts beside an emptied one, the word of all its replicas is enough too. What that leaves is [another bug](old-hosts-with-a-removed-replica-fork-the-log.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** A cluster with one or two sequencers doesn't restart while one replica of each shard is empty and another is down, which is more than f (reasoned).
+
+**Test.** `OneSequencer.TheWordOfAnOldReplicaAndAnEmptyOneIsNotEnough`, and the case of this name.

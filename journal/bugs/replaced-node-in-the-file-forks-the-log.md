@@ -1,4 +1,4 @@
-# A replaced node that the file still lists lets the log fork (open)
+# A replaced node that the file still lists lets the log fork
 
 **Found by.** A model that tried to break the fixes of members and health, at 439eaaa. The causes are its reading.
 
@@ -16,6 +16,8 @@ that the disk lacks, and that is ignored. When `may_have_grown`, it could ask th
 
 **Previous release.** a4a6fed forks too (1 of 1).
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** If its file names sequencers that its disk lacks, a sequencer needs the consent of every storage loop of that file. The file's own new nodes have seen the newer metalog, and refuse. This replaces the rule that only the file's replicas count. The manual now says to take a replaced node out of the file.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** With a sequencer in the file that was never added, a restart waits for every storage node, or until the file is corrected. Its health check says so (reasoned).
+
+**Test.** `OneSequencer.GetsNoConsentFromAReplacedNodeThatItsFileStillLists`, and the case of this name.

@@ -61,6 +61,7 @@ Node& SimCluster::boot_node(const Member& member) {
 // The configuration file follows the metalog, as a careful operator's would.
 std::vector<Member> SimCluster::configured_members(const Member& reader) const {
   std::vector<Member> members = state().index() == MetaIndex() ? founders_ : state().members();
+  members.insert(members.end(), only_in_files_.begin(), only_in_files_.end());
   if (reader.role != Role::kEngine && std::ranges::count(members, reader) == 0) members.push_back(reader);
   return members;
 }

@@ -73,6 +73,8 @@ class SimCluster {
   std::vector<Host*> hosts(Role role);
   // Boots a node that the metalog doesn't name yet.
   Node& add_node(Role role);
+  // From their next boots on, all nodes' files name this node, though it is no member.
+  void keep_in_files(const Member& member) { only_in_files_.push_back(member); }
 
   // As of the committed metalog.
   Node* leader();
@@ -119,6 +121,7 @@ class SimCluster {
   Watcher watcher_;
   std::array<size_t, kRoles> named_{};
   std::vector<Member> founders_;
+  std::vector<Member> only_in_files_;
   std::deque<Node> nodes_;
   std::deque<Client> clients_;
 };

@@ -254,6 +254,46 @@ TEST_F(OneSequencer, GetsNoConsentFromANodeThatWasReplacedWhileItWasDown) {
   EXPECT_EQ(first.metric("sequencer_leader"), 0);
 }
 
+TEST_F(OneSequencer, GetsNoConsentFromAReplacedNodeThatItsFileStillLists) {
+  const Node& replaced = cluster.storage(1);
+  Host& beside_it = cluster.storage(0).host();
+  replaced.crash();
+  cluster.run_for(1s);
+  const Disks old = copy_disks();
+  const Member successor = cluster.add_node(Role::kStorage).member;
+  carry_out(cluster, wire::AddCommand{successor});
+  carry_out(cluster, wire::RemoveCommand{replaced.member.name});
+  grow();
+  cluster.keep_in_files(replaced.member);
+  cluster.network().isolate({&first, &beside_it, &replaced.host(), &cluster.engine(0).host()});
+  restart_with({{&first, old.at(&first)}, {&beside_it, old.at(&beside_it)}});
+  EXPECT_EQ(first.metric("sequencer_leader"), 0);
+  EXPECT_THAT(first.health().problem, HasSubstr("every storage node of the file"));
+}
+
+TEST_F(OneSequencer, RestartsWithASequencerInItsFileThatWasNeverAdded) {
+  cluster.keep_in_files({"planned", Role::kSequencer, "planned:1"});
+  restart_with({});
+  EXPECT_EQ(first.metric("sequencer_leader"), 1);
+}
+
+TEST_F(OneSequencer, RestartsWithoutOneReplica) {
+  cluster.network().isolate({&cluster.storage(2).host()});
+  restart_with({});
+  EXPECT_EQ(cluster.engine(0).call(Read{.limit = 0}, 1s).upto, SeqNum(3));
+}
+
+// The empty one may be a node that was removed, and so none of the f that may fail.
+TEST_F(OneSequencer, TheWordOfAnOldReplicaAndAnEmptyOneIsNotEnough) {
+  const Disks old = copy_disks();
+  append("later", 2);
+  Host& beside_it = cluster.storage(0).host();
+  Host& emptied = cluster.storage(1).host();
+  cluster.network().isolate({&first, &beside_it, &emptied, &cluster.engine(0).host()});
+  restart_with({{&first, old.at(&first)}, {&beside_it, old.at(&beside_it)}, {&emptied, Folder()}});
+  EXPECT_EQ(first.metric("sequencer_leader"), 0);
+}
+
 TEST_F(OneSequencer, GetsNoConsentFromLoopsThatCannotReadTheirAnchors) {
   for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.unreadable = {.name = "anchor"};
   restart_with({{&first, Folder()}});
@@ -288,6 +328,11 @@ TEST_F(OneSequencerAndTwoReplicas, ALoopThatWaitsWithABadFileStillConsents) {
   cluster.storage(0).host().disk().options.unreadable = {.name = "segment-"};
   restart_with({});
   EXPECT_NE(cluster.leader(), nullptr);
+}
+
+TEST_F(OneSequencerAndTwoReplicas, RestartsBesideAnEmptiedReplica) {
+  restart_with({{&cluster.storage(0).host(), Folder()}});
+  append("later", 1);
 }
 
 }  // namespace

@@ -15,13 +15,28 @@ Consent::Consent(Env& env, State tip, const std::function<entry::Founding()>& fo
   const bool may_have_grown = std::ranges::any_of(configured, [&](const Member& member) {
     return member.role == Role::kSequencer && tip_.member_at(member.address()) == nullptr;
   });
-  if (!may_have_grown) return;
-  const auto is_removed = [&](Address replica) {
-    return std::ranges::none_of(
-        configured, [&](const Member& member) { return member.address() == with_loop(replica, 0); });
-  };
-  for (std::vector<Address>& replicas : placement_.replicas)
-    doubts_replicas_ |= std::erase_if(replicas, is_removed) > 0;
+  if (!may_have_grown || tip_.index() == MetaIndex()) return;
+  std::ranges::copy_if(configured, std::back_inserter(awaited_),
+                       [](const Member& member) { return member.role == Role::kStorage; });
+}
+
+bool Consent::vouch(const std::vector<Address>& replicas) const {
+  size_t counted = 0;
+  size_t answered = 0;
+  for (const Address replica : replicas) {
+    const auto found = consenting_.find(replica);
+    if (found == consenting_.end()) continue;
+    ++answered;
+    counted += found->second ? 1 : 0;
+  }
+  return counted > placement_.f || answered == replicas.size();
+}
+
+bool Consent::consents(const Member& node) const {
+  for (uint8_t loop = 0; loop < node.loops; ++loop) {
+    if (!consenting_.contains(node.address(loop))) return false;
+  }
+  return true;
 }
 
 void Consent::on_answer(Address loop, const wire::Seen& seen) {
@@ -30,11 +45,11 @@ void Consent::on_answer(Address loop, const wire::Seen& seen) {
     if (!std::exchange(refused_, true)) env_.log(Severity::kWarning, obstacle());
     return;
   }
-  if (!consenting_.insert(loop).second) return;
-  given_ = std::ranges::any_of(placement_.replicas, [&](const std::vector<Address>& replicas) {
-    return std::ranges::count_if(replicas, [&](Address replica) { return consenting_.contains(replica); }) >
-           placement_.f;
-  });
+  const bool counts = seen.anchored.index > MetaIndex() || tip_.index() == MetaIndex();
+  if (!consenting_.emplace(loop, counts).second) return;
+  std::erase_if(awaited_, [this](const Member& node) { return consents(node); });
+  given_ =
+      awaited_.empty() && std::ranges::any_of(placement_.replicas, std::bind_front(&Consent::vouch, this));
 }
 
 std::string Consent::obstacle() const {
@@ -45,11 +60,17 @@ std::string Consent::obstacle() const {
            "the "
            "storage nodes' folders";
   }
+  if (!awaited_.empty()) {
+    return text(
+        "its file names sequencers that its metalog lacks, so it waits for every storage node of the "
+        "file, such as ",
+        awaited_.front().name,
+        ", to confirm that its metalog is the newest: start "
+        "those and the other sequencers, and take nodes that aren't members out of the file");
+  }
   return text("it waits for ", placement_.f + 1,
               " replicas of a shard to confirm that its metalog is the newest: start the storage nodes",
-              doubts_replicas_
-                  ? ", and the other sequencers of its file. Nodes that the file lacks don't count"
-                  : "");
+              tip_.index() == MetaIndex() ? "" : ". One with an empty folder counts only if all are up");
 }
 
 }  // namespace metalog::raft

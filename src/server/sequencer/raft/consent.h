@@ -4,12 +4,13 @@
 // candidate lacks. At least one has a current disk, and a cluster grows only while all are there to record
 // that.
 //
-// A node that was removed while it was down has recorded nothing, and an old disk still names it. So if the
-// configuration has sequencers that the disk lacks, only the replicas of the configuration count.
+// But an old disk also names nodes that have been removed since, which are not among the f that may fail. So
+// a loop with an empty disk counts only at a founding, or if all the shard's replicas consent. And if the
+// configuration has sequencers that the disk lacks, every storage loop of the configuration must consent.
 #pragma once
 
 #include <functional>
-#include <set>
+#include <map>
 
 #include "common/actor/env.h"
 #include "common/wire/consent.h"
@@ -32,11 +33,14 @@ class Consent {
   std::string obstacle() const;
 
  private:
+  bool vouch(const std::vector<Address>& replicas) const;
+  bool consents(const Member& node) const;
+
   Env& env_;
   const State tip_;
-  entry::Founding placement_;  // Only its f and its replicas count.
-  std::set<Address> consenting_;
-  bool doubts_replicas_ = false;  // Some don't count.
+  entry::Founding placement_;           // Only its f and its replicas count.
+  std::vector<Member> awaited_;         // Storage nodes that must all consent, and haven't yet.
+  std::map<Address, bool> consenting_;  // With whether each counts toward the f+1.
   bool refused_ = false;
   bool given_ = false;
 };
