@@ -1,4 +1,4 @@
-# A node that is added beside full disks puts two replicas in one domain (open)
+# A node that is added beside full disks puts two replicas in one domain
 
 **Found by.** A model that tried to break the fixes of members and health, at 439eaaa. The causes are its reading.
 
@@ -13,6 +13,8 @@ and `status` doesn't mention it. While the disks are full it can't be undone, si
 
 **Previous release.** No: a4a6fed is right (1 of 1). This is a regression.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** `Placement::best_removal` chooses again, by domain first, then a full replica, and then by load.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** A full replica stays if dropping it would crowd a domain, so its shard stays under-replicated until a trim (reasoned).
+
+**Test.** `AFullNode.KeepsItsReplicasIfANewNodeSharesAnothersDomain`, and the case of this name.

@@ -145,6 +145,21 @@ TEST(AFullNode, ThatDoesNotLagLeavesItsShardsUnderReplicated) {
   EXPECT_TRUE(rig.status().shards[0].under_replicated);
 }
 
+TEST(AFullNode, KeepsItsReplicasIfANewNodeSharesAnothersDomain) {
+  for (const size_t full : {1, 3}) {
+    Rig rig({.shards = 6});
+    for (size_t i = 0; i < full; ++i) rig.knobs(*rig.stores[i]).disk_full = true;
+    Member twin = *rig.state().member_at(rig.stores[1]->address());
+    Member fresh = rig.start(Role::kStorage, "fresh");
+    twin.domain = fresh.domain = "shared";
+    ASSERT_TRUE(rig.complete(wire::AddCommand{twin}));
+    ASSERT_TRUE(rig.complete(wire::AddCommand{fresh}));
+    for (ShardId shard = 0; shard < 6; ++shard)
+      EXPECT_THAT(nodes_of(rig, shard),
+                  UnorderedElementsAre("store0", testing::AnyOf("store1", "fresh"), "store2"));
+  }
+}
+
 TEST(AFullNode, ThatDoesNotLagTakesThePlaceOfNoReplicaWithRoom) {
   Rig rig({.shards = 1});
   rig.load();

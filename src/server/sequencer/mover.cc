@@ -159,15 +159,13 @@ std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& 
   std::erase_if(going, [&](Address replica) { return std::ranges::count(kept, replica) > 0; });
   const auto is_healthy = [&](Address replica) { return progress_.healthy(shard, replica); };
   const auto is_writable = [&](Address replica) { return progress_.writable(shard, replica); };
-  // Of replicas that could all stay, one that is full is of least use.
-  if (going.empty()) {
-    std::ranges::copy_if(kept, std::back_inserter(going),
-                         [&](Address replica) { return is_healthy(replica) && !is_writable(replica); });
-  }
-  const Address victim =
-      going.empty() ? placement_.best_removal(state.replicas) : std::ranges::min(going, {}, is_healthy);
+  const auto is_full = [&](Address replica) { return is_healthy(replica) && !is_writable(replica); };
+  const Address victim = going.empty() ? placement_.best_removal(state.replicas, is_full)
+                                       : std::ranges::min(going, {}, is_healthy);
   if (progress_.count_healthy(shard, victim) < wanted_count(shard)) return std::nullopt;
-  if (is_writable(victim) && progress_.count_writable(shard) <= wanted_count(shard)) return std::nullopt;
+  // One that is to go stays while its successor has no room.
+  if (!going.empty() && is_writable(victim) && progress_.count_writable(shard) <= wanted_count(shard))
+    return std::nullopt;
 
   entry::ShardChange change{.shard = shard, .replicas = state.replicas};
   std::erase(change.replicas, victim);

@@ -87,9 +87,10 @@ Address Placement::best_addition(std::span<const Address> replicas,
   return best;
 }
 
-Address Placement::best_removal(std::span<const Address> replicas) const {
+Address Placement::best_removal(std::span<const Address> replicas,
+                                const std::function<bool(Address)>& is_full) const {
   return std::ranges::max(replicas, {}, [&](Address replica) {
-    return std::tuple(neighbours(replica, replicas), load(replica, 0));
+    return std::tuple(neighbours(replica, replicas), is_full(replica), load(replica, 0));
   });
 }
 

@@ -28,8 +28,9 @@ class Placement {
   bool crowded(std::span<const Address> replicas) const;
   // The best loop, on one of `nodes`, to join these replicas. Zero if there is none.
   Address best_addition(std::span<const Address> replicas, std::span<const Member* const> nodes) const;
-  // The replica that is best dropped from a shard that has too many.
-  Address best_removal(std::span<const Address> replicas) const;
+  // The replica that is best dropped from a shard that has too many: one that shares a domain, then one
+  // that is full, and then the most loaded.
+  Address best_removal(std::span<const Address> replicas, const std::function<bool(Address)>& is_full) const;
   // Whether adding `newcomer` and then dropping another would give more domains or a more even load.
   bool improves(std::span<const Address> replicas, Address newcomer) const;
 
