@@ -109,11 +109,13 @@ Status up(const UpFlags& flags) {
 
 Status down(const std::string& dir) {
   const Result<LocalCluster> cluster = LocalCluster::open(dir);
-  if (!cluster) return cluster.failure();
-  const Result<size_t> stopped = cluster->stop(cluster->config().nodes);
+  if (!cluster && cluster.failure().error_number == ENOENT) return cluster.failure();
+  const LocalCluster running = cluster ? *cluster : LocalCluster::of_pid_files(dir);
+  const Result<size_t> stopped = running.stop(running.config().nodes);
   if (!stopped) return stopped.failure();
   std::cout << "Stopped " << *stopped << " nodes. The data stays in " << dir << ".\n";
-  return {};
+  // The file may name other pid files.
+  return cluster ? Status() : cluster.failure();
 }
 
 }  // namespace

@@ -107,6 +107,17 @@ TEST_F(Commands, DownStopsAPausedNode) {
   EXPECT_TRUE(is_gone(pid));
 }
 
+TEST_F(Commands, DownStopsTheNodesThoughTheFileHasAMistake) {
+  run("up --shards 1");
+  const pid_t pid = each_node("pid")["storage0"];
+  const std::string file = path(".metalog/cluster.toml");
+  std::filesystem::rename(file, path("sound.toml"));
+  ASSERT_TRUE(create_file(file, "[cluster\n"));
+  EXPECT_THAT(refused("down"), testing::AllOf(HasSubstr("Stopped 8 nodes"), HasSubstr("cluster.toml:1")));
+  EXPECT_TRUE(is_gone(pid));
+  std::filesystem::rename(path("sound.toml"), file);
+}
+
 TEST_F(Commands, AShapeThatCantBeHadIsRefused) {
   EXPECT_THAT(refused("up --storage 2 --f 2"), HasSubstr("at least 3 storage nodes"));
   EXPECT_THAT(refused("up --set engine.memroy=1GiB"), HasSubstr("engine.memory"));

@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kStopTimeout = 10s;
 
+std::string pid_file_of(const std::string& name) { return "run/" + name + ".pid"; }
+
 // Ports that outgoing connections never draw, so that a node finds its own free when it restarts.
 std::pair<uint16_t, uint16_t> quiet_ports() {
   constexpr int kLowest = 10'000;
@@ -55,6 +57,17 @@ Result<LocalCluster> LocalCluster::open(const std::string& dir) {
       "there is no cluster in " + dir + " (`metalog up` starts one, and --dir names another folder)", ENOENT};
 }
 
+LocalCluster LocalCluster::of_pid_files(const std::string& dir) {
+  Config config;
+  config.file = config_file(dir);
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(dir + "/run", ignored)) {
+    const std::string name = file.path().stem();
+    config.nodes.push_back({.name = name, .pid_file = pid_file_of(name)});
+  }
+  return LocalCluster(std::move(config));
+}
+
 Result<LocalCluster> LocalCluster::create(const std::string& dir, Config config, const Shape& shape) {
   config.file = std::filesystem::absolute(config_file(dir));
   config.cluster = ClusterId{random_id()};
@@ -81,7 +94,7 @@ Status LocalCluster::place_node(NodeConfig node, std::vector<Fd>& held) {
   // Processes of one machine stand in for machines.
   node.domain = node.name;
   node.dir = node.name;
-  node.pid_file = "run/" + node.name + ".pid";
+  node.pid_file = pid_file_of(node.name);
   if (node.role == Role::kEngine) node.socket = node.dir + "/engine.sock";
   config_.nodes.push_back(std::move(node));
   return {};

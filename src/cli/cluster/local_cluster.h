@@ -25,6 +25,9 @@ class LocalCluster {
   static std::string config_file(const std::string& dir) { return dir + "/cluster.toml"; }
   // Fails with ENOENT, and advice, if `dir` holds no cluster.
   static Result<LocalCluster> open(const std::string& dir);
+  // The nodes that have pid files in `dir`, and nothing else: enough to stop them when the file has a
+  // mistake.
+  static LocalCluster of_pid_files(const std::string& dir);
   // Gives `config` an ID and nodes on free ports, and saves it. Nothing runs yet.
   static Result<LocalCluster> create(const std::string& dir, Config config, const Shape& shape);
 
