@@ -130,13 +130,19 @@ class Backup final : public Actor, private Feed::Listener {
            state.incarnations().reaches(manifest.state.incarnations().current(), manifest.state.index());
   }
 
+  const char* describe_parting(const State& backed_up) const {
+    const State& state = feed_.state();
+    if (backed_up.origin() != state.origin()) return "the folder holds a backup of another cluster";
+    if (state.incarnations().at(backed_up.index()))
+      return "the cluster was restored to a point before this folder's backup";
+    return "all the sequencers have started so often since this folder's backup that the cluster can't tell "
+           "whether it was restored meanwhile";
+  }
+
   void open_folder() {
     const std::optional<Manifest>& finished = folder_.finished();
-    if (finished && !is_continued_by_cluster(*finished)) {
-      return refuse_folder(finished->state.origin() != feed_.state().origin()
-                               ? "the folder holds a backup of another cluster"
-                               : "the cluster was restored to a point before this folder's backup");
-    }
+    if (finished && !is_continued_by_cluster(*finished))
+      return refuse_folder(describe_parting(finished->state));
     start(folder_.unfinished() && is_continued_by_cluster(*folder_.unfinished()));
   }
 
