@@ -33,7 +33,7 @@ What is marked open is a delay, a refusal or a cost. Anything worse that remains
 | Chunks and trailers in the other direction | [Closed](bugs/chunked-request-aborts-any-node.md). |
 | Deep JSON and half characters in `show`, notes, standings and the census | [Closed](bugs/forced-cancel-with-a-deep-note.md). |
 | Garbled seeds; low limits on files | Closed: [one](bugs/garbled-holds-abort-storage.md), [two](bugs/low-file-limit-aborts-a-node.md). |
-| A raw admin request adds a member with 255 loops, or an odd name or address | Open. It takes the admin right and a client of one's own, and the tester saw nothing crash. |
+| A raw admin request adds a member with 255 loops, or an odd name or address | Fixed now: the leader checks names and loops as the configuration does (`BadCommands.AreRefusedWithAReason`). An address is checked only for its length. |
 | Any move of replicas under an old build; a damaged label | [Closed](bugs/upgrade-after-a-member-add-never-serves.md) for shards that have left. Open, by reading: several unlabelled folders that still have a moved shard's entries can wait for each other. |
 
 ## Workflows
@@ -72,7 +72,7 @@ What is marked open is a delay, a refusal or a cost. Anything worse that remains
 | Old held files, drafts and spare segments after a purge | [Closed](bugs/erased-data-back-from-old-segment.md). A draft is used only for an open segment, and a purge closes that. |
 | Polls for a purge, and an erase beside `replaced-N` | Closed: [one](bugs/wait-for-a-purge-fails-for-good.md), [two](bugs/plain-erase-fails-after-restore.md). |
 | A dead sequencer's clock | [Closed](bugs/wrong-clock-sets-the-time-while-a-sequencer-is-down.md). |
-| A backup folder after 1,024 starts of the sequencers | Open, by reading: adding to it is refused, and the message wrongly speaks of a restore. The folder stays whole. |
+| A backup folder after 1,024 starts of the sequencers | By reading: adding to it is refused, and the folder stays whole. The message spoke of a restore, and now names the cause. That has no test. |
 | A projection of a quiet prefix restarts from its last record, which a retention has passed | Open: it gets `trimmed`, which is true of its range. `follow` gives no position between records. |
 | An erase of a tag that gets 16,384 records while the call is on its way | Open, and not run: it is refused, and erases nothing. |
 
@@ -87,5 +87,5 @@ What is marked open is a delay, a refusal or a cost. Anything worse that remains
 | Waiting scans, large reads and `hold_if_new` behind a dead shard or engine | Closed: [one](bugs/blocking-read-sleeps-on-a-cut-off-engine.md), [two](bugs/stalled-scans-block-large-reads.md), [three](bugs/third-shard-blocks-conditional-appends.md). |
 | With several endpoints, no attempt gets more than four silence limits | Open, by reading. A read that needs over 4 s at every engine takes a larger `silence_limit`. |
 | Each purge closes the open segment | Open. Run: 40 erasures with a wait left 47 more files, which only a trim frees. |
-| `metalog down` refuses a file with a mistake | Open. Run: it names the line. |
+| `metalog down` refuses a file with a mistake | Fixed now: it stops the nodes by their pid files, and then names the line (`Commands.DownStopsTheNodesThoughTheFileHasAMistake`). |
 | Networks that drop only large packets | Open, and not run. |

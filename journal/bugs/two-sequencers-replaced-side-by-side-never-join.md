@@ -1,4 +1,4 @@
-# Two sequencers that are added side by side shut each other out (open)
+# Two sequencers that are added side by side shut each other out
 
 **Found by.** A model that tried to break the fixes of members and health, at 439eaaa. The causes are its reading.
 
@@ -13,6 +13,8 @@ Growing from one to three with two `member add` at once does the same. It ends o
 
 **Previous release.** a4a6fed has it (2 of 3).
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** The leader keeps up to eight invitations. They still join one at a time.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** The leader replicates to each invited sequencer until the members next change (reasoned).
+
+**Test.** `Sequencers.SeveralAreAddedSideBySide`, and the case of this name.

@@ -125,6 +125,18 @@ TEST(Sequencers, TheLeaderItselfCanBeReplaced) {
   EXPECT_TRUE(rig.orders_within(200ms));
 }
 
+TEST(Sequencers, SeveralAreAddedSideBySide) {
+  Rig rig;
+  const std::array joiners{rig.start(Role::kSequencer, "seq3"), rig.start(Role::kSequencer, "seq4")};
+  for (int round = 0; round < 20; ++round) {
+    for (const Member& joiner : joiners) {
+      EXPECT_FALSE(rig.command(wire::AddCommand{joiner}).error);
+      rig.world.run_for(100ms);
+    }
+  }
+  for (const Member& joiner : joiners) EXPECT_NE(rig.state().member_at(joiner.address()), nullptr);
+}
+
 TEST(Sequencers, OneThatNeverStartsIsNotAdded) {
   Rig rig({.sequencers = 1});
   rig.load();
@@ -146,6 +158,9 @@ TEST(BadCommands, AreRefusedWithAReason) {
   const std::vector<std::pair<wire::Command, std::string>> cases = {
       {wire::AddCommand{{"e", Role::kEngine, "e:1"}}, "are members"},
       {wire::AddCommand{{"", Role::kRelay, "r:1"}}, "needs a name"},
+      {wire::AddCommand{{"../r\n", Role::kRelay, "r:1"}}, "isn't a name"},
+      {wire::AddCommand{{"s", Role::kStorage, "s:1", "", 255}}, "1 to 64 loops"},
+      {wire::AddCommand{{"q", Role::kSequencer, "q:1", "", 2}}, "has one loop"},
       {wire::AddCommand{{"store0", Role::kRelay, "r:1"}}, "a member already"},
       {wire::DrainCommand{"seq0"}, "no storage node"},
       {wire::RemoveCommand{"seq0"}, "only sequencer"}};

@@ -307,16 +307,6 @@ Status check_config(const Config& config) {
   return mistake ? Failure{mistake->key + ": " + mistake->message} : Status();
 }
 
-Status check_node_name(Bytes name) {
-  const auto plain = [](unsigned char letter) { return std::isalnum(letter) != 0; };
-  const auto allowed = [&](char letter) {
-    return plain(letter) || letter == '.' || letter == '_' || letter == '-';
-  };
-  if (!name.empty() && name.size() <= 64 && plain(name[0]) && std::ranges::all_of(name, allowed)) return {};
-  return Failure{
-      text("'", name, "' isn't a name: 1 to 64 letters, digits and \"._-\", a letter or digit first")};
-}
-
 Bytes name_of(Role role) {
   const auto index = static_cast<size_t>(role);
   return index < kRoleNames.size() ? kRoleNames[index] : "";

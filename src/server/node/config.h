@@ -10,13 +10,13 @@
 #include "server/node/quantity.h"
 #include "server/runtime/dialer.h"
 #include "server/runtime/endpoint.h"
+#include "server/sequencer/member_check.h"
 #include "server/sequencer/sequencer.h"
 #include "server/storage/storage.h"
 #include "server/workflows/context.h"
 
 namespace metalog {
 
-inline constexpr uint8_t kMaxLoops = 64;
 inline constexpr size_t kMaxShards = 4096;
 
 // How nodes on one machine reach each other.
@@ -103,8 +103,6 @@ struct Mistake {
 std::optional<Mistake> find_mistake(const Config& config);
 // The same, for a configuration that isn't from a file.
 Status check_config(const Config& config);
-// Letters, digits and "._-", so that it is safe in paths, logs and metrics.
-Status check_node_name(Bytes name);
 
 Bytes name_of(Role role);
 std::optional<Role> role_named(Bytes name);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/sequencer/member_check.h"
 #include "server/sequencer/status.h"
 #include "server/sequencer/trimmer.h"
 
@@ -13,19 +14,6 @@ constexpr size_t kMaxMembers = 4096;
 // A storage loop saves its anchor once a second.
 constexpr Duration kRecordingTest = 5s;
 constexpr const char* kLastChange = "the last change of members to take effect";
-
-std::optional<std::string> flaw_of(const Member& member) {
-  constexpr size_t kMaxTextBytes = 255;
-  if (member.role != Role::kSequencer && member.role != Role::kStorage && member.role != Role::kRelay) {
-    return "only sequencers, storage nodes and relays are members";
-  }
-  if (member.name.empty() || member.endpoint.empty()) return "a member needs a name and an endpoint";
-  if (std::max({member.name.size(), member.endpoint.size(), member.domain.size()}) > kMaxTextBytes) {
-    return text("a member's name, endpoint and domain have at most ", kMaxTextBytes, " bytes each");
-  }
-  if (member.loops == 0) return "a member needs at least one loop";
-  return std::nullopt;
-}
 
 bool changes_members(const wire::Command& command) {
   return std::holds_alternative<wire::AddCommand>(command) ||

@@ -14,6 +14,8 @@ constexpr Duration kSnapshotInterval = 200ms;
 constexpr uint64_t kClockToleranceMs = 1000;
 constexpr Duration kReadingLife = 1s;
 constexpr Duration kResponsiveWithin = 5 * kHeartbeatInterval;
+// More than a cluster can take. Beyond that, the oldest invitation gives way: its command may be long gone.
+constexpr int kMaxJoiners = 8;
 
 }  // namespace
 
@@ -30,7 +32,9 @@ void Followers::set_members(const std::vector<Address>& sequencers) {
 
 void Followers::invite(Address joiner) {
   if (find(joiner) != nullptr) return;
-  std::erase_if(followers_, [](const Follower& follower) { return !follower.member; });
+  const auto is_joiner = [](const Follower& follower) { return !follower.member; };
+  if (std::ranges::count_if(followers_, is_joiner) >= kMaxJoiners)
+    followers_.erase(std::ranges::find_if(followers_, is_joiner));
   followers_.push_back({.address = joiner, .sent = log_.last()});
 }
 

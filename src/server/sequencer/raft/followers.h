@@ -35,7 +35,7 @@ class Followers {
       : env_(env), clock_(clock), log_(log), agreed_(agreed), electors_(std::move(electors)) {}
 
   void set_members(const std::vector<Address>& sequencers);
-  // Replicates to one more, which counts toward nothing. It replaces the one invited before.
+  // Replicates to one more, which counts toward nothing. A change of members ends all invitations.
   void invite(Address joiner);
   // `named`: the end of the leader's log names the sender's boot.
   void on_reply(Address from, const AppendEntriesReply& reply, bool named);
