@@ -331,3 +331,16 @@ A model that wrote none of them read each file in `tests`, `sim` and `checker` t
 | `test_books_property.py` | A depot's orders may give up. | The allowance is for those new orders alone. Each recall now needs its refund. |
 | `Dates`, `Releases`, `HandsShipments…`, `AnswerParser`, and the SDKs' other tests and drivers | Fewer marks and excuses, and more forms. | As strict or stricter. |
 | Three other cases, the mutations, the fake engine, old snapshots, the lost note, and versions' names | They follow the product. | As strict. |
+
+## Five fixes of workflows, from 226c519b to 47f9f82d
+A model that wrote none of them read each test that they changed. These verdicts are model-made, and by reading unless they say otherwise.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The case `patched-step-lands-after-old-codes-refund` | New code comes back when the step ends. | The old one was wrong: once the step is recorded, old code alone can't finish. It still fails without the fix (run). But it lets old code halt where no step is under way, which the case `cancel-in-a-rollback-halts` now forbids. |
+| `changed_code.json` | A `begun/` stands between the patch and its step. | The old one was right, and the new one is weaker. A patch was recorded together with its step, and no longer is. That [gives a wrong answer](bugs/patch-outlives-old-codes-step.md), whose case now asks for the old behaviour. |
+| `AStartThatMayNotRead…` and `workflow_starts.json` | A repeated start gives false, and not `forbidden`. | The old ones fixed a needless refusal in place. Stricter: both also check that nothing was appended. |
+| `AStartKeepsTheDoubt…` | Its refusal comes once, with three codes. | Stricter. No read follows a conflict any more. The later failure says `not_applied`, so the doubt can only be the first one's. |
+| `node_busy_tags.js`, and `AnErasedWorkflowIsReleased…` | Signals overtake `append` too, and 100 stand for one. | Stricter. |
+| The case `plain-result-ends-a-workflow`, and `node_handlers.js` | A new option each. | As strict. The case still fails without its fix (run). |
+| `expected-failures` and `timed` | `backlog-outlasts-the-functions-timeout` moves from the first to the second. | Its limits are unchanged, and it passed in all three SDKs (run once). CI sees only the handlers' tests of that fix. |
