@@ -1,4 +1,4 @@
-# Retries never get past a function's second address (open)
+# Retries never get past a function's second address
 
 **Found by:** A model that tried to break [the return to the first address](dispatcher-stays-at-a-failing-address.md), at 87bb190e.
 
@@ -13,3 +13,9 @@
 **Fix and cost:** None has been tried. A retry that goes back could leave the place alone.
 
 **Test:** The case of this name, which is expected to fail.
+
+**Fix.** A retry that went back to the first address no longer moves the others' place in the rotation. A first form did that only for broken connections, and missed timeouts, which end elsewhere.
+
+**Cost.** None (reasoned).
+
+**Test.** The case of this name, which failed before the fix.

@@ -1,4 +1,4 @@
-# A forgetting has a live workflow's fresh signal refused as too old (open)
+# A forgetting has a live workflow's fresh signal refused as too old
 
 **Found by:** A model that tried to break [the rule for unheld runs](unheld-run-starves-beside-signals.md), at 87bb190e.
 
@@ -13,3 +13,9 @@
 **Fix and cost:** None has been tried. A tag that wasn't forgotten still has its marker of lost records.
 
 **Test:** The case of this name, which is expected to fail.
+
+**Fix.** The call passes if the tag's marker is valid and lies below the first forgetting that passed the input. The tag has then outlived that forgetting, since a later life's records lie past it. A second trim of the tag during the call can still bring the refusal, which allows a retry.
+
+**Cost.** One more lookup, only for a call that a forgetting overtook (reasoned).
+
+**Test.** The case of this name, which failed before the fix.

@@ -1,4 +1,4 @@
-# A scrub that waits behind held reads passes for a hung disk (open)
+# A scrub that waits behind held reads passes for a hung disk
 
 **Found by.** A model that tried to break [the watch on the oldest read](one-hung-segment-blocks-its-reads.md). The cause is its reading.
 
@@ -12,6 +12,8 @@ files (`kMaxLoading`, src/server/storage/holds/held_disk.cc). Those finish all t
 
 **Previous release.** a4a6fed passes the case, since it doesn't watch reads. The scrub is watched since 329126b6.
 
-**Fix.** None has been tried. A job's read could count from when a thread takes it, or a finished job could count as progress for those queued behind it.
+**Fix.** The read of a scrub or a table is pending only from when a thread has begun its job.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** A hang of that read is noticed up to one heartbeat later (reasoned).
+
+**Test.** The case of this name, which failed before the fix. It is timed, so CI leaves it out, and the simulator's jobs have no queue for a story to fill.

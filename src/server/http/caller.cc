@@ -299,7 +299,7 @@ class CallingThread {
       const auto found = open_.find(number);
       if (found == open_.end()) return;
       const auto& [function, connection] = found->second;
-      unanswering_[function] = connection->address();
+      note_silence(function, *connection);
       connection->close();
       open_.erase(found);
     });
@@ -321,13 +321,19 @@ class CallingThread {
       std::shared_ptr<Connection> used = std::move(open_.at(number).connection);
       open_.erase(number);
       std::string& unanswering = unanswering_[function];
-      if (!used->was_answered()) unanswering = used->address();
+      if (!used->was_answered()) note_silence(function, *used);
       if (answer.kind != Answer::Kind::kFailed && (used->shunned().empty() || used->address() == unanswering))
         unanswering.clear();
       used->idle_since = monotonic_now();
       if (used->is_open()) idle_[function].push_back(std::move(used));
       on_answer_(number, answer);
     });
+  }
+
+  // A retry that went back to the first address must not lose the others' place among the addresses.
+  void note_silence(size_t function, const Connection& connection) {
+    std::string& unanswering = unanswering_[function];
+    if (unanswering.empty() || !connection.shunned().empty()) unanswering = connection.address();
   }
 
   std::shared_ptr<Connection> connection_for(const dispatcher::Call& call) {

@@ -57,6 +57,7 @@ void Maintenance::drop_tables(size_t capacity_bytes) {
 }
 
 Time Maintenance::poll() {
+  if (!read_ && reading_ && *reading_) read_ = shared_.pending_reads.begin();
   while (const auto segment = repairs_.table_needed()) {
     const BatchTable* loaded = table(*segment);
     if (loaded == nullptr) break;
@@ -77,6 +78,7 @@ void Maintenance::start(std::function<Status()> job, std::function<void()> on_su
   shared_.env.disk().start_job([job = std::move(job), status] { *status = job(); },
                                [this, on_success = std::move(on_success), status] {
                                  running_ = false;
+                                 reading_.reset();
                                  if (read_) shared_.pending_reads.end(*std::exchange(read_, std::nullopt));
                                  if (*status) return on_success();
                                  if (status->failure().error_number != ENOSPC)
@@ -93,6 +95,19 @@ void Maintenance::start_on(const Segment& segment, std::function<Status(SegmentF
         auto file = SegmentFile::open(disk, id);
         if (!file) return file.failure();
         return job(*file);
+      },
+      std::move(on_success));
+}
+
+// Its wait for a thread says nothing about the disk, so the read is pending only from when it has one.
+void Maintenance::start_reading(const Segment& segment, std::function<Status(SegmentFile&)> job,
+                                std::function<void()> on_success) {
+  reading_ = std::make_shared<std::atomic<bool>>(false);
+  start_on(
+      segment,
+      [job = std::move(job), reading = reading_](SegmentFile& file) {
+        *reading = true;
+        return job(file);
       },
       std::move(on_success));
 }
@@ -187,8 +202,7 @@ Time Maintenance::load_table() {
   if (wanted_tables_.empty()) return kNever;
   const Segment segment = shared_.catalog.at(wanted_tables_.front());
   auto table = std::make_shared<BatchTable>();
-  read_ = shared_.pending_reads.begin();
-  start_on(
+  start_reading(
       segment,
       [segment, cluster = shared_.env.cluster, table](SegmentFile& file) {
         return file.load_table(segment, cluster, *table);
@@ -282,8 +296,7 @@ Time Maintenance::end_scrub_round() {
 
 void Maintenance::scrub_closed(const Segment& segment, uint64_t first, size_t count) {
   auto bad = std::make_shared<std::vector<uint64_t>>();
-  read_ = shared_.pending_reads.begin();
-  start_on(
+  start_reading(
       segment,
       [segment, first, count, bad, cluster = shared_.env.cluster](SegmentFile& file) {
         *bad = file.bad_blocks(segment, first, count);

@@ -2,6 +2,7 @@
 // runs one job at a time, so no job ever writes to a file that another has recycled.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 
@@ -42,6 +43,8 @@ class Maintenance {
   void start(std::function<Status()> job, std::function<void()> on_success);
   void start_on(const Segment& segment, std::function<Status(SegmentFile&)> job,
                 std::function<void()> on_success);
+  void start_reading(const Segment& segment, std::function<Status(SegmentFile&)> job,
+                     std::function<void()> on_success);
 
   Shared& shared_;
   DiskSpace& space_;
@@ -50,7 +53,8 @@ class Maintenance {
   Repairs& repairs_;
   Sweeper& sweeper_;
   bool running_ = false;
-  std::optional<PendingReads::Id> read_;  // If that job only reads.
+  std::shared_ptr<std::atomic<bool>> reading_;  // If that job only reads: whether a thread has begun it.
+  std::optional<PendingReads::Id> read_;
 
   SegmentId sealed_below_ = 0;
   Time retry_at_{};       // After the disk had no room.

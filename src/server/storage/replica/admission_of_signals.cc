@@ -31,6 +31,14 @@ std::optional<Ruling> Admission::rule_on_forgotten_workflow(const Proposal& prop
   if (lookup != Lookup::kReady) return wait_for(lookup);
   if (kept && kept->seq == SeqNum()) return Ruling{Ruling::Kind::kWait};  // It hides the earlier ones.
   if (input == SeqNum() || input < since || input >= forgotten_before) return std::nullopt;
+  const Trims& trims = context_.state().trims();
+  if (history_.coverage(proposal.tag).through < trims.at) return Ruling{Ruling::Kind::kWait};
+  SeqNum marker;
+  if (lookup = history_.marker(proposal.tag, hold_, {}, marker); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  // A later life's records lie past the first forgetting that could have taken the input.
+  const auto first = std::ranges::upper_bound(trims.forgettings, input, {}, &Forgetting::before);
+  if (marker != SeqNum() && marker < first->before) return std::nullopt;
   return refuse_for_lost_holds(proposal.tag, since);
 }
 
