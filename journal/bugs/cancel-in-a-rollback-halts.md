@@ -1,4 +1,4 @@
-# A cancel during a rollback halts the workflow, with no refund (open)
+# A cancel during a rollback halts the workflow, with no refund
 
 **Found by:** A model that tried to break [the announcement of patched steps](patched-step-lands-after-old-codes-refund.md), at 87bb190e. That fix names it as a cost.
 
@@ -10,6 +10,8 @@
 
 **Earlier code:** The Python SDKs of that commit's parent and of a4a6fed refund.
 
-**Fix and cost:** None has been tried. It could bind only while a twin may be calling, as a cancel already asks of other steps.
+**Fix.** 47f9f82d is undone, since it made more harm than it ended.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost.** [Its bug](patched-step-lands-after-old-codes-refund.md) is open again.
+
+**Test.** The case of this name, which fails at 47f9f82d.

@@ -1,4 +1,4 @@
-# A workflow keeps a patch though old code recorded the step (open)
+# A workflow keeps a patch though old code recorded the step
 
 **Found by:** A model that tried to break [the announcement of patched steps](patched-step-lands-after-old-codes-refund.md), at 87bb190e.
 
@@ -12,6 +12,8 @@ A replay drops a patch only if some record doesn't fit. Both paths use the same 
 
 **Earlier code:** The Python SDKs of that commit's parent and of a4a6fed are right.
 
-**Fix and cost:** None has been tried. The announcement could go without the patch's record.
+**Fix.** 47f9f82d is undone, since it made more harm than it ended.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost.** [Its bug](patched-step-lands-after-old-codes-refund.md) is open again.
+
+**Test.** The case of this name, which fails at 47f9f82d.

@@ -1,4 +1,4 @@
-# A patched step's effect lands after old code's refund
+# A patched step's effect lands after old code's refund (open)
 
 **Found by:** A model testing the SDKs, once, in a rolling deploy. The case shows it every time.
 
@@ -6,11 +6,12 @@
 
 **Cause:** A run waits for a twin's step by calling it again with its key. Old code has no such step.
 
-**Fix:** Under a patch, a run appends `begun/KEY` before it calls a step. Code that meets a cancel, and doesn't reach such a step, stops with `HistoryMismatch`, as it would once the step is recorded. Code that has the step then waits for it, and compensates.
-Later code that has dropped the patch still has the step, so it isn't stopped. Without a cancel the record binds nobody, so a rollback after a failing step works as before. [One order is left](patched-step-lands-after-old-code-went-on.md).
+**Not fixed:** Recording the patch before the step wouldn't stop old code, which can't be told from later code that has dropped the patch. Waiting out each overlap before a cancel would delay all cancels after a fault, and still not cover a step that outlasts that wait. Old code has no compensation for the step either way.
 
-**Tried in vain:** On paper, recording only the patch before the step. Old code can't be told from later code that has dropped it.
+**Built, and undone:** In 47f9f82d a run under a patch appended `begun/KEY` before it called a step, and code that met a cancel and didn't reach such a step halted until the new code was back. That cost an append a step,
+and passed the case once that routed back to the new code. It didn't help where old code had gone on before the cancel, or with an earlier SDK. A tester then showed that it [kept a patch for old code's result](patch-outlives-old-codes-step.md),
+and [halted a rollback](cancel-in-a-rollback-halts.md). A step that hangs looks like one that has failed, so a record that binds old code also stops the rollback of a faulty step.
 
-**Cost:** One more append for each step, in a round that has a patch (reasoned). A cancel that meets such a step during a rollback waits for the new code, or for `--force`.
+**Cost:** None, since nothing was changed.
 
-**Test:** The case of this name, and `test_old_code_leaves_a_cancel_to_the_code_whose_step_is_under_way`. The case used to leave old code serving for ever, which no fix could pass: once the step is recorded, old code doesn't fit. It now brings the new code back when the step ends.
+**Test:** The case of this name, which is expected to fail.

@@ -69,16 +69,6 @@ class Replays(Stories):
             self.assert_ends(id)
 
     @story()
-    def test_old_code_leaves_a_cancel_to_the_code_whose_step_is_under_way(self, id):
-        workflow.start(self.client, id, False)
-        finish = self.held(id, "labels", "new label", code=1)
-        self.assertTrue(workflow.cancel(self.client, id))
-        self.assertIn("HistoryMismatch", self.call(id, "labels", status=500, code=0)["text"])
-        finish()
-        self.assertEqual(self.books(id), ["new label"])
-        self.assert_ends(id, "cancelled")
-
-    @story()
     def test_a_patch_doesnt_part_the_untaken_signals_from_the_result(self, id):
         self.signal(id, "stray")
         workflow.start(self.client, id)

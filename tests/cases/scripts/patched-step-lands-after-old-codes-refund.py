@@ -1,10 +1,7 @@
 """A refund must not overtake a step that was under way. In a rolling deploy, new code is in a slow step under
-a patch when its call times out. The workflow is cancelled, and the next call reaches old code, which may
-refuse until new code is back. --control: the next call reaches new code. --passed: old code has gone on to
-its wait before the cancel.
+a patch when its call times out. The workflow is cancelled, and the next call reaches old code, which refunds.
+--control: the next call reaches new code.
 """
-
-import sys
 
 from kit.case import CONTROL, finish, given, until
 from kit.workflows import World, sdks
@@ -38,18 +35,14 @@ with World(set="dispatcher.timeout=2s") as w:
     for sdk in sdks("py", "aio", "ts"):
         source, id = TS if sdk == "ts" else PYTHON, f"{sdk}/ship/1"
         next_code = w.serve(sdk, source % int(CONTROL))
-        new_code = w.serve(sdk, source % 1)
+        w.serve(sdk, source % 1)
         slow = w.bank.delay("fee", id)
         w.start(id)
         slow.await_it("the fee")
         w.routes[sdk] = next_code
-        if "--passed" in sys.argv:
-            w.await_waiting(id)
         given(workflow.cancel(w.client, id), "the cancel was refused")
         until(lambda id=id: w.has_ended(id), 10)
         slow.open()
-        w.routes[sdk] = new_code
-        w.cli("workflows", "retry", id)
         given(until(lambda id=id: w.has_ended(id) and "fee" in w.bank.effects(id)), w.describe(id))
         booked = w.bank.effects(id)
         findings.append((sdk, booked == ["charge", "fee", "refund"], f"the bank booked {booked}"))

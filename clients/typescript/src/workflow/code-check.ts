@@ -2,22 +2,12 @@
 //
 // A run that has been given every outcome in the history has gone as far as any earlier run. So if the code
 // is unchanged, it has begun each operation that has a record, whatever its branches.
-import {
-  type Entry,
-  fieldsOf,
-  firstIndex,
-  isWorkflowsSignal,
-  SUSPEND_PREFIX,
-  textOf,
-  warn,
-} from "./entries.js";
+import { type Entry, fieldsOf, firstIndex, isWorkflowsSignal, SUSPEND_PREFIX, warn } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import type { Recorder } from "./recorder.js";
 
 const OPERATIONS = /^(step|start|sleep|deadline|waits?)\//;
-const BEGUN_PREFIX = "begun/";
-const SDKS_PATCHES = "patch/$";
 
 export class CodeCheck {
   /** The workflow has been given no outcome that lies past this record. */
@@ -51,7 +41,7 @@ export class CodeCheck {
   /** Call it only when the history has no further outcome. `hasWork` says whether a step or a signal is pending. */
   check(hasWork: () => boolean): void {
     const { tag, tombstones } = this.#history;
-    const entry = this.firstUnreached() ?? this.#unreachedBeforeIdling(hasWork) ?? this.#underWay();
+    const entry = this.firstUnreached() ?? this.#unreachedBeforeIdling(hasWork);
     if (entry) {
       const what = entry.tag === tag ? `'${entry.id}'` : `a signal to ${entry.tag}`;
       throw new HistoryMismatch(
@@ -87,32 +77,6 @@ export class CodeCheck {
     patches.set(id, isPatched);
     if (isPatched) this.#recorder.putWithNext(id);
     return isPatched;
-  }
-
-  /**
-   * Under a patch, old code may take over while a step's function runs, and knows nothing of it. So the step
-   * is announced first. True until the record that this queues has been appended.
-   */
-  announces(step: string): boolean {
-    if (![...(this.#patches ?? [])].some(([id, has]) => has && !id.startsWith(SDKS_PATCHES))) return false;
-    const id = BEGUN_PREFIX + this.#history.keyOf(step);
-    this.#recorder.put(id, { step });
-    return !this.#history.get(id);
-  }
-
-  /**
-   * A step that was announced, and that this code lacks. A compensation could overtake its effect. Once a run
-   * has gone on, this code may be the only one that fits.
-   */
-  #underWay(): Entry | undefined {
-    const { cancel, hasPatch, entries, tag } = this.#history;
-    if (!cancel || !hasPatch) return undefined;
-    for (let entry, index = entries.length - 1; (entry = entries[index]); index--) {
-      if (entry.id.startsWith(SUSPEND_PREFIX) || this.#isOperation(entry)) break;
-      const id = entry.tag === tag && entry.id.startsWith(BEGUN_PREFIX) ? textOf(entry, "step") : undefined;
-      if (id && this.#turnOf({ ...entry, id }) === undefined) return { ...entry, id };
-    }
-    return undefined;
   }
 
   /** This also catches older releases' records: a run had nothing to do here, and this one has. */

@@ -225,9 +225,7 @@ export class Replay {
     for (const step of steps) {
       const isCancelled = this.#compensations.defers(step) ? undefined : step.isCancelled();
       const isDue = isCancelled !== undefined && (isCancelled || step.inStep || !isLate);
-      const isAnnounced = (): boolean =>
-        isCancelled === true || step.inStep || !this.#code.announces(step.id);
-      (isDue && isAnnounced() ? due : this.#uncalled).push(step);
+      (isDue ? due : this.#uncalled).push(step);
     }
     if (dispatch) dispatch.hasCalledSteps ||= due.length > 0;
     return due;

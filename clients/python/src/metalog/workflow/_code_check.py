@@ -13,8 +13,6 @@ from ._errors import HistoryMismatch
 from ._recorder import Recorder
 
 _OPERATIONS = ("step/", "start/", "sleep/", "deadline/", "wait/", "waits/")
-_BEGUN_PREFIX = "begun/"
-_SDKS_PATCHES = "patch/$"
 
 
 class CodeCheck:
@@ -41,7 +39,7 @@ class CodeCheck:
         """Call it only when the history has no further outcome for the workflow. `has_work` says whether a
         step or a signal is pending."""
         tag = self._history.tag
-        if entry := self.first_unreached() or self._unreached_before_idling(has_work) or self._under_way():
+        if entry := self.first_unreached() or self._unreached_before_idling(has_work):
             what = repr(entry.id) if entry.tag == tag else f"a signal to {entry.tag}"
             raise HistoryMismatch(
                 f"the history of {tag} has {what}, and this code doesn't get there: "
@@ -72,28 +70,6 @@ class CodeCheck:
             if self._patches[id]:
                 self._recorder.put_with_next(id)
         return self._patches[id]
-
-    def announces(self, step: str) -> bool:
-        """Under a patch, old code may take over while a step's function runs, and knows nothing of it. So the
-        step is announced first. True until the record that this queues has been appended."""
-        if not any(has and not id.startswith(_SDKS_PATCHES) for id, has in self._patches.items()):
-            return False
-        id = _BEGUN_PREFIX + self._history.key_of(step)
-        self._recorder.put(id, {"step": step})
-        return not self._history.get(id)
-
-    def _under_way(self) -> Entry | None:
-        """A step that was announced, and that this code lacks. A compensation could overtake its effect. Once
-        a run has gone on, this code may be the only one that fits."""
-        if self._history.cancel and self._history.has_patch:
-            for entry in reversed(self._history.entries):
-                if entry.id.startswith(SUSPEND_PREFIX) or self._is_operation(entry):
-                    break
-                is_announcement = entry.tag == self._history.tag and entry.id.startswith(_BEGUN_PREFIX)
-                step = entry.text("step") if is_announcement else None
-                if step and (entry.tag, step) not in self._reached:
-                    return entry._replace(id=step)
-        return None
 
     def was_passed(self) -> bool:
         """Whether an earlier run has gone on from this point."""

@@ -249,7 +249,6 @@ class Replay:
         for step in uncalled:
             is_cancelled = None if self._compensations.defers(step) else step.is_cancelled()
             is_due = is_cancelled is not None and (is_cancelled or step.in_step or not is_late)
-            is_due = is_due and (is_cancelled or step.in_step or not self._code.announces(step.id))
             (steps if is_due else self._uncalled).append(step)
         if dispatch and steps:
             dispatch.has_called_steps = True
