@@ -333,7 +333,7 @@ A model that wrote none of them read each file in `tests`, `sim` and `checker` t
 | Three other cases, the mutations, the fake engine, old snapshots, the lost note, and versions' names | They follow the product. | As strict. |
 
 ## Five fixes of workflows, from 226c519b to 47f9f82d
-A model that wrote none of them read each test that they changed. These verdicts are model-made, and by reading unless they say otherwise.
+A model that wrote none of them read each test that they changed. These verdicts are model-made, and by reading unless they say otherwise. 47f9f82d was then undone, and its two tests are as they were.
 
 | test | change | verdict |
 | --- | --- | --- |
