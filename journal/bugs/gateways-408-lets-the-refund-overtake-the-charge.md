@@ -1,4 +1,4 @@
-# A gateway's 408 lets the refund overtake the charge (open)
+# A gateway's 408 lets the refund overtake the charge
 
 **Found by.** A model that read the code behind the clients and the calls of functions, and tried it on real processes.
 
@@ -10,6 +10,8 @@
 
 **Previous release.** Wrong too, at a4a6fed with Python. TypeScript wasn't run there.
 
-**Fix.** None has been tried yet, so there is no cost. Set `has_lost_attempt_` there too.
+**Fix.** The call that is sent again after a 408 tells of an overlap, as one after a broken connection does.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** A cancel that meets such a call makes its pending step again (reasoned).
+
+**Test.** The case of this name, which failed before the fix.

@@ -1,4 +1,4 @@
-# A call that arrives after its timeout lets the refund overtake the charge (open)
+# A call that arrives after its timeout lets the refund overtake the charge
 
 **Found by.** A model that read the code behind the clients and the calls of functions, and tried it on real processes.
 
@@ -10,6 +10,8 @@
 
 **Previous release.** Wrong too, at a4a6fed with Python. TypeScript wasn't run there.
 
-**Fix.** None has been tried yet, so there is no cost. The history shows how late the call is: a run isn't alone if its newest record's time, such as the cancel's, is past the call's `time` plus `timeout_ms`. A call that a proxy gave up sooner and still delivered needs more, such as a `workflow/failure/` note that is younger than the call, or a call's own record of the last note that the dispatcher had seen.
+**Fix.** A call carries `seen`, the record up to which the dispatcher had read. A run whose history has a cancel, or an answer about twins, past that record can't rule out a twin that began after its call. No clock is involved.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** A call that is made just before a cancel, and reads it, calls its pending step and then compensates (reasoned).
+
+**Test.** `test_a_call_that_is_older_than_a_twin_doesnt_rule_it_out`, and the case of this name.

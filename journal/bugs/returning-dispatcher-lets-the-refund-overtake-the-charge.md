@@ -1,4 +1,4 @@
-# A dispatcher that returns lets the refund overtake the charge (open)
+# A dispatcher that returns lets the refund overtake the charge
 
 **Found by.** A model that read the code behind the clients and the calls of functions, and tried it on real processes.
 
@@ -10,6 +10,8 @@
 
 **Previous release.** Wrong too, at a4a6fed with Python.
 
-**Fix.** None has been tried yet, so there is no cost. Begin the overlap again whenever the roster's records drop this dispatcher or give a partition to another, even within a page, and whenever it has been out of touch. Other dispatchers can miss a change in the same way.
+**Fix.** The roster knows since when it has followed the beats without a break and without a change of the active dispatchers. It looks after each record, since a later beat may undo a change that others have acted on. Calls tell of an overlap for one timeout from then.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** For one timeout after any change of dispatchers, or 2 s without the log, a cancel calls a pending step again with its key (reasoned).
+
+**Test.** `Dispatched.ACallAfterAnAbsenceSaysThatOthersMayStillRun`, and the case of this name. That case is a race, so one pass shows little.

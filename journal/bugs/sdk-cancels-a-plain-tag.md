@@ -1,4 +1,4 @@
-# An SDK cancels and starts a tag that is no workflow (open)
+# An SDK cancels and starts a tag that is no workflow
 
 **Found by.** A model that read the code behind the clients and the calls of functions, and tried it on real processes.
 
@@ -10,6 +10,8 @@
 
 **Previous release.** Wrong too, at a4a6fed with Python.
 
-**Fix.** None has been tried yet, so there is no cost. Apply `_is_workflows` in both places, and check `evidence` in `adopt`.
+**Fix.** A cancel and a hand-over use the rule that `show` does, in both SDKs, and the engine's hand-over asks for evidence of a workflow.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** None (reasoned).
+
+**Test.** The case of this name, which failed before the fix.

@@ -1,4 +1,4 @@
-# Two functions' slow clocks end a wait early (open)
+# Two functions' slow clocks end a wait early
 
 **Found by.** A model that read the code behind the clients and the calls of functions, and tried it on real processes.
 
@@ -10,6 +10,8 @@
 
 **Previous release.** Wrong too, at a4a6fed with asyncio. TypeScript wasn't run there.
 
-**Fix.** None has been tried yet, so there is no cost. Let only the log's time end a timer, at the price of the lateness that the manual already allows. Or at least require the dispatcher's clock to agree that the log is ahead, and count from the dispatcher's wall clock at the timer's start.
+**Fix.** Only the log's time ends a timer. The SDKs no longer write `until_wall`, and the dispatcher still honours it for earlier ones.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** While the log's time is ahead of the sequencers' clocks, an outage doesn't count toward a timer. It then ends late, by no more than the manual allows (reasoned).
+
+**Test.** `test_slow_clocks_dont_end_a_sleep` and its twin for Node, and the case of this name. They replace two tests that asked for the early end, whose scene is this very bug to the run.

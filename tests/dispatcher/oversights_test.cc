@@ -52,6 +52,16 @@ TEST_F(Dispatched, ACallAfterATakeoverSaysThatThePredecessorsMayStillRun) {
   EXPECT_GT(overlaps["ship/1"], 1s);
 }
 
+TEST_F(Dispatched, ACallAfterAnAbsenceSaysThatOthersMayStillRun) {
+  cluster.run_for(3s);
+  for (Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->pause();
+  cluster.run_for(5s);
+  for (Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->resume();
+  start("ship/1");
+  ASSERT_TRUE(await_end("ship/1"));
+  EXPECT_GT(overlaps["ship/1"], 0s);
+}
+
 TEST_F(Dispatched, SignalsDoNotPutFailingWorkflowsAheadOfThoseThatAreWell) {
   fate = [](const std::string& id) { return id.starts_with("ship/stuck") ? Fate::kHangs : Fate::kRuns; };
   start_many("ship/stuck", 48);

@@ -123,6 +123,7 @@ class Calls(FunctionCase):
         body = json.loads(call[2])
         self.assertEqual((body["id"], body["prefix"], body["timeout_ms"]), (id, "ship/", 60_000))
         self.assertIn(body["overlap_ms"], range(60_001))
+        self.assertGreater(int(body["seen"]), 0)
         self.assertTrue(self.is_signed(call, self.function_keys("ship/")))
         self.assertFalse(self.is_signed(call, self.function_keys("ship")))
         eventually("it waits", lambda: self.listed() == {id: "waiting"})

@@ -188,14 +188,16 @@ test("a signal is read up to the same depth as in Python, and format 1 has no bi
   assert.deepEqual(await run(client, "reads", body), [[499], 2 ** 60]);
 });
 
-test("a sleep ends by the wall clock while the log is ahead", async (t) => {
-  // The log is a day ahead of the functions, and left out the outage in which the sleep ran out.
+test("slow clocks don't end a sleep", async (t) => {
+  // This host is a day behind the log, and the one that began the sleep even more.
   const [realNow, now] = [Date.now, Date.now() - 86_400_000];
   await client.append("ahead", "{}", { id: "input" });
-  await client.append("ahead", JSON.stringify({ value: now - 1, ms: 1e9 }), { id: "sleep/s" });
+  await client.append("ahead", JSON.stringify({ value: now - 1, ms: 1500 }), { id: "sleep/s" });
+  const began = (await client.latest("ahead")).time;
   Date.now = () => now;
   t.after(() => (Date.now = realNow));
-  await run(client, "ahead", (context) => context.sleep("s", 1e9));
+  await run(client, "ahead", (context) => context.sleep("s", 1500));
+  assert.ok((await client.latest("ahead")).time - began > 1400);
 });
 
 test("a start keeps the doubt of its append", async () => {

@@ -158,11 +158,13 @@ class Dispatched(unittest.TestCase):
             self.assertEqual(workflow.show(self.client, id).until == 0, steps == ["reserve"])
 
     @for_each_kind
-    def test_a_timer_that_began_while_the_log_was_ahead_names_its_wall_time(self, kind):
+    def test_a_timer_that_began_while_the_log_was_ahead_names_only_the_logs_time(self, kind):
         self.client.append(id := f"{kind}/swallowing/ahead", "{}", id="input")
         self.client.append(id, '{"value": 1000, "ms": 1e9}', id="deadline/1/go")
+        due = self.client.latest(id).time + 10**9
         self.assertEqual(self.post(kind, self.call(kind, id)), (200, None))
-        self.assertEqual(json.loads(self.client.latest(id).data)["until_wall"], 1000)
+        suspension = json.loads(self.client.latest(id).data)
+        self.assertEqual((suspension["until"], suspension.get("until_wall")), (due, None))
 
     @for_each_kind
     def test_a_cancelled_workflow_compensates(self, kind):

@@ -24,6 +24,19 @@ class Cancels(Stories):
         self.assertEqual(self.books(id), ["charge", "refund"])
 
     @story()
+    def test_a_call_that_is_older_than_a_twin_doesnt_rule_it_out(self, prefix):
+        for first in ("twin", "cancel"):
+            workflow.start(self.client, id := f"{prefix}/{first}")
+            if first == "cancel":
+                self.cancel(id)
+            late = {"seen": str(self.client.latest(id).seq)}
+            finish_twin = self.held(id, "ship", "charge", fields=OVERLAPS)
+            self.cancel(id)
+            self.call(id, "ship", fields=late)
+            finish_twin()
+            self.assertEqual(self.books(id), ["charge", "refund"], first)
+
+    @story()
     def test_a_run_begins_no_step_that_a_slow_twin_is_stopping(self, prefix):
         for record in ("twins/", "step/charge"):
             workflow.start(self.client, id := f"{prefix}/{len(record)}")
@@ -39,7 +52,8 @@ class Cancels(Stories):
         workflow.start(self.client, id)
         self.call(id, "ship", status=500, fails=["charge"])
         self.cancel(id)
-        self.assertEqual(self.call(id, "ship")["calls"], ["refund"])
+        fresh = {"seen": str(self.client.latest(id).seq)}
+        self.assertEqual(self.call(id, "ship", fields=fresh)["calls"], ["refund"])
 
         workflow.start(self.client, id := f"{id}/later")
         finish = self.held(id, "ship", "charge")

@@ -364,13 +364,15 @@ class Workflows(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(value, nested(499, 499))
         self.assertEqual(["nested over 500 deep" in line for line in logs.output], [True, True])
 
-    def test_a_sleep_ends_by_the_wall_clock_while_the_log_is_ahead(self):
-        """The log is a day ahead of the functions, and left out the outage in which the sleep ran out."""
+    def test_slow_clocks_dont_end_a_sleep(self):
+        """This host is a day behind the log, and the one that began the sleep even more."""
         now = time.time() - 86_400
         self.blocking.append(self.tag, "{}", id="input")
-        self.blocking.append(self.tag, f'{{"value": {now * 1000 - 1}, "ms": 1e9}}', id="sleep/s")
+        self.blocking.append(self.tag, f'{{"value": {now * 1000 - 1}, "ms": 1500}}', id="sleep/s")
+        began = self.blocking.latest(self.tag).time
         with mock.patch("time.time", return_value=now):
-            workflow.run(self.blocking, self.tag, lambda context, _: context.sleep("s", 1e6))
+            workflow.run(self.blocking, self.tag, lambda context, _: context.sleep("s", 1.5))
+        self.assertGreater(self.blocking.latest(self.tag).time - began, 1400)
 
     def test_node(self):
         self.run_in_node("node_workflows.js")

@@ -192,9 +192,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The status decides, so a body may be cut short or malformed.
   void conclude(const ErrorCode& error) {
     if (!parser_->is_header_done()) return on_broken(error);
-    // Some servers say this as they close an idle connection, before any call has come.
+    // Some servers say this as they close an idle connection, before any call has come. A gateway that gives
+    // the call up says the same.
     if (parser_->status() == 408 && std::exchange(reused_, false)) {
       disconnect();
+      has_lost_attempt_ = true;
       return connect();
     }
     if (error || !parser_->is_done() || !parser_->keep_alive() || !input_.empty()) disconnect();
@@ -364,6 +366,7 @@ class CallingThread {
     const auto overlap =
         std::chrono::ceil<std::chrono::milliseconds>(after_lost_attempt ? to.timeout : call.overlap);
     body_.append(R"(,"overlap_ms":)").append(std::to_string(overlap.count()));
+    body_.append(R"(,"seen":")").append(std::to_string(call.seen)).append("\"");
     boost::algorithm::hex_lower(keys.voucher, std::back_inserter(body_ += R"(,"voucher":")"));
     body_.append(R"(","time":)").append(std::to_string(call.time_ms)).append(to.body_end);
     out = to.head;

@@ -183,12 +183,13 @@ void Calls::start(size_t function, const Queued& queued, bool is_retry) {
       lane.open.end(), number,
       Open{{queued.shard, workflow.call, std::string(workflow.id())}, context_.now(), is_retry});
   // Whoever had the partition before may have left calls running.
-  const Time earlier_end =
-      std::max(lane.unanswered.end_of(workflow.id()),
-               partitions_[queued.shard]->ready_since() + context_.options.functions[function].timeout);
+  const Partition& partition = *partitions_[queued.shard];
+  const Time alone_since = std::max(partition.ready_since(), settled_since_);
+  const Time earlier_end = std::max(lane.unanswered.end_of(workflow.id()),
+                                    alone_since + context_.options.functions[function].timeout);
   context_.caller.call(
       {number, function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(),
-       std::max<Duration>(earlier_end - context_.now(), 0s)},
+       std::max<Duration>(earlier_end - context_.now(), 0s), partition.position()},
       [this, function, number](const Answer& answer) { on_answer(function, number, answer); });
 }
 

@@ -19,6 +19,8 @@ class Calls {
       : context_(context), partitions_(partitions), lanes_(context.options.functions.size()) {}
 
   void set_seat(size_t seat, size_t seats);
+  // Until then, another dispatcher may have had any of the partitions.
+  void set_settled_since(Time since) { settled_since_ = since; }
   void on_change(Partition& partition, Table::Handle handle, bool urgent = false);
   // Call it before the partition goes. Its calls go on, and their answers are ignored.
   void forget(ShardId shard);
@@ -83,6 +85,7 @@ class Calls {
   std::vector<Lane> lanes_;
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
   Time wall_timers_at_{};
+  Time settled_since_{};
   uint64_t calls_ = 0;
   uint64_t failures_ = 0;
   uint64_t unrouted_ = 0;

@@ -36,6 +36,7 @@ struct Call {
   uint32_t attempt = 0;
   uint64_t time_ms = 0;
   Duration overlap{};  // For so long, an earlier call of this workflow may still be running.
+  uint64_t seen = 0;   // The log had reached this record before the call was made.
 };
 
 struct Answer {

@@ -65,7 +65,8 @@ void adopt(Log& log, const Addressee& to, const Callback<bool>& done, bool was_o
   };
   const auto on_standing = [=, &log](const Reply<Standing>& standing) {
     if (!standing) return fail(standing.error());
-    if (standing->state != State::kLive || standing->dispatched) return done(false);
+    if (standing->state != State::kLive || standing->dispatched || standing->evidence == 0)
+      return done(false);
     const client::Batch::Entry start{"{}", kStartId};
     const std::optional<uint64_t> last = was_overtaken ? std::nullopt : std::optional(standing->last);
     log.append(

@@ -13,6 +13,8 @@ constexpr Duration kBeatPeriod = 500ms;
 constexpr size_t kMissedBeats = 5;
 constexpr Duration kSilence = 3 * kBeatPeriod;
 constexpr Duration kOutOfTouch = kMissedBeats * kBeatPeriod;
+// From the first to the last of the beats that drop a member.
+constexpr Duration kQuickestTakeover = (kMissedBeats - 1) * kBeatPeriod;
 constexpr client::Milliseconds kWait = 1s;
 constexpr Duration kCheckPeriod = 4 * kBeatPeriod;
 // Hundreds of engines may stand by, and they are needed only if all active ones have died.
@@ -74,6 +76,10 @@ std::optional<size_t> Roster::seat() const {
 
 bool Roster::is_in_touch() const { return context_.now() < read_at_ + kOutOfTouch; }
 
+Time Roster::settled_since() const {
+  return context_.now() < read_at_ + kQuickestTakeover ? settled_since_ : context_.now();
+}
+
 // The last beat names the members, so a newcomer needn't wait to hear from each.
 void Roster::join() {
   const auto on_tail = [this](const Reply<client::Page>& tail) {
@@ -99,6 +105,7 @@ void Roster::follow() {
       return context_.after(Context::kPause, [this] { follow(); });
     }
     position_ = page.error().seq - 1;
+    settled_since_ = context_.now();
     for (auto& [name, member] : members_) member.last = {};
     follow();
   };
@@ -106,16 +113,26 @@ void Roster::follow() {
 }
 
 void Roster::on_page(const client::Page& page) {
-  for (const client::Record& record : page) take(record, false);
+  settled_since_ = settled_since();
+  for (const client::Record& record : page) {
+    take(record, false);
+    // A later beat may undo the change, but others have acted on it.
+    if (seated() != active_) settled_since_ = context_.now();
+  }
   position_ = page.next;
   follow();
   if (page.more) return;
   read_at_ = context_.now();
-  std::vector<std::string> active;
-  for (const auto& [name, member] : members_) {
-    if (active.size() < seats_) active.push_back(name);
-  }
+  const std::vector<std::string> active = seated();
   if (std::exchange(active_, active) != active) on_change_();
+}
+
+std::vector<std::string> Roster::seated() const {
+  std::vector<std::string> names;
+  for (const auto& [name, member] : members_) {
+    if (names.size() < seats_) names.push_back(name);
+  }
+  return names;
 }
 
 void Roster::take(const client::Record& record, bool first) {

@@ -65,6 +65,8 @@ class Roster {
   std::optional<size_t> seat() const;
   // Whether the log has answered lately. If not, others may have taken over.
   bool is_in_touch() const;
+  // Since then it has followed the beats without a break, and none of them has changed the active ones.
+  Time settled_since() const;
   // The metalog has at least so many.
   void note_erasures(uint64_t count) { erasures_ = std::max(erasures_, count); }
   // Lets the others take over at once.
@@ -80,6 +82,7 @@ class Roster {
   void follow();
   void on_page(const client::Page& page);
   void take(const client::Record& record, bool first);
+  std::vector<std::string> seated() const;
   void keep_beating();
   Beat own_beat() const;
   void beat(std::function<void()> done);
@@ -98,6 +101,7 @@ class Roster {
   uint64_t position_ = 0;
   uint64_t erasures_ = 0;
   Time read_at_{};
+  Time settled_since_{};
   Time calm_at_{};  // When an active one was last heard, or had no need to be.
   Time check_at_{};
   uint64_t trimmed_beat_ = 0;

@@ -13,7 +13,13 @@ export class Dispatch {
     private readonly timeoutMs: number,
     // An earlier release of the cluster doesn't say, and then any call may overlap.
     private readonly overlapMs = timeoutMs,
+    private readonly seen?: string,
   ) {}
+
+  /** Whether the call may be older than this record. It may have been delayed, or repeated. */
+  mayPrecede(seq: bigint): boolean {
+    return this.seen !== undefined && seq > BigInt(this.seen);
+  }
 
   /** The monotonic time at which the dispatcher expects the log to reach this time. */
   estimate(logTime: number): number {
@@ -24,9 +30,9 @@ export class Dispatch {
    * Whether another run may be going on. A step that hangs would renew that for ever, so it holds only for
    * two timeouts after this time of the log.
    */
-  mayOverlap(since: number, hasOwnRun: boolean): boolean {
+  mayOverlap(since: number, hasUnknownRun: boolean): boolean {
     const elapsedMs = performance.now() - this.#began;
-    const isAlone = !hasOwnRun && this.overlapMs <= elapsedMs && elapsedMs < this.timeoutMs;
+    const isAlone = !hasUnknownRun && this.overlapMs <= elapsedMs && elapsedMs < this.timeoutMs;
     return !isAlone && this.logTime + elapsedMs < since + 2 * this.timeoutMs;
   }
 

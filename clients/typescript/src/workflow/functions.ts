@@ -38,6 +38,7 @@ interface Call {
   timeout_ms: number;
   voucher?: unknown;
   overlap_ms?: number;
+  seen?: string;
 }
 
 export function answerOf(status: number, text: string): Answer {
@@ -73,7 +74,7 @@ export class Functions {
     // A token for a part of this function's prefix can get that part's key, but not the cluster's voucher.
     const voucher = prefix.length > start.length ? String(call.voucher) : undefined;
     const client = current(this.#client);
-    const dispatch = new Dispatch(call.time, call.timeout_ms, call.overlap_ms);
+    const dispatch = new Dispatch(call.time, call.timeout_ms, call.overlap_ms, call.seen);
     try {
       if (!(await this.#isSigned(client, prefix, voucher, signature, body))) {
         return answerOf(401, "the signature is not that of the cluster which this function's client uses");

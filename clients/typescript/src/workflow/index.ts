@@ -13,7 +13,7 @@ import { Recorder } from "./recorder.js";
 import { checkEvent } from "./replay.js";
 import { openOrBegin, runRounds } from "./rounds.js";
 import { outside } from "./scope.js";
-import { startOrAdopt, startRecords } from "./starting.js";
+import { isWorkflows, startOrAdopt, startRecords } from "./starting.js";
 import { withCurrent } from "./successors.js";
 import { decode, encode, same } from "./values.js";
 
@@ -98,7 +98,8 @@ export function cancel(client: Client, workflow: string, reason = ""): Promise<b
   return withCurrent(client, async (client) => {
     if (typeof reason !== "string") throw new TypeError("the reason must be a string");
     const reader = new Reader(client, workflow);
-    if (!(await reader.openIfKept()) || reader.history.get("result")) return false;
+    if (!(await reader.openIfKept()) || !isWorkflows(reader.history)) return false;
+    if (reader.history.get("result")) return false;
     if (reader.history.cancel || reader.history.start.was_cancelled) return true;
     try {
       return await appendNote(

@@ -3,7 +3,7 @@ import type { Client } from "../client.js";
 import { hasCode, MetalogError } from "../errors.js";
 import type { Entry } from "../values.js";
 import { FORMAT, START } from "./entries.js";
-import type { Parent } from "./history.js";
+import type { History, Parent } from "./history.js";
 import { Reader } from "./reader.js";
 import { encode } from "./values.js";
 
@@ -68,6 +68,14 @@ export async function appendStart(
   }
 }
 
+/** A plain record may have the ID `input` too. One of format 1 has nothing but its value. */
+export function isWorkflows(history: History): boolean {
+  const fields = Object.keys(history.start);
+  const isSdks =
+    history.round > 0 || fields.includes("workflow_format") || fields.every((it) => it === "value");
+  return history.get("input") !== undefined && isSdks;
+}
+
 /** Hands a workflow that has begun to the cluster, unless it has been, has ended, or has lost records. */
 async function adopt(client: Client, workflow: string): Promise<void> {
   try {
@@ -81,6 +89,7 @@ async function adopt(client: Client, workflow: string): Promise<void> {
   let wasOvertaken = false;
   for (const reader = new Reader(client, workflow); await reader.openIfKept();) {
     const { history } = reader;
+    if (!isWorkflows(history)) return;
     if (history.get(START) ?? history.start.started ?? history.get("result")) return;
     // Signals could keep overtaking a condition. The shard refuses it too if the workflow has ended.
     const ifLast = wasOvertaken ? undefined : history.last;

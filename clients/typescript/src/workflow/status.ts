@@ -6,7 +6,7 @@ import { Cancelled, HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import type { Listing, UntakenSignal } from "./inbox.js";
 import { Reader } from "./reader.js";
-import { mayHaveInput } from "./starting.js";
+import { isWorkflows, mayHaveInput } from "./starting.js";
 import { current, replaceIfRestored, withCurrent } from "./successors.js";
 
 const READS_AT_ONCE = 64;
@@ -37,14 +37,6 @@ export function show(client: Client, workflow: string): Promise<Status | undefin
     await reader.open();
     return isWorkflows(reader.history) ? fold(reader.history) : undefined;
   });
-}
-
-/** A plain record may have the ID `input` too. One of format 1 has nothing but its value. */
-function isWorkflows(history: History): boolean {
-  const fields = Object.keys(history.start);
-  const isSdks =
-    history.round > 0 || fields.includes("workflow_format") || fields.every((it) => it === "value");
-  return history.get("input") !== undefined && isSdks;
 }
 
 /** The workflows with this prefix that haven't ended, in no useful order. It reads each one's history. */

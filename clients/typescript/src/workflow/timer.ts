@@ -4,9 +4,6 @@ import { earlier, type Position, positionOf } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import type { Content } from "./values.js";
 
-/** Clocks that differ by less than this agree. */
-const CLOCK_SLACK_MS = 2000;
-
 export function checkMs(ms: number): void {
   if (!(Number.isFinite(ms) && ms >= 0)) throw new RangeError(`${ms} is not a number of milliseconds`);
 }
@@ -15,8 +12,6 @@ export class Timer {
   readonly #recorder: Recorder;
   readonly #history: History;
   #ownEnd: number | undefined;
-  /** By the wall clock of the run that started it. */
-  #end = Infinity;
   #due: number | undefined;
   /** By the monotonic clock: when the time is certainly up, and when the wall clock suggests that it is. */
   #ringAt = Infinity;
@@ -44,7 +39,7 @@ export class Timer {
       this.#due = history.due(start);
       this.#ringAt = this.#latestEnd(this.#due);
       // Another run's record may be of any age. The log's clock may be far ahead of that run's.
-      const end = (this.#end = Number(history.content(start).value));
+      const end = Number(history.content(start).value);
       if (end !== this.#ownEnd) {
         const byWallClock = performance.now() + Math.min(this.#due, end) - Date.now();
         this.#askAt = Math.min(byWallClock, this.#recorder.dispatch?.estimate(this.#due) ?? Infinity);
@@ -62,7 +57,7 @@ export class Timer {
       this.#ringAt = Math.min(this.#ringAt, this.#latestEnd(this.#due));
       this.#asked = undefined;
     }
-    if (now >= this.#ringAt || this.#logIsAheadAtEnd()) {
+    if (now >= this.#ringAt) {
       this.#recorder.put(`alarm/${start.seq}`, {});
       return Infinity;
     }
@@ -75,17 +70,9 @@ export class Timer {
     return Math.min(this.#ringAt, this.#askAt);
   }
 
-  /** When the dispatcher must call, by the log's clock and perhaps by its own. */
-  wakeTimes(): { until?: number; until_wall?: number } {
-    if (this.#due === undefined) return {};
-    const until = Math.ceil(this.#due);
-    return this.#due - this.#end > CLOCK_SLACK_MS ? { until, until_wall: Math.ceil(this.#end) } : { until };
-  }
-
-  /** A log whose clock is ahead leaves outages out, so then the runs' wall clocks end a timer. */
-  #logIsAheadAtEnd(): boolean {
-    const now = Date.now();
-    return this.#end <= now && now < this.#history.time - CLOCK_SLACK_MS;
+  /** When the dispatcher must call, by the log's clock. */
+  wakeTimes(): { until?: number } {
+    return this.#due === undefined ? {} : { until: Math.ceil(this.#due) };
   }
 
   #latestEnd(due: number): number {

@@ -26,12 +26,14 @@ export class Twins {
   readonly #areRuledOut: boolean = false;
   /** When such a run last answered. */
   readonly #ownRunAt: number = 0;
+  readonly #lastAnswer: bigint = 0n;
 
   constructor(private readonly recorder: Recorder) {
     this.#history = recorder.history;
     let number = 1;
     for (let answer; (answer = this.#history.get(`twins/${number}`)); number++) {
       this.#areRuledOut = !fieldsOf(answer).value;
+      this.#lastAnswer = answer.seq;
       if (fieldsOf(answer)[OWN_RUN]) this.#ownRunAt = answer.time;
     }
     this.#id = `twins/${number}`;
@@ -51,7 +53,9 @@ export class Twins {
     const hasOwnRun =
       handedOverAt > 0 || this.#history.get(OWN_RUN) !== undefined || !isStarted(this.#history);
     const since = Math.max(cancel.time, handedOverAt, this.#ownRunAt);
-    this.recorder.put(this.#id, { value: dispatch.mayOverlap(since, hasOwnRun) });
+    // A call knows of no twin that began after it. Such a one precedes the cancel, or has answered.
+    const isOutdated = dispatch.mayPrecede(cancel.seq) || dispatch.mayPrecede(this.#lastAnswer);
+    this.recorder.put(this.#id, { value: dispatch.mayOverlap(since, hasOwnRun || isOutdated) });
     return undefined;
   }
 }

@@ -4,7 +4,8 @@ import time
 
 
 class Dispatch:
-    def __init__(self, log_time: float, timeout_ms: float, overlap_ms: float) -> None:
+    def __init__(self, log_time: float, timeout_ms: float, overlap_ms: float, seen: int | None) -> None:
+        self._seen = seen
         self._timeout_ms = timeout_ms
         self._overlap_ms = overlap_ms
         self._log_time = log_time
@@ -19,11 +20,15 @@ class Dispatch:
         """The monotonic time at which the dispatcher expects the log to reach this time."""
         return self._began + (log_time - self._log_time) / 1000
 
-    def may_overlap(self, since: float, has_own_run: bool) -> bool:
+    def may_precede(self, seq: int) -> bool:
+        """Whether the call may be older than this record. It may have been delayed, or repeated."""
+        return self._seen is not None and seq > self._seen
+
+    def may_overlap(self, since: float, has_unknown_run: bool) -> bool:
         """Whether another run may be going on. A step that hangs would renew that for ever, so it holds only
         for two timeouts after this time of the log."""
         elapsed_ms = (time.monotonic() - self._began) * 1000
-        is_alone = not has_own_run and self._overlap_ms <= elapsed_ms < self._timeout_ms
+        is_alone = not has_unknown_run and self._overlap_ms <= elapsed_ms < self._timeout_ms
         return not is_alone and self._log_time + elapsed_ms < since + 2 * self._timeout_ms
 
     def has_timed_out(self) -> bool:

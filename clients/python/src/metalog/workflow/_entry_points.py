@@ -22,7 +22,7 @@ from ._reader import Reader
 from ._recorder import Recorder
 from ._replay import check_event
 from ._rounds import Workflow, open_or_begin, run_rounds
-from ._starting import start_or_adopt, start_records
+from ._starting import is_workflows, start_or_adopt, start_records
 from ._status import Status, status_of, unfinished_page
 from ._values import decode, encode, same
 
@@ -136,7 +136,7 @@ async def _cancel(io: Io, workflow: str, reason: str) -> bool:
     if not isinstance(reason, str):
         raise TypeError(f"the reason must be a string, not {reason!r}")
     reader = Reader(io, workflow)
-    if not await reader.open_if_kept() or reader.history.get("result"):
+    if not (await reader.open_if_kept() and is_workflows(reader.history)) or reader.history.get("result"):
         return False
     if reader.history.cancel or reader.history.start.get("was_cancelled"):
         return True

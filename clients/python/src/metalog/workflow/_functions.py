@@ -19,6 +19,7 @@ from ._values import Content, decode
 MAX_BODY_BYTES = 16 << 10
 _MAX_CACHED_PREFIXES = 1024
 _KEY_REFRESH_SECONDS = 1
+_SEQ = re.compile("[0-9]{1,20}")
 _KEY_LIFE_SECONDS = 5  # A retired key causes no mismatch, so only its age ends it.
 # After a failure without it, the dispatcher tells the next run that this one may still have an effect.
 _STOPPED = ("metalog-workflow", "stopped")
@@ -73,7 +74,8 @@ class Functions:
         voucher = str(call.get("voucher")) if len(prefix) > len(start) else None
         io = self._io.renewed()
         # An earlier release of the cluster doesn't say, and then any call may overlap.
-        dispatch = Dispatch(log_time, timeout_ms, call.get("overlap_ms", timeout_ms))
+        overlap_ms, seen = call.get("overlap_ms", timeout_ms), str(call.get("seen"))
+        dispatch = Dispatch(log_time, timeout_ms, overlap_ms, int(seen) if _SEQ.fullmatch(seen) else None)
         try:
             is_sound = voucher is None or re.fullmatch("[0-9a-f]{64}", voucher)
             if not is_sound or not await self._is_signed(io, prefix, voucher or "", signature, body):

@@ -7,6 +7,7 @@ from .. import request
 from ..errors import Conflict, IdReused, MetalogError, Trimmed, error_for
 from ..values import Entry
 from ._entries import FORMAT, START
+from ._history import History
 from ._io import Io
 from ._reader import Reader
 from ._values import Content, encode
@@ -86,6 +87,12 @@ async def may_have_input(io: Io, tag: str) -> bool:
     return record is not None
 
 
+def is_workflows(history: History) -> bool:
+    """A plain record may have the ID `input` too. One of format 1 has nothing but its value."""
+    is_sdks = history.round > 0 or "workflow_format" in history.start or history.start.keys() <= {"value"}
+    return history.get("input") is not None and is_sdks
+
+
 async def _adopt(io: Io, workflow: str) -> None:
     """Hands a workflow that has begun to the cluster, unless it has been, has ended, or has lost records."""
     try:
@@ -97,7 +104,7 @@ async def _adopt(io: Io, workflow: str) -> None:
         if not isinstance(error, Trimmed):  # A checkpoint says what a trim has taken.
             raise
     reader, was_overtaken = Reader(io, workflow), False
-    while await reader.open_if_kept():
+    while await reader.open_if_kept() and is_workflows(reader.history):
         history = reader.history
         if history.get(START) or history.start.get("started") or history.get("result"):
             return

@@ -11,7 +11,7 @@ from ._errors import Cancelled, HistoryMismatch
 from ._history import History
 from ._io import Io
 from ._reader import Reader
-from ._starting import may_have_input
+from ._starting import is_workflows, may_have_input
 
 _READS_AT_ONCE = 64
 
@@ -38,13 +38,7 @@ class Status(NamedTuple):
 async def status_of(io: Io, workflow: str) -> Status | None:
     reader = Reader(io, workflow)
     await reader.open()
-    return _fold(reader.history) if _is_workflows(reader.history) else None
-
-
-def _is_workflows(history: History) -> bool:
-    """A plain record may have the ID `input` too. One of format 1 has nothing but its value."""
-    is_sdks = history.round > 0 or "workflow_format" in history.start or history.start.keys() <= {"value"}
-    return history.get("input") is not None and is_sdks
+    return _fold(reader.history) if is_workflows(reader.history) else None
 
 
 async def unfinished_page(io: Io, prefix: str, cursor: str) -> tuple[list[Status], str | None]:

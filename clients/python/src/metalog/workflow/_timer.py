@@ -11,9 +11,6 @@ from ._values import Content
 # so it adds that time and its own record's number. Whatever ends with the record itself adds infinity.
 Position = tuple[int, float, int]
 
-# Clocks that differ by less than this agree.
-_CLOCK_SLACK_MS = 2000
-
 
 def position_of(entry: Entry) -> Position:
     return entry.seq, math.inf, 0
@@ -35,7 +32,6 @@ class Timer:
         self._ask_at = math.inf
         self._asked: str | None = None
         self._own_end: int | None = None
-        self._end = math.inf  # By the wall clock of the run that started it.
 
     def start(self, seconds: float, origin: Content) -> None:
         ms = math.ceil(seconds * 1000)
@@ -50,9 +46,9 @@ class Timer:
             self._due = start.due()
             self._ring_at = self._latest_end(self._due)
             # Another run's record may be of any age. The log's clock may be far ahead of that run's.
-            self._end = start.content()["value"]
-            if self._end != self._own_end:
-                self._ask_at = time.monotonic() + min(self._due, self._end) / 1000 - time.time()
+            end = start.content()["value"]
+            if end != self._own_end:
+                self._ask_at = time.monotonic() + min(self._due, end) / 1000 - time.time()
                 if dispatch := self._recorder.dispatch:
                     self._ask_at = min(self._ask_at, dispatch.estimate(self._due))
         ends = (self._history.first_past(start, self._due), self._history.get(f"alarm/{start.seq}"))
@@ -65,7 +61,7 @@ class Timer:
             return math.inf
         if self._asked and self._history.get(self._asked):
             self._ring_at, self._asked = min(self._ring_at, self._latest_end(self._due)), None
-        if now >= self._ring_at or self._log_is_ahead_at_end():
+        if now >= self._ring_at:
             self._recorder.put(f"alarm/{start.seq}", {})
             return math.inf
         if now >= self._ask_at:
@@ -75,15 +71,8 @@ class Timer:
         return min(self._ring_at, self._ask_at)
 
     def wake_times(self) -> dict[str, int]:
-        """When the dispatcher must call, by the log's clock and perhaps by its own."""
-        if self._due is None:
-            return {}
-        ahead = self._due - self._end > _CLOCK_SLACK_MS
-        return {"until": math.ceil(self._due)} | ({"until_wall": math.ceil(self._end)} if ahead else {})
-
-    def _log_is_ahead_at_end(self) -> bool:
-        """A log whose clock is ahead leaves outages out, so then the runs' wall clocks end a timer."""
-        return self._end <= time.time() * 1000 < self._history.time - _CLOCK_SLACK_MS
+        """When the dispatcher must call, by the log's clock."""
+        return {} if self._due is None else {"until": math.ceil(self._due)}
 
     def _latest_end(self, due: float) -> float:
         return time.monotonic() + (due - self._history.time) / 1000

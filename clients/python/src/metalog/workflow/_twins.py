@@ -24,9 +24,11 @@ class Twins:
         self._recorder = recorder
         self._history = recorder.history
         self._own_run_at = 0  # When such a run last answered.
+        self._last_answer = 0
         number, self._are_ruled_out = 1, False
         while answer := self._history.get(f"twins/{number}"):
             number, self._are_ruled_out = number + 1, not answer.fields().get("value")
+            self._last_answer = answer.seq
             if answer.fields().get(_OWN_RUN):
                 self._own_run_at = answer.time
         self._id = f"twins/{number}"
@@ -48,7 +50,9 @@ class Twins:
         handed_over_at = start.time if start and "nonce" not in start.fields() else 0
         has_own_run = bool(handed_over_at or self._history.get(_OWN_RUN)) or not _is_started(self._history)
         since = max(cancel.time, handed_over_at, self._own_run_at)
-        self._recorder.put(self._id, {"value": dispatch.may_overlap(since, has_own_run)})
+        # A call knows of no twin that began after it. Such a one precedes the cancel, or has answered.
+        is_outdated = dispatch.may_precede(max(cancel.seq, self._last_answer))
+        self._recorder.put(self._id, {"value": dispatch.may_overlap(since, has_own_run or is_outdated)})
         return None
 
 
