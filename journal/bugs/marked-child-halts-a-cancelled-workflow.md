@@ -1,4 +1,4 @@
-# A cancel beside a marked child halts the workflow for good (open)
+# A cancel beside a marked child halts the workflow for good
 
 **Found by.** A model that tried to break the latest fixes of workflows, at 439eaaa. The causes are its reading.
 
@@ -12,6 +12,8 @@
 
 **Previous release.** It has no `cancellable`, and didn't halt. New with c319bda.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** An outcome that a cancel doesn't stop, and that lies past it, is given only after the cancel, if the cancel can be given. A run that hasn't read that outcome yet does the same, so all runs have one order. A wait whose outcome lies past the cancel counts as stopped, however far the run has read.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** None (reasoned).
+
+**Test.** The case of this name, which failed before the fix.

@@ -1,4 +1,4 @@
-# A cancel doesn't stop the charge of a workflow that the previous release started (open)
+# A cancel doesn't stop the charge of a workflow that the previous release started
 
 **Found by.** A model that tried to break the latest fixes of workflows, at 439eaaa. The causes are its reading.
 
@@ -8,9 +8,12 @@
 
 **How often.** Every time. It passes if the new command line starts it (`--control`), or the old SDK serves it (`--old`).
 
+**Cause.** `Twins` took a start without a `nonce` for a hand-over, beside which the caller's own run may be going on. The previous release's command line and HTTP write no nonce.
 
 **Previous release.** Right.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** A start is a hand-over unless it directly follows `input` with the same time, as one batch does. That is the rule by which a served name was checked already, and it holds for every release's starts.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** None (reasoned).
+
+**Test.** The case of this name, which failed before the fix. It needs the previous release's program.

@@ -152,6 +152,12 @@ export class History {
     return `round_${this.round}`;
   }
 
+  /** Whether its input and its start were one batch. Otherwise a `run` began it, or a checkpoint. */
+  beganWithStart(): boolean {
+    const [first, start] = [this.get("input"), this.get(START)];
+    return this.round === 0 && !!first && start?.seq === first.seq + 1n && start.time === first.time;
+  }
+
   /** It tells this round's signals from those of an earlier workflow with the same ID. */
   lifeField(): string {
     return `life_${(this.get("input") as Entry).seq}`;

@@ -192,7 +192,10 @@ export class Replay {
     this.#readOn();
     for (let first; (first = this.#ended.first());) {
       const { operation, position } = first;
-      const stopped = this.#isAfterCancel(operation, position);
+      // A run that hasn't read this outcome yet may give the cancel here, so all do.
+      const overtaking = !operation.cancellable && this.#followsCancel(position) && this.#nextToCancel();
+      if (overtaking) return overtaking;
+      const stopped = this.#isStoppedAt(operation, position);
       if (this.#pending.has(operation) && !stopped && operation.isCertain?.(this.#code) === false)
         return undefined;
       this.#ended.pop();
@@ -296,8 +299,7 @@ export class Replay {
   #nextToCancel(): [Operation, Content] | undefined {
     if (!this.knowsOfCancel) {
       const pending = [...this.#pending.keys()].filter((it) => it.cancellable);
-      if (pending.length === 0 || !pending.every((it) => it.isStopped || this.#watched.has(it)))
-        return undefined;
+      if (pending.length === 0 || !pending.every((it) => this.#awaitsCancel(it))) return undefined;
       // The order in which branches begin differs between languages, and that of keys doesn't.
       const keyed = pending.map((it) => [this.#history.keyOf(it.id), it] as const);
       this.#toCancel = keyed.sort(([one], [other]) => (one < other ? 1 : -1)).map(([, it]) => it);
@@ -312,11 +314,20 @@ export class Replay {
     return undefined;
   }
 
-  #isAfterCancel(operation: Operation, position: Position): boolean {
+  /** The answer for a wait is the same however far past the cancel the run has read. */
+  #awaitsCancel(operation: Operation): boolean {
+    if (operation.isStopped || this.#watched.has(operation)) return true;
+    const position = operation.position();
+    return !!position && this.#isStoppedAt(operation, position);
+  }
+
+  #isStoppedAt(operation: Operation, position: Position): boolean {
+    return this.#followsCancel(position) && operation.cancellable && !(operation instanceof Recorded);
+  }
+
+  #followsCancel(position: Position): boolean {
     const cancel = positionOf(this.#history.cancel);
-    return (
-      !!cancel && operation.cancellable && !(operation instanceof Recorded) && precedes(cancel, position)
-    );
+    return !!cancel && precedes(cancel, position);
   }
 
   #waitCounts(): WaitCounts {

@@ -1,6 +1,6 @@
 // Takes a workflow from its history to its result, with one run for each round.
 import type { Context } from "./context.js";
-import { FORMAT, START } from "./entries.js";
+import { FORMAT } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import type { Recorder } from "./recorder.js";
@@ -33,11 +33,9 @@ export async function openOrBegin(
  * way keeps its function. `shipOrder` is the same as Python's `ship_order`.
  */
 export function checkServedName(history: History, { name: own }: Workflow): void {
-  const [{ name }, first, start] = [history.start, history.get("input"), history.get(START)];
-  if (typeof name !== "string" || !first || start?.seq !== first.seq + 1n || start.time !== first.time)
-    return;
-  if (history.round > 0 || history.entries.some(({ id }) => /^(step\/|workflow\/suspend\/|result)/.test(id)))
-    return;
+  const { name } = history.start;
+  if (typeof name !== "string" || !history.beganWithStart()) return;
+  if (history.entries.some(({ id }) => /^(step\/|workflow\/suspend\/|result)/.test(id))) return;
   // A function without a name gets its prefix for one, which is rarely an identifier.
   const isNamed = /^[\p{ID_Continue}$]+$/u.test(own);
   const plain = (text: string): string => text.replaceAll("_", "").toLowerCase();

@@ -49,7 +49,7 @@ export class Twins {
     if (answer) return Boolean(fieldsOf(answer).value);
     if (!dispatch) return void this.recorder.put(this.#id, { value: true, [OWN_RUN]: true });
     const start = this.#history.get(START);
-    const handedOverAt = start && !("nonce" in fieldsOf(start)) ? start.time : 0;
+    const handedOverAt = start && !this.#history.beganWithStart() ? start.time : 0;
     const hasOwnRun =
       handedOverAt > 0 || this.#history.get(OWN_RUN) !== undefined || !isStarted(this.#history);
     const since = Math.max(cancel.time, handedOverAt, this.#ownRunAt);

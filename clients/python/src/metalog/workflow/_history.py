@@ -96,6 +96,13 @@ class History:
             return entry if id == entry.id else entry._replace(id=id)
         return entry._replace(id=f"{_STALE_PREFIX}{entry.seq}")
 
+    def began_with_start(self) -> bool:
+        """Whether its input and its start were one batch. Otherwise a `run` began it, or a checkpoint."""
+        first, start = self.get("input"), self.get(START)
+        return bool(
+            not self.round and first and start and (start.seq, start.time) == (first.seq + 1, first.time)
+        )
+
     def life_field(self) -> str:
         """It tells this round's signals from those of an earlier workflow with the same ID."""
         return f"life_{self._by_id[self.tag, 'input'].seq}"

@@ -212,10 +212,14 @@ class Replay:
             self._read_on()
         while self._ended:
             position, _, operation = self._ended[0]
+            # A run that hasn't read this outcome yet may give the cancel here, so all do.
+            is_spared = not operation.cancellable and self._follows_cancel(position)
+            if is_spared and (cancelled := self._next_to_cancel()):
+                return cancelled
             if self._compensations.is_paused(operation) and not isinstance(operation, Recorded):
                 self._set_aside.append(heapq.heappop(self._ended))
                 continue
-            stopped = self._history.cancel and self._is_after_cancel(operation, position)
+            stopped = self._is_stopped_at(operation, position)
             if operation in self._pending and not stopped and not operation.is_certain(self._code):
                 return None
             heapq.heappop(self._ended)
@@ -300,7 +304,7 @@ class Replay:
         that no branch takes its next step for a compensation."""
         if not self.knows_of_cancel:
             pending = [it for it in self._pending if it.cancellable]
-            if not pending or not all(it.is_stopped or it in self._watched for it in pending):
+            if not pending or not all(map(self._awaits_cancel, pending)):
                 return None
             # The order in which branches begin differs between languages, and that of keys doesn't.
             self._to_cancel = sorted(pending, key=lambda it: self._history.key_of(it.id), reverse=True)
@@ -313,11 +317,19 @@ class Replay:
                 return operation, self._history.cancellation()
         return None
 
-    def _is_after_cancel(self, operation: Operation, position: Position) -> bool:
-        cancel = self._history.cancel
-        if not cancel or not operation.cancellable or isinstance(operation, Recorded):
-            return False
-        return position > position_of(cancel)
+    def _awaits_cancel(self, operation: Operation) -> bool:
+        """The answer for a wait is the same however far past the cancel the run has read."""
+        if operation.is_stopped or operation in self._watched:
+            return True
+        return (position := operation.position()) is not None and self._is_stopped_at(operation, position)
+
+    def _is_stopped_at(self, operation: Operation, position: Position) -> bool:
+        return (
+            self._follows_cancel(position) and operation.cancellable and not isinstance(operation, Recorded)
+        )
+
+    def _follows_cancel(self, position: Position) -> bool:
+        return self._history.cancel is not None and position > position_of(self._history.cancel)
 
     def _refuse_inside_step(self, what: str) -> None:
         if self.caller:

@@ -7,7 +7,7 @@ from typing import Any
 from ..errors import Trimmed
 from ._async_run import AsyncRun
 from ._blocking_run import BlockingRun
-from ._entries import FORMAT, START, SUSPEND_PREFIX
+from ._entries import FORMAT, SUSPEND_PREFIX
 from ._errors import HistoryMismatch
 from ._history import History
 from ._io import BlockingIo, Io
@@ -34,13 +34,10 @@ async def open_or_begin(recorder: Recorder, name: str | None, input: Any) -> Non
 def check_served_name(history: History, workflow: Workflow) -> None:
     """A start may name the function. A name that `run` gave is only a label, and a workflow that has got
     under way keeps its function. `ship_order` is the same as TypeScript's `shipOrder`."""
-    name, first, start = history.start.get("name"), history.get("input"), history.get(START)
-    if not (isinstance(name, str) and first and start) or (start.seq, start.time) != (
-        first.seq + 1,
-        first.time,
-    ):
+    name = history.start.get("name")
+    if not (isinstance(name, str) and history.began_with_start()):
         return
-    if history.round or any(it.id.startswith(("step/", SUSPEND_PREFIX, "result")) for it in history.entries):
+    if any(it.id.startswith(("step/", SUSPEND_PREFIX, "result")) for it in history.entries):
         return
     own = getattr(workflow, "__name__", "")
     if own.isidentifier() and own.replace("_", "").lower() != name.replace("_", "").lower():

@@ -47,7 +47,7 @@ class Twins:
             self._recorder.put(self._id, {"value": True, _OWN_RUN: True})
             return None
         start = self._history.get(START)
-        handed_over_at = start.time if start and "nonce" not in start.fields() else 0
+        handed_over_at = start.time if start and not self._history.began_with_start() else 0
         has_own_run = bool(handed_over_at or self._history.get(_OWN_RUN)) or not _is_started(self._history)
         since = max(cancel.time, handed_over_at, self._own_run_at)
         # A call knows of no twin that began after it. Such a one precedes the cancel, or has answered.
