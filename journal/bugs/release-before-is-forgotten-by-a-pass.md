@@ -1,4 +1,4 @@
-# A held tag's `trimmed_before` goes back (small) (open)
+# A held tag's `trimmed_before` goes back (small)
 
 **Found by.** A model that tried to break the fixes of backups, disks and guards, at 439eaaa. The causes are its reading.
 
@@ -14,6 +14,8 @@ stands at a point below that record (`add_command`, holds.cc:54). Once `copied_f
 
 **Previous release.** It has it too.
 
-**Fix.** None has been built, so there is no cost. On paper: a give-up leaves a reminder at its point, so the pass that goes past it lists the tag.
+**Fix.** A give-up leaves a reminder at its point, so the pass that goes past it lists the tag and stores the floor.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** One more posting for each give-up (reasoned).
+
+**Test.** The case of this name, which failed before the fix.

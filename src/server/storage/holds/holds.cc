@@ -53,6 +53,9 @@ void Holds::add_command(const TagKey& tag, HoldCommand command, SeqNum floor, Se
   const SeqNum date = std::max({seen_until, command.point, cut_point, copying_forward_});
   command.point = std::max({command.value, command.point, copying_forward_});
   events_.add(tag, command);
+  // It may stand below its hold's record, and the pass that goes past it must store its floor.
+  if (command.kind == HoldCommand::Kind::kGiveUp)
+    events_.add(tag, {HoldEvent::Kind::kReminder, command.point});
   events_.add(tag, Taking{date, std::min(floor, date)});
   if (command.kind == HoldCommand::Kind::kEnd && command.value < date)
     events_.add_passed_end(tag, date, offset);
