@@ -74,6 +74,33 @@ TEST_F(Dates, TheRepeatOfAHeldRecordMayNotBeginAgain) {
   EXPECT_TRUE(answer.error == ErrorCode::kTrimmed && !answer.retry) << answer;
 }
 
+// Other tags keep a pass busy on a slow disk. Meanwhile these are released, trimmed and held again.
+TEST_F(Dates, NorDoesItLandIfItsTagIsHeldAgainDuringAPass) {
+  constexpr size_t kTags = 8;
+  const auto name_of = [&](size_t i) { return cluster.tag_on(0, text(i, '/')); };
+  const auto append_to_each = [&](size_t count, const std::string& id, wire::HoldChange change) {
+    for (size_t i = 0; i < count; ++i) append(name_of(i), id, {.hold = change});
+    return cluster.state().tail();
+  };
+  trim(append_to_each(3000, "first", kHold) + 1);
+  cluster.run_for(40s);
+  const SeqNum date = append(tag, "filler") + 1;
+  trim(date);
+  cluster.run_for(14900ms);
+  DiskOptions& disk = cluster.primary(0).disk().options;
+  disk.min_latency = disk.max_latency = 30ms;
+  cluster.run_for(150ms);
+  trim(append_to_each(kTags, "last", kRelease) + 1);
+  append_to_each(kTags, "again", kHold);
+  cluster.run_for(10s);
+  for (size_t i = 0; i < kTags; ++i) {
+    Append repeat = append_of(name_of(i), "first");
+    repeat.since = date;
+    const Answer answer = engine(1).call(repeat);
+    EXPECT_EQ(answer.error, ErrorCode::kTrimmed) << i << ": " << answer;
+  }
+}
+
 TEST_F(Dates, AnEngineThatLagsGivesNoStaleDate) {
   const SeqNum first = append(tag, "first");
   cluster.run_for(100ms);

@@ -94,12 +94,15 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, C
   const std::vector<SeqNum>& ends = commands_.ends;
   auto end = ends.begin();
   const HoldEvent* beginning = nullptr;
+  // A pass goes by an old trim, but a later hold's floor shows a newer one, and ends the earlier hold.
+  SeqNum passed = trimmed_before;
+  for (const HoldEvent& event : changes_) passed = std::max(passed, event.floor);
   for (const HoldEvent& event : changes_) {
     for (; end != ends.end() && *end < event.seq; ++end) hold.on_release(*end);
     if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before)) beginning = &event;
     if (event.kind != HoldEvent::Kind::kRelease) continue;
     hold.on_release(event.seq);
-    if (event.seq < trimmed_before) hold.on_trimmed_release(event.seq);
+    if (event.seq < passed) hold.on_trimmed_release(event.seq);
   }
   for (; end != ends.end(); ++end) hold.on_release(*end);
   for (const SeqNum before : commands_.give_ups) hold.on_give_up(before);
