@@ -1,4 +1,4 @@
-# A leader keeps the lead for an engine that can serve nothing (open)
+# A leader keeps the lead for an engine that can serve nothing
 
 **Found by** a model testing the core, which cut one kind of link after another for 20 s and tried every operation.
 
@@ -13,6 +13,8 @@ Any engine's presence counts there, even one that names every storage loop as un
 
 **Previous release.** a4a6fed has it (1 of 1).
 
-**Fix.** None has been tried yet, so there is no cost. It could count only the engines that reach a replica of most shards.
+**Fix.** A leader stays for an engine only if that complains neither of it nor of all storage. Otherwise it yields to a sequencer that engines seek, or that some such engine has no complaint about.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** If no engine can serve and each is cut off from another sequencer, the lead moves every second (reasoned).
+
+**Test.** `CutOffEngines.GetAnotherLeaderIfTheOnlyOneThatReachesThisOneReachesNoStorage`, and the case of this name.

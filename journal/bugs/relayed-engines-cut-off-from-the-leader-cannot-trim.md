@@ -1,4 +1,4 @@
-# Behind a relay, engines that are cut off from the leader alone take no command (open)
+# Behind a relay, engines that are cut off from the leader alone take no command
 
 **Found by** a model testing the core, which cut one kind of link after another for 20 s and tried every operation.
 
@@ -14,6 +14,8 @@ since the relay brings the engines' presences, and an engine that has a relay se
 
 **Previous release.** a4a6fed has it (1 of 1).
 
-**Fix.** None has been tried yet, so there is no cost. A follower could pass a command and its answer on. Or the leader could resign when every engine's presence complains of it.
+**Fix.** The lead moves, by [the same rule as for an engine that reaches no storage](leader-keeps-the-lead-for-a-useless-engine.md). An engine that is cut off from the leader while another isn't still takes no command.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** One change of the lead, where appends went on before (reasoned).
+
+**Test.** `CutOffEnginesBehindARelay.GetAnotherLeaderForTheirCommands`, and the case of this name.

@@ -51,19 +51,20 @@ void Attendance::expire() {
   }
 }
 
-bool Attendance::has_engine() const {
-  const auto first = heard_.lower_bound(make_address(Role::kEngine, 0));
-  return first != heard_.end() && role_of(first->first) == Role::kEngine;
+bool Attendance::has_engine(const std::function<bool(const wire::Presence&)>& fits) const {
+  for (auto next = heard_.lower_bound(make_address(Role::kEngine, 0));
+       next != heard_.end() && role_of(next->first) == Role::kEngine; ++next) {
+    if (!fits || fits(next->second.presence)) return true;
+  }
+  return false;
 }
 
 bool Attendance::has_reading_engine(const std::vector<Address>& sequencers, size_t majority) const {
-  for (auto next = heard_.lower_bound(make_address(Role::kEngine, 0));
-       next != heard_.end() && role_of(next->first) == Role::kEngine; ++next) {
+  return has_engine([&](const wire::Presence& engine) {
     const size_t reached = std::ranges::count_if(
-        sequencers, [&](Address sequencer) { return !complains(next->first, sequencer); });
-    if (next->second.presence.bypassed || reached >= majority) return true;
-  }
-  return false;
+        sequencers, [&](Address sequencer) { return !complains(engine.loop, sequencer); });
+    return engine.bypassed || reached >= majority;
+  });
 }
 
 size_t Attendance::complaints(Address loop) const {

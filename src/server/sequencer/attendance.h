@@ -1,6 +1,7 @@
 // Which engines and relays the leader has lately heard of, and which members' loops they fail to connect to.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "common/base/awake_clock.h"
@@ -18,7 +19,7 @@ class Attendance {
   void expire();
 
   bool present(Address loop) const { return heard_.contains(loop); }
-  bool has_engine() const;
+  bool has_engine(const std::function<bool(const wire::Presence&)>& fits = nullptr) const;
   // The same for one that can get fences: through a relay, or from so many of these sequencers.
   bool has_reading_engine(const std::vector<Address>& sequencers, size_t majority) const;
   // How many loops fail to connect to this one.

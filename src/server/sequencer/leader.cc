@@ -192,7 +192,7 @@ void Leader::resign_if_cut_off() {
     unheard = left;
     heir = sequencer;
   }
-  if (!heir && !progress_.attendance().has_engine()) heir = sought_by_engines();
+  if (!heir && !suits_an_engine(env_.self)) heir = sought_by_engines();
   if (!heir && hears_enough(unheard)) {
     in_touch_at_ = clock_.now();
     outage_ = {};
@@ -203,9 +203,26 @@ void Leader::resign_if_cut_off() {
   outage_ = {clock_.now(), std::min(outage_.resignations + 1, kMaxDoublings), progress_.absences()};
 }
 
+// One that reaches no storage serves nothing, and even behind a relay its commands go straight to the leader.
+bool Leader::suits_an_engine(Address sequencer) const {
+  const Attendance& attendance = progress_.attendance();
+  const State& tip = raft_.tip();
+  return attendance.has_engine([&](const wire::Presence& engine) {
+    const auto misses = [&](Address loop) { return attendance.complains(engine.loop, loop); };
+    if (misses(sequencer)) return false;
+    for (ShardId id = 0; !engine.bypassed && id < tip.shard_count(); ++id) {
+      if (!std::ranges::all_of(tip.shard(id).replicas, misses)) return true;
+    }
+    return engine.bypassed;
+  });
+}
+
 std::optional<Address> Leader::sought_by_engines() const {
   for (const auto& [sequencer, sought] : sought_) {
     if (std::ranges::count(sought.loops, Role::kEngine, role_of) > 0) return sequencer;
+  }
+  for (const Address sequencer : raft_.sequencers()) {
+    if (suits_an_engine(sequencer)) return sequencer;
   }
   return std::nullopt;
 }

@@ -36,6 +36,7 @@ class Leader {
   void keep_time();
   void move_replicas();
   void resign_if_cut_off();
+  bool suits_an_engine(Address sequencer) const;
   std::optional<Address> sought_by_engines() const;
   // To the heir, or else to the next sequencer in turn, or else to any. False if none is fit.
   bool pass_the_lead(std::optional<Address> heir);

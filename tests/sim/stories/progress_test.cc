@@ -143,6 +143,26 @@ TEST_F(CutOffEngines, GetAnotherLeaderIfNoneReachesThisOne) {
   EXPECT_TRUE(engine(0).call(Read{.tag = tag}, 10s).ok());
 }
 
+TEST_F(CutOffEngines, GetAnotherLeaderIfTheOnlyOneThatReachesThisOneReachesNoStorage) {
+  put_firewall(network(), {&engine(1).host()}, cluster.hosts(Role::kStorage));
+  put_firewall(network(), {&engine(0).host()}, cluster.leader()->loops);
+  cluster.run_for(1s);
+  EXPECT_TRUE(engine(0).call(append_of(tag, "charge"), 10s).ok());
+  network().heal();
+}
+
+struct CutOffEnginesBehindARelay : Story {
+  CutOffEnginesBehindARelay() : Story({.relays = 1}) {}
+};
+
+TEST_F(CutOffEnginesBehindARelay, GetAnotherLeaderForTheirCommands) {
+  const SeqNum seq = append(tag, "charge");
+  put_firewall(network(), cluster.hosts(Role::kEngine), cluster.leader()->loops);
+  cluster.run_for(1s);
+  EXPECT_TRUE(engine(0).call(wire::TrimCommand{seq + 1}, 15s).ok());
+  network().heal();
+}
+
 TEST_F(CutOffEngines, OneThatReachesOnlyTheLeaderFailsItsHealthCheck) {
   std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
   std::erase(followers, &cluster.leader()->host());
