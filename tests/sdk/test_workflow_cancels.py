@@ -302,6 +302,16 @@ class Cancels(Stories):
             self.assert_ends(id, "cancelled" if is_beside else "failed")
             self.assertEqual(self.books(id), ["refund"])
 
+    @story(*CONCURRENT)
+    def test_a_marked_child_that_ends_after_the_cancel_is_replayed_after_it(self, id):
+        self.begin_with(id, "beside_a_child")
+        self.cancel(id)
+        self.call(id, "beside_a_child")
+        self.call(f"{id}/recall", "echo")
+        self.call(id, "beside_a_child")
+        self.assert_ends(id)
+        self.assertEqual(self.books(id), ["release", "refund"])
+
     @story("asyncio")
     def test_a_failed_group_holds_up_only_its_own_tasks(self, id):
         workflow.start(self.client, id)

@@ -3,7 +3,7 @@
 import contextlib
 import threading
 
-from metalog import workflow
+from metalog import Entry, workflow
 from watching import PATIENCE_S
 from workflow_stories import Stories, story
 
@@ -56,3 +56,10 @@ class OwnRuns(Stories):
         outcome = self.drivers[self.kind].result(self.drivers[self.kind].start(call))
         self.assertEqual((outcome["error"], outcome["calls"]), ("Cancelled", []))
         self.assertIn("own_run", self.ids(id))
+
+    @story()
+    def test_a_start_without_a_nonce_is_no_handover(self, id):
+        first = Entry('{"value": null, "workflow_format": 2}', "input")
+        self.client.append_batch(id, [first, Entry("{}", "workflow/start")], hold=True)
+        workflow.cancel(self.client, id)
+        self.assertEqual(self.call(id, "ship")["calls"], ["refund"])

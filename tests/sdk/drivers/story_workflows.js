@@ -410,3 +410,11 @@ export function recalled_by_child(context, isBeside, { book }) {
   });
   return isBeside ? Promise.all([parcel, context.waitFor("other")]) : parcel;
 }
+
+export async function beside_a_child(context, _, { book }) {
+  const recall = context.child(`${context.id}/recall`, null, { cancellable: false });
+  await Promise.all([
+    recall.then(() => book("refund", { cancellable: false })),
+    context.waitFor("invoice").catch(() => book("release")),
+  ]);
+}

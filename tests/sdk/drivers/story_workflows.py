@@ -628,3 +628,16 @@ async def nested_groups(desk, _):
     async with asyncio.TaskGroup() as group:
         for way in (parcel(0), parcel(1), *(desk.wait_for(f"other {n}") for n in range(4))):
             group.create_task(way)
+
+
+async def beside_a_child(desk, _):
+    async def parcel():
+        await desk.child(f"{desk.context.id}/recall", cancellable=False)
+        await desk.book("refund", cancellable=False)
+
+    async def deposit():
+        with contextlib.suppress(workflow.Cancelled):
+            await desk.wait_for("invoice")
+        await desk.book("release")
+
+    await asyncio.gather(parcel(), deposit())
