@@ -1,4 +1,4 @@
-# A leader keeps the lead though the two replicas that it hears are cut apart (open)
+# A leader keeps the lead though the two replicas that it hears are cut apart
 
 **Found by** a model testing the core, which cut one kind of link after another for 20 s and tried every operation.
 
@@ -14,6 +14,8 @@ Only they can become primaries, and neither gets a second copy that the leader h
 
 **Previous release.** a4a6fed has it (1 of 1).
 
-**Fix.** None has been tried yet, so there is no cost. It could count the replicas that `Progress::works`, which already asks whether the primary reaches them.
+**Fix.** A shard counts as heard only if some heard replica has no complaint about f others that are heard too. That asks only for connections, and not for progress as `Progress::works` does, so overload causes no election.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** Where no leader would do better, the lead goes round with its usual growing pauses (reasoned).
+
+**Test.** `ReplicasCutApart.GetALeaderThatHearsTheThird`, which failed before the fix, and the case of this name.

@@ -172,10 +172,17 @@ size_t Leader::count_unheard(const std::vector<Address>& seekers) const {
   size_t unheard = 0;
   for (ShardId id = 0; id < tip.shard_count(); ++id) {
     const ShardState& shard = tip.shard(id);
-    const size_t heard = std::ranges::count_if(shard.replicas, [&](Address loop) {
+    const auto is_heard = [&](Address loop) {
       return progress_.heard(loop) || std::ranges::binary_search(seekers, loop);
-    });
-    if (shard.epoch != Epoch() && heard <= tip.f()) ++unheard;
+    };
+    // Replicas that are cut apart make no quorum, though all are heard.
+    const auto has_quorum = [&](Address primary) {
+      const size_t copies = std::ranges::count_if(shard.replicas, [&](Address loop) {
+        return is_heard(loop) && !progress_.attendance().complains(primary, loop);
+      });
+      return is_heard(primary) && copies > tip.f();
+    };
+    if (shard.epoch != Epoch() && std::ranges::none_of(shard.replicas, has_quorum)) ++unheard;
   }
   return unheard;
 }

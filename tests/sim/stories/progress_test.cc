@@ -151,6 +151,17 @@ TEST_F(CutOffEngines, GetAnotherLeaderIfTheOnlyOneThatReachesThisOneReachesNoSto
   network().heal();
 }
 
+using ReplicasCutApart = Story;
+
+TEST_F(ReplicasCutApart, GetALeaderThatHearsTheThird) {
+  append(tag, "reserve");
+  put_firewall(network(), cluster.storage(1).loops, cluster.storage(2).loops);
+  cluster.run_for(2s);
+  put_firewall(network(), cluster.storage(0).loops, cluster.leader()->loops);
+  EXPECT_TRUE(engine(0).call(append_of(tag, "charge"), 15s).ok());
+  network().heal();
+}
+
 struct CutOffEnginesBehindARelay : Story {
   CutOffEnginesBehindARelay() : Story({.relays = 1}) {}
 };
