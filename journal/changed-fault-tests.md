@@ -344,3 +344,14 @@ A model that wrote none of them read each test that they changed. These verdicts
 | `node_busy_tags.js`, and `AnErasedWorkflowIsReleased…` | Signals overtake `append` too, and 100 stand for one. | Stricter. |
 | The case `plain-result-ends-a-workflow`, and `node_handlers.js` | A new option each. | As strict. The case still fails without its fix (run). |
 | `expected-failures` and `timed` | `backlog-outlasts-the-functions-timeout` moves from the first to the second. | Its limits are unchanged, and it passed in all three SDKs (run once). CI sees only the handlers' tests of that fix. |
+
+## Overlapping runs and timers (321f9893)
+A model that didn't write it read each test that it changed. These verdicts are model-made, and by reading unless they say otherwise.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_a_sleep_ends_by_the_wall_clock…`, and its twin for Node | They become `test_slow_clocks_dont_end_a_sleep`, which asks for the opposite. | The old ones were wrong: they asked a sleep of 11 days to end at once by the log's clock, and a run can't tell their scene from two slow hosts. The new ones are as strict: the sleep must end, and not early. Python's fails with the old timer (run). What c8563de3 had fixed is back: an outage doesn't count while the log is ahead. The manual allows that. |
+| `test_a_timer_that_began_while_the_log_was_ahead…` | It asks for `until` and no `until_wall`. | The old one was wrong for the same reason. Stricter: `until` is now checked, and exactly. The dispatcher's story of `until_wall` stays, for earlier SDKs. |
+| `test_a_step_that_no_run_can_be_calling_is_stopped` | Its call has `seen`, at the cancel. | The old one wasn't wrong, but no longer like a real call. As strict, and at the boundary. It no longer covers a call without `seen`. |
+| `test_calls.py` | It also checks `seen`. | Stricter. |
+| `expected-failures` | Five cases leave, and one joins. | The five scripts are unchanged. |

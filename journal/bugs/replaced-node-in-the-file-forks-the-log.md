@@ -18,6 +18,6 @@ that the disk lacks, and that is ignored. When `may_have_grown`, it could ask th
 
 **Fix.** If its file names sequencers that its disk lacks, a sequencer needs the consent of every storage loop of that file. The file's own new nodes have seen the newer metalog, and refuse. This replaces the rule that only the file's replicas count. The manual now says to take a replaced node out of the file.
 
-**Cost.** With a sequencer in the file that was never added, a restart waits for every storage node, or until the file is corrected. Its health check says so (reasoned).
+**Cost.** With a sequencer in the file that was removed or never added, a restart waits for every storage node of the file, or until the file is corrected. Its health check says so (run).
 
 **Test.** `OneSequencer.GetsNoConsentFromAReplacedNodeThatItsFileStillLists`, and the case of this name.
