@@ -1,4 +1,4 @@
-# A record that releases a once held tag refuses a long freed ID (cb7cd47's fix is incomplete) (open)
+# A record that releases a once held tag refuses a long freed ID (cb7cd47's fix is incomplete)
 
 **Found by.** A model that tried to break the fixes of dates and forgetting, at 439eaaa. The causes are its reading.
 
@@ -12,6 +12,8 @@
 
 **Previous release.** a4a6fed refuses too, but as too old and with `retry`.
 
-**Fix.** None has been built, so there is no cost. On paper: the stored hold gets a field for the newest release that ended a hold, and no later release adds a Taking. That changes the held file's format. Going by `decided` instead would fail once a pass begins during the call.
+**Fix.** Of the releases and ends after a stored hold's newest record, only the first can have ended it, so later ones take nothing. A hold is stored as ended only while its ending is recent, so that is still among its events. A first form counted only releases by record, and missed the case, whose hold a command ends. No new field was needed.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** None (reasoned).
+
+**Test.** `AnEndedHold.LosesIdsOnlyToTheReleaseThatEndedIt`, and the case of this name, which failed before the fix.

@@ -103,6 +103,7 @@ class Hold {
     return begins;
   }
   void on_release(SeqNum seq) {
+    if (state_ == HoldState::kEnded && seq >= stored_.newest) ended_by_ = std::min(ended_by_, seq);
     if (state_ != HoldState::kHeld || seq < stored_.newest) return;
     state_ = HoldState::kReleased;
     released_ = seq;
@@ -110,6 +111,7 @@ class Hold {
   // Right after `on_release`, if a trim has passed its record. If the stored part reflects the release, that
   // no longer has the floor of its hold.
   void on_trimmed_release(SeqNum seq) {
+    if (state_ == HoldState::kEnded && seq > ended_by_) return;
     if (state_ == HoldState::kEnded || state_ == HoldState::kHeld) takings_.push_back({seq});
     if (state_ == HoldState::kReleased && released_ == seq) takings_.push_back({seq, stored_.floor});
   }
@@ -145,7 +147,8 @@ class Hold {
   StoredHold stored_;
   HoldState state_ = HoldState::kUnheld;
   std::vector<Taking> takings_;
-  SeqNum released_;  // While it is kReleased.
+  SeqNum released_;                  // While it is kReleased.
+  SeqNum ended_by_ = SeqNum::max();  // If it is stored as kEnded: releases past this one have ended nothing.
   SeqNum assumes_through_;
 };
 
