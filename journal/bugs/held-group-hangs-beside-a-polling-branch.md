@@ -14,4 +14,6 @@
 
 **Fix.** None has been tried yet, so there is no cost.
 
+**On paper.** Admit the group's first deferred step once all of its own work is deferred, and other branches have made some steps meanwhile. Admitting it at once makes a needless charge if the lock's holder is outside the group.
+
 **Test.** The case of this name, which is expected to fail.

@@ -14,4 +14,6 @@
 
 **Fix.** None has been tried yet, so there is no cost.
 
+**On paper.** An endless loop of unmarked steps can't be told from a long loop of refunds, so only a bound ends the hang, and a small one loses refunds. It could count the steps since a result, a cancel or a failed group began to wait: few for a branch that outlives its handler, and many otherwise.
+
 **Test.** The case of this name, which is expected to fail.
