@@ -1,4 +1,4 @@
-# A full replica that lags frees nothing if its shard has holds
+# A full replica that lags frees nothing if its shard has holds (open)
 
 **Found by.** a model that read the journal for faults left open.
 
@@ -20,4 +20,6 @@ file holds up that shard's next pass until it is done.
 
 **Cost.** The replica copies the whole kept log again, and meanwhile its older records have one copy less (reasoned). While a peer is down it stays full.
 
-**Test.** The `FullLaggard` stories, seen to fail without the fix, and the case of this name.
+**Still open.** With the fix the case usually passes, but in a full run of the cases on a busy machine the node stayed full again. That is probably [what the fresh start leaves](fresh-start-is-pinned-by-a-shard-that-stays.md), and wasn't traced.
+
+**Test.** The `FullLaggard` stories, seen to fail without the fix, and the case of this name, which is expected to fail now and then.
