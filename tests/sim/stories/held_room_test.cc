@@ -220,21 +220,15 @@ struct FullLaggard : Story {
   size_t filled = 0;
 };
 
-TEST_F(FullLaggard, WithHoldsFreesWhatIsTrimmedAndCatchesUp) {
+TEST_F(FullLaggard, KeepsItsCopyUntilATrimPassesItsLastRecord) {
+  const double stored_bytes = small.host().metric("log_stored_bytes");
+  cluster.run_for(60s);
+  EXPECT_GE(small.host().metric("log_stored_bytes"), stored_bytes);
+  trim(cluster.state().tail() - 50);
   cluster.run_for(40s);
   ASSERT_FALSE(is_full());
   EXPECT_TRUE(cluster.settle());
   expect_on_every_replica(tag, {held});
-}
-
-TEST_F(FullLaggard, KeepsItsCopyWhileAPeerIsDown) {
-  cluster.storage(1).crash();
-  const double stored_bytes = small.host().metric("log_stored_bytes");
-  cluster.run_for(60s);
-  EXPECT_GE(small.host().metric("log_stored_bytes"), stored_bytes);
-  cluster.storage(1).boot();
-  cluster.run_for(40s);
-  EXPECT_FALSE(is_full());
 }
 
 }  // namespace

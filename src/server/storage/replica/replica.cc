@@ -2,7 +2,6 @@
 
 #include "common/base/backoff.h"
 #include "common/base/memory.h"
-#include "server/storage/catch_up/fresh_start.h"
 #include "server/storage/catch_up/peer_check.h"
 #include "server/storage/catch_up/peer_service.h"
 #include "server/storage/catch_up/puller.h"
@@ -28,7 +27,6 @@ struct Replica::Parts {
         reclaimer(context, replica_log, std::move(saved.truncation_points)),
         puller(context, replica_log, reclaimer),
         peer_check(context, replica_log),
-        fresh_start(context, replica_log, reclaimer),
         fetcher(context, replica_log),
         peers(context, replica_log, reclaimer),
         held_estimate(context, replica_log) {
@@ -39,7 +37,6 @@ struct Replica::Parts {
   Reclaimer reclaimer;
   Puller puller;
   PeerCheck peer_check;
-  FreshStart fresh_start;
   Fetcher fetcher;
   PeerService peers;
   HeldEstimate held_estimate;
@@ -166,20 +163,14 @@ void Replica::receive(Address from, const Message& message) {
 }
 
 void Replica::on_pulled(Address from, const Pulled& pulled) {
-  // The puller needs a peer's base to get past damage below it.
-  const bool is_offer = parts_->fresh_start.is_offer(pulled) && !parts_->puller.damage();
-  if (is_offer && !parts_->fresh_start.take_offer(from)) return;
-  const std::optional<TruncationPoint> base = is_offer ? pulled.base : parts_->puller.on_pulled(from, pulled);
+  const std::optional<TruncationPoint> base = parts_->puller.on_pulled(from, pulled);
   if (!base || context_.env.now < copy_at_ || base->max_seq >= context_.state().trims().before ||
       base->extent.length > context_.state().shard(shard_).ordered.length ||
       base->extent.records > context_.state().shard(shard_).ordered.records) {
     return;
   }
-  context_.env.log(Severity::kInfo,
-                   text("shard ", shard_, " starts again at offset ", base->extent.length,
-                        is_offer ? ": its disk is full, and only its peers can tell what is held"
-                                 : ": its peers have trimmed what it lacks"));
-  fresh_starts_ += is_offer ? 1 : 0;
+  context_.env.log(Severity::kInfo, text("shard ", shard_, " starts again at offset ", base->extent.length,
+                                         ": its peers have trimmed what it lacks"));
   drop_from_index(context_.index, shard_);
   context_.log.reset(shard_, {});
   start({});
@@ -357,8 +348,6 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   parts.fetcher.end_turn();
   parts.peers.poll();
   parts.puller.poll();
-  if (thorough && lag() == 0) fresh_starts_ = 0;
-  if (thorough) parts.fresh_start.poll(fresh_starts_);
   if (thorough) parts.replica_log.outcomes().drop_closed();
   if (thorough || parts.reclaimer.has_grown()) parts.held_estimate.poll();
   if (thorough || parts.reclaimer.has_grown() || parts.reclaimer.is_copying_forward()) parts.reclaimer.poll();

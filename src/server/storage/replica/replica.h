@@ -96,7 +96,6 @@ class Replica {
   std::unique_ptr<MarkerCopy> marker_copy_;
   Time copy_at_{};
   uint32_t unwritable_copies_ = 0;  // In a row.
-  uint32_t fresh_starts_ = 0;       // Since it last had the whole log.
   std::vector<EarlyAppend> early_appends_;
   uint64_t markers_checkpoint_ = 0;
   size_t early_bytes_ = 0;
