@@ -1,19 +1,22 @@
-# A drawn workflow met a mismatch with unchanged code (open)
+# A suspended run took its twin's progress for changed code
 
-**Found by.** `test_dispatched_property.Dispatched.test_seed_14`, against the sanitized server on a busy machine, at 0bd3dac7 and d468c0ef.
+**Found by.** `test_dispatched_property.Dispatched.test_seed_14`, against the sanitized server on a busy machine, twice in about 85 runs. The test has failed CI too.
 
 **Promise.** Unchanged code replays, and every run sees the same outcomes in the same order.
 
-**How it showed.** Twice in about 85 runs, both in a cancelled workflow under asyncio. Once a run failed with `HistoryMismatch`, since the history had `sleep/n11` and the code didn't get there. That sleep follows a
-`try` in the losing branch of a race. The other time a run began its round again just after it was given the cancel, which it does only after a mismatch. Whether the workflow would have stayed halted isn't known.
+**How it showed.** A run under asyncio failed with `HistoryMismatch`, or replayed its round once more. The next run went on, so nothing was lost or halted, but the dispatcher recorded a false failure.
 
-**Cause.** Not traced. The test keeps no history of a failure, so dump the records there first.
+**Cause.** A run that suspends may still be following its tag. A twin went on after the suspension, and the follower read that just before the suspension's own answer came. The run then ended without giving those outcomes to the code, and yet compared the code with the whole history, as it does at a result. TypeScript and blocking Python compare only at a result or a failure.
+
+**How it was traced.** Load alone showed it too rarely. Pauses of up to 80 ms at random, before and after each call of the run's client, gave four failures in 113 runs of the program's first two rounds. The records showed nothing wrong. A traceback of each mismatch did: all three that were taken came from the flush after a suspension.
+
+**Fix.** A run that has suspended doesn't compare.
 
 **Tried in vain.**
 
-- By reading, the new order of c1ea6bb2 matters only with a marked child or a `TaskGroup`, and this program has neither. That wasn't confirmed: the code before it passed 29 runs, which is too few to tell.
-- A replay might match erased signals' tombstones to the wrong sends. With twelve times the erasures, 74 runs against the ordinary server passed. They left out the runs of renamed code.
+- Reading for a fault in the order of outcomes. There was none, since the history and every replay of it were right.
+- Twelve times the erasures, in case tombstones were matched to the wrong sends. 74 runs passed.
 
-**Cost.** None, since nothing was changed.
+**Cost.** None.
 
-**Test.** That seed, now and then. It isn't marked as expected to fail, since it nearly always passes and guards much else.
+**Test.** `test_workflow_suspensions.py` holds the answer back until the follower has read the twin's step. It fails without the fix.

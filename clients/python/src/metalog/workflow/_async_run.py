@@ -377,7 +377,11 @@ class AsyncRun:
     async def _flush(self) -> None:
         if self._writer:
             await self._writer
-        await flush_at_end(self._recorder, self._replay)
+        if self._result or self._failure:
+            await flush_at_end(self._recorder, self._replay)
+        else:
+            # A suspended run may have read what a twin did next, and its code hasn't been given that.
+            await self._recorder.flush()
 
     async def _keep_progress(self) -> None:
         """Records the steps that had finished, so that the next run needn't call them again."""
