@@ -12,8 +12,19 @@
 
 **Previous release.** All three end (`--old`).
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix, in part.** TypeScript no longer takes a call behind `void` for awaited, which is the documented rule. That costs nothing (reasoned). A call without `void` still counts if its block awaits later, since `jobs.push(undo())` looks the same. Python is unchanged.
 
-**On paper.** An endless loop of unmarked steps can't be told from a long loop of refunds, so only a bound ends the hang, and a small one loses refunds. It could count the steps since a result, a cancel or a failed group began to wait: few for a branch that outlives its handler, and many otherwise.
+**Tried in vain.** A bound, in Python: once the workflow had its result or the step's group was held, only 32 more unmarked steps counted as compensations. The case then passed. But this made 33 of its 50 refunds and ended without a word, where today's code makes all (measured):
 
-**Test.** The case of this name, which is expected to fail.
+```py
+except workflow.TerminalError:
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(refund_all(context))  # 50 unmarked steps
+        tasks.create_task(context.step("recall", decline))
+```
+
+So did a `create_task(refund_all(context))` that the handler never awaits. These are the case's own two workflows with refunds in place of the tracking, so any bound, and any rule about tasks, ends both or neither.
+
+**Why the earlier fix stays.** The old bug was worse. It dropped those refunds silently and for good, while this one shows as a workflow that keeps running, and a mark or a forced cancel ends it.
+
+**Test.** The case of this name, which is expected to fail for asyncio. `tests/sdk/node_compensations.js` has `void`.

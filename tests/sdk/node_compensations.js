@@ -18,6 +18,7 @@ const HANDLERS = [
   "try { await fail() } catch { await both() }",
   "try { await fail() } catch { return both() }",
   "try { await fail() } catch { const all = [0].map(() => both()); await Promise.all(all) }",
+  "try { await fail() } catch { void String(); const done = both === void 0 ? 0 : both(); await done }",
   "try { await fail() } catch { const done = await Promise.all([0].map(() => both())) }",
   "try { await fail() } catch { await first().then(probe) }",
   "try { await fail() } catch { await later(probe) }",
@@ -44,6 +45,7 @@ const OTHERS = [
   // A limiter starts its next job from a handler, and doesn't await it.
   "let job; try { await fail() } catch { await null; job = both() } await job",
   "let job; await fail().catch(() => { job = both() }); await job",
+  "let end; try { await fail() } catch { void both().finally(() => end()); await null } await new Promise((it) => (end = it))",
 ];
 
 async function callsProbe(id, text, compile) {

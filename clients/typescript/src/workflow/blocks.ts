@@ -4,7 +4,7 @@
 export interface Place {
   /** `besideCatch` is outside the others, in a function that has a `catch` block. */
   block: "catch" | "finally" | "besideCatch" | "plain";
-  /** Whether the statement awaits or returns what it calls, or the rest of its `catch` block awaits anything. */
+  /** Whether the statement awaits or returns what it calls, or has no `void` and its `catch` block awaits later. */
   awaits: boolean;
   /** Whether an earlier statement has an `await`. */
   followsAwait: boolean;
@@ -15,6 +15,8 @@ interface Bracket {
   owner: string;
   /** Whether its present statement or item awaits or returns a value. */
   awaits: boolean;
+  /** Whether that throws a value away by `void`. */
+  discards?: boolean;
 }
 
 const TOKEN = /\s+|\/\/.*|\/\*[^]*?\*\/|(["'])(?:\\[^]|(?!\1).)*\1|[\p{ID_Continue}$#]+|\+\+|--|=>|[^]/uy;
@@ -37,11 +39,12 @@ export function placeAt(source: string, functionStart: number, position: number)
     const inner = open.at(-1) as Bracket;
     const isClosing = [")", "]", "}"].includes(token);
     const endsItem = token === ";" || token === "," || (last === ")" && NAME.test(token));
-    if (endsItem || (last === "=>" && token === "{")) inner.awaits = false;
+    if (endsItem || (last === "=>" && token === "{")) inner.awaits = inner.discards = false;
+    inner.discards ||= last === "void" && token !== "0";
     followsAwait ||= hasAwait && !open.some((it) => it.awaits);
     if (end > position && !place) {
       place = placeWithin(open, followsAwait);
-      handler = open.find((it) => it.owner === "catch");
+      handler = inner.discards ? undefined : open.find((it) => it.owner === "catch");
     }
     if (place && open.length === 1 && (isClosing || endsItem || last === "}")) break;
     if (isClosing) open.length = Math.max(open.length - 1, 1);
