@@ -1,4 +1,4 @@
-# A failed TaskGroup never ends beside a branch that keeps making steps (open)
+# A failed TaskGroup never ends beside a branch that keeps making steps
 
 **Found by.** A model that tried to break the latest fixes of workflows, at 439eaaa. The causes are its reading.
 
@@ -12,8 +12,12 @@
 
 **Previous release.** It ends the workflow (`--old`), though without the refund.
 
-**Fix.** None has been tried yet, so there is no cost.
+**Fix.** A held group no longer waits for other branches that can't help it. A suspended coroutine keeps the `__aexit__` of each `async with` that it is in, so `gc.get_referents` shows who holds a `Lock` or a `Semaphore`.
+If only the group's own tasks hold what its handlers await, and those await the context, then it acts as if it were alone: a deferred step goes on, or, if it has none, it is told of its failure.
+Otherwise its deferred steps go on once the workflow has begun 1,000 more operations. Both depend only on the code and the outcomes so far, so a replay releases the group at the same point.
 
-**On paper.** Admit the group's first deferred step once all of its own work is deferred, and other branches have made some steps meanwhile. Admitting it at once makes a needless charge if the lock's holder is outside the group.
+**Tried in vain.** On paper: admitting a step at once makes a needless charge if the holder is outside the group, and releasing the group after a count loses the refund. So [a part stays open](held-group-hangs-at-a-lock-taken-by-hand.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** A pass over the tasks' frames in each turn while a held group's handler is blocked. A deferred step is made needlessly if a branch outside keeps the lock for 1,000 operations, as it already was if that branch slept (reasoned).
+
+**Test.** The case of this name, and the two stories of `beside_a_poller` in `tests/sdk/test_workflow_cancels.py`.

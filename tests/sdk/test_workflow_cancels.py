@@ -322,6 +322,23 @@ class Cancels(Stories):
         self.assertEqual(sorted(calls), ["deliver", "refund 0", "refund 1", "refund 2"])
 
     @story("asyncio")
+    def test_a_failed_group_ends_beside_a_branch_that_polls(self, prefix):
+        books = {"step": ["fee", "refund"], "unseen": ["fee", "refund"], "poller": ["refund"], "wait": []}
+        for holder, expected in books.items():
+            self.begin_with(id := f"{prefix}/{holder}", "beside_a_poller", holder)
+            self.assert_ends(id, "failed")
+            self.assertEqual(self.books(id), expected, holder)
+            self.assertEqual("step/poll 500" in self.ids(id), holder == "unseen")
+
+    @story("asyncio")
+    def test_a_failed_group_beside_a_branch_that_polls_is_replayed(self, prefix):
+        for holder, expected in {"step": ["fee", "refund"], "poller": ["refund"], "wait": []}.items():
+            workflow.start(self.client, id := f"{prefix}/{holder}", holder)
+            while "result" not in self.ids(id):
+                self.call(id, "beside_a_poller", fields={"timeout_ms": 0})
+            self.assertEqual(self.books(id), expected, holder)
+
+    @story("asyncio")
     def test_a_group_that_fails_after_the_cancel_stops_its_tasks(self, id):
         self.assertEqual(self.books_after_a_cancel(id, "settles_up"), [])
 

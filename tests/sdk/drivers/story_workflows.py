@@ -641,3 +641,48 @@ async def beside_a_child(desk, _):
         await desk.book("release")
 
     await asyncio.gather(parcel(), deposit())
+
+
+async def beside_a_poller(desk, holder):
+    """A failed group's handler needs a lock, while a branch outside always has a step pending."""
+    lock = asyncio.Lock()
+
+    async def poll():
+        async with lock if holder == "poller" else contextlib.nullcontext():
+            for n in range(20):
+                await desk.step(f"look {n}", resolved)
+        for n in range(1200):
+            await desk.step(f"poll {n}", resolved)
+        await desk.book("the poller gave up")
+
+    async def refuse(_):
+        raise workflow.TerminalError("no room")
+
+    async def fees():
+        if holder == "unseen":
+            await lock.acquire()
+        async with lock if holder in ("step", "wait") else contextlib.nullcontext():
+            await failing.wait()
+            await (desk.wait_for("never") if holder == "wait" else desk.book("fee"))
+        if holder == "unseen":
+            lock.release()
+
+    async def parcel():
+        try:
+            await desk.step("reserve", refuse)
+        except workflow.TerminalError:
+            failing.set()
+            async with lock:
+                await desk.book("refund")
+
+    async def fail():
+        await failing.wait()
+        raise workflow.TerminalError("refused")
+
+    failing, poller = asyncio.Event(), asyncio.create_task(poll())
+    try:
+        async with asyncio.TaskGroup() as group:
+            for way in (fees, parcel, fail):
+                group.create_task(way())
+    finally:
+        poller.cancel()

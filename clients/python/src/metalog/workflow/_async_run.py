@@ -140,7 +140,7 @@ class AsyncRun:
         self._io = io
         self._recorder = recorder
         self._branches = Branches()
-        self._replay = Replay(recorder, self._branches.is_handler_blocked)
+        self._replay = Replay(recorder, self._branches)
         self._loop = asyncio.get_running_loop()
         self._turns = Turns(self._wake, self._branches, self._replay.holds_group_back)
         self._variables = Turns.outside(contextvars.copy_context())

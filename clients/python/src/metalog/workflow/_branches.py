@@ -3,18 +3,22 @@
 import asyncio
 import contextlib
 import dataclasses
-import gc
-import inspect
 import sys
 import weakref
 from collections.abc import Iterator
-from types import AsyncGeneratorType, FrameType
+from types import FrameType
 from typing import Any
 
+from ._frames import (
+    awaited_lock,
+    awaits_context,
+    awaits_primitive,
+    frames_of,
+    is_acquiring,
+    locks_of,
+    running_frames,
+)
 from ._handlers import is_handling
-
-_ACQUIRES = (asyncio.Semaphore.acquire.__code__, asyncio.Lock.acquire.__code__)
-_PRIMITIVES = (asyncio.Lock.__module__, asyncio.Queue.__module__)
 
 
 @dataclasses.dataclass
@@ -65,23 +69,29 @@ class Branches:
         """Whether the running task handles an exception."""
         if sys.exception() not in (None, self.outer_exception) or self.running().is_handler:
             return True
-        return self._count > 1 and any(map(is_handling, _running_frames()))  # Another may have failed it.
+        return self._count > 1 and any(map(is_handling, running_frames()))  # Another may have failed it.
 
     def is_handler_blocked(self, group: object) -> bool:
         """Whether a task that handles an exception is waiting for a lock, a queue or the like. Any, or one of
         this group."""
+        return any(self._blocked_handlers(group))
+
+    def blocks_itself(self, group: object) -> bool:
+        """Whether no branch outside can help its blocked handlers: each awaits a lock that only the group's
+        own tasks hold, and those await the context."""
+        helpless: dict[object, bool] = {}
         for task, branch in self._branches.items():
-            frames = _frames_of(task) if group is None or group in branch.groups else []
-            if _awaits_primitive(frames) and (branch.is_handler or any(map(is_handling, frames))):
-                return True
-        return False
+            for lock in locks_of(task):
+                is_helpless = group in branch.groups and awaits_context(frames_of(task))
+                helpless[lock] = helpless.get(lock, True) and is_helpless
+        return all(helpless.get(awaited_lock(it)) for it in self._blocked_handlers(group))
 
     def note_queued(self) -> None:
         """The workflow is about to be given its cancel, which these tasks have no operation to get."""
         for task, branch in self._branches.items():
-            frames = _frames_of(task)
-            branch.is_queued = any(it.f_code in _ACQUIRES for it in frames)
-            branch.is_idle = _awaits_primitive(frames)
+            frames = frames_of(task)
+            branch.is_queued = any(map(is_acquiring, frames))
+            branch.is_idle = awaits_primitive(frames)
 
     def note_asked(self) -> None:
         """A queued task that asks for the cancel handles it in what it does next."""
@@ -95,37 +105,15 @@ class Branches:
             branch.is_queued = branch.is_idle = False
             branch = branch.starter
 
+    def _blocked_handlers(self, group: object) -> Iterator[FrameType]:
+        """The innermost frame of each."""
+        for task, branch in self._branches.items():
+            frames = frames_of(task) if group is None or group in branch.groups else []
+            if awaits_primitive(frames) and (branch.is_handler or any(map(is_handling, frames))):
+                yield frames[-1]
+
     def _inherited(self) -> Branch:
         starter = self.running()
         # Only a queued starter is kept, or a task that starts its successor would keep them all.
         kept = starter if starter.is_queued or starter.is_idle else None
         return Branch(kept, self.is_in_handler(), starter.is_queued, starter.is_idle, starter.groups)
-
-
-def _running_frames() -> Iterator[FrameType]:
-    """Those of the running task, up to its outermost coroutine."""
-    task = asyncio.current_task()
-    outermost = getattr(task.get_coro(), "cr_frame", None) if task else None
-    frame = inspect.currentframe() if outermost else None
-    while frame:
-        yield frame
-        frame = None if frame is outermost else frame.f_back
-
-
-def _frames_of(task: asyncio.Task[Any]) -> list[FrameType]:
-    """Those of a task that is waiting, the outermost first."""
-    frames = []
-    awaited: Any = None if task.done() else task.get_coro()
-    while awaited:
-        if hasattr(awaited, "cr_await"):
-            frame, awaited = awaited.cr_frame, awaited.cr_await
-        else:
-            # What awaits an async generator, as `asynccontextmanager` does, has no attribute for that.
-            generators = (it for it in gc.get_referents(awaited) if isinstance(it, AsyncGeneratorType))
-            frame, awaited = next(((it.ag_frame, it.ag_await) for it in generators), (None, None))
-        frames += [frame] if frame else []
-    return frames
-
-
-def _awaits_primitive(frames: list[FrameType]) -> bool:
-    return bool(frames) and frames[-1].f_globals.get("__name__") in _PRIMITIVES

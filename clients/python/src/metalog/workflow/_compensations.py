@@ -4,34 +4,42 @@ Once the workflow has its result, or while a TaskGroup waits to hear of a failur
 deferred. It can't just be dropped, since its branch may hold a lock that a handler is waiting for.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
+from ._branches import Branches
 from ._operations import Operation, Recorded
 from ._steps import Step
 
+# Other branches may free what a held group's handler awaits. They get so many operations for that.
+_PATIENCE = 1000
+
 
 class Compensations:
-    def __init__(self, pending: dict[Operation, int], is_handler_blocked: Callable[[object], bool]) -> None:
+    def __init__(self, pending: dict[Operation, int], branches: Branches) -> None:
         """`pending` has the order in which they began."""
         self.gave_cancel = False  # In this round.
-        self.held_groups: set[object] = set()
+        self.held_groups: dict[object, int] = {}  # With how many operations had begun by then.
         self._pending = pending
-        self._is_handler_blocked = is_handler_blocked
+        self._branches = branches
         self._has_result = False
         self._admitted: set[Operation] = set()
 
     def are_unfinished(self, group: object = None) -> bool:
         """Whether the round may not end yet, or this group abort."""
-        work = (it for it in self._work() if group is None or group in it.groups)
+        work = self._work(group)
         if self._has_result:
             go_on: Iterator[bool] = (not self.defers(it) for it in work)
         else:
             go_on = map(_goes_on, work)
-        return any(go_on) or (any(self._work()) and self._is_handler_blocked(group))
+        if any(go_on):
+            return True
+        if not (any(self._work()) and self._branches.is_handler_blocked(group)):
+            return False
+        return any(self._work(group)) or not self._branches.blocks_itself(group)
 
     def is_paused(self, operation: Operation) -> bool:
         """Whether its group is about to drop it."""
-        is_held = not self.held_groups.isdisjoint(operation.groups)
+        is_held = not self.held_groups.keys().isdisjoint(operation.groups)
         return is_held and not (operation.compensates or operation.in_step)
 
     def note_result(self, begun_before_turn: int) -> None:
@@ -47,17 +55,29 @@ class Compensations:
             return False
         return not (_goes_on(operation) or operation in self._admitted)
 
-    def admit_one_of(self, uncalled: list[Step]) -> None:
-        """If nothing else is under way, a handler needs a deferred step to end."""
+    def admit_one_of(self, uncalled: list[Step], begun: int) -> None:
+        """If nothing else is under way that could help it, a handler needs a deferred step to end."""
         deferred = [it for it in uncalled if self.defers(it)]
-        if deferred and len(deferred) == len(list(self._work())):
-            self._admitted.add(deferred[0])
-            deferred[0].is_refused = self.gave_cancel
+        for group in (None, *self.held_groups) if deferred else ():
+            own = [it for it in deferred if group is None or group in it.groups]
+            if own and len(own) == len(list(self._work(group))) and self._awaits_no_others(group, begun):
+                self._admitted.add(own[0])
+                own[0].is_refused = self.gave_cancel
+                return
 
-    def _work(self) -> Iterator[Operation]:
+    def _awaits_no_others(self, group: object, begun: int) -> bool:
+        if group is None:
+            return True
+        is_overdue = begun - self.held_groups[group] >= _PATIENCE
+        return self._branches.is_handler_blocked(group) and (
+            is_overdue or self._branches.blocks_itself(group)
+        )
+
+    def _work(self, group: object = None) -> Iterator[Operation]:
         """A twin of an earlier release may have stopped a compensation."""
         work = (it for it in self._pending if isinstance(it, Recorded) or it.compensates)
-        return (it for it in work if not (it.in_step or it.is_stopped))
+        own = (it for it in work if group is None or group in it.groups)
+        return (it for it in own if not (it.in_step or it.is_stopped))
 
 
 def _goes_on(operation: Operation) -> bool:

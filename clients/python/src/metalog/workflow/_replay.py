@@ -14,6 +14,7 @@ from itertools import takewhile
 from typing import Any, TypeVar
 
 from .. import request
+from ._branches import Branches
 from ._children import ChildResult, Start
 from ._code_check import CodeCheck
 from ._compensations import Compensations
@@ -34,9 +35,7 @@ _SHORT_WAIT_SECONDS = 0.05
 
 
 class Replay:
-    def __init__(
-        self, recorder: Recorder, is_handler_blocked: Callable[[object], bool] = lambda _: False
-    ) -> None:
+    def __init__(self, recorder: Recorder, branches: Branches | None = None) -> None:
         self._recorder = recorder
         self._history = recorder.history
         self._begun = 0
@@ -63,7 +62,7 @@ class Replay:
         self._swept = 0  # Since the result, the waits among so many operations have been dropped.
         self._begun_before_turn = 0
         self._turn_gives_cancel = False
-        self._compensations = Compensations(self._pending, is_handler_blocked)
+        self._compensations = Compensations(self._pending, branches or Branches())
         # An earlier release gives the workflow a second cancel, if a trim has let one in.
         self._was_cancelled = "was_cancelled" in self._history.start and (
             not self._history.cancel or recorder.beliefs.hold("one cancel")
@@ -168,8 +167,8 @@ class Replay:
     def pause(self, groups: set[object]) -> None:
         """These groups' tasks must get no further while they wait to hear of a failure. So none of their
         waits ends, and their ordinary steps are deferred."""
-        if groups != self._compensations.held_groups:
-            self._compensations.held_groups = groups
+        if groups != (held := self._compensations.held_groups).keys():
+            self._compensations.held_groups = {it: held.get(it, self._begun) for it in groups}
             while self._set_aside:
                 heapq.heappush(self._ended, self._set_aside.pop())
 
@@ -249,7 +248,7 @@ class Replay:
         is_late = dispatch and dispatch.has_called_steps and dispatch.is_late()
         steps: list[Step] = []
         uncalled, self._uncalled = [it for it in self._uncalled if it in self._pending], []
-        self._compensations.admit_one_of(uncalled)
+        self._compensations.admit_one_of(uncalled, self._begun)
         for step in uncalled:
             is_cancelled = None if self._compensations.defers(step) else step.is_cancelled()
             is_due = is_cancelled is not None and (is_cancelled or step.in_step or not is_late)
