@@ -1,6 +1,8 @@
 // The SDK reads a workflow's text only to choose what a live run calls. No replay may depend on that.
 import assert from "node:assert/strict";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { Session } from "node:inspector";
+import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { runInThisContext } from "node:vm";
 
@@ -87,6 +89,29 @@ for (const trigger of ["cancel", "error"]) {
     }
   }
 }
+
+test("without the inspector it reads a file, but only the text that runs", async (t) => {
+  const folder = mkdtempSync(`${tmpdir()}/texts `);
+  t.after(() => rmSync(folder, { recursive: true }));
+  const text = `async (context, book) => {
+    try { await context.waitFor("paid", { timeoutMs: 0 }) } catch { await book("né"); await book("refund") }
+  }`;
+  for (const [kind, head] of [
+    ["mjs", "export default"],
+    ["cjs", "module.exports ="],
+  ]) {
+    for (const [index, start] of ["", "\ufeff", "#!/bin/node\r\n", "/* changed */"].entries()) {
+      const [file, id, books] = [`${folder}/${index}.${kind}`, `text/file/${kind}/${index}`, []];
+      writeFileSync(file, `${start}${head} ${text}`);
+      const { default: ship } = await import(file);
+      if (start.includes("changed")) writeFileSync(file, `${start}${head} ${text};`);
+      const bank = (what) => (books.push(what), workflow.cancel(client, id));
+      const body = (context) => ship(context, (what) => context.step(what, () => bank(what)));
+      await withoutInspector(() => workflow.run(client, id, body).catch((error) => error));
+      assert.equal(books.includes("refund"), !start.includes("changed"), id);
+    }
+  }
+});
 
 test("a workflow with no cancel, and no branch that outlives it, opens no session", async (t) => {
   const { connect } = Session.prototype;

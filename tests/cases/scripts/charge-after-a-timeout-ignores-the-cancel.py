@@ -36,7 +36,10 @@ with World(set="dispatcher.timeout=2s") as w:
     time.sleep(3)  # A new dispatcher can rule out no earlier call.
     findings = []
     for sdk in ["ts"] if "--typescript" in sys.argv else sdks("py", "aio"):
-        w.serve(sdk, TS if sdk == "ts" else PYTHON)
+        function = w.serve(sdk, TS if sdk == "ts" else PYTHON)
+        if "--changed" in sys.argv:
+            with open(function.args[-1], "a") as file:
+                file.write("// The next version.")
         id = f"{sdk}/renew/1"
         w.bank.fail("charge", id, 10**6)
         if CONTROL:

@@ -1,5 +1,5 @@
 """As charge-after-a-timeout-ignores-the-cancel, in TypeScript, under Node's permission model. That forbids
-the inspector, so the SDK can't see where a `catch` block ends.
+the inspector, so the SDK has only the file to see where a `catch` block ends.
 """
 
 import os

@@ -1,4 +1,6 @@
 // The calls on the stack, and where in its function each is.
+import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { pathToFileURL } from "node:url";
 
@@ -66,17 +68,34 @@ function scriptOf(site: Site): Script | undefined {
   const key = hash || file;
   if (!scripts.has(key)) {
     if (scripts.size >= MAX_SCRIPTS) scripts.delete(scripts.keys().next().value as string);
-    try {
-      scripts.set(key, readScript(file, hash));
-    } catch {
-      scripts.set(key, undefined); // Node may be built without the inspector, or forbid it.
-    }
+    scripts.set(key, readScript(file, hash));
   }
   return scripts.get(key);
 }
 
-/** A loader may have compiled the file, so only V8 has the text that runs. A local session answers at once. */
 function readScript(file: string, hash: string): Script | undefined {
+  for (const read of [fromInspector, fromFile]) {
+    try {
+      return read(file, hash);
+    } catch {
+      // Node may be built without the inspector, or forbid either.
+    }
+  }
+  return undefined;
+}
+
+/** Undefined unless it has the very text that runs. */
+function fromFile(file: string, hash: string): Script | undefined {
+  const text = readFileSync(file.startsWith("file:") ? new URL(file) : file, "utf8");
+  // Node takes the byte order mark off some kinds of module.
+  const source = [text, text.replace(/^\ufeff/, "")].find(
+    (it) => createHash("sha256").update(it).digest("hex") === hash,
+  );
+  return source === undefined ? undefined : scriptAt(source, 0, 0);
+}
+
+/** A loader may have compiled the file, so only V8 has the text that runs. A local session answers at once. */
+function fromInspector(file: string, hash: string): Script | undefined {
   const { Session } = createRequire(process.execPath)("node:inspector") as typeof import("node:inspector");
   const [session, urls] = [new Session(), [file, pathToFileURL(file).href]];
   let found: { scriptId: string; startLine: number; startColumn: number } | undefined;
@@ -93,9 +112,12 @@ function readScript(file: string, hash: string): Script | undefined {
     });
   }
   session.disconnect();
-  if (!found || source === undefined) return undefined;
-  const lineStarts = new Map([[found.startLine + 1, -found.startColumn]]);
+  return found && source !== undefined ? scriptAt(source, found.startLine, found.startColumn) : undefined;
+}
+
+function scriptAt(source: string, startLine: number, startColumn: number): Script {
+  const lineStarts = new Map([[startLine + 1, -startColumn]]);
   for (const end of source.matchAll(/\r\n|[\r\n\u2028\u2029]/g))
-    lineStarts.set(found.startLine + 1 + lineStarts.size, end.index + end[0].length);
+    lineStarts.set(startLine + 1 + lineStarts.size, end.index + end[0].length);
   return { source, lineStarts, places: new Map() };
 }
