@@ -1,4 +1,4 @@
-# A scrub that hangs in opening its segment goes unseen (open)
+# A scrub that hangs in opening its segment goes unseen
 
 **Found by:** A model that tried to break [the later watch on a scrub](queued-scrub-passes-for-a-hung-disk.md).
 
@@ -10,6 +10,8 @@
 
 **Earlier code:** A build without that change passes. a4a6fed watches no reads.
 
-**Fix and cost:** None has been tried. The mark could be set before the file is opened.
+**Fix.** The job is marked as begun before it opens the file.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost.** None.
+
+**Test.** The case of this name, which failed before.

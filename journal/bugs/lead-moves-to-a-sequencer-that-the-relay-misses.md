@@ -1,4 +1,4 @@
-# The lead moves to a sequencer that the relay misses, and nothing is served (open)
+# The lead moves to a sequencer that the relay misses, and nothing is served
 
 **Found by** a model that tried to break [the fix for engines behind a relay](relayed-engines-cut-off-from-the-leader-cannot-trim.md), 39796328, by cutting links.
 
@@ -20,6 +20,8 @@ If it can't, `pass_the_lead` takes any other, and an heir's patience never doubl
 
 **Previous release.** a4a6fed keeps its leader and serves appends and reads, as does the fix's parent. Only trims time out there.
 
-**Fix.** None has been tried. That heir could be one that no relay or storage loop complains of, with no other in its place.
+**Fix.** A leader that hears of any engine gives way for the engines' sake only to a sequencer that no relay, storage loop or sequencer complains of. That ends the outage, and the first and third flaps. The second has [another cause](lead-flaps-beside-a-relay-without-fences.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** If every other sequencer is missed by some node, the engines' trims and erases wait until a link is mended, as in a4a6fed.
+
+**Test.** `CutOffEnginesBehindARelay.KeepTheirLeaderIfTheRelayMissesTheOnlySequencerThatTheyReach`, which fails without the fix, and the case of this name.

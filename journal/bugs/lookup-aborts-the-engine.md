@@ -1,4 +1,4 @@
-# A function whose URL has a host name aborts the engine (open)
+# A function whose URL has a host name aborts the engine
 
 **Found by:** A model testing the clients, which read the dialer and then tried it.
 
@@ -10,6 +10,8 @@
 
 **Earlier code:** a4a6fed aborts too.
 
-**Fix and cost:** None has been tried. The dialer could wait again if the lookup hasn't ended.
+**Fix.** The dialer reads the eventfd, so a stale event finds nothing and the read goes on waiting. The two other bare waits, for an inbox and for a connection to accept, already try their call and wait again.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost.** One more system call for each lookup (reasoned).
+
+**Test.** `ClientDialer.TakesNoEventOfAClosedSocketForItsLookupsEnd` closes a descriptor whose event is queued and then dials, which confirms the cause: it aborts without the fix. The case of this name passes.

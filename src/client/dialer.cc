@@ -97,8 +97,9 @@ class RacingDialer final : public Dialer, public std::enable_shared_from_this<Ra
       return;
     }
     lookup_ = std::move(lookup);
-    bell_.async_wait(asio::posix::stream_descriptor::wait_read,
-                     [self = shared_from_this()](const ErrorCode&) { self->on_looked_up(); });
+    // A mere wait could be ended by an event that was queued for a socket which has just been closed.
+    bell_.async_read_some(asio::buffer(&rings_, sizeof(rings_)),
+                          [self = shared_from_this()](const ErrorCode&, size_t) { self->on_looked_up(); });
   }
 
   // Gives a new descriptor to Asio by `assign`, or says in `error_` why not.
@@ -179,6 +180,7 @@ class RacingDialer final : public Dialer, public std::enable_shared_from_this<Ra
   asio::io_context& context_;
   std::shared_ptr<Lookup> lookup_;
   asio::posix::stream_descriptor bell_;
+  eventfd_t rings_ = 0;
   std::vector<Protocol::endpoint> addresses_;
   size_t next_ = 0;
   std::list<Protocol::socket> dials_;

@@ -92,6 +92,12 @@ bool Attendance::is_reached_by_other_roles(Address sequencer) const {
   return found == complaints_.end() || found->second.all == found->second.sequencers;
 }
 
+bool Attendance::is_missed_by_engines_at_most(Address loop) const {
+  const auto found = complaints_.find(loop);
+  if (found == complaints_.end()) return true;
+  return found->second.all == found->second.direct_engines + found->second.relayed_engines;
+}
+
 std::vector<const wire::Presence*> Attendance::all() const {
   std::vector<const wire::Presence*> presences;
   presences.reserve(heard_.size());

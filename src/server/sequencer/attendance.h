@@ -28,6 +28,7 @@ class Attendance {
   // False if all the engines and relays that send requests to replicas fail to connect to this one.
   bool gets_requests(Address loop) const;
   bool is_reached_by_other_roles(Address sequencer) const;
+  bool is_missed_by_engines_at_most(Address loop) const;
   // In the order of their addresses.
   std::vector<const wire::Presence*> all() const;
 

@@ -225,11 +225,17 @@ bool Leader::suits_an_engine(Address sequencer) const {
 }
 
 std::optional<Address> Leader::sought_by_engines() const {
+  const Attendance& attendance = progress_.attendance();
+  // The engines that it hears of may lack only their commands. Under an heir that others miss, they lack all.
+  const auto is_no_worse = [&](Address heir) {
+    return !attendance.has_engine() || attendance.is_missed_by_engines_at_most(heir);
+  };
   for (const auto& [sequencer, sought] : sought_) {
-    if (std::ranges::count(sought.loops, Role::kEngine, role_of) > 0) return sequencer;
+    if (is_no_worse(sequencer) && std::ranges::count(sought.loops, Role::kEngine, role_of) > 0)
+      return sequencer;
   }
   for (const Address sequencer : raft_.sequencers()) {
-    if (suits_an_engine(sequencer)) return sequencer;
+    if (is_no_worse(sequencer) && suits_an_engine(sequencer)) return sequencer;
   }
   return std::nullopt;
 }

@@ -166,6 +166,21 @@ struct CutOffEnginesBehindARelay : Story {
   CutOffEnginesBehindARelay() : Story({.relays = 1}) {}
 };
 
+TEST_F(CutOffEnginesBehindARelay, KeepTheirLeaderIfTheRelayMissesTheOnlySequencerThatTheyReach) {
+  append(tag, "charge");
+  const auto leader = cluster.leader();
+  std::vector<sim::Host*> others = cluster.hosts(Role::kSequencer);
+  const auto follower = std::ranges::find_if(others, [&](sim::Host* it) { return it != leader->loops[0]; });
+  put_firewall(network(), cluster.hosts(Role::kRelay), {*follower});
+  others.erase(follower);
+  put_firewall(network(), cluster.hosts(Role::kEngine), others);
+  put_firewall(network(), cluster.hosts(Role::kEngine), cluster.hosts(Role::kStorage));
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.leader(), leader);
+  EXPECT_TRUE(engine(0).call(append_of(tag, "ship"), 10s).ok());
+  network().heal();
+}
+
 TEST_F(CutOffEnginesBehindARelay, GetAnotherLeaderForTheirCommands) {
   const SeqNum seq = append(tag, "charge");
   put_firewall(network(), cluster.hosts(Role::kEngine), cluster.leader()->loops);

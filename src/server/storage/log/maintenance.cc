@@ -91,7 +91,8 @@ void Maintenance::start(std::function<Status()> job, std::function<void()> on_su
 void Maintenance::start_on(const Segment& segment, std::function<Status(SegmentFile&)> job,
                            std::function<void()> on_success) {
   start(
-      [&disk = shared_.env.disk(), id = segment.file, job = std::move(job)]() -> Status {
+      [&disk = shared_.env.disk(), id = segment.file, job = std::move(job), reading = reading_]() -> Status {
+        if (reading) *reading = true;
         auto file = SegmentFile::open(disk, id);
         if (!file) return file.failure();
         return job(*file);
@@ -103,13 +104,7 @@ void Maintenance::start_on(const Segment& segment, std::function<Status(SegmentF
 void Maintenance::start_reading(const Segment& segment, std::function<Status(SegmentFile&)> job,
                                 std::function<void()> on_success) {
   reading_ = std::make_shared<std::atomic<bool>>(false);
-  start_on(
-      segment,
-      [job = std::move(job), reading = reading_](SegmentFile& file) {
-        *reading = true;
-        return job(file);
-      },
-      std::move(on_success));
+  start_on(segment, std::move(job), std::move(on_success));
 }
 
 Time Maintenance::seal() {
