@@ -147,10 +147,30 @@ TEST_F(Requests, APlainResultIsRefusedOnlyOnAWorkflowsTag) {
   EXPECT_TRUE(*start_once("ship/1"));
   append({.tag = "form", .data = R"({"field":1})", .id = "input", .hold = Hold::kHold});
   trim_all();
-  const auto plain = result("ship/1", R"({"lab":"passed"})");
-  EXPECT_TRUE(!plain && plain.error().code == ErrorCode::kInvalid);
+  for (const Bytes data : {R"({"lab":"passed"})", R"({"value":1})", "{}"}) {
+    const auto plain = result("ship/1", data);
+    EXPECT_TRUE(!plain && plain.error().code == ErrorCode::kInvalid) << data;
+  }
   EXPECT_TRUE(result("form", R"({"lab":"passed"})"));
-  EXPECT_TRUE(result("ship/1", R"({"value":1})"));  // As the SDKs of 0.2.0 write it.
+}
+
+TEST_F(Requests, AnUndatedResultEndsAWorkflowIfTheEarliestSdksMayHaveWrittenIt) {
+  Host& old_client = cluster.world().add_host("old", make_address(Role::kClient, 1000));
+  const auto is_taken = [&](Bytes data) {
+    std::optional<bool> taken;
+    old_client.on_receive = [&](Address /*from*/, const Message& answer) {
+      taken = answer.type == wire::Appended::kType;
+    };
+    Buffer records;
+    append_record(records, "ship/1", "result", {}, data);
+    old_client.send(cluster.engine(0).host().address(),
+                    wire::Append{.request = 1, .records = records.view()});
+    cluster.run_until("it is answered", [&] { return taken.has_value(); });
+    return *taken;
+  };
+  EXPECT_TRUE(*start_once("ship/1"));
+  EXPECT_FALSE(is_taken(R"({"lab":"passed"})"));
+  EXPECT_TRUE(is_taken(R"({"value":1})"));
 }
 
 TEST_F(Requests, AStartTellsItsOwnRepeatFromAnothersStart) {

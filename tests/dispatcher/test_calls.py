@@ -400,7 +400,7 @@ class Calls(FunctionCase):
             for state, note in ("running", "signal/1"), ("waiting", "workflow/suspend/1"), (None, "result"):
                 id = f"ship/{state}{len(flags)}"
                 self.do("workflows", "start", id)
-                last = int(self.do("append", id, "{}", "--id", note))
+                last = int(self.do("append", id, "{}", "--id", note, *["--release"] * (note == "result")))
                 expected |= {id: state} if state else {}
             self.do("trim", "--before", str(last + 1), *flags)
             self.assertEqual(self.listed(), expected)
@@ -413,7 +413,7 @@ class Calls(FunctionCase):
             self.do("append", "ship/1", '{"error": "no paper"}', "--id", f"workflow/failure/{note}")
             self.do("append", "ship/1", "{}", "--id", f"signal/{note}")
             self.assertEqual(self.show("ship/1")["last_error"]["error"], "no paper")
-            self.do("append", "ship/1", "{}", "--id", note)
+            self.do("append", "ship/1", "{}", "--id", note, *["--release"] * (note == "result"))
             self.assertIsNone(self.show("ship/1")["last_error"])
             self.assertEqual(self.do("workflows", "show", "ship/1").split("\n\n")[0], shown)
 

@@ -29,7 +29,8 @@ class Released:
                 data = json.dumps(timer | {"value": timer["value"] - recorded_at + time.time() * 1000 // 1})
             if ended and id.startswith("alarm/"):
                 continue
-            seq = self.client.append(tag, data, id=id, also=[run["id"]] * (tag != run["id"])).seq
+            also = [run["id"]] * (tag != run["id"])
+            seq = self.client.append(tag, data, id=id, also=also, release=id == "result").seq
             if "in_step" in timer:
                 dues[seq] = recorded_at + timer["ms"]
 

@@ -89,7 +89,7 @@ class Cancels(Stories):
         workflow.start(self.client, id, booking)
         finish = self.held(id, "booked", "ask")
         self.cancel(id)
-        self.client.append(booking, '{"error": "", "classes": ["Cancelled"]}', id="result")
+        self.client.append(booking, '{"error": "", "classes": ["Cancelled"]}', id="result", release=True)
         self.call(id, "booked", fields=OVERLAPS)
         finish()
         self.assert_ends(id, "cancelled")

@@ -34,6 +34,7 @@ struct Route {
 
 struct ShardAppend {
   static constexpr uint8_t kType = 32;
+  static constexpr SeqNum kUndated = SeqNum::max();
   Route route;
   Address primary{};  // If the route ends at another replica, that one passes this on, and the answer back.
   ShardId shard = 0;
@@ -55,7 +56,9 @@ struct ShardAppend {
   // A command has one record that is never appended, whose data is a kGiveUp's point. It is answered with
   // kAppended and a claim.
   HoldChange hold{};
-  SeqNum upto;  // For a command, or a release without a condition: the tail at some moment before it began.
+  // For a command, or a release without a condition: the tail at some moment before it began. What came as a
+  // wire::Append can be neither, and has kUndated here.
+  SeqNum upto;
 };
 
 enum class AppendStatus : uint8_t {

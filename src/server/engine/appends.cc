@@ -49,7 +49,8 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   const State& state = context_.state();
   CHECK(append.loan.state == Loan::State::kNone && append.records.empty());
   static_cast<Progress&>(append) = {};
-  new (&append.form) Form{form.upto, form.dated, form.came_early, form.has_upto, form.lacks_since};
+  new (&append.form)
+      Form{form.upto, form.dated, form.came_early, form.has_upto, form.lacks_since, form.undated};
   append.hold = request.hold;
   append.since = request.since;
   append.tail_at_start = state.tail();
@@ -202,7 +203,7 @@ void Appends::send(Append& append) {
   request.records = append.records.view();
   request.incarnation = context_.state().incarnations().current_in_short();
   request.hold = append.hold;
-  request.upto = append.form.upto;
+  request.upto = append.form.undated ? wire::ShardAppend::kUndated : append.form.upto;
   env.send(path, request);
   resent_ += append.sends > 0 ? 1 : 0;
   if (append.further_tags == 0) env.peers.asked(entrance);

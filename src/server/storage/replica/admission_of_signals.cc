@@ -5,9 +5,10 @@
 namespace metalog::storage {
 namespace {
 
-// The SDKs of 0.2.0 and before release no hold, so only its data tells their result from a plain record.
-bool looks_like_result(Bytes data) {
-  return data == "{}" || data.starts_with(R"({"value":)") || data.starts_with(R"({"error":)");
+// The SDKs of 0.2.0 and before release no hold. They also date no append, which all later clients do.
+bool may_be_old_result(const Conditions& conditions, Bytes data) {
+  return conditions.upto == wire::ShardAppend::kUndated &&
+         (data == "{}" || data.starts_with(R"({"value":)") || data.starts_with(R"({"error":)"));
 }
 
 }  // namespace
@@ -79,8 +80,8 @@ Ruling Admission::rule_on_hand_over(const Proposal& proposal) {
 
 // Other tags may use the IDs `input` and `result` as they like.
 std::optional<Ruling> Admission::rule_on_plain_result(const Proposal& proposal) {
-  const auto is_plain_result = [](const RecordView& record) {
-    return record.id == wire::kResultId && !looks_like_result(record.data);
+  const auto is_plain_result = [&](const RecordView& record) {
+    return record.id == wire::kResultId && !may_be_old_result(proposal.conditions, record.data);
   };
   if (proposal.conditions.hold == wire::HoldChange::kRelease ||
       std::ranges::none_of(proposal.records, is_plain_result))
