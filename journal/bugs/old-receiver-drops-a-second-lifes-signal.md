@@ -1,28 +1,24 @@
-# An earlier SDK drops the signal of a reused ID, and a new one takes it (open)
+# An earlier SDK dropped the signal of a reused ID, and a new one took it
 
 **Found by:** The model that fixed [signal-of-a-reused-id-is-dropped](signal-of-a-reused-id-is-dropped.md), as the limit of its fix.
 
-**How it shows:** Deposits of 10, 25 and 7 were credited as 10, 7 and 7. The SDK of a4a6fed took the 25 for a repeat and credited the 7. The new SDK replayed that step as the 25's, and took the 7 again.
+**How it showed:** Deposits of 10, 25 and 7 were credited as 10, 7 and 7. The SDK of a4a6fed took the 25 for a repeat and credited the 7. The new SDK replayed that step as the 25's, and took the 7 again.
 
-**Cause:** The two releases count repeats differently, and no record says which one ran.
+**Cause:** The earlier release drops every ID that the receiver's checkpoint lists. The new one also goes by the sender's life, and no record says which of them ran.
 
-**Not fixed:** Three designs were worked through, and none was built:
+**Fix:** One model argued that no fix exists, since a second life sees just what a first one does. A second refuted that: the receiver's checkpoint is kept, and lists the ID.
+So the sender reads it. A listed signal goes twice in one batch, under its own ID with the mark `resent`, and under a random ID. An old receiver drops the first because it is listed, and a new one because it is marked. Both take the second.
+The batch has a condition on the receiver, since a later checkpoint may no longer list the ID. The sender's history has just the usual record, so earlier SDKs go on with both workflows. [Some senders are left](old-receiver-drops-a-blind-senders-signal.md).
 
-- A checkpoint that remembers a workflow's signal names format 4. That stops earlier SDKs at all such receivers during an upgrade or a rollback, and doesn't help where they wrote the checkpoint.
-- The new SDK passes over the signal too, and appends it again under a new ID. Signals would then leave the log's order, long after any upgrade.
-- The new SDK takes it only where no run has passed, as with a patch. A checkpoint's backlog can't express a signal that was skipped, so it would still be lost.
+**Tried in vain,** on paper:
 
-**No fix exists** while an earlier SDK may run both workflows by turns. Its receiver drops a signal exactly if the checkpoint lists that ID, so new code can only choose the ID or the list.
+- [Moving](signal-token-halts-another-tenants-workflow.md) the signal, as the second model proposed. That leaves its own ID free. A twin that reads a later checkpoint, which no longer lists it, sends it there too, and even a new receiver takes both.
+- Letting new receivers take the first of the two records. The releases then copy different records before a checkpoint, and one's copy spoils the other's count of the backlog.
+- A checkpoint that remembers a workflow's signal names format 4. That stops earlier SDKs at all such receivers, and doesn't help where they wrote the checkpoint.
+- The new SDK passes over the signal too, and appends it again. Signals would then leave the log's order, long after any upgrade.
+- The new SDK takes it only where no run has passed, as with a patch. A checkpoint's backlog can't express a signal that was skipped.
 
-- The ID. The sender's tag was forgotten, the shard has dropped the first signal, and a sender may have no right to read the receiver. So a second life sees just what a first one does. A first life must use the earlier SDK's ID, or a twin of that SDK would send the signal again. So the second life uses it too.
-- The list. When the checkpoint is written, the next record with that ID may be a second life's signal, or an earlier SDK's late repeat of the first. The old receiver must take one and drop the other, by the same list. An earlier SDK may also have written it.
+**Cost:** Once the log has been trimmed, each batch of a workflow's signals takes one more read. If the receiver has lost records, the sender also reads its current round and its checkpoint, as each of the receiver's runs does (reasoned).
+With 10,000 listed IDs and a round of 500 records, a Python workflow that sends one signal took 118 to 178 ms in place of 89 to 108. With a small checkpoint or none, noise hid the difference. That is measured, three times each by turns, on an overloaded machine.
 
-Nor can a new receiver mend it afterwards, since the old one may end the round or the workflow first. What is left is to stop earlier SDKs at every workflow that signals, which ends rolling upgrades. The bug ends with the upgrade.
-
-**A second model's verdict: refuted,** for a sender of this release. A second life doesn't see just what a first one does: the receiver's checkpoint is kept, and lists the ID that the old receiver will drop.
-If it lists a signal that the sender's own history lacks, the sender can [move](signal-token-halts-another-tenants-workflow.md) it, as it does while the first record is kept. That stops earlier SDKs only at that sender.
-With such a `moved/` record appended by hand, the case credited 7, 10 and 25 (run). A sender that may read the receiver could do this, at a search for the checkpoint with each signal. For other tokens the shard would have to look. Neither was built, so a fix is left to try.
-
-**Cost:** None, since nothing was changed.
-
-**Test:** The case of this name, which is expected to fail. It needs the git history.
+**Test:** The case of this name, which needs the git history. In all three SDKs, the two tests of a second life's signal in `tests/sdk/test_workflow_signals.py`.

@@ -13,6 +13,6 @@ ID, sender and life. While the receiver still has the first record, the signal [
 The random orders of `tests/sdk/test_books_property.py` found one more way. If the receiver has released the first record since the last trim, the shard refuses the ID
 as `trimmed` until the next. The signal moves then too.
 
-**Cost:** About 20 bytes for each signal. A receiver that an earlier SDK runs still drops it. Reasoned.
+**Cost:** About 20 bytes for each signal. Reasoned. A receiver that an earlier SDK runs needed [a fix of its own](old-receiver-drops-a-second-lifes-signal.md).
 
 **Test:** `tests/sdk/test_workflow_signals.py`, `test_a_workflow_whose_id_is_used_again_signals_again`, in all three SDKs.

@@ -58,6 +58,48 @@ class Signals(Stories):
                 self.trim(forget=True)
             self.close(account, 35)
 
+    def begin_second_life(self, id):
+        """The account's checkpoint lists the first payment's signal, and the log has freed that ID."""
+        workflow.start(self.client, account := f"{id}/account", {"every": 1})
+        self.begin_with(id, "payment", {"to": account, "amount": 10})
+        self.call(account, "account")
+        self.trim(forget=True)
+        workflow.start(self.client, id, {"to": account, "amount": 25})
+        return account
+
+    def taken_by_format_3(self, account):
+        """Such a receiver drops just the IDs that its checkpoint lists."""
+        first = self.client.by_id(account, "checkpoint")
+        listed, taken = [], []
+        for record in self.client.records(account, after=first.seq - 1):
+            if record.id.endswith("checkpoint"):
+                listed = json.loads(record.data)["signals"]
+            elif record.id.startswith("signal/") and key_of(account, record.id)[:16] not in listed:
+                taken.append(json.loads(record.data)["value"])
+        return taken
+
+    @story()
+    def test_receivers_of_all_formats_take_a_second_lifes_signal_once_from_twins(self, id):
+        account = self.begin_second_life(id)
+        answer, gate = self.stalled(id, "payment", "signal/")
+        self.call(id, "payment")
+        gate.open()
+        answer()
+        self.assert_ends(id, result=True)
+        self.assertEqual(self.taken_by_format_3(account), [25])
+        self.close(account, 35)
+
+    @story()
+    def test_a_second_lifes_signal_goes_once_if_the_receiver_stops_listing_it_meanwhile(self, id):
+        account = self.begin_second_life(id)
+        answer, gate = self.stalled(id, "payment", "signal/")
+        state = {"value": {"every": 1, "sum": 10}, "round": 2, "signals": [], "started": True}
+        self.client.append(account, json.dumps(state), id="1/checkpoint")
+        gate.open()
+        answer()
+        self.assertEqual(self.taken_by_format_3(account), [25])
+        self.close(account, 35)
+
     @story()
     def test_a_signal_arrives_though_its_id_was_released_since_the_last_trim(self, id):
         workflow.start(self.client, account := f"{id}/account", {"every": 1})

@@ -1,7 +1,8 @@
 """An accepted signal is never dropped, and all runs agree. An account has had a deposit of 10 from a payment,
 and has made a checkpoint. The payment's ID is forgotten and used again, for 25. The SDK of a4a6fed runs the
 account, and credits a further deposit of 7. Then the new SDK takes over. Each deposit must be credited once.
---control: the second payment has another ID. It needs the git history.
+--control: the second payment has another ID. --blind: the payments' token may not read the account. It needs
+the git history.
 """
 
 import os
@@ -9,7 +10,7 @@ import sys
 
 import metalog
 from kit.case import CONTROL, PYTHON_SDK, must_run, scratch, sh, verdict
-from kit.local import small_cluster
+from kit.local import give_a_secret, small_cluster
 from metalog import workflow
 
 ACCOUNT = """
@@ -40,13 +41,19 @@ root = scratch()
 sh(f"git archive -o {root}/sdk.tar a4a6fed clients/python/src && tar -xf {root}/sdk.tar -C {root}")
 with small_cluster() as c:
     endpoint = c.nodes("engine")[0]["address"]
-    client = metalog.Client(endpoint)
+    client = payer = metalog.Client(endpoint)
+    if "--blind" in sys.argv:
+        token_for = give_a_secret(c)
+        os.environ["METALOG_TOKEN"] = token_for("--all")
+        client = metalog.Client(endpoint)
+        rights = "--read", "payment/", "--append", "payment/", "--append", "account/"
+        payer = metalog.Client(endpoint, token=token_for(*rights))
 
     def run_account(sdk, upto):
         must_run(sys.executable, "-B", "-c", ACCOUNT, endpoint, upto, env=os.environ | {"PYTHONPATH": sdk})
 
     def pay(id, amount):
-        workflow.run(client, id, lambda context, _: context.signal("account/1", "deposit", amount))
+        workflow.run(payer, id, lambda context, _: context.signal("account/1", "deposit", amount))
 
     pay("payment/1", 10)
     run_account(PYTHON_SDK, "first round")

@@ -11,6 +11,7 @@ import {
   type Entry,
   forgotten,
   isTimer,
+  isWorkflowsSignal,
   keyOf,
   NEWEST_FORMAT,
   pairOf,
@@ -23,6 +24,7 @@ import {
 import { HistoryMismatch } from "./errors.js";
 import { History } from "./history.js";
 import { Reader } from "./reader.js";
+import { type Outgoing, send } from "./resending.js";
 import { type Content, encode } from "./values.js";
 
 /** With the largest record on top, a batch stays within the log's limits. */
@@ -379,7 +381,11 @@ export class Recorder extends Reader {
     const storedId = (id: string): string =>
       this.history.moved?.get(pairOf(tag, id)) ?? this.history.storedId(id);
     const entries = batch.map(({ id, data }) => ({ id: storedId(id), data, also }));
-    return this.client.appendBatch(tag, entries, { hold, release, ...options });
+    const append = (some: Outgoing[], ifLast = options.ifLast): Promise<Appended> =>
+      this.client.appendBatch(tag, some, { hold, release, ...options, ifLast });
+    // Only a trim frees a signal's ID.
+    const mayBeListed = !own && (options.since ?? 0n) > 1n && batch.some(({ id }) => isWorkflowsSignal(id));
+    return mayBeListed ? send(this.client, tag, entries, append) : append(entries);
   }
 
   /** Throws the error of an append, unless it only means that another's record came first. */

@@ -4,6 +4,12 @@ import type { Content } from "./values.js";
 
 const REMEMBERED_SIGNALS = 10_000;
 const HEAD_DIGITS = 16;
+/** A signal that has this field is followed by one that counts in its place. */
+export const RESENT = "resent";
+
+export function headOf(tag: string, id: string): string {
+  return keyOf(tag, id).slice(0, HEAD_DIGITS);
+}
 
 export type SavedIds = { signals?: string[]; signal_tails?: string };
 
@@ -29,6 +35,7 @@ export class SignalIds {
     let digest = keyOf(this.tag, id);
     const head = digest.slice(0, HEAD_DIGITS);
     const sender = also?.length && isWorkflowsSignal(id) ? also[0] : undefined;
+    if (sender && RESENT in content) return false;
     const life = sender && Object.keys(content).find((it) => /^life_[0-9]+$/.test(it));
     // A workflow whose ID is used again sends other signals under the same IDs.
     if (sender && life) digest = head + keyOf(sender, life).slice(0, HEAD_DIGITS);

@@ -18,12 +18,14 @@ from ._entries import (
     Entry,
     forgotten,
     is_timer,
+    is_workflows_signal,
     key_of,
 )
 from ._errors import HistoryMismatch
 from ._history import History
 from ._io import Io
 from ._reader import Reader
+from ._resending import send
 from ._values import Content, encode
 
 # With the largest record on top, and their names, a batch stays within the log's limit.
@@ -308,9 +310,17 @@ class Recorder(Reader):
             values.Entry(data, self.history.moved.get((tag, id)) or self.history.stored_id(id), also)
             for id, data in batch.items()
         ]
+
+        async def append(some: list[values.Entry], last: int | None) -> Appended:
+            return await self.io.call(
+                request.append_batch(tag, some, if_last=last, hold=hold, release=release, since=since)
+            )
+
+        # Only a trim frees a signal's ID.
+        may_be_listed = not own and (since or 0) > 1 and any(map(is_workflows_signal, batch))
         try:
-            appended = await self.io.call(
-                request.append_batch(tag, entries, if_last=if_last, hold=hold, release=release, since=since)
+            appended = await (
+                send(self.io, tag, entries, append) if may_be_listed else append(entries, if_last)
             )
         except IdReused:
             return None

@@ -8,6 +8,11 @@ from ._values import Content
 _LIFE = re.compile(r"life_[0-9]+")
 _REMEMBERED_SIGNALS = 10_000
 _HEAD_DIGITS = 16
+RESENT = "resent"  # A signal that has this field is followed by one that counts in its place.
+
+
+def head_of(tag: str, id: str) -> str:
+    return key_of(tag, id)[:_HEAD_DIGITS]
 
 
 class SignalIds:
@@ -26,6 +31,8 @@ class SignalIds:
         digest = key_of(self._tag, signal.id)
         head = digest[:_HEAD_DIGITS]
         sender = signal.also[0] if signal.also and is_workflows_signal(signal.id) else None
+        if sender and RESENT in content:
+            return False
         if sender and (life := next((it for it in content if _LIFE.fullmatch(it)), None)):
             # A workflow whose ID is used again sends other signals under the same IDs.
             digest = head + key_of(sender, life)[:_HEAD_DIGITS]
