@@ -14,12 +14,16 @@ with Net(routed=True, relays=1) as c:
     if not CONTROL:
         c.cut(["relay0"], [n for n in c.of("sequencer") if n != leader])
     time.sleep(5)
-    c.cut(c.of("engine"), [leader, *c.of("storage")])
+    c.cut(c.of("engine"), c.of("storage"))
+    c.cut(c.of("engine"), [leader])
 
     def term_after(seconds):
-        time.sleep(seconds)
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            c.http("engine0").get(tag="t/1", timeout=1)
+            time.sleep(0.03)
         return max(c.metric(n, "sequencer_term") or 0 for n in c.of("sequencer"))
 
-    first = term_after(10)
+    first = term_after(8)
     elections = term_after(12) - first
     verdict(elections < 2, f"{elections:.0f} elections in 12 s")
