@@ -4,7 +4,7 @@
 
 **Promise:** A single call never makes a second record, whatever is trimmed.
 
-**How it showed:** A repeat was told `duplicate` for a held record. The tag was released, trimmed and held again, and a late attempt of that call was appended. It wasn't shown on real processes.
+**How it showed:** A repeat was told `duplicate` for a held record. The tag was released, trimmed and held again, and a late attempt of that call was appended. A model testing the fix showed it on real processes beside 300,000 held tags: 26 of 2,544 late repeats landed with the fix taken out, and none of 1,848 with it.
 
 **Cause:** A pass judges releases by the trim point at its start, and keeps the IDs that a passed release has taken. If the release, its trim and a new hold all came while the pass ran,
 the release counted as not yet passed, so no IDs were kept for it. But the new hold's floor ended the old hold all the same, and the pass stored that. A pass over a million tags takes 100 s, so the window is wide there.
