@@ -1,0 +1,24 @@
+# After a restart, a released tag refuses an ID that a trim had freed (open)
+
+**Found by** a model that checked a record of random calls against the promises, and then read the code behind such refusals.
+
+**Promise.** A given-up ID is free after the next trim, and "a new call after the trim is a new append". Here that trim was acknowledged before the call, and another of those IDs had already been used again.
+
+**How it showed.** A final `trimmed`, "appended before", for a free ID (5 of 5 runs). No record is lost or doubled. It takes these steps:
+
+1. A `release --before` gives trimmed records up, and a whole release follows. The tag's last record is above the trim point.
+2. A pass stores the hold, and then a trim frees the IDs without reaching that record.
+3. The primary restarts, or is rebuilt, before the next pass. That comes about 15 s after the trim.
+
+Waiting doesn't help: it was still refused 20 s later. The pass then keeps the IDs by the same date, so it takes a trim past the tag's last record.
+These are also the conditions of [the refusal that was seen once](failures-seen-once.md), though that run's cause isn't proven.
+
+**Cause** (by reading). The held file has one date for all of a tag's commands, `StoredHold::commanded`. A whole release is dated by the tag's last record, which raises it past the trim point.
+A replica that has just started may lack the commands, so `Holds::add_events` counts all the file's IDs as taken at that date. [An earlier fix](regular-release-before-never-frees-ids.md) names this as its cost, but the contract has no such exception.
+
+**Previous release.** a4a6fed refuses the ID even without the restart (1 of 1).
+
+**Fix.** None has been tried. A replica that restarts from its own checkpoint may still have the commands in its index, and could then trust them. A rebuilt one would need each command's date and floor in the held file.
+A mistake there would let a repeat land, which is worse.
+
+**Test.** The case of this name, which is expected to fail.
