@@ -4,6 +4,7 @@ No leader can give them strong reads. Right: the lead settles, so that appends g
 """
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from kit.case import CONTROL, verdict
 from kit.network import Net
@@ -16,14 +17,24 @@ with Net(routed=True, relays=1) as c:
     time.sleep(5)
     c.cut(c.of("engine"), c.of("storage"))
     c.cut(c.of("engine"), [leader])
+    time.sleep(8)
 
-    def term_after(seconds):
-        end = time.monotonic() + seconds
-        while time.monotonic() < end:
-            c.http("engine0").get(tag="t/1", timeout=1)
-            time.sleep(0.03)
+    def term():
         return max(c.metric(n, "sequencer_term") or 0 for n in c.of("sequencer"))
 
-    first = term_after(8)
-    elections = term_after(12) - first
-    verdict(elections < 2, f"{elections:.0f} elections in 12 s")
+    def repeat(call, engine):
+        while time.monotonic() < end:
+            call(c.http(engine))
+            time.sleep(0.03)
+
+    calls = (
+        lambda http: http.append(f"t/{time.monotonic()}", "id", b"x", timeout=1),
+        lambda http: http.get(tag="t/1", timeout=1),
+        lambda http: http.call("POST", "/v1/trim", before=1, upto=5, timeout=1),
+    )
+    first, end = term(), time.monotonic() + 20
+    with ThreadPoolExecutor() as pool:
+        for each in [pool.submit(repeat, call, engine) for call in calls for engine in c.of("engine")]:
+            each.result()
+    elections = term() - first
+    verdict(elections < 3, f"{elections:.0f} elections in 20 s")
