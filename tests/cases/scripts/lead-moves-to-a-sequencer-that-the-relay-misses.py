@@ -21,6 +21,8 @@ with Net(routed=True, relays=1) as c:
         return c.http(engine).get(tag="t/1", timeout=1)[0] == 200 and c.append(engine)[0] in (200, 201)
 
     works = until(lambda: any(map(serves, engines)), 30)
+    resigned = "passes the lead on: it hears no engine" in c.log(leader)
+    given(works or resigned or c.leader() == leader, "the lead moved for another reason")
     verdict(
         works,
         f"{'an' if works else 'in 30 s no'} engine served; the leader was {leader} and is {c.leader()}",
