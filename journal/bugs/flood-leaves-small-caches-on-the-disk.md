@@ -10,4 +10,6 @@ no room to finish them. A page of a scan waits in the same line. That is inferre
 
 **Fix.** None: it is open, and no code was tried. Serving the oldest shipments first would need to know them, and admitting fewer is the platform's choice.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** The case, which is expected to fail. It depends on speed and is heavy, so `ctest` leaves it out.

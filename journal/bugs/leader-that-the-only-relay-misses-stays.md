@@ -13,4 +13,6 @@ Since 39796328, engines that reach only one sequencer draw the lead to it, so it
 
 **Fix.** None has been tried. A leader that suits no engine could yield to a sequencer that a relay seeks.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** The case of this name, which is expected to fail.

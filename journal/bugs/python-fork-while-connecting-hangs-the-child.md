@@ -1,4 +1,4 @@
-# A child that is forked during a Python program's first call hangs (open)
+# A child that is forked during a Python program's first call hangs
 
 **Found by:** A model that looked for [the C++ client's mistake](cpp-fork-while-connecting-hangs-the-child.md) elsewhere.
 
@@ -8,6 +8,8 @@
 
 **Cause:** The first `getaddrinfo` imports `encodings.idna`, even for a numeric address (`_resolve` in `_socket.py`). The child's stack showed it waiting for that module's import lock, which the lost thread holds.
 
-**Fix and cost:** None has been tried. The SDK could import that module itself. With a name or TLS, the locks of glibc and OpenSSL may then remain.
+**Fix.** The SDK imports that module itself. A fork during another thread's lookup of a name or TLS handshake may still inherit [a library's lock](cpp-fork-while-connecting-hangs-the-child.md). That wasn't tried in Python.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost.** About a millisecond at import, which the first call used to pay (reasoned).
+
+**Test.** The case of this name, which failed before.

@@ -14,4 +14,6 @@ If a pass has stored the release, it takes all from `copied_from`, which may exp
 
 **Fix.** None has been tried. The release could begin at the floor of the give-ups that came before it, whose own takings cover the rest. A mistake there would let a repeat land, which is worse.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** The case of this name, which is expected to fail.

@@ -1,6 +1,7 @@
 """The I/O of one connection, none of which blocks: the name's lookup, dialling, TLS and the stream."""
 
 import contextlib
+import encodings.idna  # noqa: F401  The first lookup would import it, under a lock that a fork could inherit.
 import errno
 import ipaddress
 import os
