@@ -1,4 +1,4 @@
-# Behind a relay, one cut link to the leader stops erasing for a node's shards (open)
+# Behind a relay, one cut link to the leader stops erasing for a node's shards
 
 **Found by** a model testing the core, which cut one kind of link after another for 20 s and tried every operation.
 
@@ -14,6 +14,11 @@ and `Boundaries::poll` answers the same way. Nothing tries another way, and no f
 
 **Previous release.** a4a6fed has it (1 of 1), and there `status --check` passes.
 
-**Fix.** None has been tried yet, so there is no cost. The question and its answer could go through the relay that brings the node's reports. Or a primary that complains of the leader could count as unreachable.
+**Fix.** Once a primary has left a question unanswered for 100 ms, the leader sends further ones also through the relay that last brought its report, until it answers directly again.
+The primary answers whoever asked, and a relay passes the answer up as it does reports. A question was always allowed to come twice or late, so the second way needs no new rule.
 
-**Test.** The case of this name, which is expected to fail.
+**Tried in vain**, on paper. Always going through the relay would add a hop to every erasure, and only move the weak link. Moving the primaries of a node that serves well would cost a failover for each.
+
+**Cost.** While the link is cut, the first erase waits for its engine's repeat (reasoned). The question has one more field. Where there are hubs, the hub asks the primary itself, so a primary that is cut off from both it and the leader still can't be asked.
+
+**Test.** The case of this name, and the story `ErasingBehindARelay`, in a small and a large cluster. Both forms failed without the fix.

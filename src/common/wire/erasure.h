@@ -57,6 +57,7 @@ struct AskBoundary {
   Commander commander;
   std::string tag;
   SeqNum upto;
+  Address primary{};  // For a relay, which passes this on, and the answer back.
 };
 
 struct TellBoundary {

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
+#include "common/wire/erasure.h"
 #include "server/ordering/feed.h"
 #include "server/ordering/publisher.h"
 #include "server/relay/forwarder.h"
@@ -25,10 +26,16 @@ class Relay final : public Actor, Feed::Listener {
         [[fallthrough]];
       case wire::HintsUp::kType:
       case wire::Disconnected::kType:
+      case wire::TellBoundary::kType:
         if (role_of(from) == Role::kStorage || role_of(from) == Role::kRelay) feed_.pass_up(message);
         return;
       case wire::Presence::kType:
         return feed_.pass_up(message);
+      case wire::AskBoundary::kType:
+        if (const auto ask = message.as<wire::AskBoundary>();
+            ask && role_of(from) == Role::kSequencer && role_of(ask->primary) == Role::kStorage)
+          env_.send(ask->primary, message);
+        return;
       case wire::HintsDown::kType:
         if (const auto hints = message.as<wire::HintsDown>();
             hints && hints->incarnation == feed_.state().incarnations().current_in_short())

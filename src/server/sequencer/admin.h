@@ -15,7 +15,7 @@ class Admin {
         const SequencerOptions& options);
 
   void on_request(Address from, const wire::AdminRequest& request);
-  void on_boundary(wire::TellBoundary told) { eraser_.on_boundary(std::move(told)); }
+  void on_boundary(Address from, wire::TellBoundary told) { eraser_.on_boundary(from, std::move(told)); }
   // Gives a member this endpoint and domain, unless another change is under way.
   void update(const Member& member) { run(wire::AddCommand{member}); }
   // Sends the answers whose entries have been committed.

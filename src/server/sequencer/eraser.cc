@@ -1,7 +1,5 @@
 #include "server/sequencer/eraser.h"
 
-#include <map>
-
 namespace metalog {
 namespace {
 
@@ -12,6 +10,7 @@ constexpr uint64_t kMaxEntryWeight = 1024;
 // Every node keeps them in memory, and every snapshot has them.
 constexpr uint64_t kMaxListedWeight = 100'000;
 constexpr Duration kQuietBeforeCompacting = 5s;
+constexpr Duration kDirectPatience = 100ms;
 
 bool is_erased(const Erasures& erasures, const TagKey& tag, SeqNum upto) {
   const Erasure* newest = erasures.find(tag);
@@ -35,11 +34,22 @@ void Eraser::on_command(const wire::Commander& commander, const wire::EraseComma
   const Member* primary = tip.member_at(shard.primary);
   if (primary == nullptr) return;
   env_.introduce(*primary);  // In a large cluster, it has opened no connection to this node.
-  env_.send(shard.primary, wire::AskBoundary{home, tip.incarnations().current_in_short(), shard.epoch,
-                                             commander, std::string(command.tag), command.upto});
+  const wire::AskBoundary ask{home,
+                              tip.incarnations().current_in_short(),
+                              shard.epoch,
+                              commander,
+                              std::string(command.tag),
+                              command.upto,
+                              shard.primary};
+  env_.send(shard.primary, ask);
+  // A primary that is cut off from this node stays one while a relay brings its reports.
+  const Time asked_at = unanswered_since_.try_emplace(shard.primary, env_.now).first->second;
+  const Address relay = progress_.loop(shard.primary).relay;
+  if (relay != Address() && env_.now - asked_at >= kDirectPatience) env_.send(relay, ask);
 }
 
-void Eraser::on_boundary(wire::TellBoundary told) {
+void Eraser::on_boundary(Address from, wire::TellBoundary told) {
+  unanswered_since_.erase(from);
   const State& tip = raft_.tip();
   if (told.incarnation != tip.incarnations().current_in_short()) return;
   if (told.is_foreign) return refuse(told.commander, ErrorCode::kInvalid, std::string(kForeignKeyRefusal));

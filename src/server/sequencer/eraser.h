@@ -2,6 +2,8 @@
 // come while one entry is being committed into the next. See docs/protocol/erasing.md.
 #pragma once
 
+#include <map>
+
 #include "common/wire/admin.h"
 #include "common/wire/erasure.h"
 #include "server/sequencer/progress.h"
@@ -21,7 +23,7 @@ class Eraser {
 
   // Either message may be lost, and then the engine repeats its command.
   void on_command(const wire::Commander& commander, const wire::EraseCommand& command);
-  void on_boundary(wire::TellBoundary told);
+  void on_boundary(Address from, wire::TellBoundary told);
   void poll();
 
  private:
@@ -52,6 +54,7 @@ class Eraser {
   const Progress& progress_;
   const uint32_t kept_erasures_;
   const Duration linger_;
+  std::map<Address, Time> unanswered_since_;  // Primaries that were asked, and haven't answered directly.
   // A call goes through these in turn. One that only asks about the purge begins at the last.
   std::deque<Gathered> gathered_;
   std::vector<Call> proposed_;

@@ -49,11 +49,13 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
 void Leader::receive(Address from, const Message& message) {
   if (message.type == wire::Report::kType) {
     Bytes body = message.body;
-    if (take(body, report_) && body.empty()) on_report(report_, role_of(from) == Role::kRelay);
+    if (take(body, report_) && body.empty())
+      on_report(report_, role_of(from) == Role::kRelay ? from : Address());
   } else if (const auto request = message.as<wire::AdminRequest>()) {
     admin_.on_request(from, *request);
-  } else if (auto told = message.as<wire::TellBoundary>(); told && role_of(from) == Role::kStorage) {
-    admin_.on_boundary(std::move(*told));
+  } else if (auto told = message.as<wire::TellBoundary>();
+             told && (role_of(from) == Role::kStorage || role_of(from) == Role::kRelay)) {
+    admin_.on_boundary(from, std::move(*told));
   } else if (const auto twin = message.as<TwinSeen>(); twin && raft_.tip().member_at(twin->loop) != nullptr) {
     progress_.note_twin(twin->loop, twin->host);
   } else if (auto presence = message.as<wire::Presence>()) {
@@ -68,7 +70,7 @@ void Leader::receive(Address from, const Message& message) {
   }
 }
 
-void Leader::on_report(const wire::Report& report, bool relayed) {
+void Leader::on_report(const wire::Report& report, Address relay) {
   if (role_of(report.replica) != Role::kStorage || report.boot == BootId{}) return;
   const Incarnations& incarnations = raft_.tip().incarnations();
   if (report.incarnation != IncarnationId{} && !incarnations.reaches(report.incarnation, report.applied))
@@ -82,9 +84,9 @@ void Leader::on_report(const wire::Report& report, bool relayed) {
     if (progress_.live(report.replica) && goes_by_relay) return;
     raft_.propose(entry::Registration{{report.replica, report.boot}});
   }
-  progress_.on_report(report, relayed);
+  progress_.on_report(report, relay);
   // A loop whose relay has stalled can't tell that from a quiet log, and would soon lose its primaries.
-  if (!relayed && progress_.absence(report.replica) > kTrailing + progress_.usual_absence()) {
+  if (relay == Address() && progress_.absence(report.replica) > kTrailing + progress_.usual_absence()) {
     const State& committed = raft_.log().committed();
     env_.send(report.replica, wire::Update{.term = raft_.log().term(),
                                            .newest = committed.index(),

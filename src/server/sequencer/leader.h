@@ -29,7 +29,7 @@ class Leader {
     std::vector<Address> loops;
   };
 
-  void on_report(const wire::Report& report, bool relayed);
+  void on_report(const wire::Report& report, Address relay);
   Time cut();
   void review();
   void do_chores();

@@ -45,7 +45,7 @@ Progress::Progress(const AwakeClock& clock, const State& tip, const Tuning& tuni
   }
 }
 
-void Progress::on_report(const wire::Report& report, bool relayed) {
+void Progress::on_report(const wire::Report& report, Address relay) {
   CHECK(report.boot != BootId{} && report.boot == tip_.boot_of(report.replica));
   const bool was_live = live(report.replica);
   LoopProgress& loop = loops_[report.replica];
@@ -58,7 +58,7 @@ void Progress::on_report(const wire::Report& report, bool relayed) {
   loop.interval = report.busy ? wire::kBusyReportInterval : wire::kReportInterval;
   const Time due = std::exchange(loop.next_report, loop.heard + loop.interval);
   delays_.note(report.replica, std::max(loop.heard - std::min(due, loop.heard), absence(report.replica)));
-  if (relayed) loop.relayed_at = loop.heard;
+  if (relay != Address()) std::tie(loop.relayed_at, loop.relay) = std::tie(loop.heard, relay);
   loop.leaving |= report.leaving;
   loop.disk_full = report.disk_full;
   loop.anchored = std::max(loop.anchored, report.anchored);

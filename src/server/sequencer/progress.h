@@ -18,7 +18,8 @@ struct LoopProgress {
   Duration interval = wire::kReportInterval;  // Its last report promised the next within this.
   Time next_report = kNever;                  // When that is due.
   MetaIndex applied;
-  Time relayed_at;            // When a report last came through a relay.
+  Time relayed_at;            // When a report last came through a relay,
+  Address relay{};            // and through which.
   bool disconnected = false;  // Since its last report.
   bool leaving = false;
   bool disk_full = false;
@@ -40,8 +41,8 @@ class Progress {
 
   Progress(const AwakeClock& clock, const State& tip, const Tuning& tuning);
 
-  // The report is from the boot that `tip` names.
-  void on_report(const wire::Report& report, bool relayed);
+  // The report is from the boot that `tip` names. `relay` is zero if it came directly.
+  void on_report(const wire::Report& report, Address relay);
   // `relayed`: the connection was to one of its relays.
   void lost(Address loop, bool relayed = false);
   void note_twin(Address loop, const std::string& host) { twins_[with_loop(loop, 0)] = {host, clock_.now()}; }

@@ -68,7 +68,8 @@ class Storage final : public Actor, private Feed::Listener {
       if (leftovers_ && leftovers_->are_spare(*reply)) take_over_disk();
       return;
     }
-    if (const auto ask = message.as<wire::AskBoundary>(); ask && role_of(from) == Role::kSequencer) {
+    if (const auto ask = message.as<wire::AskBoundary>();
+        ask && (role_of(from) == Role::kSequencer || role_of(from) == Role::kRelay)) {
       if (Replica* replica = find_for(*ask)) replica->on_ask_boundary(from, *ask);
       return;
     }

@@ -637,5 +637,23 @@ TEST_P(ErasingMany, ALoopThatHasLostItsCountKeepsItsRecordsUntilItsPeersAreSound
 
 INSTANTIATE_TEST_SUITE_P(Forgotten, ErasingMany, testing::Bool());
 
+// The parameter is each storage node's loops. With nine, the cluster is large.
+struct ErasingBehindARelay : Erasing, testing::WithParamInterface<uint8_t> {
+  ErasingBehindARelay() : Erasing({.loops = GetParam(), .relays = 1}) {}
+};
+
+TEST_P(ErasingBehindARelay, ReachesAPrimaryThatIsCutOffFromTheLeader) {
+  append_secret();
+  const Node& primary = cluster.primary(0);
+  network().partition(primary.loops, cluster.leader()->loops);
+  cluster.run_for(3s);
+  erase_and_wait();
+  EXPECT_EQ(leak(), "");
+  EXPECT_EQ(&cluster.primary(0), &primary);
+  network().heal();
+}
+
+INSTANTIATE_TEST_SUITE_P(Loops, ErasingBehindARelay, testing::Values(1, 9));
+
 }  // namespace
 }  // namespace metalog::sim

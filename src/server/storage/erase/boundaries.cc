@@ -13,11 +13,11 @@ constexpr size_t kBytesInATurn = kMiB;
 
 }  // namespace
 
-bool Boundaries::add(Address leader, const wire::AskBoundary& ask, const Boundary& boundary) {
+bool Boundaries::add(Address asker, const wire::AskBoundary& ask, const Boundary& boundary) {
   if (searches_.size() == kMaxSearches) return false;
   const auto [search, added] = searches_.try_emplace(
-      ask.commander, Search{leader, ask.tag, {context_.key_of(ask.tag), ask.upto, boundary}, ask.upto});
-  search->second.leader = leader;
+      ask.commander, Search{asker, ask.tag, {context_.key_of(ask.tag), ask.upto, boundary}, ask.upto});
+  search->second.asker = asker;
   return added;
 }
 
@@ -34,7 +34,7 @@ void Boundaries::poll() {
     if (progress == Progress::kDone) told.erasure = std::move(search.erasure);
     if (progress == Progress::kErased) told.erased = search.erasure.tag;
     told.is_foreign = progress == Progress::kForeign;
-    context_.env.send(search.leader, told);
+    context_.env.send(search.asker, told);
     next = searches_.erase(next);
   }
 }

@@ -15,7 +15,7 @@ class Boundaries {
       : context_(context), replica_log_(replica_log), history_(context, replica_log), owners_(owners) {}
 
   // False for a repeat, or if too many are waiting. No attempt of the tag before the boundary may go on.
-  bool add(Address leader, const wire::AskBoundary& ask, const Boundary& boundary);
+  bool add(Address asker, const wire::AskBoundary& ask, const Boundary& boundary);
   void poll();
   bool is_idle() const { return searches_.empty(); }
 
@@ -23,7 +23,7 @@ class Boundaries {
   enum class Progress { kWaiting, kDone, kErased, kTooOld, kForeign };
 
   struct Search {
-    Address leader{};
+    Address asker{};  // The leader, or a relay.
     std::string tag;
     Erasure erasure;
     SeqNum searched;             // `spared` has the tag's records up to here,

@@ -300,9 +300,9 @@ void Primary::on_ask_ended(Address from, const AskEnded& ask) {
 
 // An attempt that went on would have links before the boundary, and its record after. Its engine sends it
 // again.
-void Primary::on_ask_boundary(Address leader, const wire::AskBoundary& ask) {
+void Primary::on_ask_boundary(Address asker, const wire::AskBoundary& ask) {
   if (ask.epoch != epoch() ||
-      !boundaries_.add(leader, ask, {epoch(), replica_log_.end().length, next_attempt_}))
+      !boundaries_.add(asker, ask, {epoch(), replica_log_.end().length, next_attempt_}))
     return;
   const TagKey tag = context_.key_of(ask.tag);
   for (auto next = attempts_.begin(); next != attempts_.end();) {

@@ -32,7 +32,7 @@ class Primary {
   void on_link(Address from, const AddLink& request);
   void on_link_added(const LinkAdded& added);
   void on_ask_ended(Address from, const AskEnded& ask);
-  void on_ask_boundary(Address leader, const wire::AskBoundary& ask);
+  void on_ask_boundary(Address asker, const wire::AskBoundary& ask);
   // Call it once all arrivals are admitted.
   void poll();
   bool is_idle() const {

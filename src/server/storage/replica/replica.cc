@@ -208,8 +208,8 @@ void Replica::on_fetch(Address from, const wire::Fetch& fetch) {
   }
 }
 
-void Replica::on_ask_boundary(Address leader, const wire::AskBoundary& ask) {
-  if (parts_->primary) parts_->primary->on_ask_boundary(leader, ask);
+void Replica::on_ask_boundary(Address asker, const wire::AskBoundary& ask) {
+  if (parts_->primary) parts_->primary->on_ask_boundary(asker, ask);
 }
 
 void Replica::on_backup_pull(Address from, const BackupPull& pull) {

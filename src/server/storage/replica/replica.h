@@ -54,7 +54,7 @@ class Replica {
   void receive(Address from, const Message& message);
   void on_append(Address from, const wire::ShardAppend& request);
   void on_fetch(Address from, const wire::Fetch& fetch);
-  void on_ask_boundary(Address leader, const wire::AskBoundary& ask);
+  void on_ask_boundary(Address asker, const wire::AskBoundary& ask);
   void on_backup_pull(Address from, const BackupPull& pull);
   // The metalog may have given the shard a new epoch.
   void follow_epoch();
