@@ -6,7 +6,7 @@
 
 **Cause.** A full log ended the trim's grace at once. That grace gated two things: copying held records out of the log, and dropping the trimmed IDs from the index.
 
-**Fix.** A full log hurries only the first. The index keeps the IDs for the whole grace. A replica that was rebuilt after the trim never had them, and one that is short of room may still drop those of released tags early.
+**Fix.** A full log hurries only the first. The index keeps the IDs for the whole grace. A replica that was rebuilt after the trim never had them, and one that is short of room may drop those of released tags early. That was [a bug of its own](rebuilt-replica-calls-a-young-append-too-old.md).
 
 **Cost.** Reasoned: on a full disk the index shrinks up to 15 s later.
 

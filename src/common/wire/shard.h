@@ -85,6 +85,9 @@ enum class AppendStatus : uint8_t {
   kHoldsLost,
   kLinkStalled,  // The shard of a further tag orders nothing. The engine sends the append again later.
   kNoResult,     // A plain record has the ID of a workflow's result, and would end that workflow.
+  // As kTooOld or kHoldsLost, but the IDs went before their grace was over. So the call may be a timely
+  // repeat, and must not begin again.
+  kIdsLostEarly,
 };
 
 struct ShardAppendReply {

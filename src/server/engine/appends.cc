@@ -275,7 +275,8 @@ void Appends::wait_for_stalled_link(Append& append) {
 void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   const AppendStatus status = reply.status;
   if (status == AppendStatus::kTrimmed || status == AppendStatus::kTooOld ||
-      status == AppendStatus::kHoldsLost || status == AppendStatus::kErased) {
+      status == AppendStatus::kHoldsLost || status == AppendStatus::kIdsLostEarly ||
+      status == AppendStatus::kErased) {
     constexpr uint64_t kMaxAgeUs = 1h / 1us;
     context_.feed.hear_of_trim(reply.freed_by,
                                std::chrono::microseconds(std::min(reply.freed_us_ago, kMaxAgeUs)));
@@ -348,6 +349,9 @@ void Appends::confirm_trim(Append& append, const Check& check) {
       "so much was trimmed while the append was on its way that it can't be told from a repeat";
   if (may_begin_again && append.form.lacks_since)
     return refuse(append, {ErrorCode::kUnavailable, why, context_.state().tail(), maybe_applied});
+  // Without the doubt, a refusal that allows no retry would say that the ID had been appended before.
+  if (reply.status == AppendStatus::kIdsLostEarly)
+    return refuse(append, {ErrorCode::kTrimmed, why, reply.trimmed_before, true, false});
   refuse(append, {ErrorCode::kTrimmed, why, reply.trimmed_before, maybe_applied, may_begin_again});
 }
 

@@ -13,16 +13,16 @@ c = nodes_from_up(scratch(), "--storage", 3, "--shards", 1, "--engines", 1)
 with Client(c.nodes["engine0"]["address"]) as log:
     call = request.append_batch("t", [Entry(b"", "unused")], since=log.call(request.date()))
     log.append("t", b"")
-    log.trim(log.append("other", b"").seq + 1)
     began = time.monotonic()
+    log.trim(log.append("other", b"").seq + 1)
     for name in [] if CONTROL else c.named("storage"):
         c.stop(name)
         shutil.rmtree(f"{c.dir}/{name}")
         c.start(name)
         given(c.healthy(), "the replica wasn't rebuilt")
-    given(time.monotonic() - began < 14, "the replicas were rebuilt too slowly")
     try:
         right, saw = True, log.call(call)
     except MetalogError as error:
         right, saw = False, error
+given(time.monotonic() - began < 14, "the replicas were rebuilt too slowly")
 verdict(right, f"after {time.monotonic() - began:.1f} s: {saw}")

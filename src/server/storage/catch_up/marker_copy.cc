@@ -9,22 +9,30 @@ constexpr Duration kLongestWay = 1500ms;  // The source keeps its log for little
 
 }  // namespace
 
-// The index must remember that it lacks the peer's trimmed IDs and forgotten markers. It may drop no marker
+// The index must remember that it lacks the older IDs and forgotten markers. It may drop no marker
 // until it has the log too, so the forgetting is one that never happens.
-void finish_copied_markers(Index& index, ShardId shard, SeqNum copied_forward, SeqNum forgotten_before) {
-  index.reclaim(shard, {.before = copied_forward, .forgettings = {{SeqNum::max(), forgotten_before}}});
+void finish_copied_markers(Index& index, ShardId shard, SeqNum ids_from, SeqNum forgotten_before) {
+  index.reclaim(shard, {.before = ids_from, .forgettings = {{SeqNum::max(), forgotten_before}}});
 }
 
 void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
-  if (from != source_ || page.base != base_.extent.length || page.cursor != cursor_) return;
+  if (from != source_ || page.base != base_.extent.length || page.cursor != cursor_ ||
+      page.ids_after != ids_after_)
+    return;
   // Until this loop has heard of the peer's trim, it would take a marker for a record.
-  if (std::max(page.before, page.forgotten_before) > context_.state().trims().before) return;
+  if (std::max({page.before, page.forgotten_before, page.ids_from}) > context_.state().trims().before) return;
   forgotten_before_ = std::max(forgotten_before_, page.forgotten_before);
   for (const Marker& marker : page.markers) {
     if (marker.tag != kWholeShard && marker.seq < page.before)
       context_.index.add(shard_, marker.tag, {marker.seq});
   }
+  ids_from_ = std::max(ids_from_, page.ids_from);
+  for (const TrimmedId& id : page.ids) {
+    if (id.tag != kWholeShard && id.seq < page.before)
+      context_.index.add(shard_, id.tag, {.seq = id.seq, .id_hash = id.id_hash});
+  }
   cursor_ = page.next;
+  ids_after_ = !page.ids.empty() && page.ids.back().tag == cursor_ ? page.ids.back().seq : SeqNum();
   note_answer();
 }
 
@@ -68,7 +76,8 @@ MarkerCopy::Stage MarkerCopy::poll() {
   }
   if (has_held_) {
     if (!file.flushed()) return Stage::kRunning;
-    finish_copied_markers(context_.index, shard_, source_holds_.points.copied_forward, forgotten_before_);
+    finish_copied_markers(context_.index, shard_, std::min(ids_from_, source_holds_.points.copied_forward),
+                          forgotten_before_);
     return Stage::kDone;
   }
   if (file.congested()) heard_at_ = context_.env.now;
@@ -77,7 +86,7 @@ MarkerCopy::Stage MarkerCopy::poll() {
   if (context_.due(heard_at_ + kPatience + way)) return Stage::kFailed;
   if (context_.due(ask_at_) && !file.congested()) {
     if (cursor_) {
-      context_.send(source_, PullMarkers{shard_, base_.extent.length, *cursor_});
+      context_.send(source_, PullMarkers{shard_, base_.extent.length, *cursor_, {}, ids_after_});
     } else {
       context_.send(source_, PullHeld{shard_, base_.extent.length, source_holds_.file.number, file.end()});
     }

@@ -1,5 +1,5 @@
-// Starts a replica whose peers have deleted what it lacks: it copies one peer's markers and held file, which
-// stand in for the log below that peer's base.
+// Starts a replica whose peers have deleted what it lacks: it copies one peer's markers, trimmed IDs and held
+// file, which stand in for the log below that peer's base.
 #pragma once
 
 #include "server/storage/replica/context.h"
@@ -7,9 +7,9 @@
 
 namespace metalog::storage {
 
-// Call it once the index has a shard's copied markers. They lie below `copied_forward`, and their source may
+// Call it once the index has a shard's copied markers. It has no IDs below `ids_from`, and their source may
 // have dropped forgotten ones below `forgotten_before`.
-void finish_copied_markers(Index& index, ShardId shard, SeqNum copied_forward, SeqNum forgotten_before);
+void finish_copied_markers(Index& index, ShardId shard, SeqNum ids_from, SeqNum forgotten_before);
 
 class MarkerCopy {
  public:
@@ -43,8 +43,10 @@ class MarkerCopy {
   SavedHolds source_holds_;
   SavedOutcomes outcomes_;
   SeqNum forgotten_before_;
+  SeqNum ids_from_;
   bool has_held_ = false;
   std::optional<TagKey> cursor_ = TagKey{};
+  SeqNum ids_after_;
   Time heard_at_;
   Time ask_at_{};
   Duration page_time_{};  // How long the last page took.

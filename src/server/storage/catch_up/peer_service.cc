@@ -8,6 +8,7 @@ constexpr size_t kMaxWaiting = 4096;
 constexpr Duration kPatience = 1s;
 constexpr size_t kMaxPullBytes = 4 * kMiB;
 constexpr uint64_t kMostLagGrowth = 2;
+constexpr size_t kMaxPageIds = 2048;  // Fewer bytes than a full page of markers.
 
 }  // namespace
 
@@ -116,11 +117,39 @@ bool PeerService::serve(Address from, const PullMarkers& pull) {
   reclaimer_.note_copying({false, pull.cursor.high}, false);
   PulledMarkers page{pull.shard, pull.base, pull.cursor, replica_log_.holds().copied_forward(), pull.cursor};
   page.forgotten_before = context_.index.reclaimed(pull.shard).forgotten_before();
-  const Lookup lookup = context_.index.markers(pull.shard, page.before, page.next, page.markers);
+  Lookup lookup = context_.index.markers(pull.shard, page.before, page.next, page.markers);
   page.after = pull.after;
   page.left_out = std::erase_if(page.markers, [&](const Marker& marker) { return marker.seq <= pull.after; });
+  page.ids_after = pull.ids_after;
+  if (lookup == Lookup::kReady && role_of(from) == Role::kStorage) lookup = add_trimmed_ids(page);
   if (lookup == Lookup::kReady) context_.send(from, page);
   return lookup != Lookup::kWait;
+}
+
+// The index keeps trimmed IDs for their grace, and so must the asker's. They mostly lie in the blocks that
+// the markers came from. A page that has no room for them ends early.
+Lookup PeerService::add_trimmed_ids(PulledMarkers& page) {
+  page.ids_from = std::max(context_.index.reclaimed(page.shard).before, SeqNum(1));
+  std::vector<Posting> found;
+  for (const Marker& newest : std::exchange(page.markers, {})) {
+    if (newest.seq < page.ids_from) {
+      page.markers.push_back(newest);
+      continue;
+    }
+    Lookup lookup = context_.index.find(page.shard, newest.tag, {{}, page.ids_from - 1, 1, true}, found);
+    if (lookup != Lookup::kReady) return lookup;
+    if (!found.empty()) page.markers.push_back({newest.tag, found.front().seq});
+    const SeqNum after = std::max(page.ids_from - 1, newest.tag == page.cursor ? page.ids_after : SeqNum());
+    lookup = context_.index.find(page.shard, newest.tag, {after, newest.seq, kMaxPageIds - page.ids.size()},
+                                 found);
+    if (lookup != Lookup::kReady) return lookup;
+    for (const Posting& posting : found) page.ids.push_back({newest.tag, posting.seq, posting.id_hash});
+    if (page.ids.size() == kMaxPageIds) {
+      page.next = newest.tag;
+      break;
+    }
+  }
+  return Lookup::kReady;
 }
 
 bool PeerService::serve(Address from, const PullCopy& pull) {

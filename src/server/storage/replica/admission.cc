@@ -145,7 +145,9 @@ Ruling Admission::rule_on_age(const TagKey& tag, SeqNum since) {
   SeqNum lost;
   const Lookup lookup = history_.newest_in(tag, since, lost_before, lost);
   if (lookup != Lookup::kReady) return wait_for(lookup);
-  return lost == SeqNum() ? Ruling{Ruling::Kind::kAdmit} : refuse_for_trim(AppendStatus::kTooOld, {});
+  if (lost == SeqNum()) return {Ruling::Kind::kAdmit};
+  return refuse_for_trim(
+      lost < replica_log_.graced_before() ? AppendStatus::kTooOld : AppendStatus::kIdsLostEarly, {});
 }
 
 Ruling Admission::refuse_for_trim(AppendStatus status, SeqNum seq) const {

@@ -22,7 +22,8 @@ Ruling refuse_as_late(SeqNum last) {
 // the date alone would let a late attempt of that call in.
 std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id) {
   if (hold_.release_took(trimmed_id, since)) return refuse_as_repeat(trimmed_id, since);
-  if (since >= replica_log_.holds().points().ids_lost_before) return std::nullopt;
+  const SeqNum lost_before = replica_log_.holds().points().ids_lost_before;
+  if (since >= lost_before) return std::nullopt;
   bool commanded = false;
   Lookup lookup = replica_log_.holds().find_command_since(tag, since, commanded);
   if (lookup != Lookup::kReady) return wait_for(lookup);
@@ -33,6 +34,7 @@ std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum si
   lookup = history_.newest_in(tag, {}, trims.before, trimmed);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   if (trimmed == SeqNum() && trims.forgettings.empty()) return std::nullopt;
+  if (lost_before > replica_log_.graced_before()) return refuse_for_trim(AppendStatus::kIdsLostEarly, {});
   return refuse_for_lost_holds(tag, since);
 }
 

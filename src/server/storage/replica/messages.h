@@ -76,8 +76,15 @@ struct PullMarkers {
   ShardId shard = 0;
   Offset base;
   TagKey cursor;
-  SeqNum after;  // The asker has the markers up to this.
+  SeqNum after;      // The asker has the markers up to this.
+  SeqNum ids_after;  // And the IDs of the cursor's tag up to this.
   Stamp stamp{};
+};
+
+struct TrimmedId {
+  TagKey tag;
+  SeqNum seq;
+  uint32_t id_hash = 0;
 };
 
 struct PulledMarkers {
@@ -91,6 +98,10 @@ struct PulledMarkers {
   SeqNum forgotten_before;  // The sender may lack forgotten tags' markers below this.
   SeqNum after;
   uint32_t left_out = 0;  // How many of the page's markers aren't after that.
+  // Only for a replica. Records from this number on are in `ids`, and the markers lie below it.
+  SeqNum ids_from;
+  SeqNum ids_after;            // The request's.
+  std::vector<TrimmedId> ids;  // By tag and number. If they end with the tag `next`, it may have more.
   Stamp stamp{};
 };
 

@@ -92,6 +92,7 @@ void Reclaimer::copy_forward(const TruncationPoint& closed) {
   // It is kept until it counts, so that frequent trims can't put it off for ever.
   if (!awaited_)
     awaited_ = {state.trims(), replica_log_.ordering().ordered.length, context_.env.now, state.tail()};
+  if (grace_is_over(*awaited_)) replica_log_.end_grace(awaited_->trims.before);
   // A damaged held file can't be mended while it keeps tags that the peers have dropped.
   const bool is_due =
       grace_is_over(*awaited_) || context_.log.full() || replica_log_.holds().file().damaged();
