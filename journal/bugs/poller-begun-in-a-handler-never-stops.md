@@ -12,7 +12,7 @@
 
 **Previous release.** All three end (`--old`).
 
-**Fix, in part.** TypeScript no longer takes a call behind `void` for awaited, which is the documented rule. That costs nothing (reasoned). A call without `void` still counts if its block awaits later, since `jobs.push(undo())` looks the same. Python is unchanged.
+**Fix, in part.** TypeScript no longer takes a call behind `void` for awaited, which is the documented rule. That costs nothing (reasoned). A call without `void` still counts if its block awaits later, since `jobs.push(undo())` looks the same. So does a `void` in a helper that the block awaits. Python is unchanged.
 
 **Tried in vain.** A bound, in Python: once the workflow had its result or the step's group was held, only 32 more unmarked steps counted as compensations. The case then passed. But this made 33 of its 50 refunds and ended without a word, where today's code makes all (measured):
 

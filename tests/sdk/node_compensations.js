@@ -1,5 +1,5 @@
-// Which steps the TypeScript SDK takes for compensations. Each shape of code meets an error, and is cancelled
-// during its step `first`, or in place of it. Then the step `probe` is called only if it is one.
+// Which steps the TypeScript SDK takes for compensations. Each shape of code is cancelled during its step
+// `first`, or else as it meets an error. Then the step `probe` is called only if it is one.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { runInThisContext } from "node:vm";
@@ -24,6 +24,10 @@ const HANDLERS = [
   "try { await fail() } catch { await later(probe) }",
   "try { await fail() } finally { await probe() }",
   "try { await fail() } catch (e) { throw e } finally { await later(probe) }",
+  "try { await fail() } catch {} try { await first() } finally { await probe() }",
+  "try { await first() } finally { await probe() }",
+  "try {} finally { await first(); await probe() }",
+  "try {} finally { await both() }",
   "await fail().catch(probe)",
   "await fail().catch(() => both())",
   "await fail().then(undefined, () => probe())",
@@ -41,7 +45,10 @@ const OTHERS = [
   "await Promise.allSettled([fail()]); await probe()",
   "async function tolerate() { try { await fail() } catch {} } await tolerate(); await probe()",
   "try { await fail() } catch { '{'; /{/; `{`; /* { */ } await probe()",
-  "try { await fail() } catch {} try { await first() } finally { await probe() }",
+  "try { await first() } finally { await null } await probe()",
+  "let job; try {} finally { await Promise.race([(job = both()), null]) } await job",
+  // A pool starts its next job from `finally`.
+  "const jobs = [first, probe]; async function next() { try { await jobs.shift()() } finally { if (jobs.length) await next() } } await next()",
   // A limiter starts its next job from a handler, and doesn't await it.
   "let job; try { await fail() } catch { await null; job = both() } await job",
   "let job; await fail().catch(() => { job = both() }); await job",
@@ -94,6 +101,8 @@ for (const [name, compile] of Object.entries(COMPILERS)) {
   for (const [index, text] of [...HANDLERS, ...OTHERS].entries()) {
     // The compiler puts a function of its own between `.catch(` and an async callback.
     if (name === "ES2016" && text.includes(".catch(async")) continue;
+    // Nor does its code show where a function is waiting.
+    if (name === "ES2016" && text.includes("finally { await both()")) continue;
     test(`${name}: ${text}`, async () =>
       assert.equal(await callsProbe(`shape/${name}/${index}`, text, compile), HANDLERS.includes(text)));
   }

@@ -6,7 +6,7 @@ import sys
 import textwrap
 import unittest
 
-from metalog.workflow._handlers import is_handling
+from metalog.workflow._handlers import is_cleaning_up, is_handling
 
 # Each has a hole for the next. A probe stands in each other place.
 SHAPES = [
@@ -33,9 +33,10 @@ class HandlerFrames(unittest.TestCase):
             for shape in shapes:
                 indent = shape[shape.rindex("\n", 0, shape.index("HOLE")) + 1 : shape.index("HOLE")]
                 text = shape.replace(f"{indent}HOLE", textwrap.indent(text, indent)) + "\nprobe()"
-            self.check("async def function():\n" + textwrap.indent(text, " "))
+            is_cleanup = any("finally" in it or "except ZeroD" in it or "except*" in it for it in shapes)
+            self.check("async def function():\n" + textwrap.indent(text, " "), is_cleanup)
 
-    def check(self, text):
+    def check(self, text, pauses_in_cleanup):
         expected = []
 
         def probe():
@@ -47,4 +48,5 @@ class HandlerFrames(unittest.TestCase):
         coroutine = names["function"]()
         for _ in coroutine.__await__():
             self.assertEqual(is_handling(coroutine.cr_frame), expected[-1], text)
+            self.assertEqual(is_cleaning_up([coroutine.cr_frame]), pauses_in_cleanup, text)
         self.assertTrue(expected)

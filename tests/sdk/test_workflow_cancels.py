@@ -168,6 +168,32 @@ class Cancels(Stories):
         self.assertEqual(self.books(id), ["charge 0"])
 
     @story()
+    def test_a_finally_block_that_no_error_has_reached_finishes(self, prefix):
+        for how in ("helper", "task") if self.kind == "asyncio" else ("helper",):
+            workflow.start(self.client, id := f"{prefix}/{how}", how)
+            finish = self.held(id, "cleans_up", "ship", fails=["close"])
+            self.cancel(id)
+            finish()
+            self.call(id, "cleans_up")
+            self.assert_ends(id, "cancelled")
+            self.assertEqual(self.books(id), ["ship", "free", "close"])
+
+    @story()
+    def test_a_job_that_a_pool_starts_from_finally_is_stopped(self, id):
+        workflow.start(self.client, id, "pool")
+        finish = self.held(id, "cleans_up", "ship")
+        self.cancel(id)
+        finish()
+        self.assert_ends(id, "cancelled")
+        self.assertEqual(self.books(id), ["ship"])
+
+    @story("asyncio")
+    def test_a_group_that_fails_in_finally_stops_its_tasks(self, id):
+        self.begin_with(id, "cleans_up", "group")
+        self.assert_ends(id, "failed")
+        self.assertEqual(self.books(id), ["ship"])
+
+    @story()
     def test_a_step_after_a_handler_is_no_compensation(self, id):
         self.begin_with(id, "billing", status=500, fails=["charge"])
         self.cancel(id)

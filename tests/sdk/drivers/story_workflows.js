@@ -418,3 +418,24 @@ export async function beside_a_child(context, _, { book }) {
     context.waitFor("invoice").catch(() => book("release")),
   ]);
 }
+
+export async function cleans_up(context, how, { book }) {
+  async function free() {
+    await book("free");
+    await book("close");
+  }
+  async function pool([job, ...rest]) {
+    try {
+      await book(job);
+    } finally {
+      if (rest.length > 0) await pool(rest);
+    }
+  }
+  if (how === "pool") return pool(["ship", "charge"]);
+  try {
+    await book("ship");
+  } finally {
+    await free();
+  }
+  await book("charge");
+}

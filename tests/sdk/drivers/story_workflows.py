@@ -686,3 +686,36 @@ async def beside_a_poller(desk, holder):
                 group.create_task(way())
     finally:
         poller.cancel()
+
+
+async def cleans_up(desk, how):
+    async def free():
+        await desk.book("free")
+        await desk.book("close")
+
+    async def pool(jobs):
+        try:
+            await desk.book(jobs[0])
+        finally:
+            if jobs[1:]:
+                await pool(jobs[1:])
+
+    async def poll():
+        for n in range(50):
+            await desk.step(f"poll {n}", resolved)
+        await desk.book("the poller gave up")
+
+    async def fail():
+        raise workflow.TerminalError("refused")
+
+    if how == "pool":
+        return await pool(["ship", "charge"])
+    try:
+        await desk.book("ship")
+    finally:
+        if how == "group":
+            async with asyncio.TaskGroup() as group:
+                for way in (poll, fail):
+                    group.create_task(way())
+        await (asyncio.gather(free()) if how == "task" else free())
+    await desk.book("charge")

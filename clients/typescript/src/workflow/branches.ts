@@ -13,8 +13,6 @@ interface Reaction {
 type AnyFunction = (...words: never[]) => unknown;
 
 export class Branches {
-  /** Noting calls is slow, so that begins with the first error. */
-  hasMetError = false;
   /** The promise whose reaction is running, in any run. */
   static reacting: Promise<unknown> | undefined;
   #turn: Turn = { hasError: false };
@@ -31,13 +29,11 @@ export class Branches {
 
   beginTurn(hasError: boolean, knowsOfCancel: boolean): void {
     this.#turn = { hasError };
-    this.hasMetError ||= hasError;
     this.#knowsOfCancel = knowsOfCancel;
   }
 
   /** Those that have led to this function. */
-  callsOf(inner: AnyFunction): Calls | undefined {
-    if (!this.hasMetError) return undefined;
+  callsOf(inner: AnyFunction): Calls {
     const reaction = this.#running();
     const answersRejection = !!reaction && this.#rejected.has(reaction.awaited);
     return {
@@ -47,6 +43,7 @@ export class Branches {
       waker: reaction?.precedesCancel && !answersRejection ? this.#wakers.get(reaction.awaited) : undefined,
       hasAsked: !!reaction?.hasAsked,
       earlier: reaction?.callers,
+      suspended: this.#suspended,
     };
   }
 
@@ -62,9 +59,9 @@ export class Branches {
 
   noteReaction(promise: Promise<unknown>, awaited: Promise<unknown>, hook: AnyFunction): void {
     const calls = this.callsOf(hook);
-    const callers = calls && callersOfReaction(calls);
+    const callers = callersOfReaction(calls);
     this.#reactions.set(promise, { awaited, callers, precedesCancel: !this.#knowsOfCancel, hasAsked: false });
-    if (calls && isAwait(calls)) this.#suspended.set(promise, calls);
+    if (isAwait(calls)) this.#suspended.set(promise, calls);
   }
 
   noteRejected(promise: Promise<unknown>): void {

@@ -51,6 +51,11 @@ export function isBuiltIn(site: Site): boolean {
   return site.getLineNumber() === null;
 }
 
+/** It is the same for all the sites of one function. */
+export function functionOf(site: Site): string {
+  return [site.getFileName(), site.getEnclosingLineNumber(), site.getEnclosingColumnNumber()].join(":");
+}
+
 /** Undefined if its text can't be had. */
 export function placeOf(site: Site): Place | undefined {
   const [script, position] = [scriptOf(site), site.getPosition()];

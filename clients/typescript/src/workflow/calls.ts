@@ -4,7 +4,7 @@
 // apart. A run notes the calls, and looks them up once a cancel or an end makes it matter. The stack is empty
 // again after an `await`, so each promise's reaction keeps its callers.
 import type { Place } from "./blocks.js";
-import { isBuiltIn, placeOf, type Site } from "./call-sites.js";
+import { functionOf, isBuiltIn, placeOf, type Site } from "./call-sites.js";
 
 /** All that the workflow does upon one outcome. */
 export interface Turn {
@@ -23,6 +23,8 @@ export interface Calls {
   hasAsked: boolean;
   /** Those that had led to the outermost before it awaited. */
   earlier: Calls | undefined;
+  /** The run's `await`s that haven't come back by now. */
+  suspended: ReadonlyMap<Promise<unknown>, Calls>;
 }
 
 /** A function that awaits is on the stack again when it goes on, and may have left its block by then. */
@@ -38,8 +40,8 @@ export function isAwait({ sites: [first] }: Calls): boolean {
 }
 
 /**
- * A limiter starts its next job from a handler too, but doesn't await it, and a `finally` block also runs
- * without an error. So those count only in the turn of the error, as does code whose text can't be had.
+ * A limiter starts its next job from a handler too, but doesn't await it. So that counts only in the turn of
+ * the error, as does code whose text can't be had.
  */
 export function handlesError(innermost: Calls | undefined): boolean {
   if (!innermost) return false;
@@ -60,6 +62,31 @@ export function isInCatch(innermost: Calls): boolean {
   return chainOf(innermost).some((calls) =>
     placesOf(calls).some((it) => it?.block === "catch" && (it.awaits || calls === innermost)),
   );
+}
+
+/**
+ * Whether a `finally` block awaits it, and has yet to finish. A pool starts its next job there, so a function
+ * that has been entered again doesn't count.
+ */
+export function isInFinally(innermost: Calls | undefined): boolean {
+  const inner = new Set<string>();
+  for (const calls of chainOf(innermost)) {
+    for (const site of calls.sites.filter((it) => !isBuiltIn(it))) {
+      const [place, owner] = [placeOf(site), functionOf(site)];
+      const awaitsIt = place?.block === "finally" && place.awaits && !inner.has(owner);
+      if (awaitsIt && (calls === innermost || waitsInFinally(owner, calls.suspended))) return true;
+      inner.add(owner);
+    }
+  }
+  return false;
+}
+
+function waitsInFinally(owner: string, suspended: Calls["suspended"]): boolean {
+  for (const {
+    sites: [site],
+  } of suspended.values())
+    if (site && functionOf(site) === owner && placeOf(site)?.block === "finally") return true;
+  return false;
 }
 
 /** Whether a function has come back from an `await`, and awaits this. A limiter's next job hasn't. */

@@ -1,5 +1,4 @@
 // A workflow's failures, and how a terminal one is recorded so that every run catches it alike.
-import { runningBranches } from "./scope.js";
 import { type Content, encode } from "./values.js";
 
 /** An error's properties are extras. One that is large must not make the error too large to record. */
@@ -25,13 +24,6 @@ const BARE = Symbol.for("metalog.TerminalError.bare");
  */
 export class TerminalError extends Error {
   override readonly name: string = "TerminalError";
-
-  constructor(message?: string, options?: ErrorOptions) {
-    super(message, options);
-    // The workflow may throw it and catch it, with no outcome in between.
-    const branches = runningBranches();
-    if (branches) branches.hasMetError = true;
-  }
 
   static {
     Object.defineProperty(this.prototype, TERMINAL, { value: true });

@@ -2,7 +2,7 @@
 import type { CodeCheck } from "./code-check.js";
 import { type Entry, SIGNAL_PREFIX } from "./entries.js";
 import { HistoryMismatch, WaitTimeout } from "./errors.js";
-import { type Calls, handlesError } from "./calls.js";
+import { type Calls, handlesError, isInFinally } from "./calls.js";
 import type { History } from "./history.js";
 import { earlier, type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
@@ -72,7 +72,7 @@ export class Recorded extends Operation {
   }
 
   override get compensates(): boolean {
-    return (this.isCompensation ??= handlesError(this.calls));
+    return (this.isCompensation ??= handlesError(this.calls) || isInFinally(this.calls));
   }
 
   position(): Position | undefined {

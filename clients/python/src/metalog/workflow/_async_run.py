@@ -190,6 +190,7 @@ class AsyncRun:
             try:
                 self._replay.caller = caller
                 self._replay.is_in_handler = self._branches.is_in_handler()
+                self._replay.is_in_finally = self._branches.is_in_finally(self._turns.held_groups())
                 branch = self._branches.running()
                 self._replay.is_queued, self._replay.is_idle = branch.is_queued, branch.is_idle
                 self._replay.groups = branch.groups

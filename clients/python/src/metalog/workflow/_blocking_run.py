@@ -2,11 +2,15 @@
 
 import sys
 import time
+import traceback
 from collections.abc import Callable
+from itertools import takewhile
+from types import FrameType
 from typing import Any, TypeVar, cast
 
 from ._ending import end_round, flush_at_end
 from ._errors import recorded_form, value_of
+from ._handlers import is_cleaning_up
 from ._io import BlockingIo, complete
 from ._operations import Operation
 from ._recorder import Recorder
@@ -111,12 +115,12 @@ class BlockingRun:
         if self._ended:
             raise RuntimeError(f"this run of {self._recorder.history.tag} has ended")
         if self._failure or self._suspended or self._recorder.history.has_ended:
-            self._refusals.refuse(
-                _Ended(), self, lambda frame: frame.f_code is not BlockingRun.complete.__code__
-            )
+            self._refusals.refuse(_Ended(), self, _is_within_run)
         try:
             self._replay.caller = self._under_way[-1] if self._under_way else None
             self._replay.is_in_handler = sys.exception() not in (None, self._outer_exception)
+            frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+            self._replay.is_in_finally = is_cleaning_up(takewhile(_is_within_run, frames))
             return question(self._replay)
         except _Ended:
             raise
@@ -162,3 +166,7 @@ class BlockingRun:
             self._under_way.pop()
         if self._failure:
             raise _Ended
+
+
+def _is_within_run(frame: FrameType) -> bool:
+    return frame.f_code is not BlockingRun.complete.__code__

@@ -5,7 +5,8 @@ import contextlib
 import dataclasses
 import sys
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
+from itertools import chain
 from types import FrameType
 from typing import Any
 
@@ -18,7 +19,7 @@ from ._frames import (
     locks_of,
     running_frames,
 )
-from ._handlers import is_handling
+from ._handlers import is_cleaning_up, is_handling
 
 
 @dataclasses.dataclass
@@ -32,6 +33,7 @@ class Branch:
     )
     is_idle: bool = False  # The same for a queue, an event or a condition.
     groups: frozenset[Any] = frozenset()  # Weak references to the TaskGroups whose task or body it is in.
+    cleaner: asyncio.Task[Any] | None = None  # The task that started it, if it did so in a `finally` block.
 
 
 class Branches:
@@ -70,6 +72,16 @@ class Branches:
         if sys.exception() not in (None, self.outer_exception) or self.running().is_handler:
             return True
         return self._count > 1 and any(map(is_handling, running_frames()))  # Another may have failed it.
+
+    def is_in_finally(self, failed_groups: Set[object] = frozenset()) -> bool:
+        """Whether the running task is, or the one that started it there still is. That one may only be
+        waiting for a failed group to stop it."""
+        frames: Iterator[FrameType] = running_frames()
+        branch: Branch | None = self.running()
+        while branch and branch.cleaner and failed_groups.isdisjoint(branch.groups):
+            frames = chain(frames, reversed(frames_of(branch.cleaner)))
+            branch = self._branches.get(branch.cleaner)
+        return is_cleaning_up(frames)
 
     def is_handler_blocked(self, group: object) -> bool:
         """Whether a task that handles an exception is waiting for a lock, a queue or the like. Any, or one of
@@ -116,4 +128,6 @@ class Branches:
         starter = self.running()
         # Only a queued starter is kept, or a task that starts its successor would keep them all.
         kept = starter if starter.is_queued or starter.is_idle else None
-        return Branch(kept, self.is_in_handler(), starter.is_queued, starter.is_idle, starter.groups)
+        is_handler = self.is_in_handler()
+        cleaner = asyncio.current_task() if not is_handler and self.is_in_finally() else None
+        return Branch(kept, is_handler, starter.is_queued, starter.is_idle, starter.groups, cleaner)

@@ -6,11 +6,36 @@ for a whole turn, when a task is resumed by the failure of what it awaited.
 
 import dis
 import functools
+from collections.abc import Iterable
 from types import CodeType, FrameType
 
 
 def is_handling(frame: FrameType) -> bool:
     return any(frame.f_lasti in offsets for offsets in _handlers_of(frame.f_code))
+
+
+def is_cleaning_up(frames: Iterable[FrameType]) -> bool:
+    """Whether one of these, the innermost first, is in a `finally` block. A pool starts its next job there,
+    so a function that has been entered again doesn't count."""
+    inner: set[int] = set()
+    for frame in frames:
+        if id(code := frame.f_code) not in inner and frame.f_lineno in _handling_lines_of(code):
+            return True
+        inner.add(id(code))
+    return False
+
+
+@functools.lru_cache(maxsize=4096)
+def _handling_lines_of(code: CodeType) -> set[int | None]:
+    """A `finally` block is compiled once for each way in, and one of those is a handler. So is the exit of a
+    `with`, but that shares its line with the entry."""
+    handlers = _handlers_of(code)
+    handling = [it for it in dis.get_instructions(code) if any(it.offset in offsets for offsets in handlers)]
+
+    def lines_of(*names: str) -> set[int | None]:
+        return {it.positions.lineno for it in handling if it.positions and it.opname.startswith(names)}
+
+    return lines_of("CALL", "SEND") - lines_of("WITH_EXCEPT_START") - {None}
 
 
 @functools.lru_cache(maxsize=4096)

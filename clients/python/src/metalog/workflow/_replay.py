@@ -56,6 +56,7 @@ class Replay:
         self._twins = Twins(recorder)
         self.caller: Step | None = None  # The step whose function begins the next operation.
         self.is_in_handler = False  # Whether code that handles an exception does.
+        self.is_in_finally = False  # Whether a `finally` block does, with or without one.
         self.is_queued = False  # Whether a branch does that was waiting for a lock at the cancel.
         self.is_idle = False  # The same for a queue or the like.
         self.groups: frozenset[object] = frozenset()  # Those of that branch.
@@ -345,7 +346,9 @@ class Replay:
 
     def _begin_step(self, step: Step, cancellable: bool | None) -> Step:
         step.caller, step.twins = self.caller, self._twins
-        step.compensates = self.is_in_handler if cancellable is None else not cancellable
+        step.compensates = (
+            (self.is_in_handler or self.is_in_finally) if cancellable is None else not cancellable
+        )
         is_owed_cancel = self.knows_of_cancel and not self.caller if cancellable else self.is_queued
         step.is_refused = is_owed_cancel and not step.compensates
         step.follows_cancel = self._turn_gives_cancel and not self.is_idle
