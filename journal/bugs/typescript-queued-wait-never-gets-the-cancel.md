@@ -8,8 +8,24 @@
 
 **Fix:** None. Such a job must ask `context.cancelled`.
 
-**Tried in vain:** On paper only. A queued *step* is [recorded as cancelled](typescript-limiter-charges-after-the-cancel.md), so runs needn't agree on whether it was queued. A wait has no such record, so a replay would depend on
-the code's text, unless the format changed. It would also end the wait of a branch that [only looks like a job](typescript-settled-limiter-charges-after-the-cancel.md).
+**Tried in vain:** In code, about 90 lines. A limiter gives out a promise from `new Promise`, and later resolves it with the job's own, which Node's promise hooks show. A wait got the cancel if its async function was called after
+the cancel, and a promise that was made by hand before the cancel then adopted that function's. Waits in a `catch` block or after `context.cancelled` were spared. A patch for each wait, `$cancel KEY`, was to keep replays independent of the text.
+
+The case passed, and so did a refund that a handler queues at the same limiter. But this lost its refund in three runs of three, though it is marked, and today's code makes it (measured):
+
+```js
+const undo = async () => {
+  await context.sleep("settle", 100);
+  await context.step("refund", refund, { cancellable: false });
+};
+await new Promise(async (resolve) => {
+  try { await context.waitFor("customs") } catch {}
+  resolve(undo());
+});
+```
+
+So did `.then(resolve, () => resolve(undo()))`, and the same after `Promise.allSettled`. p-limit's own code has that very shape: it catches a job's error, and resolves an older promise with the next call.
+Only the file's path could tell them apart, which a bundle loses and a library's fallback shares.
 
 **Cost:** None, since nothing was changed.
 
