@@ -95,6 +95,7 @@ The loop then saves how many erasures it has purged, and reports that. A restart
 | The metalog has compacted erasures that such a disk lacks. | It keeps the newest 16,384, and all that some loop has yet to purge. A loop that is further behind stays silent until f+1 other replicas of its shards are healthy, or all where there are fewer. Then it copies theirs. A shard's only replica is kept. |
 | A node keeps data from before a restore. | Its reports say so, and the leader refuses to call any erasure purged. |
 | A backup has older pieces. | Each piece notes the erasures that it reflects. Older ones are redacted before the manifest is written. |
+| An erasure comes after a backup's cut. | The manifest lists it, and a restore orders it up to the cut. |
 
 ## An answer that outlives its erasure's listing
 An engine checks each answer against the listed erasures. Seed 7401776 of the mode `beyond-f` kept a primary's "duplicate" waiting for its confirmation until the erasure had been compacted, and the engine then acknowledged an erased record.

@@ -84,7 +84,7 @@ Status Rig::restore(SimCluster& target, const std::vector<const Node*>& except) 
                                    .shards = shape.shards,
                                    .f = shape.f,
                                    .file_bytes = shape.metalog_file_bytes};
-  const Result<State> state = restored_state(finished->state, sequencer);
+  const Result<State> state = restored_state(*finished, sequencer);
   if (!state) return state.failure();
 
   std::optional<Status> ending;
@@ -123,7 +123,7 @@ void Rig::expect_exact_restore(ClusterOptions shape) {
   const Status status = restore(restored);
   ASSERT_TRUE(status) << status.failure().message;
   ASSERT_TRUE(restored.settle()) << restored.unsettled();
-  expect_log_up_to(manifest()->state, truth, restored);
+  expect_log_of(*manifest(), truth, restored);
 }
 
 std::vector<SeqNum> Rig::append(const std::string& tag, size_t count, size_t data_bytes) {

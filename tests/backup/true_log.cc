@@ -11,7 +11,6 @@ namespace {
 
 using Records = std::map<SeqNum, TrueLog::Record>;
 using wire::ErrorCode;
-using Erased = TrueLog::Record::Erased;
 
 TrueLog::Record copy_of(const RecordView& view) {
   TrueLog::Record record{std::string(view.tag), {std::string(view.id), std::string(view.data)}};
@@ -31,9 +30,7 @@ void expect_records(const Answer& answer, const std::vector<SeqNum>& seqs, const
   for (const ReadRecord& read : answer.records) {
     EXPECT_EQ(read.tag, records.at(read.seq).tag);
     const TrueLog::Record& record = records.at(read.seq);
-    if (record.erased != Erased::kAfterTheCut || read.id != kErasedId) {
-      EXPECT_EQ(read.id, record.erased == Erased::kByTheCut ? kErasedId : record.content.id);
-    }
+    EXPECT_EQ(read.id, record.erased ? kErasedId : record.content.id);
   }
 }
 
@@ -50,10 +47,9 @@ SeqNum expect_tag(Client& client, const std::string& tag, const std::vector<SeqN
   SeqNum after = marker;
   for (const SeqNum seq : kept) {
     const TrueLog::Record& record = records.at(seq);
-    if (record.tag != tag || record.erased == Erased::kNo) continue;
+    if (record.tag != tag || !record.erased) continue;
     after = seq;
-    EXPECT_TRUE(record.erased == Erased::kAfterTheCut ||
-                client.read(tag, seq - 1).error == ErrorCode::kTrimmed);
+    EXPECT_EQ(client.read(tag, seq - 1).error, ErrorCode::kTrimmed);
   }
   expect_records(client.read(tag, after), {std::ranges::upper_bound(kept, after), kept.end()}, records);
   return kept.empty() ? marker : kept.back();
@@ -99,7 +95,7 @@ std::vector<SeqNum> TrueLog::numbers(ShardId id) const {
   return seqs;
 }
 
-Records TrueLog::records(const State& cut) const {
+Records TrueLog::records(const State& cut, size_t later_erasures) const {
   Records numbered;
   for (ShardId id = 0; id < cluster_.state().shard_count(); ++id) {
     const std::vector<SeqNum> seqs = numbers(id);
@@ -109,11 +105,12 @@ Records TrueLog::records(const State& cut) const {
     }
   }
   CHECK(numbered.size() == cluster_.state().tail().value);
-  for (auto& [seq, record] : numbered) {
-    const TagKey tag = cluster_.key_of(record.tag);
-    if (cluster_.state().erasures().covers(tag, seq)) record.erased = Erased::kAfterTheCut;
-    if (cut.erasures().covers(tag, seq)) record.erased = Erased::kByTheCut;
+  Erasures erasures = cut.erasures();
+  for (size_t added = 0; added < later_erasures; ++added) {
+    const Erasure& next = cluster_.state().erasures().at(erasures.count() + 1);
+    erasures.add(next, cut.home_of(next.tag), cluster_.state().tail());
   }
+  for (auto& [seq, record] : numbered) record.erased = erasures.covers(cluster_.key_of(record.tag), seq);
   return numbered;
 }
 
@@ -155,8 +152,9 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
   return holds;
 }
 
-void expect_log_up_to(const State& cut, const TrueLog& truth, SimCluster& cluster) {
-  const Records records = truth.records(cut);
+void expect_log_of(const backup::Manifest& manifest, const TrueLog& truth, SimCluster& cluster) {
+  const State& cut = manifest.state;
+  const Records records = truth.records(cut, manifest.later_erasures.size());
   std::vector<SeqNum> kept;
   // A tag whose records all lie past the cut is here too, and must be new.
   std::map<std::string, std::vector<SeqNum>> tags;
@@ -183,9 +181,8 @@ void expect_log_up_to(const State& cut, const TrueLog& truth, SimCluster& cluste
   for (const auto& [seq, record] : records) {
     if (seq < hold_of(record.tag).kept_from(cut.trims().before) || seq > cut.tail()) continue;
     const Answer again = client.insist(Append{record.tag, {record.content}});
-    if (record.erased != Erased::kNo && again.error == ErrorCode::kTrimmed) continue;
-    ASSERT_TRUE(record.erased != Erased::kByTheCut && again.ok() && again.duplicate && again.seq == seq)
-        << seq << ": " << again;
+    if (record.erased && again.error == ErrorCode::kTrimmed) continue;
+    ASSERT_TRUE(!record.erased && again.ok() && again.duplicate && again.seq == seq) << seq << ": " << again;
   }
   SeqNum next = cut.tail() + 1;
   for (const auto& [tag, last] : lasts) {

@@ -2,6 +2,7 @@
 // send each other, so it owes nothing to a backup or to a reader.
 #pragma once
 
+#include "server/backup/manifest.h"
 #include "server/storage/holds/hold.h"
 #include "server/storage/replica/entry.h"
 #include "sim/cluster/cluster.h"
@@ -11,18 +12,16 @@ namespace metalog::sim {
 class TrueLog {
  public:
   struct Record {
-    // A backup may or may not have the data of what is erased while it is taken.
-    enum class Erased : uint8_t { kNo, kByTheCut, kAfterTheCut };
-
     std::string tag;
     NewRecord content;
-    Erased erased = Erased::kNo;
+    bool erased = false;
   };
 
   // Before the cluster's first append. Its shards need followers, and must forget no epoch.
   explicit TrueLog(SimCluster& cluster);
 
-  std::map<SeqNum, Record> records(const State& cut) const;
+  // They are erased as of the cut, and by so many of the erasures that followed it.
+  std::map<SeqNum, Record> records(const State& cut, size_t later_erasures = 0) const;
   // What the changes up to the cut make of each tag's hold.
   std::map<TagKey, storage::Hold> holds(const State& cut) const;
 
@@ -38,6 +37,6 @@ class TrueLog {
 
 // Expects the cluster to have just the records up to the cut, under all their tags, with the cut's trims and
 // holds, and to decide request IDs and conditions by them. It appends to the cluster.
-void expect_log_up_to(const State& cut, const TrueLog& truth, SimCluster& cluster);
+void expect_log_of(const backup::Manifest& manifest, const TrueLog& truth, SimCluster& cluster);
 
 }  // namespace metalog::sim

@@ -41,7 +41,7 @@ class Backup final : public Actor, private Feed::Listener {
     } else if (const auto held = message.as<storage::PulledHeld>(); held && held->shard < shards_.size()) {
       shards_[held->shard].on_held(from, *held, message.body.size());
     }
-    void_cut_unless_all_have_markers();
+    void_cut_if_outdated();
   }
 
   void lost(Address peer) override { feed_.lost(peer); }
@@ -65,6 +65,7 @@ class Backup final : public Actor, private Feed::Listener {
     kCopyingMarkers,  // The shards that have theirs follow the log meanwhile, so that no trim overtakes them.
     kFencing,
     kCopyingToCut,
+    kFencingAgain,  // It learns of every erasure by which a replica may have redacted what it gave.
     kFinishing,
     kEnded,
   };
@@ -94,10 +95,13 @@ class Backup final : public Actor, private Feed::Listener {
     }
   }
 
-  // The markers that a shard is about to copy will be newer than the cut.
-  void void_cut_unless_all_have_markers() {
-    if (stage_ > Stage::kCopyingMarkers && stage_ < Stage::kFinishing && !all_have_markers())
-      stage_ = Stage::kCopyingMarkers;
+  // The markers that a shard is about to copy will be newer than the cut. And the manifest can't list an
+  // erasure past the cut that the feed has jumped over.
+  void void_cut_if_outdated() {
+    if (stage_ <= Stage::kCopyingMarkers || stage_ >= Stage::kFinishing) return;
+    const bool missed_erasures =
+        stage_ >= Stage::kCopyingToCut && shared_.erasures.outdates(cut_.erasures().count());
+    if (missed_erasures || !all_have_markers()) stage_ = Stage::kCopyingMarkers;
   }
 
   Time step() {
@@ -112,7 +116,7 @@ class Backup final : public Actor, private Feed::Listener {
     Time next = kNever;
     if (stage_ != Stage::kFinishing) {
       for (size_t id = 0; id < shards_.size(); ++id) next = std::min(next, shards_[id].poll(target_of(id)));
-      void_cut_unless_all_have_markers();
+      void_cut_if_outdated();
       if (stage_ >= Stage::kCopyingMarkers) go_on();
     }
     if (env_.now >= report_at_) report();
@@ -154,10 +158,18 @@ class Backup final : public Actor, private Feed::Listener {
         [this](const Status& status) { status ? start_shards() : shared_.fail(status.failure()); });
   }
 
+  // A cluster that was restored to the folder's cut from elsewhere has data that the pieces may lack.
+  bool has_later_erasures_of(const Manifest& manifest) const {
+    return std::ranges::all_of(manifest.later_erasures, [this](const Erasure& erasure) {
+      return shared_.erasures.covers(erasure.tag, erasure.upto);
+    });
+  }
+
   void start_shards() {
     const std::optional<Manifest>& earlier = resumed_ ? folder_.unfinished() : folder_.finished();
+    const bool adds = earlier && has_later_erasures_of(*earlier);
     for (size_t id = 0; id < feed_.state().shard_count(); ++id)
-      shards_.emplace_back(shared_, id, earlier ? earlier->shards[id] : ShardManifest());
+      shards_.emplace_back(shared_, id, adds ? earlier->shards[id] : ShardManifest());
     shared_.note_progress();
     reported_tail_ = feed_.state().tail();
     save_at_ = env_.now + options_.save_interval;
@@ -197,15 +209,19 @@ class Backup final : public Actor, private Feed::Listener {
       ticket_ = feed_.request_fence();
       stage_ = Stage::kFencing;
     }
+    if (stage_ == Stage::kCopyingToCut && !first_behind()) {
+      ticket_ = feed_.request_fence();
+      stage_ = Stage::kFencingAgain;
+    }
     if (job_.running()) return;
-    if (stage_ == Stage::kCopyingToCut && !first_behind()) return finish_folder();
+    if (stage_ == Stage::kFencingAgain && feed_.fenced() >= ticket_) return finish_folder();
     save_unfinished();
   }
 
   std::optional<ShardId> first_behind() const {
     for (size_t id = 0; id < shards_.size(); ++id) {
       const bool behind =
-          stage_ == Stage::kCopyingToCut ? !shards_[id].reaches(target_of(id)) : !shards_[id].has_markers();
+          stage_ >= Stage::kCopyingToCut ? !shards_[id].reaches(target_of(id)) : !shards_[id].has_markers();
       if (behind) return id;
     }
     return std::nullopt;
@@ -223,9 +239,19 @@ class Backup final : public Actor, private Feed::Listener {
                });
   }
 
+  std::vector<Erasure> later_erasures() const {
+    std::vector<Erasure> later;
+    for (uint64_t number = cut_.erasures().count() + 1; number <= shared_.erasures.count(); ++number) {
+      Erasure& erasure = later.emplace_back(shared_.erasures.at(number));
+      erasure.upto = std::min(erasure.upto, cut_.tail());
+    }
+    return later;
+  }
+
   void finish_folder() {
+    CHECK(!first_behind());
     stage_ = Stage::kFinishing;
-    Manifest manifest{env_.cluster, cut_, shard_manifests()};
+    Manifest manifest{env_.cluster, cut_, shard_manifests(), later_erasures()};
     const BackupSummary summary{cut_.tail(), shared_.progress.copied_bytes, manifest.size_bytes()};
     job_.start(
         [this, manifest = std::move(manifest)] { return folder_.finish(manifest); },

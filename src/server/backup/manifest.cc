@@ -72,13 +72,17 @@ Result<Manifest> read_manifest(Disk& folder, const std::string& name) {
   const uint32_t readable = std::clamp(envelope.format.version, 1U, kVersion);
   if (Status own = check_format(envelope.format, format_of(cluster, readable), "the backup"); !own)
     return own.failure();
-  std::optional<Content> content = decode<Content>(envelope.content);
-  if (!content) return damaged;
-  Result<State> state = State::from_snapshot(content->snapshot);
-  if (!state || state->shard_count() == 0 || state->shard_count() != content->shards.size()) return damaged;
+  Bytes fields = envelope.content;
+  Content content;
+  std::vector<Erasure> later;
+  if (!take(fields, content) || (!fields.empty() && !take(fields, later)) || !fields.empty()) return damaged;
+  Result<State> state = State::from_snapshot(content.snapshot);
+  if (!state || state->shard_count() == 0 || state->shard_count() != content.shards.size()) return damaged;
+  if (std::ranges::any_of(later, [&](const Erasure& one) { return one.upto > state->tail(); }))
+    return damaged;
   // Version 1 counted erasures past the cut, so its later backups may have passed erased data over.
-  if (is_first_version) vouch_for_at_most(state->erasures().compacted(), content->shards);
-  return Manifest{cluster, std::move(*state), std::move(content->shards)};
+  if (is_first_version) vouch_for_at_most(state->erasures().compacted(), content.shards);
+  return Manifest{cluster, std::move(*state), std::move(content.shards), std::move(later)};
 }
 
 Result<Manifest> read_finished(Disk& folder) {
@@ -91,9 +95,9 @@ Result<Manifest> read_finished(Disk& folder) {
 std::string encode_manifest(const Manifest& manifest) {
   CHECK(manifest.shards.size() == manifest.state.shard_count());
   Content content{manifest.state.snapshot(), manifest.shards};
-  // A restore gives the numbers of later erasures out again, to other tags.
+  // A restore may give the numbers of later erasures out again, to other tags.
   vouch_for_at_most(manifest.state.erasures().count(), content.shards);
-  return with_checksum({format_of(manifest.cluster), encoded(content)});
+  return with_checksum({format_of(manifest.cluster), encoded(content) + encoded(manifest.later_erasures)});
 }
 
 }  // namespace metalog::backup

@@ -215,7 +215,8 @@ class StorageRestore final : public Restore {
 }  // namespace
 }  // namespace backup
 
-Result<State> restored_state(const State& cut, const SequencerOptions& options) {
+Result<State> restored_state(const backup::Manifest& manifest, const SequencerOptions& options) {
+  const State& cut = manifest.state;
   CHECK(options.shards == cut.shard_count() && options.f == cut.f());
   if (Status fits = check_founding(options); !fits) return fits.failure();
   const entry::Founding plan = plan_founding(options, 0);
@@ -227,12 +228,20 @@ Result<State> restored_state(const State& cut, const SequencerOptions& options) 
   }
   // The cut's incarnation must end exactly there, or these entries would pass for those that followed it
   // before.
-  const IncarnationId incarnation = id_for_restore(hash64(encoded(plan), cut.hash()));
+  uint64_t bits = hash64(encoded(plan), cut.hash());
+  for (const Erasure& erasure : manifest.later_erasures) bits = hash64(encoded(erasure), bits);
   State state = cut;
-  for (const Entry& entry : std::vector<Entry>{entry::NewIncarnation{incarnation},
-                                               entry::Membership{options.members}, std::move(placement)}) {
+  const auto order = [&](const Entry& entry) {
     CHECK(state.apply(encode_entry(state.hash(), entry, cut.term())));
-  }
+  };
+  order(entry::NewIncarnation{id_for_restore(bits)});
+  order(entry::Membership{options.members});
+  order(std::move(placement));
+  // The shards will use the epochs and offsets past the cut again, for records that must stay.
+  entry::Erase erase{cut.erasures().compacted(), manifest.later_erasures};
+  for (Erasure& erasure : erase.erasures)
+    erasure.boundary = std::min(erasure.boundary, Boundary{cut.shard(cut.home_of(erasure.tag)).epoch + 1});
+  if (!erase.erasures.empty()) order(std::move(erase));
   return state;
 }
 

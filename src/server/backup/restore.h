@@ -10,9 +10,9 @@
 
 namespace metalog {
 
-// The cut, and after it a new incarnation of the log with these members. Every host that restores the same
-// backup with the same configuration gets the same State.
-Result<State> restored_state(const State& cut, const SequencerOptions& options);
+// The cut, and after it a new incarnation of the log with these members and the backup's later erasures.
+// Every host that restores the same backup with the same configuration gets the same State.
+Result<State> restored_state(const backup::Manifest& manifest, const SequencerOptions& options);
 
 struct RestoreOptions {
   // These must outlive the actor. Only blocking reads touch the backup's folder.

@@ -120,7 +120,7 @@ Status FolderRestore::claim(const NodeConfig& node) {
 
 Status FolderRestore::fill(Role role, Disk& folder, const backup::Manifest& manifest,
                            const Progress& progress) const {
-  const Result<State> state = restored_state(manifest.state, config_.sequencer_options());
+  const Result<State> state = restored_state(manifest, config_.sequencer_options());
   if (!state) return state.failure();
   std::vector<std::pair<const NodeConfig*, uint8_t>> waiting;
   uint64_t total = 0;

@@ -1,0 +1,184 @@
+// Erasures that are ordered after a backup's cut, while it still copies.
+#include "backup/rig.h"
+
+namespace metalog::sim {
+namespace {
+
+constexpr size_t kRecords = 10;
+
+class ErasingPastTheCut : public testing::Test, public Rig {
+ protected:
+  explicit ErasingPastTheCut(const ClusterOptions& shape = {}) : Rig(shape) {
+    for (size_t i = 0; i < kRecords; ++i) {
+      seqs.push_back(client.append(person, text("move", i), {.data = "secret", .also = {city}}).seq);
+      append(filler, 6, 1000);
+    }
+    options.bytes_per_second = 32 * kKiB;
+  }
+
+  void copy_a_part() {
+    start_backup();
+    cluster.run_for(700ms);
+    ASSERT_FALSE(outcome);
+    ASSERT_NE(folder().folder().file_with("secret"), "");
+  }
+
+  void expect_success() {
+    const Result<BackupSummary> summary = await_backup();
+    ASSERT_TRUE(summary) << summary.failure().message;
+  }
+
+  // A scan and the further tag must both give the data of so many of the person's records.
+  void expect_data_of(size_t count, SimCluster& target) {
+    ASSERT_TRUE(target.settle()) << target.unsettled();
+    for (const std::string& tag : {std::string(), city}) {
+      const auto has_data = [&](const ReadRecord& read) {
+        return read.tag == person && read.id != kErasedId;
+      };
+      EXPECT_EQ(std::ranges::count_if(target.engine(0).read(tag).records, has_data), count) << tag;
+    }
+  }
+
+  void expect_restored_data_of(size_t count) {
+    SimCluster restored(same_shape());
+    ASSERT_TRUE(restore(restored));
+    expect_data_of(count, restored);
+  }
+
+  Client& client = cluster.engine(0);
+  const std::string person = cluster.tag_on(0, "person");
+  const std::string filler = cluster.tag_on(0, "filler");
+  const std::string city = cluster.tag_on(1, "city");
+  std::vector<SeqNum> seqs;
+};
+
+TEST_F(ErasingPastTheCut, IsRestoredWholeAndPurged) {
+  copy_a_part();
+  client.erase({person, client.tail()});
+  expect_success();
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  expect_data_of(0, restored);
+  restored.run_until("a purge", [&] { return restored.find_on_disks("secret").empty(); });
+  expect_exact_restore();
+}
+
+TEST_F(ErasingPastTheCut, SparesWhatLiesPastItsUpto) {
+  copy_a_part();
+  client.erase({person, seqs[kRecords - 3]});
+  expect_success();
+  expect_restored_data_of(2);
+  expect_exact_restore();
+}
+
+TEST_F(ErasingPastTheCut, SparesWhatTheRestoredClusterPutsInTheSamePlaces) {
+  copy_a_part();
+  for (int i = 0; i < 3; ++i) {
+    cluster.power_cycle_all();
+    ASSERT_TRUE(cluster.settle());
+  }
+  client.erase({person, append(person, 5).back()});
+  expect_success();
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  ASSERT_TRUE(restored.settle());
+  Client& later = restored.engine(0);
+  ASSERT_TRUE(later.insist(append_of(person, "back", {.data = "new address", .also = {city}})).ok());
+  later.erase_and_wait({"stranger", later.tail()});
+  expect_data_of(1, restored);
+}
+
+TEST_F(ErasingPastTheCut, IsRestoredThoughOnlyTheReplicasKnewOfIt) {
+  copy_a_part();
+  cluster.network().partition({machine}, cluster.hosts(Role::kSequencer));
+  client.erase({person, client.tail()});
+  cluster.run_for(5s);
+  cluster.network().heal();
+  expect_success();
+  expect_restored_data_of(0);
+}
+
+TEST_F(ErasingPastTheCut, IsRestoredFromABackupThatWasInterrupted) {
+  copy_a_part();
+  client.erase({person, client.tail()});
+  cluster.run_for(500ms);
+  back_up();
+  EXPECT_EQ(folder().folder().file_with("secret"), "");
+  expect_restored_data_of(0);
+}
+
+TEST_F(ErasingPastTheCut, KeepsNoBackupFromEnding) {
+  copy_a_part();
+  for (size_t i = 0; i < 500 && !outcome; ++i, cluster.run_for(10ms))
+    client.erase({text("stranger", i), client.tail()});
+  ASSERT_TRUE(outcome);
+  expect_success();
+  expect_exact_restore();
+}
+
+TEST_F(ErasingPastTheCut, LeavesTheFolderWithTheRestoredClustersNextBackup) {
+  copy_a_part();
+  client.erase({person, client.tail()});
+  expect_success();
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  ASSERT_TRUE(restored.settle());
+  back_up_from(restored);
+  EXPECT_LT(back_up().copied_bytes, 1000);
+  EXPECT_EQ(folder().folder().file_with("secret"), "");
+}
+
+TEST_F(ErasingPastTheCut, LeavesNothingInTheBackupOfAClusterThatWasRestoredWithoutIt) {
+  cluster.run_for(1s);
+  options.bytes_per_second = 32 * kMiB;
+  back_up();
+  const MetaIndex cut = manifest()->state.index();
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  ASSERT_TRUE(restored.settle());
+
+  folder().restore(Folder());
+  options.bytes_per_second = 32 * kKiB;
+  copy_a_part();
+  client.erase({person, client.tail()});
+  expect_success();
+  ASSERT_EQ(manifest()->state.index(), cut);
+  back_up_from(restored);
+  back_up();
+  expect_restored_data_of(kRecords);
+}
+
+struct ErasingManyPastTheCut : ErasingPastTheCut {
+  ErasingManyPastTheCut() : ErasingPastTheCut({.kept_erasures = 0}) {}
+
+  void erase_until_compacted() {
+    for (const std::string& tag : {person, person + "2", person + "3"})
+      client.erase_and_wait({tag, client.tail()});
+    ASSERT_GT(cluster.state().erasures().compacted(), 0);
+  }
+};
+
+TEST_F(ErasingManyPastTheCut, IsRestoredThoughTheMetalogNoLongerListsIt) {
+  copy_a_part();
+  erase_until_compacted();
+  ASSERT_FALSE(outcome);
+  expect_success();
+  expect_restored_data_of(0);
+}
+
+TEST_F(ErasingManyPastTheCut, IsRestoredThoughTheBackupNeverSawItListed) {
+  copy_a_part();
+  cluster.network().partition({machine}, cluster.hosts(Role::kSequencer));
+  erase_until_compacted();
+  for (const Node* node : cluster.nodes(Role::kSequencer)) {
+    node->crash();  // It forgets the newest entries.
+    node->boot();
+  }
+  cluster.run_for(3s);
+  cluster.network().heal();
+  expect_success();
+  expect_restored_data_of(0);
+}
+
+}  // namespace
+}  // namespace metalog::sim
