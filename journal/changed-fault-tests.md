@@ -355,3 +355,11 @@ A model that didn't write it read each test that it changed. These verdicts are 
 | `test_a_step_that_no_run_can_be_calling_is_stopped` | Its call has `seen`, at the cancel. | The old one wasn't wrong, but no longer like a real call. As strict, and at the boundary. It no longer covers a call without `seen`. |
 | `test_calls.py` | It also checks `seen`. | Stricter. |
 | `expected-failures` | Five cases leave, and one joins. | The five scripts are unchanged. |
+
+## Steps in `finally` (e515df89)
+A model that didn't write it read the test that it changed. This verdict is model-made.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `node_compensations.js` | `try { await first() } finally { await probe() }`, after a caught error, now asks that the step is called. | The old one asked for the very behaviour that the known issues listed as a bug, so it was wrong. The new one is as strict: both ask for one exact outcome. The old one also showed that an earlier error doesn't spare later steps, and other shapes still do. |
+| The same | Three more shapes are spared, and three are not. One of the first is skipped for ES2016. | They only add. The skip hides a part of the bug that remains, which [its story](bugs/cancel-stops-a-finally-block.md) admits. No shape has a step that is still pending when its block ends, and [that goes wrong](bugs/race-in-finally-holds-the-result.md). |
