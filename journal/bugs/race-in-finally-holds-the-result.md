@@ -8,7 +8,9 @@
 
 **Cause:** A step that begins in the block stays a compensation after the block has ended, and the result waits for compensations. Python decides it once, in `_begin_step`. TypeScript's `isInFinally` doesn't ask whether the block still lasts if the step is called directly from it.
 
-**Fix:** None. Such a step could hold the result only while its block lasts, or only after a cancel. Neither was tried.
+**Fix:** None. Such a step could hold the result only while its block lasts, or only after a cancel. Neither was tried. The earlier fix stays, because the cleanup that it saves was lost for good, and this result comes once the service is back.
+
+**Cost.** None, since nothing was changed.
 
 **Related:** While a step of such a block keeps failing after a cancel, the other branches aren't given the cancel, so their refunds wait until it succeeds (run). A step with `cancellable=False` did that before.
 

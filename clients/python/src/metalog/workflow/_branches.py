@@ -129,5 +129,7 @@ class Branches:
         # Only a queued starter is kept, or a task that starts its successor would keep them all.
         kept = starter if starter.is_queued or starter.is_idle else None
         is_handler = self.is_in_handler()
-        cleaner = asyncio.current_task() if not is_handler and self.is_in_finally() else None
+        task = asyncio.current_task()
+        is_own = bool(self._starting) or (task is not None and task in self._branches)  # Not its caller.
+        cleaner = task if is_own and not is_handler and self.is_in_finally() else None
         return Branch(kept, is_handler, starter.is_queued, starter.is_idle, starter.groups, cleaner)
