@@ -1,3 +1,3 @@
-# Slow answers get a new append refused (open)
+# Slow answers got a new append refused
 
-The Python form of [busy-event-loop-refuses-a-new-append](busy-event-loop-refuses-a-new-append.md), which has who found it and its cause. No fix has been tried. The case of this name is expected to fail.
+The Python form of [busy-event-loop-refuses-a-new-append](busy-event-loop-refuses-a-new-append.md), which has who found it, its cause, its fix and the cost. The case of this name tests it.

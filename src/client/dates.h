@@ -30,6 +30,11 @@ class Dates {
     return trim == told_.end() ? call.trimmed_before : std::max(call.trimmed_before, trim->before);
   }
 
+  // No later trim was acknowledged before the call, if the ages left after `asked_at`.
+  SeqNum date_at_best(const Beginning& call, Time asked_at) const {
+    return date_of({call.time + (told_at_ - asked_at) - wire::kAllowedAgeDelay, call.trimmed_before});
+  }
+
   // From an answer that needed the quorum. After a restore it may be lower than the last.
   void renew(SeqNum trimmed_before, Time now) {
     trimmed_before_ = trimmed_before;

@@ -22,6 +22,9 @@ constexpr Duration kExpiryGrain = 5ms;
 constexpr size_t kMostQueued = 16;
 constexpr size_t kCallerStateBytes = 6 * kCacheLineBytes;
 
+constexpr const char* kTooSlow =
+    "the answers are too slow to tell whether the append began before the trim that freed its ID";
+
 SeqNum reach_of(const Page& page) { return SeqNum(page.upto); }
 SeqNum reach_of(const Appended& appended) { return SeqNum(appended.seq); }
 SeqNum reach_of(const HeldPage& page) {
@@ -183,6 +186,7 @@ void Multiplexer::release(Operation& operation) {
   if (operation.request.message.capacity() > kKeptBufferBytes) operation.request.message = {};
   operation.stage = Stage::kFree;
   operation.maybe_applied = false;
+  operation.has_met_its_id = false;
   operation.since = {};
   operation.failures = 0;
   operation.last_error.reset();
@@ -204,6 +208,7 @@ void Multiplexer::attempt(Operation& operation, size_t first_engine, Time now) {
   operation.stage = Stage::kInFlight;
   operation.engine = engine;
   operation.sent_at = now;
+  operation.sent_at_real = clock_.real();
   const Request& request = operation.request;
   if (request.needs_date && !request.needs_tail && operation.since == SeqNum() &&
       dates_.is_fresh(clock_.real()))
@@ -317,12 +322,18 @@ void Multiplexer::on_error(Operation& operation, const Error& error) {
   const Time now = clock_.read();
   dates_.renew(seq, clock_.real());
   // The trim may turn out to be older than the call. If it isn't, the call begins again only if no record is
-  // known to have had its ID. Neither may pass a record that an attempt of its own can have made.
+  // known to have had its ID. A slow refusal may not tell, and then the same is sent again.
   SeqNum date = dates_.date_of(operation.began);
-  if (date <= operation.since && error.retry) date = seq;
-  if (date <= operation.since || !operation.may_be_dated(date)) return on_failed_attempt(operation, error);
-  set_date(operation, date);
-  attempt(operation, operation.engine, now);
+  if (date <= operation.since && error.retry && !operation.has_met_its_id) date = seq;
+  if (operation.may_advance_to(date)) {
+    set_date(operation, date);
+    attempt(operation, operation.engine, now);
+  } else if (operation.may_advance_to(dates_.date_at_best(operation.began, operation.sent_at_real))) {
+    operation.has_met_its_id |= !error.retry;
+    rest(operation, {.code = ErrorCode::kUnavailable, .retry = true, .message = kTooSlow});
+  } else {
+    on_failed_attempt(operation, error);
+  }
 }
 
 bool Multiplexer::on_sequel(Operation& operation, std::optional<Page> page) {
@@ -473,7 +484,8 @@ void Multiplexer::fail(Operation& operation, Error error) {
   error.outcome = operation.in_doubt() ? Outcome::kUnknown : Outcome::kNotApplied;
   // A new call could make a second record. The engine can tell only if it has had the only attempt.
   const bool engine_knows = operation.request.is_passed && operation.failures == 0;
-  if (error.code == ErrorCode::kTrimmed && operation.in_doubt() && !engine_knows) error.retry = false;
+  const bool may_repeat = operation.has_met_its_id || (operation.in_doubt() && !engine_knows);
+  if (error.code == ErrorCode::kTrimmed && may_repeat) error.retry = false;
   const AnyCallback done = std::move(operation.done);
   release(operation);
   call_back(done, error);

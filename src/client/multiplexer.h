@@ -72,16 +72,19 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
 
     // Whether no record that an attempt has made, or will make, lies below this date.
     bool may_be_dated(SeqNum date) const { return !in_doubt() || date <= tail_seen + 1; }
+    bool may_advance_to(SeqNum date) const { return date > since && may_be_dated(date); }
 
     // An attempt's request number has the slot in its low half. The high half counts the slot's attempts,
     // so that a late answer matches nothing.
     uint64_t number = 0;
     Stage stage = Stage::kFree;
     bool maybe_applied = false;
+    bool has_met_its_id = false;  // A refusal has shown that a trimmed record had it.
     Backlog::Place place{};
     uint32_t failures = 0;
     size_t engine = 0;
-    Time wait_until;  // In real time, unlike the others.
+    Time wait_until;  // These two are in real time, unlike the others.
+    Time sent_at_real;
     Time deadline;
     Time sent_at;
     SeqNum since;  // An append's date. While it is zero, attempts only ask for one, and can't take effect.

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import struct
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -14,11 +15,16 @@ from test_conformance import COMMANDS
 from test_late_calls import CommandLine, Sdk
 from watching import PATIENCE_S, eventually
 
-READ, DATED_APPEND = 5, 16
+READ, ERROR, DATED_APPEND, TRIM_POINTS = 5, 10, 16, 23
+TRIMMED = 5
 
 
 def is_request(message):
     return message[0] in (READ, DATED_APPEND)
+
+
+def is_charge(message):
+    return b"charge" in message
 
 
 class Dates(unittest.TestCase):
@@ -54,6 +60,23 @@ class Dates(unittest.TestCase):
     def test_nor_does_one_that_first_reads_the_tail(self):
         self.repeat_slowly(release=True)
 
+    def test_nor_does_one_that_is_sent_again_until_the_shard_has_dropped_its_id(self):
+        def check(caller, gate, tag):
+            first, again = self.log.append(tag, "charge", id="once").seq, []
+            began = time.monotonic()
+            call = caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once")
+            gate.await_held()
+            self.log.trim(first + 1)
+            time.sleep(time.monotonic() - began)  # Its refusal is now too slow to tell.
+            gate.open(lambda it: is_charge(it) and not again and not again.append(it))
+            gate.await_held()
+            too_old = struct.pack("<B8sB??QI", ERROR, again[0][1:9], TRIMMED, False, True, first + 1, 3)
+            gate.tell(too_old + b"old")
+            self.assertEqual(call(), ("trimmed", "not_applied"))
+            self.assertEqual(self.log.tail(), first)
+
+        self.for_each_client(check, is_charge)
+
     def test_a_new_call_that_gets_its_date_only_after_another_trim_is_a_new_append(self):
         def check(caller, gate, tag):
             self.log.trim(self.log.append(tag, "charge", id="once").seq + 1)
@@ -76,6 +99,15 @@ class Dates(unittest.TestCase):
             finally:
                 os.kill(self.engine["pid"], signal.SIGCONT)
             self.assertIsNone(call())
+
+        self.for_each_client(check, lambda _: False)
+
+    def test_so_is_one_whose_first_refusal_was_too_slow_to_tell(self):
+        def check(caller, gate, tag):
+            delays = iter([0.8, 0.8])  # Of its date, and of its refusal.
+            gate.delay_of = lambda it: next(delays, 0) if it[0] == TRIM_POINTS else 0
+            self.log.trim(self.log.append(tag, "charge", id="once").seq + 1)
+            self.assertIsNone(caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once")())
 
         self.for_each_client(check, lambda _: False)
 

@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import threading
+import time
 from collections.abc import Callable, Iterator
 
 from watching import eventually
@@ -16,6 +17,7 @@ class Gate:
     def __init__(self, engine: str, stops: Callable[[bytes], bool] = lambda _: False) -> None:
         host, port = engine.rsplit(":", 1)
         self.stops = stops
+        self.delay_of: Callable[[bytes], float] = lambda _: 0  # In seconds, for each message of the engine.
         self.passed: list[bytes] = []
         self._engine = host, int(port)
         self._held: list[tuple[socket.socket, bytes]] = []
@@ -37,10 +39,10 @@ class Gate:
     def await_held(self, count: int = 1) -> None:
         eventually("the gate holds a request", lambda: len(self._held) >= count)
 
-    def open(self) -> None:
-        """Delivers what it has held, even if its client has gone, and holds nothing more."""
+    def open(self, stops: Callable[[bytes], bool] = lambda _: False) -> None:
+        """Delivers what it has held, even if its client has gone, and then holds only what `stops`."""
         with self._lock:
-            self.stops = lambda _: False
+            self.stops = stops
             while self._held:
                 self._pass(*self._held.pop(0))
 
@@ -89,6 +91,8 @@ class Gate:
     def _pass_answers(self, client: socket.socket, uplink: socket.socket) -> None:
         with contextlib.suppress(OSError):
             for answer in _messages(uplink):
+                if delay := self.delay_of(answer):
+                    time.sleep(delay)
                 self._unanswered.discard((uplink, answer[_NUMBER]))
                 with contextlib.suppress(OSError):
                     client.sendall(_framed(answer))

@@ -7,6 +7,11 @@ import { Malformed, type Reader } from "./wire.js";
  * waits longer before it acknowledges a trim, so a call that begins afterwards is dated by that trim.
  */
 const LIFETIME_MS = 100;
+/**
+ * An engine acknowledges a trim at least this long after the others have heard of it. That makes up for ages
+ * which were as long on their way.
+ */
+const ALLOWED_DELAY_MS = 400;
 
 /** The log was trimmed before this number by that real time. */
 export interface TrimPoint {
@@ -24,10 +29,15 @@ export class Dates {
     return { before: this.trimmedBefore, by: performance.now() };
   }
 
-  dateOf(began: TrimPoint = { before: 1n, by: -Infinity }): bigint {
+  dateOf(began: TrimPoint = { before: 1n, by: -Infinity }, slackMs = 0): bigint {
     if (began.before >= this.trimmedBefore) return this.trimmedBefore;
-    const told = this.#newestFirst.find(({ by }) => by <= began.by)?.before ?? 0n;
+    const told = this.#newestFirst.find(({ by }) => by <= began.by + slackMs)?.before ?? 0n;
     return told > began.before ? told : began.before;
+  }
+
+  /** No later trim was acknowledged before the call, if the ages left after this time. */
+  dateAtBest(began: TrimPoint | undefined, askedAt: number): bigint {
+    return this.dateOf(began, performance.now() - askedAt - ALLOWED_DELAY_MS);
   }
 
   /** From an answer that needed the quorum. After a restore it may be lower than the last. */

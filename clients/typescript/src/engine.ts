@@ -30,14 +30,17 @@ export interface Operation {
   request: Request<unknown>;
   resolve: (result: unknown) => void;
   reject: (error: unknown) => void;
-  /** In real time, unlike the others. */
+  /** These two are in real time, unlike the others. */
   waitUntil: number;
+  sentAtReal: number;
   deadline: number;
   sentAt: number;
   /** An append's date. While it is 0, attempts only ask for one, and can't take effect. */
   since: bigint;
   /** When it was dated. A record that it makes comes later. */
   tailSeen: bigint;
+  /** A refusal has shown that a trimmed record had it. */
+  hasMetItsId: boolean;
   failures: number;
   maybeApplied: boolean;
   lastFailure: Failure | undefined;
@@ -196,6 +199,7 @@ export class Engine {
   #send(connection: Connection, number: number, operation: Operation, now: number): void {
     const { retry, endpoints, silenceLimitMs } = this.owner.settings;
     operation.sentAt = now;
+    operation.sentAtReal = this.owner.clock.real;
     let left = operation.deadline - now;
     const waitMs =
       // Rounding could otherwise make what is left a little longer than the whole.

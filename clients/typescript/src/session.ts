@@ -12,10 +12,18 @@ import { FOLLOW, FUNCTION_KEYS, LIST_HELD, READ, SCAN } from "./wire.js";
 
 const CLOSED: Failure = { code: "unavailable", message: "the client was closed" };
 const FULL: Failure = { code: "overloaded", message: "the client has too much pending", retry: true };
+const TOO_SLOW =
+  "the answers are too slow to tell whether the append began before the trim that freed its ID";
 
 function inDoubt({ maybeApplied, request, since }: Operation): boolean {
   const reads = [READ, FOLLOW, SCAN, LIST_HELD, FUNCTION_KEYS].includes(request.type);
   return maybeApplied && !reads && (!isAppend(request) || since > 0n);
+}
+
+/** An append's date must not pass a record that its own attempts can have made. */
+function mayAdvanceTo(operation: Operation, date: bigint): boolean {
+  const isSafe = !inDoubt(operation) || date <= operation.tailSeen + 1n;
+  return isSafe && date > operation.since && operation.request.since === undefined;
 }
 
 export class Session implements Owner {
@@ -65,8 +73,10 @@ export class Session implements Owner {
       waitUntil: this.clock.real + request.waitMs,
       deadline,
       sentAt: now,
+      sentAtReal: this.clock.real,
       since: request.since ?? 0n,
       tailSeen: 0n,
+      hasMetItsId: false,
       failures: 0,
       maybeApplied: false,
       lastFailure: undefined,
@@ -129,7 +139,7 @@ export class Session implements Owner {
 
   /**
    * The trim may turn out to be older than the call. If it isn't, the call begins again only if no record is
-   * known to have had its ID. Neither may pass a record that its own attempts can have made.
+   * known to have had its ID. A slow refusal may not tell, and then the same is sent again.
    */
   #onTrim(operation: Operation, failure: Failure, engine: number): void {
     const { seq = 0n } = failure;
@@ -138,12 +148,16 @@ export class Session implements Owner {
     if (seq > since) this.dates.renew(seq, this.clock.real);
     if (request === ASK_DATE) return this.succeed(operation, seq);
     let date = this.dates.dateOf(request.began);
-    if (date <= since && failure.retry) date = seq;
-    const isSafe = !inDoubt(operation) || date <= operation.tailSeen + 1n;
-    if (!isSafe || date <= since || request.since !== undefined)
-      return this.#fail(operation, { ...failure, retry: false });
-    this.#setDate(operation, date);
-    this.#attempt(operation, engine, now);
+    if (date <= since && failure.retry && !operation.hasMetItsId) date = seq;
+    if (mayAdvanceTo(operation, date)) {
+      this.#setDate(operation, date);
+      this.#attempt(operation, engine, now);
+    } else if (mayAdvanceTo(operation, this.dates.dateAtBest(request.began, operation.sentAtReal))) {
+      operation.hasMetItsId ||= !failure.retry;
+      this.#rest(operation, unavailable(TOO_SLOW), engine + 1);
+    } else {
+      this.#fail(operation, { ...failure, retry: false });
+    }
   }
 
   #setDate(operation: Operation, date: bigint): void {

@@ -15,6 +15,9 @@ inline constexpr uint16_t kClientVersion = 1;
 // An append first asks for a date, unless its client has learned the trim point within this time. An engine
 // waits longer before it acknowledges a trim, so a call that begins afterwards is dated by that trim at once.
 inline constexpr Duration kDateLifetime = 100ms;
+// An engine acknowledges a trim at least this long after the others have heard of it. That makes up for ages
+// which were as long on their way to a client.
+inline constexpr Duration kAllowedAgeDelay = 400ms;
 // A page ends at the first record that takes it past this.
 inline constexpr size_t kPageBytes = 4 * kMiB;
 inline constexpr uint32_t kMaxPageRecords = 100'000;

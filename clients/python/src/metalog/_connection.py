@@ -29,11 +29,13 @@ class Operation:
         "connection",
         "deadline",
         "failures",
+        "has_met_its_id",
         "last_error",
         "may_apply",
         "number",
         "request",
         "sent_at",
+        "sent_at_real",
         "size_bytes",
         "wait_until",
         "waiter",
@@ -47,10 +49,12 @@ class Operation:
         self.wait_until = 0.0  # In real time, unlike the others.
         self.failures = 0
         self.last_error: MetalogError | None = None
+        self.has_met_its_id = False  # A refusal has shown that a trimmed record had it.
         # Of its latest attempt:
         self.connection: Connection | None = None
         self.number = 0
         self.sent_at = 0.0
+        self.sent_at_real = 0.0
         self.may_apply = False  # It counts among the request's open attempts.
 
 

@@ -14,6 +14,9 @@ from .request import Request
 # An append first asks for a date, unless an answer has brought the trim point within this many seconds. An
 # engine waits longer before it acknowledges a trim, so a call that begins afterwards is dated by that trim.
 _LIFETIME = 0.1
+# An engine acknowledges a trim at least this long after the others have heard of it. That makes up for ages
+# which were as long on their way.
+_ALLOWED_DELAY = 0.4
 _AGED_TRIM = Struct("<QQ")  # Its point, and at least how many microseconds old it is.
 _TRIMS_AT = 13
 
@@ -30,11 +33,15 @@ class Dates:
         """Must come before a call waits for anything."""
         return self.trimmed_before, time.monotonic()
 
-    def date_of(self, request: Request[Any]) -> int:
+    def date_of(self, request: Request[Any], slack: float = 0) -> int:
         known, began = request.began or (1, -math.inf)
         if known >= (newest := self.trimmed_before):
             return newest
-        return max(known, next((point for point, came_by in self._trims if came_by <= began), 0))
+        return max(known, next((point for point, came_by in self._trims if came_by <= began + slack), 0))
+
+    def date_at_best(self, request: Request[Any], asked_at: float) -> int:
+        """No later trim was acknowledged before the call, if the ages left after this time."""
+        return self.date_of(request, time.monotonic() - asked_at - _ALLOWED_DELAY)
 
     def renew(self, trimmed_before: int, now: float) -> None:
         """From an answer that needed the quorum. After a restore it may be lower than the last."""

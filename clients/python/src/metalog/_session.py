@@ -25,6 +25,7 @@ _DIAL_STAGGER = 0.25
 _DATE_REQUEST = request.date()
 _PING_REQUEST = request.read(upto=0, limit=0)  # Needs no other node.
 _TRIAL_REQUEST = request.tail()  # Needs the quorum.
+_TOO_SLOW = "the answers are too slow to tell whether the append began before the trim that freed its ID"
 
 
 class Session:
@@ -202,7 +203,7 @@ class Session:
 
     def _send(self, connection: Connection, operation: Operation) -> None:
         request, settings = operation.request, self._settings
-        operation.sent_at = self.clock.now
+        operation.sent_at, operation.sent_at_real = self.clock.now, self.clock.real
         body, left = request.body, operation.deadline - self.clock.now
         operation.may_apply = request.changes_log()
         if request.wait:
@@ -324,7 +325,7 @@ class Session:
 
     def _on_trim(self, connection: Connection, operation: Operation, error: MetalogError) -> None:
         """The trim may turn out to be older than the call. If it isn't, the call begins again only if no
-        record is known to have had its ID. Neither may pass a record that its own attempts can have made."""
+        record is known to have had its ID. A slow refusal may not tell, and then the same is sent again."""
         request = operation.request
         if error.seq > request.since:
             self._dates.renew(error.seq, self.clock.real)
@@ -332,12 +333,14 @@ class Session:
             self._succeed(operation, error.seq)
             return
         date = self._dates.date_of(request)
-        if date <= request.since and error.retry:
+        if date <= request.since and error.retry and not operation.has_met_its_id:
             date = error.seq
-        is_safe = not request.open_attempts or date <= request.tail_seen + 1
-        if is_safe and date > request.since and not request.keeps_date:
+        if request.may_advance_to(date):
             self._set_date(request, date)
             self._attempt(operation, connection.index)
+        elif request.may_advance_to(self._dates.date_at_best(request, operation.sent_at_real)):
+            operation.has_met_its_id |= not error.retry
+            self._rest(operation, MetalogError("unavailable", _TOO_SLOW, retry=True), connection.index + 1)
         else:
             self._fail(operation, error_for(error.code, error.message, error.outcome, False, error.seq))
 

@@ -104,6 +104,11 @@ class Request(Generic[T]):
         outcome: Outcome = "unknown" if self.open_attempts else "not_applied"
         return error_for(error.code, error.message, outcome, error.retry, error.seq)
 
+    def may_advance_to(self, date: int) -> bool:
+        """An append's date must not pass a record that its own attempts can have made."""
+        is_safe = not self.open_attempts or date <= self.tail_seen + 1
+        return is_safe and date > self.since and not self.keeps_date
+
     def set_date(self, tail: int) -> None:
         if self.body_at:
             self.body, self.body_at = self.body_at(tail), None
