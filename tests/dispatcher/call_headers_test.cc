@@ -20,6 +20,18 @@ TEST(AnswerParser, OnlyTheHandlerCanSayThatAFailedRunIsOver) {
   }
 }
 
+TEST(AnswerParser, TakesARunsTimeOrElseZero) {
+  for (const auto& [value, expected] :
+       {std::pair{"1500", 1500ms}, {"-1", 0ms}, {"99999999999", 0ms}, {"", 0ms}}) {
+    const std::string answer =
+        text("HTTP/1.1 500 X\r\nmetalog-run-ms: ", value, "\r\nContent-Length: 0\r\n\r\n");
+    Bytes input = answer;
+    AnswerParser parser;
+    ASSERT_FALSE(parser.parse(input));
+    EXPECT_EQ(parser.answer(0).ran_for, expected) << answer;
+  }
+}
+
 TEST(RetryAfter, IsSecondsOrADateByTheServersClock) {
   constexpr uint64_t kNowMs = 784'111'767'000;
   EXPECT_EQ(retry_after("120", "", kNowMs), 120s);

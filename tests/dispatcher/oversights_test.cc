@@ -31,6 +31,18 @@ TEST_F(Dispatched, ACallSaysForHowLongOneThatGotNoAnswerMayStillRun) {
   EXPECT_EQ(overlaps["ship/hung"], 0s);
 }
 
+TEST_F(Dispatched, ACallThatTookFarLongerThanItsFailedRunMayHaveHadAnother) {
+  cluster.run_for(3s);
+  fate = [&](const std::string& id) {
+    if (calls[id].size() > 1) return Fate::kRuns;
+    return id == "ship/slow" ? Fate::kFailsSlowly : Fate::kFailsAsProxysRepeat;
+  };
+  for (const char* id : {"ship/slow", "ship/repeated"}) start(id);
+  ASSERT_TRUE(await_ends(2));
+  EXPECT_EQ(overlaps["ship/slow"], 0s);
+  EXPECT_GT(overlaps["ship/repeated"], 1s);
+}
+
 TEST_F(Dispatched, ACallThatWasAnsweredWithSuccessAndNoSuspensionMayStillRun) {
   cluster.run_for(3s);
   fate = [&](const std::string& id) {

@@ -209,6 +209,11 @@ void Rig::serve(const std::string& id, uint64_t time_ms,
     if (drawn == Fate::kThrottled) answer({.error = "HTTP 429", .retry_after = 30s});
     if (drawn == Fate::kSaysGone) answer({Kind::kGone});
     if (drawn == Fate::kAnswersWithoutRunning) answer({Kind::kDone});
+    if (drawn == Fate::kFailsSlowly || drawn == Fate::kFailsAsProxysRepeat) {
+      cluster.world().scheduler().after(1500ms, [=, this] {
+        answer({.error = error(), .ran_for = drawn == Fate::kFailsSlowly ? 1490ms : 10ms});
+      });
+    }
   });
 }
 

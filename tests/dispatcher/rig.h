@@ -17,7 +17,17 @@ struct Plan {
 };
 
 // What becomes of a call.
-enum class Fate { kRuns, kFails, kHangs, kRunsUnanswered, kAnswersWithoutRunning, kSaysGone, kThrottled };
+enum class Fate {
+  kRuns,
+  kFails,
+  kHangs,
+  kRunsUnanswered,
+  kAnswersWithoutRunning,
+  kSaysGone,
+  kThrottled,
+  kFailsSlowly,
+  kFailsAsProxysRepeat,
+};
 
 class Rig;
 

@@ -99,6 +99,7 @@ class Dispatched(unittest.TestCase):
             server.request(method, "/any/path", body, {"Metalog-Signature": signature})
             response = server.getresponse()
             response.read()
+            self.run_ms = response.headers["Metalog-Run-Ms"]
             return response.status, response.headers["Metalog-Workflow"]
 
     @staticmethod
@@ -146,6 +147,14 @@ class Dispatched(unittest.TestCase):
         self.assertRegex(error, r"^HTTP 500: (Value|Range)Error: the bank is down: £\n +at .*work")
         self.client.append(f"gate/{id}", "")
         self.assertIsNone(self.result(id))
+
+    @for_each_kind
+    def test_a_failed_run_says_how_long_it_took(self, kind):
+        self.client.append(id := f"{kind}/flaky/timed", '{"value": 1000000}', id="input")
+        began = time.monotonic()
+        self.assertEqual(self.post(kind, self.call(kind, id, timeout_ms=400)), (500, "stopped"))
+        self.assertLessEqual(int(self.run_ms), (time.monotonic() - began) * 1000)
+        self.assertGreaterEqual(int(self.run_ms), 199)  # It retries its step for half the timeout.
 
     @for_each_kind
     def test_a_late_run_leaves_steps_and_retries_to_the_next(self, kind):

@@ -1,6 +1,7 @@
 #include "server/http/answer_parser.h"
 
 #include <boost/algorithm/string/trim.hpp>
+#include <charconv>
 
 #include "server/http/call_headers.h"
 
@@ -30,7 +31,8 @@ Answer AnswerParser::answer(uint64_t now_ms) const {
                         body.empty() ? "" : ": ", body),
           .retry_after = is_busy ? retry_after(retry_after_, date_, now_ms) : 0s,
           // Whatever stands before the handler may have given up on it, and with any status.
-          .may_still_run = !says_stopped_};
+          .may_still_run = !says_stopped_,
+          .ran_for = std::chrono::milliseconds(run_ms_)};
 }
 
 void AnswerParser::on_response_impl(int status, Text /*reason*/, int /*version*/, Error& /*error*/) {
@@ -41,6 +43,8 @@ void AnswerParser::on_header_field(Field field, Text name, Text value, Error& /*
   if (field == Field::location) location_ = value.substr(0, kBodyBytes);
   if (field == Field::retry_after) retry_after_ = value;
   if (field == Field::date) date_ = value;
+  if (boost::beast::iequals(name, "Metalog-Run-Ms"))
+    std::from_chars(value.data(), value.data() + value.size(), run_ms_);
   if (!boost::beast::iequals(name, "Metalog-Workflow")) return;
   says_gone_ |= value == "gone";
   says_stopped_ |= value == "stopped";

@@ -19,6 +19,9 @@ constexpr Duration kReportPeriod = 10s;
 constexpr Duration kWallTimerPeriod = 1s;
 constexpr Duration kLongestPause = 1h;
 constexpr uint8_t kMostNewErrors = 3;
+// A proxy may give a slow run up, repeat the call, and pass on only the second answer. All that shows of the
+// first run is the time that it took.
+constexpr Duration kLeastProxyPatience = 1s;
 
 // An answer's body may quote the workflow's data, and no erasure reaches a node's log.
 std::string without_body(const std::string& error) {
@@ -211,7 +214,9 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
   auto node = lane.open.extract(number);
   CHECK(!node.empty());
   Open& open = node.mapped();
-  if (answer.may_still_run) note_unanswered(function, open.target.id);
+  const bool may_be_repeat = answer.kind == Answer::Kind::kFailed && answer.ran_for &&
+                             context_.now() - open.began - *answer.ran_for >= kLeastProxyPatience;
+  if (answer.may_still_run || may_be_repeat) note_unanswered(function, open.target.id);
   Partition* partition = partitions_[open.target.shard].get();
   const std::optional<Table::Handle> called = find(open.target, Activity::kCalled);
   if (called) {

@@ -46,6 +46,8 @@ struct Answer {
   std::string error;
   Duration retry_after{};      // The function asks for no calls for so long.
   bool may_still_run = false;  // The call may have arrived, and its own answer hasn't.
+  // How much of the call's time the handler accounts for, if the answer may be a handler's.
+  std::optional<Duration> ran_for{};
 };
 
 class Caller {

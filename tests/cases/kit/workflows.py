@@ -246,7 +246,7 @@ class World(Cluster):
             reply = conn.getresponse()
             return (
                 reply.status,
-                {k: v for k, v in reply.getheaders() if k.lower() == "metalog-workflow"},
+                {k: v for k, v in reply.getheaders() if k.lower().startswith("metalog-")},
                 reply.read(),
             )
         except (KeyError, OSError, http.client.HTTPException):

@@ -2,10 +2,11 @@
 can't overtake its charge." A charge is slow. The proxy before the function gives the call up, and repeats it
 by itself. The second run's charge fails, and the proxy passes only that answer on. The workflow is cancelled.
 The refund must follow the first run's charge.
---control: the proxy repeats nothing, and answers 504.
+--control: the proxy repeats nothing, and answers 504. --patient: it waits 1.2 s before it repeats.
 """
 
 import json
+import sys
 import threading
 import time
 
@@ -45,6 +46,7 @@ class Repeating(World):
         slow, answered, cancelled = first_calls.pop(id)
         threading.Thread(target=World._balance, args=(self, headers, body), daemon=True).start()
         slow.await_it("the charge")
+        time.sleep(1.2 if "--patient" in sys.argv else 0)
         self.bank.fail("charge", id, 1000)
         answer = (504, {}, b"request timeout") if CONTROL else World._balance(self, headers, body)
         self.bank.fail("charge", id, 0)

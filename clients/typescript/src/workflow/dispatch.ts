@@ -31,9 +31,13 @@ export class Dispatch {
    * two timeouts after this time of the log.
    */
   mayOverlap(since: number, hasUnknownRun: boolean): boolean {
-    const elapsedMs = performance.now() - this.#began;
+    const elapsedMs = this.elapsedMs();
     const isAlone = !hasUnknownRun && this.overlapMs <= elapsedMs && elapsedMs < this.timeoutMs;
     return !isAlone && this.logTime + elapsedMs < since + 2 * this.timeoutMs;
+  }
+
+  elapsedMs(): number {
+    return performance.now() - this.#began;
   }
 
   hasTimedOut(): boolean {

@@ -98,7 +98,10 @@ export class Functions {
     } catch (error) {
       console.error("a run of %j failed:", id, error);
       await replaceIfRestored(this.#client, client, error);
-      return answerOf(dispatch.openCalls > 0 ? 502 : 500, describe(error));
+      const answer = answerOf(dispatch.openCalls > 0 ? 502 : 500, describe(error));
+      // If the call took much longer, a proxy may have made another run of it before.
+      answer.headers["metalog-run-ms"] = String(Math.floor(dispatch.elapsedMs()));
+      return answer;
     }
   }
 

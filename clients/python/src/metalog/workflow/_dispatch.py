@@ -27,9 +27,12 @@ class Dispatch:
     def may_overlap(self, since: float, has_unknown_run: bool) -> bool:
         """Whether another run may be going on. A step that hangs would renew that for ever, so it holds only
         for two timeouts after this time of the log."""
-        elapsed_ms = (time.monotonic() - self._began) * 1000
+        elapsed_ms = self.elapsed_ms()
         is_alone = not has_unknown_run and self._overlap_ms <= elapsed_ms < self._timeout_ms
         return not is_alone and self._log_time + elapsed_ms < since + 2 * self._timeout_ms
+
+    def elapsed_ms(self) -> float:
+        return (time.monotonic() - self._began) * 1000
 
     def has_timed_out(self) -> bool:
         return time.monotonic() >= self._began + self._timeout_ms / 1000

@@ -35,10 +35,13 @@ _HEADERS_BY_STATUS = {
 class Answer(NamedTuple):
     status: int
     text: str = ""
+    run_ms: int = 0  # If the call took much longer, a proxy may have made another run of it before.
 
     def headers_and_body(self, method: str) -> tuple[list[tuple[str, str]], bytes]:
         body = self.text.encode(errors="backslashreplace")
         headers = [("content-type", "text/plain; charset=utf-8"), ("content-length", str(len(body)))]
+        if self.run_ms:
+            headers.append(("metalog-run-ms", str(self.run_ms)))
         return headers + _HEADERS_BY_STATUS.get(self.status, []), b"" if method == "HEAD" else body
 
 
@@ -85,7 +88,7 @@ class Functions:
             return await self._run(io, id, workflow, dispatch)
         except Exception as error:
             log.exception("a run of %r failed", id)
-            return Answer(502 if dispatch.open_calls else 500, _describe(error))
+            return Answer(502 if dispatch.open_calls else 500, _describe(error), int(dispatch.elapsed_ms()))
 
     async def _is_signed(self, io: Io, prefix: str, voucher: str, signature: bytes, body: bytes) -> bool:
         """The cluster's secret may have changed. Wrong signatures must not make a flood of requests."""
