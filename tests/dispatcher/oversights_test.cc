@@ -1,5 +1,6 @@
 // What makes no note, and what a call must say of those before it.
 #include "dispatcher/stories.h"
+#include "server/workflows/erased_workflows.h"
 #include "server/workflows/listing.h"
 
 namespace metalog::sim {
@@ -120,6 +121,21 @@ TEST_F(Undispatched, AnErasedWorkflowIsReleasedThoughATrimHasTakenItsStartAndAno
   cluster.run_for(5s);
   EXPECT_THAT(cluster.engine(0).held("ship/"), IsEmpty());
   EXPECT_THAT(cluster.engine(0).held("plain"), SizeIs(1));
+}
+
+TEST_F(Dispatched, AnErasedWorkflowIsKnownByAFailureAlone) {
+  fate = [](const std::string& /*id*/) { return Fate::kHangs; };
+  start("ship/1");
+  await_acknowledgements();
+  append({.tag = "ship/1", .data = R"({"round":1,"workflow_format":2})", .id = "checkpoint"});
+  release_before(*this, "ship/1", history("ship/1").back().seq);
+  cluster.run_until("it has failed", [&] { return calls["ship/1"].size() == 2; });
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  trim_all();
+  erase("ship/1");
+  EXPECT_NE(*await<uint64_t>(
+                [](WireLog& log, auto done) { dispatcher::find_erased_workflow(log, "ship/1", done); }),
+            0);
 }
 
 TEST_F(Dispatched, AListHasWorkflowsThatTheirOwnProcessRunsAndNoOtherHeldTags) {

@@ -268,7 +268,7 @@ void Calls::check_history(const Target& target, Answer::Kind answer) {
 }
 
 // A run replays its whole history, so a long row of failures is recorded ever more seldom.
-void Calls::on_failure(const Target& target, const std::string& error, std::function<void()> done) {
+void Calls::on_failure(const Target& target, const std::string& error, const std::function<void()>& done) {
   ++failures_;
   const auto handle = find(target, Activity::kAnswered);
   if (!handle) return done();
@@ -288,11 +288,21 @@ void Calls::on_failure(const Target& target, const std::string& error, std::func
     return done();
   }
   workflow.error_hash = error_hash;
-  context_.log.append_one({.tag = target.id,
-                           .data = FailedCall{error, workflow.failures}.data(),
-                           .id = context_.fresh_id(kFailurePrefix),
-                           .hold = client::Hold::kHoldIfNew},
-                          [done = std::move(done)](const Reply<client::Appended>& /*reply*/) { done(); });
+  const std::string data = FailedCall{error, workflow.failures}.data();
+  context_.log.read(client::Read::latest(target.id), [=, this](const Reply<client::Page>& page) {
+    record_failure(target.id, data, page && !page->empty() ? page->first()->seq : 0, done);
+  });
+}
+
+void Calls::record_failure(const std::string& id, const std::string& data, uint64_t last,
+                           const std::function<void()>& done) {
+  const std::string note = last != 0 ? text(kFailureAfterPrefix, last) : context_.fresh_id(kFailurePrefix);
+  context_.log.append_one({.tag = id, .data = data, .id = note, .hold = client::Hold::kHoldIfNew},
+                          [=, this](const Reply<client::Appended>& reply) {
+                            // Another failure's note may have come since the read.
+                            const bool is_taken = !reply && reply.error().code == ErrorCode::kIdReused;
+                            is_taken&& last != 0 ? record_failure(id, data, 0, done) : done();
+                          });
 }
 
 void Calls::describe(Health& health) const {

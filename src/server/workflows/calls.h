@@ -78,7 +78,10 @@ class Calls {
   // For an answer that no note bears out.
   void check_history(const Target& target, Answer::Kind answer);
   // `done` runs once the failure is recorded, or needn't be.
-  void on_failure(const Target& target, const std::string& error, std::function<void()> done);
+  void on_failure(const Target& target, const std::string& error, const std::function<void()>& done);
+  // `last` is the workflow's last record, or zero if that is unknown.
+  void record_failure(const std::string& id, const std::string& data, uint64_t last,
+                      const std::function<void()>& done);
 
   Context& context_;
   const Partitions& partitions_;

@@ -8,9 +8,9 @@ namespace {
 
 constexpr Bytes kUnusedId = "workflow/";
 
-// A suspension's request ID has the number of the record before it. This tries each of those up to `upto`.
-void find_erased_suspension(Log& log, const std::string& tag, std::optional<uint64_t> upto,
-                            const Callback<uint64_t>& done) {
+// The ID of a suspension or a failure has the number of the record before it. This tries each up to `upto`.
+void find_erased_note(Log& log, const std::string& tag, std::optional<uint64_t> upto,
+                      const Callback<uint64_t>& done) {
   const client::Read read{.tag = tag, .upto = upto, .limit = 1, .backward = true};
   log.read(read, [=, &log](const Reply<client::Page>& page) {
     if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error());
@@ -18,7 +18,10 @@ void find_erased_suspension(Log& log, const std::string& tag, std::optional<uint
     // A trim's error names its point, which may lie past the range.
     if (seq == 0 || seq > upto.value_or(seq)) return done(0);
     find_erased(log, tag, text(kSuspendPrefix, seq), [=, &log](const Reply<uint64_t>& found) {
-      !found || *found != 0 ? done(found) : find_erased_suspension(log, tag, seq - 1, done);
+      if (!found || *found != 0) return done(found);
+      find_erased(log, tag, text(kFailureAfterPrefix, seq), [=, &log](const Reply<uint64_t>& failure) {
+        !failure || *failure != 0 ? done(failure) : find_erased_note(log, tag, seq - 1, done);
+      });
     });
   });
 }
@@ -40,7 +43,7 @@ void find_erased(Log& log, const std::string& tag, Bytes id, const Callback<uint
 
 void find_erased_workflow(Log& log, const std::string& tag, const Callback<uint64_t>& done) {
   find_erased(log, tag, kStartId, [=, &log](const Reply<uint64_t>& start) {
-    !start || *start != 0 ? done(start) : find_erased_suspension(log, tag, {}, done);
+    !start || *start != 0 ? done(start) : find_erased_note(log, tag, {}, done);
   });
 }
 

@@ -9,7 +9,7 @@ namespace metalog::dispatcher {
 // The record with this request ID, if it is erased.
 void find_erased(Log& log, const std::string& tag, std::string_view id, const Callback<uint64_t>& done);
 // A record which shows that the cluster ran the tag as a workflow: its start, or if a trim has taken that,
-// its last suspension. That takes three reads for each later record.
+// its last suspension or failure. That takes five reads for each later record.
 void find_erased_workflow(Log& log, const std::string& tag, const Callback<uint64_t>& done);
 
 }  // namespace metalog::dispatcher

@@ -12,6 +12,8 @@ using wire::kStartId;
 inline constexpr Bytes kCancelId = "workflow/cancel";
 using wire::kSuspendPrefix;
 inline constexpr Bytes kFailurePrefix = "workflow/failure/";
+// The number of the record before it follows, so that the note can be found after an erasure.
+inline constexpr Bytes kFailureAfterPrefix = "workflow/failure/after/";
 inline constexpr Bytes kRetryPrefix = "workflow/retry/";
 // To a parent: its child's outcome.
 inline constexpr Bytes kChildPrefix = "workflow/child/";

@@ -1,7 +1,7 @@
 """An erased workflow's hold is released within seconds. A started account has made a checkpoint. The
 engines are restarted without their function. Meanwhile the account gets 100 signals, a trim comes, and the
 account is erased. Once the function is back, the tag must be released. --control: it gets 10 signals.
---busy: since its checkpoint, it has only failed.
+--busy: since its checkpoint, it has only failed. --slow: its run has been in one step since.
 """
 
 import glob
@@ -15,16 +15,19 @@ from kit.workflows import World
 
 PYTHON = """
 async def account(context, balance):
+    if balance and SLOW:
+        await context.step("audit", lambda key: bank("audit", key, context.id))
     if balance and BUSY:
         raise RuntimeError("the books are closed")
     return workflow.Checkpoint(balance + await context.wait_for("deposit"))
 """
 with World() as w:
-    is_busy = "--busy" in sys.argv
-    w.serve("py", PYTHON.replace("BUSY", str(is_busy)))
-    w.start(id := "py/account/ada@example.com", 0)
+    is_busy, is_slow = "--busy" in sys.argv, "--slow" in sys.argv
+    w.serve("py", PYTHON.replace("BUSY", str(is_busy)).replace("SLOW", str(is_slow)))
+    w.bank.delay("audit", id := "py/account/ada@example.com")
+    w.start(id, 0)
     w.signal(id, "deposit", 5)
-    state = "retrying" if is_busy else "waiting"
+    state = "retrying" if is_busy else "running" if is_slow else "waiting"
     given(until(lambda: (it := w.show(id)).state == state and it.input == 5), "there was no checkpoint")
     (path,) = glob.glob(os.path.join(w.dir, "*.toml"))
     config = Path(path).read_text()
