@@ -10,10 +10,15 @@
 
 **Cost.** None.
 
+**Tried in code**, and not kept: a shard without holds keeps its trimmed log for the grace too, so that IDs can be compared.
+
+- Without the `skip_to` in `ForwardCopier::poll`, the case still had 10 batches refused, since the grace also ends after 20,000 further records.
+- With `is_due` in `Reclaimer::copy_forward` also waiting the whole 15 s, the case passed twice. A call that lasts longer, or a full disk, would still be refused.
+- But `retention.size` no longer holds. With 64 MiB, three replicas and 25 MB/s of appends, the cluster's folder peaked at 1,849 MiB instead of 460 (measured, one run each). Disks that are sized by the manual would fill, and refuse every append.
+
 **Tried in vain**, on paper.
 
 - Admitting an ID that can't be compared, or calling it too old, lets every true repeat land again.
-- Keeping the log for the whole grace, as a shard with holds does, would be exact except on a full disk. But every trim would free its space up to 15 s later, which the sizing of disks and `retention.size` don't allow for.
 - A wider hash changes the index's format and makes every posting larger. A digest of each trimmed ID needs a read of the whole trimmed log.
 
 **Test.** The case of this name, which is expected to fail.
