@@ -363,3 +363,14 @@ A model that didn't write it read the test that it changed. This verdict is mode
 | --- | --- | --- |
 | `node_compensations.js` | `try { await first() } finally { await probe() }`, after a caught error, now asks that the step is called. | The old one asked for the very behaviour that the known issues listed as a bug, so it was wrong. The new one is as strict: both ask for one exact outcome. The old one also showed that an earlier error doesn't spare later steps, and other shapes still do. |
 | The same | Three more shapes are spared, and three are not. One of the first is skipped for ES2016. | They only add. The skip hides a part of the bug that remains, which [its story](bugs/cancel-stops-a-finally-block.md) admits. No shape has a step that is still pending when its block ends, and [that goes wrong](bugs/race-in-finally-holds-the-result.md). |
+
+## Three changes to storage (0c2ce99f, 09457047, a440e2f0)
+A model that wrote none of them read each test that they changed. These verdicts are model-made, and by reading.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `FullLaggard.WithHoldsFreesWhatIsTrimmed…` | It goes, with the fix that was undone. | The old one was right, and the new story is weaker: the node must catch up only after a further trim. The old demand stays as the case `lagging-full-replica-with-holds-frees-nothing`, which is expected to fail, and as a known issue. |
+| `FullLaggard.KeepsItsCopyWhileAPeerIsDown` | It becomes `KeepsItsCopyUntilATrimPassesItsLastRecord`. | Stricter on keeping the copy, since all peers are up. It also checks the held record on every replica. No peer is down any more, which only the removed code looked at. |
+| The case `fresh-start-is-pinned-by-a-shard-that-stays` | It becomes `--held 5 --kept 330` of that open case. | The same scene, limit and verdict. CI runs only the default flags, but the deleted case was expected to fail too. |
+| The case `rebuilt-replica-calls-a-young-append-too-old` | Its 14 s now span the trim and the call. | The old one was wrong: a slow trim or call could pass the promised 15 s and count as the bug. As strict for answers. A call that hangs until 14 s now gives no verdict. |
+| `mutations.toml` | A parameter's new name. | As strict. |
