@@ -3,12 +3,14 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <boost/asio/bind_executor.hpp>
 #include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 
+#include "client/fork_delay.h"
 #include "common/base/text.h"
 #include "common/wire/inbox.h"
 
@@ -50,6 +52,17 @@ ssize_t receive_with_inbox(int socket, iovec room, std::shared_ptr<wire::Inbox>&
   return count;
 }
 
+// Asio runs each step of a handshake through its handler's executor.
+struct ApartFromForks {
+  template <class Step>
+  void execute(Step step) const {
+    const ForkDelay delay;
+    step();
+  }
+
+  bool operator==(const ApartFromForks&) const = default;
+};
+
 class SocketConnection final : public Connection, public std::enable_shared_from_this<SocketConnection> {
  public:
   SocketConnection(asio::io_context& context, std::weak_ptr<Listener> listener, size_t label)
@@ -57,7 +70,10 @@ class SocketConnection final : public Connection, public std::enable_shared_from
 
   void connect(const Endpoint& endpoint, asio::ssl::context* trust, Duration stagger,
                std::shared_ptr<Dialer::Rotation> rotation) {
-    if (endpoint.kind == Endpoint::Kind::kTls) tls_.emplace(socket_, *trust);
+    if (endpoint.kind == Endpoint::Kind::kTls) {
+      const ForkDelay delay;
+      tls_.emplace(socket_, *trust);
+    }
     if (endpoint.kind == Endpoint::Kind::kUnix) reads_before_inbox_ = kReadsBeforeInbox;
     const auto self = shared_from_this();
     dialer_ = Dialer::start(
@@ -76,7 +92,12 @@ class SocketConnection final : public Connection, public std::enable_shared_from
     if (!socket_.is_open()) ::close(descriptor);
     socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
     if (!tls_) return begin();
-    tls_->async_handshake(asio::ssl::stream_base::client, then(&SocketConnection::begin));
+    // What follows may call the program back, and so gets a turn of its own.
+    const auto on_end = [self = shared_from_this()](const ErrorCode& error) {
+      asio::post(self->socket_.get_executor(), std::bind_front(self->then(&SocketConnection::begin), error));
+    };
+    const ForkDelay delay;
+    tls_->async_handshake(asio::ssl::stream_base::client, asio::bind_executor(ApartFromForks(), on_end));
   }
 
   Buffer& output() override {
@@ -270,6 +291,7 @@ class SocketConnection final : public Connection, public std::enable_shared_from
 
 Result<std::shared_ptr<asio::ssl::context>> load_trust(const std::string& ca_file) {
   if (ca_file.empty()) return Failure{"a tls:// endpoint needs the cluster's CA file"};
+  const ForkDelay delay;
   auto trust = std::make_shared<asio::ssl::context>(asio::ssl::context::tlsv13_client);
   ErrorCode error;
   trust->load_verify_file(ca_file, error);

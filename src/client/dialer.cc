@@ -14,6 +14,8 @@
 #include <list>
 #include <thread>
 
+#include "client/fork_delay.h"
+
 namespace metalog::client {
 namespace {
 
@@ -35,12 +37,22 @@ struct Lookup {
   ~Lookup() { close(bell); }
 
   void run(const Endpoint& endpoint) {
+    try {
+      const ForkDelay delay;
+      // A thread that has looked a name up takes the resolver's lock once more as it ends.
+      std::thread([&] { resolve(endpoint); }).join();
+    } catch (const std::system_error& failure) {
+      error.assign(failure.code().value(), boost::system::system_category());
+    }
+    ended = true;
+    eventfd_write(bell, 1);
+  }
+
+  void resolve(const Endpoint& endpoint) {
     asio::io_context context;
     asio::ip::tcp::resolver resolver(context);
     for (const auto& found : resolver.resolve(endpoint.host, std::to_string(endpoint.port), error))
       addresses.emplace_back(found.endpoint());
-    ended = true;
-    eventfd_write(bell, 1);
   }
 
   const int bell = eventfd(0, EFD_CLOEXEC);

@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
+#include <thread>
 
 #include "client/fake/fake_cluster.h"
+#include "client/fork_delay.h"
 #include "metalog/client.h"
 #include "metalog/session.h"
 
@@ -68,6 +70,24 @@ bool gets_own_answers(Session& session, const std::function<void()>& turn) {
     while (session.pending() > 0) turn();
     return answer;
   });
+}
+
+TEST(Fork, WaitsForAThreadThatIsInALibrary) {
+  const auto start = std::chrono::steady_clock::now();
+  std::optional<ForkDelay> delay(std::in_place);
+  std::atomic<bool> has_left = false;
+  const std::jthread leaver([&] {
+    std::this_thread::sleep_for(50ms);
+    has_left = true;
+    delay.reset();
+  });
+  EXPECT_TRUE(succeeded(start_child([&] { return has_left.load(); })) ||
+              std::chrono::steady_clock::now() - start >= ForkDelay::kLongest);
+}
+
+TEST(Fork, GoesOnBesideALookupThatNeverEnds) {
+  const ForkDelay delay;
+  EXPECT_TRUE(succeeded(start_child([] { return true; })));
 }
 
 TEST(Fork, AClientWorksInTheChild) {
