@@ -1,4 +1,4 @@
-# A leader that the only relay misses keeps the lead (open)
+# A leader that the only relay misses keeps the lead
 
 **Found by** a model that tested the fix of [the lead's move to such a sequencer](lead-moves-to-a-sequencer-that-the-relay-misses.md), with the cuts in the other order.
 
@@ -11,8 +11,11 @@ Since 39796328, engines that reach only one sequencer draw the lead to it, so it
 
 **Previous release.** a4a6fed has it (1 of 1).
 
-**Fix.** None has been tried. A leader that suits no engine could yield to a sequencer that a relay seeks.
+**Fix.** A leader that suits none of the engines that it hears, and finds no heir for them, yields to a sequencer that a relay seeks. The relay must be unheard by the leader, missed by no node, and seek a majority of the sequencers. As for any such heir, only engines may miss it.
 
-**Cost.** None, since nothing was changed.
+**Tried in vain.** At first any unheard relay that some engine reached counted. If it also missed storage, the heir heard no engine and gave the lead back: 11 changes in 12 s. If it missed a follower too, there were 4.
+With the conditions above the first kept its leader (1 run), and so did the second in 3 of 4 runs, as it did without the fix (all measured). Two relays, or a follower cut off from storage, brought no flap.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** The engines now miss the leader, so their trims and erases wait until a link is mended. Before, trims were all that worked (measured). A relay that the leader hears of as missed by some node still draws no lead (reasoned).
+
+**Test.** `CutOffEnginesBehindARelay.GetAnotherLeaderIfTheRelayMissesTheOnlySequencerThatTheyReach`, and the case of this name.

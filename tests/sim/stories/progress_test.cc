@@ -181,6 +181,20 @@ TEST_F(CutOffEnginesBehindARelay, KeepTheirLeaderIfTheRelayMissesTheOnlySequence
   network().heal();
 }
 
+TEST_F(CutOffEnginesBehindARelay, GetAnotherLeaderIfTheRelayMissesTheOnlySequencerThatTheyReach) {
+  append(tag, "charge");
+  const auto leader = cluster.leader();
+  std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
+  std::erase(followers, leader->loops[0]);
+  put_firewall(network(), cluster.hosts(Role::kEngine), followers);
+  put_firewall(network(), cluster.hosts(Role::kEngine), cluster.hosts(Role::kStorage));
+  cluster.run_for(5s);
+  put_firewall(network(), cluster.hosts(Role::kRelay), leader->loops);
+  cluster.run_for(10s);
+  EXPECT_TRUE(engine(0).call(append_of(tag, "ship"), 10s).ok());
+  network().heal();
+}
+
 TEST_F(CutOffEnginesBehindARelay, GetAnotherLeaderForTheirCommands) {
   const SeqNum seq = append(tag, "charge");
   put_firewall(network(), cluster.hosts(Role::kEngine), cluster.leader()->loops);
