@@ -374,3 +374,11 @@ A model that wrote none of them read each test that they changed. These verdicts
 | The case `fresh-start-is-pinned-by-a-shard-that-stays` | It becomes `--held 5 --kept 330` of that open case. | The same scene, limit and verdict. CI runs only the default flags, but the deleted case was expected to fail too. |
 | The case `rebuilt-replica-calls-a-young-append-too-old` | Its 14 s now span the trim and the call. | The old one was wrong: a slow trim or call could pass the promised 15 s and count as the bug. As strict for answers. A call that hangs until 14 s now gives no verdict. |
 | `mutations.toml` | A parameter's new name. | As strict. |
+
+## Erasures during a backup (3df857b4)
+A model that didn't write it read the test that it changed. This verdict is model-made, and by reading.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `tests/backup/true_log.cc` | A record that was erased after the cut could be restored either way. Now it must be erased if the manifest lists that erasure, and whole if not. | The old one was wrong: it allowed the half-erased tag. The new one is stricter in all three checks, and no limit, workload or seed changed. It takes only the number of erasures from the manifest, and their content from the cluster, so a wrong list fails, and so does a short one if data is missing. Like the old one, it allows [an erasure without the appends before it](bugs/restore-has-an-erasure-without-the-append-before-it.md). |
+| `expected-failures` | `erasure-during-a-backup-is-half-restored` leaves. | Its script is unchanged. |
