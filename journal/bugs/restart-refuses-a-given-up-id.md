@@ -18,7 +18,14 @@ A replica that has just started may lack the commands, so `Holds::add_events` co
 
 **Previous release.** a4a6fed refuses the ID even without the restart (1 of 1).
 
-**Fix.** None has been tried. A replica that restarts from its own checkpoint may still have the commands in its index, and could then trust them. A rebuilt one would need each command's date and floor in the held file.
-A mistake there would let a repeat land, which is worse.
+**Fix.** One was tried and dropped: skip the file's date whenever the index has a `Taking` of the tag. The case then passed (1 of 1), but the rule is unsafe.
+This counter-example is reasoned, and wasn't run:
+
+1. A call's first attempt lands, and its answer is lost. A give-up takes that record, and a pass stores the raised floor.
+2. A replica is rebuilt from the held file, without that command. A second give-up gives its index a `Taking` that begins at the raised floor.
+3. The call's next attempt reaches that replica. No `Taking` covers the first record, so the repeat lands.
+
+So having some commands doesn't show that a replica has all. It would have to store from where its own are complete, since the checkpoint's points may be a peer's.
+A rebuilt one would still need each command's date and floor in the held file. Both change a format, and neither was tried.
 
 **Test.** The case of this name, which is expected to fail.
