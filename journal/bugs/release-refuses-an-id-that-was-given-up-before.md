@@ -12,7 +12,18 @@ If a pass has stored the release, it takes all from `copied_from`, which may exp
 
 **Previous release.** a4a6fed appends (1 of 1). The rule came with cb7cd47.
 
-**Fix.** None has been tried. The release could begin at the floor of the give-ups that came before it, whose own takings cover the rest. A mistake there would let a repeat land, which is worse.
+**Fix.** One was tried, and isn't in the product. Just before `on_trimmed_release`, `Holds::add_events` applied each give-up whose value is at most the release's number.
+Each give-up has a `Taking` of its own from the floor before it, so calls that may have found those records stay refused.
+The bound matters (by reasoning): a later hold's give-up would raise the earlier hold's floor past records that its own `Taking` doesn't cover, and a repeat would land.
+
+The case then passed (5 of 5), as did its control. Four random runs of 45 to 60 s on real processes, two with kills or wipes, found no double.
+It was left out because the stories and 2,000 simulator seeds hadn't finished in time. A mistake here would let a repeat land, which is worse than a refusal.
+
+It is also incomplete. One of those runs still refused two freed IDs to calls dated 19118, after these steps on one tag. This wasn't reduced to a case.
+
+1. A hold at 3510, records at 11036 and 12539, two releases up to 12550, and a trim to 14925.
+2. A hold at 17563, give-ups before 12539 and 17563, a release up to 14925, and a releasing record at 23089.
+3. Trims to 19118 and 25833, a hold at 31636, and trims to 30601 and 33141. Then the IDs of 3510 and 11036 were refused.
 
 **Cost.** None, since nothing was changed.
 
