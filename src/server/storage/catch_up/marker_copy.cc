@@ -86,7 +86,8 @@ MarkerCopy::Stage MarkerCopy::poll() {
   if (context_.due(heard_at_ + kPatience + way)) return Stage::kFailed;
   if (context_.due(ask_at_) && !file.congested()) {
     if (cursor_) {
-      context_.send(source_, PullMarkers{shard_, base_.extent.length, *cursor_, {}, ids_after_});
+      context_.send(source_,
+                    PullMarkers{shard_, base_.extent.length, *cursor_, {}, ids_after_, base_.max_seq});
     } else {
       context_.send(source_, PullHeld{shard_, base_.extent.length, source_holds_.file.number, file.end()});
     }

@@ -121,14 +121,15 @@ bool PeerService::serve(Address from, const PullMarkers& pull) {
   page.after = pull.after;
   page.left_out = std::erase_if(page.markers, [&](const Marker& marker) { return marker.seq <= pull.after; });
   page.ids_after = pull.ids_after;
-  if (lookup == Lookup::kReady && role_of(from) == Role::kStorage) lookup = add_trimmed_ids(page);
+  if (lookup == Lookup::kReady && role_of(from) == Role::kStorage)
+    lookup = add_trimmed_ids(page, pull.ids_upto);
   if (lookup == Lookup::kReady) context_.send(from, page);
   return lookup != Lookup::kWait;
 }
 
 // The index keeps trimmed IDs for their grace, and so must the asker's. They mostly lie in the blocks that
 // the markers came from. A page that has no room for them ends early.
-Lookup PeerService::add_trimmed_ids(PulledMarkers& page) {
+Lookup PeerService::add_trimmed_ids(PulledMarkers& page, SeqNum upto) {
   page.ids_from = std::max(context_.index.reclaimed(page.shard).before, SeqNum(1));
   std::vector<Posting> found;
   for (const Marker& newest : std::exchange(page.markers, {})) {
@@ -140,8 +141,9 @@ Lookup PeerService::add_trimmed_ids(PulledMarkers& page) {
     if (lookup != Lookup::kReady) return lookup;
     if (!found.empty()) page.markers.push_back({newest.tag, found.front().seq});
     const SeqNum after = std::max(page.ids_from - 1, newest.tag == page.cursor ? page.ids_after : SeqNum());
-    lookup = context_.index.find(page.shard, newest.tag, {after, newest.seq, kMaxPageIds - page.ids.size()},
-                                 found);
+    const SeqNum last = std::min(newest.seq, upto);  // Trims would otherwise keep a busy tag's end ahead.
+    if (last <= after) continue;
+    lookup = context_.index.find(page.shard, newest.tag, {after, last, kMaxPageIds - page.ids.size()}, found);
     if (lookup != Lookup::kReady) return lookup;
     for (const Posting& posting : found) page.ids.push_back({newest.tag, posting.seq, posting.id_hash});
     if (page.ids.size() == kMaxPageIds) {

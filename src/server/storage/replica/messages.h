@@ -78,6 +78,7 @@ struct PullMarkers {
   TagKey cursor;
   SeqNum after;      // The asker has the markers up to this.
   SeqNum ids_after;  // And the IDs of the cursor's tag up to this.
+  SeqNum ids_upto;   // Later IDs come with the log from `base`.
   Stamp stamp{};
 };
 
