@@ -1,4 +1,4 @@
-# A restore has an erasure, but not the append before it (open)
+# A restore has an erasure, but not the append before it
 
 **Found by:** A model that tried to break [the fix for half-restored erasures](erasure-during-a-backup-is-half-restored.md), 3df857b4.
 
@@ -12,8 +12,10 @@ Only data that somebody erased is missing, and only appends that came after the 
 The release before, a4a6fed, restores neither address too if it had yet to copy the old one. If the folder had it already, that release restores the old address, and the parent goes on with its child (all run).
 So the fix widened this from some erasures during a backup to all.
 
-**Fix:** None was tried. A backup whose second fence shows new erasures could take that fence as its cut, a few times at most, and list only what remains. That would mend rare erasures, and not steady ones.
-Undoing 3df857b4 would only narrow it, and bring back readers that disagree, and erased data beside tombstones of the same call.
+**Fix:** A backup whose second fence shows new erasures and appends takes that fence as its cut, copies up to it, and fences again. It goes on while each move is shorter than the one before, so it ends.
+The pieces aren't redacted again, since a restored cluster purges what its metalog lists. Only if the later cut no longer lists such an erasure do they get another pass. [Steady erasures](restore-under-steady-erasures-lacks-an-append.md) remain.
+
+**Cost:** A backup that an erasure overtakes also copies what was appended meanwhile (reasoned).
 
 **What held**, on real processes:
 - 33 rounds of backing up, restoring, and backing up into the same folder, under steady erasures with old and new `upto`, killed nodes, killed backups, holds and trims. The restored tombstones were always those of a prefix of the erasures,
@@ -22,4 +24,4 @@ Undoing 3df857b4 would only narrow it, and bring back readers that disagree, and
 - Folders of a4a6fed, restored and continued.
 - Erased workflows were released after the restore.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name, and the stories `IsRestoredWithTheAppendsBeforeIt` and `LeavesNoDataBehindALaterCutThatNoLongerListsIt`, which fail without the fix.

@@ -71,6 +71,17 @@ TEST_F(ErasingPastTheCut, SparesWhatLiesPastItsUpto) {
   expect_exact_restore();
 }
 
+TEST_F(ErasingPastTheCut, IsRestoredWithTheAppendsBeforeIt) {
+  copy_a_part();
+  client.append(person, "correction", {.data = "new address", .also = {city}});
+  client.erase({person, seqs.back()});
+  expect_success();
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  expect_data_of(1, restored);
+  restored.run_until("a purge", [&] { return restored.find_on_disks("secret").empty(); });
+}
+
 TEST_F(ErasingPastTheCut, SparesWhatTheRestoredClusterPutsInTheSamePlaces) {
   copy_a_part();
   for (int i = 0; i < 3; ++i) {
@@ -163,6 +174,15 @@ TEST_F(ErasingManyPastTheCut, IsRestoredThoughTheMetalogNoLongerListsIt) {
   erase_until_compacted();
   ASSERT_FALSE(outcome);
   expect_success();
+  expect_restored_data_of(0);
+}
+
+TEST_F(ErasingManyPastTheCut, LeavesNoDataBehindALaterCutThatNoLongerListsIt) {
+  copy_a_part();
+  append(filler, 1);
+  erase_until_compacted();
+  expect_success();
+  EXPECT_EQ(folder().folder().file_with("secret"), "");
   expect_restored_data_of(0);
 }
 

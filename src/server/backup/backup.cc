@@ -111,6 +111,7 @@ class Backup final : public Actor, private Feed::Listener {
       shared_.at_cut = std::make_shared<const Erasures>(shared_.erasures);
       stage_ = Stage::kCopyingToCut;
     }
+    if (stage_ == Stage::kFencingAgain && feed_.fenced() >= ticket_) move_cut_past_erasures();
     shared_.link_is_slow =
         std::ranges::any_of(shared_.sources, [](const auto& item) { return item.second.is_in_transit(); });
     Time next = kNever;
@@ -218,6 +219,20 @@ class Backup final : public Actor, private Feed::Listener {
     save_unfinished();
   }
 
+  // An erasure may rely on the appends before it, as when they replace its data. The backup follows those
+  // for as long as it gains on the log.
+  void move_cut_past_erasures() {
+    const State& state = feed_.state();
+    const uint64_t gap = state.tail() - cut_.tail();
+    if (state.erasures().count() == cut_.erasures().count() || gap == 0 || gap >= last_gap_) return;
+    last_gap_ = gap;
+    cut_ = state;
+    // A restored cluster purges the erasures that are still listed, so only others are worth a further pass.
+    if (state.erasures().outdates(shared_.at_cut->count()))
+      shared_.at_cut = std::make_shared<const Erasures>(shared_.erasures);
+    stage_ = Stage::kCopyingToCut;
+  }
+
   std::optional<ShardId> first_behind() const {
     for (size_t id = 0; id < shards_.size(); ++id) {
       const bool behind =
@@ -292,6 +307,7 @@ class Backup final : public Actor, private Feed::Listener {
   Stage stage_ = Stage::kJoining;
   FenceTicket ticket_;
   State cut_;
+  uint64_t last_gap_ = UINT64_MAX;  // By so many records the cut has last moved.
   std::deque<ShardCopy> shards_;
   Job job_{env_};
   std::optional<Unfinished> unsaved_;
