@@ -382,3 +382,16 @@ A model that didn't write it read the test that it changed. This verdict is mode
 | --- | --- | --- |
 | `tests/backup/true_log.cc` | A record that was erased after the cut could be restored either way. Now it must be erased if the manifest lists that erasure, and whole if not. | The old one was wrong: it allowed the half-erased tag. The new one is stricter in all three checks, and no limit, workload or seed changed. It takes only the number of erasures from the manifest, and their content from the cluster, so a wrong list fails, and so does a short one if data is missing. Like the old one, it allows [an erasure without the appends before it](bugs/restore-has-an-erasure-without-the-append-before-it.md). |
 | `expected-failures` | `erasure-during-a-backup-is-half-restored` leaves. | Its script is unchanged. |
+
+## Plain results and a relay's case (05eeb3a8, 3336a9e7)
+A model that wrote neither read each test that they changed. These verdicts are model-made, and by reading unless they say otherwise.
+
+No earlier SDK's result is refused. Those of 0.2.0, 2cda94a and a4a6fed each ended workflows with a value, with none and with an error, in blocking Python, asyncio and TypeScript, with and without a start, and the later two also with `hold` off (run).
+
+| test | change | verdict |
+| --- | --- | --- |
+| `APlainResultIsRefusedOnlyOnAWorkflowsTag` | A dated `{"value":1}` is now refused. A new test sends it undated. | The old one was wrong: it stood for 0.2.0, and sent a request that 0.2.0 doesn't have. Stricter: three forms are refused, and the real request is taken. As before, only one of the three old forms is shown to be taken. |
+| Two in `test_calls.py`, and `test_released_workflows.py` | Their results release the tag. | The checks are unchanged. The scenes are narrower, since the current clients can't write 0.2.0's result: these no longer list, show or replay a workflow that ended without a release. |
+| `test_workflow_cancels.py` | Its child's result releases the tag. | As strict, and more like a real one. |
+| The case `plain-result-ends-a-workflow` | A new option. | It only adds. |
+| The case `lead-moves-to-a-sequencer-that-the-relay-misses` | No verdict if nothing is served and the lead moved without the leader's warning that it hears no engine. | As strict for its bug, which logs that warning, and for a leader that stays. Its limits are unchanged. Weaker otherwise: an outage of 30 s after an election, or after a slow leader gave way, used to fail it, and the promise covers those too. The excuse also depends on a log line's wording. |
