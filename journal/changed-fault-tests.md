@@ -395,3 +395,15 @@ No earlier SDK's result is refused. Those of 0.2.0, 2cda94a and a4a6fed each end
 | `test_workflow_cancels.py` | Its child's result releases the tag. | As strict, and more like a real one. |
 | The case `plain-result-ends-a-workflow` | A new option. | It only adds. |
 | The case `lead-moves-to-a-sequencer-that-the-relay-misses` | No verdict if nothing is served and the lead moved without the leader's warning that it hears no engine. | As strict for its bug, which logs that warning, and for a leader that stays. Its limits are unchanged. Weaker otherwise: an outage of 30 s after an election, or after a slow leader gave way, used to fail it, and the promise covers those too. The excuse also depends on a log line's wording. |
+
+## Slow refusals, twins, erased failures, forks and a lost relay (69355f30, b3568e4b, 2d137db6, 10ebfa7f, cfeca526)
+A model that wrote none of them read each test that they changed. These verdicts are model-made, and by reading unless they say otherwise.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `tests/support/gate.py` | It can delay answers, and go on holding after `open`. | As strict: the defaults do what it did before. |
+| `tests/cases/kit/workflows.py` | The balancer passes on each `Metalog-` header. | Needed, and more like a real proxy. Otherwise each failed run of over a second would look like a repeat, and cases of overlapping runs could pass for that reason alone. |
+| `repeating-proxy-lets-the-refund-overtake-the-charge` | It gains `--patient`. | As strict: without the flag its timing and verdict are the same. The variant passes (run). |
+| `erased-workflow-with-many-signals-stays-held` | It gains `--slow`. | As strict: the new delay is for a step that only that variant makes. `--busy` passes (run). |
+| `test_dispatched.py` and the dispatcher's rig | They note one more header, and gain two fates. | They only add. No test asked what a cancel does after a cold start, and [that goes wrong](bugs/cold-start-charges-after-the-cancel.md). |
+| `expected-failures` | Five cases leave, and one joins. | The five ask what they asked before. |
