@@ -27,6 +27,11 @@ def is_charge(message):
     return b"charge" in message
 
 
+def too_old(append, trimmed_before):
+    """The answer of a shard that no longer knows the trimmed IDs."""
+    return struct.pack("<B8sB??QI", ERROR, append[1:9], TRIMMED, False, True, trimmed_before, 3) + b"old"
+
+
 class Dates(unittest.TestCase):
     def setUp(self):
         cluster = LocalCluster("--engines", "2", "--shards", "1")
@@ -70,12 +75,32 @@ class Dates(unittest.TestCase):
             time.sleep(time.monotonic() - began)  # Its refusal is now too slow to tell.
             gate.open(lambda it: is_charge(it) and not again and not again.append(it))
             gate.await_held()
-            too_old = struct.pack("<B8sB??QI", ERROR, again[0][1:9], TRIMMED, False, True, first + 1, 3)
-            gate.tell(too_old + b"old")
+            gate.tell(too_old(again[0], first + 1))
             self.assertEqual(call(), ("trimmed", "not_applied"))
             self.assertEqual(self.log.tail(), first)
 
         self.for_each_client(check, is_charge)
+
+    def test_nor_does_a_built_request_that_was_refused_and_is_sent_again_then(self):
+        gate, again = Gate(self.engine["address"], is_charge), []
+        self.addCleanup(gate.close)
+        client = self.enterContext(
+            metalog.Client(gate.endpoint, timeout=PATIENCE_S, silence_limit=PATIENCE_S)
+        )
+        first = self.log.append("order", "charge", id="once").seq
+        repeat = metalog.request.append("order", "charge", id="once")
+        with ThreadPoolExecutor() as pool:
+            call = pool.submit(client.call, repeat)
+            gate.await_held()
+            self.log.trim(first + 1)
+            gate.open()
+            self.assertRaises(metalog.Trimmed, call.result)
+            gate.open(lambda it: is_charge(it) and not again and not again.append(it))
+            call = pool.submit(client.call, repeat)
+            gate.await_held()
+            gate.tell(too_old(again[0], first + 1))
+            self.assertRaises(metalog.Trimmed, call.result)
+        self.assertEqual(self.log.tail(), first)
 
     def test_a_new_call_that_gets_its_date_only_after_another_trim_is_a_new_append(self):
         def check(caller, gate, tag):

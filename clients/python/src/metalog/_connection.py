@@ -29,7 +29,6 @@ class Operation:
         "connection",
         "deadline",
         "failures",
-        "has_met_its_id",
         "last_error",
         "may_apply",
         "number",
@@ -49,7 +48,6 @@ class Operation:
         self.wait_until = 0.0  # In real time, unlike the others.
         self.failures = 0
         self.last_error: MetalogError | None = None
-        self.has_met_its_id = False  # A refusal has shown that a trimmed record had it.
         # Of its latest attempt:
         self.connection: Connection | None = None
         self.number = 0

@@ -333,13 +333,14 @@ class Session:
             self._succeed(operation, error.seq)
             return
         date = self._dates.date_of(request)
-        if date <= request.since and error.retry and not operation.has_met_its_id:
+        if date <= request.since and error.retry and not request.has_met_its_id:
             date = error.seq
         if request.may_advance_to(date):
             self._set_date(request, date)
             self._attempt(operation, connection.index)
-        elif request.may_advance_to(self._dates.date_at_best(request, operation.sent_at_real)):
-            operation.has_met_its_id |= not error.retry
+            return
+        request.has_met_its_id |= not error.retry
+        if request.may_advance_to(self._dates.date_at_best(request, operation.sent_at_real)):
             self._rest(operation, MetalogError("unavailable", _TOO_SLOW, retry=True), connection.index + 1)
         else:
             self._fail(operation, error_for(error.code, error.message, error.outcome, False, error.seq))

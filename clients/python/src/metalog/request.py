@@ -48,6 +48,7 @@ class Request(Generic[T]):
         "body",
         "body_at",
         "decode",
+        "has_met_its_id",
         "keeps_date",
         "kind",
         "needs_quorum",
@@ -79,6 +80,7 @@ class Request(Generic[T]):
         self.began: tuple[int, float] | None = None  # Its first call: the trim point known then, and when.
         self.tail_seen = 0  # When it was dated. A record that it makes comes later.
         self.keeps_date = False  # Its caller gave the date, so it never begins again with a later one.
+        self.has_met_its_id = False  # A refusal has shown that a trimmed record had it.
         # Those of all its calls that may have taken effect, or may yet. Only its own refusal closes one.
         self.open_attempts = 0
 
