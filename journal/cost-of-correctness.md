@@ -54,3 +54,22 @@ The same runs, with a4a6fed against 6892744, on a quieter host.
 | one reader's scan, M records/s | 3.4, 3.2, 3.3 | 3.4, 3.3, 3.1 | within the old range |
 
 The slower scan and the worse tail with holds didn't show again. The extra CPU at the peak did, in all six pairs.
+
+## With all the fixes
+The same runs, with a4a6fed against 71be746. The fill and the scan were left out.
+
+| | a4a6fed | 71be746 | by the medians |
+| --- | --- | --- | --- |
+| peak, M steps/s | 1.45, 1.49, 1.40 | 1.34, 1.42, 1.28 | −7% |
+| its server CPU, µs a step | 10.1, 9.5, 10.0 | 11.0, 10.6, 11.5 | +10% |
+| tokens, M steps/s | 1.34, 1.20, 1.31 | 1.20, 1.23, 1.10 | −8% |
+| its CPU | 12.5, 13.7, 12.4 | 14.1, 13.6, 14.9 | +13% |
+| holds, M steps/s | 0.93, 0.89, 0.90 | 0.89, 0.83, 0.81 | −9% |
+| its CPU | 16.0, 16.0, 16.1 | 17.2, 18.6, 18.4 | +15% |
+| its p99 of appends, ms | 100, 111, 115 | 81, 81, 115 | −27% |
+| 500,000 a second, CPU | 16.9, 16.6, 16.7 | 17.8, 17.6, 17.8 | +7% |
+| its p99 of appends, ms | 6.9, 8.2, 7.9 | 7.4, 7.9, 8.0 | the same |
+| its p99 of reads, ms | 2.1, 2.1, 2.1 | 2.2, 2.3, 2.3 | +8% |
+
+No answer was wrong. The new build's last run waited 9.5 s for the host's cores, and the others 1 to 2 s. At the peak the engines took 0.7 µs of the extra CPU, and storage 0.4.
+These rows don't run the SDKs. What the fixes cost workflows is in their own accounts, such as [the stacks that TypeScript notes](bugs/cancel-stops-a-finally-block.md).
