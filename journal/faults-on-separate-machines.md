@@ -69,3 +69,24 @@ The last power loss, with a kill of the recorders' engines, came just before the
 
 Each time the cluster healed with no help but restarts. No process ended by itself, as far as the logs go: those of the
 two destroyed machines were lost with them.
+
+## Both checks on one machine, for 0.3.0
+No separate machines were at hand, so a model that had written none of the product ran both shapes on one, once each, at 71be746c.
+They had six cores of an overloaded 32-core VM, beside two other clusters. So they say nothing of a real power loss, or of speed.
+
+```sh
+tests/outside/run.py --seconds 300 --sequencers 3 --storage 4 --engines 4 --relays 3 --shards 12 --seed 710801
+tests/faults/random_faults.py --seconds 150 --sequencers 5 --storage 5 --engines 7 --shards 16 --seed 710802
+```
+
+| run | faults | calls judged | records | result |
+| --- | --- | --- | --- | --- |
+| `outside` | 52 | 160,773 | 5,574,734 | **failed**, with one breach of "a trim frees its IDs" |
+| `random_faults` | 34 | 902,904 | 200,650 | passed, with 34 backups, of which 2 were restored |
+
+The breach is [an open bug](bugs/restart-refuses-a-given-up-id.md). A tag gave a record up and was released, and a trim freed the record's ID. All nodes were killed 8 s later, and then an append with
+that ID was refused as `trimmed`. No record was lost or doubled. A script with those steps got the same refusal after a restart, and none before it. The run wasn't repeated.
+It reported all 22 breaches that it planted, and the benchmark's 5,524,918 steps had no wrong answer and no error.
+
+In `random_faults`, one healing took 57 s of the 120 allowed, after a storage node had lost its disk. Shards kept failing over from all the slow storage nodes meanwhile, so overload is likely, but not proven.
+With only lost disks, fewer nodes and less other load, the longest of ten healings took 4.7 s. At a4a6fed, run at the same time, it was 8.0 s.

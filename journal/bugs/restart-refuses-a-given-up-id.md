@@ -12,6 +12,7 @@
 
 Waiting doesn't help: it was still refused 20 s later. The pass then keeps the IDs by the same date, so it takes a trim past the tag's last record.
 These are also the conditions of [the refusal that was seen once](failures-seen-once.md), though that run's cause isn't proven.
+[A later run of `tests/outside`](../faults-on-separate-machines.md#both-checks-on-one-machine-for-030) met it too, with a record that was given up before its trim.
 
 **Cause** (by reading). The held file has one date for all of a tag's commands, `StoredHold::commanded`. A whole release is dated by the tag's last record, which raises it past the trim point.
 A replica that has just started may lack the commands, so `Holds::add_events` counts all the file's IDs as taken at that date. [An earlier fix](regular-release-before-never-frees-ids.md) names this as its cost, but the contract has no such exception.
