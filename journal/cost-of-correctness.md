@@ -72,4 +72,13 @@ The same runs, with a4a6fed against 71be746. The fill and the scan were left out
 | its p99 of reads, ms | 2.1, 2.1, 2.1 | 2.2, 2.3, 2.3 | +8% |
 
 No answer was wrong. The new build's last run waited 9.5 s for the host's cores, and the others 1 to 2 s. At the peak the engines took 0.7 µs of the extra CPU, and storage 0.4.
-These rows don't run the SDKs. What the fixes cost workflows is in their own accounts, such as [the stacks that TypeScript notes](bugs/cancel-stops-a-finally-block.md).
+
+Workflows paid much more. This is `bench/peers/workflows.py --only metalog --seconds 10` on 4 cores of that machine, with five steps that do no work, in TypeScript.
+
+| | a4a6fed | c1fb2c3 | by the medians |
+| --- | --- | --- | --- |
+| workflows/s | 10,023, 9,768, 10,227 | 6,083, 6,308, 6,633 | −37% |
+| the functions' CPU, µs a workflow | 237, 242, 225 | 455, 438, 415 | +85% |
+| the servers' CPU | 110, 111, 108 | 147, 138, 134 | +25% |
+
+No profile was taken. The likeliest cause is [the stack that TypeScript now notes for each step](bugs/cancel-stops-a-finally-block.md), which its author measured at about 35 µs. Restate wasn't run again.

@@ -1,4 +1,4 @@
-# With small caches, a flood leaves reads queued at the disk
+# With small caches, a flood leaves reads queued at the disk (open)
 
 **Found by.** a model trying floods on four cores, after a scan that [the independent check](../independent-check.md) saw time out for minutes.
 

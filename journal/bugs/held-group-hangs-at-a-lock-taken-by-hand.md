@@ -10,4 +10,6 @@
 
 **Fix.** None. Giving up after a count would silently lose the refund where that branch does free it. That loss was the old bug, and is worse than a workflow that visibly keeps running.
 
+**Cost.** None, since nothing was changed.
+
 **Test.** The case of this name, which is expected to fail.

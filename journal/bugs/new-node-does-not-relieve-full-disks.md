@@ -1,4 +1,4 @@
-# A new storage node doesn't relieve full disks
+# A new storage node doesn't relieve full disks (open)
 
 **Found by.** a model testing the operator's tools.
 

@@ -1,4 +1,4 @@
-# One tenant fills the disks for all
+# One tenant fills the disks for all (open)
 
 **Found by** a model testing tokens and limits. **It is still open.**
 

@@ -1,4 +1,4 @@
-# An erase can take a record that was appended just after it began (narrowed, not fixed)
+# An erase can take a record that was appended just after it began (narrowed, not fixed) (open)
 
 **Found by.** a model testing the clients.
 

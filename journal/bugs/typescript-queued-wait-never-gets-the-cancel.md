@@ -1,4 +1,4 @@
-# In TypeScript, a queued job that begins with a wait never gets the cancel
+# In TypeScript, a queued job that begins with a wait never gets the cancel (open)
 
 **Found by:** A model that tried to break the second set of fixes of cancelling. **It is still open,** and the release before has it too.
 

@@ -1,4 +1,4 @@
-# In TypeScript, a limiter's jobs charge after the cancel if the workflow waits for them
+# In TypeScript, a limiter's jobs charge after the cancel if the workflow waits for them (open)
 
 **Found by:** A model that tried [its own fix](typescript-limiter-charges-after-the-cancel.md) on four libraries. **It is still open,** and the release before has it too.
 

@@ -9,4 +9,6 @@
 **Fix:** None. The SDK must choose, and calls the step. The charge is then recorded, so the workflow knows of it and can refund it. The release before chose the other side, and
 [dropped a refund that had begun](cancel-ends-a-refund-with-another-cause.md) with nothing to show for it, which is worse. `cancellable` is right either way.
 
+**Cost.** None, since nothing was changed.
+
 **Test:** The case of this name, which is expected to fail.

@@ -1,4 +1,4 @@
-# An HTTP append without `since` can make a second record
+# An HTTP append without `since` can make a second record (open)
 
 **Found by** a model testing trims, holds and late calls. **It is still open.**
 
