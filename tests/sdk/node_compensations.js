@@ -19,6 +19,8 @@ const HANDLERS = [
   "try { await fail() } catch { return both() }",
   "try { await fail() } catch { const all = [0].map(() => both()); await Promise.all(all) }",
   "try { await fail() } catch { void String(); const done = both === void 0 ? 0 : both(); await done }",
+  "try { await fail() } catch { const done = !both ? void String() : both(); await done }",
+  "try { await fail() } catch { void both.name\nconst done = both(); await done }",
   "try { await fail() } catch { const done = await Promise.all([0].map(() => both())) }",
   "try { await fail() } catch { await first().then(probe) }",
   "try { await fail() } catch { await later(probe) }",

@@ -15,7 +15,7 @@ interface Bracket {
   owner: string;
   /** Whether its present statement or item awaits or returns a value. */
   awaits: boolean;
-  /** Whether that throws a value away by `void`. */
+  /** Whether it is within a chain of names and calls that follows `void`. */
   discards?: boolean;
 }
 
@@ -39,7 +39,8 @@ export function placeAt(source: string, functionStart: number, position: number)
     const inner = open.at(-1) as Bracket;
     const isClosing = [")", "]", "}"].includes(token);
     const endsItem = token === ";" || token === "," || (last === ")" && NAME.test(token));
-    if (endsItem || (last === "=>" && token === "{")) inner.awaits = inner.discards = false;
+    if (endsItem || (last === "=>" && token === "{")) inner.awaits = false;
+    inner.discards &&= token === "." || token === "(" || last === ".";
     inner.discards ||= last === "void" && token !== "0";
     followsAwait ||= hasAwait && !open.some((it) => it.awaits);
     if (end > position && !place) {

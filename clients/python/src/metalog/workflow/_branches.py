@@ -90,12 +90,12 @@ class Branches:
 
     def blocks_itself(self, group: object) -> bool:
         """Whether no branch outside can help its blocked handlers: each awaits a lock that only the group's
-        own tasks hold, and those await the context."""
+        own tasks hold, and those await the context. A semaphore may have other holders that don't show."""
         helpless: dict[object, bool] = {}
         for task, branch in self._branches.items():
             for lock in locks_of(task):
                 is_helpless = group in branch.groups and awaits_context(frames_of(task))
-                helpless[lock] = helpless.get(lock, True) and is_helpless
+                helpless[lock] = is_helpless and isinstance(lock, asyncio.Lock)
         return all(helpless.get(awaited_lock(it)) for it in self._blocked_handlers(group))
 
     def note_queued(self) -> None:
