@@ -356,6 +356,30 @@ Seen and left:
 - Not covered: hubs and grids, cancelled or erased workflows and checkpoints under faults, the TypeScript SDK, and a client that lives through a restore. Backups' manifests aren't
   fuzzed, and `rings` has one thread, so it can't find a wrong memory order.
 
+## After the last fixes of 0.3.0
+This is model-made, by a model that had written none of the fixes. It used another model's recorder and checker, which aren't in the repository, on the servers of 71be746c.
+The last nine runs had the Python client of 534b008e. Up to three clusters shared six cores of an overloaded VM, so the load was light.
+
+| kind | runs | faults | judged |
+| --- | --- | --- | --- |
+| Python and HTTP callers of every kind, some through a proxy that delays them, for 40 to 50 s | 24 | 325 | 443,285 calls and 148,830 records, with 8,825 trim points |
+| Thousands of tags against an exact model, and a search of the nodes' files for erased data | 2 | the same kinds | 51,432 appends and 1,250 erasures |
+| Lasting cuts between nodes, after which calls must work again | 2 | 21 sets of cuts | each set |
+
+Of the 325 faults, 77 emptied a disk, put an old one back or replaced a node, and 100 cut links. The rest were kills, pauses, power losses, failing and full disks, wrong clocks and changes of members.
+The checker caught all 19 breaches that it could plant in one run's record.
+
+No run lost, changed or renumbered an acknowledged record, gave a stale read, or failed to heal. The checker objected to 30 answers, and each was traced to its cause or its tag's calls:
+
+| answers | what happened | verdict |
+| --- | --- | --- |
+| 24, on six tags | A release or an erase without `upto` took a hold or a record that came while it ran. | The contract allows it. For an erase it is a known issue. |
+| 4 | A delayed HTTP append without `since` made a second record after a trim. | A known issue. |
+| 1 | A free ID was refused as appended before. | A breach, and probably [an open bug](bugs/release-refuses-an-id-that-was-given-up-before.md). It didn't repeat. |
+| 1 | A blocking read that had missed forgotten records got `trimmed`. | Right. The checker expected the forgetting's point in the error, and got the later trim's. With a hold between the two, a script got the forgetting's. |
+
+[The project's two checks](faults-on-separate-machines.md#both-checks-on-one-machine-for-030) ran beside these, and one met another refusal of a free ID. Workflows, restores and the other clients weren't covered here.
+
 ## How large a history `metalog check` takes
 A history of 100 million operations (12.7 GB) took 163 s on one core of a busy 32-core VM, and 5 GB of memory beside the text (measured once, after
 `ninja -C build history_test`: `build/bin/history_test --gtest_also_run_disabled_tests --gtest_filter='Scale.*'`).

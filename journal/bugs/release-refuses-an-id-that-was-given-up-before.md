@@ -7,6 +7,10 @@
 **How it showed.** 410 `trimmed`, "appended before", with no `retry`, for a free ID (5 of 5 runs). It takes an append that releases the tag, and that record's trim, during the call. No record is lost or doubled.
 The random runs refused 16 of about 800 late appends with freed IDs in this way. Some of those tags had an earlier hold in place of a give-up, and weren't reduced to a case.
 
+A model that checked a record of calls at 71be746c saw one more of that kind in 24 runs. The tag's hold had ended 17 s before, and the ID's record came just after that, and was trimmed and forgotten.
+A storage node was drained 4 s before the call. Just before it came a give-up, a releasing record and a release, and during it a hold and that record's trim.
+Two scripts took such steps on 176 tags each, at ages of up to about 25 s and without the drain, and got no refusal.
+
 **Cause** (by reading). `Holds::add_events` applies give-ups after releases. So `Hold::on_trimmed_release` takes all IDs from the floor that the hold had before its give-up.
 If a pass has stored the release, it takes all from `copied_from`, which may explain the other refusals. The refusals end once a pass has stored the raised floor.
 
