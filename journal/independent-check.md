@@ -358,7 +358,7 @@ Seen and left:
 
 ## After the last fixes of 0.3.0
 This is model-made, by a model that had written none of the fixes. It used another model's recorder and checker, which aren't in the repository, on the servers of 71be746c.
-The last nine runs had the Python client of 534b008e. Up to three clusters shared six cores of an overloaded VM, so the load was light.
+The last seven runs had the Python client of 534b008e. Up to three clusters shared six cores of an overloaded VM, so the load was light.
 
 | kind | runs | faults | judged |
 | --- | --- | --- | --- |
@@ -366,7 +366,7 @@ The last nine runs had the Python client of 534b008e. Up to three clusters share
 | Thousands of tags against an exact model, and a search of the nodes' files for erased data | 2 | the same kinds | 51,432 appends and 1,250 erasures |
 | Lasting cuts between nodes, after which calls must work again | 2 | 21 sets of cuts | each set |
 
-Of the 325 faults, 77 emptied a disk, put an old one back or replaced a node, and 100 cut links. The rest were kills, pauses, power losses, failing and full disks, wrong clocks and changes of members.
+Of the 325 faults, 77 emptied a disk, copied one, put an old copy back or replaced a node, and 100 cut links. The rest were kills, pauses, power losses, failing and full disks, wrong clocks and changes of members.
 The checker caught all 19 breaches that it could plant in one run's record.
 
 No run lost, changed or renumbered an acknowledged record, gave a stale read, or failed to heal. The checker objected to 30 answers, and each was traced to its cause or its tag's calls:
