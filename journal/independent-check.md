@@ -383,3 +383,12 @@ No run lost, changed or renumbered an acknowledged record, gave a stale read, or
 ## How large a history `metalog check` takes
 A history of 100 million operations (12.7 GB) took 163 s on one core of a busy 32-core VM, and 5 GB of memory beside the text (measured once, after
 `ninja -C build history_test`: `build/bin/history_test --gtest_also_run_disabled_tests --gtest_filter='Scale.*'`).
+
+## Random runs before 0.3.0
+| what | commit | result |
+| --- | --- | --- |
+| the simulator's seeds 12,000,000 to 12,099,999, and 77126503 | 8bfbf1fb, which has the servers' last change | all passed, with 2.3M faults |
+| workflows that are judged by a bank's books, seeds 20,000 to 20,999 | 71be746c | all passed |
+| drawn workflows, 150 new seeds that run themselves and 150 that are dispatched | 71be746c | all passed |
+
+Three small fixes of the SDKs came after these runs.
