@@ -148,6 +148,17 @@ TEST(OtherJobs, PassATruthfulCluster) {
   }
 }
 
+// A fast machine's timed jobs leave such a log.
+TEST(OtherJobs, ScanALogThatNoMessageCouldHold) {
+  const FakeCluster cluster(1);
+  Settings fill = settings_for(cluster, JobKind::kFill);
+  fill.records = 70'000;
+  expect_flawless(*run(fill));
+  Settings scan = settings_for(cluster, JobKind::kScan);
+  scan.functions = 1;
+  expect_flawless(*run(scan));
+}
+
 TEST(OtherJobs, ReplayAndScanMissARecord) {
   const FakeCluster cluster(1, Lie::kMissingRecord);
   EXPECT_EQ(run(settings_for(cluster, JobKind::kFill))->totals.steps, 2000U);

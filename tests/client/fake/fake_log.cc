@@ -92,10 +92,13 @@ bool FakeLog::answer(const wire::Read& read, Buffer& out) {
     refuse(out, read.request, wire::ErrorCode::kTrimmed, trimmed_before_);
     return true;
   }
+  Buffer items;
+  size_t count = 0;
+  while (count < found.size() && items.size() <= wire::kPageBytes) add_item(items, found[count++], read);
+  page.more = page.more || count < found.size();
+  found.resize(count);
   page.next = read.backward ? read.after : page.upto;
   if (page.more && !found.empty()) page.next = SeqNum(read.backward ? found.back() - 1 : found.back());
-  Buffer items;
-  for (const uint64_t seq : found) add_item(items, seq, read);
   page.items = items.view();
   append_message(out, page);
   return true;
