@@ -10,7 +10,6 @@
 
 **Fix.** It counts only through the chain of names and calls that follows it.
 
-**Cost.** A poller that a handler starts by `void o?.f()`, `void o.f?.()`, `void o["f"]()` or `void new K().f()` counts as a compensation again, and keeps its workflow from ending.
-A model that tried to break the fix found that. It has no case of its own, and is a form of [the open bug](poller-begun-in-a-handler-never-stops.md). The fix stays, since the old bug lost a refund in silence.
+**Cost.** The chain was first drawn too narrowly, which [brought a hang back](optional-call-behind-void-never-stops.md).
 
 **Test.** Two shapes in `tests/sdk/node_compensations.js`, which fails without the fix.

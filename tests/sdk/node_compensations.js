@@ -20,6 +20,7 @@ const HANDLERS = [
   "try { await fail() } catch { const all = [0].map(() => both()); await Promise.all(all) }",
   "try { await fail() } catch { void String(); const done = both === void 0 ? 0 : both(); await done }",
   "try { await fail() } catch { const done = !both ? void String() : both(); await done }",
+  "try { await fail() } catch { const done = void both?.['name'] ?? both(); await done }",
   "try { await fail() } catch { void both.name\nconst done = both(); await done }",
   "try { await fail() } catch { const done = await Promise.all([0].map(() => both())) }",
   "try { await fail() } catch { await first().then(probe) }",
@@ -54,7 +55,10 @@ const OTHERS = [
   // A limiter starts its next job from a handler, and doesn't await it.
   "let job; try { await fail() } catch { await null; job = both() } await job",
   "let job; await fail().catch(() => { job = both() }); await job",
-  "let end; try { await fail() } catch { void both().finally(() => end()); await null } await new Promise((it) => (end = it))",
+  ...["both()", "o?.both()", "o.both?.()", "o['both']()", "new K().both()"].map(
+    (call) =>
+      `let end; const o = { both }; class K { constructor() { return o } } try { await fail() } catch { void ${call}.finally(() => end()); await null } await new Promise((it) => (end = it))`,
+  ),
 ];
 
 async function callsProbe(id, text, compile) {
@@ -105,6 +109,8 @@ for (const [name, compile] of Object.entries(COMPILERS)) {
     if (name === "ES2016" && text.includes(".catch(async")) continue;
     // Nor does its code show where a function is waiting.
     if (name === "ES2016" && text.includes("finally { await both()")) continue;
+    // It turns an optional chain into a conditional in brackets, which is no chain.
+    if (name === "ES2016" && /void o\S*\?\./.test(text)) continue;
     test(`${name}: ${text}`, async () =>
       assert.equal(await callsProbe(`shape/${name}/${index}`, text, compile), HANDLERS.includes(text)));
   }

@@ -19,7 +19,8 @@ interface Bracket {
   discards?: boolean;
 }
 
-const TOKEN = /\s+|\/\/.*|\/\*[^]*?\*\/|(["'])(?:\\[^]|(?!\1).)*\1|[\p{ID_Continue}$#]+|\+\+|--|=>|[^]/uy;
+const TOKEN =
+  /\s+|\/\/.*|\/\*[^]*?\*\/|(["'])(?:\\[^]|(?!\1).)*\1|[\p{ID_Continue}$#]+|\+\+|--|=>|\?\.(?!\d)|[^]/uy;
 const NAME = /^[\p{ID_Continue}$]/u;
 const BLANK = /^(\s|\/[/*])/;
 const REST_OF_TEMPLATE = /(?:\\[^]|[^\\])*?(?:`|\$\{)/y;
@@ -40,7 +41,7 @@ export function placeAt(source: string, functionStart: number, position: number)
     const isClosing = [")", "]", "}"].includes(token);
     const endsItem = token === ";" || token === "," || (last === ")" && NAME.test(token));
     if (endsItem || (last === "=>" && token === "{")) inner.awaits = false;
-    inner.discards &&= token === "." || token === "(" || last === ".";
+    inner.discards &&= [".", "(", "["].includes(token) || last === "." || last === "new";
     inner.discards ||= last === "void" && token !== "0";
     followsAwait ||= hasAwait && !open.some((it) => it.awaits);
     if (end > position && !place) {
@@ -69,7 +70,7 @@ function placeWithin(open: Bracket[], followsAwait: boolean): Place {
   return { block, awaits, followsAwait };
 }
 
-/** A template's text and a regular expression count as an empty string. A property keeps its dot. */
+/** A template's text and a regular expression count as an empty string. A property keeps its dot, and `?.` is one. */
 function* tokensOf(text: string, start: number): Generator<[token: string, end: number]> {
   let [at, last] = [start, ""];
   const take = (pattern: RegExp): string => {
@@ -82,6 +83,7 @@ function* tokensOf(text: string, start: number): Generator<[token: string, end: 
   while (at < text.length) {
     let token = take(TOKEN);
     if (BLANK.test(token)) continue;
+    if (token === "?.") token = ".";
     if (token === "/" && !OPERAND.test(last) && take(REST_OF_REGEXP)) token = '""';
     const resumesTemplate = token === "}" && braces.pop() === "${";
     if (resumesTemplate) yield [token, at];
