@@ -1,5 +1,5 @@
-"""A task of a `TaskGroup` has shipped, and its `finally` block gathers two cleanups of two steps each. Another
-task of the group fails meanwhile. The cleanups must finish. --control: the block awaits them in turn.
+"""A task of a `TaskGroup` has shipped, and its `finally` block gathers two cleanups of two steps each.
+Another task of the group fails meanwhile. The cleanups must finish. --control: the block awaits them in turn.
 """
 
 from kit.case import CONTROL, given, until, verdict

@@ -1,4 +1,4 @@
-"""A branch's handler refunds with `cancellable=False`, in the very turn in which the workflow ends. The result
+"""A branch's handler refunds with `cancellable=False`, in the turn in which the workflow ends. The result
 must wait for the refund. In `dropped` the workflow drops the branch that has lost a race. In `shared` two
 branches await one step, which fails: one passes the error on, and the other gathers two refunds.
 --control: the workflow makes one more step before it ends.
