@@ -5,7 +5,7 @@
 **Promise:** The workflow's result waits for a step with `cancellable=False`, even if another branch has passed an error on.
 
 **How it shows:** A workflow drops the branch that has lost a race, and returns. That branch's `finally` block refunds with `cancellable=False`. The refund is never made, and nothing says so. In TypeScript it is made if the wait is written in the branch itself, and lost if it is in a helper.
-Under asyncio the same happens if two branches await one step that fails, and one of them gathers its refunds.
+Under asyncio the same happens if two branches await one step that fails, and one of them gathers its refunds. A failing `TaskGroup` cancels such tasks before their first step, too.
 
 **Cause:** `AsyncRun._run_body` and `Run.#conclude` ask whether to hold the result at the moment at which the function ends. The other branches haven't finished that turn, so their compensations aren't pending yet. After a cancel the result is always held, and then this doesn't happen.
 
