@@ -23,6 +23,19 @@ class ReleasedIds : public Story {
     call.since = cluster.state().trims().before;
     return call;
   }
+
+  void give_up(SeqNum before) {
+    EXPECT_TRUE(engine(0).insist(Release{tag, before, cluster.state().tail()}).ok());
+  }
+
+  void expect_refused(const Append& repeat) {
+    const Answer answer = engine(0).call(repeat);
+    EXPECT_TRUE(answer.error == ErrorCode::kTrimmed && !answer.retry) << answer;
+  }
+  void expect_appended(const Append& call) {
+    const Answer answer = engine(0).call(call);
+    EXPECT_TRUE(answer.ok() && !answer.duplicate) << answer;
+  }
 };
 
 // The pass for the trim before goes by the newest, which has only just ended the hold.
@@ -72,6 +85,82 @@ TEST_F(ReleasedIds, AnIdThatATrimHasFreedStaysFreeOnAReplicaThatHearsOfBothLate)
   make_primary(0, away);
   EXPECT_TRUE(engine(0).call(dated("open")).ok());
 }
+
+// With the parameter, a pass stores the release before the calls arrive, and so drops its hold's floor.
+class AReleasingRecord : public ReleasedIds, public testing::WithParamInterface<bool> {
+ protected:
+  // The pass for this trim comes 15 s later. It keeps the IDs that calls of this date need.
+  AReleasingRecord() {
+    hold("open");
+    trim_all();
+    cluster.run_for(10s);
+  }
+
+  void maybe_await_the_pass() {
+    if (GetParam()) cluster.run_for(7s);
+    EXPECT_EQ(cluster.primary(0).host().metric("storage_held_file_bytes") > 0, GetParam());
+  }
+};
+
+TEST_P(AReleasingRecord, TakesNoIdThatWasGivenUpBefore) {
+  const Append early_repeat = dated("open");
+  give_up(append(tag, "summary"));
+  trim_all();
+  const Append repeat = dated("summary");
+  const Append reuse = dated("open");
+  append(tag, "close", {.hold = kRelease});
+  trim_all();
+  maybe_await_the_pass();
+  expect_refused(early_repeat);
+  expect_refused(repeat);
+  expect_appended(reuse);
+}
+
+TEST_P(AReleasingRecord, TakesNoIdThatWasGivenUpWhileItAwaitedItsTrim) {
+  const Append early_repeat = dated("open");
+  append(other_tag, "filler");
+  const SeqNum close = append(tag, "close", {.hold = kRelease});
+  give_up(close + 1);
+  trim(close);
+  const Append repeat = dated("close");
+  const Append reuse = dated("open");
+  trim_all();
+  maybe_await_the_pass();
+  expect_refused(early_repeat);
+  expect_refused(repeat);
+  expect_appended(reuse);
+}
+
+TEST_P(AReleasingRecord, TakesItsIdsThoughALaterHoldGivesUpMore) {
+  append(other_tag, "filler");
+  trim_all();
+  const Append repeat = dated("open");
+  append(tag, "close", {.hold = kRelease});
+  trim_all();
+  give_up(append(tag, "anew", {.hold = kHold}) + 1);
+  maybe_await_the_pass();
+  expect_refused(repeat);
+}
+
+TEST_P(AReleasingRecord, TakesNoIdOfAnEarlierHoldOnceItsOwnHasGivenRecordsUp) {
+  append(tag, "step");
+  EXPECT_TRUE(engine(0).insist(Release{tag, {}, cluster.state().tail()}).ok());
+  trim_all();
+  append(other_tag, "filler");
+  const SeqNum second = append(tag, "second", {.hold = kHold});
+  give_up(second);
+  trim_all();
+  const Append repeat = dated("second");
+  const Append reuse = dated("open");
+  append(tag, "close", {.hold = kRelease});
+  trim_all();
+  hold("third");
+  maybe_await_the_pass();
+  expect_refused(repeat);
+  expect_appended(reuse);
+}
+
+INSTANTIATE_TEST_SUITE_P(Stored, AReleasingRecord, testing::Bool());
 
 }  // namespace
 }  // namespace metalog::sim

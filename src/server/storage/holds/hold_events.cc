@@ -134,6 +134,7 @@ Lookup HoldEvents::find(const TagKey& tag, SeqNum from, Commands& found) const {
   append_old_values(old_end_key(tag), found.ends);
   append_old_values(old_give_up_key(tag), found.give_ups);
   std::ranges::sort(found.ends);
+  std::ranges::sort(found.give_ups);
   return lookup;
 }
 

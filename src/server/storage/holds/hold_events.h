@@ -39,8 +39,8 @@ struct HoldCommand {
 struct Commands {
   bool empty() const { return ends.empty() && give_ups.empty() && takings.empty(); }
 
-  std::vector<SeqNum> ends;  // Their values, rising.
-  std::vector<SeqNum> give_ups;
+  std::vector<SeqNum> ends;      // Their values, rising.
+  std::vector<SeqNum> give_ups;  // Likewise.
   std::vector<Taking> takings;
 };
 

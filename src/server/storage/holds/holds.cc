@@ -16,6 +16,14 @@ void add_change(std::vector<HoldEvent>& changes, const HoldEvent& change, std::s
   changes.push_back(change);
 }
 
+// How far the hold that a record released, or an earlier one, has given up the records before that one. A
+// later hold's give-ups lie above its floor, and their takings don't cover what the release took.
+SeqNum given_up_before(SeqNum release, const HoldEvent* next_hold, std::span<const SeqNum> give_ups) {
+  const bool has_later_hold = next_hold != nullptr && next_hold->floor > release;
+  const auto end = has_later_hold ? std::ranges::upper_bound(give_ups, next_hold->floor) : give_ups.end();
+  return end == give_ups.begin() ? SeqNum() : std::min(end[-1], release);
+}
+
 }  // namespace
 
 Holds::Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedHolds& saved)
@@ -93,6 +101,7 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, C
   for (const Taking& taking : commands_.takings) hold.on_taking(taking);
   const std::vector<SeqNum>& ends = commands_.ends;
   auto end = ends.begin();
+  auto next_hold = changes_.begin();
   const HoldEvent* beginning = nullptr;
   // A pass goes by an old trim, but a later hold's floor shows a newer one, and ends the earlier hold.
   SeqNum passed = trimmed_before;
@@ -102,7 +111,10 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, C
     if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before)) beginning = &event;
     if (event.kind != HoldEvent::Kind::kRelease) continue;
     hold.on_release(event.seq);
-    if (event.seq < passed) hold.on_trimmed_release(event.seq);
+    if (event.seq >= passed) continue;
+    while (next_hold != changes_.end() && (next_hold->seq < event.seq || !next_hold->holds())) ++next_hold;
+    const HoldEvent* next = next_hold != changes_.end() ? &*next_hold : nullptr;
+    hold.on_trimmed_release(event.seq, given_up_before(event.seq, next, commands_.give_ups));
   }
   for (; end != ends.end(); ++end) hold.on_release(*end);
   for (const SeqNum before : commands_.give_ups) hold.on_give_up(before);
