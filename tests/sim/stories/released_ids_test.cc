@@ -24,7 +24,7 @@ class ReleasedIds : public Story {
     return call;
   }
 
-  void give_up(SeqNum before) {
+  void release(std::optional<SeqNum> before = {}) {
     EXPECT_TRUE(engine(0).insist(Release{tag, before, cluster.state().tail()}).ok());
   }
 
@@ -86,6 +86,27 @@ TEST_F(ReleasedIds, AnIdThatATrimHasFreedStaysFreeOnAReplicaThatHearsOfBothLate)
   EXPECT_TRUE(engine(0).call(dated("open")).ok());
 }
 
+// A rebuilt replica files the end again, but not the hold that undid it, which the held file reflects.
+TEST_F(ReleasedIds, AnEndThatWasUndoneFreesNoIdOnARebuiltReplica) {
+  hold("open");
+  release();
+  hold("undoes the end");
+  trim_all();
+  append(other_tag, "filler");
+  cluster.run_for(17s);
+  const Node& rebuilt = *cluster.followers(0)[0];
+  rebuilt.wipe();
+  rebuilt.boot();
+  cluster.settle();
+  make_primary(0, rebuilt);
+  hold("prolongs");
+  trim_all();
+  const Append repeat = dated("open");
+  append(tag, "close", {.hold = kRelease});
+  trim_all();
+  expect_refused(repeat);
+}
+
 // With the parameter, a pass stores the release before the calls arrive, and so drops its hold's floor.
 class AReleasingRecord : public ReleasedIds, public testing::WithParamInterface<bool> {
  protected:
@@ -104,7 +125,7 @@ class AReleasingRecord : public ReleasedIds, public testing::WithParamInterface<
 
 TEST_P(AReleasingRecord, TakesNoIdThatWasGivenUpBefore) {
   const Append early_repeat = dated("open");
-  give_up(append(tag, "summary"));
+  release(append(tag, "summary"));
   trim_all();
   const Append repeat = dated("summary");
   const Append reuse = dated("open");
@@ -120,7 +141,7 @@ TEST_P(AReleasingRecord, TakesNoIdThatWasGivenUpWhileItAwaitedItsTrim) {
   const Append early_repeat = dated("open");
   append(other_tag, "filler");
   const SeqNum close = append(tag, "close", {.hold = kRelease});
-  give_up(close + 1);
+  release(close + 1);
   trim(close);
   const Append repeat = dated("close");
   const Append reuse = dated("open");
@@ -137,18 +158,18 @@ TEST_P(AReleasingRecord, TakesItsIdsThoughALaterHoldGivesUpMore) {
   const Append repeat = dated("open");
   append(tag, "close", {.hold = kRelease});
   trim_all();
-  give_up(append(tag, "anew", {.hold = kHold}) + 1);
+  release(append(tag, "anew", {.hold = kHold}) + 1);
   maybe_await_the_pass();
   expect_refused(repeat);
 }
 
 TEST_P(AReleasingRecord, TakesNoIdOfAnEarlierHoldOnceItsOwnHasGivenRecordsUp) {
-  append(tag, "step");
-  EXPECT_TRUE(engine(0).insist(Release{tag, {}, cluster.state().tail()}).ok());
-  trim_all();
+  release();
   append(other_tag, "filler");
+  trim_all();
+  append(tag, "step");
   const SeqNum second = append(tag, "second", {.hold = kHold});
-  give_up(second);
+  release(second);
   trim_all();
   const Append repeat = dated("second");
   const Append reuse = dated("open");
@@ -158,6 +179,49 @@ TEST_P(AReleasingRecord, TakesNoIdOfAnEarlierHoldOnceItsOwnHasGivenRecordsUp) {
   maybe_await_the_pass();
   expect_refused(repeat);
   expect_appended(reuse);
+}
+
+TEST_P(AReleasingRecord, TakesNoIdOfAnEarlierHold) {
+  const Append early_repeat = dated("open");
+  append(tag, "end", {.hold = kRelease});
+  trim_all();
+  hold("second");
+  trim_all();
+  const Append repeat = dated("second");
+  const Append reuse = dated("open");
+  append(tag, "close", {.hold = kRelease});
+  trim_all();
+  maybe_await_the_pass();
+  expect_refused(early_repeat);
+  expect_refused(repeat);
+  expect_appended(reuse);
+}
+
+TEST_P(AReleasingRecord, TakesNoIdIfItsHoldWasReleasedAlready) {
+  const Append early_repeat = dated("open");
+  append(tag, "step");
+  release();
+  trim_all();
+  const Append reuse = dated("open");
+  append(tag, "close", {.hold = kRelease});
+  trim_all();
+  hold("anew");
+  maybe_await_the_pass();
+  expect_refused(early_repeat);
+  expect_appended(reuse);
+}
+
+TEST_P(AReleasingRecord, TakesAllIdsOfAHoldThatWasProlonged) {
+  append(tag, "end", {.hold = kRelease});
+  hold("undoes the end");
+  trim_all();
+  hold("prolongs");
+  trim_all();
+  const Append repeat = dated("open");
+  append(tag, "close", {.hold = kRelease});
+  trim_all();
+  maybe_await_the_pass();
+  expect_refused(repeat);
 }
 
 INSTANTIATE_TEST_SUITE_P(Stored, AReleasingRecord, testing::Bool());

@@ -109,12 +109,12 @@ class Hold {
     released_ = seq;
   }
   // Right after `on_release`, if a trim has passed its record. If the stored part reflects the release, that
-  // no longer has the floor of its hold. The records below `given_up` have their give-ups' takings.
-  void on_trimmed_release(SeqNum seq, SeqNum given_up) {
+  // no longer has the floor of its hold. It is known to have taken none below `from`.
+  void on_trimmed_release(SeqNum seq, SeqNum from) {
     if (state_ == HoldState::kEnded && seq > ended_by_) return;
-    if (state_ == HoldState::kEnded || state_ == HoldState::kHeld) takings_.push_back({seq, given_up});
+    if (state_ == HoldState::kEnded || state_ == HoldState::kHeld) takings_.push_back({seq, from});
     if (state_ == HoldState::kReleased && released_ == seq)
-      takings_.push_back({seq, std::max(stored_.floor, given_up)});
+      takings_.push_back({seq, std::max(stored_.floor, from)});
   }
   // The rest come after those.
   void on_trim(SeqNum before) {

@@ -16,13 +16,42 @@ void add_change(std::vector<HoldEvent>& changes, const HoldEvent& change, std::s
   changes.push_back(change);
 }
 
-// How far the hold that a record released, or an earlier one, has given up the records before that one. A
-// later hold's give-ups lie above its floor, and their takings don't cover what the release took.
-SeqNum given_up_before(SeqNum release, const HoldEvent* next_hold, std::span<const SeqNum> give_ups) {
-  const bool has_later_hold = next_hold != nullptr && next_hold->floor > release;
-  const auto end = has_later_hold ? std::ranges::upper_bound(give_ups, next_hold->floor) : give_ups.end();
-  return end == give_ups.begin() ? SeqNum() : std::min(end[-1], release);
-}
+// Follows a tag's changes and ends in order, to tell which records a releasing record can't have taken: the
+// takings of give-ups and of earlier releases cover those. It needs no stored hold, which may be a later one.
+class ReleaseReach {
+ public:
+  // The changes are whole from `known_from` on.
+  ReleaseReach(std::span<const HoldEvent> changes, std::span<const SeqNum> give_ups, SeqNum known_from)
+      : ahead_(changes), give_ups_(give_ups), known_from_(known_from) {}
+
+  void on_hold(const HoldEvent& hold) {
+    if (hold.floor > released_) floor_ = hold.floor;
+    released_ = SeqNum::max();
+  }
+  // A hold that isn't among the changes may have undone an older one.
+  void on_release(SeqNum seq) {
+    if (seq >= known_from_) released_ = std::min(released_, seq);
+  }
+  // Right after `on_release`. It took none below this.
+  SeqNum taken_from(SeqNum release) {
+    return released_ < release ? release : std::min(std::max(floor_, given_up(release)), release);
+  }
+
+ private:
+  // A later hold's give-ups lie above its floor, and their takings don't cover what the release took.
+  SeqNum given_up(SeqNum release) {
+    while (!ahead_.empty() && (ahead_[0].seq < release || !ahead_[0].holds())) ahead_ = ahead_.subspan(1);
+    const bool has_later_hold = !ahead_.empty() && ahead_[0].floor > release;
+    const auto end = has_later_hold ? std::ranges::upper_bound(give_ups_, ahead_[0].floor) : give_ups_.end();
+    return end == give_ups_.begin() ? SeqNum() : end[-1];
+  }
+
+  std::span<const HoldEvent> ahead_;
+  const std::span<const SeqNum> give_ups_;
+  const SeqNum known_from_;
+  SeqNum floor_;                     // Of the last hold that surely began anew.
+  SeqNum released_ = SeqNum::max();  // The first release since the last hold.
+};
 
 }  // namespace
 
@@ -101,20 +130,22 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, C
   for (const Taking& taking : commands_.takings) hold.on_taking(taking);
   const std::vector<SeqNum>& ends = commands_.ends;
   auto end = ends.begin();
-  auto next_hold = changes_.begin();
   const HoldEvent* beginning = nullptr;
   // A pass goes by an old trim, but a later hold's floor shows a newer one, and ends the earlier hold.
   SeqNum passed = trimmed_before;
   for (const HoldEvent& event : changes_) passed = std::max(passed, event.floor);
+  ReleaseReach reach(changes_, commands_.give_ups, copied_forward());
+  const auto release = [&](SeqNum seq) {
+    hold.on_release(seq);
+    reach.on_release(seq);
+  };
   for (const HoldEvent& event : changes_) {
-    for (; end != ends.end() && *end < event.seq; ++end) hold.on_release(*end);
+    for (; end != ends.end() && *end < event.seq; ++end) release(*end);
+    if (event.holds()) reach.on_hold(event);
     if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before)) beginning = &event;
     if (event.kind != HoldEvent::Kind::kRelease) continue;
-    hold.on_release(event.seq);
-    if (event.seq >= passed) continue;
-    while (next_hold != changes_.end() && (next_hold->seq < event.seq || !next_hold->holds())) ++next_hold;
-    const HoldEvent* next = next_hold != changes_.end() ? &*next_hold : nullptr;
-    hold.on_trimmed_release(event.seq, given_up_before(event.seq, next, commands_.give_ups));
+    release(event.seq);
+    if (event.seq < passed) hold.on_trimmed_release(event.seq, reach.taken_from(event.seq));
   }
   for (; end != ends.end(); ++end) hold.on_release(*end);
   for (const SeqNum before : commands_.give_ups) hold.on_give_up(before);
