@@ -89,10 +89,10 @@ TEST_F(ReleasedIds, AnIdThatATrimHasFreedStaysFreeOnAReplicaThatHearsOfBothLate)
 // A rebuilt replica files the end again, but not the hold that undid it, which the held file reflects.
 TEST_F(ReleasedIds, AnEndThatWasUndoneFreesNoIdOnARebuiltReplica) {
   hold("open");
+  append_many(cluster.tag_on(0, "filler"), 900);  // A long log is cut in coarse steps, so it keeps the end.
   release();
   hold("undoes the end");
-  trim_all();
-  append(other_tag, "filler");
+  trim(append(tag, "step"));
   cluster.run_for(17s);
   const Node& rebuilt = *cluster.followers(0)[0];
   rebuilt.wipe();
