@@ -375,7 +375,7 @@ No run lost, changed or renumbered an acknowledged record, gave a stale read, or
 | --- | --- | --- |
 | 24, on six tags | A release or an erase without `upto` took a hold or a record that came while it ran. | The contract allows it. For an erase it is a known issue. |
 | 4 | A delayed HTTP append without `since` made a second record after a trim. | A known issue. |
-| 1 | A free ID was refused as appended before. | A breach, and probably [an open bug](bugs/release-refuses-an-id-that-was-given-up-before.md). It didn't repeat. |
+| 1 | A free ID was refused as appended before. | A breach, and probably [a bug that was then open](bugs/release-refuses-an-id-that-was-given-up-before.md). It didn't repeat. |
 | 1 | A blocking read that had missed forgotten records got `trimmed`. | Right. The checker expected the forgetting's point in the error, and got the later trim's. With a hold between the two, a script got the forgetting's. |
 
 [The project's two checks](faults-on-separate-machines.md#both-checks-on-one-machine-for-030) ran beside these, and one met another refusal of a free ID. Workflows, restores and the other clients weren't covered here.

@@ -10,7 +10,7 @@
 2. The tag is held again, and a call with one of those IDs begins.
 3. Before that call arrives, an append releases the tag and is trimmed, and the pass for the first trim comes. That is about 15 s after that trim.
 
-The refusals end with the next pass.
+By reading, the refusals end with the next pass.
 
 **Cause** (by reading). The pass stores the second hold as ended, without its floor, and keeps the first hold's IDs. Only the first hold's end shows that the second began anew, and that end lies below the copied forward point.
 `ReleaseReach` can't trust such an end, so the releasing record counts as taking all IDs in the held file.
