@@ -349,7 +349,8 @@ class Cancels(Stories):
 
     @story("asyncio")
     def test_a_failed_group_ends_beside_a_branch_that_polls(self, prefix):
-        books = {"step": ["fee", "refund"], "unseen": ["fee", "refund"], "poller": ["refund"], "wait": []}
+        books = {"step": ["fee", "refund"], "unseen": ["fee", "refund"], "poller": ["refund"]}
+        books["wait"] = ["refund"]
         for holder, expected in books.items():
             self.begin_with(id := f"{prefix}/{holder}", "beside_a_poller", holder)
             self.assert_ends(id, "failed")
@@ -358,11 +359,52 @@ class Cancels(Stories):
 
     @story("asyncio")
     def test_a_failed_group_beside_a_branch_that_polls_is_replayed(self, prefix):
-        for holder, expected in {"step": ["fee", "refund"], "poller": ["refund"], "wait": []}.items():
+        for holder, expected in {"step": ["fee", "refund"], "poller": ["refund"], "wait": ["refund"]}.items():
             workflow.start(self.client, id := f"{prefix}/{holder}", holder)
             while "result" not in self.ids(id):
                 self.call(id, "beside_a_poller", fields={"timeout_ms": 0})
             self.assertEqual(self.books(id), expected, holder)
+
+    def finish_behind_a_wait(self, id, **options):
+        for _ in range(20):
+            if "result" not in self.ids(id):
+                self.call(id, "behind_a_wait", **options)
+        self.assert_ends(id)
+        return self.books(id)
+
+    @story("asyncio")
+    def test_a_failed_group_cancels_a_locks_holder_before_the_handler(self, prefix):
+        books = dict.fromkeys(
+            ("task", "semaphore", "by-hand", "body", "body-fails", "in-body", "in-body raises", "outer")
+            + ("gather", "awaited", "awaited raises", "inner", "inner raises"),
+            ["refund 0"],
+        )
+        books |= dict.fromkeys(("two", "two raises", "two lingers"), ["refund 0", "refund 1"])
+        books |= dict.fromkeys(("helper", "adds", "inner adds"), ["recall 0", "refund 0"])
+        books["two helper"] = ["recall 0", "recall 1", "refund 0", "refund 1"]
+        books["cleans-up"] = ["close", "refund 0"]
+        books["by-hand keeps-it"] = []  # Nothing frees the lock, and the group ends all the same.
+        for n, (how, expected) in enumerate(books.items()):
+            for timeout_ms in (600_000, 0):  # With 0, each step takes a replay.
+                with self.subTest(how, timeout_ms=timeout_ms):
+                    workflow.start(self.client, id := f"{prefix}/{n}/{timeout_ms}", how)
+                    made = self.finish_behind_a_wait(id, fields={"timeout_ms": timeout_ms})
+                    self.assertEqual(sorted(made), ["apology", *expected])
+
+    @story("asyncio")
+    def test_a_failed_group_awaits_a_locks_holder_outside(self, id):
+        self.begin_with(id, "behind_a_wait", "outside")
+        self.assertEqual((workflow.show(self.client, id).state, self.books(id)), ("waiting", []))
+        self.signal(id, "invoice")
+        self.assertEqual(self.finish_behind_a_wait(id), ["refund 0", "apology"])
+
+    @story("asyncio")
+    def test_a_handler_that_an_earlier_release_has_cancelled_stays_so(self, id):
+        workflow.start(self.client, id, "task")
+        self.client.append(id, '{"error": "no room", "in_step": false}', id="step/reserve 0")
+        self.client.append(id, '{"in_step": false}', id="step/apology")
+        self.assertEqual(self.call(id, "behind_a_wait")["calls"], [])
+        self.assert_ends(id)
 
     @story("asyncio")
     def test_a_group_that_fails_after_the_cancel_stops_its_tasks(self, id):

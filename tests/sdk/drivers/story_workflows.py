@@ -688,6 +688,106 @@ async def beside_a_poller(desk, holder):
         poller.cancel()
 
 
+async def behind_a_wait(desk, how):
+    """A failed group's handlers need a lock, whose holder is at a wait. The words of `how` vary that."""
+    how = how.split()
+    lock = asyncio.Semaphore(1) if "semaphore" in how else asyncio.Lock()
+    failing, handlers = asyncio.Event(), []
+
+    async def holder():
+        if "by-hand" in how:
+            await lock.acquire()
+        try:
+            async with contextlib.nullcontext() if "by-hand" in how else lock:
+                try:
+                    await desk.wait_for("invoice")
+                except asyncio.CancelledError:
+                    if "cleans-up" in how:
+                        await desk.book("close")
+                        await desk.sleep("settle", 0)
+                    raise
+        finally:
+            if "by-hand" in how and "keeps-it" not in how:
+                lock.release()
+        if "outside" not in how:
+            await desk.book("fee")
+
+    async def queued():
+        async with lock:
+            await desk.book("queued charge")
+
+    async def book(what):
+        async with lock:
+            await desk.book(what)
+            if "lingers" in how:
+                await desk.wait_for(f"receipt for {what}")
+
+    async def parcel(group, n):
+        try:
+            await desk.step(f"reserve {n}", lambda _: throw(workflow.TerminalError("no room")))
+        except workflow.TerminalError:
+            handlers.append(n)
+            if len(handlers) == 1 + ("two" in how):
+                failing.set()
+            await (asyncio.gather(book(f"refund {n}")) if "helper" in how else book(f"refund {n}"))
+            if "helper" in how:
+                await book(f"recall {n}")
+            if "adds" in how:
+                await group.create_task(book(f"recall {n}"))
+            if "raises" in how:
+                raise
+        if "adds" in how:
+            group.create_task(book(f"another charge {n}"))
+        if "in-body" not in how:
+            await book(f"charge {n}")
+
+    async def fail():
+        await failing.wait()
+        raise workflow.TerminalError("refused")
+
+    async def together(group):
+        with contextlib.suppress(workflow.TerminalError, ExceptionGroup):
+            if "gather" in how:
+                await asyncio.gather(holder(), parcel(group, 0))
+            elif "awaited" in how:
+                await asyncio.create_task(parcel(group, 0))
+            else:
+                async with asyncio.TaskGroup() as inner:
+                    inner.create_task(parcel(inner, 0))
+        await desk.book("later charge")
+
+    async def failed_group():
+        try:
+            async with asyncio.TaskGroup() as group:
+                if not {"outside", "outer", "body", "gather"}.intersection(how):
+                    group.create_task(holder())
+                if {"gather", "awaited", "inner"}.intersection(how):
+                    group.create_task(together(group))
+                elif "in-body" not in how:
+                    for n in range(1 + ("two" in how)):
+                        group.create_task(parcel(group, n))
+                if "gather" not in how:
+                    group.create_task(queued())
+                if "body-fails" in how:
+                    await fail()
+                group.create_task(fail())
+                if "body" in how:
+                    await holder()
+                if "in-body" in how:
+                    await parcel(group, 0)
+        except* workflow.TerminalError:
+            await desk.book("apology")
+
+    if "outer" in how:
+        with contextlib.suppress(ExceptionGroup):
+            async with asyncio.TaskGroup() as outer:
+                for way in (holder, failed_group, fail):
+                    outer.create_task(way())
+    else:
+        _outside = asyncio.create_task(holder()) if "outside" in how else None
+        await failed_group()
+
+
 async def cleans_up(desk, how):
     async def free():
         await desk.book("free")

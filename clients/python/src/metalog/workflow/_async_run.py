@@ -19,6 +19,7 @@ from ._io import AsyncIo
 from ._operations import Operation, Sleep
 from ._recorder import Recorder
 from ._replay import Replay
+from ._spared import Spared
 from ._steps import Step
 from ._turns import Turns
 from ._unwinding import Refusals
@@ -223,7 +224,7 @@ class AsyncRun:
                 return self._end(error)
         else:
             result = {"value": value}
-        if self._replay.holds_result():
+        if self._turns.spares_any() or self._replay.holds_result():
             self._held_result = result
         else:
             self._end(None, result)
@@ -283,7 +284,7 @@ class AsyncRun:
         while (at_rest := self._turns.take()) or self._turns.is_polling():
             if groups := self._groups_to_tell():
                 self._turn_is_recorded = True
-                self._turns.release(groups)
+                self._turns.release(groups, self._replay.spares_handlers)
                 continue
             self._replay.pause(self._turns.held_groups())
             if self._held_result and self._replay.wind_down():
@@ -300,7 +301,16 @@ class AsyncRun:
         return at_rest
 
     def _groups_to_tell(self) -> set[object]:
-        return {it for it in self._turns.held_groups() if not self._replay.has_compensations(it)}
+        return set(filter(self._is_due, self._turns.held_groups()))
+
+    def _is_due(self, group: object) -> bool:
+        if not isinstance(group, Spared):
+            return not self._replay.has_compensations(group)
+        if self._replay.is_compensating(group):
+            return False
+        return self._turns.spares_needlessly(group) or not (
+            self._replay.has_compensations(group) or self._branches.awaits_outsider(group)
+        )
 
     def _start_work(self, at_rest: bool) -> None:
         try:

@@ -5,8 +5,8 @@ import contextlib
 import dataclasses
 import sys
 import weakref
-from collections.abc import Iterator, Set
-from itertools import chain
+from collections.abc import Callable, Iterator, Set
+from itertools import chain, pairwise, takewhile
 from types import FrameType
 from typing import Any
 
@@ -21,6 +21,8 @@ from ._frames import (
 )
 from ._handlers import is_cleaning_up, is_handling
 
+Task = asyncio.Task[Any]
+
 
 @dataclasses.dataclass
 class Branch:
@@ -34,6 +36,7 @@ class Branch:
     is_idle: bool = False  # The same for a queue, an event or a condition.
     groups: frozenset[Any] = frozenset()  # Weak references to the TaskGroups whose task or body it is in.
     cleaner: asyncio.Task[Any] | None = None  # The task that started it, if it did so in a `finally` block.
+    parent: weakref.ref[Task] | None = None  # The task that started it.
 
 
 class Branches:
@@ -62,6 +65,9 @@ class Branches:
         if task not in self._branches:
             self._count += 1
             self._branches[task] = self._starting[-1] if self._starting else self._inherited()
+
+    def of(self, task: Task) -> Branch:
+        return self._branches.get(task) or Branch()
 
     def running(self) -> Branch:
         branch = self._branches.get(task) if (task := asyncio.current_task()) else None
@@ -96,7 +102,35 @@ class Branches:
             for lock in locks_of(task):
                 is_helpless = group in branch.groups and awaits_context(frames_of(task))
                 helpless[lock] = is_helpless and isinstance(lock, asyncio.Lock)
-        return all(helpless.get(awaited_lock(it)) for it in self._blocked_handlers(group))
+        return all(helpless.get(lock) for lock in self._awaited_locks(group))
+
+    def to_spare(self, group: Any) -> dict[Task, bool]:
+        """Its blocked handlers, and those of its tasks that started them. True for each that must not be
+        cancelled yet: a starter that is part of the handler, unless it stands for a holder too."""
+        awaited = self._awaited_locks(group)
+        holders = (it for it in self._branches if not awaited.isdisjoint(locks_of(it)))
+        above_holders = set(chain.from_iterable(map(self._lineage, holders)))
+        tasks: dict[Task, bool] = {}
+        for handler in self._blocked_handlers(group):
+            tasks[handler] = True
+            for child, parent in pairwise(takewhile(self._is_in(group), self._lineage(handler))):
+                if child in group()._tasks:
+                    break
+                is_handler = self.of(child).is_handler and self._handles(parent, frames_of(parent))
+                tasks[parent] = tasks.get(parent, False) or (is_handler and parent not in above_holders)
+        return tasks
+
+    def awaits_outsider(self, group: object) -> bool:
+        """Whether a blocked handler's lock is held outside the group, by a task that awaits the context or
+        has started one that does. One that encloses the handler may be waiting for that instead."""
+        awaited, is_inside = self._awaited_locks(group), self._is_in(group)
+        above_handlers = set(chain.from_iterable(map(self._lineage, self._blocked_handlers(group))))
+        for task in self._branches if awaited else ():
+            if not is_inside(task) and awaits_context(frames_of(task)):
+                starters = (it for it in self._lineage(task) if it is task or it not in above_handlers)
+                if any(not awaited.isdisjoint(locks_of(it)) for it in starters):
+                    return True
+        return False
 
     def note_queued(self) -> None:
         """The workflow is about to be given its cancel, which these tasks have no operation to get."""
@@ -117,12 +151,27 @@ class Branches:
             branch.is_queued = branch.is_idle = False
             branch = branch.starter
 
-    def _blocked_handlers(self, group: object) -> Iterator[FrameType]:
-        """The innermost frame of each."""
+    def _blocked_handlers(self, group: object) -> Iterator[Task]:
         for task, branch in self._branches.items():
             frames = frames_of(task) if group is None or group in branch.groups else []
-            if awaits_primitive(frames) and (branch.is_handler or any(map(is_handling, frames))):
-                yield frames[-1]
+            if awaits_primitive(frames) and self._handles(task, frames):
+                yield task
+
+    def _handles(self, task: Task, frames: list[FrameType]) -> bool:
+        return self.of(task).is_handler or any(map(is_handling, frames))
+
+    def _awaited_locks(self, group: object) -> set[object]:
+        """None stands for whatever else a handler awaits."""
+        return {awaited_lock(frames_of(it)[-1]) for it in self._blocked_handlers(group)}
+
+    def _is_in(self, group: object) -> Callable[[Task], bool]:
+        return lambda task: group in self.of(task).groups
+
+    def _lineage(self, task: Task | None) -> Iterator[Task]:
+        """It ends at a finished task, since only some runs would still have that."""
+        while task and task in self._branches and not task.done():
+            yield task
+            task = parent() if (parent := self.of(task).parent) else None
 
     def _inherited(self) -> Branch:
         starter = self.running()
@@ -132,4 +181,5 @@ class Branches:
         task = asyncio.current_task()
         is_own = bool(self._starting) or (task is not None and task in self._branches)  # Not its caller.
         cleaner = task if is_own and not is_handler and self.is_in_finally() else None
-        return Branch(kept, is_handler, starter.is_queued, starter.is_idle, starter.groups, cleaner)
+        parent = weakref.ref(task) if task else None
+        return Branch(kept, is_handler, starter.is_queued, starter.is_idle, starter.groups, cleaner, parent)

@@ -37,6 +37,9 @@ class Compensations:
             return False
         return any(self._work(group)) or not self._branches.blocks_itself(group)
 
+    def are_under_way(self, group: object) -> bool:
+        return any(map(_goes_on, self._work(group)))
+
     def is_paused(self, operation: Operation) -> bool:
         """Whether its group is about to drop it."""
         is_held = not self.held_groups.keys().isdisjoint(operation.groups)

@@ -63,7 +63,8 @@ class Replay:
         self._swept = 0  # Since the result, the waits among so many operations have been dropped.
         self._begun_before_turn = 0
         self._turn_gives_cancel = False
-        self._compensations = Compensations(self._pending, branches or Branches())
+        self._branches = branches or Branches()
+        self._compensations = Compensations(self._pending, self._branches)
         # An earlier release gives the workflow a second cancel, if a trim has let one in.
         self._was_cancelled = "was_cancelled" in self._history.start and (
             not self._history.cancel or recorder.beliefs.hold("one cancel")
@@ -162,8 +163,22 @@ class Replay:
     def holds_group_back(self, group: object) -> bool:
         """A TaskGroup cancels all its tasks when the first fails. Earlier releases let it."""
         if self.gave_cancel:
-            return self._code.patched("patch/$compensate in groups")
-        return self.has_compensations(group) and self._code.patched("patch/$compensate in failed groups")
+            is_held = self._code.patched("patch/$compensate in groups")
+        else:
+            is_held = self.has_compensations(group) and self._code.patched(
+                "patch/$compensate in failed groups"
+            )
+        return is_held or self.spares_handlers(group)
+
+    def spares_handlers(self, group: object) -> bool:
+        """Whether it has handlers that wait for a lock or the like, which it must cancel last."""
+        return self._branches.is_handler_blocked(group) and self._code.patched(
+            "patch/$spare blocked handlers"
+        )
+
+    def is_compensating(self, group: object) -> bool:
+        """Unlike `has_compensations`, it doesn't count a handler that is blocked."""
+        return self._is_giving_cancel() or self._compensations.are_under_way(group)
 
     def pause(self, groups: set[object]) -> None:
         """These groups' tasks must get no further while they wait to hear of a failure. So none of their

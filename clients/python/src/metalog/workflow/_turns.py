@@ -14,7 +14,8 @@ from functools import partial
 from itertools import chain, count
 from typing import Any
 
-from ._branches import Branches
+from ._branches import Branches, Task
+from ._spared import Spared
 
 # Other callbacks of the loop get to run after so many rounds.
 _MAX_ROUNDS = 1000
@@ -35,7 +36,7 @@ class Turns:
         """`wake` is called when there is something for `take`. While `holds_group_back` says so, a TaskGroup
         doesn't hear of a task's failure, or cancel its tasks for its body's, until `release`."""
         self._holds_group_back = holds_group_back
-        self._held: dict[object, list[_Callback]] = {}  # By a weak reference to the group.
+        self._held: dict[object, list[_Callback]] = {}  # By a weak reference to the group, or a `Spared`.
         self._loop = asyncio.get_running_loop()
         self._wake: Callable[[], None] | None = wake
         self._queue: list[_Callback] = []
@@ -98,11 +99,43 @@ class Turns:
     def held_groups(self) -> set[object]:
         return set(self._held)
 
-    def release(self, groups: set[object]) -> None:
+    def release(self, groups: set[Any], spares_handlers: Callable[[object], bool]) -> None:
         """Only the youngest one. Its handler may begin a compensation, which the outer ones must await."""
-        youngest = max(groups, key=lambda it: self._births.get(it(), 0))  # type: ignore[operator]
-        for callback in self._held.pop(youngest):
+        group = max(groups, key=self._urgency)
+        if isinstance(group, Spared):
+            kept = self._to_spare(group) if self.spares_needlessly(group) else {}
+            if not kept:
+                del self._held[group]
+            return group.cancel_all_but(kept)
+        if not getattr(group(), "_aborting", True) and spares_handlers(group):
+            self._held[spared := Spared(group(), self._births.get(group(), 0), self.branches)] = []
+            for task, is_shielded in self._to_spare(group).items():
+                spared.add(task, is_shielded)
+        for callback in self._held.pop(group):
             self._call(*callback)
+
+    def spares_any(self) -> bool:
+        return any(isinstance(it, Spared) for it in self._held)
+
+    def spares_needlessly(self, spared: Spared) -> bool:
+        """Whether one of its tasks is no longer blocked. It may hold what the others wait for."""
+        return not spared.tasks() <= self._to_spare(spared).keys()
+
+    def _to_spare(self, group: Any) -> dict[Task, bool]:
+        """The body of an inner group may compensate once that has ended."""
+        tasks = self.branches.to_spare(group)
+        for inner in self._held if tasks else ():
+            if isinstance(inner, Spared) and inner.birth > self._births.get(group(), 0):
+                body = vars(inner())["_parent_task"]
+                if group in self.branches.of(body).groups and not body.done():
+                    tasks[body] = True
+        return tasks
+
+    def _urgency(self, group: Any) -> tuple[bool, int, bool]:
+        """A blocked handler is given up last, since another group may yet cancel the holder."""
+        is_spared = isinstance(group, Spared)
+        gives_up = is_spared and self.branches.is_handler_blocked(group) and not self.spares_needlessly(group)
+        return not gives_up, self._births.get(group(), 0), is_spared
 
     def is_polling(self) -> bool:
         """Whether the tasks seem to spin until an operation ends, and not just to take a long turn."""
@@ -114,6 +147,9 @@ class Turns:
     def close(self) -> None:
         """From now on the loop runs the tasks."""
         self._wake = None
+        for group in self._held:
+            if isinstance(group, Spared):
+                group.cancel_all_but()
         for callback in chain(*self._held.values(), self._queue):
             self._loop.call_soon(self._call, *callback)
         self._held, self._queue = {}, []
