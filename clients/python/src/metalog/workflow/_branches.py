@@ -37,6 +37,8 @@ class Branch:
     groups: frozenset[Any] = frozenset()  # Weak references to the TaskGroups whose task or body it is in.
     cleaner: asyncio.Task[Any] | None = None  # The task that started it, if it did so in a `finally` block.
     parent: weakref.ref[Task] | None = None  # The task that started it.
+    number: int = 0  # In the order in which they were started.
+    shields: list[Any] = dataclasses.field(default_factory=list)  # Each `Spared` that postpones its cancel.
 
 
 class Branches:
@@ -65,6 +67,7 @@ class Branches:
         if task not in self._branches:
             self._count += 1
             self._branches[task] = self._starting[-1] if self._starting else self._inherited()
+            self._branches[task].number = self._count
 
     def of(self, task: Task) -> Branch:
         return self._branches.get(task) or Branch()
@@ -108,8 +111,8 @@ class Branches:
         """Its blocked handlers, and those of its tasks that started them. True for each that must not be
         cancelled yet: a starter that is part of the handler, unless it stands for a holder too."""
         awaited = self._awaited_locks(group)
-        holders = (it for it in self._branches if not awaited.isdisjoint(locks_of(it)))
-        above_holders = set(chain.from_iterable(map(self._lineage, holders)))
+        holders = {it for it in self._branches if not awaited.isdisjoint(locks_of(it))}
+        above_holders = holders.union(*(self._lineage(it) for it in holders if self.of(it).is_handler))
         tasks: dict[Task, bool] = {}
         for handler in self._blocked_handlers(group):
             tasks[handler] = True

@@ -165,9 +165,8 @@ class Replay:
         if self.gave_cancel:
             is_held = self._code.patched("patch/$compensate in groups")
         else:
-            is_held = self.has_compensations(group) and self._code.patched(
-                "patch/$compensate in failed groups"
-            )
+            is_needed = self.has_compensations(group)
+            is_held = is_needed and self._code.patched("patch/$compensate in failed groups")
         return is_held or self.spares_handlers(group)
 
     def spares_handlers(self, group: object) -> bool:

@@ -86,7 +86,7 @@ class Turns:
         self._births[group] = next(self._numbers)
 
         def abort_or_hold() -> None:
-            now = partial(abort, alive())
+            now = partial(self._abort, abort, alive())
             if self._wake and isinstance(sys.exception(), Exception) and self._holds_group_back(alive):
                 variables = contextvars.copy_context()
                 handle = asyncio.Handle(now, (), self._loop, variables)
@@ -95,6 +95,15 @@ class Turns:
                 now()
 
         vars(group)["_abort"] = abort_or_hold
+
+    def _abort(self, abort: Callable[[Any], None], group: Any) -> None:
+        """asyncio cancels in the order of a set, which might decide who gets a lock."""
+        if not self.spares_any():
+            return abort(group)
+        group._aborting = True
+        for task in sorted(group._tasks, key=lambda it: self.branches.of(it).number):
+            if not task.done():
+                task.cancel()
 
     def held_groups(self) -> set[object]:
         return set(self._held)
@@ -106,9 +115,9 @@ class Turns:
             kept = self._to_spare(group) if self.spares_needlessly(group) else {}
             if not kept:
                 del self._held[group]
-            return group.cancel_all_but(kept)
+            return group.reduce_to(kept)
         if not getattr(group(), "_aborting", True) and spares_handlers(group):
-            self._held[spared := Spared(group(), self._births.get(group(), 0), self.branches)] = []
+            self._held[spared := Spared(group(), self._births, self.branches)] = []
             for task, is_shielded in self._to_spare(group).items():
                 spared.add(task, is_shielded)
         for callback in self._held.pop(group):
@@ -119,7 +128,7 @@ class Turns:
 
     def spares_needlessly(self, spared: Spared) -> bool:
         """Whether one of its tasks is no longer blocked. It may hold what the others wait for."""
-        return not spared.tasks() <= self._to_spare(spared).keys()
+        return spared.exceeds(self._to_spare(spared))
 
     def _to_spare(self, group: Any) -> dict[Task, bool]:
         """The body of an inner group may compensate once that has ended."""
@@ -149,7 +158,7 @@ class Turns:
         self._wake = None
         for group in self._held:
             if isinstance(group, Spared):
-                group.cancel_all_but()
+                group.reduce_to({})
         for callback in chain(*self._held.values(), self._queue):
             self._loop.call_soon(self._call, *callback)
         self._held, self._queue = {}, []
