@@ -6,6 +6,7 @@ import contextvars
 import inspect
 import math
 import time
+import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Generator
 from functools import partial
 from types import FrameType
@@ -306,7 +307,7 @@ class AsyncRun:
     def _is_due(self, group: object) -> bool:
         if not isinstance(group, Spared):
             return not self._replay.has_compensations(group)
-        if self._replay.is_compensating(group):
+        if self._replay.is_compensating(weakref.ref(group())):
             return False
         return self._turns.spares_needlessly(group) or not (
             self._replay.has_compensations(group) or self._branches.awaits_outsider(group)

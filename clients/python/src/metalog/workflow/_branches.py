@@ -16,6 +16,7 @@ from ._frames import (
     awaits_primitive,
     frames_of,
     is_acquiring,
+    is_orphan,
     locks_of,
     running_frames,
 )
@@ -38,7 +39,7 @@ class Branch:
     cleaner: asyncio.Task[Any] | None = None  # The task that started it, if it did so in a `finally` block.
     parent: weakref.ref[Task] | None = None  # The task that started it.
     number: int = 0  # In the order in which they were started.
-    shields: list[Any] = dataclasses.field(default_factory=list)  # Each `Spared` that postpones its cancel.
+    spared_by: list[Any] = dataclasses.field(default_factory=list)  # Each `Spared` that postpones its cancel.
 
 
 class Branches:
@@ -107,21 +108,25 @@ class Branches:
                 helpless[lock] = is_helpless and isinstance(lock, asyncio.Lock)
         return all(helpless.get(lock) for lock in self._awaited_locks(group))
 
-    def to_spare(self, group: Any) -> dict[Task, bool]:
-        """Its blocked handlers, and those of its tasks that started them. True for each that must not be
-        cancelled yet: a starter that is part of the handler, unless it stands for a holder too."""
+    def to_spare(self, group: Any) -> list[Task]:
+        """Its blocked handlers, and the handlers that started them, unless a holder's cancel needs theirs."""
         awaited = self._awaited_locks(group)
         holders = {it for it in self._branches if not awaited.isdisjoint(locks_of(it))}
-        above_holders = holders.union(*(self._lineage(it) for it in holders if self.of(it).is_handler))
-        tasks: dict[Task, bool] = {}
-        for handler in self._blocked_handlers(group):
-            tasks[handler] = True
+        holders = holders.union(*(self._lineage(it) for it in holders if self.of(it).is_handler))
+        tasks = list(self._blocked_handlers(group))
+        for handler in tuple(tasks):
             for child, parent in pairwise(takewhile(self._is_in(group), self._lineage(handler))):
-                if child in group()._tasks:
+                if child in group()._tasks or parent in holders:
                     break
-                is_handler = self.of(child).is_handler and self._handles(parent, frames_of(parent))
-                tasks[parent] = tasks.get(parent, False) or (is_handler and parent not in above_holders)
+                if self.of(child).is_handler and self._handles(parent, frames_of(parent)):
+                    tasks.append(parent)
         return tasks
+
+    def orphans(self, group: Any) -> list[Task]:
+        """The ordinary tasks of its failed `gather`s, which it wouldn't cancel by itself."""
+        own = {group()._parent_task, *group()._tasks}
+        tasks = filter(is_orphan, filter(self._is_in(group), self._branches))
+        return [it for it in tasks if not (it in own or self._handles(it, frames_of(it)))]
 
     def awaits_outsider(self, group: object) -> bool:
         """Whether a blocked handler's lock is held outside the group, by a task that awaits the context or

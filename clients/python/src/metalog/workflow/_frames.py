@@ -56,6 +56,19 @@ def awaits_context(frames: list[FrameType]) -> bool:
     return bool(frames) and frames[-1].f_globals.get("__package__") == __package__
 
 
+def awaits_aborted_group(frames: list[FrameType]) -> bool:
+    is_exiting = bool(frames) and frames[-1].f_code is asyncio.TaskGroup.__aexit__.__code__
+    return is_exiting and bool(frames[-1].f_locals["self"]._aborting)
+
+
+def is_orphan(task: asyncio.Task[Any]) -> bool:
+    """Whether its `gather` has failed. That passes no cancel on, and only its callback knows it."""
+    callbacks = (it for it, _ in getattr(task, "_callbacks", None) or () if inspect.isfunction(it))
+    gathers = (it for it in callbacks if it.__qualname__.startswith("gather."))
+    futures = (inspect.getclosurevars(it).nonlocals.get("outer") for it in gathers)
+    return any(asyncio.isfuture(it) and it.done() for it in futures)
+
+
 def _coroutines_of(task: asyncio.Task[Any]) -> Iterator[tuple[Any, FrameType]]:
     awaited: Any = None if task.done() else task.get_coro()
     while awaited:

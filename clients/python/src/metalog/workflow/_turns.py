@@ -112,33 +112,43 @@ class Turns:
         """Only the youngest one. Its handler may begin a compensation, which the outer ones must await."""
         group = max(groups, key=self._urgency)
         if isinstance(group, Spared):
-            kept = self._to_spare(group) if self.spares_needlessly(group) else {}
-            if not kept:
-                del self._held[group]
-            return group.reduce_to(kept)
+            return self._reduce(group)
+        orphans = []
         if not getattr(group(), "_aborting", True) and spares_handlers(group):
             self._held[spared := Spared(group(), self._births, self.branches)] = []
-            for task, is_shielded in self._to_spare(group).items():
-                spared.add(task, is_shielded)
+            for task in self._to_spare(group):
+                spared.add(task)
+            orphans = self.branches.orphans(group)  # One may be the holder.
         for callback in self._held.pop(group):
             self._call(*callback)
+        for task in orphans:
+            task.cancel()
 
     def spares_any(self) -> bool:
         return any(isinstance(it, Spared) for it in self._held)
 
     def spares_needlessly(self, spared: Spared) -> bool:
         """Whether one of its tasks is no longer blocked. It may hold what the others wait for."""
-        return spared.exceeds(self._to_spare(spared))
+        return not spared.tasks() <= spared.exiting().union(self._to_spare(spared))
 
-    def _to_spare(self, group: Any) -> dict[Task, bool]:
+    def _reduce(self, spared: Spared) -> None:
+        """Those that are no longer blocked go first, then the blocked ones, and then the rest."""
+        tasks, exiting = spared.tasks(), spared.exiting()
+        choices = (exiting.union(self._to_spare(spared)) & tasks, exiting)
+        kept = next((it for it in choices if it != tasks), set())
+        if not kept:
+            del self._held[spared]
+        spared.cancel_all_but(kept)
+
+    def _to_spare(self, group: Any) -> dict[Task, None]:
         """The body of an inner group may compensate once that has ended."""
         tasks = self.branches.to_spare(group)
         for inner in self._held if tasks else ():
             if isinstance(inner, Spared) and inner.birth > self._births.get(group(), 0):
                 body = vars(inner())["_parent_task"]
-                if group in self.branches.of(body).groups and not body.done():
-                    tasks[body] = True
-        return tasks
+                if body and not body.done() and group in self.branches.of(body).groups:
+                    tasks.append(body)
+        return dict.fromkeys(tasks)
 
     def _urgency(self, group: Any) -> tuple[bool, int, bool]:
         """A blocked handler is given up last, since another group may yet cancel the holder."""
@@ -158,7 +168,7 @@ class Turns:
         self._wake = None
         for group in self._held:
             if isinstance(group, Spared):
-                group.reduce_to({})
+                group.cancel_all_but()
         for callback in chain(*self._held.values(), self._queue):
             self._loop.call_soon(self._call, *callback)
         self._held, self._queue = {}, []
