@@ -374,13 +374,11 @@ class Cancels(Stories):
 
     @story("asyncio")
     def test_a_failed_group_cancels_a_locks_holder_before_the_handler(self, prefix):
-        books = dict.fromkeys(
-            ("task", "semaphore", "by-hand", "body", "body-fails", "in-body", "in-body raises", "outer")
-            + ("gather", "awaited", "awaited raises", "inner", "inner raises"),
-            ["refund 0"],
-        )
-        books |= dict.fromkeys(("two", "two raises", "two lingers"), ["refund 0", "refund 1"])
-        books |= dict.fromkeys(("helper", "adds", "inner adds"), ["recall 0", "refund 0"])
+        holders = ("task", "semaphore", "by-hand", "body", "body-fails", "outer", "outer enclosed", "orphan")
+        handlers = ("in-body", "gather", "awaited", "inner")
+        books = {how: ["refund 0"] for how in (*holders, *handlers, *(f"{it} raises" for it in handlers))}
+        books |= {how: ["refund 0", "refund 1"] for how in ("two", "two raises", "two lingers")}
+        books |= {how: ["recall 0", "refund 0"] for how in ("helper", "in-body helper", "adds", "inner adds")}
         books["two helper"] = ["recall 0", "recall 1", "refund 0", "refund 1"]
         books["cleans-up"] = ["close", "refund 0"]
         books["by-hand keeps-it"] = []  # Nothing frees the lock, and the group ends all the same.

@@ -756,25 +756,33 @@ async def behind_a_wait(desk, how):
                     inner.create_task(parcel(inner, 0))
         await desk.book("later charge")
 
+    async def orphaned():
+        await asyncio.gather(holder(), fail())
+
+    async def grouped():
+        async with asyncio.TaskGroup() as group:
+            if not {"outside", "outer", "body", "gather", "orphan"}.intersection(how):
+                group.create_task(holder())
+            if "orphan" in how:
+                group.create_task(orphaned())
+            if {"gather", "awaited", "inner"}.intersection(how):
+                group.create_task(together(group))
+            elif "in-body" not in how:
+                for n in range(1 + ("two" in how)):
+                    group.create_task(parcel(group, n))
+            if not {"gather", "orphan"}.intersection(how):
+                group.create_task(queued())
+            if "body-fails" in how:
+                await fail()
+            group.create_task(fail())
+            if "body" in how:
+                await holder()
+            if "in-body" in how:
+                await parcel(group, 0)
+
     async def failed_group():
         try:
-            async with asyncio.TaskGroup() as group:
-                if not {"outside", "outer", "body", "gather"}.intersection(how):
-                    group.create_task(holder())
-                if {"gather", "awaited", "inner"}.intersection(how):
-                    group.create_task(together(group))
-                elif "in-body" not in how:
-                    for n in range(1 + ("two" in how)):
-                        group.create_task(parcel(group, n))
-                if "gather" not in how:
-                    group.create_task(queued())
-                if "body-fails" in how:
-                    await fail()
-                group.create_task(fail())
-                if "body" in how:
-                    await holder()
-                if "in-body" in how:
-                    await parcel(group, 0)
+            await (asyncio.create_task(grouped()) if "enclosed" in how else grouped())
         except* workflow.TerminalError:
             await desk.book("apology")
 

@@ -14,6 +14,7 @@ from ._frames import (
     awaited_lock,
     awaits_context,
     awaits_primitive,
+    awaits_task,
     frames_of,
     is_acquiring,
     is_orphan,
@@ -108,6 +109,9 @@ class Branches:
                 helpless[lock] = is_helpless and isinstance(lock, asyncio.Lock)
         return all(helpless.get(lock) for lock in self._awaited_locks(group))
 
+    def has_any_to_spare(self, group: Any) -> bool:
+        return not getattr(group(), "_aborting", True) and self.is_handler_blocked(group)
+
     def to_spare(self, group: Any) -> list[Task]:
         """Its blocked handlers, and the handlers that started them, unless a holder's cancel needs theirs."""
         awaited = self._awaited_locks(group)
@@ -118,15 +122,24 @@ class Branches:
             for child, parent in pairwise(takewhile(self._is_in(group), self._lineage(handler))):
                 if child in group()._tasks or parent in holders:
                     break
-                if self.of(child).is_handler and self._handles(parent, frames_of(parent)):
+                if self.of(child).is_handler and self._handles(parent):
                     tasks.append(parent)
         return tasks
+
+    def awaiting(self, task: Task, group: Any) -> Iterator[Task]:
+        """The task, and those of the group to which its error would pass."""
+        if self._is_in(group)(task) and not task.done():
+            yield task
+        for child, parent in pairwise(takewhile(self._is_in(group), self._lineage(task))):
+            if child in group()._tasks or not awaits_task(parent, child) or self._handles(parent):
+                return
+            yield parent
 
     def orphans(self, group: Any) -> list[Task]:
         """The ordinary tasks of its failed `gather`s, which it wouldn't cancel by itself."""
         own = {group()._parent_task, *group()._tasks}
         tasks = filter(is_orphan, filter(self._is_in(group), self._branches))
-        return [it for it in tasks if not (it in own or self._handles(it, frames_of(it)))]
+        return [it for it in tasks if not (it in own or self._handles(it))]
 
     def awaits_outsider(self, group: object) -> bool:
         """Whether a blocked handler's lock is held outside the group, by a task that awaits the context or
@@ -162,11 +175,11 @@ class Branches:
     def _blocked_handlers(self, group: object) -> Iterator[Task]:
         for task, branch in self._branches.items():
             frames = frames_of(task) if group is None or group in branch.groups else []
-            if awaits_primitive(frames) and self._handles(task, frames):
+            if awaits_primitive(frames) and self._handles(task):
                 yield task
 
-    def _handles(self, task: Task, frames: list[FrameType]) -> bool:
-        return self.of(task).is_handler or any(map(is_handling, frames))
+    def _handles(self, task: Task) -> bool:
+        return self.of(task).is_handler or any(map(is_handling, frames_of(task)))
 
     def _awaited_locks(self, group: object) -> set[object]:
         """None stands for whatever else a handler awaits."""

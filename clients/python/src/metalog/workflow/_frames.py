@@ -56,9 +56,17 @@ def awaits_context(frames: list[FrameType]) -> bool:
     return bool(frames) and frames[-1].f_globals.get("__package__") == __package__
 
 
-def awaits_aborted_group(frames: list[FrameType]) -> bool:
-    is_exiting = bool(frames) and frames[-1].f_code is asyncio.TaskGroup.__aexit__.__code__
-    return is_exiting and bool(frames[-1].f_locals["self"]._aborting)
+def awaited_group(task: asyncio.Task[Any]) -> Any:
+    """The TaskGroup at whose end it waits, if any."""
+    frames = frames_of(task)
+    is_exiting = frames and frames[-1].f_code is asyncio.TaskGroup.__aexit__.__code__
+    return frames[-1].f_locals["self"] if is_exiting else None
+
+
+def awaits_task(task: asyncio.Task[Any], other: asyncio.Task[Any]) -> bool:
+    """Directly, or at the end of its group."""
+    group = awaited_group(task)
+    return other in group._tasks if group else getattr(task, "_fut_waiter", None) is other
 
 
 def is_orphan(task: asyncio.Task[Any]) -> bool:

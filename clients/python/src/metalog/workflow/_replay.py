@@ -171,9 +171,7 @@ class Replay:
 
     def spares_handlers(self, group: object) -> bool:
         """Whether it has handlers that wait for a lock or the like, which it must cancel last."""
-        return self._branches.is_handler_blocked(group) and self._code.patched(
-            "patch/$spare blocked handlers"
-        )
+        return self._branches.has_any_to_spare(group) and self._code.patched("patch/$spare blocked handlers")
 
     def is_compensating(self, group: object) -> bool:
         """Unlike `has_compensations`, it doesn't count a handler that is blocked."""

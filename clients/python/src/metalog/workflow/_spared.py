@@ -13,7 +13,7 @@ from typing import Any
 
 from ._branches import Branches, Task
 from ._errors import recorded_form
-from ._frames import awaits_aborted_group, frames_of
+from ._frames import awaited_group, awaits_task
 
 
 class Spared:
@@ -35,7 +35,7 @@ class Spared:
         branch = self._branches.of(task)
         branch.groups |= {self}
         branch.spared_by.append(self)
-        task.cancel = partial(self._cancel_later, task)  # type: ignore[method-assign]
+        task.cancel = partial(self._cancel_later, task)  # type: ignore[assignment]
         for group in self._groups_of(task):
             vars(group)["create_task"] = partial(self._create_task, weakref.ref(group), self._branches)
 
@@ -44,7 +44,7 @@ class Spared:
 
     def exiting(self) -> set[Task]:
         """Those at the end of an aborted group. Its errors would swallow a cancel."""
-        return {it for it in self.tasks() if awaits_aborted_group(frames_of(it))}
+        return {it for it in self.tasks() if (group := awaited_group(it)) and group._aborting}
 
     def cancel_all_but(self, kept: Container[Task] = ()) -> None:
         for task in [it for it in self._owed if it not in kept]:
@@ -68,14 +68,15 @@ class Spared:
 
     def _postpone(self, task: Task, own_group: object) -> None:
         self._owed[task].append(own_group)
-        if not own_group:
-            task.cancelled = partial(_counts_as_cancelled, task)  # type: ignore[method-assign]
+        starter = parent() if (parent := self._branches.of(task).parent) else None
+        if not (own_group or (starter and starter in self._owed and awaits_task(starter, task))):
+            task.cancelled = partial(_counts_as_cancelled, task)  # type: ignore[assignment]
         # If the handler is in an inner group's body, then that group's ordinary tasks needn't wait.
         for group in self._groups_of(task):
             is_inner = self._births.get(group, 0) > self.birth and _is_body(task, group)
-            if is_inner and not group._aborting:
-                if not all(self._branches.of(it).is_handler for it in group._tasks):
-                    group._abort()
+            ordinary = (it for it in group._tasks if not self._branches.of(it).is_handler)
+            if is_inner and not group._aborting and any(ordinary):
+                group._abort()
 
     def _groups_of(self, task: Task) -> list[Any]:
         groups = (it() for it in self._branches.of(task).groups if isinstance(it, weakref.ref))

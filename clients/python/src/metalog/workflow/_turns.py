@@ -36,7 +36,7 @@ class Turns:
         """`wake` is called when there is something for `take`. While `holds_group_back` says so, a TaskGroup
         doesn't hear of a task's failure, or cancel its tasks for its body's, until `release`."""
         self._holds_group_back = holds_group_back
-        self._held: dict[object, list[_Callback]] = {}  # By a weak reference to the group, or a `Spared`.
+        self._held: dict[Any, list[_Callback]] = {}  # By a weak reference to the group, or a `Spared`.
         self._loop = asyncio.get_running_loop()
         self._wake: Callable[[], None] | None = wake
         self._queue: list[_Callback] = []
@@ -114,7 +114,7 @@ class Turns:
         if isinstance(group, Spared):
             return self._reduce(group)
         orphans = []
-        if not getattr(group(), "_aborting", True) and spares_handlers(group):
+        if spares_handlers(group):
             self._held[spared := Spared(group(), self._births, self.branches)] = []
             for task in self._to_spare(group):
                 spared.add(task)
@@ -135,19 +135,18 @@ class Turns:
         """Those that are no longer blocked go first, then the blocked ones, and then the rest."""
         tasks, exiting = spared.tasks(), spared.exiting()
         choices = (exiting.union(self._to_spare(spared)) & tasks, exiting)
-        kept = next((it for it in choices if it != tasks), set())
+        kept: set[Task] = next((it for it in choices if it != tasks), set())
         if not kept:
             del self._held[spared]
         spared.cancel_all_but(kept)
 
     def _to_spare(self, group: Any) -> dict[Task, None]:
-        """The body of an inner group may compensate once that has ended."""
+        """An inner group that has failed may yet raise its error to a handler."""
         tasks = self.branches.to_spare(group)
         for inner in self._held if tasks else ():
-            if isinstance(inner, Spared) and inner.birth > self._births.get(group(), 0):
-                body = vars(inner())["_parent_task"]
-                if body and not body.done() and group in self.branches.of(body).groups:
-                    tasks.append(body)
+            is_inner = isinstance(inner, Spared) and inner.birth > self._births.get(group(), 0)
+            if is_inner and (body := inner()._parent_task):
+                tasks += self.branches.awaiting(body, group)
         return dict.fromkeys(tasks)
 
     def _urgency(self, group: Any) -> tuple[bool, int, bool]:
