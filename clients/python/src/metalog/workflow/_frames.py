@@ -59,7 +59,7 @@ def awaits_context(frames: list[FrameType]) -> bool:
 def awaited_group(task: asyncio.Task[Any]) -> Any:
     """The TaskGroup at whose end it waits, if any."""
     frames = frames_of(task)
-    is_exiting = frames and frames[-1].f_code is asyncio.TaskGroup.__aexit__.__code__
+    is_exiting = frames and frames[-1].f_globals.get("__name__") == asyncio.TaskGroup.__module__
     return frames[-1].f_locals["self"] if is_exiting else None
 
 
