@@ -13,7 +13,7 @@
 **Previous release.** It ends the workflow (`--old`), though without the refund.
 
 **Fix.** A held group no longer waits for other branches that can't help it. A suspended coroutine keeps the `__aexit__` of each `async with` that it is in, so `gc.get_referents` shows who holds a `Lock`. A `Semaphore` [no longer counts](failed-group-drops-a-refund-behind-a-semaphore.md).
-If only the group's own tasks hold what its handlers await, and those await the context, then it acts as if it were alone: a deferred step goes on, or, if it has none, it is told of its failure.
+If only the group's own tasks hold what its handlers await, and those await the context, then it acts as if it were alone: a deferred step goes on, or, if it has none, it is told of its failure, and [cancels the handler last](failed-group-drops-a-refund-behind-a-lock.md).
 Otherwise its deferred steps go on once the workflow has begun 1,000 more operations. Both depend only on the code and the outcomes so far, so a replay releases the group at the same point.
 
 **Tried in vain.** On paper: admitting a step at once makes a needless charge if the holder is outside the group, and releasing the group after a count loses the refund. So [a part stays open](held-group-hangs-at-a-lock-taken-by-hand.md).
