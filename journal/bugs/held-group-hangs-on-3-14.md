@@ -1,4 +1,4 @@
-# On Python 3.14 a failed group hangs beside a polling branch (open)
+# On Python 3.14 a failed group hangs beside a polling branch
 
 **Found by:** A model that ran the cases of cancelling under Python 3.14.8 and Node 26. The others that it ran passed.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `locks_of` finds a task's locks by their bound `__aexit__` methods among a coroutine's referents. On 3.14 it finds none (run), since `async with` keeps the function and the lock apart.
 
-**Fix:** None.
+**Fix:** It also takes the referent that follows the unbound function.
 
-**Cost:** None, since nothing was changed.
+**Cost:** None.
 
-**Test:** The case of this name, which needs Python 3.14 and is expected to fail there.
+**Test:** The case of this name, and `test_a_tasks_locks_are_those_that_it_has_entered`. Both failed under Python 3.14, and pass there now. CI has no such Python.

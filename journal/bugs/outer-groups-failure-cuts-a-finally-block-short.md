@@ -1,4 +1,4 @@
-# An outer group's failure cuts a `finally` block's tasks short (open)
+# An outer group's failure cuts a `finally` block's tasks short
 
 **Found by:** A model testing the SDKs, with random workflows. The release before loses these steps too.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `Branches.is_in_finally` doesn't look at the task that started this one if any of this one's groups has failed. That is meant for a group that fails inside the block. But `Branch.groups` also has the groups around the block.
 
-**Fix:** None. Only the groups that were entered inside the block should count.
+**Fix:** Only a failed group whose first task was started in a `finally` block counts.
 
-**Cost:** None, since nothing was changed.
+**Cost:** A failed group now waits for such cleanups, as it does for those that the block awaits in turn. A group that is itself in an outer `finally` block still cuts an inner block's tasks short (reasoned).
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name, and `test_a_finally_block_finishes_though_a_group_around_it_fails`. Both fail without the fix.

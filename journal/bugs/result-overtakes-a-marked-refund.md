@@ -1,4 +1,4 @@
-# The result overtakes a marked refund that begins in its turn (open)
+# The result overtakes a marked refund that begins in its turn
 
 **Found by:** A model testing the SDKs. The release before loses such a refund too, and has no marks.
 
@@ -9,8 +9,10 @@ Under asyncio the same happens if two branches await one step that fails, and on
 
 **Cause:** `AsyncRun._run_body` and `Run.#conclude` ask whether to hold the result at the moment at which the function ends. The other branches haven't finished that turn, so their compensations aren't pending yet. After a cancel the result is always held, and then this doesn't happen.
 
-**Fix:** None. The run could ask once the turn is at rest.
+**Fix:** The run asks once the turn is at rest, and ends at once if no compensation is pending then. A failed group also counts a handler's task that has yet to take its first step.
 
-**Cost:** None, since nothing was changed.
+**Tried in vain:** On paper, always holding the result. A background branch that sends signals without pause would then keep any workflow from ending.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost:** The other branches now finish the result's turn. Their ordinary steps aren't called, but a signal or a child that they begin there is sent, as it is when they begin it just before the result.
+
+**Test:** The case of this name, and two tests in `tests/sdk/test_workflow_branches.py`. They fail without the fix.

@@ -157,7 +157,8 @@ class AsyncRun:
         self._ended = False
         self._ending: asyncio.Future[None] = self._loop.create_future()
         self._result: Content | None = None
-        self._held_result: Content | None = None  # While other branches compensate.
+        self._held_result: Content | None = None  # For the rest of its turn, and while others compensate.
+        self._winds_down = False
         self._failure: BaseException | None = None
         self._refusals = Refusals()
 
@@ -225,10 +226,7 @@ class AsyncRun:
                 return self._end(error)
         else:
             result = {"value": value}
-        if self._turns.spares_any() or self._replay.holds_result():
-            self._held_result = result
-        else:
-            self._end(None, result)
+        self._held_result = result
 
     def _spawn(
         self, work: Coroutine[Any, Any, None], variables: contextvars.Context | None = None
@@ -283,13 +281,15 @@ class AsyncRun:
     def _take_turns(self) -> bool:
         """A long turn goes on in the loop's next round, and gets no further outcome meanwhile."""
         while (at_rest := self._turns.take()) or self._turns.is_polling():
-            if groups := self._groups_to_tell():
+            if group := self._group_to_tell():
                 self._turn_is_recorded = True
-                self._turns.release(groups, self._replay.spares_handlers)
+                self._turns.release(group, self._replay.spares_handlers)
                 continue
             self._replay.pause(self._turns.held_groups())
-            if self._held_result and self._replay.wind_down():
-                self._end(None, self._held_result)
+            if self._held_result:
+                self._winds_down = self._winds_down or self._turns.spares_any() or self._replay.holds_result()
+                if not self._winds_down or self._replay.wind_down():
+                    self._end(None, self._held_result)
             gave_cancel = self._replay.gave_cancel
             ended = None if self._ended else self._replay.next()
             if self._replay.gave_cancel and not gave_cancel:
@@ -297,12 +297,12 @@ class AsyncRun:
             self._turn_is_recorded = ended is not None
             if ended:
                 self._outcomes.pop(ended[0]).set_result(ended[1])
-            elif not self._groups_to_tell():
+            elif not self._group_to_tell():
                 break
         return at_rest
 
-    def _groups_to_tell(self) -> set[object]:
-        return set(filter(self._is_due, self._turns.held_groups()))
+    def _group_to_tell(self) -> object:
+        return None if self._replay.is_giving_cancel() else self._turns.next_to_release(self._is_due)
 
     def _is_due(self, group: object) -> bool:
         if not isinstance(group, Spared):

@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import sys
 import weakref
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Iterator, MutableMapping, Set
 from itertools import chain, pairwise, takewhile
 from types import FrameType
 from typing import Any
@@ -16,6 +16,7 @@ from ._frames import (
     awaits_primitive,
     awaits_task,
     frames_of,
+    has_yet_to_start,
     is_acquiring,
     is_orphan,
     locks_of,
@@ -48,6 +49,9 @@ class Branches:
         self.outer_exception = sys.exception()  # It is not the workflow's.
         self._branches: weakref.WeakKeyDictionary[asyncio.Task[Any], Branch] = weakref.WeakKeyDictionary()
         self._starting: list[Branch] = []
+        # Each TaskGroup's tasks, with its body and whatever those have started.
+        self._members: MutableMapping[Any, MutableMapping[Task, None]] = weakref.WeakKeyDictionary()
+        self._groups_in_finally: weakref.WeakSet[Any] = weakref.WeakSet()
         self._count = 0
 
     @contextlib.contextmanager
@@ -60,16 +64,26 @@ class Branches:
         finally:
             self._starting.pop()
 
-    def enter(self, group: object) -> None:
+    def enter(self, group: Any) -> None:
         """The running task is its body. A group that has been left holds nothing back, so it may linger."""
         branch = self.running()
         branch.groups = frozenset(it for it in branch.groups if it()) | {group}
+        if task := asyncio.current_task():
+            self._note_member(task, group)
+        if self.is_in_finally():
+            self._groups_in_finally.add(group())
 
     def add(self, task: asyncio.Task[Any]) -> None:
         if task not in self._branches:
             self._count += 1
             self._branches[task] = self._starting[-1] if self._starting else self._inherited()
             self._branches[task].number = self._count
+            for group in self._branches[task].groups:
+                self._note_member(task, group)
+
+    def _note_member(self, task: Task, group: Any) -> None:
+        if alive := group():
+            self._members.setdefault(alive, weakref.WeakKeyDictionary())[task] = None
 
     def of(self, task: Task) -> Branch:
         return self._branches.get(task) or Branch()
@@ -86,10 +100,12 @@ class Branches:
 
     def is_in_finally(self, failed_groups: Set[object] = frozenset()) -> bool:
         """Whether the running task is, or the one that started it there still is. That one may only be
-        waiting for a failed group to stop it."""
+        waiting for a group that has failed in the block to stop it."""
         frames: Iterator[FrameType] = running_frames()
         branch: Branch | None = self.running()
-        while branch and branch.cleaner and failed_groups.isdisjoint(branch.groups):
+        while branch and branch.cleaner:
+            if any(it in failed_groups and it() in self._groups_in_finally for it in branch.groups):
+                break
             frames = chain(frames, reversed(frames_of(branch.cleaner)))
             branch = self._branches.get(branch.cleaner)
         return is_cleaning_up(frames)
@@ -99,15 +115,18 @@ class Branches:
         this group."""
         return any(self._blocked_handlers(group))
 
+    def is_handler_starting(self, group: object) -> bool:
+        """Whether a handler in this group has started a task that has yet to take its first step."""
+        return any(self.of(it).is_handler and has_yet_to_start(it) for it in self._tasks_of(group))
+
     def blocks_itself(self, group: object) -> bool:
         """Whether no branch outside can help its blocked handlers: each awaits a lock that only the group's
         own tasks hold, and those await the context. A semaphore may have other holders that don't show."""
-        helpless: dict[object, bool] = {}
-        for task, branch in self._branches.items():
-            for lock in locks_of(task):
-                is_helpless = group in branch.groups and awaits_context(frames_of(task))
-                helpless[lock] = is_helpless and isinstance(lock, asyncio.Lock)
-        return all(helpless.get(lock) for lock in self._awaited_locks(group))
+        awaited = self._awaited_locks(group)
+        if group is None or not all(isinstance(it, asyncio.Lock) for it in awaited):
+            return not awaited
+        helpless = (it for it in self._tasks_of(group) if awaits_context(frames_of(it)))
+        return awaited.issubset(chain.from_iterable(map(locks_of, helpless)))
 
     def has_any_to_spare(self, group: Any) -> bool:
         return not getattr(group(), "_aborting", True) and self.is_handler_blocked(group)
@@ -138,7 +157,7 @@ class Branches:
     def orphans(self, group: Any) -> list[Task]:
         """The ordinary tasks of its failed `gather`s, which it wouldn't cancel by itself."""
         own = {group()._parent_task, *group()._tasks}
-        tasks = filter(is_orphan, filter(self._is_in(group), self._branches))
+        tasks = filter(is_orphan, self._tasks_of(group))
         return [it for it in tasks if not (it in own or self._handles(it))]
 
     def awaits_outsider(self, group: object) -> bool:
@@ -173,10 +192,12 @@ class Branches:
             branch = branch.starter
 
     def _blocked_handlers(self, group: object) -> Iterator[Task]:
-        for task, branch in self._branches.items():
-            frames = frames_of(task) if group is None or group in branch.groups else []
-            if awaits_primitive(frames) and self._handles(task):
-                yield task
+        return (it for it in self._tasks_of(group) if awaits_primitive(frames_of(it)) and self._handles(it))
+
+    def _tasks_of(self, group: Any) -> Iterator[Task]:
+        if group is None:
+            return iter(self._branches)
+        return filter(self._is_in(group), self._members.get(group(), ()))
 
     def _handles(self, task: Task) -> bool:
         return self.of(task).is_handler or any(map(is_handling, frames_of(task)))

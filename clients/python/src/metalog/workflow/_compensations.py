@@ -4,7 +4,7 @@ Once the workflow has its result, or while a TaskGroup waits to hear of a failur
 deferred. It can't just be dropped, since its branch may hold a lock that a handler is waiting for.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from ._branches import Branches
 from ._operations import Operation, Recorded
@@ -20,9 +20,20 @@ class Compensations:
         self.gave_cancel = False  # In this round.
         self.held_groups: dict[object, int] = {}  # With how many operations had begun by then.
         self._pending = pending
+        self._pending_in: dict[object, dict[Operation, None]] = {}  # By group, in the same order.
         self._branches = branches
         self._has_result = False
         self._admitted: set[Operation] = set()
+
+    def note_begun(self, operation: Operation) -> None:
+        for group in operation.groups:
+            self._pending_in.setdefault(group, {})[operation] = None
+
+    def note_ended(self, operation: Operation) -> None:
+        for group in operation.groups:
+            self._pending_in.get(group, {}).pop(operation, None)
+            if not self._pending_in.get(group):
+                self._pending_in.pop(group, None)
 
     def are_unfinished(self, group: object = None) -> bool:
         """Whether the round may not end yet, or this group abort."""
@@ -33,7 +44,7 @@ class Compensations:
             go_on = map(_goes_on, work)
         if any(go_on):
             return True
-        if not (any(self._work()) and self._branches.is_handler_blocked(group)):
+        if not (self._pending and self._branches.is_handler_blocked(group) and any(self._work())):
             return False
         return any(self._work(group)) or not self._branches.blocks_itself(group)
 
@@ -78,9 +89,9 @@ class Compensations:
 
     def _work(self, group: object = None) -> Iterator[Operation]:
         """A twin of an earlier release may have stopped a compensation."""
-        work = (it for it in self._pending if isinstance(it, Recorded) or it.compensates)
-        own = (it for it in work if group is None or group in it.groups)
-        return (it for it in own if not (it.in_step or it.is_stopped))
+        own: Iterable[Operation] = self._pending if group is None else self._pending_in.get(group, ())
+        work = (it for it in own if isinstance(it, Recorded) or it.compensates)
+        return (it for it in work if not (it.in_step or it.is_stopped))
 
 
 def _goes_on(operation: Operation) -> bool:

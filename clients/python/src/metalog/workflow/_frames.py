@@ -4,6 +4,7 @@ import asyncio
 import gc
 import inspect
 from collections.abc import Iterator
+from itertools import pairwise
 from types import AsyncGeneratorType, FrameType, MethodType
 from typing import Any
 
@@ -31,8 +32,11 @@ def locks_of(task: asyncio.Task[Any]) -> list[object]:
     """The locks and semaphores that a waiting task holds by `async with`, which keeps their `__aexit__`."""
     locks: list[object] = []
     for coroutine, frame in _coroutines_of(task):
-        methods = (it for it in gc.get_referents(coroutine) if isinstance(it, MethodType))
-        locks += [it.__self__ for it in methods if it.__func__ is _EXIT]
+        for it, following in pairwise([*gc.get_referents(coroutine), None]):
+            if it is _EXIT:  # From Python 3.14 on, it isn't bound.
+                locks.append(following)
+            elif isinstance(it, MethodType) and it.__func__ is _EXIT:
+                locks.append(it.__self__)
         if frame.f_code is asyncio.Lock.__aenter__.__code__:
             return locks[:-1]  # It is still waiting for the last.
     return locks
@@ -54,6 +58,11 @@ def awaits_primitive(frames: list[FrameType]) -> bool:
 
 def awaits_context(frames: list[FrameType]) -> bool:
     return bool(frames) and frames[-1].f_globals.get("__package__") == __package__
+
+
+def has_yet_to_start(task: asyncio.Task[Any]) -> bool:
+    coroutine = task.get_coro()
+    return inspect.iscoroutine(coroutine) and inspect.getcoroutinestate(coroutine) == inspect.CORO_CREATED
 
 
 def awaited_group(task: asyncio.Task[Any]) -> Any:

@@ -154,18 +154,19 @@ class Replay:
         """A dropped wait takes no event. A signal is still sent, since another run may have sent it."""
         operation.dropped = True
         self._pending.pop(operation, None)
+        self._compensations.note_ended(operation)
         self._watched.pop(operation, None)
 
     def has_compensations(self, group: object = None) -> bool:
         """Or operations that are about to be given the cancel."""
-        return self._is_giving_cancel() or self._compensations.are_unfinished(group)
+        return self.is_giving_cancel() or self._compensations.are_unfinished(group)
 
     def holds_group_back(self, group: object) -> bool:
         """A TaskGroup cancels all its tasks when the first fails. Earlier releases let it."""
         if self.gave_cancel:
             is_held = self._code.patched("patch/$compensate in groups")
         else:
-            is_needed = self.has_compensations(group)
+            is_needed = self.has_compensations(group) or self._branches.is_handler_starting(group)
             is_held = is_needed and self._code.patched("patch/$compensate in failed groups")
         return is_held or self.spares_handlers(group)
 
@@ -175,7 +176,7 @@ class Replay:
 
     def is_compensating(self, group: object) -> bool:
         """Unlike `has_compensations`, it doesn't count a handler that is blocked."""
-        return self._is_giving_cancel() or self._compensations.are_under_way(group)
+        return self.is_giving_cancel() or self._compensations.are_under_way(group)
 
     def pause(self, groups: set[object]) -> None:
         """These groups' tasks must get no further while they wait to hear of a failure. So none of their
@@ -196,7 +197,7 @@ class Replay:
     def wind_down(self) -> bool:
         """The workflow has its result, so only compensations go on. True once none is left."""
         self._compensations.note_result(self._begun_before_turn)
-        if self._is_giving_cancel():
+        if self.is_giving_cancel():
             return False
         for operation in list(takewhile(lambda it: self._pending[it] > self._swept, reversed(self._pending))):
             if not (isinstance(operation, Recorded) or operation.in_step or operation.compensates):
@@ -204,7 +205,7 @@ class Replay:
         self._swept = self._begun
         return not self.has_compensations()
 
-    def _is_giving_cancel(self) -> bool:
+    def is_giving_cancel(self) -> bool:
         return any(it in self._pending for it in reversed(self._to_cancel))
 
     def next(self) -> tuple[Operation, Content] | None:
@@ -247,6 +248,7 @@ class Replay:
                 operation.is_stopped = True
                 continue
             del self._pending[operation]
+            self._compensations.note_ended(operation)
             if operation is self._alone:
                 self._counts.check(operation, content)
             return operation, content
@@ -383,6 +385,7 @@ class Replay:
         if self._alone:
             self._counts.record(operation)
         self._pending[operation] = self._begun
+        self._compensations.note_begun(operation)
         self._locate(operation)
         is_owed_cancel = self.is_queued and not self.is_in_handler and not isinstance(operation, Recorded)
         if is_owed_cancel and not is_spared and self._code.patched("patch/$cancel queued waits"):

@@ -108,9 +108,11 @@ class Turns:
     def held_groups(self) -> set[object]:
         return set(self._held)
 
-    def release(self, groups: set[Any], spares_handlers: Callable[[object], bool]) -> None:
-        """Only the youngest one. Its handler may begin a compensation, which the outer ones must await."""
-        group = max(groups, key=self._urgency)
+    def next_to_release(self, is_due: Callable[[object], bool]) -> object:
+        """The youngest, if any. Its handler may begin a compensation, which the outer ones must await."""
+        return next(filter(is_due, sorted(self._held, key=self._urgency, reverse=True)), None)
+
+    def release(self, group: Any, spares_handlers: Callable[[object], bool]) -> None:
         if isinstance(group, Spared):
             return self._reduce(group)
         orphans = []

@@ -1,0 +1,162 @@
+"""The compensations of asyncio's other tasks, when one task ends the workflow or fails its group."""
+
+import asyncio
+import sys
+import unittest
+
+import metalog
+from conformance_cluster import ConformanceCluster
+from metalog import workflow
+from metalog.workflow import TerminalError
+from metalog.workflow._frames import locks_of
+
+
+def decline(_):
+    raise TerminalError("declined")
+
+
+async def in_group(*jobs):
+    async with asyncio.TaskGroup() as group:
+        for job in jobs:
+            group.create_task(job)
+
+
+class Branches(unittest.IsolatedAsyncioTestCase):
+    @classmethod
+    def setUpClass(cls):
+        cluster = ConformanceCluster()
+        cls.addClassCleanup(cluster.close)
+        cls.endpoint = cluster.names["engine0"]
+
+    async def asyncSetUp(self):
+        asyncio.get_running_loop().set_debug(False)
+        self.client = await self.enterAsyncContext(metalog.AsyncClient(self.endpoint, timeout=60))
+        self.books = []
+
+    def book(self, context, what, **options):
+        return context.step(what, lambda _: self.books.append(what), **options)
+
+    async def complete(self, body, input=None):
+        self.books.clear()
+        return await workflow.run_async(self.client, f"{self.id()}/{input}", body, input)
+
+    async def test_the_result_awaits_the_refund_of_a_branch_that_was_just_dropped(self):
+        async def body(context, _):
+            async def ship():
+                try:
+                    await context.wait_for("customs")
+                finally:
+                    await self.book(context, "refund", cancellable=False)
+
+            loser = asyncio.create_task(ship())
+            await self.book(context, "charge")
+            loser.cancel()
+
+        await self.complete(body)
+        self.assertEqual(self.books, ["charge", "refund"])
+
+    async def test_an_ordinary_step_that_begins_in_the_results_turn_is_not_called(self):
+        async def body(context, _):
+            self.straggler = asyncio.create_task(self.book(context, "ship"))
+
+        await self.complete(body)
+        self.assertEqual(self.books, [])
+
+    async def test_an_error_that_two_branches_share_overtakes_no_refund(self):
+        async def body(context, how):
+            async def ship():
+                try:
+                    await permit
+                except TerminalError:
+                    await asyncio.gather(*(self.book(context, it, cancellable=False) for it in "ab"))
+
+            async def pass_on():
+                await permit
+
+            permit = asyncio.create_task(context.step("permit", decline))
+            await (in_group(pass_on(), ship()) if how == "group" else asyncio.gather(permit, ship()))
+
+        for how in ("gather", "group"):
+            with self.subTest(how), self.assertRaises(TerminalError):
+                try:
+                    await self.complete(body, how)
+                finally:
+                    self.assertEqual(sorted(self.books), ["a", "b"])
+
+    async def test_a_finally_block_finishes_though_a_group_around_it_fails(self):
+        async def body(context, _):
+            async def clean_up():
+                await context.step("unload", lambda _: has_failed.wait())
+                await self.book(context, "free")
+
+            async def ship():
+                try:
+                    pass
+                finally:
+                    await asyncio.gather(clean_up())
+
+            async def check():
+                try:
+                    await context.step("check", decline)
+                finally:
+                    has_failed.set()
+
+            has_failed = asyncio.Event()
+            await in_group(ship(), check())
+
+        with self.assertRaises(TerminalError):
+            await self.complete(body)
+        self.assertEqual(self.books, ["free"])
+
+    async def test_a_tasks_locks_are_those_that_it_has_entered(self):
+        async def hold(held, awaited, other):
+            async with held, awaited:
+                pass
+
+        held, awaited, other = asyncio.Semaphore(), asyncio.Lock(), asyncio.Lock()
+        async with awaited:
+            task = asyncio.create_task(hold(held, awaited, other))
+            await asyncio.sleep(0)
+            self.assertEqual(locks_of(task), [held])
+        await task
+
+    async def test_the_work_of_a_cancel_doesnt_grow_with_the_cube_of_the_groups(self):
+        async def body(context, count):
+            async def parcel(n):
+                try:
+                    await in_group(context.wait_for(f"customs {n}"), context.wait_for(f"carrier {n}"))
+                except* workflow.Cancelled:
+                    await self.book(context, f"refund {n}", cancellable=False)
+
+            await context.step("cancel", lambda _: workflow.cancel_async(self.client, context.id))
+            await asyncio.gather(*map(parcel, range(count)))
+
+        self.assertLess(await self.calls_of(body, 200), 5 * await self.calls_of(body, 100))
+
+    async def test_the_work_of_refunds_doesnt_grow_with_the_cube_of_the_groups(self):
+        async def body(context, count):
+            async def ship(n):
+                try:
+                    await context.step(f"ship {n}", decline)
+                except TerminalError:
+                    async with limiter:
+                        await self.book(context, f"refund {n}")
+
+            async def check(n):
+                await context.step(f"check {n}", decline)
+
+            limiter = asyncio.Semaphore(count // 2)
+            await asyncio.gather(*(in_group(ship(n), check(n)) for n in range(count)), return_exceptions=True)
+
+        self.assertLess(await self.calls_of(body, 100), 5 * await self.calls_of(body, 50))
+
+    async def calls_of(self, body, count):
+        """How many function calls the workflow takes, which must book one thing for each of `count`."""
+        calls = []
+        sys.setprofile(lambda *_: calls.append(None))
+        try:
+            await self.complete(body, count)
+        finally:
+            sys.setprofile(None)
+        self.assertEqual(len(self.books), count)
+        return len(calls)
