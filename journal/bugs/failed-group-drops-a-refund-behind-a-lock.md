@@ -24,10 +24,10 @@ The rest showed in drawn workflows of nested groups, `gather`s and locks, which 
 
 **Cost.**
 - If a task outside the group holds the lock at a wait, the workflow now waits for that, where it ended without the refund. So it does for a handler that a failed `gather` has left behind.
-- Where nested groups fail together, more handlers run, so the outer group more often lets a deferred step go on to free a lock. About 1 in 60 drawn workflows made such a further step.
+- Where nested groups fail together, more handlers run, so the outer group more often lets a deferred step go on to free a lock. About 1 in 70 drawn workflows made such a further step.
 - There the outer group's cancel may also reach a `gather` before the inner group's error does. A handler around that `gather` then isn't entered, though it was before. That was about 1 in 300.
 - It relies on more of asyncio's private fields, and was run with Python 3.11 and 3.13.
 
-Before the fix, about 6 in 10 of those workflows left a handler unfinished. After it, 2 of the last 550 did. [The same loss at a workflow's result](result-drops-a-refund-behind-a-lock.md) is open.
+Before the fix, about 6 in 10 of those workflows left a handler unfinished. After it, 2 of the last 550 did. In both, an inner group was stopped by a cancel that had been delayed in its body. [The same loss at a workflow's result](result-drops-a-refund-behind-a-lock.md) is open.
 
 **Test.** The case of this name, and the three stories of `behind_a_wait` in `tests/sdk/test_workflow_cancels.py`, of which two failed before. The two stories of `beside_a_poller` expected no refund for a holder at a wait, and now demand it.

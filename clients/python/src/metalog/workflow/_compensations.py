@@ -4,7 +4,7 @@ Once the workflow has its result, or while a TaskGroup waits to hear of a failur
 deferred. It can't just be dropped, since its branch may hold a lock that a handler is waiting for.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from ._branches import Branches
 from ._operations import Operation, Recorded
@@ -89,7 +89,7 @@ class Compensations:
 
     def _work(self, group: object = None) -> Iterator[Operation]:
         """A twin of an earlier release may have stopped a compensation."""
-        own: Iterable[Operation] = self._pending if group is None else self._pending_in.get(group, ())
+        own = iter(self._pending) if group is None else iter(self._pending_in.get(group, {}))
         work = (it for it in own if isinstance(it, Recorded) or it.compensates)
         return (it for it in work if not (it.in_step or it.is_stopped))
 
