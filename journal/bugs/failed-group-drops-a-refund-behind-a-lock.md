@@ -28,6 +28,6 @@ The rest showed in drawn workflows of nested groups, `gather`s and locks, which 
 - There the outer group's cancel may also reach a `gather` before the inner group's error does. A handler around that `gather` then isn't entered, though it was before. That was about 1 in 300.
 - It relies on more of asyncio's private fields, and was run with Python 3.11 and 3.13.
 
-Before the fix, about 6 in 10 of those workflows left a handler unfinished. After it, 2 of the last 550 did. In both, an inner group was stopped by a cancel that had been delayed in its body. [The same loss at a workflow's result](result-drops-a-refund-behind-a-lock.md) is open.
+Before the fix, about 6 in 10 of those workflows left a handler unfinished. After it, 2 of the last 550 did. In both, an inner group was stopped by a cancel that had been delayed in its body. [The same loss at a workflow's result](result-drops-a-refund-behind-a-lock.md) has its own fix.
 
 **Test.** The case of this name, and the three stories of `behind_a_wait` in `tests/sdk/test_workflow_cancels.py`, of which two failed before. The two stories of `beside_a_poller` expected no refund for a holder at a wait, and now demand it.

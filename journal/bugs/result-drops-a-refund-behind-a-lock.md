@@ -1,4 +1,4 @@
-# A workflow's result drops a refund that waits for a lock (open)
+# A workflow's result drops a refund that waits for a lock
 
 **Found by.** The model that fixed [the same loss in a `TaskGroup`](failed-group-drops-a-refund-behind-a-lock.md), when it looked for that mistake elsewhere.
 
@@ -8,8 +8,11 @@
 
 **Cause.** The result drops the other branches' waits, but doesn't cancel their tasks, so the holder never lets go. With no step pending, the round ends.
 
-**Fix.** None was tried, for lack of time. The other tasks could be cancelled, and the handlers spared as in a group. Their `finally` blocks would then make steps that they don't make today.
+**Fix.** Where the round would have ended, the run first cancels each task that holds what a handler awaits, and the ordinary tasks that queue for it. Those would otherwise get the lock, and make their steps.
+A task gets that cancel only once, so one that swallows it holds nothing up. No patch is needed, since an earlier run's history ends at that point.
 
-**Cost.** None, since nothing was changed.
+**Left.** A holder shows only if it used `async with` on an asyncio `Lock` or `Semaphore`. TypeScript has no way to stop a holder, or to see one.
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** The cancelled tasks' `finally` blocks make their steps. A task that awaits one of them in a `TaskGroup` goes on, so a signal that it sends next is sent (reasoned).
+
+**Test.** The case of this name, and `test_the_result_frees_the_lock_that_a_refund_awaits`. Both fail without the fix.

@@ -1,6 +1,7 @@
 """The compensations of asyncio's other tasks, when one task ends the workflow or fails its group."""
 
 import asyncio
+import contextlib
 import sys
 import unittest
 
@@ -82,6 +83,39 @@ class Branches(unittest.IsolatedAsyncioTestCase):
                     await self.complete(body, how)
                 finally:
                     self.assertEqual(sorted(self.books), ["a", "b"])
+
+    async def test_the_result_frees_the_lock_that_a_refund_awaits(self):
+        async def body(context, how):
+            async def hold():
+                async with lock:
+                    while how == "stubborn":
+                        with contextlib.suppress(asyncio.CancelledError):
+                            await context.wait_for("never")
+                    await context.wait_for("never")
+
+            async def charge():
+                async with lock:
+                    await self.book(context, "charge")
+
+            async def ship():
+                try:
+                    await context.step("ship", decline)
+                except TerminalError:
+                    has_failed.set()
+                    async with lock:
+                        await self.book(context, "refund")
+
+            async def check():
+                await has_failed.wait()
+                await context.step("check", decline)
+
+            lock, has_failed = asyncio.Semaphore() if how == "semaphore" else asyncio.Lock(), asyncio.Event()
+            await asyncio.gather(hold(), charge(), ship(), check())
+
+        for how, expected in {"lock": ["refund"], "semaphore": ["refund"], "stubborn": []}.items():
+            with self.assertRaises(TerminalError):
+                await self.complete(body, how)
+            self.assertEqual(self.books, expected, how)
 
     async def test_a_finally_block_finishes_though_a_group_around_it_fails(self):
         async def body(context, _):

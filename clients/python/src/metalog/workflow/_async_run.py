@@ -289,6 +289,9 @@ class AsyncRun:
             if self._held_result:
                 self._winds_down = self._winds_down or self._turns.spares_any() or self._replay.holds_result()
                 if not self._winds_down or self._replay.wind_down():
+                    self._turn_is_recorded = True
+                    if self._branches.cancel_blockers():
+                        continue
                     self._end(None, self._held_result)
             gave_cancel = self._replay.gave_cancel
             ended = None if self._ended else self._replay.next()

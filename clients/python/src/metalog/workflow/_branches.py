@@ -40,6 +40,7 @@ class Branch:
     groups: frozenset[Any] = frozenset()  # Weak references to the TaskGroups whose task or body it is in.
     cleaner: asyncio.Task[Any] | None = None  # The task that started it, if it did so in a `finally` block.
     parent: weakref.ref[Task] | None = None  # The task that started it.
+    was_blocker: bool = False  # It was cancelled after the result, to free a lock.
     number: int = 0  # In the order in which they were started.
     spared_by: list[Any] = dataclasses.field(default_factory=list)  # Each `Spared` that postpones its cancel.
 
@@ -127,6 +128,23 @@ class Branches:
             return not awaited
         helpless = (it for it in self._tasks_of(group) if awaits_context(frames_of(it)))
         return awaited.issubset(chain.from_iterable(map(locks_of, helpless)))
+
+    def cancel_blockers(self) -> bool:
+        """Cancels the tasks that hold the locks which handlers await, and the ordinary ones that queue for
+        them. Each gets that once. True if any did."""
+        awaited = self._awaited_locks(None) - {None}
+        blockers = [it for it in self._branches if awaited and self._is_blocker(it, awaited)]
+        for task in blockers:
+            self.of(task).was_blocker = True
+            task.cancel()
+        return bool(blockers)
+
+    def _is_blocker(self, task: Task, awaited: set[object]) -> bool:
+        if self.of(task).was_blocker:
+            return False
+        if awaited.isdisjoint(map(awaited_lock, frames_of(task))):
+            return not awaited.isdisjoint(locks_of(task))
+        return not self._handles(task)
 
     def has_any_to_spare(self, group: Any) -> bool:
         return not getattr(group(), "_aborting", True) and self.is_handler_blocked(group)
