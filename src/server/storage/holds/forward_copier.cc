@@ -134,8 +134,9 @@ void ForwardCopier::tend_file() {
   if (file().empty() && !unfit) return;
   shift_until_ = std::min(shift_until_, file().end());
   // A full disk takes no record, so no later trim may ever come to count what commands have released.
-  const bool uncounted =
-      only_the_file_can_give_room() && has_commands() && counted_at_ < replica_log_.settled().length;
+  const bool may_judge = log_has_reached_file();
+  const bool uncounted = may_judge && only_the_file_can_give_room() && has_commands() &&
+                         counted_at_ < replica_log_.settled().length;
   const bool may_have_waste = file().begin() < shift_until_;
   const bool rewrites =
       has_room_to_rewrite() && (unfit || uncounted || (may_have_waste && has_waste(file().end())));
@@ -147,11 +148,21 @@ void ForwardCopier::tend_file() {
   if ((!rewrites && !shifts) || must_wait || !context_.due(move_at_) || waits_for_copier()) return scrub();
 
   if (uncounted) shift_until_ = file().end();
-  if (rewrites) return begin_pass(Kind::kRewrite, {holds_.copied_forward(), UINT64_MAX});
+  if (rewrites) return begin_pass(Kind::kRewrite, {holds_.copied_forward(), UINT64_MAX, may_judge});
   const uint64_t free_bytes = context_.held_disk.free_bytes();
   const uint64_t room_bytes = free_bytes - std::min(free_bytes, room_spared_by_copies(context_, true));
-  begin_pass(Kind::kShift,
-             {holds_.copied_forward(), std::min(file().begin() + room_bytes / 2 + 1, file().end())});
+  begin_pass(Kind::kShift, {holds_.copied_forward(),
+                            std::min(file().begin() + room_bytes / 2 + 1, file().end()), may_judge});
+}
+
+// A rebuilt or restored replica has the file and its points before it has the log. A move doesn't wait for
+// that, since a full disk may never catch up, and must be purged all the same.
+bool ForwardCopier::log_has_reached_file() const {
+  const SeqNum decided = holds_.points().decided;
+  if (settled_trim_ >= decided) return true;
+  const Offset length_at_trim = replica_log_.ordering().length_at_trim;  // An old snapshot has none.
+  return context_.state().trims().before >= decided && length_at_trim != Offset() &&
+         replica_log_.settled().length >= length_at_trim;
 }
 
 bool ForwardCopier::only_the_file_can_give_room() const {

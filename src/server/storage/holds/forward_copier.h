@@ -38,6 +38,7 @@ class ForwardCopier {
   SeqNum next_step(SeqNum before) const;
   bool is_ahead_of_others() const;
   bool has_commands() const { return holds_.points().newest_command >= holds_.copied_forward(); }
+  bool log_has_reached_file() const;
   bool only_the_file_can_give_room() const;
   bool has_waste(uint64_t size_bytes) const;
   bool has_room_to_rewrite() const;

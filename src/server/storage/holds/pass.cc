@@ -23,6 +23,7 @@ constexpr size_t kLeastWriteBytes = 512 * kKiB;
 
 Pass::Pass(Context& context, ReplicaLog& replica_log, Goal goal, HeldFile& output)
     : context_(context),
+      replica_log_(replica_log),
       holds_(replica_log.holds()),
       goal_(goal),
       output_(output),
@@ -33,6 +34,7 @@ Pass::Pass(Context& context, ReplicaLog& replica_log, Goal goal, HeldFile& outpu
       first_live_position_(output.end()) {
   CHECK(output.flushed() && (&output == &holds_.file() || goal.move_below >= holds_.file().end()));
   CHECK(is_moving() ? goal.before == holds_.copied_forward() : goal.before > holds_.copied_forward());
+  CHECK(is_moving() || goal.may_judge);  // Only the log tells of the holds that the file lacks.
   context.wake_at(context.env.now);
 }
 
@@ -169,13 +171,16 @@ Lookup Pass::plan(Work& work) {
   StoredHold stored;
   Lookup lookup = work.is_stored ? holds_.file().find_hold(work.tag, stored, work.chunk) : Lookup::kReady;
   Hold hold(stored);
-  if (lookup == Lookup::kReady) lookup = history_.add_events(work.tag, holds_.points().decided, hold);
+  // A peer's file may be ahead of this log, whose part of the events would drop what the rest keeps.
+  const bool judges = goal_.may_judge && stored.newest <= replica_log_.through();
+  if (lookup == Lookup::kReady && judges)
+    lookup = history_.add_events(work.tag, holds_.points().decided, hold);
   if (lookup != Lookup::kReady) return lookup;
   // A link that is still open may show that the tag was not forgotten, and the file's word is final.
   if (hold.assumes_through() != SeqNum() && history_.coverage(work.tag).through < hold.assumes_through())
     return Lookup::kWait;
 
-  StoredHold next = hold.to_store(holds_.points().ids_lost_before);
+  StoredHold next = judges ? hold.to_store(holds_.points().ids_lost_before) : stored;
   if (next.state() == HoldState::kUnheld) {
     work.next = next;
     work.changed = stored.state() != HoldState::kUnheld && &output_ == &holds_.file();
@@ -251,7 +256,7 @@ Lookup Pass::read(const Work& work, const Posting& posting, Bytes& entry) {
   }
   const Lookup lookup = history_.read(posting.location, entry);
   if (lookup != Lookup::kDamaged) return lookup;
-  if (work.keeps_data(posting.seq)) return borrower_.get(work.tag, posting.seq, entry);
+  if (work.keeps_data(posting)) return borrower_.get(work.tag, posting.seq, entry);
   entry = {};  // The peers may have dropped it, and its ID's hash will do.
   return Lookup::kReady;
 }
@@ -271,7 +276,7 @@ Lookup Pass::copy_page(Work& work) {
 
   for (size_t i = 0; i < page.size(); ++i) {
     if (page[i].seq < work.cursor) continue;
-    const bool keeps_data = work.keeps_data(page[i].seq);
+    const bool keeps_data = work.keeps_data(page[i]);
     uint64_t size_bytes = keeps_data ? page[i].location.size_bytes : HeldFile::kIdChunkBytes;
     if (must_copy(work, page[i])) {
       entry_.clear();

@@ -16,6 +16,9 @@ class Pass {
     // What the present file has below this position is copied again, so that it can go. Then `before` is the
     // copied forward point.
     uint64_t move_below = 0;
+    // Whether the log has all that was ordered before the trim that the file goes by. If not, a move keeps
+    // each hold as it is stored.
+    bool may_judge = true;
   };
 
   enum class Stage : uint8_t {
@@ -44,8 +47,12 @@ class Pass {
 
  private:
   struct Work : ListedTag {
-    // A record below the floor stays only for its ID.
-    bool keeps_data(SeqNum seq) const { return next->state() == HoldState::kHeld && seq >= next->floor; }
+    // A record below the floor stays only for its ID. So does one that an unfinished pass has cut down to
+    // that.
+    bool keeps_data(const Posting& posting) const {
+      return next->state() == HoldState::kHeld && posting.seq >= next->floor &&
+             !HeldFile::has_only_id(posting.location);
+    }
 
     // The page has records that the log must give, and that haven't been asked for.
     bool needs_gathering() const { return gather_at != UINT64_MAX; }
@@ -70,7 +77,7 @@ class Pass {
   }
   bool must_read(const Work& work, const Posting& posting) const {
     const bool needs_id = posting.id_hash != 0 && !HeldFile::has_only_id(posting.location);
-    return must_copy(work, posting) && (work.keeps_data(posting.seq) || needs_id);
+    return must_copy(work, posting) && (work.keeps_data(posting) || needs_id);
   }
   void note_staying(Location chunk);
 
@@ -89,6 +96,7 @@ class Pass {
   Lookup store_hold(Work& work);
 
   Context& context_;
+  const ReplicaLog& replica_log_;
   const Holds& holds_;
   const Goal goal_;
   HeldFile& output_;
