@@ -92,6 +92,63 @@ test("nothing starts or lingers after the end", async () => {
   assert.ok(leaked.ended.aborted);
 });
 
+/** The workflow drops its branch, and returns. The branch hears of that so many promises later. */
+async function dropping(id, depth, branch) {
+  const books = [];
+  async function body(context) {
+    const race = new AbortController();
+    const book = (what, options) => context.step(what, () => void books.push(what), options);
+    const wait = async (left = depth) => await (left ? wait(left - 1) : context.waitFor("customs", race));
+    await Promise.race([branch(wait, book), context.sleep("patience", 0)]);
+    race.abort();
+    return "dropped";
+  }
+  assert.equal(await run(client, `${id}/${depth}`, body), "dropped");
+  return books;
+}
+
+for (const depth of [0, 1, 30]) {
+  test(`the result waits for a refund that begins in its turn, at depth ${depth}`, async () => {
+    async function ship(wait, book) {
+      try {
+        await wait();
+      } finally {
+        await book("refund", { cancellable: false });
+        await book("close");
+      }
+    }
+    assert.deepEqual(await dropping("overtaken", depth, ship), ["refund", "close"]);
+  });
+}
+
+test("an ordinary step that begins after the result, in its turn, is neither called nor failed", async () => {
+  async function ship(wait, book) {
+    await Promise.allSettled([wait()]);
+    try {
+      await book("charge");
+    } catch {
+      await book("refund", { cancellable: false });
+    }
+  }
+  assert.deepEqual(await dropping("ordinary", 30, ship), []);
+});
+
+test("a dropped branch that catches its abort and tries again doesn't keep the result", async () => {
+  for (const reports of [false, true]) {
+    let tries = 0;
+    await dropping(`stubborn/${reports}`, 30, async (wait, book) => {
+      while (++tries < 1000) {
+        try {
+          await wait();
+        } catch {
+          if (reports) await book(`report ${tries}`);
+        }
+      }
+    });
+    assert.ok(tries < 1000);
+  }
+});
+
 test("an aborted wait takes no event, and an unrecorded abort fails the run", async () => {
   const seen = await twice("aborts", async (context) => {
     const race = new AbortController();

@@ -239,9 +239,12 @@ export class Replay {
     return this.#begun;
   }
 
-  /** Takes those of the steps that haven't been called which came after so many operations. */
-  stepsBegunAfter(begun: number): Step[] {
-    const steps = this.#uncalled.filter((step) => (this.#pending.get(step) ?? 0) > begun);
+  /** Takes those of the steps that haven't been called which came after so many operations, up to `last`. */
+  stepsBegunAfter(begun: number, last = Infinity): Step[] {
+    const steps = this.#uncalled.filter((step) => {
+      const number = this.#pending.get(step) ?? 0;
+      return number > begun && number <= last;
+    });
     this.#uncalled = [];
     return steps;
   }

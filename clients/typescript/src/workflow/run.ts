@@ -46,6 +46,10 @@ export class Run implements Context {
   #end: End | undefined;
   /** While other branches compensate. */
   #heldResult: Content | undefined;
+  /** Whether any has been seen to. */
+  #isHeld = false;
+  /** If none had when the function ended, then how many operations had begun. */
+  #begunAtResult = Infinity;
   #onEnd: ((end: End) => void) | undefined;
   #stopped = false;
 
@@ -144,7 +148,10 @@ export class Run implements Context {
   #perform<T>(begin: () => Operation, signal?: AbortSignal): Promise<T> {
     this.#replay.calls = runningBranches()?.callsOf(this.#perform);
     const outcome = new Promise<T>((resolve, reject) => {
-      if (!this.#end) signal?.throwIfAborted();
+      if (!this.#end && signal?.aborted) {
+        if (this.#begunAtResult < Infinity && this.#refusals++ >= MAX_REFUSALS) return;
+        signal.throwIfAborted();
+      }
       const operation = this.#ask(begin);
       if (!operation) {
         if (!this.#isSuspended() && this.#refusals++ < MAX_REFUSALS) throw this.#reasonOfEnd();
@@ -210,8 +217,15 @@ export class Run implements Context {
   }
 
   #conclude(result: Content): void {
-    if (this.#replay.holdsResult()) this.#heldResult = result;
-    else this.#end ??= { result };
+    this.#heldResult = result;
+    this.#isHeld = this.#replay.holdsResult();
+    if (!this.#isHeld) this.#begunAtResult = this.#replay.begun;
+  }
+
+  /** Other branches may begin to compensate until the turn in which the function ended is at rest. */
+  #mayGiveResult(): boolean {
+    this.#isHeld ||= this.#replay.holdsResult();
+    return !this.#isHeld || this.#replay.windDown();
   }
 
   #fail(failure: unknown): void {
@@ -228,7 +242,7 @@ export class Run implements Context {
   /** Gives the workflow one outcome, or else starts what it needs. */
   readonly #advance = (): void => {
     this.#awake = this.#turnIsRecorded = false;
-    if (this.#heldResult && !this.#end && this.#replay.windDown()) this.#end = { result: this.#heldResult };
+    if (this.#heldResult && !this.#end && this.#mayGiveResult()) this.#end = { result: this.#heldResult };
     if (this.#end) return this.#stop(this.#checked(this.#end));
     try {
       this.#begunBeforeTurn = this.#replay.begun;
@@ -308,9 +322,8 @@ export class Run implements Context {
   #stop(end: End): void {
     // A step's function is called once the step has begun, even if the workflow returns without awaiting it.
     if ("result" in end && end.result && !("error" in end.result)) {
-      this.#call(
-        this.#replay.stepsBegunAfter(this.#begunBeforeTurn).filter((it) => it.isCancelled() === false),
-      );
+      const steps = this.#replay.stepsBegunAfter(this.#begunBeforeTurn, this.#begunAtResult);
+      this.#call(steps.filter((it) => it.isCancelled() === false));
     }
     this.#stopped = true;
     clearTimeout(this.#alarm);
