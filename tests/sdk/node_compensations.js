@@ -39,7 +39,19 @@ const HANDLERS = [
   "try { await fail() } catch { let n = 4; n++ / 2; { (n) / 2 } n.return / 2; { n / 2 } await both() }",
   "await new (class { async #go() { try { await fail() } catch { await both() } } go() { return this.#go() } })().go()",
 ];
+const STORED = [
+  "try { await first() } finally { const jobs = [0].map(() => probe()); await Promise.all(jobs) }",
+  "try { await first() } finally { const one = probe(), other = null; await other; await one }",
+  "try { await first() } finally { const [job] = [probe()]; await job }",
+  "try {} finally { const jobs = []; for (const it of [both]) { jobs.push(it()) } for (const job of jobs) await job }",
+  "const o = {}; try {} finally { o.job = both(); await o.job }",
+];
 const OTHERS = [
+  // A limiter starts its next job from `finally`, which then awaits something else.
+  "let job, end; const done = new Promise((it) => (end = it)); try { await first() } finally { job = probe().finally(end); await done } await job",
+  "let end; const done = new Promise((it) => (end = it)); try { await first() } finally { let n = 0; n == 0 && probe().finally(end); await done; n++ }",
+  "const jobs = [first, probe]; async function next() { try { await jobs.shift()() } finally { const job = jobs.length && next(); await job } } await next()",
+  "let job; try {} finally { job = both(); await Promise.race([job, null]) } await job",
   "try { await fail() } catch {} await probe()",
   "try { await fail() } catch {} finally {} await later(probe)",
   "try { await fail() } catch { await first() } await probe()",
@@ -104,14 +116,14 @@ const COMPILERS = {
 };
 
 for (const [name, compile] of Object.entries(COMPILERS)) {
-  for (const [index, text] of [...HANDLERS, ...OTHERS].entries()) {
+  for (const [index, text] of [...HANDLERS, ...STORED, ...OTHERS].entries()) {
     // The compiler puts a function of its own between `.catch(` and an async callback.
     if (name === "ES2016" && text.includes(".catch(async")) continue;
     // Nor does its code show where a function is waiting.
-    if (name === "ES2016" && text.includes("finally { await both()")) continue;
+    if (name === "ES2016" && (text.includes("finally { await both()") || STORED.includes(text))) continue;
     // It turns an optional chain into a conditional in brackets, which is no chain.
     if (name === "ES2016" && /void o\S*\?\./.test(text)) continue;
     test(`${name}: ${text}`, async () =>
-      assert.equal(await callsProbe(`shape/${name}/${index}`, text, compile), HANDLERS.includes(text)));
+      assert.equal(await callsProbe(`shape/${name}/${index}`, text, compile), !OTHERS.includes(text)));
   }
 }

@@ -149,6 +149,21 @@ test("a dropped branch that catches its abort and tries again doesn't keep the r
   }
 });
 
+test("a step that a finally block has stored, and that loses its race, doesn't keep the result", async () => {
+  for (const fails of [false, true]) {
+    async function body(context) {
+      try {
+        if (fails) await context.step("ship", throwing(new TerminalError("declined")));
+      } finally {
+        const notice = context.step("notify", () => sleep(1e9, null, { signal: context.ended }));
+        await Promise.race([notice, context.sleep("patience", 0)]);
+      }
+    }
+    const end = await run(client, `stored/${fails}`, body).catch(({ message }) => message);
+    assert.equal(end, fails ? "declined" : undefined);
+  }
+});
+
 test("an aborted wait takes no event, and an unrecorded abort fails the run", async () => {
   const seen = await twice("aborts", async (context) => {
     const race = new AbortController();

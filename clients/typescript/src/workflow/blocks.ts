@@ -8,6 +8,8 @@ export interface Place {
   awaits: boolean;
   /** Whether an earlier statement has an `await`. */
   followsAwait: boolean;
+  /** Whether a `finally` block assigns or pushes what it calls, and uses that later. */
+  stores?: boolean;
 }
 
 interface Bracket {
@@ -17,10 +19,12 @@ interface Bracket {
   awaits: boolean;
   /** Whether it is within a chain of names and calls that follows `void`. */
   discards?: boolean;
+  /** The token before its present statement's `=` or `.push`. */
+  store?: string;
 }
 
 const TOKEN =
-  /\s+|\/\/.*|\/\*[^]*?\*\/|(["'])(?:\\[^]|(?!\1).)*\1|[\p{ID_Continue}$#]+|\+\+|--|=>|\?\.(?!\d)|[^]/uy;
+  /\s+|\/\/.*|\/\*[^]*?\*\/|(["'])(?:\\[^]|(?!\1).)*\1|[\p{ID_Continue}$#]+|\+\+|--|=>|==+|\?\.(?!\d)|[^]/uy;
 const NAME = /^[\p{ID_Continue}$]/u;
 const BLANK = /^(\s|\/[/*])/;
 const REST_OF_TEMPLATE = /(?:\\[^]|[^\\])*?(?:`|\$\{)/y;
@@ -36,17 +40,27 @@ export function placeAt(source: string, functionStart: number, position: number)
   let [last, owner, hasCatch, hasAwait, followsAwait] = ["", "", false, false, false];
   let place: Place | undefined;
   let handler: Bracket | undefined;
+  let cleanup: Bracket[] = [];
+  let [store, operand]: (string | undefined)[] = [];
   for (const [token, end] of tokensOf(source, functionStart)) {
     const inner = open.at(-1) as Bracket;
     const isClosing = [")", "]", "}"].includes(token);
     const endsItem = token === ";" || token === "," || (last === ")" && NAME.test(token));
     if (endsItem || (last === "=>" && token === "{")) inner.awaits = false;
+    if (endsItem) inner.store = undefined;
+    if (token === "=" || token === ".push") inner.store = operand;
+    if (token !== ".") operand = token;
     inner.discards &&= [".", "(", "["].includes(token) || last === "." || last === "new";
     inner.discards ||= last === "void" && token !== "0";
     followsAwait ||= hasAwait && !open.some((it) => it.awaits);
     if (end > position && !place) {
       place = placeWithin(open, followsAwait);
       handler = inner.discards ? undefined : open.find((it) => it.owner === "catch");
+      cleanup = place.block === "finally" ? open.slice(open.findIndex((it) => it.owner === "finally")) : [];
+      store = inner.discards ? undefined : cleanup.filter((it) => it.store).at(-1)?.store;
+    } else if (place && store && open.includes(cleanup[0] as Bracket)) {
+      // An index or a pattern has no one name.
+      place.stores ||= token === store || store === "]" || store === "}";
     }
     if (place && open.length === 1 && (isClosing || endsItem || last === "}")) break;
     if (isClosing) open.length = Math.max(open.length - 1, 1);

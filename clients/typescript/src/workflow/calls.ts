@@ -65,16 +65,17 @@ export function isInCatch(innermost: Calls): boolean {
 }
 
 /**
- * Whether a `finally` block awaits it, and has yet to finish. A pool starts its next job there, so a function
- * that has been entered again doesn't count.
+ * Whether a `finally` block awaits or has stored it, and has yet to finish. A pool starts its next job there,
+ * so a function that has been entered again doesn't count.
  */
 export function isInFinally(innermost: Calls | undefined): boolean {
   const inner = new Set<string>();
   for (const calls of chainOf(innermost)) {
     for (const site of calls.sites.filter((it) => !isBuiltIn(it))) {
       const [place, owner] = [placeOf(site), functionOf(site)];
-      const awaitsIt = place?.block === "finally" && place.awaits && !inner.has(owner);
-      if (awaitsIt && (calls === innermost || waitsInFinally(owner, calls.suspended))) return true;
+      if (place?.block === "finally" && (place.awaits || place.stores) && !inner.has(owner)) {
+        if ((place.awaits && calls === innermost) || waitsInFinally(owner, calls.suspended)) return true;
+      }
       inner.add(owner);
     }
   }
