@@ -26,15 +26,49 @@ class Pause:
         yield
 
 
+def function_of(text, shapes):
+    for shape in shapes:
+        indent = shape[shape.rindex("\n", 0, shape.index("HOLE")) + 1 : shape.index("HOLE")]
+        text = shape.replace(f"{indent}HOLE", textwrap.indent(text, indent)) + "\nprobe()"
+    return "async def function():\n" + textwrap.indent(text, " ")
+
+
+def is_cleanup(shapes):
+    return any("finally" in it or "except ZeroD" in it or "except*" in it for it in shapes)
+
+
+def cleanups_seen_by_managers(text):
+    seen = []
+
+    class Manager:
+        def __enter__(self, *_):
+            seen.append(is_cleaning_up([coroutine.cr_frame]))
+            return True
+
+        async def __aenter__(self, *_):
+            await Pause()
+            return True
+
+        __exit__, __aexit__ = __enter__, __aenter__
+
+    names = {"probe": lambda: None, "Manager": Manager, "suppress": contextlib.suppress}
+    exec(text, names)
+    coroutine = names["function"]()
+    for _ in coroutine.__await__():
+        seen.append(is_cleaning_up([coroutine.cr_frame]))
+    return seen
+
+
 class HandlerFrames(unittest.TestCase):
     def test_nested_blocks(self):
         for shapes in itertools.product(SHAPES, repeat=3):
-            text = "probe(); await Pause()"
-            for shape in shapes:
-                indent = shape[shape.rindex("\n", 0, shape.index("HOLE")) + 1 : shape.index("HOLE")]
-                text = shape.replace(f"{indent}HOLE", textwrap.indent(text, indent)) + "\nprobe()"
-            is_cleanup = any("finally" in it or "except ZeroD" in it or "except*" in it for it in shapes)
-            self.check("async def function():\n" + textwrap.indent(text, " "), is_cleanup)
+            self.check(function_of("probe(); await Pause()", shapes), is_cleanup(shapes))
+
+    def test_the_entry_and_exit_of_a_with_belong_to_the_block_around_it(self):
+        heads = ["async with Manager():", "async with (\n Manager(),\n Manager(),\n):", "with Manager():"]
+        for head, body, *shapes in itertools.product(heads, ["pass", "1 / 0"], SHAPES, SHAPES):
+            with self.subTest(text := function_of(f"{head}\n {body}", shapes)):
+                self.assertEqual(set(cleanups_seen_by_managers(text)), {is_cleanup(shapes)})
 
     def check(self, text, pauses_in_cleanup):
         expected = []

@@ -28,14 +28,15 @@ def is_cleaning_up(frames: Iterable[FrameType]) -> bool:
 @functools.lru_cache(maxsize=4096)
 def _handling_lines_of(code: CodeType) -> set[int | None]:
     """A `finally` block is compiled once for each way in, and one of those is a handler. So is the exit of a
-    `with`, but that shares its line with the entry."""
+    `with`, but that shares its line with the entry. So that line counts only if the entry is in a handler."""
     handlers = _handlers_of(code)
     handling = [it for it in dis.get_instructions(code) if any(it.offset in offsets for offsets in handlers)]
 
     def lines_of(*names: str) -> set[int | None]:
         return {it.positions.lineno for it in handling if it.positions and it.opname.startswith(names)}
 
-    return lines_of("CALL", "SEND") - lines_of("WITH_EXCEPT_START") - {None}
+    entries = lines_of("BEFORE_WITH", "BEFORE_ASYNC_WITH", "LOAD_SPECIAL")  # The last is from Python 3.14 on.
+    return (lines_of("CALL", "SEND") - lines_of("WITH_EXCEPT_START") | entries) - {None}
 
 
 @functools.lru_cache(maxsize=4096)
