@@ -1,5 +1,6 @@
 """A workflow's failures, and how a terminal one is recorded so that every run catches it alike."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterator
 from types import MemberDescriptorType
@@ -40,8 +41,8 @@ class HistoryMismatch(Exception):
 def recorded_form(error: BaseException) -> Content | None:
     """None unless the error is terminal. A group is, if all its errors are, and the first stands for it."""
     if isinstance(error, BaseExceptionGroup):
-        forms = [recorded_form(member) for member in error.exceptions]
-        return forms[0] if all(forms) else None
+        forms = [recorded_form(member) for member in _errors_in(error)]
+        return forms[0] if forms and all(forms) else None
     classes = [cls for cls in type(error).__mro__ if any(map(_is_root, cls.__mro__))]
     if not classes:
         return None
@@ -92,6 +93,15 @@ def value_of(content: Content) -> Any:
             stand_in = type(bases[-1].__name__, (bases[-1],), members)
         error = _make(stand_in, arguments, fields)
     raise error
+
+
+def _errors_in(error: BaseException) -> Iterator[BaseException]:
+    """A task that is stopped in `except*` may end with a group around its `CancelledError`."""
+    if isinstance(error, BaseExceptionGroup):
+        for member in error.exceptions:
+            yield from _errors_in(member)
+    elif not isinstance(error, asyncio.CancelledError):
+        yield error
 
 
 def _make(cls: type[Exception], arguments: tuple[Any, ...], fields: Content) -> Exception:

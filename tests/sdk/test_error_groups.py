@@ -1,0 +1,30 @@
+"""Which groups of exceptions are a workflow's result."""
+
+import unittest
+from asyncio import CancelledError
+
+from metalog.workflow import TerminalError
+from metalog.workflow._errors import recorded_form
+
+
+def group(*errors):
+    return BaseExceptionGroup("", errors)
+
+
+class ErrorGroups(unittest.TestCase):
+    def test_a_stopped_task_is_no_error_of_its_group(self):
+        first, second = TerminalError("first"), TerminalError("second")
+        for errors in (
+            group(first, group(CancelledError())),
+            group(group(group(CancelledError())), first, second),
+            group(group(CancelledError(), group(first)), second),
+        ):
+            self.assertEqual(recorded_form(errors), {"error": "first"})
+
+    def test_other_groups_are_not_terminal(self):
+        for errors in (
+            group(group(CancelledError())),
+            group(TerminalError(), group(CancelledError(), KeyError())),
+            group(TerminalError(), KeyboardInterrupt()),
+        ):
+            self.assertIsNone(recorded_form(errors))
