@@ -159,9 +159,20 @@ void Raft::follow_admission() {
   }
 }
 
+// Two restores from one backup write the same entries. But the election by all that follows a restore commits
+// nothing until every sequencer has synced more than those. So if the other has committed a later
+// incarnation, this disk has been restored again since.
+bool Raft::was_restored_behind(const Lineage& other) const {
+  const Lineage own = log_.committed().lineage();
+  // The founding's ID is a hash, which may look like a restore's.
+  const bool just_restored =
+      own.first > MetaIndex(1) && is_of_restore(own.incarnation) && log_.last() == log_.commit();
+  return just_restored && other.first > log_.last();
+}
+
 bool Raft::is_stranger(Address from, const Lineage& lineage) {
   const bool shunned = shunned_ != IncarnationId{} && lineage.incarnation == shunned_;
-  if (!shunned && !log_.committed().has_parted_from(lineage)) return false;
+  if (!shunned && !log_.committed().has_parted_from(lineage) && !was_restored_behind(lineage)) return false;
   if (stranger_ == Address{} || clock_.now() - stranger_heard_ >= kStrangerShownFor)
     env_.log(Severity::kWarning, describe_stranger(from));
   stranger_ = from;

@@ -91,6 +91,7 @@ class Raft {
   void read_members();
   void commit_to(MetaIndex index);
   void follow_admission();
+  bool was_restored_behind(const Lineage& other) const;
   bool is_stranger(Address from, const Lineage& lineage);
   std::string describe_stranger(Address peer) const;
   void halt_on_other_history(Address peer) { env_.halt(describe_stranger(peer)); }
