@@ -61,26 +61,40 @@ class FileAheadOfLog : public Story, public testing::WithParamInterface<bool> {
     EXPECT_TRUE(answer.error == ErrorCode::kTrimmed && !answer.retry) << answer;
   }
 
+  // The peers' pass for one trim goes by the next, and so stores the hold as ended.
+  void purge_before_the_release_comes(std::optional<uint64_t> room_bytes = {}) {
+    append("filler", "trimmed first");
+    const size_t withheld = withhold_the_rest();
+    node.wipe();
+    trim(cluster.state().tail());
+    const Append repeat = repeat_of_first();
+    cluster.run_for(5s);
+    append(tag, "paid", {.hold = kRelease});
+    trim_all();
+    cluster.run_for(11s);
+    node.boot();
+    await_file();
+    cluster.run_for(1s);
+    if (room_bytes) node.disk().options.capacity_bytes = node.disk().folder().used_bytes() + *room_bytes;
+    restart_if_wanted();
+    purge();
+    node.disk().options = {};
+    catch_up_and_lead(withheld);
+    expect_refused(repeat);
+  }
+
   const Node& node;
   SeqNum first;
 };
 
-TEST_P(FileAheadOfLog, APurgeKeepsTheIdsOfAReleaseThatTheLogLacks) {
-  append("filler", "trimmed first");
-  const size_t withheld = withhold_the_rest();
-  node.wipe();
-  trim(cluster.state().tail());
-  const Append repeat = repeat_of_first();
-  cluster.run_for(5s);
-  append(tag, "paid", {.hold = kRelease});
+TEST_P(FileAheadOfLog, APurgeKeepsTheIdsOfAReleaseThatTheLogLacks) { purge_before_the_release_comes(); }
+
+TEST_P(FileAheadOfLog, APurgeWithNoRoomForASecondFileKeepsThemToo) {
+  for (int i = 0; i < 100; ++i)
+    append(text("large/", i), "only", {.data = std::string(50'000, 'd'), .hold = kHold});
   trim_all();
-  cluster.run_for(11s);
-  node.boot();
-  await_file();
-  restart_if_wanted();
-  purge();
-  catch_up_and_lead(withheld);
-  expect_refused(repeat);
+  cluster.run_for(17s);
+  purge_before_the_release_comes(2 * kMiB);
 }
 
 // The node's first copy puts off the primary's rewrite, which so stores a later hold. The node hears nothing
