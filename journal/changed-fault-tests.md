@@ -407,3 +407,10 @@ A model that wrote none of them read each test that they changed. These verdicts
 | `erased-workflow-with-many-signals-stays-held` | It gains `--slow`. | As strict: the new delay is for a step that only that variant makes. `--busy` passes (run). |
 | `test_dispatched.py` and the dispatcher's rig | They note one more header, and gain two fates. | They only add. No test asked what a cancel does after a cold start, and [that goes wrong](bugs/cold-start-charges-after-the-cancel.md). |
 | `expected-failures` | Five cases leave, and one joins. | The five ask what they asked before. |
+
+## Spared handlers (bbcfc74b)
+A model that didn't write it read the stories that it changed. This verdict is model-made.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The two stories of `beside_a_poller` | With the holder at a wait, they expected no booking, and now expect the refund. | The old ones were wrong: they demanded the lost refund. The new ones are as strict, since they compare the whole list, so a fee or a poller that gives up still fails them. The workflow, its limits and the other holders are unchanged. Both pass, and both fail with the SDK before the fix (run). |
