@@ -1,0 +1,16 @@
+# A failed TaskGroup waits while other branches make all their charges (open)
+
+**Found by:** A model that tried to break [the sparing of blocked handlers](failed-group-drops-a-refund-behind-a-lock.md), which brought it. The release before is right (run).
+
+**Promise:** A failure stops the charges that queue at a limiter. [The rule](../../docs/protocol/compensations.md#after-the-result) does say that a holder outside is awaited, but not that the whole queue is.
+
+**How it shows:** A group in a `gather` fails while its handler queues at a semaphore of 2, behind 6 charges with `cancellable=True`. The holders await their receipts. The failure is put off until all 6 are made.
+If the holder is a background task that keeps the lock until the workflow cancels it after the group, the workflow never ends (run).
+
+**Cause:** `awaits_outsider` keeps the handler spared, so the group doesn't raise its error, and the other branches go on.
+
+**Fix:** None. Without that rule the workflow ends at once, and the refund is lost.
+
+**Cost:** None, since nothing was changed.
+
+**Test:** The case of this name, which is expected to fail.
