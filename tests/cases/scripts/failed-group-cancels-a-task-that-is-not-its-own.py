@@ -1,6 +1,6 @@
 """A TaskGroup's body gathers a task of its own making, which has charged and awaits a confirmation. The
-`gather` fails while a handler of the group waits for a lock. asyncio leaves that task running, and the workflow
-awaits it after the group, to refund it. Right: the refund is made, and the workflow ends.
+`gather` fails while a handler of the group waits for a lock. asyncio leaves that task running, and the
+workflow awaits it after the group, to refund it. Right: the refund is made, and the workflow ends.
 --control: the handler needs no lock.
 """
 

@@ -1,6 +1,6 @@
 """A TaskGroup in a `gather` fails while its handler queues at a limiter, behind other branches' charges with
-`cancellable=True`. The two that have the limiter await their receipts. Right: the failure ends the workflow, and
-no further charge is made. --control: the handler doesn't use the limiter.
+`cancellable=True`. The two that have the limiter await their receipts. Right: the failure ends the
+workflow, and no further charge is made. --control: the handler doesn't use the limiter.
 """
 
 from kit.case import CONTROL, given, until, verdict
