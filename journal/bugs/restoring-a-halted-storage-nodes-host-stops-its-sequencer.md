@@ -1,0 +1,15 @@
+# Restoring a halted storage node's host stops its sequencer (open)
+
+**Found by:** a model testing [the fix for second restores](second-restore-is-undone-by-a-left-out-host.md), which brought it.
+
+**Promise:** A storage node that wasn't restored is repaired by restoring its folder ([Backups](../../docs/backups.md#after-a-restore)).
+
+**How it shows:** A host is left out of a restore, and its sequencer joins because its folder is older than the backup. The operator restores the host for the sake of its
+halted storage node. Then the sequencer halts, and after a restart of all nodes none leads. Putting back the sequencer's `replaced-N` repairs it, with no loss.
+The same happens to a host that joined with empty folders and is restored afterwards.
+
+**Cause:** `metalog restore --config` restores all of a host's nodes, and a sequencer that is restored after the start counts as a second restore.
+
+**Fix:** None. With `--name`, only the storage node is restored, and it joins.
+
+**Test:** The case of this name.
