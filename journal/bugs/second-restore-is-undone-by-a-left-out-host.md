@@ -15,11 +15,11 @@ restore. It gives no vote, `status` says why, and it halts if such a leader addr
 
 A left-out sequencer that never learnt of that commit can still be elected. Its log then has no cut or trim past the restore.
 
-If no sequencer is among the restored nodes, [the restore is still undone](second-restore-without-a-sequencer-is-undone.md).
+If no sequencer that is still a member is among the restored nodes, [the restore is still undone](second-restore-without-a-sequencer-is-undone.md).
 
 **Cost:** A sequencer whose folder goes back to just what the restore wrote no longer catches up by itself. It halts, or after a stop of all keeps the others from
 electing, until the operator moves its folder aside (run in simulation). That takes restoring it after the cluster has started, or a copy of its folder from before that
-start. Damage to one of its first two writes after the restore does it too, until its second checkpoint (both reasoned).
+start. Damage to its first writes [did it too](flipped-bit-stops-a-restored-cluster.md).
 
 **Tried in vain:** All on paper.
 - A random ID for each restore, or a count of the restores in a folder: the hosts would disagree, and one that is restored twice couldn't join.

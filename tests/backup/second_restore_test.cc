@@ -71,6 +71,30 @@ TEST_F(SecondRestore, AStorageNodeThatIsRestoredLateStillJoins) {
   EXPECT_TRUE(cluster.settle()) << cluster.unsettled();
 }
 
+// Damage sends a sequencer back to its other file, or to the frames before the bad one.
+TEST(FirstStartAfterARestore, LeavesNoFileThatDamageTurnsBackIntoTheRestore) {
+  Rig rig({.shards = 1});
+  rig.append("saved", 5);
+  rig.back_up();
+  // A bit for each of the first three blocks of both files.
+  for (unsigned damaged = 1; damaged < 64; ++damaged) {
+    SCOPED_TRACE(damaged);
+    SimCluster restored(rig.same_shape());
+    ASSERT_TRUE(rig.restore(restored));
+    ASSERT_TRUE(restored.settle()) << restored.unsettled();
+    const Node& victim = restored.sequencer(1);
+    victim.crash();
+    for (unsigned i = 0; i < 6; ++i) {
+      if ((damaged >> i & 1) != 0)
+        victim.host().disk().flip_bit(text("metalog-", i % 2), i / 2 * kBlockBytes);
+    }
+    victim.boot();
+    ASSERT_TRUE(restored.settle()) << restored.unsettled();
+    ASSERT_EQ(victim.host().halt_reason(), std::nullopt);
+    ASSERT_EQ(restored.engine(0).read("saved").records.size(), 5U);
+  }
+}
+
 // The rule must never take a sequencer that only lags for one that was restored again.
 TEST(FirstStartAfterARestore, SurvivesAPowerCutAtAnyMoment) {
   Rig rig({.shards = 1});

@@ -163,11 +163,7 @@ void Raft::follow_admission() {
 // nothing until every sequencer has synced more than those. So if the other has committed a later
 // incarnation, this disk has been restored again since.
 bool Raft::was_restored_behind(const Lineage& other) const {
-  const Lineage own = log_.committed().lineage();
-  // The founding's ID is a hash, which may look like a restore's.
-  const bool just_restored =
-      own.first > MetaIndex(1) && is_of_restore(own.incarnation) && log_.last() == log_.commit();
-  return just_restored && other.first > log_.last();
+  return log_.is_in_restored_incarnation() && log_.last() == log_.commit() && other.first > log_.last();
 }
 
 bool Raft::is_stranger(Address from, const Lineage& lineage) {
