@@ -10,6 +10,6 @@ sequencers were removed. `status --check` passes, no node halts, and the trim is
 **Cause:** The left-out sequencer needs no vote from those that it has removed. The restored storage nodes join it, as when
 [no sequencer is restored](second-restore-without-a-sequencer-is-undone.md).
 
-**Fix:** None.
+**Fix:** None, for the reasons given there. The manual's exception now covers it: a restore that leaves out every sequencer that is still a member.
 
-**Test:** The case of this name.
+**Test:** The case of this name, which is expected to fail.

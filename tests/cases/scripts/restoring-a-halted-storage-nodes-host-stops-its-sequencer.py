@@ -1,8 +1,10 @@
 """A host is left out of a restore. Its sequencer has been down since before the backup, so it joins, and
-its storage node halts. The operator restores that host, as docs/backups.md says. Right: the cluster is
-healthy, also after a restart of all nodes. The control restores only the storage node, with --name.
+its storage node halts. The operator restores that node alone, with --name, as docs/backups.md says. Right:
+the cluster is healthy, also after a restart of all nodes. The control moves the node's folder aside instead.
+With --whole-host, the sequencer is restored too, against the manual, and it halts.
 """
 
+import sys
 import time
 from pathlib import Path
 
@@ -32,7 +34,10 @@ given(len(acked := acked + append(c.url(), "later", 5)) == 55, "appends failed")
 given(until(lambda: "storage2" in c.halted(), 30), "the storage node didn't halt")
 
 c.stop(*c.on(C))
-c.restore(backup, *(["storage2"] if CONTROL else c.on(C, data=True)))
+if CONTROL:
+    Path(c.dir, "data/storage2").rename(root + "/aside")
+else:
+    c.restore(backup, *(c.on(C, data=True) if "--whole-host" in sys.argv else ["storage2"]))
 c.start(*c.on(C))
 until(lambda: c.halted() or c.healthy(0), 25)
 halted = c.halted()
