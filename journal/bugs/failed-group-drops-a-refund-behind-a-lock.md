@@ -23,7 +23,7 @@ The rest showed in drawn workflows of nested groups, `gather`s and locks, which 
 | A task of a failed `gather` held the lock. | Nothing cancelled it. | The group does. |
 
 **Cost.**
-- If a task outside the group holds the lock at a wait, the workflow now waits for that, where it ended without the refund. So it does for a handler that a failed `gather` has left behind.
+- If a task outside the group holds the lock at a wait, [the refund is still lost](failed-group-drops-a-refund-behind-an-outsider.md). Awaiting that task [was worse](failed-group-waits-while-others-charge.md).
 - Where nested groups fail together, more handlers run, so the outer group more often lets a deferred step go on to free a lock. About 1 in 70 drawn workflows made such a further step.
 - There the outer group's cancel may also reach a `gather` before the inner group's error does. A handler around that `gather` then isn't entered, though it was before. That was about 1 in 300.
 - It relies on more of asyncio's private fields, and was run with Python 3.11 and 3.13.

@@ -1,4 +1,4 @@
-# A failed TaskGroup waits while other branches make all their charges (open)
+# A failed TaskGroup waits while other branches make all their charges
 
 **Found by:** A model that tried to break [the sparing of blocked handlers](failed-group-drops-a-refund-behind-a-lock.md), which brought it. The release before is right (run).
 
@@ -9,8 +9,10 @@ If the holder is a background task that keeps the lock until the workflow cancel
 
 **Cause:** `awaits_outsider` keeps the handler spared, so the group doesn't raise its error, and the other branches go on.
 
-**Fix:** None. Without that rule the workflow ends at once, and the refund is lost.
+**Fix:** The rule is taken back. A group awaits only a holder that it has cancelled, while that cleans up. A background task that was started inside the group is no such holder.
 
-**Cost:** None, since nothing was changed.
+**Tried in vain:** Nothing else. No rule can tell a holder that will let go from one that awaits the group's end.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost:** [A refund behind a holder outside is lost](failed-group-drops-a-refund-behind-an-outsider.md), as in the release before.
+
+**Test:** The case of this name, and `test_a_failed_group_awaits_no_holder_that_it_hasnt_cancelled`, which replaces the story that demanded the wait. Both fail without the fix.

@@ -22,6 +22,16 @@ async def in_group(*jobs):
             group.create_task(job)
 
 
+async def fail_upon(event):
+    await event.wait()
+    raise TerminalError("fraud")
+
+
+async def hold_at_a_wait(context, lock):
+    async with lock:
+        await context.wait_for("approval")
+
+
 class Branches(unittest.IsolatedAsyncioTestCase):
     @classmethod
     def setUpClass(cls):
@@ -40,6 +50,14 @@ class Branches(unittest.IsolatedAsyncioTestCase):
     async def complete(self, body, input=None):
         self.books.clear()
         return await workflow.run_async(self.client, f"{self.id()}/{input}", body, input)
+
+    async def refund_behind(self, context, lock, has_failed):
+        try:
+            await context.step("ship", decline)
+        except TerminalError:
+            has_failed.set()
+            async with lock:
+                await self.book(context, "refund")
 
     async def test_the_result_awaits_the_refund_of_a_branch_that_was_just_dropped(self):
         async def body(context, _):

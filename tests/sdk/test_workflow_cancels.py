@@ -390,11 +390,11 @@ class Cancels(Stories):
                     self.assertEqual(sorted(made), ["apology", *expected])
 
     @story("asyncio")
-    def test_a_failed_group_awaits_a_locks_holder_outside(self, id):
-        self.begin_with(id, "behind_a_wait", "outside")
-        self.assertEqual((workflow.show(self.client, id).state, self.books(id)), ("waiting", []))
-        self.signal(id, "invoice")
-        self.assertEqual(self.finish_behind_a_wait(id), ["refund 0", "apology"])
+    def test_a_failed_group_awaits_no_holder_that_it_hasnt_cancelled(self, prefix):
+        for how in ("outside", "background"):
+            with self.subTest(how):
+                self.begin_with(id := f"{prefix}/{how}", "behind_a_wait", how)
+                self.assertIn("apology", self.books(id))
 
     @story("asyncio")
     def test_a_handler_that_an_earlier_release_has_cancelled_stays_so(self, id):

@@ -692,7 +692,7 @@ async def behind_a_wait(desk, how):
     """A failed group's handlers need a lock, whose holder is at a wait. The words of `how` vary that."""
     how = how.split()
     lock = asyncio.Semaphore(1) if "semaphore" in how else asyncio.Lock()
-    failing, handlers = asyncio.Event(), []
+    failing, handlers, background = asyncio.Event(), [], []
 
     async def holder():
         if "by-hand" in how:
@@ -761,7 +761,9 @@ async def behind_a_wait(desk, how):
 
     async def grouped():
         async with asyncio.TaskGroup() as group:
-            if not {"outside", "outer", "body", "gather", "orphan"}.intersection(how):
+            if "background" in how:
+                background.append(asyncio.create_task(holder()))
+            elif not {"outside", "outer", "body", "gather", "orphan"}.intersection(how):
                 group.create_task(holder())
             if "orphan" in how:
                 group.create_task(orphaned())

@@ -313,7 +313,7 @@ class AsyncRun:
         if self._replay.is_compensating(weakref.ref(group())):
             return False
         return self._turns.spares_needlessly(group) or not (
-            self._replay.has_compensations(group) or self._branches.awaits_outsider(group)
+            self._replay.has_compensations(group) or self._branches.awaits_cleanup(group)
         )
 
     def _start_work(self, at_rest: bool) -> None:

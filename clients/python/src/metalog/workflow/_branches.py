@@ -178,15 +178,15 @@ class Branches:
         tasks = filter(is_orphan, self._tasks_of(group))
         return [it for it in tasks if not (it in own or self._handles(it))]
 
-    def awaits_outsider(self, group: object) -> bool:
-        """Whether a blocked handler's lock is held outside the group, by a task that awaits the context or
-        has started one that does. One that encloses the handler may be waiting for that instead."""
-        awaited, is_inside = self._awaited_locks(group), self._is_in(group)
-        above_handlers = set(chain.from_iterable(map(self._lineage, self._blocked_handlers(group))))
-        for task in self._branches if awaited else ():
-            if not is_inside(task) and awaits_context(frames_of(task)):
+    def awaits_cleanup(self, spared: Any) -> bool:
+        """Whether a blocked handler's lock is held by a cancelled task, which awaits the context or has
+        started one that does. One that encloses the handler may be waiting for that instead."""
+        awaited, is_spared = self._awaited_locks(spared), self._is_in(spared)
+        above_handlers = set(chain.from_iterable(map(self._lineage, self._blocked_handlers(spared))))
+        for task in self._tasks_of(weakref.ref(spared())) if awaited else ():
+            if not is_spared(task) and awaits_context(frames_of(task)):
                 starters = (it for it in self._lineage(task) if it is task or it not in above_handlers)
-                if any(not awaited.isdisjoint(locks_of(it)) for it in starters):
+                if any(it.cancelling() and not awaited.isdisjoint(locks_of(it)) for it in starters):
                     return True
         return False
 
