@@ -1,4 +1,4 @@
-# A failed TaskGroup cancels a task that isn't its own (open)
+# A failed TaskGroup cancels a task that isn't its own
 
 **Found by:** A model that tried to break [the sparing of blocked handlers](failed-group-drops-a-refund-behind-a-lock.md), which brought it. The release before is right (run).
 
@@ -9,8 +9,10 @@ The refund is never made, and every run fails with "a task was cancelled". If no
 
 **Cause:** `Turns.release` cancels all of `Branches.orphans`, since one may hold the lock. This one holds none.
 
-**Fix:** None. It could cancel only those that hold what a handler awaits.
+**Fix:** It cancels only those that hold what a handler awaits, by `async with`.
 
-**Cost:** None, since nothing was changed.
+**Tried in vain:** Nothing else.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost:** A refund is lost if such a task took the lock by hand, as in the release before. One that does hold it is still cancelled, so a workflow that awaits it after the group must expect that (reasoned).
+
+**Test:** The case of this name, and `test_a_failed_group_leaves_a_failed_gathers_task_that_holds_no_lock`. Both fail without the fix.

@@ -160,6 +160,20 @@ class Branches(unittest.IsolatedAsyncioTestCase):
             await self.complete(body)
         self.assertEqual(self.books, ["free"])
 
+    async def test_a_failed_group_leaves_a_failed_gathers_task_that_holds_no_lock(self):
+        async def body(context, _):
+            lock, has_failed, goes_on = asyncio.Lock(), asyncio.Event(), asyncio.Event()
+            with contextlib.suppress(ExceptionGroup):
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(hold_at_a_wait(context, lock))
+                    group.create_task(self.refund_behind(context, lock, has_failed))
+                    await asyncio.gather(other := asyncio.create_task(goes_on.wait()), fail_upon(has_failed))
+            goes_on.set()
+            return await other
+
+        self.assertIs(await self.complete(body), True)
+        self.assertEqual(self.books, ["refund"])
+
     async def test_a_tasks_locks_are_those_that_it_has_entered(self):
         async def hold(held, awaited, other):
             async with held, awaited:

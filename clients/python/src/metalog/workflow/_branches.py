@@ -173,10 +173,11 @@ class Branches:
             yield parent
 
     def orphans(self, group: Any) -> list[Task]:
-        """The ordinary tasks of its failed `gather`s, which it wouldn't cancel by itself."""
-        own = {group()._parent_task, *group()._tasks}
-        tasks = filter(is_orphan, self._tasks_of(group))
-        return [it for it in tasks if not (it in own or self._handles(it))]
+        """The ordinary tasks of its failed `gather`s that hold what a handler awaits. It wouldn't cancel
+        them by itself."""
+        own, awaited = {group()._parent_task, *group()._tasks}, self._awaited_locks(group)
+        holders = (it for it in self._tasks_of(group) if not awaited.isdisjoint(locks_of(it)))
+        return [it for it in holders if is_orphan(it) and not (it in own or self._handles(it))]
 
     def awaits_cleanup(self, spared: Any) -> bool:
         """Whether a blocked handler's lock is held by a cancelled task, which awaits the context or has

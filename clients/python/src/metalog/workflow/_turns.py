@@ -120,7 +120,7 @@ class Turns:
             self._held[spared := Spared(group(), self._births, self.branches)] = []
             for task in self._to_spare(group):
                 spared.add(task)
-            orphans = self.branches.orphans(group)  # One may be the holder.
+            orphans = self.branches.orphans(group)
         for callback in self._held.pop(group):
             self._call(*callback)
         for task in orphans:
