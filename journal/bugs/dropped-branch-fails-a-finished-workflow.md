@@ -1,4 +1,4 @@
-# A dropped branch's repeated name keeps a finished workflow from ending (open)
+# A dropped branch's repeated name keeps a finished workflow from ending
 
 **Found by:** A model that tried to break [the hold on a result's turn](result-overtakes-a-marked-refund.md), which brought it. The release before is right (run).
 
@@ -8,8 +8,10 @@
 
 **Cause:** The loser's block used to run after the run had ended, where its step was refused in silence. It now runs before, and `AsyncRun.ask` ends the run with the error, though it has a result.
 
-**Fix:** None. Give each branch's step a name of its own.
+**Fix:** In the result's turn, such an operation is refused as it was before: its branch gets `CancelledError`. The run goes on with the other branches' compensations.
 
-**Cost:** None, since nothing was changed.
+**Tried in vain:** On paper, refusing in silence for as long as the result is held. A loop of refunds under one name would then lose all but the first, where it now fails until the code is mended.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost:** The refused step is lost in silence, as in the release before. A name that is repeated in a later turn still fails the run.
+
+**Test:** The case of this name, and `test_a_dropped_branchs_repeated_name_stops_only_that_branch`. Both fail without the fix.

@@ -15,6 +15,6 @@ Under asyncio the same happens if two branches await one step that fails, and on
 In TypeScript, asking at rest without two guards failed two tests. An ordinary step that begins after the function's end is neither called nor refused, since a refusal would start its branch's refund.
 And a dropped loop that catches its abort and tries again gets only 100 rejections, or the turn would never rest.
 
-**Cost:** The other branches now finish the result's turn. Their ordinary steps aren't called, but a signal or a child that they begin there is sent, as it is when they begin it just before the result. A misuse there, such as a repeated name, now fails the run.
+**Cost:** The other branches now finish the result's turn. Their ordinary steps aren't called, but a signal or a child that they begin there is sent, as it is when they begin it just before the result. Under asyncio, a misuse there [only stops its branch](dropped-branch-fails-a-finished-workflow.md).
 
 **Test:** The case of this name, two tests in `tests/sdk/test_workflow_branches.py`, and more in `node_workflows.js`. Those of the lost refund fail without the fix.

@@ -174,6 +174,23 @@ class Branches(unittest.IsolatedAsyncioTestCase):
         self.assertIs(await self.complete(body), True)
         self.assertEqual(self.books, ["refund"])
 
+    async def test_a_dropped_branchs_repeated_name_stops_only_that_branch(self):
+        async def body(context, _):
+            async def bid(name):
+                try:
+                    await context.wait_for(f"bid before {name}")
+                finally:
+                    await self.book(context, name)
+
+            losers = [asyncio.create_task(bid(name)) for name in ("close", "refund")]
+            await self.book(context, "close")
+            for loser in losers:
+                loser.cancel()
+            return "sold"
+
+        self.assertEqual(await self.complete(body), "sold")
+        self.assertEqual(self.books, ["close", "refund"])
+
     async def test_a_tasks_locks_are_those_that_it_has_entered(self):
         async def hold(held, awaited, other):
             async with held, awaited:

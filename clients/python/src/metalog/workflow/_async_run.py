@@ -198,6 +198,10 @@ class AsyncRun:
                 self._replay.is_queued, self._replay.is_idle = branch.is_queued, branch.is_idle
                 self._replay.groups = branch.groups
                 return question(self._replay)
+            except (TypeError, ValueError) as misuse:
+                # In the result's turn, it only stops its branch.
+                if caller or self._winds_down or not self._held_result:
+                    self._end(misuse)
             except Exception as failure:
                 self._end(failure)
         if caller:
