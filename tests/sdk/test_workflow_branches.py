@@ -191,6 +191,24 @@ class Branches(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.complete(body), "sold")
         self.assertEqual(self.books, ["close", "refund"])
 
+    async def test_a_group_raises_the_error_of_a_handler_that_it_has_spared(self):
+        async def body(context, _):
+            async def ship():
+                try:
+                    await context.step("ship", decline)
+                except TerminalError:
+                    has_failed.set()
+                    async with lock:
+                        await context.step("refund", decline)
+
+            lock, has_failed = asyncio.Lock(), asyncio.Event()
+            try:
+                await in_group(hold_at_a_wait(context, lock), ship(), fail_upon(has_failed))
+            except ExceptionGroup as errors:
+                return list(map(str, errors.exceptions))
+
+        self.assertEqual(await self.complete(body), ["fraud", "declined"])
+
     async def test_a_tasks_locks_are_those_that_it_has_entered(self):
         async def hold(held, awaited, other):
             async with held, awaited:

@@ -40,6 +40,7 @@ class Branch:
     groups: frozenset[Any] = frozenset()  # Weak references to the TaskGroups whose task or body it is in.
     cleaner: asyncio.Task[Any] | None = None  # The task that started it, if it did so in a `finally` block.
     parent: weakref.ref[Task] | None = None  # The task that started it.
+    owner: object = None  # A weak reference to the TaskGroup whose task it is.
     was_blocker: bool = False  # It was cancelled after the result, to free a lock.
     number: int = 0  # In the order in which they were started.
     spared_by: list[Any] = dataclasses.field(default_factory=list)  # Each `Spared` that postpones its cancel.
@@ -60,6 +61,7 @@ class Branches:
         """An eager task takes its first step within this, before anything else has seen it."""
         self._starting.append(branch := self._inherited())
         branch.groups |= {group} - {None}
+        branch.owner = group
         try:
             yield
         finally:

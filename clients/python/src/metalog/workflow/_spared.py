@@ -68,8 +68,11 @@ class Spared:
 
     def _postpone(self, task: Task, own_group: object) -> None:
         self._owed[task].append(own_group)
-        starter = parent() if (parent := self._branches.of(task).parent) else None
-        if not (own_group or (starter and starter in self._owed and awaits_task(starter, task))):
+        branch = self._branches.of(task)
+        starter = branch.parent() if branch.parent else None
+        # A group that has failed already may hear of further errors.
+        may_fail = own_group or branch.owner == weakref.ref(self._group)
+        if not (may_fail or (starter and starter in self._owed and awaits_task(starter, task))):
             task.cancelled = partial(_counts_as_cancelled, task)  # type: ignore[assignment]
         # If the handler is in an inner group's body, then that group's ordinary tasks needn't wait.
         for group in self._groups_of(task):
