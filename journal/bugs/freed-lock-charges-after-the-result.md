@@ -1,4 +1,4 @@
-# Freeing a refund's lock lets another branch charge after the result (open)
+# Freeing a refund's lock lets another branch charge after the result
 
 **Found by:** A model that tried to break [the fix for a refund behind a lock](result-drops-a-refund-behind-a-lock.md), which brought it. The code before that fix and the release before make no such charge, and lose the refunds (run).
 
@@ -8,6 +8,10 @@
 
 **Cause:** `cancel_blockers` cancels the holder alone, and both constructs pass over a cancelled task. The parent's next step is deferred, but is admitted if it takes the lock and a handler asks for that again.
 
-**Fix:** None.
+**Fix:** The tasks that started a holder, or one that queues for its lock, are cancelled with it. If one of them has started the handler too, nothing is cancelled.
 
-**Test:** The case of this name, which is expected to fail.
+**Tried in vain:** On paper, sparing such a common starter and refusing its later operations. A loop there would start task after task without pause.
+
+**Cost:** With such a common starter the refund is lost, as in the release before. The starters' `finally` blocks make their steps. A task that awaits a holder which it didn't start, by `asyncio.wait` for example, still goes on (reasoned).
+
+**Test:** The case of this name, and `test_no_task_goes_on_past_a_holder_that_the_result_has_cancelled`. Both fail without the fix.

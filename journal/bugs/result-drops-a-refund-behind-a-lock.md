@@ -11,8 +11,8 @@
 **Fix.** Where the round would have ended, the run first cancels each task that holds what a handler awaits, and the ordinary tasks that queue for it. Those would otherwise get the lock, and make their steps.
 A task gets that cancel only once, so one that swallows it holds nothing up. No patch is needed, since an earlier run's history ends at that point.
 
-**Left.** A holder shows only if it used `async with` on an asyncio `Lock` or `Semaphore`. TypeScript has no way to stop a holder, or to see one.
+**Left.** The refund is still lost if one unfinished task has started both the handler and the holder. A holder shows only if it used `async with` on an asyncio `Lock` or `Semaphore`. TypeScript has no way to stop a holder, or to see one.
 
-**Cost.** The cancelled tasks' `finally` blocks make their steps. A task that awaits one of them in a `TaskGroup` goes on, so a signal that it sends next is sent (reasoned).
+**Cost.** The cancelled tasks' `finally` blocks make their steps. The first form of this fix [let their starters go on](freed-lock-charges-after-the-result.md), and [could freeze the process](freed-lock-freezes-the-process.md).
 
 **Test.** The case of this name, and `test_the_result_frees_the_lock_that_a_refund_awaits`. Both fail without the fix.

@@ -209,6 +209,45 @@ class Branches(unittest.IsolatedAsyncioTestCase):
 
         self.assertEqual(await self.complete(body), ["fraud", "declined"])
 
+    async def test_no_task_goes_on_past_a_holder_that_the_result_has_cancelled(self):
+        async def body(context, is_shared):
+            async def pay(*others):
+                await in_group(hold_at_a_wait(context, lock), *others)
+                await self.book(context, "payout", cancellable=False)
+
+            async def ship():
+                await context.step("pack", str)
+                await self.refund_behind(context, lock, has_failed)
+
+            lock, has_failed = asyncio.Lock(), asyncio.Event()
+            await asyncio.gather(*([pay(ship())] if is_shared else [pay(), ship()]), fail_upon(has_failed))
+
+        for is_shared in (False, True):
+            with self.subTest(is_shared):
+                with self.assertRaises(TerminalError):
+                    await self.complete(body, is_shared)
+                self.assertNotIn("payout", self.books)
+                self.assertTrue(is_shared or "refund" in self.books)
+
+    async def test_the_result_cancels_no_endless_row_of_tasks(self):
+        async def body(context, _):
+            async def poll():
+                while len(rounds) < 100:
+                    rounds.append(None)
+                    with contextlib.suppress(asyncio.CancelledError):
+                        await in_group(hold_at_a_wait(context, lock))
+
+            lock, has_failed = asyncio.Lock(), asyncio.Event()
+            await lock.acquire()
+            await asyncio.gather(poll(), self.refund_behind(context, lock, has_failed), fail_upon(has_failed))
+
+        rounds = []
+        with self.assertRaises(TerminalError):
+            await self.complete(body)
+        count = len(rounds)
+        rounds += range(100)  # Or it would outlast the loop's own cancel.
+        self.assertLess(count, 3)
+
     async def test_a_tasks_locks_are_those_that_it_has_entered(self):
         async def hold(held, awaited, other):
             async with held, awaited:

@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import sys
 import weakref
-from collections.abc import Callable, Iterator, MutableMapping, Set
+from collections.abc import Callable, Iterable, Iterator, MutableMapping, Set
 from itertools import chain, pairwise, takewhile
 from types import FrameType
 from typing import Any
@@ -41,7 +41,6 @@ class Branch:
     cleaner: asyncio.Task[Any] | None = None  # The task that started it, if it did so in a `finally` block.
     parent: weakref.ref[Task] | None = None  # The task that started it.
     owner: object = None  # A weak reference to the TaskGroup whose task it is.
-    was_blocker: bool = False  # It was cancelled after the result, to free a lock.
     number: int = 0  # In the order in which they were started.
     spared_by: list[Any] = dataclasses.field(default_factory=list)  # Each `Spared` that postpones its cancel.
 
@@ -54,6 +53,8 @@ class Branches:
         # Each TaskGroup's tasks, with its body and whatever those have started.
         self._members: MutableMapping[Any, MutableMapping[Task, None]] = weakref.WeakKeyDictionary()
         self._groups_in_finally: weakref.WeakSet[Any] = weakref.WeakSet()
+        # `cancel_blockers` cancels no task twice, and none that began after its first try, so it ends.
+        self._uncancelled: weakref.WeakSet[Task] | None = None
         self._count = 0
 
     @contextlib.contextmanager
@@ -133,17 +134,23 @@ class Branches:
 
     def cancel_blockers(self) -> bool:
         """Cancels the tasks that hold the locks which handlers await, and the ordinary ones that queue for
-        them. Each gets that once. True if any did."""
+        them. So it does with their starters, which would go on as if those had succeeded. It cancels all of
+        them or none, and says which."""
+        handlers = [it for it in self._blocked_handlers(None) if awaited_lock(frames_of(it)[-1])]
+        if not handlers:
+            return False
+        if self._uncancelled is None:
+            self._uncancelled = weakref.WeakSet(self._branches)
         awaited = self._awaited_locks(None) - {None}
-        blockers = [it for it in self._branches if awaited and self._is_blocker(it, awaited)]
-        for task in blockers:
-            self.of(task).was_blocker = True
+        tasks = self._with_starters(it for it in self._branches if self._is_blocker(it, awaited))
+        if not (self._uncancelled.issuperset(tasks) and tasks.isdisjoint(self._with_starters(handlers))):
+            return False
+        self._uncancelled -= tasks
+        for task in sorted(tasks, key=lambda it: self.of(it).number):
             task.cancel()
-        return bool(blockers)
+        return bool(tasks)
 
     def _is_blocker(self, task: Task, awaited: set[object]) -> bool:
-        if self.of(task).was_blocker:
-            return False
         if awaited.isdisjoint(map(awaited_lock, frames_of(task))):
             return not awaited.isdisjoint(locks_of(task))
         return not self._handles(task)
@@ -185,7 +192,7 @@ class Branches:
         """Whether a blocked handler's lock is held by a cancelled task, which awaits the context or has
         started one that does. One that encloses the handler may be waiting for that instead."""
         awaited, is_spared = self._awaited_locks(spared), self._is_in(spared)
-        above_handlers = set(chain.from_iterable(map(self._lineage, self._blocked_handlers(spared))))
+        above_handlers = self._with_starters(self._blocked_handlers(spared))
         for task in self._tasks_of(weakref.ref(spared())) if awaited else ():
             if not is_spared(task) and awaits_context(frames_of(task)):
                 starters = (it for it in self._lineage(task) if it is task or it not in above_handlers)
@@ -229,6 +236,9 @@ class Branches:
 
     def _is_in(self, group: object) -> Callable[[Task], bool]:
         return lambda task: group in self.of(task).groups
+
+    def _with_starters(self, tasks: Iterable[Task]) -> set[Task]:
+        return set(chain.from_iterable(map(self._lineage, tasks)))
 
     def _lineage(self, task: Task | None) -> Iterator[Task]:
         """It ends at a finished task, since only some runs would still have that."""
