@@ -1,4 +1,4 @@
-# A branch that is dropped at the result drains a limiter of charges (open)
+# A branch that is dropped at the result drains a limiter of charges
 
 **Found by:** A model that tried to break [the hold on a result's turn](result-overtakes-a-marked-refund.md), which brought it. The release before is right (run).
 
@@ -9,8 +9,12 @@ A handler that joined the queue before the result did the same already, though n
 
 **Cause:** The handler joins the end of the queue. `admit_one_of` lets one deferred step after another go on until its turn comes, whatever their marks. It refuses them only after a cancel.
 
-**Fix:** None. The same rule keeps a workflow from ending if the dropped branch awaits what never comes, such as `Queue.join`, beside a branch that makes steps without pause (run).
+**Fix:** A step with `cancellable=True` that began in the turn of the result, or of its group's failure, or later, is never let through. Its task counts as a holder at a wait, so it is cancelled, and the handler gets the lock.
+A step that began earlier may have been called already, so it still finishes.
 
-**Cost:** None, since nothing was changed.
+**Tried in vain:** Barring only a step that has no record. A background task's step is called once its group is let go, so a replay held the group longer than the first run had.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost:** Where such a holder [can't be cancelled](result-drops-a-refund-behind-a-lock.md), the refund is lost and the charge isn't made, as in the release before.
+Unmarked steps are still let through. So a workflow still doesn't end if the dropped branch awaits what never comes, such as `Queue.join`, beside a branch that makes unmarked steps without pause.
+
+**Test:** The case of this name, and `test_no_marked_charge_is_made_to_free_a_limiter`. Both fail without the fix. The test after that one fails with the first attempt.

@@ -248,6 +248,57 @@ class Branches(unittest.IsolatedAsyncioTestCase):
         rounds += range(100)  # Or it would outlast the loop's own cancel.
         self.assertLess(count, 3)
 
+    async def test_no_marked_charge_is_made_to_free_a_limiter(self):
+        async def body(context, how):
+            async def pay(n):
+                async with limiter:
+                    if n == 0:
+                        await context.step("pack", lambda _: has_failed.wait())
+                        raise TerminalError("fraud")
+                    await self.book(context, f"charge {n}", cancellable=True)
+
+            limiter, has_failed = asyncio.Semaphore(), asyncio.Event()
+            jobs = *map(pay, range(5)), self.refund_behind(context, limiter, has_failed)
+            await (in_group if how == "group" else asyncio.gather)(*jobs)
+
+        for how in ("gather", "group"):
+            with self.subTest(how):
+                with self.assertRaises(TerminalError):
+                    await self.complete(body, how)
+                self.assertEqual(self.books, ["refund"])
+
+    async def test_a_replay_lets_a_group_go_where_the_first_run_did_beside_a_marked_step(self):
+        async def body(context, _):
+            async def pay():
+                async with lock:
+                    await has_failed.wait()
+                    await self.book(context, "charge", cancellable=True)
+                    seen.append("charged")
+
+            async def idle():
+                try:
+                    await context.wait_for("never")
+                finally:
+                    seen.append("stopped")
+
+            lock, has_failed = asyncio.Lock(), asyncio.Event()
+            runs.append(seen := [])
+            with contextlib.suppress(ExceptionGroup):
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(idle())
+                    background = asyncio.create_task(pay())
+                    group.create_task(self.refund_behind(context, lock, has_failed))
+                    group.create_task(fail_upon(has_failed))
+            await background
+            if len(runs) == 1:
+                raise ConnectionError
+
+        runs = []
+        with self.assertRaises(ConnectionError):
+            await self.complete(body)
+        await self.complete(body)
+        self.assertEqual(runs, [["stopped", "charged"]] * 2)
+
     async def test_a_tasks_locks_are_those_that_it_has_entered(self):
         async def hold(held, awaited, other):
             async with held, awaited:

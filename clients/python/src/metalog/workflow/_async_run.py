@@ -285,11 +285,11 @@ class AsyncRun:
     def _take_turns(self) -> bool:
         """A long turn goes on in the loop's next round, and gets no further outcome meanwhile."""
         while (at_rest := self._turns.take()) or self._turns.is_polling():
+            self._replay.pause(self._turns.held_groups())
             if group := self._group_to_tell():
                 self._turn_is_recorded = True
                 self._turns.release(group, self._replay.spares_handlers)
                 continue
-            self._replay.pause(self._turns.held_groups())
             if self._held_result:
                 self._winds_down = self._winds_down or self._turns.spares_any() or self._replay.holds_result()
                 if not self._winds_down or self._replay.wind_down():

@@ -182,7 +182,7 @@ class Replay:
         """These groups' tasks must get no further while they wait to hear of a failure. So none of their
         waits ends, and their ordinary steps are deferred."""
         if groups != (held := self._compensations.held_groups).keys():
-            self._compensations.held_groups = {it: held.get(it, self._begun) for it in groups}
+            self._compensations.held_groups = {it: held.get(it, self._begun_before_turn) for it in groups}
             while self._set_aside:
                 heapq.heappush(self._ended, self._set_aside.pop())
 
@@ -363,6 +363,7 @@ class Replay:
         step.compensates = (
             (self.is_in_handler or self.is_in_finally) if cancellable is None else not cancellable
         )
+        step.is_marked_cancellable = bool(cancellable)
         is_owed_cancel = self.knows_of_cancel and not self.caller if cancellable else self.is_queued
         step.is_refused = is_owed_cancel and not step.compensates
         step.follows_cancel = self._turn_gives_cancel and not self.is_idle

@@ -36,6 +36,7 @@ class Step(Recorded):
         self.variables = contextvars.copy_context()
         self.fields: Content = {}  # Its record has them beside the outcome.
         self.follows_cancel = False  # Whether its branch began it upon the cancel.
+        self.is_marked_cancellable = False
         self.is_refused = False  # It began after the cancel was given, and gets that all the same.
         self.twins: Twins | None = None
         self.caller: Step | None = None
