@@ -9,6 +9,9 @@
 **Cause:** The notice is now a compensation, and a failed group waits for those. After a cancel the timer can only get the cancel, which waits for the steps under way. So the race has no winner, and dropping the loser is no way round, unlike in [the related bug](race-in-finally-holds-the-result.md).
 That was so before these fixes if the notice stood in the race itself, and under asyncio too, but not in the release before (run).
 
-**Fix:** None.
+**Fix:** None for TypeScript. Under asyncio, a group that fails in the block no longer awaits a step that is a compensation only by that block. Groups around the block still do, and a cancel still spares it.
+The deadline still stops nothing if an error has reached the block, if the step is in the group's body, or if a cancel came first (reasoned).
 
-**Test:** The case of this name, which is expected to fail.
+**Cost:** Such a group drops its other tasks' unmarked steps when it fails, as in the release before.
+
+**Test:** The case of this name, which is expected to fail, but passes with `--sdk=aio`. And `test_a_group_that_fails_in_a_finally_block_drops_a_step_that_hangs`, which fails without the fix.
