@@ -17,4 +17,4 @@ A step that began earlier may have been called already, so it still finishes.
 **Cost:** Where such a holder [can't be cancelled](result-drops-a-refund-behind-a-lock.md), the refund is lost and the charge isn't made, as in the release before.
 Unmarked steps are still let through. So a workflow still doesn't end if the dropped branch awaits what never comes, such as `Queue.join`, beside a branch that makes unmarked steps without pause.
 
-**Test:** The case of this name, and `test_no_marked_charge_is_made_to_free_a_limiter`. Both fail without the fix. The test after that one fails with the first attempt.
+**Test:** The case of this name, and `test_no_marked_charge_is_made_to_free_a_limiter`. Both fail without the fix. `test_a_replay_lets_a_group_go_where_the_first_run_did_beside_a_marked_step` fails with the first attempt.

@@ -9,7 +9,12 @@ Before the sparing, 2 were charged at a failure and 4 at a cancel. The same happ
 
 **Cause:** Such a task counts as a blocked handler, so it is spared, and its unmarked step counts as a compensation. It is then cancelled at its wait, which hands the semaphore to the next. So the limit no longer holds either.
 
-**Fix:** None. Give such charges `cancellable=True`.
+**Fix:** None. Give such charges `cancellable=True`, and then only the first 2 are made (run).
+
+**Tried in vain:** Sparing no handler whose lock another handler holds. The case then passes, but the same workflow with refunds that have `cancellable=False` loses 6 of its 8 at a failure, and 4 at a cancel (run).
+The group must decide before such a task has begun its step, so it can't see a mark.
+
+The sparing stays, since a mark stops these charges, and nothing would save those refunds.
 
 **Cost:** None, since nothing was changed.
 
