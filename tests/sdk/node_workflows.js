@@ -93,14 +93,15 @@ test("nothing starts or lingers after the end", async () => {
 });
 
 /** The workflow drops its branch, and returns. The branch hears of that so many promises later. */
-async function dropping(id, depth, branch) {
+async function dropping(id, depth, branch, atEnd) {
   const books = [];
   async function body(context) {
     const race = new AbortController();
     const book = (what, options) => context.step(what, () => void books.push(what), options);
     const wait = async (left = depth) => await (left ? wait(left - 1) : context.waitFor("customs", race));
-    await Promise.race([branch(wait, book), context.sleep("patience", 0)]);
+    await Promise.race([branch(wait, book, race, context), context.sleep("patience", 0)]);
     race.abort();
+    atEnd?.(book);
     return "dropped";
   }
   assert.equal(await run(client, `${id}/${depth}`, body), "dropped");
@@ -148,6 +149,101 @@ test("a dropped branch that catches its abort and tries again doesn't keep the r
     assert.ok(tries < 1000);
   }
 });
+
+for (const depth of [0, 1, 30]) {
+  test(`a dropped loop reports at most once, at depth ${depth}`, async () => {
+    for (const checks of depth > 1 ? [false, true] : [false]) {
+      const books = await dropping(`loop/${checks}`, depth, async (wait, book, race, context) => {
+        for (let day = 0; day < 300; day++) {
+          try {
+            if (checks) race.signal.throwIfAborted();
+            await (depth ? wait() : context.waitFor("customs", race));
+          } catch {
+            await book(`report ${day}`);
+          }
+        }
+      });
+      assert.ok(books.length <= (depth > 1 ? 0 : 1), `${books.length} reports`);
+    }
+  });
+}
+
+/** It has two losers. One refunds by a marked step, and the other would make unmarked ones. */
+async function losers(wait, book, race, context, refunds = true) {
+  const waited = wait();
+  async function pay() {
+    try {
+      await waited;
+    } catch {
+      await Promise.all([book("invoice"), book("ticket"), context.signal(`${context.id}/out`, "paid")]);
+    }
+  }
+  async function ship() {
+    try {
+      await waited;
+    } catch {
+      if (!refunds) return;
+      await book("refund", { cancellable: false });
+      await book("close");
+    }
+  }
+  await Promise.all([pay(), ship()]);
+}
+
+for (const refunds of [false, true]) {
+  test(`after the return only a marked step begins, and an earlier one is called: ${refunds}`, async () => {
+    const branch = (...tools) => losers(...tools, refunds);
+    const books = await dropping(`only/${refunds}`, 30, branch, (book) => void book("ticket"));
+    assert.deepEqual(books, refunds ? ["ticket", "refund", "close"] : ["ticket"]);
+    assert.deepEqual(await idsOf(`only/${refunds}/30/out`), []);
+  });
+}
+
+test("a replay lets no more begin after the return than the first run did", async () => {
+  const books = [];
+  for (const crashes of [true, false]) {
+    const end = dropping("again", 30, (wait, book, race, context) => {
+      void context.waitFor("never");
+      const note = (what) => (what === "close" && crashes ? Promise.reject(crash) : void books.push(what));
+      const noting = (what, options) => context.step(what, () => note(what), { retries: 0, ...options });
+      return losers(wait, noting, race, context);
+    });
+    await (crashes ? assert.rejects(end, crash) : end);
+  }
+  assert.deepEqual(books, ["refund", "close"]);
+});
+
+test("a replay reaches the unmarked steps that another run began after the return", async () => {
+  for (const cancellable of [false, undefined]) {
+    const end = dropping("reached", 30, async (wait, book, race, context) => {
+      try {
+        await wait();
+      } catch {
+        await book("refund", { cancellable });
+        await context.step("close", () => cancellable === false && Promise.reject(crash), { retries: 0 });
+      }
+    });
+    await (cancellable === false ? assert.rejects(end, crash) : end);
+  }
+  assert.deepEqual((await idsOf("reached/30")).slice(-3), ["step/refund", "step/close", "result"]);
+});
+
+for (const together of [true, false]) {
+  test(`the result waits for any number of marked refunds, together: ${together}`, async () => {
+    const books = await dropping(`many/${together}`, 30, async (wait, book, { signal }) => {
+      async function ship(n) {
+        try {
+          await book(`ship ${n}`, { signal });
+        } catch {
+          await book(`refund ${n}`, { cancellable: false });
+        }
+      }
+      await Promise.allSettled([wait()]);
+      for (let n = 0; n < 250; n++) await (together ? void ship(n) : ship(n));
+    });
+    assert.equal(books.length, 250);
+  });
+}
 
 test("a step that a finally block has stored, and that loses its race, doesn't keep the result", async () => {
   for (const fails of [false, true]) {

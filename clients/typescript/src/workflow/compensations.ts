@@ -13,7 +13,7 @@ function mayBeAJob({ calls }: Operation): boolean {
   return wasLetIn(calls) || !isNextOfItsFunction(calls);
 }
 
-function isWork(operation: Operation): boolean {
+export function isWork(operation: Operation): boolean {
   return operation instanceof Recorded || operation.compensates;
 }
 
@@ -22,7 +22,7 @@ export class Compensations {
   gaveCancel = false;
   #hasResult = false;
   /** If a handler awaits a signal or a timer, then it needs no step. */
-  #handlerWaits = false;
+  handlerWaits = false;
   #unswept: Operation[] = [];
   readonly #admitted = new WeakSet<Operation>();
 
@@ -63,7 +63,7 @@ export class Compensations {
       if (this.gaveCancel && it instanceof Step && this.defers(it)) it.isRefused = wasLetIn(it.calls);
     }
     const waits = fresh.filter((it) => !isWork(it));
-    this.#handlerWaits ||= !this.gaveCancel && waits.some((it) => handlesError(it.calls));
+    this.handlerWaits ||= !this.gaveCancel && waits.some((it) => handlesError(it.calls));
     return waits;
   }
 
@@ -73,7 +73,7 @@ export class Compensations {
     if (operation.compensates || operation.isRefused) return false;
     if (wasLetIn(operation.calls)) return true;
     if (this.#hasResult) return !operation.followsCancel || mayBeAJob(operation);
-    return mayBeAJob(operation) && this.#hasCompensation();
+    return mayBeAJob(operation) && this.hasCompensation();
   }
 
   /** If nothing else is under way, the first deferred step goes on. If a handler needs that, it is cancelled. */
@@ -90,12 +90,12 @@ export class Compensations {
     for (const it of this.pending.keys()) if (isWork(it) && !it.inStep && !it.isStopped) yield it;
   }
 
-  #hasCompensation(): boolean {
+  hasCompensation(): boolean {
     for (const it of this.#work()) if (it.compensates) return true;
     return false;
   }
 
   #isHandlerBlocked(): boolean {
-    return (this.gaveCancel || !this.#handlerWaits) && this.branches.isHandling();
+    return (this.gaveCancel || !this.handlerWaits) && this.branches.isHandling();
   }
 }

@@ -8,7 +8,7 @@ import type { Branches } from "./branches.js";
 import type { Calls } from "./calls.js";
 import { ChildResult, Start } from "./children.js";
 import { CodeCheck } from "./code-check.js";
-import { Compensations } from "./compensations.js";
+import { Compensations, isWork } from "./compensations.js";
 import { type Entry, pairOf } from "./entries.js";
 import { hasSdksClass } from "./errors.js";
 import { Heap } from "./heap.js";
@@ -160,7 +160,31 @@ export class Replay {
   holdsResult(): boolean {
     // Another run may have seen a compensation where this one sees none. A replay must not depend on that.
     const hasGoneOn = this.#pending.size > 0 && this.#code.firstUnreached() !== undefined;
-    return this.gaveCancel || hasGoneOn || this.#compensations.areUnfinished();
+    return hasGoneOn || this.seesCompensations();
+  }
+
+  seesCompensations(): boolean {
+    return this.gaveCancel || this.#compensations.areUnfinished();
+  }
+
+  /** Whether one is pending. */
+  hasCompensation(): boolean {
+    return this.#compensations.hasCompensation();
+  }
+
+  noteWaitingHandler(): void {
+    this.#compensations.handlerWaits = true;
+  }
+
+  /** Whether the history has a record to which no pending operation can lead, since none ended before it. */
+  lacksOperation(): boolean {
+    const entry = this.#code.firstUnreached();
+    if (!entry) return false;
+    for (const it of this.#pending.keys()) {
+      const position = isWork(it) && it.position();
+      if (position && position[0] < entry.seq) return false;
+    }
+    return true;
   }
 
   /** The workflow has its result, so only compensations go on. True once none is left. */
@@ -221,7 +245,8 @@ export class Replay {
   /** Call it when `next` gives nothing. Until then, a recorded outcome may yet make a step needless. */
   stepsToCall(): Step[] {
     if (this.#ended.first() || this.#uncalled.length === 0) return [];
-    const [steps, { dispatch }] = [this.stepsBegunAfter(0), this.#recorder];
+    const [steps, { dispatch }] = [this.uncalledAfter(0), this.#recorder];
+    this.#uncalled = [];
     // A late run leaves new steps to the next. Each run calls some, however long its replay took.
     const [isLate, due] = [dispatch?.hasCalledSteps && dispatch.isLate(), [] as Step[]];
     this.#compensations.admitOneOf(steps);
@@ -239,14 +264,9 @@ export class Replay {
     return this.#begun;
   }
 
-  /** Takes those of the steps that haven't been called which came after so many operations, up to `last`. */
-  stepsBegunAfter(begun: number, last = Infinity): Step[] {
-    const steps = this.#uncalled.filter((step) => {
-      const number = this.#pending.get(step) ?? 0;
-      return number > begun && number <= last;
-    });
-    this.#uncalled = [];
-    return steps;
+  /** Those of the steps that haven't been called which came after so many operations. */
+  uncalledAfter(begun: number): Step[] {
+    return this.#uncalled.filter((step) => (this.#pending.get(step) ?? 0) > begun);
   }
 
   /** Whether a record from elsewhere could end an operation. */

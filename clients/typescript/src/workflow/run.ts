@@ -5,6 +5,7 @@ import { setMaxListeners } from "node:events";
 import { MetalogError } from "../errors.js";
 import { LONGEST_MS } from "../request.js";
 import { Branches } from "./branches.js";
+import { type Calls, handlesError, isInFinally } from "./calls.js";
 import type { CancelOptions, Context, Marked } from "./context.js";
 import { endRound } from "./ending.js";
 import { HistoryMismatch, recordedForm, valueOf } from "./errors.js";
@@ -24,6 +25,13 @@ interface Waiter {
   resolve(value: unknown): void;
   reject(reason: unknown): void;
   unhook?: () => void;
+}
+
+/** A call that came after the function's end, and hasn't begun. */
+interface LateCall extends Waiter {
+  begin: () => Operation;
+  calls: Calls | undefined;
+  signal: AbortSignal | undefined;
 }
 
 type End = { result?: Content; suspended?: boolean } | { failure: unknown };
@@ -48,8 +56,15 @@ export class Run implements Context {
   #heldResult: Content | undefined;
   /** Whether any has been seen to. */
   #isHeld = false;
-  /** If none had when the function ended, then how many operations had begun. */
-  #begunAtResult = Infinity;
+  /** Until the turn is at rest, only an operation with `cancellable: false` may begin. */
+  #needsMark = false;
+  /** Whether this turn gave a compensation's outcome, with the result held. */
+  #followsCompensation = false;
+  #late: LateCall[] = [];
+  /** How often this turn has given late calls their aborts. */
+  #abortRounds = 0;
+  /** The steps that began in the function's last turn, if nothing held its result. */
+  #unawaited: Step[] = [];
   #onEnd: ((end: End) => void) | undefined;
   #stopped = false;
 
@@ -103,7 +118,7 @@ export class Run implements Context {
     const caller = new AsyncResource("MetalogStep");
     const call = (key: string, step: Step): unknown =>
       caller.runInAsyncScope(() => asStepOf(this, step, () => fn(key)));
-    return this.#perform(() => this.#replay.step(name, call, options), options.signal);
+    return this.#perform(() => this.#replay.step(name, call, options), options.signal, options.cancellable);
   }
 
   waitFor<T>(event: string, { timeoutMs, signal }: CancelOptions & { timeoutMs?: number } = {}): Promise<T> {
@@ -119,7 +134,11 @@ export class Run implements Context {
   }
 
   start(workflow: string, input?: unknown, { cancellable }: Marked = {}): Promise<boolean> {
-    return this.#perform(() => this.#replay.start(workflow, input, false, cancellable));
+    return this.#perform(
+      () => this.#replay.start(workflow, input, false, cancellable),
+      undefined,
+      cancellable,
+    );
   }
 
   child<T>(
@@ -127,9 +146,15 @@ export class Run implements Context {
     input?: unknown,
     { signal, cancellable }: CancelOptions & Marked = {},
   ): Promise<T> {
-    const started = this.#perform(() => this.#replay.start(workflow, input, true, cancellable), signal);
+    const started = this.#perform(
+      () => this.#replay.start(workflow, input, true, cancellable),
+      signal,
+      cancellable,
+    );
     return markAsHandledInAnyScope(
-      started.then(() => this.#perform<T>(() => this.#replay.childResult(workflow, cancellable), signal)),
+      started.then(() =>
+        this.#perform<T>(() => this.#replay.childResult(workflow, cancellable), signal, cancellable),
+      ),
     );
   }
 
@@ -145,28 +170,51 @@ export class Run implements Context {
       await this.#recorder.flushSome();
   }
 
-  #perform<T>(begin: () => Operation, signal?: AbortSignal): Promise<T> {
-    this.#replay.calls = runningBranches()?.callsOf(this.#perform);
+  #perform<T>(begin: () => Operation, signal?: AbortSignal, cancellable?: boolean): Promise<T> {
+    const calls = (this.#replay.calls = runningBranches()?.callsOf(this.#perform));
     const outcome = new Promise<T>((resolve, reject) => {
-      if (!this.#end && signal?.aborted) {
-        if (this.#begunAtResult < Infinity && this.#refusals++ >= MAX_REFUSALS) return;
-        signal.throwIfAborted();
+      if (this.#isLate(calls, signal, cancellable)) {
+        this.#late.push({ resolve, reject, begin, calls, signal });
+        return this.#wake();
       }
-      const operation = this.#ask(begin);
-      if (!operation) {
-        if (!this.#isSuspended() && this.#refusals++ < MAX_REFUSALS) throw this.#reasonOfEnd();
-        return;
-      }
-      const waiter: Waiter = { resolve, reject };
-      if (signal) {
-        const abort = (): void => this.#abort(operation, signal.reason);
-        signal.addEventListener("abort", abort);
-        waiter.unhook = () => signal.removeEventListener("abort", abort);
-      }
-      this.#waiters.set(operation, waiter);
-      this.#wake();
+      if (!this.#end) signal?.throwIfAborted();
+      this.#begin(begin, { resolve, reject }, signal);
     });
     return markAsHandledInAnyScope(outcome); // It may be awaited late, or never.
+  }
+
+  #begin(begin: () => Operation, waiter: Waiter, signal: AbortSignal | undefined): void {
+    const operation = this.#ask(begin);
+    if (!operation) {
+      if (!this.#isSuspended() && this.#refusals++ < MAX_REFUSALS) waiter.reject(this.#reasonOfEnd());
+      return;
+    }
+    if (signal) {
+      const abort = (): void => this.#abort(operation, signal.reason);
+      signal.addEventListener("abort", abort);
+      waiter.unhook = () => signal.removeEventListener("abort", abort);
+    }
+    this.#waiters.set(operation, waiter);
+    this.#wake();
+  }
+
+  /** A late call is refused only once the run stops, since a refusal would start its branch's refund. */
+  #isLate(calls: Calls | undefined, signal: AbortSignal | undefined, cancellable?: boolean): boolean {
+    if (!this.#heldResult || this.#end || runningStepOf(this)) return false;
+    if (!signal?.aborted) return this.#needsMark && cancellable !== false;
+    // A dropped loop that has left its handler would enter it again and again.
+    return this.#needsMark || (this.#followsCompensation && !handlesError(calls) && !isInFinally(calls));
+  }
+
+  /** All branches get theirs together, so only one that keeps trying reaches the limit. True if any did. */
+  #abortLateCalls(): boolean {
+    const aborted = this.#late.filter((it) => it.signal?.aborted);
+    if (aborted.length === 0 || this.#abortRounds++ >= MAX_REFUSALS) return false;
+    this.#late = this.#late.filter((it) => !it.signal?.aborted);
+    this.#needsMark = true;
+    for (const call of aborted) call.reject(call.signal?.reason);
+    this.#wake();
+    return true;
   }
 
   #ask<T>(question: () => T): T | undefined {
@@ -219,13 +267,38 @@ export class Run implements Context {
   #conclude(result: Content): void {
     this.#heldResult = result;
     this.#isHeld = this.#replay.holdsResult();
-    if (!this.#isHeld) this.#begunAtResult = this.#replay.begun;
+    this.#needsMark = !this.#replay.seesCompensations();
+    if (this.#needsMark && !("error" in result))
+      this.#unawaited = this.#replay.uncalledAfter(this.#begunBeforeTurn);
   }
 
-  /** Other branches may begin to compensate until the turn in which the function ended is at rest. */
+  /** Call it at rest. */
   #mayGiveResult(): boolean {
-    this.#isHeld ||= this.#replay.holdsResult();
-    return !this.#isHeld || this.#replay.windDown();
+    this.#needsMark = false;
+    if (this.#late.length > 0 && this.#replay.lacksOperation()) this.#beginLateCalls();
+    this.#isHeld ||= this.#replay.hasCompensation();
+    if (!this.#isHeld) return true;
+    if (this.#late.some((it) => handlesError(it.calls))) this.#replay.noteWaitingHandler();
+    return this.#replay.windDown();
+  }
+
+  /** Another run has let them begin, and a replay must reach its records. */
+  #beginLateCalls(): void {
+    this.#isHeld = true;
+    for (const call of this.#late.splice(0)) {
+      this.#replay.calls = call.calls;
+      if (call.signal?.aborted) this.#late.push(call);
+      else this.#begin(call.begin, call, call.signal);
+    }
+  }
+
+  /** A step's function is called once the step has begun, even if the workflow returns without awaiting it. */
+  #callUnawaited(): void {
+    const steps = this.#unawaited
+      .splice(0)
+      .filter((it) => !it.dropped && !it.position() && it.isCancelled() === false);
+    this.#call(steps);
+    for (const step of steps) this.#replay.drop(step);
   }
 
   #fail(failure: unknown): void {
@@ -241,8 +314,10 @@ export class Run implements Context {
 
   /** Gives the workflow one outcome, or else starts what it needs. */
   readonly #advance = (): void => {
-    this.#awake = this.#turnIsRecorded = false;
-    if (this.#heldResult && !this.#end && this.#mayGiveResult()) this.#end = { result: this.#heldResult };
+    this.#awake = false;
+    if (this.#heldResult && !this.#end && this.#abortLateCalls()) return;
+    this.#turnIsRecorded = false;
+    if (this.#heldResult && !this.#end && this.#mayGiveResult()) this.#end ??= { result: this.#heldResult };
     if (this.#end) return this.#stop(this.#checked(this.#end));
     try {
       this.#begunBeforeTurn = this.#replay.begun;
@@ -267,6 +342,8 @@ export class Run implements Context {
   #deliver(operation: Operation, content: Content): void {
     const waiter = this.#takeWaiter(operation);
     this.#turnIsRecorded = true;
+    this.#followsCompensation = !!this.#heldResult && !this.#replay.gaveCancel && operation.compensates;
+    this.#abortRounds = 0;
     this.#branches.beginTurn(content.error !== undefined, this.#replay.gaveCancel);
     try {
       waiter?.resolve(valueOf(content));
@@ -278,6 +355,7 @@ export class Run implements Context {
 
   #startWork(): void {
     this.#replay.checkCode();
+    if (this.#unawaited.length > 0) this.#callUnawaited();
     this.#call(this.#replay.stepsToCall());
     clearTimeout(this.#alarm);
     const alarm = this.#replay.pollTimers();
@@ -320,11 +398,7 @@ export class Run implements Context {
   }
 
   #stop(end: End): void {
-    // A step's function is called once the step has begun, even if the workflow returns without awaiting it.
-    if ("result" in end && end.result && !("error" in end.result)) {
-      const steps = this.#replay.stepsBegunAfter(this.#begunBeforeTurn, this.#begunAtResult);
-      this.#call(steps.filter((it) => it.isCancelled() === false));
-    }
+    if ("result" in end) this.#callUnawaited();
     this.#stopped = true;
     clearTimeout(this.#alarm);
     for (const operation of this.#waiters.keys()) {
@@ -333,6 +407,7 @@ export class Run implements Context {
       // A `catch` would take a suspension for a failure, so a suspended workflow's promises never settle.
       if (!this.#isSuspended()) waiter?.reject(this.#reasonOfEnd());
     }
+    if (!this.#isSuspended()) for (const call of this.#late.splice(0)) call.reject(this.#reasonOfEnd());
     this.#life?.abort(this.#reasonOfEnd());
     this.#onEnd?.(end);
   }
