@@ -45,8 +45,13 @@ const STORED = [
   "try { await first() } finally { const [job] = [probe()]; await job }",
   "try {} finally { const jobs = []; for (const it of [both]) { jobs.push(it()) } for (const job of jobs) await job }",
   "const o = {}; try {} finally { o.job = both(); await o.job }",
+  "try { await first() } finally { const job = probe(); await Promise.race([null]); await job }",
 ];
 const OTHERS = [
+  // After a cancel a timer can't win against a step that is spared.
+  "try { await first() } finally { const job = probe(); await Promise.race([job]) }",
+  "try { await first() } finally { const jobs = []; jobs.push(probe()); await Promise.any(jobs); await jobs[0] }",
+  "try { await first() } finally { const winner = Promise.race([probe()]); await winner }",
   // A limiter starts its next job from `finally`, which then awaits something else.
   "let job, end; const done = new Promise((it) => (end = it)); try { await first() } finally { job = probe().finally(end); await done } await job",
   "let end; const done = new Promise((it) => (end = it)); try { await first() } finally { let n = 0; n == 0 && probe().finally(end); await done; n++ }",

@@ -8,7 +8,7 @@ export interface Place {
   awaits: boolean;
   /** Whether an earlier statement has an `await`. */
   followsAwait: boolean;
-  /** Whether a `finally` block assigns or pushes what it calls, and uses that later. */
+  /** Whether a `finally` block assigns or pushes what it calls, and uses that later, but in no race. */
   stores?: boolean;
 }
 
@@ -57,10 +57,14 @@ export function placeAt(source: string, functionStart: number, position: number)
       place = placeWithin(open, followsAwait);
       handler = inner.discards ? undefined : open.find((it) => it.owner === "catch");
       cleanup = place.block === "finally" ? open.slice(open.findIndex((it) => it.owner === "finally")) : [];
-      store = inner.discards ? undefined : cleanup.filter((it) => it.store).at(-1)?.store;
+      store =
+        inner.discards || cleanup.some(isRace) ? undefined : cleanup.filter((it) => it.store).at(-1)?.store;
     } else if (place && store && open.includes(cleanup[0] as Bracket)) {
       // An index or a pattern has no one name.
       place.stores ||= token === store || store === "]" || store === "}";
+      // After a cancel no timer could win against it.
+      if (token === store && open.slice(open.indexOf(cleanup[0] as Bracket)).some(isRace))
+        [place.stores, store] = [false, undefined];
     }
     if (place && open.length === 1 && (isClosing || endsItem || last === "}")) break;
     if (isClosing) open.length = Math.max(open.length - 1, 1);
@@ -75,6 +79,10 @@ export function placeAt(source: string, functionStart: number, position: number)
   }
   place ??= placeWithin(open, followsAwait);
   return place.block === "plain" && hasCatch ? { ...place, block: "besideCatch" } : place;
+}
+
+function isRace({ owner }: Bracket): boolean {
+  return owner === ".race(" || owner === ".any(";
 }
 
 function placeWithin(open: Bracket[], followsAwait: boolean): Place {
