@@ -158,6 +158,60 @@ TEST_P(FileFromAPass, APurgeKeepsATagWhoseReleaseIsUndoneFurtherOn) {
   expect_on_every_replica(tag, {first, closed, reopened});
 }
 
+// The node's log begins after the shard's last record, and it copies forward before it has another one, or
+// has ever caught up.
+class LogWithoutRecords : public Story {
+ protected:
+  LogWithoutRecords() : Story({.shards = 2}), node(*cluster.followers(0)[0]) {
+    first = append(tag, "charge", {.hold = kHold});
+    second = append(tag, "ship");
+    append_many(cluster.tag_on(0, "filler"), 60, 4000);
+    trim(cluster.state().tail() + 1);
+    cluster.run_for(20s);
+  }
+
+  void copy_forward_past(const Release& release) {
+    node.wipe();
+    EXPECT_TRUE(engine(0).insist(release).ok());
+    trim(append(other_tag, "later") + 1);
+    EXPECT_EQ(engine(0).read(tag).error, ErrorCode::kTrimmed);
+
+    Offset last_page;
+    const size_t withheld = network().add_filter([&](const Host& from, const Host& to, const Message& sent) {
+      const auto pull = sent.as<storage::Pull>();
+      const bool is_withheld = pull ? &from == &node.host() && pull->shard == 0 && pull->from > last_page
+                                    : &to == &node.host() && sent.type == storage::Replicate::kType;
+      return is_withheld ? Treatment::kDrop : Treatment::kDeliver;
+    });
+    node.boot();
+    cluster.run_until("the held file", [&] { return node.host().metric("storage_held_bytes") > 0; });
+    cluster.run_for(1s);
+    const Offset before_link = shard(0).ordered.length;
+    append(other_tag, "ends a page", {.data = std::string(600'000, 'd'), .also = {cluster.tag_on(0, "far")}});
+    append(cluster.tag_on(0, "filler"), "withheld");
+    last_page = before_link;
+    cluster.run_for(20s);
+    network().remove_filter(withheld);
+    cluster.settle();
+  }
+
+  const Node& node;
+  SeqNum first;
+  SeqNum second;
+};
+
+TEST_F(LogWithoutRecords, CopyingForwardKeepsARelease) {
+  copy_forward_past({tag, {}, second});
+  EXPECT_EQ(read_from(node, tag).error, ErrorCode::kTrimmed);
+}
+
+TEST_F(LogWithoutRecords, CopyingForwardKeepsAGiveUp) {
+  copy_forward_past({tag, second, second});
+  EXPECT_EQ(read_from(node, tag).error, ErrorCode::kTrimmed);
+  make_primary(0, node);
+  EXPECT_THAT(engine(0).read(tag, first).seqs(), ElementsAre(second));
+}
+
 INSTANTIATE_TEST_SUITE_P(Restarts, FileAheadOfLog, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Restarts, FileFromAPass, testing::Bool());
 

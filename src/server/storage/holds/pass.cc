@@ -172,7 +172,9 @@ Lookup Pass::plan(Work& work) {
   Lookup lookup = work.is_stored ? holds_.file().find_hold(work.tag, stored, work.chunk) : Lookup::kReady;
   Hold hold(stored);
   // A peer's file may be ahead of this log, whose part of the events would drop what the rest keeps.
-  const bool judges = goal_.may_judge && stored.newest <= replica_log_.through();
+  // A log that began at a peer's base has passed what is copied forward, though `through` may be zero yet.
+  const bool is_reached = stored.newest < holds_.copied_forward() || stored.newest <= replica_log_.through();
+  const bool judges = goal_.may_judge && is_reached;
   if (lookup == Lookup::kReady && judges)
     lookup = history_.add_events(work.tag, holds_.points().decided, hold);
   if (lookup != Lookup::kReady) return lookup;
