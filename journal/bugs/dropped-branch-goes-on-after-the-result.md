@@ -1,4 +1,4 @@
-# A dropped TypeScript branch goes on after the result (open)
+# A dropped TypeScript branch goes on after the result
 
 **Found by:** A model that tried to break [the fix for a refund in the result's turn](result-overtakes-a-marked-refund.md), which brought it. The code before that fix and the release before pass (run).
 
@@ -8,6 +8,9 @@
 
 **Cause:** The loser now finishes the result's turn, and takes the abort for an error. Its unmarked step holds the result, and `windDown` drops the ordinary steps that `#stop` would have called. If the wait isn't in a helper, the fallback was charged before too.
 
-**Fix:** None.
+**Fix:** After the function's end only a marked operation begins in that turn, so the others neither charge nor claim a name. Steps that began before the return are called, even if a marked refund holds the result.
+A replay begins the unmarked calls only if the history has a record that nothing else leads to.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost:** An unmarked compensation or a signal that begins after the return is lost, as in the release before. Two racers that mark a step of one name still fail the run (reasoned).
+
+**Test:** The case of this name, and in `tests/sdk/node_workflows.js` "after the return only a marked step begins" and two tests of replays. They fail without the fix.

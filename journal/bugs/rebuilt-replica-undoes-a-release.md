@@ -8,6 +8,6 @@ Once it was the primary, 56 released tags were held again, and a trimmed record 
 **Cause.** By reading. A rebuilt replica's `ReplicaLog::through` is zero until it settles a record or has all that is ordered. So `Pass::plan` takes every stored hold for newer than the log, and keeps it as it is.
 The pass moves the copied forward point past the releases all the same, and nothing looks for them there.
 
-**Fix.** None yet.
+**Fix.** [The account of the simulator's seed](rebuilt-replica-forgets-a-release.md) has it, and its cost.
 
 **Test.** The case of this name.

@@ -39,6 +39,8 @@ Those on tags that had seen [a restart](restart-refuses-a-given-up-id.md) weren'
 
 **Cost.** A sort of a tag's recent give-ups, and a search for each trimmed release. It wasn't measured, and no format changes. A repeat that outlasts its IDs' grace may now be told that it is too old, as it is on a tag with no later release.
 That answer came 4,554 times in the 1,000 seeds, and 4,518 times before.
+A client then begins the call again, so [the repeat can land](stalled-repeat-of-a-given-up-record-lands.md), as it already could on every other tag. The releasing record had only happened to keep the ID for one more pass.
+The fix stays: the old answer told a new append, however short its delay, that it had been stored. A model that tried to break the fix sent 1.48M repeats within their IDs' grace, and none landed.
 
 **Test.** The case of this name, and `AReleasingRecord.*` in `tests/sim/stories/released_ids_test.cc`, each with and without a pass. Those named `TakesNoId...` fail without the fix, three of them only with the pass.
 `TakesNoIdOfAnEarlierHoldOnceItsOwnHasGivenRecordsUp` is the refusal that the first patch left in a random run. Each of the three conditions has a mutation.

@@ -1,4 +1,4 @@
-# A TypeScript result drops the refunds past the hundredth (open)
+# A TypeScript result drops the refunds past the hundredth
 
 **Found by:** A model that tried to break [the fix for a refund in the result's turn](result-overtakes-a-marked-refund.md). The code before that fix and the release before lose all of these refunds (run).
 
@@ -8,6 +8,8 @@
 
 **Cause:** `MAX_REFUSALS` is meant for one loop that spins, but all branches share the count. Later calls never settle.
 
-**Fix:** None.
+**Fix:** All branches get their aborts together once the turn is at rest. The limit counts these rounds, and starts again with each outcome.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost:** One branch that swallows over 100 aborts in a turn gets no further (reasoned). Without that limit, a loop that spins would freeze the process.
+
+**Test:** The case of this name, and tests that make 250 refunds together and in turn. They fail without the fix.

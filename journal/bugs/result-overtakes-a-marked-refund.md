@@ -12,9 +12,9 @@ Under asyncio the same happens if two branches await one step that fails, and on
 **Fix:** The run asks once the turn is at rest, and ends at once if no compensation is pending then. A failed group also counts a handler's task that has yet to take its first step.
 
 **Tried in vain:** On paper, always holding the result. A background branch that sends signals without pause would then keep any workflow from ending.
-In TypeScript, asking at rest without two guards failed two tests. An ordinary step that begins after the function's end is neither called nor refused, since a refusal would start its branch's refund.
-And a dropped loop that catches its abort and tries again gets only 100 rejections, or the turn would never rest.
+In TypeScript, letting every branch finish the turn [charged after the result](dropped-branch-goes-on-after-the-result.md) and [kept loops going](dropped-loop-keeps-the-result.md). So only marked operations begin there.
+Refusing the others at once would start refunds of charges that were never made, so they wait until the run stops.
 
-**Cost:** The other branches now finish the result's turn. Their ordinary steps aren't called, but a signal or a child that they begin there is sent, as it is when they begin it just before the result. Under asyncio, a misuse there [only stops its branch](dropped-branch-fails-a-finished-workflow.md).
+**Cost:** In TypeScript, a marked refund that follows an unmarked step there is still lost. Under asyncio the other branches now finish the result's turn. Their ordinary steps aren't called, but a signal or a child that they begin there is sent, as it is when they begin it just before the result. A misuse there [only stops its branch](dropped-branch-fails-a-finished-workflow.md).
 
 **Test:** The case of this name, two tests in `tests/sdk/test_workflow_branches.py`, and more in `node_workflows.js`. Those of the lost refund fail without the fix.
