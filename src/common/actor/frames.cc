@@ -52,8 +52,11 @@ Duration Frames::timeout(Address peer, unsigned failures) const {
 void Frames::measure(Lane& lane, Duration sample, Time now) {
   // A pause at either end says nothing of the frames after it, so one sample can do little.
   const auto error_of = [&](Duration mean) { return std::min(sample, 2 * mean + 1ms) - mean; };
+  // Nor can all the frames that waited for this loop, which come at once: a timeout that is set then would be
+  // twice as long as the pause. No queue's delay grows faster than time passes.
+  const Duration most = std::max(tuning_.surely_lost, lane.round_trip + (now - lane.heard_at));
   // A long queue that has gone leaves few frames, and must not need many to be forgotten.
-  lane.round_trip = std::min(lane.round_trip + error_of(lane.round_trip) / 8, 4 * sample + 1ms);
+  lane.round_trip = std::min({lane.round_trip + error_of(lane.round_trip) / 8, 4 * sample + 1ms, most});
   // The role's figure has many samples in a round trip, so it goes by time. Peers learn of a shorter gap only
   // with their next frames. If it fell as quickly as it rises, they would all return at once.
   Totals& totals = totals_of(lane.peer);
@@ -74,11 +77,11 @@ void Frames::on_stamp(Address from, const Message& message, Time now) {
   const auto stamp = message.as<wire::Stamp>();
   if (!stamp || role_of(from) == Role::kClient) return;
   Lane& lane = lane_to(from);
-  lane.heard_at = now;
   lane.heard = stamp->sent;
   lane.peers_gap = std::min<Duration>(stamp->gap_us * 1us, tuning_.longest_timeout);
   add_messages(lane, std::exchange(unstamped_messages_, 0));
   if (stamp->echo) measure(lane, stamp->echo->age(now), now);
+  lane.heard_at = now;
   const Duration gap = own_gap(lane);
   lane.ready_at = std::min(lane.ready_at, now + std::max(gap, lane.peers_gap) * 3 / 2);
   // A peer that is sent nothing still needs its round trip and its gap, so it gets a bare stamp.
