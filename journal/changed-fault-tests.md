@@ -414,3 +414,13 @@ A model that didn't write it read the stories that it changed. This verdict is m
 | test | change | verdict |
 | --- | --- | --- |
 | The two stories of `beside_a_poller` | With the holder at a wait, they expected no booking, and now expect the refund. | The old ones were wrong: they demanded the lost refund. The new ones are as strict, since they compare the whole list, so a fee or a poller that gives up still fails them. The workflow, its limits and the other holders are unchanged. Both pass, and both fail with the SDK before the fix (run). |
+
+## Holders outside a group, and steps after a TypeScript result (40846487, e8288800, 85e6be8b)
+A model that wrote none of them read each test that they changed, and ran it with the SDKs before and after. These verdicts are model-made.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_a_failed_group_awaits_a_locks_holder_outside` | It demanded the wait and the refund. Its successor demands that the group doesn't wait, with the holder outside or in the background. | Weaker, and the old one was right about the refund. This undoes a fix that [made queued charges](bugs/failed-group-waits-while-others-charge.md), and isn't a repair of the test. The demand moved to an expected failure, for [the bug that is open again](bugs/failed-group-drops-a-refund-behind-an-outsider.md). The successor fails before and passes after. It only looks for the apology, so a stray charge or a missing result would pass. |
+| The story `behind_a_wait` | It gains `background`. | As strict: the other variants do what they did. |
+| `node_workflows.js` | `dropping` passes more arguments, and takes a callback. Nine tests join. | As strict: no test was removed, and no check or limit changed. Eight of the new ones fail before, and all pass after. Those of a dropped loop demand what [loses a second refund](bugs/typescript-dropped-branch-loses-its-second-refund.md). |
+| `node_compensations.js` | Four texts join. | It only adds. Three fail before, and all pass after. None has [its race in a helper](bugs/typescript-deadline-in-a-helper-stops-nothing.md). |
