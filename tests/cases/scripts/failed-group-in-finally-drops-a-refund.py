@@ -1,4 +1,4 @@
-"""A `finally` block calls a helper that cleans up in a TaskGroup. One step there is declined while an unmarked
+"""A `finally` block has a helper clean up in a TaskGroup. One step there is declined while an unmarked
 refund is under way. Right: the refund is made, since a step in any `finally` block is a compensation.
 --control: the refund has `cancellable=False`.
 """

@@ -1,4 +1,4 @@
-"""A helper gathers two branches that share a lock, and a branch beside it fails the workflow. One has a refund
+"""A helper gathers two branches that share a lock, and a third branch fails the workflow. One has a refund
 to make, and the other takes the lock first, for a charge with `cancellable=True`. Right: the refund is made.
 --control: all three branches are in one `gather`.
 """

@@ -1,5 +1,5 @@
-"""A workflow drops a branch by its signal, and returns. The branch undoes an upgrade in one `catch` block. Its
-next wait has the same signal, and the `catch` block around that refunds. Right: both steps are made.
+"""A workflow drops a branch by its signal, and returns. The branch undoes an upgrade in one `catch` block.
+Its next wait has the same signal, and the `catch` block around that refunds. Right: both steps are made.
 --control: the refund has `cancellable: false`.
 """
 
