@@ -8,6 +8,6 @@
 
 **Fix:** That line counts if the entry of the `with` is in a handler too, as it is in one copy of each `finally` block. Nothing else was tried.
 
-**Cost:** At first such a group awaited its tasks' steps when it failed, so [a deadline stopped nothing](deadline-in-finally-stops-nothing.md). It no longer does. No record changes.
+**Cost:** If such a group fails, it now lets its other tasks finish the steps that they are in, as it did if an error had reached the block. So a step whose service is down holds the failure until the service is back, as [the loser of a race](race-in-finally-holds-the-result.md) does (run with a step that hangs). Loops of steps in such a group still stop, also in an inner group or a task of their own (run). The old bug was worse, since it lost the cleanup for good. No record changes.
 
 **Test:** The case of this name, and `test_the_entry_and_exit_of_a_with_belong_to_the_block_around_it` in `tests/sdk/test_handler_frames.py`. That fails without the fix, and passed on Python 3.11 to 3.14.

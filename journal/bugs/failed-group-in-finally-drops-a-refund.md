@@ -1,4 +1,4 @@
-# A group that fails in a `finally` block drops an unmarked refund (open)
+# A group that fails in a `finally` block drops an unmarked refund
 
 **Found by:** A model that tried to break [the fix for a deadline there](deadline-in-finally-stops-nothing.md), which brought it. The release before loses the refund too. The code between them made it if the group stood in a helper (run).
 
@@ -8,6 +8,8 @@
 
 **Cause:** Such a group no longer awaits its tasks' unmarked steps, so that a task which raises at a deadline can stop one that hangs. It can't tell that from any other failure.
 
-**Fix:** None. Give the refund `cancellable=False`.
+**Fix:** That fix was undone.
 
-**Test:** The case of this name, which is expected to fail.
+**Cost:** The deadline stops nothing again.
+
+**Test:** The case of this name, which failed before.

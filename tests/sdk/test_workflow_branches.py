@@ -299,33 +299,6 @@ class Branches(unittest.IsolatedAsyncioTestCase):
         await self.complete(body)
         self.assertEqual(runs, [["stopped", "charged"]] * 2)
 
-    async def test_a_group_that_fails_in_a_finally_block_drops_a_step_that_hangs(self):
-        async def body(context, _):
-            async def notify():
-                await context.step("notify", lambda _: asyncio.Event().wait())
-
-            async def unload():
-                try:
-                    pass
-                finally:
-                    await context.step("unload", lambda _: is_late.wait())
-                    await self.book(context, "free")
-
-            async def deadline():
-                await context.sleep("limit", 0)
-                is_late.set()
-                raise TerminalError("late")
-
-            is_late = asyncio.Event()
-            try:
-                pass
-            finally:
-                await in_group(notify(), unload(), deadline())
-
-        with self.assertRaises(TerminalError):
-            await asyncio.wait_for(self.complete(body), 40)
-        self.assertEqual(self.books, ["free"])
-
     async def test_a_tasks_locks_are_those_that_it_has_entered(self):
         async def hold(held, awaited, other):
             async with held, awaited:

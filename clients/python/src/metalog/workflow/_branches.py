@@ -114,11 +114,6 @@ class Branches:
             branch = self._branches.get(branch.cleaner)
         return is_cleaning_up(frames)
 
-    def groups_within_cleanup(self) -> set[object]:
-        """The running task's groups that lie within its innermost `finally` block."""
-        inside = (it for it in self.running().groups if it() in self._groups_in_finally)
-        return {it for it in inside if not self.is_in_finally({it})}
-
     def is_handler_blocked(self, group: object) -> bool:
         """Whether a task that handles an exception is waiting for a lock, a queue or the like. Any, or one of
         this group."""

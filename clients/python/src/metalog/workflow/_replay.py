@@ -363,8 +363,6 @@ class Replay:
         step.compensates = (
             (self.is_in_handler or self.is_in_finally) if cancellable is None else not cancellable
         )
-        if self.groups and cancellable is None and self.is_in_finally and not self.is_in_handler:
-            self.groups -= self._branches.groups_within_cleanup()  # They needn't await it.
         step.is_marked_cancellable = bool(cancellable)
         is_owed_cancel = self.knows_of_cancel and not self.caller if cancellable else self.is_queued
         step.is_refused = is_owed_cancel and not step.compensates
