@@ -424,3 +424,10 @@ A model that wrote none of them read each test that they changed, and ran it wit
 | The story `behind_a_wait` | It gains `background`. | As strict: the other variants do what they did. |
 | `node_workflows.js` | `dropping` passes more arguments, and takes a callback. Nine tests join. | As strict: no test was removed, and no check or limit changed. Eight of the new ones fail before, and all pass after. Those of a dropped loop demand what [loses a second refund](bugs/typescript-dropped-branch-loses-its-second-refund.md). |
 | `node_compensations.js` | Four texts join. | It only adds. Three fail before, and all pass after. None has [its race in a helper](bugs/typescript-deadline-in-a-helper-stops-nothing.md). |
+
+## A storage node that is restored late (c0b8688d)
+A model that didn't write it read the case that it changed, and ran it. This verdict is model-made.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `restoring-a-halted-storage-nodes-host-stops-its-sequencer` | It restores only the storage node, which was its control. The control moves the folder aside, and the old steps are under `--whole-host`. | As strict as the manual's new promise in what it asks: no halt, a healthy cluster and every record, with the same limits. It leaves out two things, which both work (run): the host's other nodes keep running, and the restored node is the only copy left. But it is weaker than the old case, and shows no fix: it passes on the program that had the bug. The old steps weren't wrong. They passed before a22b052b and still fail (run), and `ctest` no longer ran them. So `restoring-a-whole-host-late-stops-its-sequencer` now does, and the bug is open. |

@@ -1,4 +1,4 @@
-# Restoring a halted storage node's host stops its sequencer
+# Restoring a halted storage node's host stops its sequencer (open)
 
 **Found by:** a model testing [the fix for second restores](second-restore-is-undone-by-a-left-out-host.md), which brought it.
 
@@ -13,5 +13,5 @@ The same happens to a host that joined with empty folders and is restored afterw
 **Fix:** This changes the procedure, and not the product. The manual now says to restore only the storage node, with `--name`, and that node joins.
 Restoring the whole host still halts its sequencer, whose files are then the same as after a second restore.
 
-**Test:** The case of this name, which follows the manual. Its old steps, which restore the whole host, are under `--whole-host` and still fail. Its control had
+**Test:** The case of this name, which follows the manual. Its old steps, which restore the whole host, still fail in `restoring-a-whole-host-late-stops-its-sequencer`. Its control had
 used `--name`, and now moves the node's folder aside.
