@@ -1,4 +1,4 @@
-# One flipped bit halts a sequencer that joined a restored cluster empty (open)
+# One flipped bit halts a sequencer that joined a restored cluster empty
 
 **Found by:** a model testing [the fix for flipped bits after a restore](flipped-bit-stops-a-restored-cluster.md), which misses this way in.
 
@@ -10,6 +10,8 @@ it halts. If all do, none leads. No data is lost, and moving its folder aside en
 **Cause:** It gets the restore's snapshot from the leader. If the entries arrive in a later turn, its checkpoint holds the restore alone. Only `Log::replay` notes that two
 checkpoints are owed, and a snapshot from a leader doesn't pass through it. So the file stays that way until the next ordinary checkpoint.
 
-**Fix:** None. One to try: note the debt in `Log::install`.
+**Fix:** `Log::install` notes the debt, and both ways pass through it.
 
-**Test:** The case of this name, also with `--alone`.
+**Cost:** Two more syncs on such a sequencer.
+
+**Test:** The case of this name, also with `--alone`. It fails without the fix.

@@ -45,7 +45,6 @@ bool Log::replay(Bytes bytes) {
     Result<State> state = State::from_snapshot(body->snapshot);
     if (!state) return false;
     install(std::move(*state));
-    if (is_in_restored_incarnation()) checkpoints_owed_ = 2;
   }
   if (body->first <= commit() || body->first > last() + 1) return false;
   MetaIndex index = body->first;
@@ -130,6 +129,7 @@ void Log::install(State state) {
   base_hash_ = committed_.hash();
   entries_.clear();
   entry_bytes_ = 0;
+  if (is_in_restored_incarnation()) checkpoints_owed_ = 2;
 }
 
 void Log::forget_writes_after(MetaIndex index) {
