@@ -1,4 +1,4 @@
-# A bad block of the log waits for the trim's grace
+# A bad block of the log waits for the trim's grace (open)
 
 **Found by:** A sweep of 100,000 fresh seeds, in which 13039515 failed.
 
@@ -9,10 +9,11 @@ Meanwhile it is unfit to be the primary. Then it recovers by itself, and nothing
 
 **Cause:** Such damage ends only when the replica's own base passes it. With holds that takes a forward pass, and `Reclaimer::copy_forward` begins none until the IDs' grace is over. Each replica counts that from when it takes the trim up, so one that was down is a whole grace behind its peers.
 
-**Fix:** A replica that has adopted a peer's base copies forward that far at once. If its awaited trim reaches further, it makes the same partial step that a disk short of room makes, and the rest keeps its grace. The pass itself, and the rule for moving the base, are unchanged.
+**Fix:** None.
 
-**Tried in vain:** On paper, ending the whole grace on any damage, as a damaged held file does. That would drop the IDs of a fresh trim, which the peers still keep.
+**Tried in vain:** In e8c2ba5f, a replica that had adopted a peer's base copied forward that far at once. The case then took 1 s in place of 15, and the seed passed, as did 100,000 more.
+But [a young append could be refused](bad-block-refuses-a-young-append.md), which is worse than a delay that ends by itself, so it was undone. On paper, ending the whole grace on any damage would drop the IDs of a fresh trim too.
 
-**Cost:** One more pass. If that replica becomes the primary before its own grace is over, a call that is older than the peer's base may fail with an unknown outcome, where it would have begun again.
+**Cost:** None, since nothing was changed.
 
-**Test:** The two stories `LogRepairInAGrace.*`, and the case of this name, which is timed. All fail without the fix.
+**Test:** The case of this name, which is timed and expected to fail. The seed fails too.

@@ -30,7 +30,6 @@ Reclaimer::Reclaimer(Context& context, ReplicaLog& replica_log,
 void Reclaimer::adopt(const TruncationPoint& truncation_point) {
   if (truncation_point.extent.length <= base().extent.length) return;
   if (truncation_point.extent.length > replica_log_.truncation_point().extent.length) return;
-  peers_base_ = truncation_point;
   // Its max_seq bounds all that lies before it, too.
   const auto later = std::ranges::upper_bound(truncation_points_, truncation_point.extent.length, {},
                                               [](const TruncationPoint& own) { return own.extent.length; });
@@ -95,29 +94,18 @@ void Reclaimer::copy_forward(const TruncationPoint& closed) {
     awaited_ = {state.trims(), replica_log_.ordering().ordered.length, context_.env.now, state.tail()};
   if (grace_is_over(*awaited_)) replica_log_.end_grace(awaited_->trims.before);
   // A damaged held file can't be mended while it keeps tags that the peers have dropped.
-  const bool is_due = grace_is_over(*awaited_) || context_.log.full() ||
-                      replica_log_.holds().file().damaged() || freed_by_a_peer() >= awaited_->trims.before;
+  const bool is_due =
+      grace_is_over(*awaited_) || context_.log.full() || replica_log_.holds().file().damaged();
   if (closed.extent.length < awaited_->ordered ||
       (is_due && !forward_copier_.copy_forward_to(awaited_->trims.before))) {
     context_.trims_awaiting_writes.insert(replica_log_.shard());
     return;
   }
   context_.trims_awaiting_writes.erase(replica_log_.shard());
-  if (!is_due) {
-    if (freed_by_a_peer() > replica_log_.holds().copied_forward() &&
-        replica_log_.through() >= state.trims().at)
-      forward_copier_.copy_forward_to(freed_by_a_peer());
-    return;
-  }
+  if (!is_due) return;
   copied_ = awaited_->trims.index;
   awaited_->met_full_log = context_.log.full();
   in_grace_.push_back(*std::exchange(awaited_, std::nullopt));
-}
-
-// A bad block below a peer's base can't be repaired, and the replica is damaged until its own base is there.
-// That peer has given those IDs their grace, so this needs no other.
-SeqNum Reclaimer::freed_by_a_peer() const {
-  return peers_base_.extent.length > base().extent.length ? peers_base_.max_seq + 1 : SeqNum();
 }
 
 bool Reclaimer::has_aged_trim() const {

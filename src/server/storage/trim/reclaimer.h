@@ -60,7 +60,6 @@ class Reclaimer {
 
   void reclaim(const TruncationPoint& closed);
   void copy_forward(const TruncationPoint& closed);
-  SeqNum freed_by_a_peer() const;
   bool has_aged_trim() const;
   void tell_index(Trims trims);
   bool grace_is_over(const Awaited& awaited) const;
@@ -74,7 +73,6 @@ class Reclaimer {
   Offset next_length_;
   uint64_t next_logged_bytes_ = 0;
   std::vector<TruncationPoint> truncation_points_;
-  TruncationPoint peers_base_{};  // The last that was adopted.
   ForwardCopier forward_copier_;
   uint64_t settled_at_ = 0;  // The position in the loop's log of the newest settled batch,
   uint64_t spaced_at_ = 0;   // and what that was when a truncation point was last kept for good.
