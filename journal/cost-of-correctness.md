@@ -55,7 +55,7 @@ The same runs, with a4a6fed against 6892744, on a quieter host.
 
 The slower scan and the worse tail with holds didn't show again. The extra CPU at the peak did, in all six pairs.
 
-## With all the fixes
+## With nearly all the fixes
 The same runs, with a4a6fed against 71be746. The fill and the scan were left out.
 
 | | a4a6fed | 71be746 | by the medians |
@@ -82,3 +82,15 @@ Workflows paid much more. This is `bench/peers/workflows.py --only metalog --sec
 | the servers' CPU | 110, 111, 108 | 147, 138, 134 | +25% |
 
 No profile was taken. The likeliest cause is [the stack that TypeScript now notes for each step](bugs/cancel-stops-a-finally-block.md), which its author measured at about 35 µs. Restate wasn't run again.
+
+## The last fixes
+Those of holds, rebuilds, restores and long pauses, by the same method. Tokens and workflows weren't timed again.
+
+| | b698f44 | 7a693ef | by the medians |
+| --- | --- | --- | --- |
+| peak, M steps/s | 1.43, 1.39, 1.37 | 1.38, 1.44, 1.41 | within the old range |
+| its server CPU, µs a step | 10.9, 10.9, 11.0 | 11.1, 10.7, 10.8 | the same |
+| holds, M steps/s | 0.86, 0.87, 0.90 | 0.82, 0.78, 0.82 | −5% |
+| its CPU | 17.8, 17.4, 17.1 | 18.6, 19.2, 18.5 | +7% |
+
+No answer was wrong. No profile was taken. The likeliest cause is [the search for what a release can have taken](bugs/release-refuses-an-id-that-was-given-up-before.md).

@@ -37,7 +37,7 @@ without the fix, and 634 with it. In those and 2,000 more seeds, none of 567,526
 **What is left.** The remaining refusals that were read come from [a give-up after a release](give-up-after-a-release-frees-no-id.md), or from [an end that a trim had passed](stored-release-refuses-an-ended-holds-id.md).
 Those on tags that had seen [a restart](restart-refuses-a-given-up-id.md) weren't read.
 
-**Cost.** A sort of a tag's recent give-ups, and a search for each trimmed release. It wasn't measured, and no format changes. A repeat that outlasts its IDs' grace may now be told that it is too old, as it is on a tag with no later release.
+**Cost.** A sort of a tag's recent give-ups, and a search for each trimmed release. With other fixes, it [cost a load with holds 5%](../cost-of-correctness.md#the-last-fixes). No format changes. A repeat that outlasts its IDs' grace may now be told that it is too old, as it is on a tag with no later release.
 That answer came 4,554 times in the 1,000 seeds, and 4,518 times before.
 A client then begins the call again, so [the repeat can land](stalled-repeat-of-a-given-up-record-lands.md), as it already could on every other tag. The releasing record had only happened to keep the ID for one more pass.
 The fix stays: the old answer told a new append, however short its delay, that it had been stored. A model that tried to break the fix sent 1.48M repeats within their IDs' grace, and none landed.
