@@ -392,3 +392,11 @@ A history of 100 million operations (12.7 GB) took 163 s on one core of a busy 3
 | drawn workflows, 150 new seeds that run themselves and 150 that are dispatched | 71be746c | all passed |
 
 Three small fixes of the SDKs came after these runs.
+
+## Random runs after the last fixes
+| what | commit | result |
+| --- | --- | --- |
+| the simulator's seeds 13,000,000 to 13,099,999 | 8b40df97 | three failed: [a forgotten release](bugs/rebuilt-replica-forgets-a-release.md), a timeout after a long pause, and [a bad block that waits](bugs/bad-block-waits-for-the-trims-grace.md). The last is open. |
+| the seeds 14,000,000 to 14,099,999, and 77126503 | 7a693ef2, which has the last change of code | all passed |
+| `tests/outside/run.py --seconds 300 --sequencers 3 --storage 4 --engines 4 --relays 3 --shards 12 --seed 710901`, once | 7a693ef2 | no breach in 510,881 calls under 70 faults |
+| workflows that are judged by a bank's books, seeds 30,000 to 30,999 | 7a693ef2 | all passed |

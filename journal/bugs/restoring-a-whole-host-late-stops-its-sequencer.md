@@ -1,0 +1,3 @@
+# Restoring a whole host late stops its sequencer (open)
+
+This case has the steps that [the manual used to give](restoring-a-halted-storage-nodes-host-stops-its-sequencer.md), and that file has its account.
