@@ -39,6 +39,7 @@ class Client {
   Reply<Erased> erase(const Erase& erase);
   // Repeats it until it is purged, however long that takes. The timeout is for each repeat.
   Reply<Erased> erase_and_wait(Erase erase);
+  Reply<ApiAnswer> api(const ApiCall& call);
   // Passes an encoded command to the leading sequencer, and gives its encoded result.
   Reply<std::string> admin(std::string_view command);
 

@@ -63,6 +63,7 @@ class Session {
   void release(const Release& release, const Callback<std::string>& done);
   void held(const ListHeld& list, Callback<HeldPage> done);
   void erase(const Erase& erase, const Callback<Erased>& done);
+  void api(const ApiCall& call, Callback<ApiAnswer> done);
   // For an engine's own HTTP server: the dates of a caller's request.
   void date(const AskDate& ask, Callback<Date> done);
   // For dispatchers: the encoded list of the workflows' partitions.

@@ -262,6 +262,23 @@ struct HeldPage {
   std::string cursor;  // Empty after the last page.
 };
 
+// A request of the HTTP API (docs/http.md), over the client's own connection. It is retried as others are.
+struct ApiCall {
+  std::string_view method;
+  std::string_view target;  // The path and the query, without the parameters `timeout` and `wait`.
+  std::string_view body{};
+  std::string_view id{};  // The Idempotency-Key.
+  Milliseconds wait{0};
+  std::optional<Milliseconds> timeout{};  // On top of `wait`.
+};
+
+// A status of 400 or more comes as an Error.
+struct ApiAnswer {
+  unsigned status = 0;
+  std::string body;
+  uint64_t reach = 0;  // The body shows no later record.
+};
+
 // A record's views are valid as long as its page's, and a copy of the record keeps an owned page alive.
 struct Record {
   std::vector<std::string_view> also() const;

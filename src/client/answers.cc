@@ -1,6 +1,7 @@
 #include "client/answers.h"
 
 #include "common/wire/admin.h"
+#include "common/wire/call.h"
 #include "common/wire/date.h"
 #include "common/wire/hold.h"
 
@@ -23,6 +24,12 @@ std::optional<Appended> appended_of(const Message& answer) {
 std::optional<std::string> result_of(const Message& answer) {
   const auto message = answer.as<wire::Done>();
   return message ? std::optional(std::string(message->result)) : std::nullopt;
+}
+
+std::optional<ApiAnswer> api_answer_of(const Message& answer) {
+  const auto message = answer.as<wire::CallAnswer>();
+  if (!message) return std::nullopt;
+  return ApiAnswer{message->status, std::string(message->body), message->reach.value};
 }
 
 std::optional<Date> date_of(const Message& answer) {

@@ -25,6 +25,7 @@ inline std::optional<Page> page_of(const Message& answer) {
 std::optional<Appended> appended_of(const Message& answer);
 std::optional<std::string> result_of(const Message& answer);
 std::optional<HeldPage> held_page_of(const Message& answer);
+std::optional<ApiAnswer> api_answer_of(const Message& answer);
 std::optional<Date> date_of(const Message& answer);
 std::optional<Erased> erased_of(const Message& answer, SeqNum upto);
 

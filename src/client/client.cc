@@ -136,6 +136,8 @@ Reply<Erased> Client::erase_and_wait(Erase erase) {
   return erased;
 }
 
+Reply<ApiAnswer> Client::api(const ApiCall& call) { return worker().start<ApiAnswer>(call).get(); }
+
 Reply<std::string> Client::admin(std::string_view command) {
   return worker().start<std::string>(Command{command}).get();
 }

@@ -32,6 +32,7 @@ SeqNum reach_of(const HeldPage& page) {
 }
 SeqNum reach_of(const Erased& erased) { return SeqNum(erased.upto); }
 SeqNum reach_of(const Date& date) { return SeqNum(date.tail); }
+SeqNum reach_of(const ApiAnswer& answer) { return SeqNum(answer.reach); }
 SeqNum reach_of(const auto& /*other*/) { return {}; }
 
 void call(const AnyCallback& done, const Error& error) {
@@ -305,6 +306,8 @@ bool Multiplexer::on_rare_answer(Operation& operation, const Message& answer) {
   if (std::holds_alternative<Callback<Erased>>(operation.done))
     return succeed(operation, erased_of(answer, operation.request.upto));
   if (std::holds_alternative<Callback<Date>>(operation.done)) return succeed(operation, date_of(answer));
+  if (std::holds_alternative<Callback<ApiAnswer>>(operation.done))
+    return succeed(operation, api_answer_of(answer));
   return succeed(operation, result_of(answer));
 }
 

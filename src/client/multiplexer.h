@@ -16,7 +16,7 @@
 namespace metalog::client {
 
 using AnyCallback = std::variant<Callback<Appended>, Callback<Page>, Callback<std::string>,
-                                 Callback<HeldPage>, Callback<Erased>, Callback<Date>>;
+                                 Callback<HeldPage>, Callback<Erased>, Callback<Date>, Callback<ApiAnswer>>;
 
 class Multiplexer final : public Engines::Owner, public std::enable_shared_from_this<Multiplexer> {
  public:

@@ -8,6 +8,7 @@
 #include "common/base/check.h"
 #include "common/base/text.h"
 #include "common/wire/admin.h"
+#include "common/wire/call.h"
 #include "common/wire/date.h"
 #include "common/wire/hold.h"
 #include "common/wire/scan.h"
@@ -152,6 +153,16 @@ std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
   return date_by(std::nullopt, request);
 }
 
+template <class Head>
+void append_with_wait(Buffer& out, Bytes message, Milliseconds wait) {
+  Bytes body = message.substr(kMessageHeaderBytes);
+  Head head;
+  CHECK(take(body, head));
+  head.wait_ms = static_cast<uint32_t>(wait.count());
+  out.append(message);
+  encode_at(out.data() + out.size() - message.size() + kMessageHeaderBytes, head);
+}
+
 bool follows_a_tag(const Read& read) {
   const bool may_go_on = read.upto ? !read.continues && (read.backward || read.after > 0)
                                    : read.wait > Milliseconds::zero() && read.after > 0;
@@ -190,14 +201,10 @@ void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_t
     append_message(out, wire::DatedAppend{});
   } else if (wait_left == wait) {
     out.append(message.view());
+  } else if (load<uint8_t>(message.view().data() + sizeof(uint32_t)) == wire::Call::kType) {
+    append_with_wait<wire::Call>(out, message.view(), wait_left);
   } else {
-    // A Scan and a Follow begin with a Read too.
-    Bytes body = message.view().substr(kMessageHeaderBytes);
-    wire::Read read;
-    CHECK(take(body, read));
-    read.wait_ms = static_cast<uint32_t>(wait_left.count());
-    out.append(message.view());
-    encode_at(out.data() + start + kMessageHeaderBytes, read);
+    append_with_wait<wire::Read>(out, message.view(), wait_left);  // A Scan and a Follow begin with one too.
   }
   // Every request begins with two fields, and a date comes third.
   char* field = encode_at(out.data() + start + kMessageHeaderBytes, number);
@@ -294,6 +301,25 @@ std::optional<Error> prepare(const ListErasures& list, Request& request) {
 std::optional<Error> prepare(const ListPartitions& /*list*/, Request& request) {
   fill(request, wire::ListPartitions{}, std::nullopt);
   request.changes_log = request.needs_quorum = false;
+  return std::nullopt;
+}
+
+std::optional<Error> prepare(const ApiCall& call, Request& request) {
+  if (call.method.size() > UINT8_MAX) return invalid("that is no HTTP method");
+  if (const auto broken = call.id.empty() ? std::nullopt : broken_id_limit(call.id)) return error_of(*broken);
+  if (call.target.size() + call.body.size() > kMaxAppendBytes)
+    return too_large(text("the call has more bytes than the limit of ", kMaxDataBytes));
+  const Milliseconds wait = clamped(call.wait);
+  fill(request,
+       wire::Call{.wait_ms = static_cast<uint32_t>(wait.count()),
+                  .method = call.method,
+                  .target = call.target,
+                  .id = call.id,
+                  .body = call.body},
+       call.timeout);
+  request.wait = wait;
+  request.changes_log = call.method != "GET";
+  request.needs_quorum = false;  // Its answer doesn't prove that this engine's trim point is fresh.
   return std::nullopt;
 }
 

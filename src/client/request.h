@@ -57,6 +57,7 @@ struct ListErasures {
 [[nodiscard]] std::optional<Error> prepare(const ListHeld& list, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const ListPartitions& list, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const ListErasures& list, Request& request);
+[[nodiscard]] std::optional<Error> prepare(const ApiCall& call, Request& request);
 [[nodiscard]] std::optional<Error> prepare(const Command& command, Request& request);
 
 }  // namespace metalog::client

@@ -65,6 +65,10 @@ void Session::held(const ListHeld& list, Callback<HeldPage> done) {
 
 void Session::erase(const Erase& erase, const Callback<Erased>& done) { multiplexer_->start(erase, done); }
 
+void Session::api(const ApiCall& call, Callback<ApiAnswer> done) {
+  multiplexer_->start(call, std::move(done));
+}
+
 void Session::date(const AskDate& ask, Callback<Date> done) { multiplexer_->start(ask, std::move(done)); }
 
 void Session::partitions(Callback<std::string> done) {

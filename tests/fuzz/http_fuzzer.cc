@@ -20,11 +20,11 @@ Secret secret() { return *Secret::from_text(std::string(Secret::kMinBytes, 's'))
 // Checks that every answer is JSON.
 class CheckedApi final : public http::Service {
  public:
-  CheckedApi(http::Sessions sessions, const Security* security)
-      : api_(std::move(sessions), security, security == nullptr) {}
+  CheckedApi(client::Loop& loop, const std::string& engine, const Security* security)
+      : options_{.security = security, .engine = engine}, api_(loop.context(), options_) {}
 
   Admission admit(const http::Request& request) override {
-    Admission admission = api_.admit(request);
+    Admission admission = api_.admit(request, options_.security == nullptr);
     if (const auto* refused = std::get_if<http::Response>(&admission))
       CHECK(nlohmann::json::accept(refused->body));
     return admission;
@@ -38,6 +38,7 @@ class CheckedApi final : public http::Service {
   }
 
  private:
+  const http::ServerOptions options_;
   http::Api api_;
 };
 
@@ -56,16 +57,14 @@ class Gateway {
   }
 
  private:
-  http::Sessions connect() { return {loop_.context(), engine_.endpoints()}; }
-
   const Security security_{secret(), {}};
   fake::FakeCluster engine_{1};
   http::Budgets budgets_{1000, 32 * kMiB, 10s};
   client::Loop loop_;
   http::PollClock poll_clock_{loop_.context()};
   http::ListenerWatch listener_{-1};
-  CheckedApi open_{connect(), nullptr};
-  CheckedApi guarded_{connect(), &security_};
+  CheckedApi open_{loop_, engine_.endpoints()[0], nullptr};
+  CheckedApi guarded_{loop_, engine_.endpoints()[0], &security_};
 };
 
 }  // namespace

@@ -18,7 +18,7 @@ class HttpAdmission : public testing::Test {
     RequestParser parser;
     Bytes input = request;
     EXPECT_FALSE(parser.parse(input));
-    return std::holds_alternative<TenantId>(api_.admit(parser.request()));
+    return std::holds_alternative<TenantId>(api_.admit(parser.request(), true));
   }
 
   std::string token(uint64_t expires_ms = 0) const {
@@ -29,7 +29,8 @@ class HttpAdmission : public testing::Test {
 
  private:
   boost::asio::io_context context_;
-  Api api_{Sessions(context_, {}), &security, true};
+  const ServerOptions options_{.security = &security};
+  Api api_{context_, options_};
 };
 
 TEST_F(HttpAdmission, AKnownTokenEndsWithItsSecret) {

@@ -29,8 +29,9 @@ class Https : public testing::Test {
   Https() {
     const Fd listener = std::move(*listen_on({"127.0.0.1", 0}, 0s));
     const uint16_t port = near_end(listener).port;
-    server_ = std::move(*Server::start(
-        {.health = [this] { return health; }, .security = &security_, .https = true}, listener));
+    server_ = std::move(
+        *Server::start({.health = [this] { return health; }, .security = &security_, .https = true}));
+    CHECK(server_->listen(listener));
     trust_.add_certificate_authority(asio::buffer(authority_certificate(security_.secrets().current)));
     stream.set_verify_mode(asio::ssl::verify_peer);
     stream.next_layer().connect({asio::ip::address_v4::loopback(), port});

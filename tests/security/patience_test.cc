@@ -17,7 +17,8 @@ namespace asio = boost::asio;
 TEST(Patience, ARequestsTimeBeginsWithItsFirstByte) {
   constexpr Duration kPatience = 10s;
   const Fd listener = std::move(*listen_on({"127.0.0.1", 0}, 0s));
-  const auto server = Server::start({.health = [] { return NodeHealth(); }, .patience = kPatience}, listener);
+  const auto server = Server::start({.health = [] { return NodeHealth(); }, .patience = kPatience});
+  ASSERT_TRUE((*server)->listen(listener));
   asio::io_context context;
   asio::ip::tcp::socket caller(context);
   const Time began = monotonic_now();

@@ -7,6 +7,7 @@ import * as request from "./request.js";
 import { Session } from "./session.js";
 import { settingsOf } from "./settings.js";
 import type {
+  ApiOptions,
   Appended,
   AppendOptions,
   BatchOptions,
@@ -156,6 +157,11 @@ export class Client {
    */
   functionKeys(prefix: string, options: CallOptions & { voucher?: string } = {}): Promise<Buffer[]> {
     return this.#call(() => request.functionKeys(prefix, options.voucher), options);
+  }
+
+  /** A request of the HTTP API, over the client's own connection. It gives the answer's JSON. */
+  api(method: string, path: string, options: ApiOptions = {}): Promise<unknown> {
+    return this.#call(() => request.api(method, path, options), options);
   }
 
   /** The pages of (after, upto], all from the snapshot of the first. */

@@ -5,7 +5,7 @@ import tls from "node:tls";
 import type { Clock } from "./clock.js";
 import { Dialer, type Rotation } from "./dialer.js";
 import type { Mark } from "./mark.js";
-import { type Request, WAIT_OFFSET } from "./request.js";
+import { type Request, waitOffsetOf } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
 import { ASK_PROGRESS, HELLO, Malformed, Reader } from "./wire.js";
 import { Writer } from "./writer.js";
@@ -95,7 +95,7 @@ export class Connection {
     output.u64(number);
     output.u32(Math.max(Math.ceil(timeoutMs), 1));
     output.bytes(body);
-    if (waitMs > 0) output.setU32(output.size - body.length + WAIT_OFFSET, Math.ceil(waitMs));
+    if (waitMs > 0) output.setU32(output.size - body.length + waitOffsetOf(type), Math.ceil(waitMs));
     this.answersOwed++;
     if (output.size >= FLUSH_BYTES) {
       this.#flush();

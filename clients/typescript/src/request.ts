@@ -5,6 +5,7 @@ import { existsSync, openSync, readSync } from "node:fs";
 import type { TrimPoint } from "./dates.js";
 import { invalid, MetalogError } from "./errors.js";
 import type {
+  ApiOptions,
   Appended,
   AppendOptions,
   BatchOptions,
@@ -28,8 +29,11 @@ const MAX_PAGE_RECORDS = 100_000;
 const MAX_SHARES = 4096;
 /** Longer times are cut to this, so that two of them add up to what a timer can hold. */
 export const LONGEST_MS = 1e9;
-/** Where a blocking read's body has its wait. */
-export const WAIT_OFFSET = 14;
+
+/** Where the body of a blocking request has its wait. */
+export function waitOffsetOf(type: number): number {
+  return type === wire.ENVELOPE ? 1 : 14;
+}
 
 export interface Request<T> {
   type: number;
@@ -39,6 +43,8 @@ export interface Request<T> {
   needsQuorum: boolean;
   /** It is a strong read of a tag. */
   readsTag?: boolean;
+  /** It is a call of the API that changes nothing. */
+  onlyGets?: boolean;
   /** It is part of a long read, so it doesn't time out while its page is arriving. */
   paged?: boolean;
   /** An append's date, if its caller gave one. Then it never begins again with a later one. */
@@ -208,6 +214,38 @@ export function functionKeys(prefix: string, voucher?: string): Request<Buffer[]
   sizedPrefix(prefix);
   if (voucher !== undefined) sizedName("the voucher", voucher, MAX_TAG_BYTES);
   return { type: wire.FUNCTION_KEYS, body: out.take(), decode: wire.keysOf, waitMs: 0, needsQuorum: false };
+}
+
+export function api(method: string, path: string, options: ApiOptions): Request<unknown> {
+  const query = new URLSearchParams();
+  for (const [name, given] of Object.entries(options.parameters ?? {})) {
+    for (const value of [given ?? []].flat())
+      query.append(name, utf8(`\`${name}\``, String(value)).toString());
+  }
+  const { body = "", id } = options;
+  out.discard();
+  out.u8(wire.CALL_SUBTYPE);
+  out.u32(0);
+  sizedName("the method", method, MAX_TAG_BYTES);
+  sizedBytes(Buffer.from(`${path}?${query.toString()}`));
+  if (id === undefined) out.u8(0);
+  else sizedName("the request ID", id, MAX_ID_BYTES);
+  sizedBytes(body instanceof Uint8Array ? body : utf8("the data", body));
+  return {
+    type: wire.ENVELOPE,
+    body: out.take(),
+    decode: wire.jsonOf,
+    waitMs: checkedMs("waitMs", options.waitMs ?? 0),
+    needsQuorum: false, // Its answer doesn't prove that this engine's trim point is fresh.
+    readsTag: true,
+    onlyGets: method === "GET",
+  };
+}
+
+function sizedBytes(bytes: Uint8Array): void {
+  checkLimit("the call", bytes.length, MAX_DATA_BYTES);
+  out.u32(bytes.length);
+  out.bytes(bytes);
 }
 
 /** Throws unless a record could have this tag and request ID. */

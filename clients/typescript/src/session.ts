@@ -17,7 +17,7 @@ const TOO_SLOW =
 
 function inDoubt({ maybeApplied, request, since }: Operation): boolean {
   const reads = [READ, FOLLOW, SCAN, LIST_HELD, FUNCTION_KEYS].includes(request.type);
-  return maybeApplied && !reads && (!isAppend(request) || since > 0n);
+  return maybeApplied && !reads && !request.onlyGets && (!isAppend(request) || since > 0n);
 }
 
 /** An append's date must not pass a record that its own attempts can have made. */

@@ -148,3 +148,12 @@ export interface ClientOptions {
   maxPending?: number;
   maxPendingBytes?: number;
 }
+
+export interface ApiOptions extends CallOptions {
+  /** One that is undefined is left out, and a list is repeated. */
+  parameters?: Record<string, string | number | bigint | boolean | readonly string[] | undefined> | undefined;
+  body?: Data | undefined;
+  /** The Idempotency-Key. */
+  id?: string | undefined;
+  waitMs?: number | undefined;
+}

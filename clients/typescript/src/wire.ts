@@ -24,6 +24,8 @@ export const ERASE_COMMAND = 5;
 export const SCAN = 24;
 export const FOLLOW = 25;
 export const FUNCTION_KEYS = 28;
+export const ENVELOPE = 31;
+export const CALL_SUBTYPE = 1;
 export const MAX_MESSAGE_BYTES = 16 << 20;
 
 /** In the high half of an item's time. */
@@ -149,6 +151,17 @@ export function appendedOf(answer: Reader): Appended {
 
 export function doneOf(answer: Reader): void {
   answer.expect(DONE);
+}
+
+export function jsonOf(answer: Reader): unknown {
+  answer.expect(ENVELOPE);
+  answer.skip(18);
+  const text = answer.text(answer.u32());
+  try {
+    return JSON.parse(text);
+  } catch {
+    throw new Malformed();
+  }
 }
 
 export interface HeldPage {

@@ -1,6 +1,7 @@
 // All that an actor may use of the world. One boot has one Env, which outlives the actor.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "common/actor/disk.h"
@@ -14,6 +15,10 @@
 #include "common/wire/member.h"
 
 namespace metalog {
+
+namespace wire {
+struct Call;
+}
 
 // Clients that have shown the same token. Without tokens, all are tenant zero.
 enum class TenantId : uint64_t {};
@@ -51,6 +56,9 @@ class Env {
   virtual TenantId tenant_of(Address /*client*/) const { return {}; }
   // Whether its token allows that. The driver checks requests, so this is only for what an answer holds.
   virtual bool may_read(Address /*client*/, Bytes /*tag*/) const { return true; }
+  // Hands the call that is being delivered to the API's handlers, with its client's token. Their answer comes
+  // as a message from this loop itself. The result gives the call up, and is empty if there are no handlers.
+  virtual std::function<void()> pass_call(Address /*client*/, const wire::Call& /*call*/) { return {}; }
   // This loop's own folder. Only sequencers and storage nodes have one.
   virtual Disk& disk() = 0;
   // The clock of `now`, read afresh. A message of this turn may have been sent after `now`, but not after

@@ -6,6 +6,7 @@
 
 #include "common/base/hex.h"
 #include "common/base/text.h"
+#include "common/wire/call.h"
 #include "common/wire/client.h"
 #include "common/wire/date.h"
 #include "common/wire/hold.h"
@@ -154,7 +155,8 @@ std::optional<std::string> refusal(const Rights& rights, const Message& request)
   }
   if (request.as<wire::ListErasures>())
     return unless(rights.may_read(wire::kDispatchersPrefix), "the token may not read the dispatchers' tags");
-  if (request.as<wire::ListPartitions>()) return std::nullopt;  // It shows nothing that is in the log.
+  if (wire::open_envelope<wire::Call>(request)) return std::nullopt;  // Its handler uses the same token.
+  if (request.as<wire::ListPartitions>()) return std::nullopt;        // It shows nothing that is in the log.
   if (request.as<wire::Resume>()) return std::nullopt;  // It shows only the tail, which every token may read.
   if (!request.as<wire::Trim>() && !request.as<wire::Admin>()) return "the request is malformed";
   if (!rights.admin) return "the token has no admin right";

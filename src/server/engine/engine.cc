@@ -2,6 +2,7 @@
 
 #include "common/wire/workflow.h"
 #include "server/engine/appends.h"
+#include "server/engine/calls.h"
 #include "server/engine/commands.h"
 #include "server/engine/dates.h"
 #include "server/engine/held_lists.h"
@@ -64,6 +65,10 @@ class Engine final : public Actor, Feed::Listener {
         return;
       case wire::AdminReply::kType:
         if (const auto reply = message.as<wire::AdminReply>()) commands_.on_reply(*reply);
+        return;
+      case wire::CallAnswer::kType:
+      case wire::Error::kType:
+        if (from == env_.self) calls_.on_answer(message);
         return;
       default:
         feed_.receive(from, message);
@@ -139,6 +144,7 @@ class Engine final : public Actor, Feed::Listener {
     abandon(Pool::kCommands, commands_);
     abandon(Pool::kHeldLists, held_lists_);
     abandon(Pool::kDates, dates_);
+    calls_.abandon_all_of(client, refusal);
   }
 
   void on_entry(const Change& change) override {
@@ -171,6 +177,7 @@ class Engine final : public Actor, Feed::Listener {
               wire::Scan, wire::Release, wire::ListHeld, wire::ListPartitions, wire::ListErasures,
               wire::AskDate, wire::ReleasingAppend, wire::Follow>(client, message))
       return;
+    if (const auto call = wire::open_envelope<wire::Call>(message)) return serve_decoded(client, *call);
     if (const auto resume = message.as<wire::Resume>()) {
       clients_.on_resume(client, *resume);
       return watermarks_.on_resume(client, *resume);
@@ -189,9 +196,13 @@ class Engine final : public Actor, Feed::Listener {
   [[gnu::noinline]] bool serve_one(Address client, Bytes body) {
     Request request;
     if (!take_whole(body, request)) return false;
+    serve_decoded(client, request);
+    return true;
+  }
+
+  void serve_decoded(Address client, const auto& request) {
     const Refusal* refusal = watermarks_.refusal_for(client);
     refusal != nullptr ? clients_.refuse(caller_of(client, request), *refusal) : start(client, request);
-    return true;
   }
 
   Caller caller_of(Address client, const auto& request) const {
@@ -325,6 +336,8 @@ class Engine final : public Actor, Feed::Listener {
     clients_.answer(*caller, wire::Done{request.request, encoded(page)});
   }
 
+  void start(Address client, const wire::Call& request) { calls_.start(caller_of(client, request), request); }
+
   void start(Address client, const wire::Trim& request) {
     if (const auto caller = admit(client, request))
       commands_.start(*caller, wire::TrimCommand{request.before, request.forget});
@@ -350,6 +363,7 @@ class Engine final : public Actor, Feed::Listener {
   Scans scans_;
   Commands commands_;
   HeldLists held_lists_{context_};
+  Calls calls_{context_};
   Watermarks watermarks_{env_, feed_,
                          [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
   Dates dates_{context_};

@@ -49,8 +49,8 @@ std::string header_of(const Response& response, bool old_client, bool closing) {
   add(old_client ? "HTTP/1.0 " : "HTTP/1.1 ", std::to_string(response.status), " ",
       beast::http::obsolete_reason(beast::http::int_to_status(response.status)));
   add("\r\nDate: ", date_now(), "\r\nContent-Type: ", response.content_type, "\r\nCache-Control: no-store");
-  if (response.allow != nullptr) add("\r\nAllow: ", response.allow);
-  if (!response.mark.empty()) add("\r\nMetalog-Mark: ", response.mark);
+  if (!response.allow.empty()) add("\r\nAllow: ", response.allow);
+  if (response.mark.life != 0) add("\r\nMetalog-Mark: ", text_of(response.mark));
   if (!response.since.empty()) add("\r\nMetalog-Since: ", response.since);
   if (response.status == 401) add("\r\nWWW-Authenticate: Bearer");
   if (response.status == 429 || response.status == 503) add("\r\nRetry-After: 1");

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/actor/env.h"
+#include "metalog/types.h"
 
 namespace metalog::http {
 
@@ -34,9 +35,10 @@ struct Response {
   unsigned status = 200;
   std::string body;
   const char* content_type = "application/json";
-  const char* allow = nullptr;  // For 405.
-  std::string mark;             // For the header Metalog-Mark.
-  std::string since;            // For the header Metalog-Since.
+  std::string allow{};                   // For 405.
+  client::Mark mark{};                   // For the header Metalog-Mark, unless its life is zero.
+  std::string since;                     // For the header Metalog-Since.
+  std::optional<client::Error> error{};  // For a caller of the binary protocol. Every failure has one.
 };
 
 using Respond = std::function<void(Response)>;
@@ -61,6 +63,8 @@ class Service {
   virtual Call serve(const Request& request, const Respond& respond) = 0;
 };
 
+Response failure(const client::Error& error);
+Response failure(client::ErrorCode code, std::string message);
 // For a request that never reached the log.
 Response refusal(unsigned status, std::string_view error, std::string_view message);
 

@@ -10,8 +10,6 @@
 namespace metalog::http {
 namespace {
 
-constexpr double kMaxSeconds = 3600;
-
 template <class T>
 bool parse(const std::string& digits, T& value) {
   const char* end = digits.data() + digits.size();
@@ -62,6 +60,12 @@ std::optional<std::string> QueryString::take(std::string_view name) {
   return std::move(values.front());
 }
 
+std::string QueryString::take_needed(std::string_view name) {
+  const std::optional<std::string> value = take(name);
+  require(value.has_value(), name);
+  return value.value_or("");
+}
+
 std::optional<uint64_t> QueryString::take_number(std::string_view name) {
   const std::optional<std::string> digits = take(name);
   if (!digits) return std::nullopt;
@@ -70,12 +74,12 @@ std::optional<uint64_t> QueryString::take_number(std::string_view name) {
   return number;
 }
 
-std::optional<std::chrono::milliseconds> QueryString::take_seconds(std::string_view name) {
+std::optional<std::chrono::milliseconds> QueryString::take_seconds(std::string_view name, uint32_t most) {
   const std::optional<std::string> digits = take(name);
   if (!digits) return std::nullopt;
   double seconds = 0;
-  if (!parse(*digits, seconds) || std::isnan(seconds) || seconds < 0 || seconds > kMaxSeconds) {
-    fail(text("the parameter ", name, " must be a number of seconds from 0 to ", kMaxSeconds));
+  if (!parse(*digits, seconds) || std::isnan(seconds) || seconds < 0 || seconds > most) {
+    fail(text("the parameter ", name, " must be a number of seconds from 0 to ", most));
     return std::nullopt;
   }
   return std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));

@@ -12,6 +12,8 @@
 
 namespace metalog::http {
 
+inline constexpr uint32_t kMaxSeconds = 3600;
+
 // A malformed one stays as it is.
 std::string decoded_path(std::string_view path);
 // As `take_mark` reads it.
@@ -24,8 +26,9 @@ class QueryString {
   // None of these may be empty, and only the first may be repeated.
   std::vector<std::string> take_all(std::string_view name);
   std::optional<std::string> take(std::string_view name);
+  std::string take_needed(std::string_view name);
   std::optional<uint64_t> take_number(std::string_view name);
-  std::optional<std::chrono::milliseconds> take_seconds(std::string_view name);
+  std::optional<std::chrono::milliseconds> take_seconds(std::string_view name, uint32_t most = kMaxSeconds);
   std::optional<client::Mark> take_mark(std::string_view name);
   bool take_flag(std::string_view name);
 

@@ -14,6 +14,7 @@
 #include "server/http/connection.h"
 #include "server/http/monitoring.h"
 #include "server/http/web_pages.h"
+#include "server/http/wire_call.h"
 #include "server/runtime/socket.h"
 
 namespace metalog::http {
@@ -50,14 +51,13 @@ size_t connections_for_each(const ServerOptions& options) {
 // One thread, with its connections.
 class Worker final : public Service {
  public:
-  Worker(const ServerOptions& options, asio::thread_pool& prober, bool loopback)
+  Worker(const ServerOptions& options, asio::thread_pool& prober, std::deque<Worker>& all)
       : options_(options),
         prober_(prober),
-        loopback_(loopback),
+        all_(all),
         budgets_(connections_for_each(options),
                  std::max(options.memory_bytes / options.threads, kLeastBytesOfAThread), options.patience) {
-    if (!options.engine.empty())
-      api_.emplace(Sessions(context_, {options.engine}), options.security, loopback);
+    if (!options.engine.empty()) api_.emplace(context_, options);
   }
 
   asio::io_context& context() { return context_; }
@@ -70,30 +70,72 @@ class Worker final : public Service {
     context_.run();
   }
 
-  // Any thread may call these two.
-  void take(tcp::socket socket, Time arrived_after, ListenerWatch& listener) {
-    asio::dispatch(context_, [this, socket = std::move(socket), arrived_after, &listener]() mutable {
-      serve_connection(std::move(socket), options_.https ? &options_.security->tls : nullptr, *this, budgets_,
-                       {poll_clock_, arrived_after}, listener);
-    });
+  // Any thread may call the rest.
+  void take(tcp::socket socket, Time arrived_after, ListenerWatch& listener, bool loopback) {
+    asio::dispatch(context_,
+                   [this, socket = std::move(socket), arrived_after, &listener, loopback]() mutable {
+                     loopback_ = loopback;
+                     serve_connection(std::move(socket), options_.https ? &options_.security->tls : nullptr,
+                                      *this, budgets_, {poll_clock_, arrived_after}, listener);
+                   });
   }
   void free_a_file() {
     asio::post(context_, [this] { budgets_.connections.evict_oldest({}, monotonic_now()); });
   }
+  // This one, unless the request's route needs another.
+  Worker& worker_for(const Request& request) {
+    const std::optional<size_t> affinity = all_.size() > 1 ? api_->affinity_of(request) : std::nullopt;
+    return affinity ? all_[*affinity % all_.size()] : *this;
+  }
+  // Serves a request that another thread has received. `respond` runs on this worker's. The result gives the
+  // request up.
+  std::function<void()> adopt(Request request, Respond respond) {
+    const uint64_t number = ++adoptions_;
+    asio::post(context_,
+               [this, number, request = std::move(request), respond = std::move(respond)]() mutable {
+                 serve_adopted(number, request, std::move(respond));
+               });
+    return [this, number] { asio::post(context_, [this, number] { adopted_.erase(number); }); };
+  }
 
  private:
+  void serve_adopted(uint64_t number, const Request& request, Respond respond) {
+    Admission admission = api_->admit(request, false);
+    if (auto* refused = std::get_if<Response>(&admission)) return respond(std::move(*refused));
+    adopted_[number] = {};
+    Call call = api_->serve(request, [this, number, respond = std::move(respond)](Response response) {
+      // Letting go of the call may destroy this very function.
+      if (const auto waiting = adopted_.extract(number)) respond(std::move(response));
+    });
+    if (const auto waiting = adopted_.find(number); waiting != adopted_.end())
+      waiting->second = std::move(call);
+  }
+
+  Call serve_api(const Request& request, const Respond& respond) {
+    Worker& owner = worker_for(request);
+    if (&owner == this) return api_->serve(request, respond);
+    const std::function<void()> give_up = owner.adopt(request, [this, respond](Response response) {
+      asio::post(context_,
+                 [respond, response = std::move(response)]() mutable { respond(std::move(response)); });
+    });
+    if (!QueryString(request.query).take("wait")) return {};
+    // Once this worker has stopped, the other may be gone.
+    const auto on_release = [this, give_up](void*) { context_.stopped() ? void() : give_up(); };
+    return {.carrier = std::shared_ptr<void>(nullptr, on_release), .blocking = true};
+  }
+
   Admission admit(const Request& request) override {
     if (monitor_for(request) != nullptr) {
       auto refused = options_.security == nullptr ? refuse_web_page(request, loopback_) : std::nullopt;
       return refused ? Admission(std::move(*refused)) : Anyone();
     }
-    if (api_) return api_->admit(request);
+    if (api_) return api_->admit(request, loopback_);
     return refusal(404, "not_found", "this node serves only /healthz, /metrics and /trace: ask an engine");
   }
 
   Call serve(const Request& request, const Respond& respond) override {
     const Render render = monitor_for(request);
-    if (render == nullptr) return api_->serve(request, respond);
+    if (render == nullptr) return serve_api(request, respond);
     std::vector<Respond>& askers = askers_[render];
     if (render != render_health && askers.size() == kMostAskersOfText) {
       respond(refusal(429, "overloaded", "too many are asking for this at once"));
@@ -122,39 +164,58 @@ class Worker final : public Service {
 
   const ServerOptions& options_;
   asio::thread_pool& prober_;
-  const bool loopback_;
-  Budgets budgets_;  // The context's handlers own the connections, so this comes before it.
+  std::deque<Worker>& all_;
+  bool loopback_ = false;  // The server listens on this machine only.
+  Budgets budgets_;        // The context's handlers own the connections, so this comes before it.
   asio::io_context context_{1};
   PollClock poll_clock_{context_};
   std::optional<Api> api_;
+  std::atomic<uint64_t> adoptions_ = 0;
+  std::unordered_map<uint64_t, Call> adopted_;
   std::map<Render, std::vector<Respond>> askers_;
   bool probing_ = false;
 };
 
+// Asio throws when it gets no file.
+Status unless_thrown(const std::function<void()>& work) {
+  try {
+    work();
+    return {};
+  } catch (const boost::system::system_error& error) {
+    return Failure{text("can't serve HTTP: ", error.code().message()), error.code().value()};
+  }
+}
+
 class RealServer final : public Server {
  public:
-  // Throws what Asio throws.
-  RealServer(ServerOptions options, const Fd& listener) : options_(std::move(options)) {
+  explicit RealServer(ServerOptions options) : options_(std::move(options)) {
     CHECK(options_.threads > 0 && (!options_.https || options_.security != nullptr));
     options_.health = [this, of_node = std::move(options_.health)] { return with_own_metrics(of_node()); };
-    const std::string host = near_end(listener).host;
-    while (workers_.size() < options_.threads) workers_.emplace_back(options_, prober_, is_loopback(host));
-    // Accepted sockets inherit this, so a caller whose machine is gone is noticed.
-    tune_for_client(listener);
-    asio::io_context& context = workers_.front().context();
-    const bool v6 = host.find(':') != std::string::npos;
-    acceptor_.emplace(context, v6 ? tcp::v6() : tcp::v4(), fcntl(listener.get(), F_DUPFD_CLOEXEC, 0));
-    acceptor_->non_blocking(true);
-    pause_.emplace(context);
-    listener_.emplace(acceptor_->native_handle());
-    arrival_.emplace(workers_.front().poll_clock(), monotonic_now());
-    accept();
+    while (workers_.size() < options_.threads) workers_.emplace_back(options_, prober_, workers_);
     for (Worker& worker : workers_) threads_.emplace_back([&worker] { worker.run(); });
   }
 
-  ~RealServer() override {
+  ~RealServer() override { stop(); }
+
+  Status listen(const Fd& listener) override {
+    return unless_thrown([&] { open(listener); });
+  }
+
+  std::function<void()> serve(PassedCall passed) override {
+    Respond respond = [number = passed.call.request, answer = std::move(passed.answer)](
+                          const Response& response) { answer(answer_of(number, response)); };
+    if (std::optional<Response> refused = refuse_oversized(passed.call)) {
+      respond(std::move(*refused));
+      return [] {};
+    }
+    Request request = request_of(passed);
+    Worker& worker = workers_[passed.call.request % workers_.size()].worker_for(request);
+    return worker.adopt(std::move(request), std::move(respond));
+  }
+
+  void stop() override {
     for (Worker& worker : workers_) worker.context().stop();
-    for (std::thread& thread : threads_) thread.join();
+    for (std::thread& thread : std::exchange(threads_, {})) thread.join();
     prober_.stop();
     prober_.join();
   }
@@ -164,6 +225,23 @@ class RealServer final : public Server {
   }
 
  private:
+  void open(const Fd& listener) {
+    const std::string host = near_end(listener).host;
+    loopback_ = is_loopback(host);
+    // Accepted sockets inherit this, so a caller whose machine is gone is noticed.
+    tune_for_client(listener);
+    asio::io_context& context = workers_.front().context();
+    const bool v6 = host.find(':') != std::string::npos;
+    acceptor_.emplace(context, v6 ? tcp::v6() : tcp::v4(), fcntl(listener.get(), F_DUPFD_CLOEXEC, 0));
+    acceptor_->non_blocking(true);
+    pause_.emplace(context);
+    listener_.emplace(acceptor_->native_handle());
+    asio::post(context, [this, now = monotonic_now()] {
+      arrival_.emplace(workers_.front().poll_clock(), now);
+      accept();
+    });
+  }
+
   NodeHealth with_own_metrics(NodeHealth health) const {
     const auto add = [&](const char* name, const char* help, std::initializer_list<Budget Budgets::*> parts) {
       size_t sum = 0;
@@ -191,7 +269,7 @@ class RealServer final : public Server {
         const Time arrived_after = std::max(arrival_->after(), listener_->empty_at());
         tcp::socket socket = acceptor_->accept(next_worker().context(), error);
         if (error) break;
-        next_worker().take(std::move(socket), arrived_after, *listener_);
+        next_worker().take(std::move(socket), arrived_after, *listener_, loopback_);
         ++accepted_;
       }
       if (!error || error == asio::error::would_block) return accept();
@@ -213,16 +291,16 @@ class RealServer final : public Server {
   std::optional<ListenerWatch> listener_;
   std::optional<Arrival> arrival_;  // The listener's.
   size_t accepted_ = 0;
+  bool loopback_ = false;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Server>> Server::start(ServerOptions options, const Fd& listener) {
-  try {
-    return std::unique_ptr<Server>(std::make_unique<RealServer>(std::move(options), listener));
-  } catch (const boost::system::system_error& error) {
-    return Failure{text("can't serve HTTP: ", error.code().message()), error.code().value()};
-  }
+Result<std::unique_ptr<Server>> Server::start(ServerOptions options) {
+  std::unique_ptr<Server> server;
+  const Status made = unless_thrown([&] { server = std::make_unique<RealServer>(std::move(options)); });
+  if (!made) return made.failure();
+  return server;
 }
 
 }  // namespace metalog::http

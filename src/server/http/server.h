@@ -8,6 +8,7 @@
 #include "common/base/result.h"
 #include "common/security/security.h"
 #include "server/runtime/health.h"
+#include "server/runtime/passed_call.h"
 #include "server/runtime/system.h"
 
 namespace metalog::http {
@@ -24,9 +25,16 @@ struct ServerOptions {
 
 class Server {
  public:
-  // It serves until it is destroyed.
-  static Result<std::unique_ptr<Server>> start(ServerOptions options, const Fd& listener);
+  // It serves until it is stopped or destroyed.
+  static Result<std::unique_ptr<Server>> start(ServerOptions options);
   virtual ~Server() = default;
+
+  // Takes HTTP connections from now on. Call it at most once.
+  virtual Status listen(const Fd& listener) = 0;
+  // A CallHandler, for a server with an engine. Any thread may call it.
+  virtual std::function<void()> serve(PassedCall passed) = 0;
+  // Nothing is answered, and `health` isn't called, once it has returned.
+  virtual void stop() = 0;
 
   // Has requests that come from now on dated after this moment. Any thread may call it.
   virtual void look_at_sockets() = 0;

@@ -53,11 +53,15 @@ ActorFactory factory_for(const Config& config, const NodeConfig& node, const std
 class Node {
  public:
   explicit Node(NodeOptions options) : options_(std::move(options)) {}
+  // The loops and the HTTP side call each other, so one stops before the other is destroyed.
+  ~Node() {
+    if (http_) http_->stop();
+  }
 
   Status run() {
     using Step = Status (Node::*)();
-    for (const Step step : {&Node::secure, &Node::claim, &Node::look_for_twin, &Node::join, &Node::serve,
-                            &Node::dispatch, &Node::serve_http}) {
+    for (const Step step : {&Node::secure, &Node::claim, &Node::look_for_twin, &Node::join, &Node::start_http,
+                            &Node::serve, &Node::dispatch, &Node::serve_http}) {
       if (Status status = (this->*step)(); !status) return status;
     }
     log(text("running as ", name_of(node_.role), " on ", node_.listening().text(), ", with ",
@@ -153,7 +157,7 @@ class Node {
     std::vector<Result<Fd>> sockets;
     sockets.push_back(listen_on(node_.listening(), kPatience));
     if (!node_.socket.empty()) sockets.push_back(listen_on_path(config_.path_to(node_.socket), kPatience));
-    if (serves_api() || dispatches()) sockets.push_back(listen_on_path(gateway_socket_, 0s));
+    if (serves_api()) sockets.push_back(listen_on_path(gateway_socket_, 0s));
     // What stands between `address` and `listen`, such as a proxy, must not be passed by.
     if (config_.local_transport == LocalTransport::kUnix && !node_.listen) {
       sockets.push_back(listen_on_path(unix_twin_of(node_.address), kPatience));
@@ -180,14 +184,15 @@ class Node {
          .make_actor = factory_for(config_, node_, members_, trims_, has_replaced_data_),
          .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); },
          .max_clients = std::max(config_.engine.memory_bytes / kBytesForAClient, kLeastClients),
-         .dispatchers_password = dispatchers_password_},
+         .dispatchers_password = dispatchers_password_,
+         .on_call = [this](PassedCall call) { return http_->serve(std::move(call)); }},
         std::move(*listeners));
     if (!server) return server.failure();
     server_ = std::move(*server);
     return {};
   }
 
-  bool serves_api() const { return node_.role == Role::kEngine && node_.http; }
+  bool serves_api() const { return node_.role == Role::kEngine; }
 
   bool dispatches() const { return node_.role == Role::kEngine && !config_.file.empty(); }
 
@@ -203,21 +208,25 @@ class Node {
     return {};
   }
 
-  Status serve_http() {
-    if (!node_.http) return {};
-    const Endpoint endpoint = listening_for(*node_.http);
-    const Result<Fd> listener = listen_on(endpoint, kPatience);
-    if (!listener) return listener.failure();
-    auto server = http::Server::start({.health = [this] { return health(); },
-                                       .security = security_ ? &*security_ : nullptr,
-                                       .https = security_ && !is_loopback(endpoint.host),
-                                       .engine = serves_api() ? "unix:" + gateway_socket_ : "",
-                                       .threads = serves_api() ? config_.http_threads : 1,
-                                       .memory_bytes = config_.engine.memory_bytes},
-                                      *listener);
+  // An engine's clients can call the API even if it has no HTTP port.
+  Status start_http() {
+    if (!serves_api() && !node_.http) return {};
+    auto server = http::Server::start(
+        {.health = [this] { return health(); },
+         .security = security_ ? &*security_ : nullptr,
+         .https = security_ && node_.http && !is_loopback(listening_for(*node_.http).host),
+         .engine = serves_api() ? "unix:" + gateway_socket_ : "",
+         .threads = serves_api() ? config_.http_threads : 1,
+         .memory_bytes = config_.engine.memory_bytes});
     if (!server) return server.failure();
     http_ = std::move(*server);
     return {};
+  }
+
+  Status serve_http() {
+    if (!node_.http) return {};
+    const Result<Fd> listener = listen_on(listening_for(*node_.http), kPatience);
+    return listener ? http_->listen(*listener) : listener.failure();
   }
 
   NodeHealth health() const {
@@ -277,9 +286,9 @@ class Node {
   Mailbox<Status> ended_loops_;
   Mailbox<bool> trims_;
   std::atomic<bool> has_replaced_data_ = false;
+  std::unique_ptr<http::Server> http_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<DispatcherThread> dispatcher_;
-  std::unique_ptr<http::Server> http_;
 };
 
 }  // namespace

@@ -289,6 +289,11 @@ TenantId Clients::tenant_of(Address client) const {
   return found == clients_.end() ? TenantId() : found->second.tenant->id;
 }
 
+Bytes Clients::token_of(Address client) const {
+  const std::shared_ptr<const Grant>& grant = clients_.at(client).grant;
+  return grant ? Bytes(grant->token) : Bytes();
+}
+
 bool Clients::may_read(Address client, Bytes tag) const {
   const auto found = clients_.find(client);
   return found != clients_.end() && (!found->second.grant || found->second.grant->rights.may_read(tag));

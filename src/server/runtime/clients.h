@@ -40,6 +40,7 @@ class Clients {
   size_t size() const { return clients_.size(); }
   size_t backlog_bytes(Address client) const;
   TenantId tenant_of(Address client) const;
+  Bytes token_of(Address client) const;
   bool may_read(Address client, Bytes tag) const;
   void describe(Health& health) const;
 

@@ -77,6 +77,13 @@ class Loop::Boot final : public Env {
   }
   bool may_read(Address client, Bytes tag) const override { return clients_.may_read(client, tag); }
   TenantId tenant_of(Address client) const override { return clients_.tenant_of(client); }
+  std::function<void()> pass_call(Address client, const wire::Call& call) override {
+    if (!loop_.options_.on_call) return {};
+    const auto answer = [&mailbox = loop_.mailbox_, asker = boot](Buffer message) {
+      mailbox.post(CallOutcome{asker, std::move(message)});
+    };
+    return loop_.options_.on_call({call, clients_.token_of(client), arrived_after, answer});
+  }
   Disk& disk() override {
     CHECK(loop_.disk_);
     return *loop_.disk_;
@@ -169,6 +176,12 @@ class Loop::Boot final : public Env {
   }
   void read(DialOutcome outcome) {
     if (outcome.hello.boot == boot) peers_.on_dialed(outcome.hello.to, std::move(outcome.dialed), *actor_);
+  }
+  void read(const CallOutcome& outcome) {
+    Bytes whole = outcome.message.view();
+    Message message;
+    CHECK(take_message(whole, message) == Framing::kWhole);
+    if (outcome.boot == boot) actor_->receive(self, message);
   }
   void read(std::promise<Health> asker) { health_askers_.push_back(std::move(asker)); }
   void read(Stop stop) { stop_by_ = std::min(stop_by_, stop.deadline); }

@@ -11,6 +11,7 @@
 #include "common/actor/env.h"
 #include "server/runtime/acceptor.h"
 #include "server/runtime/dialer.h"
+#include "server/runtime/passed_call.h"
 #include "server/runtime/real_disk.h"
 
 namespace metalog {
@@ -26,6 +27,7 @@ struct LoopOptions {
   std::function<void(Status)> on_end;
   const Security* security = nullptr;
   Seeds* seeds = nullptr;  // One loop of a node keeps them up to date.
+  CallHandler on_call{};
 };
 
 // Any thread may call it.
@@ -57,7 +59,12 @@ class Loop {
   struct Crowded {
     TenantId tenant{};
   };
-  using Letter = std::variant<PeerArrival, ClientArrival, Crowded, DialOutcome, std::promise<Health>, Stop>;
+  struct CallOutcome {
+    BootId boot{};
+    Buffer message;
+  };
+  using Letter =
+      std::variant<PeerArrival, ClientArrival, Crowded, DialOutcome, CallOutcome, std::promise<Health>, Stop>;
 
   void offer(Letter letter);
   void run();

@@ -51,10 +51,10 @@ Server::Server(ServerOptions options, std::vector<Fd> listeners, std::vector<std
       dialer_(options.security != nullptr ? &options.security->tls : nullptr, options.own_host) {
   process_metrics();  // Notes the time of the start.
   for (uint8_t i = 0; i < options.self.loops; ++i) {
-    loops_.push_back(
-        std::make_unique<Loop>(LoopOptions{options.cluster, options.self, i, options.make_actor,
-                                           options.on_loop_end, options.security, i == 0 ? &seeds_ : nullptr},
-                               std::move(disks[i]), dialer_));
+    loops_.push_back(std::make_unique<Loop>(
+        LoopOptions{options.cluster, options.self, i, options.make_actor, options.on_loop_end,
+                    options.security, i == 0 ? &seeds_ : nullptr, options.on_call},
+        std::move(disks[i]), dialer_));
   }
   acceptor_.emplace(
       AcceptorOptions{.cluster = options.cluster,

@@ -20,6 +20,7 @@ struct ServerOptions {
   std::function<void(Status)> on_loop_end;
   uint64_t max_clients = UINT32_MAX;
   std::string dispatchers_password{};  // See AcceptorOptions.
+  CallHandler on_call{};
 };
 
 inline std::string loop_folder(const std::string& dir, size_t loop) { return text(dir, "/loop-", loop); }

@@ -1,7 +1,9 @@
 """The binary protocol's layouts, and decoders for its answers. Decoders raise one of MALFORMED."""
 
+import json
 import struct
 from struct import Struct
+from typing import Any
 
 from .errors import MetalogError, error_for
 from .values import Appended, ContinuedRecord, HeldPage, HeldTag, Page, Record
@@ -17,6 +19,7 @@ UNCHANGED, HOLDS, RELEASES, HOLDS_IF_NEW = b"\0", b"\1", b"\2", b"\3"
 ERASE_COMMAND = b"\5"
 SCAN, FOLLOW = 24, 25
 FUNCTION_KEYS = 28
+ENVELOPE, CALL = 31, b"\1"  # The second is a subtype.
 _BATCH_CONTINUES = 1 << 63  # In an item's time.
 MAX_MESSAGE_BYTES = 16 << 20
 MALFORMED = (struct.error, ValueError, IndexError)
@@ -36,6 +39,7 @@ _TRIMMED_BEFORE = Struct("<18xQ")
 _PAGE = Struct("<9xQQ?I")
 _ITEM = Struct("<QQBBBI")
 _RESULT_AT = 13
+_JSON_AT = 31
 _KEY_BYTES = 32
 _HELD = Struct("<QQQQ")
 _ERROR = Struct("<9xB??QI")
@@ -97,6 +101,12 @@ def trimmed_before_of(appended: bytes) -> int:
 def done_of(message: bytes) -> None:
     if message[0] != DONE:
         raise ValueError("not a command's answer")
+
+
+def json_of(message: bytes) -> Any:
+    if message[0] != ENVELOPE:
+        raise ValueError("not a call's answer")
+    return json.loads(message[_JSON_AT:].decode())
 
 
 def held_page_of(message: bytes) -> HeldPage:

@@ -5,9 +5,10 @@ unknown outcome it is safe to call it again.
 """
 
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from struct import Struct
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
+from urllib.parse import quote_from_bytes
 
 from . import _wire
 from .errors import BeyondTail, MetalogError, Outcome, error_for, invalid
@@ -37,6 +38,8 @@ _SHARE = Struct("<II?")
 _TRIM = Struct("<Q?")
 _WAIT_AT = _READ.size - _wire.U32.size
 _READS = (_wire.READ, _wire.FOLLOW, _wire.SCAN, _wire.LIST_HELD, _wire.FUNCTION_KEYS)
+_CALL_WAIT_AT = len(_wire.CALL)
+_GET, _METHOD_AT = b"\3GET", _CALL_WAIT_AT + _wire.U32.size
 _SIZES = [bytes([size]) for size in range(256)]
 
 
@@ -85,6 +88,8 @@ class Request(Generic[T]):
         self.open_attempts = 0
 
     def changes_log(self) -> bool:
+        if self.kind == _wire.ENVELOPE:
+            return not self.body.startswith(_GET, _METHOD_AT)
         return self.kind not in _READS and not self.only_asks_date()
 
     def is_append(self) -> bool:
@@ -117,7 +122,8 @@ class Request(Generic[T]):
 
     def body_waiting(self, seconds: float) -> bytes:
         """A blocking read's body, with the wait that is left."""
-        return self.body[:_WAIT_AT] + _wire.U32.pack(int(seconds * 1000 + 0.999)) + self.body[_READ.size :]
+        at = _CALL_WAIT_AT if self.kind == _wire.ENVELOPE else _WAIT_AT
+        return self.body[:at] + _wire.U32.pack(int(seconds * 1000 + 0.999)) + self.body[at + _wire.U32.size :]
 
 
 def append(
@@ -291,6 +297,39 @@ def function_keys(prefix: str, voucher: str = "") -> Request[list[bytes]]:
     return request
 
 
+def api(
+    method: str,
+    path: str,
+    parameters: Mapping[str, object] | None = None,
+    body: bytes | str = b"",
+    *,
+    id: str | None = None,
+    wait: float = 0,
+    timeout: float | None = None,
+) -> Request[Any]:
+    """A request of the HTTP API, over the client's own connection. The result is its answer's JSON.
+
+    A parameter that is None is left out, and a list is repeated. `id` is the Idempotency-Key.
+    """
+    query = [
+        f"{name}={_spelling(name, value)}"
+        for name, given in (parameters or {}).items()
+        for value in (given if isinstance(given, list) else [given])
+        if value is not None
+    ]
+    target, data = f"{path}?{'&'.join(query)}".encode(), _payload(body)
+    if (size := max(len(target), len(data))) > MAX_DATA_BYTES:
+        raise _too_large("the call", size, MAX_DATA_BYTES)
+    key = b"" if id is None else _name("the request ID", id, MAX_ID_BYTES)
+    u32 = _wire.U32.pack
+    fields = u32(0), _sized(method.encode()), u32(len(target)), target, _sized(key), u32(len(data)), data
+    request = Request(_wire.ENVELOPE, _wire.CALL + b"".join(fields), _wire.json_of, timeout)
+    request.wait = checked_seconds("wait", wait)
+    request.needs_quorum = False  # Its answer doesn't prove that this engine's trim point is fresh.
+    request.needs_storage = True
+    return request
+
+
 def check_id(id: str) -> None:
     _name("the request ID", id, MAX_ID_BYTES)
 
@@ -299,6 +338,11 @@ def checked_number(what: str, value: int) -> int:
     if type(value) is not int or not 0 <= value < 1 << 64:
         raise invalid(f"`{what}` must be a whole number from 0 to 2**64 - 1, not {value!r}")
     return value
+
+
+def _spelling(name: str, value: object) -> str:
+    text = str(value).lower() if isinstance(value, bool) else str(value)
+    return quote_from_bytes(_name(f"`{name}`", text, MAX_DATA_BYTES))
 
 
 def _checked_share(share: object) -> tuple[int, int]:

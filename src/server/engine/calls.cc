@@ -1,0 +1,49 @@
+#include "server/engine/calls.h"
+
+namespace metalog::engine {
+
+void Calls::start(Caller caller, wire::Call call) {
+  caller.blocking = call.wait_ms > 0;
+  if (!context_.clients.admit(caller, call.target.size() + call.body.size())) return;
+  call.request = ++last_number_;
+  std::function<void()> withdraw = context_.env.pass_call(caller.client, call);
+  if (!withdraw)
+    return context_.clients.refuse(caller, {wire::ErrorCode::kInvalid, "this engine serves no API"});
+  pending_[call.request] = {caller, call.method != "GET", std::move(withdraw)};
+  by_client_.emplace(caller.client, call.request);
+}
+
+void Calls::on_answer(const Message& message) {
+  if (std::optional<wire::Error> error = message.as<wire::Error>()) {
+    const std::optional<Pending> call = take(error->request);
+    if (!call) return;
+    error->request = call->caller.request;
+    return context_.clients.answer(call->caller, *error);
+  }
+  wire::CallAnswer answer = message.as<wire::CallAnswer>().value();
+  const std::optional<Pending> call = take(answer.request);
+  if (!call) return;
+  answer.request = call->caller.request;
+  // The client takes the number for one of the incarnation that this loop has told it of.
+  if (answer.incarnation != context_.state().incarnations().current()) answer.reach = {};
+  // A refusal would hide that the call has taken effect.
+  if (call->may_change_log || context_.clients.may_send(call->caller, answer.body.size()))
+    context_.clients.answer(call->caller, answer);
+}
+
+void Calls::abandon_all_of(Address client, const std::optional<Refusal>& refusal) {
+  for (auto next = by_client_.lower_bound({client, 0}); next != by_client_.end() && next->first == client;) {
+    const Pending call = take((next++)->second).value();
+    call.withdraw();
+    context_.clients.abandon(call.caller, refusal, call.may_change_log);
+  }
+}
+
+std::optional<Calls::Pending> Calls::take(uint64_t number) {
+  auto node = pending_.extract(number);
+  if (!node) return std::nullopt;
+  by_client_.erase({node.mapped().caller.client, number});
+  return std::move(node.mapped());
+}
+
+}  // namespace metalog::engine

@@ -1,0 +1,72 @@
+#include "server/http/route.h"
+
+#include <iomanip>
+#include <sstream>
+
+#include "client/json/answers.h"
+
+namespace metalog::http {
+namespace {
+
+using client::ErrorCode;
+
+// The content of a key that is a quoted string, as in RFC 8941. Any other key is an ID as it stands.
+std::optional<std::string> unquoted(const std::string& key) {
+  if (!key.starts_with('"')) return std::nullopt;
+  std::string content;
+  std::istringstream(key) >> std::quoted(content);
+  return text(std::quoted(content)) == key ? std::optional(content) : std::nullopt;
+}
+
+// Nothing but `upto` tells a request that was held up on its way from a new one.
+Response refuse_undated(const client::Date& date) {
+  Response refused = failure(
+      ErrorCode::kInvalid,
+      text("nothing was done: the parameter upto is missing, which keeps a delayed request from touching "
+           "anything later. Send upto=",
+           date.tail, ", the log's tail, in this and every further attempt"));
+  refused.body.insert(refused.body.size() - 1, text(R"(,"tail":)", date.tail));
+  return refused;
+}
+
+}  // namespace
+
+client::Session* Exchange::begin() {
+  if (!has_sound_parameters()) return nullptr;
+  const Sessions::Held held = mark ? sessions.connect(token, *mark) : sessions.for_call(token);
+  call.carrier = held;
+  return session = held.get();
+}
+
+client::Session* Exchange::begin_dated(bool has_date) {
+  if (begin() == nullptr || has_date) return session;
+  session->date({{request.arrived_after}, timeout}, answer(refuse_undated));
+  return nullptr;
+}
+
+bool Exchange::has_sound_parameters() {
+  std::optional<std::string> mistake = query.finish();
+  if (mistake) respond(failure(ErrorCode::kInvalid, std::move(*mistake)));
+  return !mistake;
+}
+
+client::Passed Exchange::take_since() {
+  const std::optional<uint64_t> since = query.take_number("since");
+  if (since == 0U)
+    query.fail("the parameter since must be at least 1: take it from the header Metalog-Since");
+  return {.arrived_after = request.arrived_after, .since = since};
+}
+
+std::string Exchange::take_id() {
+  if (request.idempotency_keys.empty()) return {};
+  std::string id = unquoted(request.idempotency_keys.front()).value_or(request.idempotency_keys.front());
+  if (id.empty() || request.idempotency_keys.size() > 1)
+    query.fail("Idempotency-Key must be given once, and not be empty");
+  return id;
+}
+
+Response answer_to_append(const client::Appended& appended) {
+  return {appended.duplicate ? 200U : 201U, json::of(appended)};
+}
+
+}  // namespace metalog::http

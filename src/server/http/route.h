@@ -1,0 +1,85 @@
+// What a handler of the API works with. It serves HTTP callers and the clients' `Call` alike.
+#pragma once
+
+#include "server/http/blocking_reads.h"
+#include "server/http/exchange.h"
+#include "server/http/query.h"
+#include "server/http/server.h"
+#include "server/http/sessions.h"
+
+namespace metalog::http {
+
+// One request, from when its handler takes its parameters until it is on its way. Answering may end the
+// request's life, so a handler doesn't touch it after that.
+struct Exchange {
+  // The session for the request. Null if anything in its parameters is wrong, which has then been answered.
+  client::Session* begin();
+  // As `begin`, for a call that must not be made without the caller's own date.
+  client::Session* begin_dated(bool has_date);
+  // If not, it has answered.
+  bool has_sound_parameters();
+
+  client::Passed take_since();
+  // The Idempotency-Key. Empty if there is none.
+  std::string take_id();
+
+  // A callback that responds with the error, or with what `render` makes of the result. The session
+  // outlives it.
+  template <class Render>
+  auto answer(Render render) const {
+    return answer_through(session, respond, render);
+  }
+  template <class Render>
+  static auto answer_through(const client::Session* session, const Respond& respond, Render render) {
+    return [session, respond, render](const auto& reply) {
+      Response response = reply ? render(*reply) : failure(reply.error());
+      response.mark = session->mark();
+      respond(std::move(response));
+    };
+  }
+
+  const Request& request;
+  const Respond& respond;
+  Sessions& sessions;
+  BlockingReads& blocking_reads;
+  const std::string& token;
+  QueryString query{request.query};
+  const std::optional<client::Mark> mark = query.take_mark("mark");
+  const std::optional<client::Milliseconds> timeout = query.take_seconds("timeout");
+  client::Session* session = nullptr;
+  Call call;
+};
+
+Response answer_to_append(const client::Appended& appended);
+
+enum class Body { kRefused, kTaken };
+
+// Clients repeat a call whose answer is lost, also on other engines, so a repeat must be harmless.
+struct Route {
+  std::string_view method;
+  std::string_view path;
+  std::function<void(Exchange&)> handle;
+  Body body = Body::kRefused;
+  // The name of a parameter, if any. Requests that agree on its value, or lack it, are served by one thread.
+  std::string_view affinity{};
+};
+
+using Routes = std::vector<Route>;
+
+// Both outlive the routes.
+struct RouteContext {
+  Sessions& sessions;
+  const ServerOptions& options;
+};
+
+// Each family has a file of its own. It is called once for each thread, and what its handlers capture is used
+// only by that thread.
+Routes record_routes(const RouteContext& context);
+Routes workflow_routes(const RouteContext& context);
+
+inline constexpr std::array kRouteFamilies{
+    record_routes,
+    workflow_routes,
+};
+
+}  // namespace metalog::http

@@ -1,0 +1,55 @@
+#include "server/http/wire_call.h"
+
+#include <iomanip>
+
+#include "common/security/token.h"
+#include "common/wire/client.h"
+#include "server/http/query.h"
+#include "server/http/request_parser.h"
+
+namespace metalog::http {
+namespace {
+
+void add_seconds(std::string& query, Bytes name, uint32_t ms) {
+  ms = std::min(ms, kMaxSeconds * 1000);
+  if (ms > 0) query.append(query.empty() ? "" : "&").append(name).append("=" + std::to_string(ms) + "e-3");
+}
+
+}  // namespace
+
+std::optional<Response> refuse_oversized(const wire::Call& call) {
+  if (call.target.size() <= kMaxHeaderBytes && call.body.size() <= kMaxDataBytes) return std::nullopt;
+  return failure(client::ErrorCode::kTooLarge, text("a call's target has at most ", kMaxHeaderBytes,
+                                                    " bytes, and its body at most ", kMaxDataBytes));
+}
+
+Request request_of(const PassedCall& passed) {
+  const wire::Call& call = passed.call;
+  const size_t question_mark = call.target.find('?');
+  Request request{.method = std::string(call.method),
+                  .path = decoded_path(call.target.substr(0, question_mark)),
+                  .token = normal_form(passed.token),
+                  .body = std::string(call.body),
+                  .arrived_after = passed.arrived_after};
+  if (question_mark != Bytes::npos) request.query = call.target.substr(question_mark + 1);
+  add_seconds(request.query, "timeout", call.timeout_ms);
+  add_seconds(request.query, "wait", call.wait_ms);
+  if (!call.id.empty()) request.idempotency_keys.push_back(text(std::quoted(Bytes(call.id))));
+  return request;
+}
+
+Buffer answer_of(uint64_t number, const Response& response) {
+  Buffer message;
+  if (const std::optional<client::Error>& error = response.error) {
+    append_message(message, wire::Error{number, static_cast<wire::ErrorCode>(error->code),
+                                        error->outcome == client::Outcome::kUnknown, error->retry,
+                                        SeqNum(error->seq), error->message});
+  } else {
+    append_message(message,
+                   wire::CallAnswer{number, SeqNum(response.mark.seq), IncarnationId{response.mark.life},
+                                    static_cast<uint16_t>(response.status), response.body});
+  }
+  return message;
+}
+
+}  // namespace metalog::http
