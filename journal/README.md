@@ -54,6 +54,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [pairs-of-features](pairs-of-features.md): Trims, holds, erasures, backups and late calls, each read against the others.
 - [erasing](erasing.md): Removing one tag's data from every disk.
 - [backup](backup.md): Copying a running cluster, and restoring it onto other nodes.
+- [restore-identity](restore-identity.md): Telling a second restore from a host that is restored late.
 
 ## Engines
 - [engine-index](engine-index.md): How an engine learns that a tag has changed.

@@ -1,4 +1,4 @@
-# A kill in a restore's first election and one flipped bit stop the cluster (open)
+# A kill in a restore's first election and one flipped bit stop the cluster
 
 **Found by:** a model testing [the fix for flipped bits after a restore](flipped-bit-stops-a-restored-cluster.md), whose entry foresaw it.
 
@@ -9,6 +9,6 @@ it halts. If all do, none leads. No data is lost, and moving its folder aside en
 
 **Cause:** The election commits while the other file still holds what the restore wrote. The sequencer falls back to that, and takes itself for one that was restored again.
 
-**Fix:** None. One to try: let a sequencer acknowledge those entries only once both of its files hold them.
+**Fix:** [Each restore draws a new identity](../restore-identity.md).
 
 **Test:** The case of this name.

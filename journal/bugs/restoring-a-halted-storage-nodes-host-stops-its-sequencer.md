@@ -1,4 +1,4 @@
-# Restoring a halted storage node's host stops its sequencer (open)
+# Restoring a halted storage node's host stops its sequencer
 
 **Found by:** a model testing [the fix for second restores](second-restore-is-undone-by-a-left-out-host.md), which brought it.
 
@@ -15,3 +15,5 @@ Restoring the whole host still halts its sequencer, whose files are then the sam
 
 **Test:** The case of this name, which follows the manual. Its old steps, which restore the whole host, still fail in `restoring-a-whole-host-late-stops-its-sequencer`. Its control had
 used `--name`, and now moves the node's folder aside.
+
+Those pass too since [each restore got its own identity](../restore-identity.md).

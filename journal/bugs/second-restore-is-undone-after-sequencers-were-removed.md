@@ -1,4 +1,4 @@
-# A second restore is undone if its sequencers had been removed (open)
+# A second restore is undone if its sequencers had been removed
 
 **Found by:** a model testing [the fix for second restores](second-restore-is-undone-by-a-left-out-host.md). It shows without that fix too.
 
@@ -10,6 +10,6 @@ sequencers were removed. `status --check` passes, no node halts, and the trim is
 **Cause:** The left-out sequencer needs no vote from those that it has removed. The restored storage nodes join it, as when
 [no sequencer is restored](second-restore-without-a-sequencer-is-undone.md).
 
-**Fix:** None, for the reasons given there. The manual's exception now covers it: a restore that leaves out every sequencer that is still a member.
+**Fix:** [Each restore draws a new identity](../restore-identity.md).
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

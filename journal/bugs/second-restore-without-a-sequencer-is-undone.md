@@ -1,4 +1,4 @@
-# A second restore that leaves out every sequencer is undone (open)
+# A second restore that leaves out every sequencer is undone
 
 **Found by:** a model fixing [the same with a restored sequencer](second-restore-is-undone-by-a-left-out-host.md).
 
@@ -9,7 +9,7 @@
 
 **Cause:** The restored storage nodes have the very files of one that was left out of the first restore and restored late. The manual has that one join, so these do too.
 
-**Fix:** None. Until the next backup, stopping all nodes and restoring every host repairs it (reasoned). Read a lost record before that backup.
+**Fix:** [Each restore draws a new identity](../restore-identity.md).
 
 **Tried in vain:** Both on paper.
 - Such a replica refuses its consent to a metalog that has gone on. A power cut between the first election and the replicas' next anchors would then stop a sound
@@ -17,4 +17,4 @@
 - A storage node halts if its anchor is the restore's, though it has been a replica since. A registration doesn't show that, since a left-out node registers before it halts,
   and a restored one may crash before it saves its anchor. The metalog would have to record which nodes have anchored the restored history, which changes its format.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

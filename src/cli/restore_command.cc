@@ -6,6 +6,7 @@
 #include "cli/progress_line.h"
 #include "cli/validators.h"
 #include "server/backup/pieces.h"
+#include "server/backup/restore.h"
 #include "server/node/config_file.h"
 #include "server/node/files.h"
 #include "server/node/local_endpoints.h"
@@ -22,6 +23,7 @@ struct RestoreFlags {
   ShapeFlags shape;
   std::string config;
   std::vector<std::string> names;
+  std::optional<IncarnationId> join;
   bool check = false;
 };
 
@@ -143,10 +145,29 @@ class RestoreCommand {
     return nodes;
   }
 
+  Result<State> draw_or_join(const Config& config) const {
+    const auto bits = static_cast<uint32_t>(flags_.join.value_or(IncarnationId{random_id()}));
+    Result<State> state = restored_state(manifest_, config.sequencer_options(), bits);
+    if (!state) return state;
+    const IncarnationId id = state->incarnations().current();
+    if (flags_.join && *flags_.join != id) {
+      return Failure{text("restore ", format_restore_id(*flags_.join),
+                          " wasn't begun with this backup and this configuration: check the ID, and give "
+                          "every host the same of both. Nothing was changed")};
+    }
+    // It comes first, so that the other hosts needn't wait for this one.
+    if (!flags_.join && !flags_.config.empty())
+      std::cout << "This begins a new restore. On the other hosts, add --join " << format_restore_id(id)
+                << std::endl;
+    return state;
+  }
+
   // `before_start` runs when the data is in place, and the nodes can't start yet.
   Status restore(const Config& config, const std::vector<NodeConfig>& nodes,
                  const std::function<Status()>& before_start) {
-    FolderRestore folders(config, nodes);
+    Result<State> state = draw_or_join(config);
+    if (!state) return state.failure();
+    FolderRestore folders(config, nodes, std::move(*state));
     const auto progress = [this](uint64_t done, uint64_t total) {
       line_.show(done, total, in_mebibytes(done) + " checked and written");
     };
@@ -205,6 +226,17 @@ void add_restore_command(CLI::App& app) {
   command.add_option("--name", flags->names, "Restores just these nodes")
       ->delimiter(',')
       ->allow_extra_args(false)
+      ->needs(config);
+  const auto take_id = [flags](const std::string& value) {
+    flags->join = parse_restore_id(value);
+    if (!flags->join)
+      throw CLI::ValidationError("--join",
+                                 text("'", value, "' is not a restore's ID of 16 hexadecimal digits"));
+  };
+  command
+      .add_option_function<std::string>("--join", take_id,
+                                        "Takes part in the restore that another host has begun")
+      ->type_name("ID")
       ->needs(config);
   command.add_flag("--check", flags->check, "Only reads all of the backup, and says whether it is sound");
   on_run(command, [flags] { return run_restore(*flags); });

@@ -24,6 +24,23 @@ void work(Rig& rig, Workload& workload, Faults& faults, Random& random) {
   rig.cluster.run_for(period);
 }
 
+// Whichever nodes a second restore leaves out, none of its own serves the first one's history.
+void restore_twice(Rig& rig, ClusterOptions shape, Random& random) {
+  shape.retention = {};
+  SimCluster target(rig.with_same_id(shape));
+  ASSERT_TRUE(rig.restore(target));
+  ASSERT_TRUE(target.engine(0).insist(append_of("mistake", "once")).ok());
+  ASSERT_TRUE(target.settle()) << target.unsettled();
+  std::vector<const Node*> left_out{&target.sequencer(0)};
+  for (const Node& node : target.nodes()) {
+    if (node.role() <= Role::kStorage && &node != &target.storage(0) && random.chance(0.7))
+      left_out.push_back(&node);
+  }
+  ASSERT_TRUE(rig.restore(target, left_out));
+  target.run_for(1s);
+  ASSERT_TRUE(target.leader() == nullptr || target.storage(0).host().halt_reason());
+}
+
 void run_seed(uint64_t seed) {
   Random random(seed);
   ClusterOptions first{.seed = seed, .shards = one_of<ShardId>(random, {1, 2, 3, 5}), .rebuild_after = 1s};
@@ -58,6 +75,7 @@ void run_seed(uint64_t seed) {
     EXPECT_GE(summary->tail, tail_before);
     rig.expect_exact_restore(draw_shape(random, first));
   }
+  if (!testing::Test::HasFailure()) restore_twice(rig, draw_shape(random, first), random);
   workload.stop();
   faults.heal();
   EXPECT_EQ(rig.cluster.verdict(), "");

@@ -76,6 +76,19 @@ ClusterOptions Rig::with_same_id(ClusterOptions shape) {
 }
 
 Status Rig::restore(SimCluster& target, const std::vector<const Node*>& except) {
+  drawn_bits_ = hash64(encoded(drawn_bits_), cluster.options().seed);
+  std::vector<const Node*> nodes;
+  for (const Node& node : target.nodes()) {
+    const bool is_left_out = std::ranges::count(except, &node) > 0;
+    if (node.role() <= Role::kStorage || !is_left_out) node.crash();
+    if (node.role() <= Role::kStorage && !is_left_out) nodes.push_back(&node);
+  }
+  if (Status status = join_restore(target, nodes); !status) return status;
+  for (const Node& node : target.nodes()) node.boot();
+  return {};
+}
+
+Status Rig::join_restore(SimCluster& target, const std::vector<const Node*>& nodes) {
   const Result<backup::Manifest> finished = manifest();
   if (!finished) return finished.failure();
   CHECK(finished->cluster == target.world().cluster());
@@ -84,7 +97,7 @@ Status Rig::restore(SimCluster& target, const std::vector<const Node*>& except) 
                                    .shards = shape.shards,
                                    .f = shape.f,
                                    .file_bytes = shape.metalog_file_bytes};
-  const Result<State> state = restored_state(*finished, sequencer);
+  const Result<State> state = restored_state(*finished, sequencer, drawn_bits_);
   if (!state) return state.failure();
 
   std::optional<Status> ending;
@@ -96,12 +109,9 @@ Status Rig::restore(SimCluster& target, const std::vector<const Node*>& except) 
                                  {.log = shape.log, .index = shape.index},
                                  nullptr,
                                  [&](Status status) { ending = std::move(status); }};
-  for (const Node& node : target.nodes()) {
-    if (node.role() <= Role::kStorage || std::ranges::count(except, &node) == 0) node.crash();
-  }
-  for (const Node& node : target.nodes()) {
-    if (node.role() > Role::kStorage || std::ranges::count(except, &node) > 0) continue;
-    for (Host* loop : node.loops) {
+  for (const Node* node : nodes) {
+    node->crash();
+    for (Host* loop : node->loops) {
       ending.reset();
       Host& host = workshop.world.add_host(loop->name(), loop->address(),
                                            [&](Env& env) { return make_restore(env, restoring); });
@@ -113,7 +123,6 @@ Status Rig::restore(SimCluster& target, const std::vector<const Node*>& except) 
       loop->disk().restore(host.disk().backup());
     }
   }
-  for (const Node& node : target.nodes()) node.boot();
   return {};
 }
 

@@ -29,6 +29,8 @@ class Rig {
   // Stops the cluster, gives its sequencers and storage nodes the backup's data, and starts it. Those in
   // `except` keep their disks or, if they have none, run on.
   Status restore(SimCluster& target, const std::vector<const Node*>& except = {});
+  // Stops these nodes, and gives them their data of the last restore.
+  Status join_restore(SimCluster& target, const std::vector<const Node*>& nodes);
   // Restores to a new cluster of this shape, and expects exactly the log up to the cut there.
   void expect_exact_restore(ClusterOptions shape);
   void expect_exact_restore() { expect_exact_restore(cluster.options()); }
@@ -48,6 +50,7 @@ class Rig {
   SimCluster* source_ = nullptr;
   size_t ids_ = 0;
   uint64_t restores_ = 0;
+  uint32_t drawn_bits_ = 0;  // By the last restore.
 };
 
 }  // namespace metalog::sim

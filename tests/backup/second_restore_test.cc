@@ -1,5 +1,7 @@
-// Two restores from one backup write the same metalog, so what the first has grown into continues the second.
+// Each restore begins a history of its own, also from one backup. A host that joins one late is only an old
+// disk.
 #include "backup/rig.h"
+#include "server/backup/restore.h"
 
 namespace metalog::sim {
 namespace {
@@ -12,20 +14,14 @@ class SecondRestore : public testing::Test, public Rig {
     append("saved", 5);
     back_up();
     EXPECT_TRUE(restore(cluster));
-    for (const Node& node : cluster.nodes()) node.crash();
-    for (const Node& node : cluster.nodes()) {
-      if (node.role() <= Role::kStorage) restored_[&node] = node.host().disk().backup();
-    }
-    for (const Node& node : cluster.nodes()) node.boot();
     EXPECT_TRUE(cluster.settle()) << cluster.unsettled();
   }
 
   void trim_by_mistake() { trim(append("later", 3).back()); }
 
-  void restore_only(const Node& node) {
-    node.crash();
-    node.host().disk().restore(restored_.at(&node));
-    node.boot();
+  void join(const std::vector<const Node*>& nodes) {
+    EXPECT_TRUE(join_restore(cluster, nodes));
+    for (const Node* node : nodes) node->boot();
     cluster.run_for(2s);
   }
 
@@ -35,14 +31,11 @@ class SecondRestore : public testing::Test, public Rig {
     cluster.run_for(3s);
     ASSERT_EQ(cluster.leader(), nullptr);
     EXPECT_THAT(cluster.engine(0).host().health().problem, HasSubstr("only some sequencers were restored"));
-    for (const Node* node : left_out) restore_only(*node);
+    join(left_out);
     for (const Node& node : cluster.nodes()) EXPECT_EQ(node.host().halt_reason(), std::nullopt);
     EXPECT_EQ(cluster.engine(0).read("saved").records.size(), 5U);
     EXPECT_EQ(cluster.engine(0).tail(), SeqNum(5));
   }
-
- private:
-  std::map<const Node*, Folder> restored_;
 };
 
 TEST_F(SecondRestore, WaitsForOneHostThatWasLeftOut) {
@@ -57,7 +50,9 @@ TEST_F(SecondRestore, WaitsForTwo) {
 TEST_F(SecondRestore, ItsSequencerHaltsWhileTheOthersCarryOn) {
   trim_by_mistake();
   const Node& restored = cluster.sequencer(1);
-  restore_only(restored);
+  SimCluster elsewhere(same_shape());
+  ASSERT_TRUE(restore(elsewhere));
+  join({&restored});
   EXPECT_THAT(restored.host().halt_reason().value_or(""), HasSubstr("restored from a backup"));
   append("more", 1);
   restored.host().disk().wipe();
@@ -65,14 +60,55 @@ TEST_F(SecondRestore, ItsSequencerHaltsWhileTheOthersCarryOn) {
   EXPECT_TRUE(cluster.settle()) << cluster.unsettled();
 }
 
-TEST_F(SecondRestore, AStorageNodeThatIsRestoredLateStillJoins) {
+TEST_F(SecondRestore, AHostThatJoinsTheFirstLateCatchesUp) {
   append("later", 3);
-  restore_only(cluster.storage(1));
+  join({&cluster.storage(1), &cluster.sequencer(1)});
   EXPECT_TRUE(cluster.settle()) << cluster.unsettled();
+  cluster.power_cycle_all();
+  EXPECT_EQ(cluster.engine(0).tail(), SeqNum(8));
+}
+
+TEST_F(SecondRestore, ItsStorageNodesHaltUnderSequencersThatWereAllLeftOut) {
+  const std::string first = format_restore_id(cluster.state().incarnations().last_restore().value());
+  trim_by_mistake();
+  ASSERT_TRUE(restore(cluster, {&cluster.sequencer(0), &cluster.sequencer(1), &cluster.sequencer(2)}));
+  cluster.run_for(3s);
+  for (const Host* host : cluster.hosts(Role::kStorage)) {
+    EXPECT_THAT(host->halt_reason().value_or(""), HasSubstr("the sequencers took no part"));
+    EXPECT_THAT(host->halt_reason().value_or(""), HasSubstr("--join " + first));
+  }
+}
+
+TEST_F(SecondRestore, HostsThatEachBeganOneElectNoLeaderAndSayWhy) {
+  ASSERT_TRUE(restore(cluster));
+  const std::vector<const Node*> host{&cluster.sequencer(0), &cluster.storage(0)};
+  ASSERT_TRUE(restore(cluster, host));
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.leader(), nullptr);
+  EXPECT_THAT(cluster.engine(0).host().health().problem, HasSubstr("again with `--join`"));
+  join(host);
+  EXPECT_EQ(cluster.engine(0).read("saved").records.size(), 5U);
+}
+
+TEST_F(SecondRestore, ItsIdIsOfOneBackupAndOneConfiguration) {
+  SequencerOptions shape{.members = cluster.state().members(), .shards = 1};
+  const auto id_from = [&](uint32_t bits) {
+    return restored_state(*manifest(), shape, bits)->incarnations().current();
+  };
+  const IncarnationId id = id_from(0x12345);
+  const auto low_half = static_cast<uint32_t>(id);
+  EXPECT_EQ(parse_restore_id(format_restore_id(id)), id);
+  EXPECT_EQ(id_from(low_half), id);
+  shape.members.back().endpoint += '0';
+  EXPECT_NE(id_from(low_half), id);
+  shape.members.back().endpoint.pop_back();
+  append("later", 1);
+  back_up();
+  EXPECT_NE(id_from(low_half), id);
 }
 
 // Damage sends a sequencer back to its other file, or to the frames before the bad one.
-TEST(FirstStartAfterARestore, LeavesNoFileThatDamageTurnsBackIntoTheRestore) {
+TEST(FirstStartAfterARestore, SurvivesDamageThatTakesASequencerBackToTheRestore) {
   Rig rig({.shards = 1});
   rig.append("saved", 5);
   rig.back_up();
@@ -95,7 +131,6 @@ TEST(FirstStartAfterARestore, LeavesNoFileThatDamageTurnsBackIntoTheRestore) {
   }
 }
 
-// The rule must never take a sequencer that only lags for one that was restored again.
 TEST(FirstStartAfterARestore, SurvivesAPowerCutAtAnyMoment) {
   Rig rig({.shards = 1});
   rig.append("saved", 5);

@@ -153,9 +153,16 @@ class Backup(OperatorCase):
         )
         self.refuse(wanted, "restore", self.folder, "--config", config)
         config.write_text(config.read_text().replace(own, wanted))
-        for names in ("sequencer0,storage0", "sequencer1,storage1", "sequencer2,storage2", "storage3"):
-            self.succeed("restore", self.folder, "--config", config, "--name", names)
+        restore = ["restore", self.folder, "--config", config, "--name"]
+        begun = self.succeed(*restore, "sequencer0,storage0").split("--join ")[1].split()[0]
+        mistyped = f"{int(begun, 16) ^ 0x100:016x}"
+        self.refuse("wasn't begun with this backup", *restore, "storage1", "--join", mistyped)
+        self.assertIn("16 hexadecimal digits", metalog(*restore, "storage1", "--join", begun[1:]).stderr)
+        self.assertEqual(list(self.other.glob("storage1/re*")), [])
+        for names in ("sequencer1,storage1", "sequencer2,storage2", "storage3"):
+            self.succeed(*restore, names, "--join", begun)
         self.succeed("up", "--dir", self.other)
+        self.assertIn(f"Last restore: {begun}.", self.succeed("status", "--dir", self.other))
         self.assertEqual(self.records(self.other), self.records(self.cluster.dir))
         self.refuse("is running", "restore", self.folder, "--config", config)
 

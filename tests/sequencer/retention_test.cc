@@ -286,13 +286,15 @@ TEST(Policy, OneSequencersFileMovesNoReplica) {
 
 TEST(Status, OfTheFirstVersionEndsBeforeTheAdditions) {
   Rig rig;
+  const std::string supplement = encoded(wire::StatusSupplement());
+  EXPECT_TRUE(decode<wire::ClusterStatus>(rig.command(wire::StatusCommand{3}).result + supplement));
   const std::string answer = rig.command(wire::StatusCommand{1}).result;
-  const auto status =
-      decode<wire::ClusterStatus>(answer + encoded(wire::StatusAdditions()) + encoded(wire::StatusExtras()));
+  const auto status = decode<wire::ClusterStatus>(answer + encoded(wire::StatusAdditions()) +
+                                                  encoded(wire::StatusExtras()) + supplement);
   ASSERT_TRUE(status);
   EXPECT_EQ(status->shards.size(), 3);
   EXPECT_TRUE(decode<wire::ClusterStatus>(rig.command(wire::StatusCommand{2}).result +
-                                          encoded(wire::StatusExtras())));
+                                          encoded(wire::StatusExtras()) + supplement));
 }
 
 }  // namespace

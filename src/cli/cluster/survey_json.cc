@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster/survey.h"
+#include "server/ordering/incarnations.h"
 
 namespace metalog {
 namespace {
@@ -75,20 +76,22 @@ Json list_of(const auto& items) {
 std::string format_json(const Survey& survey) {
   const wire::ClusterStatus& cluster = survey.cluster;
   const auto known = [&](uint64_t number) { return survey.silence.empty() ? Json(number) : Json(); };
-  const Json all{{"serving", survey.serving()},
-                 {"problems", survey.problems()},
-                 {"term", known(cluster.term.value)},
-                 {"index", known(cluster.index.value)},
-                 {"tail", known(cluster.tail.value)},
-                 {"trimmed_before", known(cluster.trimmed_before.value)},
-                 {"held_bytes", known(cluster.additions.held_bytes)},
-                 {"marker_bytes", known(cluster.additions.marker_bytes)},
-                 {"f", known(cluster.f)},
-                 {"retention", survey.silence.empty() ? json_of(cluster.additions.policy.retention) : Json()},
-                 {"workflows", survey.workflows ? json_of(*survey.workflows) : Json()},
-                 {"twins", list_of(cluster.additions.twins)},
-                 {"nodes", list_of(survey.nodes)},
-                 {"shards", list_of(cluster.shards)}};
+  const Json all{
+      {"serving", survey.serving()},
+      {"problems", survey.problems()},
+      {"term", known(cluster.term.value)},
+      {"index", known(cluster.index.value)},
+      {"tail", known(cluster.tail.value)},
+      {"trimmed_before", known(cluster.trimmed_before.value)},
+      {"held_bytes", known(cluster.additions.held_bytes)},
+      {"marker_bytes", known(cluster.additions.marker_bytes)},
+      {"restore", cluster.supplement.restore ? Json(format_restore_id(*cluster.supplement.restore)) : Json()},
+      {"f", known(cluster.f)},
+      {"retention", survey.silence.empty() ? json_of(cluster.additions.policy.retention) : Json()},
+      {"workflows", survey.workflows ? json_of(*survey.workflows) : Json()},
+      {"twins", list_of(cluster.additions.twins)},
+      {"nodes", list_of(survey.nodes)},
+      {"shards", list_of(cluster.shards)}};
   return all.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 

@@ -3,6 +3,7 @@
 
 #include "cli/cluster/survey.h"
 #include "cli/cluster/survey_policy.h"
+#include "server/ordering/incarnations.h"
 
 namespace metalog {
 namespace {
@@ -91,6 +92,8 @@ std::string format_text(const Survey& survey, bool all_shards) {
     out += text("Tail ", cluster.tail,
                 cluster.trimmed_before > SeqNum(1) ? text(", trimmed before ", cluster.trimmed_before) : "",
                 ", ", cluster.shards.size(), " shards, f = ", int{cluster.f}, ", term ", cluster.term, ".\n");
+    if (const auto restore = cluster.supplement.restore)
+      out += text("Last restore: ", format_restore_id(*restore), ".\n");
     const std::string retention = format_retention(cluster.additions.policy.retention);
     out += text("Retention: ", retention.empty() ? "none" : retention, ".\n");
     const Retention& limits = cluster.additions.policy.retention;

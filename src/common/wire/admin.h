@@ -15,7 +15,7 @@ struct TrimCommand {
 
 // Its result is an encoded ClusterStatus.
 struct StatusCommand {
-  uint8_t version = 3;
+  uint8_t version = 4;
 };
 
 // The next three change the members, and their result is an encoded Completion. Repeat one until it is done.
@@ -140,6 +140,11 @@ struct StatusExtras {
   std::vector<std::string> absent_engines;  // That the leader's file names.
 };
 
+// An answer of version 3 ends before this.
+struct StatusSupplement {
+  std::optional<IncarnationId> restore;  // The last that the log has gone through.
+};
+
 struct ClusterStatus {
   Term term;
   MetaIndex index;
@@ -150,6 +155,7 @@ struct ClusterStatus {
   std::vector<ShardStatus> shards;
   StatusAdditions additions;
   StatusExtras extras;
+  StatusSupplement supplement;
 };
 
 struct AdminRequest {

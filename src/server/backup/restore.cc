@@ -215,7 +215,8 @@ class StorageRestore final : public Restore {
 }  // namespace
 }  // namespace backup
 
-Result<State> restored_state(const backup::Manifest& manifest, const SequencerOptions& options) {
+Result<State> restored_state(const backup::Manifest& manifest, const SequencerOptions& options,
+                             uint32_t drawn_bits) {
   const State& cut = manifest.state;
   CHECK(options.shards == cut.shard_count() && options.f == cut.f());
   if (Status fits = check_founding(options); !fits) return fits.failure();
@@ -226,15 +227,16 @@ Result<State> restored_state(const backup::Manifest& manifest, const SequencerOp
   for (ShardId shard = 0; shard < options.shards; ++shard) {
     placement.changes.push_back({shard, entry::Boot{plan.replicas[shard].front()}, plan.replicas[shard]});
   }
-  // The cut's incarnation must end exactly there, or these entries would pass for those that followed it
-  // before.
-  uint64_t bits = hash64(encoded(plan), cut.hash());
-  for (const Erasure& erasure : manifest.later_erasures) bits = hash64(encoded(erasure), bits);
+  const auto low_half = static_cast<uint64_t>(id_for_restore(drawn_bits));
+  uint64_t hash = hash64(encoded(plan), hash64(encoded(low_half), cut.hash()));
+  for (const Erasure& erasure : manifest.later_erasures) hash = hash64(encoded(erasure), hash);
   State state = cut;
   const auto order = [&](const Entry& entry) {
     CHECK(state.apply(encode_entry(state.hash(), entry, cut.term())));
   };
-  order(entry::NewIncarnation{id_for_restore(bits)});
+  // The cut's incarnation must end exactly there, or these entries would pass for those that followed it
+  // before.
+  order(entry::NewIncarnation{id_for_restore(hash << 32 | low_half)});
   order(entry::Membership{options.members});
   order(std::move(placement));
   // The shards will use the epochs and offsets past the cut again, for records that must stay.

@@ -120,14 +120,12 @@ Status FolderRestore::claim(const NodeConfig& node) {
 
 Status FolderRestore::fill(Role role, Disk& folder, const backup::Manifest& manifest,
                            const Progress& progress) const {
-  const Result<State> state = restored_state(manifest, config_.sequencer_options());
-  if (!state) return state.failure();
   std::vector<std::pair<const NodeConfig*, uint8_t>> waiting;
   uint64_t total = 0;
   for (const NodeConfig& node : nodes_) {
     for (uint8_t loop = 0; node.role == role && loop < node.loops; ++loop) {
       waiting.emplace_back(&node, loop);
-      total += share_of(node.member().address(loop), manifest, *state);
+      total += share_of(node.member().address(loop), manifest, state_);
     }
   }
   std::mutex mutex;
@@ -155,7 +153,7 @@ Status FolderRestore::fill(Role role, Disk& folder, const backup::Manifest& mani
         const std::lock_guard lock(mutex);
         return claimed_bytes[device] += size_bytes;
       };
-      const RestoreOptions options{folder,          manifest,    *state, config_.sequencer,
+      const RestoreOptions options{folder,          manifest,    state_, config_.sequencer,
                                    config_.storage, on_progress, end,    claim_room};
       running.try_emplace(waiting.size(),
                           LoopOptions{config_.cluster, node->member(), loop,

@@ -22,8 +22,9 @@ class FolderRestore {
   using Progress = std::function<void(uint64_t done, uint64_t total)>;
 
   // The configuration has the backup's ID, shards and f. The nodes are among those of it that keep data.
-  FolderRestore(Config config, std::vector<NodeConfig> nodes)
-      : config_(std::move(config)), nodes_(std::move(nodes)) {}
+  // `state` is from `restored_state`.
+  FolderRestore(Config config, std::vector<NodeConfig> nodes, State state)
+      : config_(std::move(config)), nodes_(std::move(nodes)), state_(std::move(state)) {}
 
   // After a failure, the nodes' folders are as they were.
   Status build(Disk& folder, const backup::Manifest& manifest, const Progress& progress);
@@ -39,6 +40,7 @@ class FolderRestore {
 
   const Config config_;
   const std::vector<NodeConfig> nodes_;
+  const State state_;
   std::vector<Fd> locks_;
   std::vector<std::string> marked_;  // The restoring folders that this restore has made.
 };

@@ -1,6 +1,35 @@
 #include "server/ordering/incarnations.h"
 
+#include <charconv>
+#include <iomanip>
+
+#include "common/base/text.h"
+
 namespace metalog {
+namespace {
+
+constexpr int kRestoreIdDigits = 16;
+
+}  // namespace
+
+std::string format_restore_id(IncarnationId id) {
+  return text(std::hex, std::setfill('0'), std::setw(kRestoreIdDigits), static_cast<uint64_t>(id));
+}
+
+std::optional<IncarnationId> parse_restore_id(std::string_view digits) {
+  uint64_t bits = 0;
+  const char* end = digits.data() + digits.size();
+  if (digits.size() != kRestoreIdDigits || std::from_chars(digits.data(), end, bits, 16).ptr != end)
+    return std::nullopt;
+  return IncarnationId{bits};
+}
+
+std::optional<IncarnationId> Incarnations::last_restore() const {
+  const auto found = std::find_if(kept.rbegin(), kept.rend(), [](const Incarnation& one) {
+    return Lineage{one.id, one.first}.restore().has_value();
+  });
+  return found == kept.rend() ? std::nullopt : std::optional(found->id);
+}
 
 void Incarnations::begin(const Incarnation& incarnation) {
   kept.push_back(incarnation);

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "common/base/types.h"
@@ -18,8 +19,18 @@ inline IncarnationId id_for_election(uint64_t bits) { return IncarnationId{bits 
 
 inline bool is_of_restore(IncarnationId id) { return id == id_for_restore(static_cast<uint64_t>(id)); }
 
+// As `metalog restore --join` takes it.
+std::string format_restore_id(IncarnationId id);
+std::optional<IncarnationId> parse_restore_id(std::string_view digits);
+
 // Which history a node has applied, and how far. All zero before the founding.
 struct Lineage {
+  // The restore that began this incarnation, if one did. The founding's ID is a hash, which may look like
+  // one.
+  std::optional<IncarnationId> restore() const {
+    return first > MetaIndex(1) && is_of_restore(incarnation) ? std::optional(incarnation) : std::nullopt;
+  }
+
   IncarnationId incarnation{};
   MetaIndex first;  // The entry that began it.
   MetaIndex newest;
@@ -65,6 +76,7 @@ struct Incarnations {
     return std::any_of(std::ranges::upper_bound(kept, index, {}, &Incarnation::first), kept.end(),
                        [](const Incarnation& one) { return is_of_restore(one.id); });
   }
+  std::optional<IncarnationId> last_restore() const;
 
   // The incarnation of an entry that has been applied. Empty if it is compacted.
   std::optional<IncarnationId> at(MetaIndex index) const {

@@ -116,7 +116,9 @@ Admin::Answer Admin::run(const wire::StatusCommand& command) {
   wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
   add_attendance(raft_.tip(), progress_.attendance(), status);
   status.extras = {first_shard_down(raft_.tip(), progress_), absent_engines(options_.engines, status)};
+  status.supplement.restore = raft_.tip().incarnations().last_restore();
   std::string result = encoded(status);
+  if (command.version <= 3) result.resize(result.size() - encoded_size(status.supplement));
   if (command.version <= 2) result.resize(result.size() - encoded_size(status.extras));
   if (command.version == 1) result.resize(result.size() - encoded_size(status.additions));
   return {.result = std::move(result)};

@@ -13,6 +13,13 @@ FileFormat format_of(const Env& env, uint32_t version = 2) {
   return {.magic = 0x434e414d /* "MANC" */, .version = version, .cluster = env.cluster};
 }
 
+std::string how_to_join(const State& state) {
+  const std::optional<IncarnationId> restore = state.incarnations().last_restore();
+  return text(
+      ". To follow the sequencers instead, move this folder aside",
+      restore ? text(", or run `metalog restore` here with `--join ", format_restore_id(*restore), '`') : "");
+}
+
 }  // namespace
 
 Result<Anchor> Anchor::read(Env& env) {
@@ -43,23 +50,31 @@ std::optional<std::string> Anchor::objection(const State& state, bool current) c
            "it, and put back the sequencers' newest folders";
   }
   if (!current) return std::nullopt;
+  // A restored metalog may have grown past this disk's tail, with other records under the same epochs and
+  // offsets.
+  const bool continues = saved_.incarnation == IncarnationId{} ||
+                         state.incarnations().continues(saved_.incarnation, saved_.index, saved_.tail);
+  if (continues && state.tail() >= saved_.tail) return std::nullopt;
+  const bool is_just_restored =
+      is_of_restore(saved_.incarnation) && saved_.incarnation != IncarnationId{saved_.origin};
+  if (!continues && is_just_restored) {
+    return text("this disk is of restore ", format_restore_id(saved_.incarnation),
+                ", in which the sequencers took no part. To go back to its backup, stop every node, and "
+                "restore the other hosts with `--join` and that ID",
+                how_to_join(state));
+  }
   if (state.tail() < saved_.tail) {
     return text("the sequencers' metalog ends at record ", state.tail(), ", but this disk has seen record ",
-                saved_.tail, ": most of their disks must be old copies");
+                saved_.tail, ": most of their disks must be old copies", how_to_join(state));
   }
-  // A restored metalog may have grown past that tail, with other records under the same epochs and offsets.
-  if (saved_.incarnation == IncarnationId{} ||
-      state.incarnations().continues(saved_.incarnation, saved_.index, saved_.tail))
-    return std::nullopt;
   if (saved_.index < state.incarnations().kept.front().first) {
     return "the cluster has served through so many starts of all its sequencers since this disk was last "
            "used that it can't tell whether it was restored meanwhile: once `metalog status` shows that "
            "every shard serves, move this folder aside and start the node again";
   }
   return "the sequencers' metalog was restored from a copy that is older than this disk, which may have the "
-         "only copy of later records. To keep those, put back the sequencers' newest folders. To go on from "
-         "the "
-         "backup, run `metalog restore` here too, which sets this data aside";
+         "only copy of later records. To keep those, put back the sequencers' newest folders" +
+         how_to_join(state);
 }
 
 // Version 1 names only the founding.

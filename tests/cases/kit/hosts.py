@@ -146,10 +146,13 @@ class Hosts:
     def status(self):
         return json.loads(self.cli("status", "--json")[1])
 
-    def restore(self, backup, *names):
-        return must_run(
-            BIN, "restore", backup, "--config", self.file, *(["--name", ",".join(names)] if names else [])
-        )
+    def restore(self, backup, *names, join=False):
+        """With `join`, it takes part in the restore that was begun last."""
+        flags = (["--name", ",".join(names)] if names else []) + (["--join", self.restore_id] if join else [])
+        said = must_run(BIN, "restore", backup, "--config", self.file, *flags)
+        if not join:
+            self.restore_id = re.search(r"--join (\w+)", said)[1]
+        return said
 
     def halted(self):
         return {

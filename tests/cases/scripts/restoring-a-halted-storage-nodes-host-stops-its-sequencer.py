@@ -1,7 +1,7 @@
 """A host is left out of a restore. Its sequencer has been down since before the backup, so it joins, and
-its storage node halts. The operator restores that node alone, with --name, as docs/backups.md says. Right:
+its storage node halts. The operator restores that node alone, with --name and --join. Right:
 the cluster is healthy, also after a restart of all nodes. The control moves the node's folder aside instead.
-With --whole-host, the sequencer is restored too, against the manual, and it halts.
+With --whole-host, the sequencer is restored too.
 """
 
 import sys
@@ -37,7 +37,7 @@ c.stop(*c.on(C))
 if CONTROL:
     Path(c.dir, "data/storage2").rename(root + "/aside")
 else:
-    c.restore(backup, *(c.on(C, data=True) if "--whole-host" in sys.argv else ["storage2"]))
+    c.restore(backup, *(c.on(C, data=True) if "--whole-host" in sys.argv else ["storage2"]), join=True)
 c.start(*c.on(C))
 until(lambda: c.halted() or c.healthy(0), 25)
 halted = c.halted()

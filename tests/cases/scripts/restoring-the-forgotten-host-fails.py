@@ -29,7 +29,7 @@ if not CONTROL:
     time.sleep(6)
     print("halted with one host left out:", c.halted())
     c.stop()
-c.restore(root + "/backup", *c.on(C, data=True))
+c.restore(root + "/backup", *c.on(C, data=True), join=True)
 c.start()
 well = c.healthy(20)
 found = ids(c.url())

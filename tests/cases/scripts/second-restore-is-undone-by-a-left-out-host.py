@@ -31,7 +31,7 @@ if c.healthy(15):
     )
 said = c.cli("status", "--timeout", 2)[1]
 c.stop()
-c.restore(backup, *c.on("127.0.0.3", data=True))
+c.restore(backup, *c.on("127.0.0.3", data=True), join=True)
 c.start()
 given(c.healthy(), f"the cluster didn't start once all hosts were restored: {c.halted()}")
 verdict(ids(c.url()) == saved, f"it waited for the third host: {said}")

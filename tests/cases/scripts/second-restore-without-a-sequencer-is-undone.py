@@ -30,7 +30,7 @@ if c.healthy(15):
         "The backup has records 1 to 50",
     )
 c.stop()
-c.restore(backup, *c.on("127.0.0.1", data=True))
+c.restore(backup, *c.on("127.0.0.1", data=True), join=True)
 c.start()
 given(c.healthy(), f"the cluster didn't start once all hosts were restored: {c.halted()}")
 verdict(ids(c.url()) == saved, "it waited for the sequencer's host")

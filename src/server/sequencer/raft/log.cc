@@ -62,12 +62,6 @@ std::optional<Entry> Log::change_at(MetaIndex index) const {
   return is_cut(at(index)) ? std::nullopt : decode_entry(at(index));
 }
 
-bool Log::is_in_restored_incarnation() const {
-  const Lineage lineage = committed_.lineage();
-  // The founding's ID is a hash, which may look like a restore's.
-  return lineage.first > MetaIndex(1) && is_of_restore(lineage.incarnation);
-}
-
 Result<State> Log::tip() const {
   State tip = committed_;
   while (tip.index() < last()) {
@@ -129,7 +123,6 @@ void Log::install(State state) {
   base_hash_ = committed_.hash();
   entries_.clear();
   entry_bytes_ = 0;
-  if (is_in_restored_incarnation()) checkpoints_owed_ = 2;
 }
 
 void Log::forget_writes_after(MetaIndex index) {
@@ -152,16 +145,13 @@ void Log::flush() {
   drop_old_entries();
   CHECK(base_ <= commit() && commit() <= last());
   CHECK(durable_.last <= written_.last && written_.last <= last());
-  // Damage must not take the log back to a restore, where it would count as restored again.
-  const bool owed = checkpoints_owed_ > 0 && !is_in_restored_incarnation();
-  if (!owed && written_.term == term_ && written_.last == last()) return;
-  const bool checkpoint = owed || file_.needs_checkpoint() || written_.last < base_ ||
+  if (written_.term == term_ && written_.last == last()) return;
+  const bool checkpoint = file_.needs_checkpoint() || written_.last < base_ ||
                           commit() - checkpoint_ >= options_.snapshot_every_entries;
   if (!file_.can_write(checkpoint)) return;
 
   const std::string snapshot = checkpoint ? committed_.snapshot() : "";
   if (checkpoint) checkpoint_ = commit();
-  if (owed) --checkpoints_owed_;
   Body body{term_, snapshot, commit(), (checkpoint ? commit() : written_.last) + 1};
   for (MetaIndex index = body.first; index <= last(); ++index) body.entries.push_back(at(index));
   written_ = {term_, last()};

@@ -41,8 +41,6 @@ class Log {
   uint64_t hash_at(MetaIndex index) const { return index == base_ ? base_hash_ : header_of(at(index)).hash; }
   Term last_term() const { return entries_.empty() ? committed_.term() : header_of(entries_.back()).term; }
   const State& committed() const { return committed_; }
-  // Whether a restore began the incarnation that is committed.
-  bool is_in_restored_incarnation() const;
   // The State after the last entry, committed or not.
   Result<State> tip() const;
   // As of the last entry, committed or not. Empty before the founding.
@@ -89,8 +87,6 @@ class Log {
   Point durable_;
   uint64_t finished_writes_ = 0;
   MetaIndex checkpoint_;
-  // How many more checkpoints of a later incarnation it takes until neither file begins with a restore.
-  int checkpoints_owed_ = 0;
 };
 
 }  // namespace metalog::raft

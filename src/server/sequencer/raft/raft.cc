@@ -159,16 +159,10 @@ void Raft::follow_admission() {
   }
 }
 
-// Two restores from one backup write the same entries. But the election by all that follows a restore commits
-// nothing until every sequencer has synced more than those. So if the other has committed a later
-// incarnation, this disk has been restored again since.
-bool Raft::was_restored_behind(const Lineage& other) const {
-  return log_.is_in_restored_incarnation() && log_.last() == log_.commit() && other.first > log_.last();
-}
-
 bool Raft::is_stranger(Address from, const Lineage& lineage) {
   const bool shunned = shunned_ != IncarnationId{} && lineage.incarnation == shunned_;
-  if (!shunned && !log_.committed().has_parted_from(lineage) && !was_restored_behind(lineage)) return false;
+  if (!shunned && !log_.committed().has_parted_from(lineage)) return false;
+  strangers_lineage_ = lineage;
   if (stranger_ == Address{} || clock_.now() - stranger_heard_ >= kStrangerShownFor)
     env_.log(Severity::kWarning, describe_stranger(from));
   stranger_ = from;
@@ -178,9 +172,22 @@ bool Raft::is_stranger(Address from, const Lineage& lineage) {
 
 std::string Raft::describe_stranger(Address peer) const {
   const Member* member = log_.committed().member_at(peer);
-  return text("sequencer ", member != nullptr ? member->name : text(peer),
-              " has a different metalog: only some sequencers were restored from a backup, or most of their "
-              "disks were lost");
+  const std::string name = member != nullptr ? member->name : text(peer);
+  const std::optional<IncarnationId> own = log_.committed().lineage().restore();
+  const std::optional<IncarnationId> other = strangers_lineage_.restore();
+  const std::string fact = text("sequencer ", name, " has a different metalog: ");
+  if (own && other) {
+    return text(fact, "it is of restore ", format_restore_id(*other), ", and this one of restore ",
+                format_restore_id(*own),
+                ". Choose one of them, and restore the other hosts again with `--join` and its ID");
+  }
+  if (own || other) {
+    return text(fact,
+                "only some sequencers were restored from a backup. To go back to that backup, restore the "
+                "other hosts with `--join ",
+                format_restore_id(own ? *own : *other), '`');
+  }
+  return fact + "only some sequencers were restored from a backup, or most of their disks were lost";
 }
 
 }  // namespace metalog::raft

@@ -91,7 +91,6 @@ class Raft {
   void read_members();
   void commit_to(MetaIndex index);
   void follow_admission();
-  bool was_restored_behind(const Lineage& other) const;
   bool is_stranger(Address from, const Lineage& lineage);
   std::string describe_stranger(Address peer) const;
   void halt_on_other_history(Address peer) { env_.halt(describe_stranger(peer)); }
@@ -157,9 +156,10 @@ class Raft {
   MetaIndex acknowledged_;
   Time acknowledged_at_{};
 
-  IncarnationId shunned_{};  // One whose leader has sent what doesn't continue this log.
-  Address stranger_{};       // The last sequencer of another history that was heard,
-  Time stranger_heard_{};    // and when.
+  IncarnationId shunned_{};    // One whose leader has sent what doesn't continue this log.
+  Address stranger_{};         // The last sequencer of another history that was heard,
+  Time stranger_heard_{};      // when,
+  Lineage strangers_lineage_;  // and what it had.
 
   std::optional<Office> office_;
 };
