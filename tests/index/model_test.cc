@@ -120,7 +120,7 @@ class Scenario {
                             1 + static_cast<uint32_t>(random_.below(70000))};
     Late next{random_shard(),
               random_tag(),
-              {model_.tail, random_.next() >> random_.below(64), location, random_id()}};
+              {model_.tail, random_.next() >> random_.below(64), location, random_id(), random_id()}};
     if (!random_.chance(late_chance_)) put(next.shard, next.tag, next.posting);
     // Either it comes late, or it comes twice.
     if (random_.chance(0.02) || !model_.shards[next.shard].tags[next.tag].contains(model_.tail)) {
@@ -136,7 +136,8 @@ class Scenario {
     const Offset first = log.end;
     const size_t before = log.pending.size();
     for (uint64_t n = random_.below(most_in_batch_); n > 0; --n, ++added_, ++log.end, ++log.records) {
-      const Pending posting{{log.end, log.records, {random_.below(1000), 300}, random_id()}, random_tag()};
+      const Pending posting{{log.end, log.records, {random_.below(1000), 300}, random_id(), random_id()},
+                            random_tag()};
       // A record may name a tag twice.
       for (int copies = random_.chance(0.05) ? 2 : 1; copies > 0; --copies) {
         rig_.index->add_pending(shard, posting.tag, posting);
@@ -168,8 +169,9 @@ class Scenario {
     ASSERT_EQ(ordered.size(), std::ranges::lower_bound(pending, end, {}, &Pending::offset) - pending.begin());
     for (const auto& [tag, posting] : ordered) {
       const Pending& was = pending.front();
-      const Posting expected{numbers.seq_of(was.ordinal), numbers.time_ms, was.location, was.id_hash};
+      Posting expected{numbers.seq_of(was.ordinal), numbers.time_ms, was.location, was.id_hash};
       EXPECT_TRUE(tag == was.tag && posting == expected);
+      expected.id_check = was.id_check;
       note(shard, was.tag, expected);
       pending.pop_front();
     }
@@ -334,8 +336,9 @@ class Scenario {
     if (!rig_.index->glance(shard, tag, range, glance)) return;
     EXPECT_EQ(glance.first_pending, rig_.index->first_pending(shard, tag));
     if (!std::exchange(range.backward, true)) range.limit = SIZE_MAX;
-    EXPECT_EQ(std::vector(glance.postings.begin(), glance.postings.begin() + glance.count),
-              select(model_.shards[shard].tags[tag], range));
+    std::vector<Posting> expected = select(model_.shards[shard].tags[tag], range);
+    for (Posting& posting : expected) posting.id_check = 0;
+    EXPECT_EQ(std::vector(glance.postings.begin(), glance.postings.begin() + glance.count), expected);
   }
 
   void check_markers(ShardId shard) {

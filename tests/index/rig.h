@@ -10,12 +10,13 @@
 namespace metalog {
 
 inline bool operator==(const Posting& a, const Posting& b) {
-  return std::tie(a.seq, a.time_ms, a.location.position, a.location.size_bytes, a.id_hash) ==
-         std::tie(b.seq, b.time_ms, b.location.position, b.location.size_bytes, b.id_hash);
+  return std::tie(a.seq, a.time_ms, a.location.position, a.location.size_bytes, a.id_hash, a.id_check) ==
+         std::tie(b.seq, b.time_ms, b.location.position, b.location.size_bytes, b.id_hash, b.id_check);
 }
 
 inline std::ostream& operator<<(std::ostream& out, const Posting& posting) {
-  return out << posting.seq << '@' << posting.location.position << '#' << posting.id_hash;
+  return out << posting.seq << '@' << posting.location.position << '#' << posting.id_hash << '/'
+             << posting.id_check;
 }
 
 inline constexpr PostingRange kEverything{.limit = SIZE_MAX};

@@ -7,7 +7,7 @@
 namespace metalog::wire {
 
 inline constexpr uint32_t kPeerMagic = 0x444f4e4d;  // "MNOD"
-inline constexpr uint16_t kPeerVersion = 6;
+inline constexpr uint16_t kPeerVersion = 7;
 
 // Opens every version's hello, so a mismatch can be named.
 struct Greeting {

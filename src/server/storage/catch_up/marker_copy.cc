@@ -29,7 +29,7 @@ void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
   ids_from_ = std::max(ids_from_, page.ids_from);
   for (const TrimmedId& id : page.ids) {
     if (id.tag != kWholeShard && id.seq < page.before)
-      context_.index.add(shard_, id.tag, {.seq = id.seq, .id_hash = id.id_hash});
+      context_.index.add(shard_, id.tag, {.seq = id.seq, .id_hash = id.id_hash, .id_check = id.id_check});
   }
   cursor_ = page.next;
   ids_after_ = !page.ids.empty() && page.ids.back().tag == cursor_ ? page.ids.back().seq : SeqNum();

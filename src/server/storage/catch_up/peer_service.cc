@@ -145,7 +145,8 @@ Lookup PeerService::add_trimmed_ids(PulledMarkers& page, SeqNum upto) {
     if (last <= after) continue;
     lookup = context_.index.find(page.shard, newest.tag, {after, last, kMaxPageIds - page.ids.size()}, found);
     if (lookup != Lookup::kReady) return lookup;
-    for (const Posting& posting : found) page.ids.push_back({newest.tag, posting.seq, posting.id_hash});
+    for (const Posting& posting : found)
+      page.ids.push_back({newest.tag, posting.seq, posting.id_hash, posting.id_check});
     if (page.ids.size() == kMaxPageIds) {
       page.next = newest.tag;
       break;

@@ -11,7 +11,7 @@ namespace {
 
 // A posting is two bytes that give its fields' widths, and then the fields. Unlike varints, that is read
 // and written without a branch for each byte, by moving whole words.
-constexpr size_t kMaxPostingBytes = 2 + 8 + 8 + 8 + 4 + 4;
+constexpr size_t kMaxPostingBytes = 2 + 8 + 8 + 8 + 4 + 8;
 constexpr size_t kGroupHeaderBytes = sizeof(TagKey) + 2;
 constexpr unsigned kKindBits = 2;
 static_assert(kMaxGroupPostings * kMaxPostingBytes < 1 << (16 - kKindBits));
@@ -20,6 +20,25 @@ constexpr std::array<uint64_t, 16> kMasks = [] {
   std::array<uint64_t, 16> masks{};
   for (size_t i = 1; i < masks.size(); ++i) masks[i] = (masks[i - 1] << 8) | 0xff;
   return masks;
+}();
+
+// The widths of the size and of the ID's hash share four bits. The format 1 had no hashes of eight bytes, so
+// those have the values that it left unused.
+constexpr std::array<std::array<uint8_t, 5>, 3> kCodeByIdWordsAndSizeBytes{
+    {{0, 1, 2, 3, 4}, {8, 9, 10, 11, 12}, {5, 6, 7, 13, 14}}};
+
+struct LastWidths {
+  uint8_t size_bytes = 0;
+  uint8_t id_bytes = 0;
+};
+
+constexpr std::array<LastWidths, 16> kWidthsByCode = [] {
+  std::array<LastWidths, 16> widths{};
+  for (uint8_t id_bytes = 0; const auto& codes : kCodeByIdWordsAndSizeBytes) {
+    for (uint8_t size_bytes = 0; const uint8_t code : codes) widths[code] = {size_bytes++, id_bytes};
+    id_bytes += sizeof(uint32_t);
+  }
+  return widths;
 }();
 
 uint64_t zigzag(uint64_t step) { return (step << 1) ^ (0 - (step >> 63)); }
@@ -48,12 +67,13 @@ char* write_posting(char* at, const Posting& posting, Origin& last) {
   unsigned widths = put(to, zigzag(next.seq - last.seq));
   widths |= put(to, zigzag(next.time_ms - last.time_ms)) << 4;
   widths |= put(to, zigzag(next.position - last.position)) << 8;
-  widths |= put(to, posting.location.size_bytes) << 12;
-  const unsigned with_id = posting.id_hash != 0 ? 1 : 0;
-  store(to, posting.id_hash);
-  store(at, static_cast<uint16_t>(widths | with_id << 15));
+  const unsigned size_bytes = put(to, posting.location.size_bytes);
+  const uint64_t id = uint64_t{posting.id_check} << 32 | posting.id_hash;
+  const size_t id_words = (std::bit_width(id) + 31) / 32;
+  store(to, id);
+  store(at, static_cast<uint16_t>(widths | kCodeByIdWordsAndSizeBytes[id_words][size_bytes] << 12));
   last = next;
-  return to + size_t{4} * with_id;
+  return to + sizeof(uint32_t) * id_words;
 }
 
 }  // namespace
@@ -92,8 +112,7 @@ void Group::decode(std::vector<Posting>& out) const {
     const unsigned seq_bytes = widths & 15;
     const unsigned time_bytes = (widths >> 4) & 15;
     const unsigned position_bytes = (widths >> 8) & 15;
-    const unsigned size_bytes = (widths >> 12) & 7;
-    const unsigned id_bytes = (widths >> 15) * 4;
+    const auto [size_bytes, id_bytes] = kWidthsByCode[widths >> 12];
     if (seq_bytes + time_bytes + position_bytes + size_bytes + id_bytes > end - from) return;
 
     last.seq += unzigzag(get(from, seq_bytes));
@@ -102,7 +121,9 @@ void Group::decode(std::vector<Posting>& out) const {
     Posting& posting = out.emplace_back();
     posting.seq = SeqNum(last.seq);
     posting.location.size_bytes = static_cast<uint32_t>(get(from, size_bytes));
-    posting.id_hash = static_cast<uint32_t>(get(from, id_bytes));
+    const uint64_t id = get(from, id_bytes);
+    posting.id_hash = static_cast<uint32_t>(id);
+    posting.id_check = static_cast<uint32_t>(id >> 32);
     if (size_bytes != 0) {
       posting.time_ms = last.time_ms;
       posting.location.position = last.position;

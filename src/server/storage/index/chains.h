@@ -33,6 +33,7 @@ class Chains {
     node.position = posting.location.position;
     node.size_bytes = posting.location.size_bytes;
     node.id_hash = posting.id_hash;
+    ring_.id_check(ring_.end() - 1) = posting.id_check;
     node.was_pending = posting.seq.value >= Node::kPendingBit;
     if (ring_.end() - linked_ >= kLinkedAtOnce) link_new();
     return ring_.end() - 1;
@@ -53,12 +54,12 @@ class Chains {
     while (at != 0 && !ring_[at].is_of(space, tag)) at = ring_.back(at, ring_[at].next_tag);
     return at;
   }
-  // Newest first, and with those that were rolled back.
+  // Visits their numbers, newest first, and with those that were rolled back.
   template <class Visit>
   void for_each_with_id(Space space, const TagKey& tag, uint32_t id_hash, Visit visit) const {
     const uint64_t hash = request_hash(hash_of(space, tag), id_hash);
     for (Number at = ids_.head_for(hash); at != 0; at = ring_.back(at, ring_[at].next_id)) {
-      if (ring_[at].id_hash == id_hash && ring_[at].is_of(space, tag)) visit(ring_[at]);
+      if (ring_[at].id_hash == id_hash && ring_[at].is_of(space, tag)) visit(at);
     }
   }
 

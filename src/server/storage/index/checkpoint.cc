@@ -17,7 +17,39 @@ struct Manifest {
   std::vector<RunInfo> runs;
 };
 
-FileFormat manifest_format(ClusterId cluster) { return {kManifestMagic, kFormatVersion, cluster}; }
+// The format 1.
+struct OldManifest {
+  struct Shard {
+    ShardId id = 0;
+    Space space = 0;
+    uint32_t trims = 0;
+  };
+
+  std::string state;
+  Space last_space = 0;
+  std::vector<Shard> shards;
+  std::vector<Trims> trims;
+  std::vector<RunInfo> runs;
+};
+
+FileFormat manifest_format(ClusterId cluster, uint32_t version = kFormatVersion) {
+  return {kManifestMagic, version, cluster};
+}
+
+std::optional<Manifest> decode_old(Bytes content) {
+  const auto old = decode<OldManifest>(content);
+  if (!old) return std::nullopt;
+  Manifest manifest{{old->state, old->last_space, {}, old->trims}, old->runs};
+  for (const auto& [id, space, trims] : old->shards) manifest.checkpoint.shards.push_back({id, space, trims});
+  return manifest;
+}
+
+void note_missing_id_checks(Recovered& recovered) {
+  for (Checkpoint::Shard& shard : recovered.checkpoint.shards) {
+    for (const Part* part : parts_of(recovered.runs, shard.space))
+      shard.id_checks_from = std::max(shard.id_checks_from, part->stats.max_seq + 1);
+  }
+}
 
 bool consistent(const Checkpoint& checkpoint) {
   return std::ranges::is_sorted(checkpoint.shards, {}, &Checkpoint::Shard::space) &&
@@ -28,10 +60,15 @@ bool consistent(const Checkpoint& checkpoint) {
 }
 
 Result<Recovered> open_files(Env& env) {
-  const auto content = read_small_file(env.disk(), kManifestName, manifest_format(env.cluster));
+  auto content = read_small_file(env.disk(), kManifestName, manifest_format(env.cluster));
+  const bool is_old = !content && content.failure().error_number == EPROTO;
+  if (is_old) {
+    auto old = read_small_file(env.disk(), kManifestName, manifest_format(env.cluster, kOldestFormatVersion));
+    if (old || old.failure().error_number != EPROTO) content = std::move(old);
+  }
   if (!content && content.failure().error_number == ENOENT) return Recovered{};
   if (!content) return content.failure();
-  auto manifest = decode<Manifest>(*content);
+  auto manifest = is_old ? decode_old(*content) : decode<Manifest>(*content);
   if (!manifest || !consistent(manifest->checkpoint))
     return Failure{text(kManifestName, " is damaged"), EBADMSG};
 
@@ -41,6 +78,7 @@ Result<Recovered> open_files(Env& env) {
     if (!run) return run.failure();
     recovered.runs.push_back(*run);
   }
+  if (is_old) note_missing_id_checks(recovered);
   return recovered;
 }
 

@@ -13,7 +13,8 @@ struct Checkpoint {
   struct Shard {
     ShardId id = 0;
     Space space = 0;
-    uint32_t trims = 0;  // An index into the list: most shards share theirs, and they can be long.
+    uint32_t trims = 0;     // An index into the list: most shards share theirs, and they can be long.
+    SeqNum id_checks_from;  // The postings below this were written in the format 1.
   };
 
   // What may be reclaimed of the space. Null if it has been dropped.

@@ -9,6 +9,7 @@ namespace {
 
 struct Shard : ShardView {
   std::shared_ptr<const Trims> trims;
+  SeqNum id_checks_from;
 };
 
 struct Frozen {
@@ -82,6 +83,10 @@ class FileIndex final : public Index {
   }
 
   const Trims& reclaimed(ShardId id) const override { return known(id) ? *shards_[id].trims : *no_trims_; }
+
+  bool lacks_id_checks(ShardId id) const override {
+    return known(id) && shards_[id].trims->before < shards_[id].id_checks_from;
+  }
 
   Lookup find(ShardId id, const TagKey& tag, const PostingRange& range,
               std::vector<Posting>& found) override {
@@ -215,6 +220,7 @@ class FileIndex final : public Index {
       Shard& shard = enter(stored.id);
       shard.space = stored.space;
       shard.trims = trims[stored.trims];
+      shard.id_checks_from = stored.id_checks_from;
     }
     last_space_ = checkpoint.last_space;
   }
@@ -230,7 +236,7 @@ class FileIndex final : public Index {
         listed.push_back(shard.trims.get());
         checkpoint.trims.push_back(*shard.trims);
       }
-      checkpoint.shards.push_back({static_cast<ShardId>(id), shard.space, at});
+      checkpoint.shards.push_back({static_cast<ShardId>(id), shard.space, at, shard.id_checks_from});
     }
     std::ranges::sort(checkpoint.shards, {}, &Checkpoint::Shard::space);
     return checkpoint;

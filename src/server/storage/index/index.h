@@ -24,12 +24,13 @@ struct IndexOptions {
   size_t cache_bytes = 32 * kMiB;
 };
 
-// One record of one tag. Of a trimmed posting, only `seq` means anything.
+// One record of one tag. Of a reclaimed posting, only `seq` means anything.
 struct Posting {
   SeqNum seq;
   uint64_t time_ms = 0;
   Location location;
-  uint32_t id_hash = 0;  // Zero unless this is the record's home tag.
+  uint32_t id_hash = 0;   // What lookups of a request ID go by. Zero unless this is the record's home tag.
+  uint32_t id_check = 0;  // 32 more bits of that hash, which the index only keeps. Zero if they are unknown.
 };
 
 struct TaggedPosting {
@@ -42,6 +43,7 @@ struct PendingPosting {
   Ordinal ordinal;
   Location location;
   uint32_t id_hash = 0;
+  uint32_t id_check = 0;  // `find_pending` leaves it out.
 };
 
 // At most `limit` postings in (after, upto]: rising from the low end, or falling from the high.
@@ -58,7 +60,7 @@ struct Glance {
 
   Offset first_pending;  // As Index::first_pending.
   size_t count = 0;
-  std::array<Posting, kMaxPostings> postings;  // Newest first.
+  std::array<Posting, kMaxPostings> postings;  // Newest first, and without their `id_check`.
 };
 
 struct Marker {
@@ -91,7 +93,7 @@ class Index {
   virtual void place_pending(ShardId shard, Offset from, uint64_t position) = 0;
   virtual void drop_pending(ShardId shard, Offset from) = 0;
   // Gives those below `end` their numbers, which rise from call to call. They replace the content of
-  // `ordered`.
+  // `ordered`, without their `id_check`.
   virtual void order_pending(ShardId shard, Offset end, const SeqRange& numbers,
                              std::vector<TaggedPosting>& ordered) = 0;
   // The lowest offset among the tag's, or Offset::max().
@@ -109,6 +111,8 @@ class Index {
   virtual void reclaim(ShardId shard, const Trims& trims) = 0;
   // The most that `reclaim` has allowed, in this boot or an earlier one. Lookups find all the rest.
   virtual const Trims& reclaimed(ShardId shard) const = 0;
+  // Whether some of that rest was written in the format 1, which has no `id_check`.
+  virtual bool lacks_id_checks(ShardId shard) const = 0;
 
   // These replace the content of `found`. A new tag or a new request ID almost never waits.
   virtual Lookup find(ShardId shard, const TagKey& tag, const PostingRange& range,

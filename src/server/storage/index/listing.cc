@@ -40,7 +40,7 @@ void Listing::sort_in(const Ring& ring, size_t first_new) {
   for (auto item = kept + 1; item != ordered_.end(); ++item) {
     if (item->seq != kept->seq) {
       *++kept = *item;
-    } else if (supersedes(ring[item->number].posting(), ring[kept->number].posting())) {
+    } else if (supersedes(ring.posting(item->number), ring.posting(kept->number))) {
       *kept = *item;
     }
   }
@@ -63,12 +63,10 @@ void Listing::collect(const Ring& ring, const PostingRange& range, std::vector<P
   const auto low = std::ranges::upper_bound(range.backward ? high - limit : ordered_.begin(), high,
                                             range.after, {}, &Item::seq);
   const ptrdiff_t count = std::min(limit, high - low);
-  const auto node = [&](ptrdiff_t i) -> const Node& {
-    return ring[(range.backward ? high[-1 - i] : low[i]).number];
-  };
+  const auto number = [&](ptrdiff_t i) { return (range.backward ? high[-1 - i] : low[i]).number; };
   for (ptrdiff_t i = 0; i < count; ++i) {
-    prefetch_memory(&node(std::min(i + kPrefetchDistance, count - 1)));
-    found.push_back(node(i).posting());
+    prefetch_memory(&ring[number(std::min(i + kPrefetchDistance, count - 1))]);
+    ring.copy(number(i), found.emplace_back());
   }
 }
 

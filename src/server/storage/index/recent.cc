@@ -32,8 +32,8 @@ void Recent::add_pending(RecentShard& shard, const TagKey& tag, const PendingPos
   CHECK(shard.pending.empty() || ring_[shard.pending.back()].offset() <= posting.offset);
   const SeqNum offset(Node::kPendingBit | posting.offset.value);
   const Location location{posting.location.position, posting.location.size_bytes};
-  shard.pending.push_back(
-      chains_.push(shard.space, tag, {offset, posting.ordinal.value, location, posting.id_hash}));
+  shard.pending.push_back(chains_.push(
+      shard.space, tag, {offset, posting.ordinal.value, location, posting.id_hash, posting.id_check}));
   ++pending_count_;
 }
 
@@ -99,8 +99,8 @@ bool Recent::has_pending_from(const RecentShard& shard, const TagKey& tag, Offse
 void Recent::find_pending(Space space, const TagKey& tag, uint32_t id_hash,
                           std::vector<PendingPosting>& found) {
   chains_.catch_up();
-  chains_.for_each_with_id(space, tag, id_hash, [&](const Node& node) {
-    if (node.is_pending()) found.push_back(node.pending());
+  chains_.for_each_with_id(space, tag, id_hash, [&](Number at) {
+    if (ring_[at].is_pending()) found.push_back(ring_[at].pending());
   });
 }
 
@@ -122,7 +122,7 @@ bool Recent::walk(Number newest, const PostingRange& range, std::vector<Posting>
     if (!node.is_ordered()) continue;
     // A record that names a tag twice has two equal postings in a row.
     const bool repeats = sorted && found.size() > before && found.back().seq == node.seq;
-    if (node.seq > range.after && node.seq <= range.upto && !repeats) found.push_back(node.posting());
+    if (node.seq > range.after && node.seq <= range.upto && !repeats) ring_.copy(at, found.emplace_back());
     if (sorted && (node.seq <= range.after || (range.backward && found.size() - before == range.limit)))
       break;
   }
@@ -144,8 +144,8 @@ const Listing& Recent::listing_of(Number newest) {
 
 void Recent::collect_id(Number newest, uint32_t id_hash, std::vector<Posting>& found) const {
   if (newest == 0) return;
-  chains_.for_each_with_id(ring_[newest].space, ring_[newest].tag, id_hash, [&](const Node& node) {
-    if (node.is_ordered()) found.push_back(node.posting());
+  chains_.for_each_with_id(ring_[newest].space, ring_[newest].tag, id_hash, [&](Number at) {
+    if (ring_[at].is_ordered()) found.push_back(ring_.posting(at));
   });
 }
 
@@ -167,7 +167,7 @@ Slice Recent::freeze(std::span<RecentShard* const> shards) {
   for (RecentShard* shard : shards) {
     for (Number& number : shard->pending) {
       Node& old = ring_[number];
-      number = chains_.push(old.space, old.tag, old.posting());
+      number = chains_.push(old.space, old.tag, ring_.posting(number));
       old.seq = {};
     }
   }

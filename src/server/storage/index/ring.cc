@@ -22,6 +22,7 @@ void Ring::add_chunk() {
   owned_.push_back(std::move(spares_.back()));
   spares_.pop_back();
   chunks_.push_back(&owned_.back()->nodes[0]);
+  id_checks_.push_back(&owned_.back()->id_checks[0]);
 }
 
 void Ring::drop_before(Number number) {
@@ -31,6 +32,7 @@ void Ring::drop_before(Number number) {
     std::shared_ptr<Chunk> chunk = std::move(owned_.front());
     owned_.erase(owned_.begin());
     chunks_.erase(chunks_.begin());
+    id_checks_.erase(id_checks_.begin());
     if (chunk->populated && spares_.size() < kMaxSpares) {
       spares_.push_back(std::move(chunk));
     } else {
@@ -45,12 +47,16 @@ void Ring::poll() {
   if (preparing_ || !spares_.empty() || (end_ & (chunk_nodes() - 1)) < chunk_nodes() / 2) return;
   preparing_ = true;
   const auto chunk = std::make_shared<Chunk>(chunk_nodes());
-  disk_.start_job([chunk] { chunk->nodes.populate(); },
-                  [this, chunk] {
-                    preparing_ = false;
-                    chunk->populated = true;
-                    spares_.push_back(chunk);
-                  });
+  disk_.start_job(
+      [chunk] {
+        chunk->nodes.populate();
+        chunk->id_checks.populate();
+      },
+      [this, chunk] {
+        preparing_ = false;
+        chunk->populated = true;
+        spares_.push_back(chunk);
+      });
 }
 
 }  // namespace metalog::tag_index

@@ -26,11 +26,6 @@ struct alignas(kCacheLineBytes) Node {
   bool is_ordered() const { return seq != SeqNum() && !is_pending(); }
   bool is_of(Space in_space, const TagKey& key) const { return tag == key && space == in_space; }
   Offset offset() const { return Offset(seq.value - kPendingBit); }
-  Posting posting() const {
-    Posting posting;
-    copy_to(posting);
-    return posting;
-  }
   // Field by field. A copy of a struct that was only just filled waits for all earlier stores, which miss.
   void copy_to(Posting& posting) const {
     posting.seq = seq;
@@ -38,6 +33,7 @@ struct alignas(kCacheLineBytes) Node {
     posting.location.position = position;
     posting.location.size_bytes = size_bytes;
     posting.id_hash = id_hash;
+    posting.id_check = 0;
   }
   PendingPosting pending() const { return {offset(), Ordinal(time_ms), {position, size_bytes}, id_hash}; }
 
@@ -65,17 +61,31 @@ static_assert(sizeof(Node) == kCacheLineBytes);
 // Nodes, by their numbers. It doesn't own them.
 class RingView {
  public:
-  Node& operator[](Number number) const {
-    return chunks_[(number >> shift_) - first_chunk_][number & (chunk_nodes() - 1)];
+  Node& operator[](Number number) const { return item(chunks_, number); }
+  // A node's cache line has no room for it, and few lookups need it.
+  uint32_t& id_check(Number number) const { return item(id_checks_, number); }
+  void copy(Number number, Posting& to) const {
+    (*this)[number].copy_to(to);
+    to.id_check = id_check(number);
+  }
+  Posting posting(Number number) const {
+    Posting posting;
+    copy(number, posting);
+    return posting;
   }
 
  protected:
   explicit RingView(int shift) : shift_(shift) {}
   size_t chunk_nodes() const { return size_t{1} << shift_; }
+  template <class T>
+  T& item(const std::vector<T*>& chunks, Number number) const {
+    return chunks[(number >> shift_) - first_chunk_][number & (chunk_nodes() - 1)];
+  }
 
   int shift_;
   uint64_t first_chunk_ = 0;
   std::vector<Node*> chunks_;
+  std::vector<uint32_t*> id_checks_;  // As `chunks_`.
 };
 
 // It grows and shrinks by chunks, so no node ever moves, and a slow disk never makes it refuse one.
@@ -110,9 +120,10 @@ class Ring : public RingView {
   static constexpr size_t kNodesAhead = 8;
 
   struct Chunk {
-    explicit Chunk(size_t count) : nodes(count) {}
+    explicit Chunk(size_t count) : nodes(count), id_checks(count) {}
 
     LazyArray<Node> nodes;
+    LazyArray<uint32_t> id_checks;
     bool populated = false;
   };
 

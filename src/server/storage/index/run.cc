@@ -24,12 +24,13 @@ std::optional<T> decode_sealed(Bytes sealed, uint64_t seed) {
 }
 
 Status check_header(const Run& run, ClusterId cluster) {
-  const FileFormat expected = run_format(cluster);
+  FileFormat expected = run_format(cluster);
   const Region region{0, encoded_size(expected) + kChecksumBytes};
   Mirror mirror;
   if (Status status = mirror.read(*run.file, region); !status) return status;
   const auto format = decode_sealed<FileFormat>(mirror.at(region), 0);
   if (!format || format->magic != expected.magic) return run.damaged(region);
+  expected.version = std::clamp(format->version, kOldestFormatVersion, kFormatVersion);
   return check_format(*format, expected, run_name(run.info.number));
 }
 

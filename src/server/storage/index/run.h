@@ -14,7 +14,8 @@
 
 namespace metalog::tag_index {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kOldestFormatVersion = 1;  // Its postings only lack `id_check`.
 
 // A point in a part's order: by tag, then the tag's postings by sequence number, then its request IDs.
 struct Place {

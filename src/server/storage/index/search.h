@@ -31,7 +31,7 @@ class Search {
   bool lacks_id(const ShardView& shard, const TagKey& tag, uint32_t id_hash) {
     const Number newest = recent_.newest(shard.space, tag);
     bool found = false;
-    recent_.chains().for_each_with_id(shard.space, tag, id_hash, [&](const Node&) { found = true; });
+    recent_.chains().for_each_with_id(shard.space, tag, id_hash, [&](Number) { found = true; });
     return !found && !locate_cold(shard, tag, newest, {});
   }
   bool markers(const ShardView& shard, SeqNum before, std::optional<TagKey>& cursor,

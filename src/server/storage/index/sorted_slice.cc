@@ -62,7 +62,8 @@ void SortedSlice::gather() {
   size_t last = next_tag_;
   while (last + 1 < tags_.size() && tags_[last].end < first_gathered_ + kGatheredAtOnce) ++last;
   gathered_.resize(tags_[last].end - first_gathered_);
-  for (size_t i = 0; i < gathered_.size(); ++i) node(order_[first_gathered_ + i]).copy_to(gathered_[i]);
+  for (size_t i = 0; i < gathered_.size(); ++i)
+    slice_.nodes.copy(slice_.begin + order_[first_gathered_ + i], gathered_[i]);
 }
 
 const SortedSlice::Tag* SortedSlice::next(std::span<Posting>& postings) {

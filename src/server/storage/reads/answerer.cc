@@ -51,7 +51,7 @@ bool Answerer::answer_usual(const wire::Fetch& fetch, const Glance& glance, wire
     return glance.postings[fetch.backward ? i : count - 1 - i];
   };
   for (size_t i = 0, size_bytes = 0; i < count; ++i) {
-    const auto& [seq, time_ms, location, id_hash] = posting_at(i);
+    const auto& [seq, time_ms, location, id_hash, id_check] = posting_at(i);
     size_bytes += location.size_bytes;
     if (size_bytes > std::min<size_t>(fetch.limit_bytes, kMaxUsualBytes)) return false;
     const Bytes record = intact_record_in(

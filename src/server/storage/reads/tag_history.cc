@@ -74,6 +74,12 @@ Lookup TagHistory::find_id(const TagKey& tag, uint32_t id_hash, SeqNum from) {
 }
 
 Lookup TagHistory::newest_passed_over(Bytes id, SeqNum& seq) {
+  // A merge may have yet to drop a posting whose ID counts no more. Half a hash is too little to refuse an ID
+  // by.
+  const SeqNum reclaimed = context_.index.reclaimed(replica_log_.shard()).before;
+  std::erase_if(passed_over_, [&](const Posting& posting) {
+    return posting.id_check == 0 && !is_copy(posting.location) && posting.seq < reclaimed;
+  });
   // A record may have a posting in the index, and its copy another.
   std::vector<SeqNum> others;
   for (const Posting& posting : passed_over_) {
@@ -93,7 +99,11 @@ Lookup TagHistory::compare_id(const Posting& posting, Bytes id, bool& differs) {
     differs = is_id_digest(posting.time_ms) && posting.time_ms != id_digest(context_.env.cluster, id);
     return Lookup::kReady;
   }
-  const bool is_in_log = posting.seq >= holds().copied_forward() && posting.location.size_bytes > 0;
+  if (posting.id_check != 0) {
+    differs = posting.id_check != id_hashes(context_.env.cluster, id).check;
+    return Lookup::kReady;
+  }
+  const bool is_in_log = posting.seq > replica_log_.deleted_through() && posting.location.size_bytes > 0;
   if (!is_in_log && !is_copy(posting.location)) return Lookup::kReady;
   Entry entry;
   const Lookup lookup = read(posting.location, entry);

@@ -95,7 +95,7 @@ class TagHistory {
   Lookup find_hold(const TagKey& tag, bool always, Hold& hold);
   // Fills `scratch_`. The postings from `from` on can be read.
   Lookup find_id(const TagKey& tag, uint32_t id_hash, SeqNum from);
-  // For a trimmed posting. `differs` stays false if no more is known than the ID's hash.
+  // For a trimmed posting. `differs` stays false if no more is known than its `id_hash`.
   Lookup compare_id(const Posting& posting, Bytes id, bool& differs);
   // The first in the range, or zero.
   Lookup find_one(const TagKey& tag, const PostingRange& range, SeqNum& seq);

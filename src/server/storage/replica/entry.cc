@@ -123,8 +123,9 @@ bool unpack_seq_ranges(const Numbering& numbering, std::deque<SeqRange>& seq_ran
   return seq_range.first + seq_range.count == numbering.end;
 }
 
-uint32_t id_hash(ClusterId cluster, Bytes id) {
-  return std::max(static_cast<uint32_t>(hash64(id, static_cast<uint64_t>(cluster))), uint32_t{1});
+IdHashes id_hashes(ClusterId cluster, Bytes id) {
+  const uint64_t both = hash64(id, static_cast<uint64_t>(cluster));
+  return {std::max(static_cast<uint32_t>(both), 1U), std::max(static_cast<uint32_t>(both >> 32), 1U)};
 }
 
 uint64_t id_digest(ClusterId cluster, Bytes id) {

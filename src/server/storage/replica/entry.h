@@ -106,9 +106,16 @@ std::optional<Numbering> pack_seq_ranges(const std::deque<SeqRange>& seq_ranges,
 // Adds the sequence ranges that lie beyond the last of `seq_ranges`.
 [[nodiscard]] bool unpack_seq_ranges(const Numbering& numbering, std::deque<SeqRange>& seq_ranges);
 
-// Never zero. It only narrows a search: IDs are compared in full.
-uint32_t id_hash(ClusterId cluster, Bytes id);
-// Stands for the ID of a record whose bytes are gone. Its highest bit is set, which tells it from a time.
+// The halves of a request ID's hash, as a posting has them. Neither is ever zero. The first only narrows a
+// search, and both together stand for the ID once its record has left the log.
+struct IdHashes {
+  uint32_t hash = 0;
+  uint32_t check = 0;
+};
+IdHashes id_hashes(ClusterId cluster, Bytes id);
+inline uint32_t id_hash(ClusterId cluster, Bytes id) { return id_hashes(cluster, id).hash; }
+// Stands for the ID in a held file's copy that has no entry. Its highest bit is set, which tells it from a
+// time.
 uint64_t id_digest(ClusterId cluster, Bytes id);
 inline bool is_id_digest(uint64_t number) { return number >> 63 != 0; }
 

@@ -86,6 +86,7 @@ struct TrimmedId {
   TagKey tag;
   SeqNum seq;
   uint32_t id_hash = 0;
+  uint32_t id_check = 0;
 };
 
 struct PulledMarkers {

@@ -134,20 +134,20 @@ bool ReplicaLog::note(const Entry& entry, Location at, HintBatch* hints) {
 
 void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) {
   const RecordView& record = entry.record;
-  const auto post = [&](const TagKey& tag, uint32_t id) {
-    context_.index.add_pending(shard_, tag, {end_.length, end_.records, at, id});
+  const auto post = [&](const TagKey& tag, IdHashes id = {}) {
+    context_.index.add_pending(shard_, tag, {end_.length, end_.records, at, id.hash, id.check});
     if (hints != nullptr) hints->add_tag(tag.fingerprint());
   };
-  post(context_.key_of(record.tag), id_hash(context_.env.cluster, record.id));
+  post(context_.key_of(record.tag), id_hashes(context_.env.cluster, record.id));
   const bool is_linked = entry.kind == EntryKind::kLinkedRecord;
   if (is_linked) pending_linked_.add_record(end_.records, entry.link.attempt, entry.continues);
   record.for_each_also([&](Bytes also) {
     const ShardId home = context_.home_of(also);
-    if (home == shard_ && also != record.tag) post(context_.key_of(also), 0);
+    if (home == shard_ && also != record.tag) post(context_.key_of(also));
     if (home != shard_ && is_linked) pending_linked_.add_link(home);
   });
   if (wire::is_note(record.id)) {
-    if (const NoteTag& notes = context_.note_tag(shard_); !record.has_tag(notes.text)) post(notes.key, 0);
+    if (const NoteTag& notes = context_.note_tag(shard_); !record.has_tag(notes.text)) post(notes.key);
   }
   ++end_.records;
 }

@@ -37,6 +37,9 @@ class ReplicaLog {
   // The newest that is indexed. On a replica that lags, a link's record may lie beyond `through`.
   SeqNum max_seq() const { return max_seq_; }
   bool complete() const { return settled_.length >= ordering().ordered.length; }
+  // The log still has the records past this number, trimmed or not.
+  SeqNum deleted_through() const { return deleted_through_; }
+  void note_base(const TruncationPoint& base) { deleted_through_ = base.max_seq; }
   // The newest point that the log could be cut off at.
   TruncationPoint truncation_point() const;
   // The offset of the tag's first pending record, or Offset::max().
@@ -115,6 +118,7 @@ class ReplicaLog {
   Extent settled_;
   SeqNum through_;
   SeqNum max_seq_;
+  SeqNum deleted_through_;
   SeqNum graced_before_;
   std::deque<PendingBatch> pending_;
   size_t pending_bytes_ = 0;

@@ -25,6 +25,7 @@ Reclaimer::Reclaimer(Context& context, ReplicaLog& replica_log,
       forward_copier_(context, replica_log, truncation_points_),
       release_after_checkpoint_(0) {
   CHECK(!truncation_points_.empty());
+  replica_log.note_base(base());
 }
 
 void Reclaimer::adopt(const TruncationPoint& truncation_point) {
@@ -168,7 +169,10 @@ void Reclaimer::move_base() {
     release_after_checkpoint_.reset();
   }
   const HoldPoints& points = replica_log_.holds().points();
-  const SeqNum before = std::min(context_.state().trims().before, points.copied_forward);
+  SeqNum before = std::min(context_.state().trims().before, points.copied_forward);
+  // An old posting has too short a hash to stand for its request ID, so its record stays while the ID counts.
+  if (context_.index.lacks_id_checks(replica_log_.shard()))
+    before = std::min(before, context_.index.reclaimed(replica_log_.shard()).before);
   auto base = truncation_points_.begin();
   // Without a trim nothing goes, not even links that were given up.
   while (before > SeqNum(1) && base + 1 != truncation_points_.end() && base[1].max_seq < before &&
@@ -177,6 +181,7 @@ void Reclaimer::move_base() {
   }
   if (base == truncation_points_.begin()) return;
   truncation_points_.erase(truncation_points_.begin(), base);
+  replica_log_.note_base(truncation_points_.front());
   base_moved_at_ = context_.log.end_position();
   release_after_checkpoint_ = context_.request_checkpoint();
 }
