@@ -40,6 +40,11 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "Workflows' functions keep failing." }
+      - alert: MetalogCallsBacklogged
+        expr: metalog_dispatcher_backlog > 100
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "Workflows keep waiting for room at their functions." }
       - alert: MetalogLoopBusy
         expr: rate(metalog_loop_busy_seconds_total[5m]) > 0.8
         for: 15m

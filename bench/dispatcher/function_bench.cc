@@ -188,7 +188,7 @@ class Bench {
         CHECK(reply.ok());
         --in_flight_;
       };
-      if (starts) return start_workflow(worker.log, {id_of(number)}, R"({"price":10})", "", done);
+      if (starts) return start_workflow(worker.log, {id_of(number)}, R"({"price":10})", {}, done);
       signal_workflow(worker.log, {id_of(number)}, "go", "", "1", done);
     });
   }

@@ -22,6 +22,8 @@ struct Arguments {
   std::string id;
   std::string value = "null";
   std::string name;
+  std::string fair_key;
+  std::vector<std::string> labels;
   std::string event;
   std::string signal_id;
   std::string reason;
@@ -60,6 +62,15 @@ Result<std::string> value_of(const Arguments& arguments) {
   return value;
 }
 
+Result<dispatcher::Traits> traits_of(const Arguments& arguments) {
+  dispatcher::Traits traits;
+  if (const auto mistake = traits.set_fair_key(arguments.fair_key)) return Failure{*mistake};
+  for (const std::string& label : arguments.labels) {
+    if (const auto mistake = traits.add_label(label)) return Failure{*mistake};
+  }
+  return traits;
+}
+
 Status print_verdict(const Arguments& arguments, const Reply<bool>& reply, const char* verb,
                      const char* otherwise) {
   if (!reply) return failure_of(reply.error());
@@ -70,8 +81,11 @@ Status print_verdict(const Arguments& arguments, const Reply<bool>& reply, const
 Status start(const Arguments& arguments, Connection& connection) {
   const Result<std::string> input = value_of(arguments);
   if (!input) return input.failure();
-  const auto started = connection.await<bool>(
-      [&](auto& log, auto done) { start_workflow(log, {arguments.id}, *input, arguments.name, done); });
+  const Result<dispatcher::Traits> traits = traits_of(arguments);
+  if (!traits) return traits.failure();
+  const auto started = connection.await<bool>([&](auto& log, auto done) {
+    start_workflow(log, {arguments.id}, *input, {arguments.name, *traits}, done);
+  });
   return print_verdict(arguments, started, "started", "it was started before");
 }
 
@@ -163,6 +177,10 @@ void add_workflow_commands(CLI::App& app) {
   CLI::App* command = add("start", "Start a workflow, once, and have the cluster call its function", start);
   command->add_option("INPUT", arguments->value, kValueHelp);
   command->add_option("--name", arguments->name, "The name that its function must have");
+  command->add_option("--fair-key", arguments->fair_key,
+                      "Workflows with different keys take turns for calls");
+  command->add_option("--label", arguments->labels, "NAME=VALUE, to find it by. Up to 8")
+      ->allow_extra_args(false);
 
   command = add("signal", "Send a workflow an event", signal);
   command->add_option("EVENT", arguments->event, "The event's name")->required();

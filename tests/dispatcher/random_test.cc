@@ -23,13 +23,15 @@ class RandomRun {
         faults_(rig_.cluster, random_.next(), false) {
     rig_.options.functions = {{.prefix = "a/", .concurrency = any_scale(random_, 1, 16), .timeout = 500ms},
                               {.prefix = "b/", .concurrency = any_scale(random_, 2, 16), .timeout = 100ms}};
+    rig_.may_drop_callers = true;
+    rig_.options.most_seats = 1 + seed % 4;
     rig_.options.least_unsaved_bytes = any_scale(random_, 100, 10'000);
     rig_.options.piece_bytes = any_scale(random_, 30, 1000);
     rig_.options.save_within = any_scale(random_, 100ms, 10s);
     rig_.fate = [this, ill = one_of(random_, {0.0, 0.1, 0.4})](const std::string& /*id*/) {
       if (healed_ || !random_.chance(ill)) return Fate::kRuns;
-      return one_of(random_,
-                    {Fate::kFails, Fate::kHangs, Fate::kRunsUnanswered, Fate::kAnswersWithoutRunning});
+      return one_of(random_, {Fate::kFails, Fate::kHangs, Fate::kRunsUnanswered, Fate::kAnswersWithoutRunning,
+                              Fate::kRefused, Fate::kRunsOnlyAlone});
     };
   }
 
@@ -59,7 +61,8 @@ class RandomRun {
   // Signals come before the start, during runs, and long after them.
   void begin_workflow(Duration period) {
     const std::string& id = ids_.emplace_back(text(one_of(random_, {"a/", "b/"}), ids_.size()));
-    const Plan plan{random_.below(4), random_.chance(0.4) ? any_scale(random_, 1ms, 3s) : 0s};
+    Plan plan{random_.below(4), random_.chance(0.4) ? any_scale(random_, 1ms, 3s) : 0s};
+    plan.traits = {text(ids_.size() % 3), {{"lot", text(ids_.size() % 2)}}};
     const Duration start = random_.between(0s, period);
     rig_.cluster.world().scheduler().after(start, [this, id, plan] { rig_.start(id, plan); });
     for (size_t i = 0; i < plan.signals; ++i)

@@ -44,7 +44,7 @@ class Requests : public Undispatched {
  protected:
   client::Reply<bool> start_once(const char* id, Bytes input = "") {
     return await<bool>(
-        [&](WireLog& /*log*/, auto done) { dispatcher::start_workflow(meddler, {id}, input, "", done); });
+        [&](WireLog& /*log*/, auto done) { dispatcher::start_workflow(meddler, {id}, input, {}, done); });
   }
   void checkpoint_and_trim(const char* id, Bytes fields = "") {
     append({.tag = id, .data = "{}", .id = "input", .hold = Hold::kHold});

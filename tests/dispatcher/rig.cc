@@ -20,7 +20,7 @@ struct Step {
 };
 
 // What a run appends next. `time_ms` is what its call said of the log's time.
-Step next_step(const client::Page& history, const Plan& plan, uint64_t time_ms) {
+Step next_step(const client::Page& history, const Plan& plan, uint64_t time_ms, uint64_t call) {
   size_t signals = 0;
   std::optional<uint64_t> due_ms;
   client::Record last;
@@ -31,11 +31,11 @@ Step next_step(const client::Page& history, const Plan& plan, uint64_t time_ms) 
     last = record;
   }
   const std::string suspend = text(dispatcher::kSuspendPrefix, last.seq);
-  if (signals < plan.signals) return {suspend, R"({"events":["go"]})"};
-  if (plan.sleep == 0s || last.time_ms > due_ms.value_or(UINT64_MAX)) return {"result"};
+  if (signals < plan.signals) return {suspend, text(R"({"events":["go"],"call":)", call, '}')};
+  if (plan.sleep == 0s || last.time_ms > due_ms.value_or(UINT64_MAX)) return {"result", plan.result};
   if (!due_ms) return {"sleep"};
   if (time_ms > *due_ms && !last.id.starts_with("clock/")) return {text("clock/", last.seq)};
-  return {suspend, text(R"({"until":)", *due_ms, '}')};
+  return {suspend, text(R"({"until":)", *due_ms, R"(,"call":)", call, '}')};
 }
 
 }  // namespace
@@ -87,16 +87,19 @@ void DispatcherProcess::call(const dispatcher::Call& call,
                              std::function<void(const dispatcher::Answer&)> done) {
   const dispatcher::Function& function = rig_.options.functions.at(call.function);
   EXPECT_TRUE(call.id.starts_with(function.prefix));
-  open_[call.number] = {call.function, std::move(done)};
+  open_[call.number] = {call.function, std::move(done), call.is_alone};
   EXPECT_LE(open_calls(call.function), function.concurrency);
+  if (!rig_.may_drop_callers) {
+    EXPECT_LE(rig_.open_calls(call.function), function.concurrency);
+    EXPECT_LE(rig_.open_calls(call.function, true), 1);
+  }
   rig_.cluster.world().trace(host_.name(), "calls ", call.id, ", attempt ", call.attempt);
   rig_.overlaps[std::string(call.id)] = call.overlap;
-  rig_.serve(std::string(call.id), call.time_ms,
-             [this, boot = host_.boots(), number = call.number](dispatcher::Answer answer) {
-               if (!host_.up() || host_.boots() != boot) return;
-               answers_.emplace_back(number, std::move(answer));
-               host_.wake();
-             });
+  rig_.serve(call, [this, boot = host_.boots(), number = call.number](dispatcher::Answer answer) {
+    if (!host_.up() || host_.boots() != boot) return;
+    answers_.emplace_back(number, std::move(answer));
+    host_.wake();
+  });
 }
 
 double DispatcherProcess::metric(Bytes name) const {
@@ -106,8 +109,10 @@ double DispatcherProcess::metric(Bytes name) const {
   return found == health.metrics.end() ? 0 : found->value;
 }
 
-size_t DispatcherProcess::open_calls(size_t function) const {
-  return std::ranges::count_if(open_, [&](const auto& open) { return open.second.function == function; });
+size_t DispatcherProcess::open_calls(size_t function, bool only_alone) const {
+  return std::ranges::count_if(open_, [&](const auto& open) {
+    return open.second.function == function && (open.second.is_alone || !only_alone);
+  });
 }
 
 Rig::Rig(const ClusterOptions& shape, size_t dispatcher_count) : cluster(shape) {
@@ -136,6 +141,12 @@ double Rig::total(Bytes metric) const {
   return sum;
 }
 
+size_t Rig::open_calls(size_t function, bool only_alone) const {
+  size_t sum = 0;
+  for (const DispatcherProcess& process : dispatchers) sum += process.open_calls(function, only_alone);
+  return sum;
+}
+
 void Rig::await_seats() {
   const auto is_seated = [](DispatcherProcess& process) {
     return !process.host().up() || process.metric("dispatcher_partitions") > 0;
@@ -158,18 +169,19 @@ void Rig::insist(const std::function<void(std::function<void(bool)>)>& attempt) 
 }
 
 void Rig::start(const std::string& id, Plan plan) {
-  plans_[id] = plan;
+  plans_[id] = std::move(plan);
   insist([this, id](const auto& done) {
     if (ended.contains(id)) return done(true);
-    dispatcher::start_workflow(log(), {id}, "", "", [=, this](const Reply<bool>& reply) {
-      if (reply) started.insert(id);
-      done(reply.ok());
-    });
+    dispatcher::start_workflow(log(), {id}, "", {.traits = plans_[id].traits},
+                               [=, this](const Reply<bool>& reply) {
+                                 if (reply) started.insert(id);
+                                 done(reply.ok());
+                               });
   });
 }
 
 void Rig::start_child(const std::string& id, const std::string& parent, Plan plan) {
-  plans_[id] = plan;
+  plans_[id] = std::move(plan);
   insist([this, id, parent](const auto& done) {
     const Bytes also = parent;
     const std::string input = text(R"({"parent":{"id":")", parent, R"(","note":"workflow/child/k"}})");
@@ -199,14 +211,19 @@ void Rig::erase(const std::string& id) {
   });
 }
 
-void Rig::serve(const std::string& id, uint64_t time_ms,
-                const std::function<void(dispatcher::Answer)>& answer) {
+void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatcher::Answer)>& answer) {
+  const std::string id(call.id);
   calls[id].push_back(cluster.world().now());
-  cluster.world().scheduler().after(100us, [=, this, drawn = fate(id)] {
-    if (drawn == Fate::kRuns) run(id, time_ms, answer);
-    if (drawn == Fate::kRunsUnanswered) run(id, time_ms, [](const dispatcher::Answer& /*lost*/) {});
+  Fate drawn = fate(id);
+  if (drawn == Fate::kRunsOnlyAlone && call.is_alone) drawn = Fate::kRuns;
+  cluster.world().scheduler().after(drawn == Fate::kRuns ? plans_[id].work : 100us, [=, this] {
+    if (drawn == Fate::kRuns) run(id, call.time_ms, call.number, answer);
+    if (drawn == Fate::kRunsUnanswered)
+      run(id, call.time_ms, call.number, [](const dispatcher::Answer& /*lost*/) {});
+    if (drawn == Fate::kRunsOnlyAlone) answer({Kind::kSuspect});
+    if (drawn == Fate::kRefused) answer({Kind::kRefused, "HTTP 503"});
     if (drawn == Fate::kFails) answer({.error = error()});
-    if (drawn == Fate::kThrottled) answer({.error = "HTTP 429", .retry_after = 30s});
+    if (drawn == Fate::kThrottled) answer({Kind::kRefused, "HTTP 429", 30s});
     if (drawn == Fate::kSaysGone) answer({Kind::kGone});
     if (drawn == Fate::kAnswersWithoutRunning) answer({Kind::kDone});
     if (drawn == Fate::kFailsSlowly || drawn == Fate::kFailsAsProxysRepeat) {
@@ -217,12 +234,12 @@ void Rig::serve(const std::string& id, uint64_t time_ms,
   });
 }
 
-void Rig::run(const std::string& id, uint64_t time_ms,
+void Rig::run(const std::string& id, uint64_t time_ms, uint64_t call,
               const std::function<void(dispatcher::Answer)>& answer) {
   // The simulator's shards are so small that a burst overloads them, and a client then backs off by itself.
   const auto fail = [=, this](const client::Error& cause) {
     if (cause.code != client::ErrorCode::kOverloaded) return answer({.error = cause.message});
-    cluster.world().scheduler().after(10ms, [=, this] { run(id, time_ms, answer); });
+    cluster.world().scheduler().after(10ms, [=, this] { run(id, time_ms, call, answer); });
   };
   log().read({.tag = id, .limit = 100'000}, [=, this](const Reply<client::Page>& page) {
     if (page ? page->empty() : page.error().code == client::ErrorCode::kTrimmed) return answer({Kind::kGone});
@@ -232,7 +249,7 @@ void Rig::run(const std::string& id, uint64_t time_ms,
       if (record.id == "result") return answer({Kind::kDone});
       last = record.seq;
     }
-    const Step step = next_step(*page, plans_[id], time_ms);
+    const Step step = next_step(*page, plans_[id], time_ms, call);
     const bool ends = step.id == "result";
     // The answer to a result may be lost, and its record trimmed before anyone has read it.
     if (ends) ended.emplace(id, cluster.world().now());
@@ -244,7 +261,7 @@ void Rig::run(const std::string& id, uint64_t time_ms,
                      [=, this](const Reply<client::Appended>& reply) {
                        if (reply && wire::is_note(step.id)) return answer({Kind::kDone});
                        if (reply || reply.error().code == client::ErrorCode::kConflict)
-                         return run(id, time_ms, answer);
+                         return run(id, time_ms, call, answer);
                        fail(reply.error());
                      });
   });

@@ -7,6 +7,7 @@
 
 #include "dispatcher/wire_log.h"
 #include "server/workflows/dispatcher.h"
+#include "server/workflows/traits.h"
 
 namespace metalog::sim {
 
@@ -14,6 +15,9 @@ namespace metalog::sim {
 struct Plan {
   size_t signals = 0;
   Duration sleep{};
+  Duration work = 100us;  // Each run takes this long before it reads.
+  dispatcher::Traits traits;
+  std::string result = "{}";
 };
 
 // What becomes of a call.
@@ -25,6 +29,8 @@ enum class Fate {
   kAnswersWithoutRunning,
   kSaysGone,
   kThrottled,
+  kRefused,
+  kRunsOnlyAlone,
   kFailsSlowly,
   kFailsAsProxysRepeat,
 };
@@ -42,12 +48,13 @@ class DispatcherProcess final : dispatcher::Caller {
   void stop() { stopping_ = true; }
   Host& host() { return host_; }
   double metric(Bytes name) const;
-  size_t open_calls(size_t function) const;
+  size_t open_calls(size_t function, bool only_alone = false) const;
 
  private:
   struct Open {
     size_t function = 0;
     std::function<void(const dispatcher::Answer&)> done;
+    bool is_alone = false;
   };
 
   void call(const dispatcher::Call& call, std::function<void(const dispatcher::Answer&)> done) override;
@@ -75,6 +82,7 @@ class Rig {
   // Runs until the dispatchers that are up have all partitions between them, and each has some.
   void await_seats();
   double total(Bytes metric) const;
+  size_t open_calls(size_t function = 0, bool only_alone = false) const;
 
   // These return at once, and are repeated until they are acknowledged.
   void start(const std::string& id, Plan plan = {});
@@ -106,7 +114,7 @@ class Rig {
   bool await_waiting(size_t count);
 
   WireLog& log() { return logs_[next_log_++ % logs_.size()]; }
-  void serve(const std::string& id, uint64_t time_ms, const std::function<void(dispatcher::Answer)>& answer);
+  void serve(const dispatcher::Call& call, const std::function<void(dispatcher::Answer)>& answer);
 
   SimCluster cluster;
   dispatcher::Options options{.functions = {{.prefix = "ship/", .concurrency = 8, .timeout = 2s}}};
@@ -117,10 +125,13 @@ class Rig {
   std::map<std::string, Duration> overlaps;  // As its last call said.
   std::set<std::string> started;             // As acknowledged.
   std::map<std::string, Time> ended;
+  // Each call checks the limits across all dispatchers, unless one may have been dropped while it had calls.
+  bool may_drop_callers = false;
 
  private:
   void insist(const std::function<void(std::function<void(bool)>)>& attempt);
-  void run(const std::string& id, uint64_t time_ms, const std::function<void(dispatcher::Answer)>& answer);
+  void run(const std::string& id, uint64_t time_ms, uint64_t call,
+           const std::function<void(dispatcher::Answer)>& answer);
 
   std::deque<WireLog> logs_;  // The users' and the function's: one for each engine.
   std::vector<Address> users_;

@@ -13,14 +13,14 @@ class Undispatched : public testing::Test, protected Rig {
   explicit Undispatched(size_t count = 2) : Rig({.shards = 4}, count) {}
   void TearDown() override { EXPECT_EQ(cluster.verdict(), ""); }
 
-  void start_many(const std::string& stem, size_t count, Plan plan = {}) {
+  void start_many(const std::string& stem, size_t count, const Plan& plan = {}) {
     for (size_t i = 0; i < count; ++i) start(text(stem, i), plan);
   }
   void signal_many(const std::string& stem, size_t count) {
     for (size_t i = 0; i < count; ++i) signal(text(stem, i));
   }
   bool await_ends(size_t count, Duration limit = 10s) {
-    return cluster.world().run_until([&] { return ended.size() == count; }, limit);
+    return cluster.world().run_until([&] { return ended.size() >= count; }, limit);
   }
   void await_acknowledgements() {
     cluster.run_until("all is acknowledged", [&] { return unacknowledged() == 0; });

@@ -112,7 +112,7 @@ TEST_F(Dispatched, AWorkflowThatWasNotStartedIsNeverCalled) {
 TEST_F(Dispatched, AWorkflowStartsOnceThoughItsHistoryIsTrimmed) {
   const auto start_now = [&] {
     return *await<bool>(
-        [](WireLog& log, auto done) { dispatcher::start_workflow(log, {"ship/1"}, "7", "", done); });
+        [](WireLog& log, auto done) { dispatcher::start_workflow(log, {"ship/1"}, "7", {}, done); });
   };
   signal("ship/1");
   await_acknowledgements();
@@ -263,7 +263,7 @@ TEST_F(Dispatched, AnOutageOfTheLogMovesNoPartition) {
 }
 
 TEST_F(Undispatched, DispatchersBeyondTheSeatsStandByAndTakeOver) {
-  options.functions[0].concurrency = 1;
+  options.most_seats = 1;
   boot_all();
   cluster.run_for(3s);
   EXPECT_EQ(dispatchers[0].metric("dispatcher_partitions"), 4);
@@ -618,11 +618,11 @@ TEST_F(Dispatched, TheLastToRetireReleasesTheirTagsAndALaterOneFindsTheWorkflows
   EXPECT_TRUE(await_end("ship/1"));
 }
 
-// The parameter is the bound of calls. With one, the second dispatcher stands by.
+// The parameter is the number of seats. With one, the second dispatcher stands by.
 class DeadWhileIdle : public Undispatched, public testing::WithParamInterface<size_t> {
  protected:
   void idle_and_crash(size_t waiting) {
-    options.functions[0].concurrency = GetParam();
+    options.most_seats = GetParam();
     boot_all();
     ASSERT_TRUE(await_waiting(waiting));
     cluster.run_for(10s);

@@ -52,8 +52,8 @@ class FunctionCase(unittest.TestCase):
         self.addCleanup(server.shutdown)
         return server
 
-    def begin(self, kind, *flags):
-        self.cluster = kind("--engines", "2", "--shards", "4", *flags)
+    def begin(self, kind, *flags, engines=2):
+        self.cluster = kind("--engines", str(engines), "--shards", "4", *flags)
         self.addCleanup(self.cluster.close)
         self.flags = ["--token", self.cluster.token("--all")] if kind is SecureCluster else []
 
@@ -350,8 +350,7 @@ class Calls(FunctionCase):
             LocalCluster,
             "--function",
             f"ship/=http://127.0.0.1:{server.port}",
-            "--set",
-            "dispatcher.concurrency=1",
+            engines=1,
         )
         engines = [node["http"] for node in self.cluster.nodes("engine")]
         eventually("the first has them all", lambda: metrics(engines[:1])["dispatcher_partitions"] == 4)
@@ -370,8 +369,7 @@ class Calls(FunctionCase):
             LocalCluster,
             "--function",
             f"ship/=http://127.0.0.1:{server.port}",
-            "--set",
-            "dispatcher.concurrency=1",
+            engines=1,
         )
         engine = self.cluster.nodes("engine")[0]["http"]
         eventually("the first has them all", lambda: metrics([engine])["dispatcher_partitions"] == 4)

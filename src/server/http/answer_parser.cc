@@ -27,7 +27,11 @@ Answer AnswerParser::answer(uint64_t now_ms) const {
   const std::string body = boost::trim_copy(body_);
   const bool redirects = status_ / 100 == 3 && !location_.empty();
   const bool is_busy = status_ == 429 || status_ == 503;
-  return {.error = text("HTTP ", status_, redirects ? " (redirects aren't followed) to " + location_ : "",
+  const bool is_suspect = status_ == 409 && says_suspect_;
+  return {.kind = is_busy      ? Answer::Kind::kRefused
+                  : is_suspect ? Answer::Kind::kSuspect
+                               : Answer::Kind::kFailed,
+          .error = text("HTTP ", status_, redirects ? " (redirects aren't followed) to " + location_ : "",
                         body.empty() ? "" : ": ", body),
           .retry_after = is_busy ? retry_after(retry_after_, date_, now_ms) : 0s,
           // Whatever stands before the handler may have given up on it, and with any status.
@@ -47,6 +51,7 @@ void AnswerParser::on_header_field(Field field, Text name, Text value, Error& /*
     std::from_chars(value.data(), value.data() + value.size(), run_ms_);
   if (!boost::beast::iequals(name, "Metalog-Workflow")) return;
   says_gone_ |= value == "gone";
+  says_suspect_ |= value == "suspect";
   says_stopped_ |= value == "stopped";
 }
 

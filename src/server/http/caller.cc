@@ -324,7 +324,7 @@ class CallingThread {
       open_.erase(number);
       std::string& unanswering = unanswering_[function];
       if (!used->was_answered()) note_silence(function, *used);
-      if (answer.kind != Answer::Kind::kFailed && (used->shunned().empty() || used->address() == unanswering))
+      if (answer.kind < Answer::Kind::kRefused && (used->shunned().empty() || used->address() == unanswering))
         unanswering.clear();
       used->idle_since = monotonic_now();
       if (used->is_open()) idle_[function].push_back(std::move(used));
@@ -363,6 +363,8 @@ class CallingThread {
     body_ = R"({"id":)";
     json::append_string(body_, id);
     body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
+    body_.append(R"(,"call":)").append(std::to_string(call.number));
+    body_.append(R"(,"alone":)").append(call.is_alone ? "true" : "false");
     const auto overlap =
         std::chrono::ceil<std::chrono::milliseconds>(after_lost_attempt ? to.timeout : call.overlap);
     body_.append(R"(,"overlap_ms":)").append(std::to_string(overlap.count()));

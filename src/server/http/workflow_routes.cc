@@ -28,11 +28,17 @@ dispatcher::Addressee take_addressee(Exchange& exchange) {
 
 void start_workflow(Exchange& exchange) {
   const dispatcher::Addressee to = take_addressee(exchange);
-  const std::string name = exchange.query.take("name").value_or("");
+  QueryString& query = exchange.query;
+  dispatcher::StartOptions options{query.take("name").value_or("")};
+  if (const auto mistake = options.traits.set_fair_key(query.take("fair_key").value_or("")))
+    query.fail(*mistake);
+  for (const std::string& label : query.take_all("label")) {
+    if (const auto mistake = options.traits.add_label(label)) query.fail(*mistake);
+  }
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
   const auto log = log_for(*session, exchange.timeout);
-  dispatcher::start_workflow(*log, to, exchange.request.body, name,
+  dispatcher::start_workflow(*log, to, exchange.request.body, options,
                              keeping(log, exchange.answer(answer_when_decided("started", 201))));
 }
 

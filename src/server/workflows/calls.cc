@@ -4,8 +4,8 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 
+#include "common/base/json_view.h"
 #include "server/workflows/notes.h"
-#include "server/workflows/roster.h"
 #include "server/workflows/standing.h"
 
 namespace metalog::dispatcher {
@@ -19,6 +19,12 @@ constexpr Duration kReportPeriod = 10s;
 constexpr Duration kWallTimerPeriod = 1s;
 constexpr Duration kLongestPause = 1h;
 constexpr uint8_t kMostNewErrors = 3;
+// A gateway may say 503 whenever one workflow's run breaks, and that mustn't slow the others for good.
+constexpr uint8_t kMostExcusedRefusals = 15;
+// A run answers right after its last append. If that answer hasn't come by now, it is lost.
+constexpr Duration kAnswerGrace = 1s;
+// A million timers may be due together, and notes and answers must be served meanwhile.
+constexpr size_t kTimersInATurn = 256;
 // A proxy may give a slow run up, repeat the call, and pass on only the second answer. All that shows of the
 // first run is the time that it took.
 constexpr Duration kLeastProxyPatience = 1s;
@@ -41,9 +47,14 @@ uint16_t hash_of_error(Bytes error) {
 
 }  // namespace
 
-void Calls::set_seat(size_t seat, size_t seats) {
-  for (size_t i = 0; i < lanes_.size(); ++i)
-    lanes_[i].limit = share_of(context_.options.functions[i].concurrency, seat, seats);
+Calls::Calls(Context& context, const Partitions& partitions, Pools& pools)
+    : context_(context), partitions_(partitions) {
+  for (const Function& function : context.options.functions)
+    routes_.push_back({Lane(function, context.options.name, pools)});
+}
+
+void Calls::set_seats(size_t seats) {
+  for (Route& route : routes_) route.lane.set_seats(seats);
 }
 
 std::optional<size_t> Calls::function_for(Bytes id) const {
@@ -57,7 +68,7 @@ std::optional<size_t> Calls::function_for(Bytes id) const {
   return longest;
 }
 
-void Calls::on_change(Partition& partition, Table::Handle handle, bool urgent) {
+void Calls::on_change(Partition& partition, Table::Handle handle, const client::Record& note) {
   Table& table = partition.table();
   const Workflow& workflow = table.at(handle);
   // A run suspends only on top of its history's last record, so it has seen every note before that one. But
@@ -66,59 +77,95 @@ void Calls::on_change(Partition& partition, Table::Handle handle, bool urgent) {
     const bool is_open = workflow.activity == Activity::kCalled || workflow.activity == Activity::kSuspended;
     table.set_activity(handle, is_open ? Activity::kSuspended : Activity::kIdle);
   }
-  if (workflow.phase == Phase::kRunning) enqueue(partition, handle, urgent);
+  if (workflow.activity == Activity::kSuspended) note_end_of_run(workflow, note);
+  if (workflow.phase == Phase::kRunning) {
+    // An import may signal each workflow that it starts.
+    const bool waits_to_start = workflow.is_new && note.id != kCancelId;
+    enqueue(partition, handle,
+            note.id.starts_with(kRetryPrefix) ? Queue::kAsked
+            : waits_to_start                  ? Queue::kStarts
+                                              : Queue::kWoken);
+  }
   first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);
 }
 
-// A note ends a failing workflow's backoff, but only an operator puts it ahead of those that are well.
-void Calls::enqueue(Partition& partition, Table::Handle handle, bool urgent) {
-  const Workflow& workflow = partition.table().at(handle);
-  const Activity queue = workflow.failures > 0 && !urgent ? Activity::kQueuedToRetry : Activity::kQueued;
-  const bool moves_up = (workflow.activity == Activity::kQueuedToRetry && queue == Activity::kQueued) ||
-                        (workflow.activity == Activity::kQueued && urgent);
-  if (workflow.activity != Activity::kIdle && !moves_up) return;
+// A suspension names its call. Those of earlier releases' SDKs don't, but then an operator's word will do.
+void Calls::note_end_of_run(const Workflow& workflow, const client::Record& note) {
+  auto& calls = routes_[function_for(workflow.id()).value()].open;
+  auto open = calls.end();
+  if (note.id.starts_with(kSuspendPrefix)) open = calls.find(json::View::of(note.data)["call"].count());
+  if (note.id.starts_with(kRetryPrefix))
+    open = std::ranges::find_if(calls, [&](const auto& it) { return it.second.target.id == workflow.id(); });
+  if (open != calls.end() && open->second.target.id == workflow.id())
+    open->second.over_since = std::min(open->second.over_since, context_.now());
+}
+
+void Calls::close_finished_calls() {
+  const Time now = context_.now();
+  close_at_ = now + kAnswerGrace / 4;
+  for (size_t function = 0; function < routes_.size(); ++function) {
+    std::vector<uint64_t> lost;
+    for (auto& [number, open] : routes_[function].open) {
+      const Partition* partition = partitions_[open.target.shard].get();
+      const bool has_ended =
+          partition != nullptr && partition->is_whole() && !partition->table().find(open.target.id);
+      if (has_ended) open.over_since = std::min(open.over_since, now);
+      if (open.over_since <= now - kAnswerGrace) lost.push_back(number);
+    }
+    for (const uint64_t number : lost) close(function, number, {Answer::Kind::kDone});
+  }
+}
+
+void Calls::close(size_t function, uint64_t number, const Answer& instead) {
+  context_.caller.cancel(number);
+  on_answer(function, number, instead);
+}
+
+// A note ends a failing workflow's backoff, but only an operator takes it out of the queue of retries.
+void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause) {
+  Table& table = partition.table();
+  Workflow& workflow = table.at(handle);
+  const Queue queue = workflow.failures > 0 && cause != Queue::kAsked ? Queue::kRetries : cause;
+  const bool moves_up = workflow.activity == Activity::kQueued && workflow.queue != queue &&
+                        workflow.queue != Queue::kAsked && (queue == Queue::kAsked || queue == Queue::kWoken);
   const std::optional<size_t> function = function_for(workflow.id());
   // Functions change only with a restart, after which it is met again.
   if (!function) return void(++unrouted_);
-  partition.table().set_activity(handle, queue);
-  Lane& lane = lanes_[*function];
-  if (urgent) {
-    lane.paused_until = {};
-    return lane.woken.push_front({partition.shard(), handle});
-  }
-  (queue == Activity::kQueued ? lane.woken : lane.retries).push_back({partition.shard(), handle});
+  Lane& lane = routes_[*function].lane;
+  if (queue == Queue::kAsked) lane.throttle.end_pause();
+  if (workflow.activity != Activity::kIdle && !moves_up) return;
+  table.set_activity(handle, Activity::kQueued);
+  workflow.queue = queue;
+  lane.push(table.fair_key(handle), {partition.shard(), queue, handle});
 }
 
 void Calls::forget(ShardId shard) {
-  for (Lane& lane : lanes_) {
-    for (std::deque<Queued>* queue : {&lane.woken, &lane.retries})
-      std::erase_if(*queue, [&](const Queued& queued) { return queued.shard == shard; });
-  }
+  for (Route& route : routes_) route.lane.forget(shard);
 }
 
 Time Calls::poll(bool may_call) {
   const Time now = context_.now();
-  for (size_t function = 0; function < lanes_.size(); ++function) {
+  for (size_t function = 0; function < routes_.size(); ++function) {
     const Duration timeout = context_.options.functions[function].timeout;
-    for (auto& open = lanes_[function].open; !open.empty() && open.begin()->second.began + timeout <= now;) {
-      context_.caller.cancel(open.begin()->first);
-      on_answer(function, open.begin()->first,
-                {.error = text("no answer within ", timeout / 1.0s, " s"), .may_still_run = true});
+    for (auto& open = routes_[function].open; !open.empty() && open.begin()->second.began + timeout <= now;) {
+      close(function, open.begin()->first,
+            {.error = text("no answer within ", timeout / 1.0s, " s"), .may_still_run = true});
     }
-    lanes_[function].unanswered.expire(now);
+    routes_[function].unanswered.expire(now);
   }
+  if (now >= close_at_) close_finished_calls();
   if (first_due_ms_ < context_.log_time_ms()) fire_timers();
   if (now >= wall_timers_at_) fire_wall_timers();
   Time next = wall_timers_at_;
-  for (size_t function = 0; function < lanes_.size(); ++function) {
-    Lane& lane = lanes_[function];
-    if (now < lane.paused_until) {
-      next = std::min(next, lane.paused_until);
-    } else if (may_call) {
-      start_calls(function);
-    }
-    if (!lane.open.empty())
-      next = std::min(next, lane.open.begin()->second.began + context_.options.functions[function].timeout);
+  for (size_t function = 0; function < routes_.size(); ++function) {
+    Route& route = routes_[function];
+    route.lane.report_demand(now);
+    while (const auto queued = may_call ? route.lane.take(now) : std::nullopt) start(function, *queued);
+    route.lane.report_demand(now);
+    next = std::min(next, route.lane.throttle.next_change(now));
+    if (!route.open.empty())
+      next = std::min(
+          {next, close_at_, route.open.begin()->second.began + context_.options.functions[function].timeout});
   }
   const uint64_t left_ms = first_due_ms_ + 1 - std::min(first_due_ms_ + 1, context_.log_time_ms());
   return std::min(next, now + std::chrono::milliseconds(std::min<uint64_t>(left_ms, kWallTimerPeriod / 1ms)));
@@ -130,7 +177,8 @@ void Calls::fire_timers() {
   for (const auto& partition : partitions_) {
     if (!partition || !partition->is_ready()) continue;
     Table& table = partition->table();
-    while (table.first_due_ms() < now_ms) enqueue(*partition, table.take_first_timer());
+    for (size_t left = kTimersInATurn; left > 0 && table.first_due_ms() < now_ms; --left)
+      enqueue(*partition, table.take_first_timer(), Queue::kTimers);
     first_due_ms_ = std::min(first_due_ms_, table.first_due_ms());
   }
 }
@@ -142,57 +190,35 @@ void Calls::fire_wall_timers() {
   for (const auto& partition : partitions_) {
     if (!partition || !partition->is_ready()) continue;
     for (const auto& [handle, due_ms] : partition->table().wall_timers()) {
-      if (due_ms < now_ms) enqueue(*partition, handle);
+      if (due_ms < now_ms) enqueue(*partition, handle, Queue::kTimers);
     }
   }
 }
 
-// Retries may hang until their timeout, so they leave a quarter of the places to workflows that are well.
-bool Calls::Lane::has_room_for_retry() const { return busy_retrying < std::max<size_t>(limit * 3 / 4, 1); }
-
-void Calls::Lane::release(bool is_retry) {
-  CHECK(busy > 0 && busy >= busy_retrying);
-  --busy;
-  busy_retrying -= is_retry ? 1 : 0;
-}
-
-// The two queues take turns, so neither waits for the other to empty.
-void Calls::start_calls(size_t function) {
-  for (Lane& lane = lanes_[function]; lane.busy < lane.limit;) {
-    const bool is_retry =
-        !lane.retries.empty() && lane.has_room_for_retry() && (lane.retries_turn || lane.woken.empty());
-    std::deque<Queued>& queue = is_retry ? lane.retries : lane.woken;
-    if (queue.empty()) return;
-    lane.retries_turn = !is_retry;
-    start(function, queue.front(), is_retry);
-    queue.pop_front();
-  }
-}
-
-void Calls::start(size_t function, const Queued& queued, bool is_retry) {
+void Calls::start(size_t function, const Lane::Queued& queued) {
   Table& table = partitions_[queued.shard]->table();
   Workflow& workflow = table.at(queued.handle);
-  if (workflow.activity != (is_retry ? Activity::kQueuedToRetry : Activity::kQueued) ||
+  if (workflow.activity != Activity::kQueued || workflow.queue != queued.queue ||
       function_for(workflow.id()) != function)
     return;
   CHECK(workflow.phase < Phase::kLost);
-  const uint64_t number = ++calls_;
+  const uint64_t number = first_number_ + ++calls_;
   table.set_activity(queued.handle, Activity::kCalled);
   workflow.call = static_cast<uint16_t>(number);
-  Lane& lane = lanes_[function];
-  ++lane.busy;
-  lane.busy_retrying += is_retry ? 1 : 0;
-  lane.open.emplace_hint(
-      lane.open.end(), number,
-      Open{{queued.shard, workflow.call, std::string(workflow.id())}, context_.now(), is_retry});
+  Route& route = routes_[function];
+  route.lane.occupy(queued.queue);
+  route.open.emplace_hint(
+      route.open.end(), number,
+      Open{{queued.shard, workflow.call, std::string(workflow.id())}, context_.now(), queued.queue});
   // Whoever had the partition before may have left calls running.
   const Partition& partition = *partitions_[queued.shard];
   const Time alone_since = std::max(partition.ready_since(), settled_since_);
-  const Time earlier_end = std::max(lane.unanswered.end_of(workflow.id()),
+  const Time earlier_end = std::max(route.unanswered.end_of(workflow.id()),
                                     alone_since + context_.options.functions[function].timeout);
   context_.caller.call(
       {number, function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(),
-       std::max<Duration>(earlier_end - context_.now(), 0s), partition.position()},
+       queued.queue == Queue::kSuspects, std::max<Duration>(earlier_end - context_.now(), 0s),
+       partition.position()},
       [this, function, number](const Answer& answer) { on_answer(function, number, answer); });
 }
 
@@ -206,16 +232,17 @@ std::optional<Table::Handle> Calls::find(const Target& target, Activity activity
 }
 
 void Calls::note_unanswered(size_t function, const std::string& id) {
-  lanes_[function].unanswered.add(id, context_.now() + context_.options.functions[function].timeout);
+  routes_[function].unanswered.add(id, context_.now() + context_.options.functions[function].timeout);
 }
 
 void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
-  Lane& lane = lanes_[function];
-  auto node = lane.open.extract(number);
+  Route& route = routes_[function];
+  Lane& lane = route.lane;
+  auto node = route.open.extract(number);
   CHECK(!node.empty());
   Open& open = node.mapped();
-  const bool may_be_repeat = answer.kind == Answer::Kind::kFailed && answer.ran_for &&
-                             context_.now() - open.began - *answer.ran_for >= kLeastProxyPatience;
+  const bool may_be_repeat =
+      answer.ran_for && context_.now() - open.began - *answer.ran_for >= kLeastProxyPatience;
   if (answer.may_still_run || may_be_repeat) note_unanswered(function, open.target.id);
   Partition* partition = partitions_[open.target.shard].get();
   const std::optional<Table::Handle> called = find(open.target, Activity::kCalled);
@@ -227,24 +254,52 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
     partition->table().restore_timer(*suspended);
     on_change(*partition, *suspended);
   }
-  if (answer.kind == Answer::Kind::kFailed) {
-    const Time now = context_.now();
-    lane.paused_until = std::max(lane.paused_until, now + std::min(answer.retry_after, kLongestPause));
-    if (now >= lane.quiet_until) {
-      lane.quiet_until = now + kReportPeriod;
-      context_.report(Severity::kWarning, text("the call for the workflow ", open.target.id,
-                                               " failed: ", without_body(answer.error)));
-    }
-    return on_failure(open.target, answer.error, [this, &lane, began = open.began, is_retry = open.is_retry] {
-      context_.after(began + kLeastFailureTime - context_.now(),
-                     [&lane, is_retry] { lane.release(is_retry); });
+  const bool is_excused = excuses(route, open, answer, called ? &partition->table().at(*called) : nullptr);
+  if (answer.kind >= Answer::Kind::kRefused && context_.now() >= route.quiet_until) {
+    route.quiet_until = context_.now() + kReportPeriod;
+    context_.report(Severity::kWarning, text("the call for the workflow ", open.target.id,
+                                             " failed: ", without_body(answer.error)));
+  }
+  if (answer.kind >= Answer::Kind::kSuspect && !is_excused) {
+    return on_failure(open.target, answer.error, [this, &lane, began = open.began, queue = open.queue] {
+      context_.after(began + kLeastFailureTime - context_.now(), [&lane, queue] { lane.release(queue); });
     });
   }
-  lane.release(open.is_retry);
+  lane.release(open.queue);
   if (!called) return;
+  if (is_excused) return requeue(lane, open, *called, answer.kind);
   if (answer.kind == Answer::Kind::kGone) return check_history(open.target, answer.kind);
   partition->after_notes(
       [this, target = std::move(open.target)] { check_history(target, Answer::Kind::kDone); });
+}
+
+bool Calls::excuses(Route& route, const Open& open, const Answer& answer, Workflow* workflow) {
+  Throttle& throttle = route.lane.throttle;
+  if (answer.kind != Answer::Kind::kRefused) {
+    throttle.on_other_answer();
+    if (workflow != nullptr) workflow->refusals = 0;
+    return answer.kind == Answer::Kind::kSuspect && open.queue != Queue::kSuspects;
+  }
+  ++refusals_;
+  throttle.pause_until(context_.now() + std::min(answer.retry_after, kLongestPause));
+  if (workflow == nullptr || workflow->refusals == kMostExcusedRefusals) return false;
+  throttle.on_refusal(context_.now(), route.open.size());
+  if (workflow->refusals == 0) throttle.shrink(open.began, context_.now());
+  // `show` must give the reason for an outage or a long pause.
+  if (throttle.is_down() || answer.retry_after >= kReportPeriod) return false;
+  ++workflow->refusals;
+  return true;
+}
+
+void Calls::requeue(Lane& lane, const Open& open, Table::Handle handle, Answer::Kind answer) {
+  Table& table = partitions_[open.target.shard]->table();
+  Workflow& workflow = table.at(handle);
+  table.set_activity(handle, Activity::kQueued);
+  workflow.queue = answer == Answer::Kind::kSuspect ? Queue::kSuspects : open.queue;
+  // A suspect that hangs keeps the one place for a whole timeout. Those that have done so often get keys of
+  // their own, so a new suspect doesn't wait for them all.
+  const uint32_t key = table.fair_key(handle) + std::bit_width(uint16_t{workflow.failures});
+  lane.push(key, {open.target.shard, workflow.queue, handle});
 }
 
 // The URL may not be a handler's, or the handler may use another cluster, such as a restored copy of this
@@ -308,12 +363,13 @@ void Calls::record_failure(const std::string& id, const std::string& data, uint6
 void Calls::describe(Health& health) const {
   size_t queued = 0;
   size_t open = 0;
-  for (const Lane& lane : lanes_) {
-    queued += lane.woken.size() + lane.retries.size();
-    open += lane.open.size();
+  for (const Route& route : routes_) {
+    queued += route.lane.backlog();
+    open += route.open.size();
   }
   health.counter("dispatcher_calls_total", "Calls of functions.", calls_);
   health.counter("dispatcher_failed_calls_total", "Calls that failed or timed out.", failures_);
+  health.counter("dispatcher_refused_calls_total", "Calls that were answered with 429 or 503.", refusals_);
   health.counter("dispatcher_unrouted_total", "Wake-ups of workflows whose ID has no function's prefix.",
                  unrouted_);
   health.gauge("dispatcher_calls_in_flight", "Calls that await their answer.", open);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "common/actor/actor.h"
+#include "server/workflows/lane.h"
 #include "server/workflows/partition.h"
 #include "server/workflows/unanswered_calls.h"
 
@@ -15,13 +16,12 @@ using Partitions = std::vector<std::unique_ptr<Partition>>;
 
 class Calls {
  public:
-  Calls(Context& context, const Partitions& partitions)
-      : context_(context), partitions_(partitions), lanes_(context.options.functions.size()) {}
+  Calls(Context& context, const Partitions& partitions, Pools& pools);
 
-  void set_seat(size_t seat, size_t seats);
+  void set_seats(size_t seats);
   // Until then, another dispatcher may have had any of the partitions.
   void set_settled_since(Time since) { settled_since_ = since; }
-  void on_change(Partition& partition, Table::Handle handle, bool urgent = false);
+  void on_change(Partition& partition, Table::Handle handle, const client::Record& note = {});
   // Call it before the partition goes. Its calls go on, and their answers are ignored.
   void forget(ShardId shard);
   // Starts calls only if `may_call`. Returns when to poll again.
@@ -29,11 +29,6 @@ class Calls {
   void describe(Health& health) const;
 
  private:
-  struct Queued {
-    ShardId shard = 0;
-    Table::Handle handle = 0;
-  };
-
   // What a call was for. It outlasts any change of the tables.
   struct Target {
     ShardId shard = 0;
@@ -44,35 +39,31 @@ class Calls {
   struct Open {
     Target target;
     Time began;
-    bool is_retry = false;
+    Queue queue{};
+    Time over_since = kNever;  // The log has shown that its run is over.
   };
 
   // One function's.
-  struct Lane {
-    bool has_room_for_retry() const;
-    void release(bool is_retry);
-
-    // Some of either may have been called, or have ended, since.
-    std::deque<Queued> woken;
-    std::deque<Queued> retries;
+  struct Route {
+    Lane lane;
     std::map<uint64_t, Open> open;  // By number, and so oldest first.
     UnansweredCalls unanswered;
-    size_t busy = 0;  // Open calls, and failed ones that keep their place a little longer.
-    size_t busy_retrying = 0;
-    size_t limit = 0;
-    bool retries_turn = false;
-    Time paused_until{};
     Time quiet_until{};
   };
 
   std::optional<size_t> function_for(Bytes id) const;
-  void enqueue(Partition& partition, Table::Handle handle, bool urgent = false);
+  void enqueue(Partition& partition, Table::Handle handle, Queue cause);
+  void note_end_of_run(const Workflow& workflow, const client::Record& note);
+  void close_finished_calls();
   void fire_timers();
   void fire_wall_timers();
-  void start_calls(size_t function);
-  void start(size_t function, const Queued& queued, bool is_retry);
+  void start(size_t function, const Lane::Queued& queued);
+  void close(size_t function, uint64_t number, const Answer& instead);
   void note_unanswered(size_t function, const std::string& id);
   void on_answer(size_t function, uint64_t number, const Answer& answer);
+  // Whether the workflow is to be called again without that counting as its failure.
+  bool excuses(Route& route, const Open& open, const Answer& answer, Workflow* workflow);
+  void requeue(Lane& lane, const Open& open, Table::Handle handle, Answer::Kind answer);
   // The workflow, if it is in that state of this call.
   std::optional<Table::Handle> find(const Target& target, Activity activity) const;
   // For an answer that no note bears out.
@@ -85,12 +76,16 @@ class Calls {
 
   Context& context_;
   const Partitions& partitions_;
-  std::vector<Lane> lanes_;
+  std::vector<Route> routes_;
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
   Time wall_timers_at_{};
+  Time close_at_{};
   Time settled_since_{};
+  // Other dispatchers' calls have other numbers, and JavaScript's numbers are exact below 2^53.
+  const uint64_t first_number_ = context_.random.next() >> 12;
   uint64_t calls_ = 0;
   uint64_t failures_ = 0;
+  uint64_t refusals_ = 0;
   uint64_t unrouted_ = 0;
 };
 

@@ -22,6 +22,7 @@ struct Function {
 struct Options {
   std::string name;  // Its node's.
   std::vector<Function> functions;
+  size_t most_seats = 16;  // Every dispatcher reads every beat, and a few carry any load that a log can.
   // A table is saved when the notes since the last time are as large as it is, and at least this,
   size_t least_unsaved_bytes = kMiB;
   // or this old.
@@ -30,17 +31,24 @@ struct Options {
 };
 
 struct Call {
-  uint64_t number = 0;
+  uint64_t number = 0;  // Its run's suspension repeats it.
   size_t function = 0;
   Bytes id;
   uint32_t attempt = 0;
   uint64_t time_ms = 0;
-  Duration overlap{};  // For so long, an earlier call of this workflow may still be running.
-  uint64_t seen = 0;   // The log had reached this record before the call was made.
+  bool is_alone = false;  // No other suspect of this function is being called.
+  Duration overlap{};     // For so long, an earlier call of this workflow may still be running.
+  uint64_t seen = 0;      // The log had reached this record before the call was made.
 };
 
 struct Answer {
-  enum class Kind { kDone, kGone, kFailed };
+  enum class Kind {
+    kDone,
+    kGone,
+    kSuspect,  // A step of the workflow has ended runs before, so the function wants a call that is alone.
+    kRefused,  // The platform has no room.
+    kFailed,
+  };
 
   Kind kind = Kind::kFailed;
   std::string error;

@@ -3,8 +3,6 @@
 namespace metalog::dispatcher {
 namespace {
 
-// Every dispatcher reads every beat, and a few carry any load that a log can.
-constexpr size_t kMostSeats = 16;
 constexpr Duration kErasuresPeriod = 500ms;
 
 }  // namespace
@@ -20,11 +18,10 @@ void Dispatcher::ask_for_partitions() {
     if (leaving_ != Leaving::kNo) return;
     layout_ = std::move(*layout);
     partitions_.resize(layout_.note_tags.size());
-    // Each seat needs a partition, and a part of each function's bound.
-    size_t seats = std::min(kMostSeats, partitions_.size());
-    for (const Function& function : context_.options.functions) seats = std::min(seats, function.concurrency);
+    const size_t seats = std::min(context_.options.most_seats, partitions_.size());
     roster_.emplace(
-        context_, seats, layout_.note_tags, [this](Beat& beat) { describe(beat); }, [this] { take_seat(); });
+        context_, pools_, seats, layout_.note_tags, [this](Beat& beat) { describe(beat); },
+        [this] { take_seat(); });
     ask_for_erasures();
   });
 }
@@ -56,7 +53,7 @@ void Dispatcher::take_seat() {
   for (size_t shard = 0; shard < partitions_.size(); ++shard)
     set_owned(shard, seat && owners[shard] == *seat && !layout_.note_tags[shard].empty());
   if (!seat) return;
-  calls_.set_seat(*seat, active.size());
+  calls_.set_seats(active.size());
   context_.report(Severity::kInfo, text("dispatching workflows, with ", std::ranges::count(owners, *seat),
                                         " of the ", owners.size(), " partitions"));
 }
@@ -80,7 +77,7 @@ Time Dispatcher::poll() {
   if (roster_) calls_.set_settled_since(roster_->settled_since());
   // While it is cut off, others take over, and its calls would come on top of theirs.
   const Time next = calls_.poll(roster_ && roster_->is_in_touch());
-  return std::min(next, context_.next_timer());
+  return std::min({next, roster_ ? roster_->hurry() : kNever, context_.next_timer()});
 }
 
 bool Dispatcher::hand_over() {

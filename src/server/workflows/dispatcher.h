@@ -27,8 +27,8 @@ class Dispatcher final : Partition::Listener {
   void set_owned(ShardId shard, bool owned);
   size_t count(Phase phase) const;
   void describe(Beat& beat) const;
-  void on_change(Partition& partition, Table::Handle handle, bool urgent) override {
-    calls_.on_change(partition, handle, urgent);
+  void on_change(Partition& partition, Table::Handle handle, const client::Record& note) override {
+    calls_.on_change(partition, handle, note);
   }
   void on_left_behind(Partition& partition) override;
 
@@ -38,7 +38,8 @@ class Dispatcher final : Partition::Listener {
   wire::Partitions layout_;
   Census census_{context_, layout_};
   Partitions partitions_;
-  Calls calls_{context_, partitions_};
+  Pools pools_;
+  Calls calls_{context_, partitions_, pools_};
   TrimSweep sweep_{context_, partitions_};
   std::optional<Roster> roster_;
   Leaving leaving_ = Leaving::kNo;

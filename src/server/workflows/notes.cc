@@ -7,6 +7,7 @@
 #include "common/base/text.h"
 #include "common/wire/record.h"
 #include "common/wire/workflow.h"
+#include "server/workflows/traits.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -119,6 +120,11 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
     handle = add_started(table, note.tag, note.seq, parent_among(note.packed_also));
   if (!handle || table.at(*handle).phase == Phase::kLost) return std::nullopt;
   Workflow& workflow = table.at(*handle);
+  if (shows_activity(note.id)) workflow.active_s = note.time_ms / 1000;
+  if (note.id == kStartId) {
+    workflow.is_new = true;
+    Traits::parse(note.data).store(table, *handle);
+  }
   // Whoever ends a workflow without its history can't know its parent.
   if (note.id == wire::kResultId && note.data == kLostResult) {
     make_lost(table, *handle);
@@ -134,6 +140,7 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
     table.set_timer(*handle, suspension.until_ms);
     table.set_wall_timer(*handle, suspension.until_wall_ms);
     workflow.failures = 0;
+    workflow.is_new = false;
   } else if (note.id.starts_with(kFailurePrefix)) {
     workflow.failures = std::max(uint16_t{workflow.failures}, FailedCall::parse(note.data).attempt);
     table.set_phase(*handle, Phase::kRetrying);

@@ -42,6 +42,10 @@ inline bool is_tombstone(const client::Record& record) {
   return record.id == kErasedId && record.data.empty();
 }
 Phase phase_after(Bytes note_id);
+// A workflow that only fails and is retried counts as idle.
+inline bool shows_activity(Bytes note_id) {
+  return !note_id.starts_with(kFailurePrefix) && !note_id.starts_with(kRetryPrefix);
+}
 std::string gone_data(Bytes id, uint64_t started);
 
 // When to call again. `salt` spreads the retries of workflows that failed together.

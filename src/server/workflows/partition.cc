@@ -76,8 +76,8 @@ void Partition::begin() {
   follow();
 }
 
-void Partition::on_change(Table::Handle handle, bool urgent) {
-  table().at(handle).phase == Phase::kLost ? lost_.add(handle) : listener_.on_change(*this, handle, urgent);
+void Partition::on_change(Table::Handle handle, const client::Record& note) {
+  table().at(handle).phase == Phase::kLost ? lost_.add(handle) : listener_.on_change(*this, handle, note);
 }
 
 void Partition::lose(Table::Handle handle) {
@@ -113,7 +113,7 @@ void Partition::follow() {
   ++reads_;
   const auto on_note = [this](Table::Handle handle, const client::Record& note) {
     context_.raise_log_time(note.time_ms);
-    on_change(handle, note.id.starts_with(kRetryPrefix));
+    on_change(handle, note);
   };
   const auto on_reply = [this, began = context_.now(), from = position()](const Reply<bool>& caught_up) {
     was_away_ |= !caught_up || context_.now() > began + kLongestPage;

@@ -15,8 +15,8 @@ class Partition {
    public:
     virtual ~Listener() = default;
     // For each workflow once the partition is ready, and then after each of its notes, unless it is lost.
-    // It is `urgent` if an operator has asked for a call.
-    virtual void on_change(Partition& partition, Table::Handle handle, bool urgent) = 0;
+    // The note is empty if there was none.
+    virtual void on_change(Partition& partition, Table::Handle handle, const client::Record& note) = 0;
     // Notes that this dispatcher hadn't read have been released. It must be replaced, and may be now.
     virtual void on_left_behind(Partition& partition) = 0;
   };
@@ -55,7 +55,7 @@ class Partition {
   void load();
   void take_census();
   void begin();
-  void on_change(Table::Handle handle, bool urgent = false);
+  void on_change(Table::Handle handle, const client::Record& note = {});
   void follow();
   void check_return(uint64_t position, bool caught_up);
   void on_page(const Reply<bool>& caught_up);

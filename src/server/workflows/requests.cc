@@ -108,11 +108,14 @@ void append_start(Log& log, const Addressee& to, const Start& start, std::option
 
 }  // namespace
 
-void start_workflow(Log& log, const Addressee& to, Bytes input, Bytes name, const Callback<bool>& done) {
+void start_workflow(Log& log, const Addressee& to, Bytes input, const StartOptions& options,
+                    const Callback<bool>& done) {
   const Reply<Bytes> value = checked_value(input);
   if (!value) return done(value.error());
-  const Start start{.input = text(R"({"value":)", *value, ',', kFormatField, field("name", name), '}'),
-                    .note = text(R"({"nonce":")", random_id(""), R"("})")};
+  const std::string traits = options.traits.fields();
+  const Start start{
+      .input = text(R"({"value":)", *value, ',', kFormatField, field("name", options.name), traits, '}'),
+      .note = text(R"({"nonce":")", random_id(""), '"', traits, '}')};
   append_start(log, to, start, 0, done);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "server/workflows/log.h"
+#include "server/workflows/traits.h"
 
 namespace metalog::dispatcher {
 
@@ -14,9 +15,14 @@ struct Addressee {
   std::optional<uint64_t> upto{};
 };
 
+struct StartOptions {
+  std::string name;  // That its function must have.
+  Traits traits;
+};
+
 // The value is false if the workflow had been started before, whatever its input was. If it was run without
 // the cluster so far, the cluster runs it from now on.
-void start_workflow(Log& log, const Addressee& to, std::string_view input, std::string_view name,
+void start_workflow(Log& log, const Addressee& to, std::string_view input, const StartOptions& options,
                     const Callback<bool>& done);
 // Without a `signal_id`, the caller mustn't repeat it.
 void signal_workflow(Log& log, const Addressee& to, std::string_view event, std::string_view value,

@@ -19,12 +19,18 @@ constexpr client::Milliseconds kWait = 1s;
 constexpr Duration kCheckPeriod = 4 * kBeatPeriod;
 // Hundreds of engines may stand by, and they are needed only if all active ones have died.
 constexpr size_t kStandbysLooks = 4;
+constexpr Duration kStandbysPause = 100ms;
+// Every engine reads every beat, so early ones come at most this often from all dispatchers together.
+constexpr Duration kEarlyBeatPeriod = 4ms;
+constexpr int kEarlyBeatsInABurst = 8;
 
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, running, waiting, retrying)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, notes, erasures, due_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beat, name, members, counts, progress)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Claim, has, asks, wants, ticket)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beat, name, members, counts, progress, claims, functions,
+                                                is_early)
 
 std::optional<Beat> Beat::parse(const client::Record& record) {
   // Earlier releases let any client append here.
@@ -36,7 +42,9 @@ std::optional<Beat> Beat::parse(const client::Record& record) {
   }
 }
 
-std::string Beat::data() const { return nlohmann::json(*this).dump(); }
+std::string Beat::data() const {
+  return nlohmann::json(*this).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
 
 std::optional<Overview> Overview::of(const client::Page& newest) {
   std::optional<Overview> overview;
@@ -58,9 +66,10 @@ std::optional<Overview> Overview::of(const client::Page& newest) {
   return overview;
 }
 
-Roster::Roster(Context& context, size_t seats, const std::vector<std::string>& note_tags,
+Roster::Roster(Context& context, Pools& pools, size_t seats, const std::vector<std::string>& note_tags,
                std::function<void(Beat&)> describe, std::function<void()> on_change)
     : context_(context),
+      pools_(pools),
       seats_(seats),
       notes_(context, note_tags),
       describe_(std::move(describe)),
@@ -107,6 +116,7 @@ void Roster::follow() {
     position_ = page.error().seq - 1;
     settled_since_ = context_.now();
     for (auto& [name, member] : members_) member.last = {};
+    for (auto& [name, pool] : pools_) pool.set_members({}, seats_);
     follow();
   };
   context_.log.read({.tag = kRosterTag, .after = position_, .wait = kWait, .follows = false}, on_reply);
@@ -120,7 +130,8 @@ void Roster::on_page(const client::Page& page) {
     if (seated() != active_) settled_since_ = context_.now();
   }
   position_ = page.next;
-  follow();
+  const bool stands_by = !page.more && !seat() && active_.size() == seats_;
+  stands_by ? context_.after(kStandbysPause, [this] { follow(); }) : follow();
   if (page.more) return;
   read_at_ = context_.now();
   const std::vector<std::string> active = seated();
@@ -139,27 +150,47 @@ void Roster::take(const client::Record& record, bool first) {
   std::optional<Beat> beat = Beat::parse(record);
   if (!beat) return;
   if (first) {
-    for (const std::string& name : beat->members) members_[name].beats = {record.seq};
+    for (const std::string& name : beat->members) members_[name] = {{record.seq}, record.seq};
     return;
   }
   context_.set_log_time(record.time_ms);
-  if (std::ranges::count(beat->members, beat->name) == 0) return void(members_.erase(beat->name));
   std::ranges::sort(beat->members);
-  Member& member = members_[beat->name];
-  member.last = *beat;
-  member.beats.push_back(record.seq);
+  update_members(*beat, record.seq);
+  update_pools(*beat, record.seq);
+}
+
+void Roster::update_pools(const Beat& beat, uint64_t seq) {
+  std::vector<std::string> names;
+  names.reserve(members_.size());
+  for (const auto& [name, member] : members_) names.push_back(name);
+  for (auto& [name, pool] : pools_) {
+    pool.set_members(names, seats_);
+    const auto claim = beat.claims.find(name);
+    if (members_.contains(beat.name))
+      pool.apply(beat.name, claim == beat.claims.end() ? Claim() : claim->second, seq);
+  }
+}
+
+void Roster::update_members(const Beat& beat, uint64_t seq) {
+  if (std::ranges::count(beat.members, beat.name) == 0) return void(members_.erase(beat.name));
+  Member& member = members_[beat.name];
+  member.last = beat;
+  member.heard = seq;
+  if (!beat.is_early) member.beats.push_back(seq);
   if (member.beats.size() > kMissedBeats) member.beats.pop_front();
   if (member.beats.size() == kMissedBeats)
-    std::erase_if(members_, [since = member.beats.front()](const auto& other) {
-      return other.second.beats.back() < since;
-    });
-  if (static_cast<size_t>(std::distance(members_.begin(), members_.find(beat->name))) < seats_)
+    std::erase_if(members_,
+                  [since = member.beats.front()](const auto& other) { return other.second.heard < since; });
+  if (static_cast<size_t>(std::distance(members_.begin(), members_.find(beat.name))) < seats_)
     calm_at_ = context_.now();
 }
 
 void Roster::keep_beating() {
   if (leaving_) return;
   const auto again = [this] { context_.after(kBeatPeriod, [this] { keep_beating(); }); };
+  // Two beats could overtake each other, and the older claim would then stand.
+  is_beat_due_ = beats_under_way_ > 0;
+  if (is_beat_due_) return;
   const bool works = has_work();
   if (!works) calm_at_ = context_.now();
   if (seat() ? works || has_news() : active_.size() < seats_ || context_.now() > calm_at_ + kSilence)
@@ -167,6 +198,26 @@ void Roster::keep_beating() {
   if (!works) notes_.look(seat() ? SIZE_MAX : kStandbysLooks, position_);
   if (seat()) check_own_beat();
   again();
+}
+
+Time Roster::hurry() {
+  // Its last claim may yet be granted.
+  if (!seat() || beats_under_way_ > 0 || position_ < newest_beat_) return kNever;
+  // A newcomer takes no place until it knows everyone's claims.
+  const auto self = members_.find(context_.options.name);
+  const bool has_newcomer = self != members_.end() && self->second.last.members != active_;
+  if (!has_newcomer &&
+      std::ranges::none_of(pools_, [](const auto& pool) { return pool.second.is_pressing(); }))
+    return kNever;
+  if (context_.now() < hurry_at_) return hurry_at_;
+  const Duration period = kEarlyBeatPeriod * std::ssize(active_);
+  hurry_at_ = std::max(hurry_at_, context_.now() - kEarlyBeatsInABurst * period) + period;
+  beat(
+      [this] {
+        if (std::exchange(is_beat_due_, false)) keep_beating();
+      },
+      true);
+  return kNever;
 }
 
 // Without beats the log's time is a guess, so the wall clock gives a second one.
@@ -186,10 +237,11 @@ bool Roster::has_news() const {
   const Member& self = members_.at(context_.options.name);
   const Beat now = own_beat();
   if (now.counts != self.last.counts || now.progress.due_ms != self.last.progress.due_ms) return true;
+  if (std::ranges::any_of(pools_, [](const auto& pool) { return pool.second.has_news(); })) return true;
   // One that beats again and again sees work, and will drop those who stay silent.
-  return trimmed_beat_ == self.beats.back() || std::ranges::any_of(members_, [&](const auto& other) {
+  return trimmed_beat_ == self.heard || std::ranges::any_of(members_, [&](const auto& other) {
            const std::deque<uint64_t>& beats = other.second.beats;
-           return beats.size() >= 2 && beats[beats.size() - 2] > self.beats.back();
+           return beats.size() >= 2 && beats[beats.size() - 2] > self.heard;
          });
 }
 
@@ -197,7 +249,7 @@ bool Roster::has_news() const {
 void Roster::check_own_beat() {
   if (context_.now() < check_at_) return;
   check_at_ = context_.now() + kCheckPeriod;
-  const uint64_t seq = members_.at(context_.options.name).beats.back();
+  const uint64_t seq = members_.at(context_.options.name).heard;
   context_.log.read(
       {.tag = kRosterTag, .after = seq - 1, .limit = 1}, [this, seq](const Reply<client::Page>& page) {
         if (page ? page->empty() || page->first()->seq != seq : page.error().code == ErrorCode::kTrimmed)
@@ -213,13 +265,24 @@ Beat Roster::own_beat() const {
   return beat;
 }
 
-void Roster::beat(std::function<void()> done) {
-  context_.log.append_one(
-      {.tag = kRosterTag, .data = own_beat().data(), .id = context_.fresh_id(kBeatPrefix)},
-      [this, done = std::move(done)](const Reply<client::Appended>& appended) {
-        if (!appended) context_.note_error(appended.error());
-        done();
-      });
+void Roster::beat(std::function<void()> done, bool is_early) {
+  Beat beat = own_beat();
+  beat.is_early = is_early;
+  for (auto& [name, pool] : pools_) {
+    if (const Claim claim = pool.make_claim(); claim != Claim()) beat.claims[name] = claim;
+  }
+  for (const Function& function : context_.options.functions) beat.functions.push_back(function.prefix);
+  ++beats_under_way_;
+  context_.log.append_one({.tag = kRosterTag, .data = beat.data(), .id = context_.fresh_id(kBeatPrefix)},
+                          [this, done = std::move(done)](const Reply<client::Appended>& appended) {
+                            --beats_under_way_;
+                            if (appended) newest_beat_ = std::max(newest_beat_, appended->seq);
+                            if (!appended) {
+                              context_.note_error(appended.error());
+                              hurry_at_ = context_.now() + Context::kPause;
+                            }
+                            done();
+                          });
 }
 
 void Roster::leave(std::function<void()> done) {

@@ -9,6 +9,7 @@
 
 #include "server/workflows/context.h"
 #include "server/workflows/note_watch.h"
+#include "server/workflows/pool.h"
 
 namespace metalog::dispatcher {
 
@@ -39,6 +40,9 @@ struct Beat {
   std::vector<std::string> members;  // As its writer sees them. It is leaving unless it is among them.
   Counts counts;                     // Its writer's, for `metalog status`.
   Progress progress;
+  std::map<std::string, Claim> claims;  // By pool. Empty ones are left out.
+  std::vector<std::string> functions;   // Their prefixes.
+  bool is_early = false;                // It came before its period had passed, so it is no measure of time.
 };
 
 // What the dispatchers at work last said.
@@ -56,7 +60,7 @@ class Roster {
  public:
   // At most `seats` dispatchers work, and the others stand by in silence.
   // `describe` fills in this dispatcher's counts and progress.
-  Roster(Context& context, size_t seats, const std::vector<std::string>& note_tags,
+  Roster(Context& context, Pools& pools, size_t seats, const std::vector<std::string>& note_tags,
          std::function<void(Beat&)> describe, std::function<void()> on_change);
 
   // Sorted by name.
@@ -69,12 +73,15 @@ class Roster {
   Time settled_since() const;
   // The metalog has at least so many.
   void note_erasures(uint64_t count) { erasures_ = std::max(erasures_, count); }
+  // Beats ahead of time if a pool needs that. Returns when to call it again.
+  Time hurry();
   // Lets the others take over at once.
   void leave(std::function<void()> done);
 
  private:
   struct Member {
-    std::deque<uint64_t> beats;  // The sequence numbers of its last ones.
+    std::deque<uint64_t> beats;  // The sequence numbers of its last ones that weren't early.
+    uint64_t heard = 0;          // That of its last one.
     Beat last;
   };
 
@@ -82,16 +89,19 @@ class Roster {
   void follow();
   void on_page(const client::Page& page);
   void take(const client::Record& record, bool first);
+  void update_members(const Beat& beat, uint64_t seq);
+  void update_pools(const Beat& beat, uint64_t seq);
   std::vector<std::string> seated() const;
   void keep_beating();
   Beat own_beat() const;
-  void beat(std::function<void()> done);
+  void beat(std::function<void()> done, bool is_early = false);
   // Whether an active one may have something to do, by its last beat.
   bool has_work() const;
   bool has_news() const;
   void check_own_beat();
 
   Context& context_;
+  Pools& pools_;
   const size_t seats_;
   NoteWatch notes_;
   const std::function<void(Beat&)> describe_;
@@ -104,6 +114,10 @@ class Roster {
   Time settled_since_{};
   Time calm_at_{};  // When an active one was last heard, or had no need to be.
   Time check_at_{};
+  Time hurry_at_{};
+  bool is_beat_due_ = false;
+  size_t beats_under_way_ = 0;
+  uint64_t newest_beat_ = 0;  // Of its own.
   uint64_t trimmed_beat_ = 0;
   bool leaving_ = false;
 };
@@ -111,10 +125,5 @@ class Roster {
 // Which of the active dispatchers has each partition. Each gets as many as any other, or one fewer, and a
 // change among them moves few.
 std::vector<size_t> assign_partitions(size_t partitions, const std::vector<std::string>& active);
-
-// A seat's part of something that is shared out evenly.
-constexpr size_t share_of(size_t total, size_t seat, size_t seats) {
-  return total / seats + (seat < total % seats ? 1 : 0);
-}
 
 }  // namespace metalog::dispatcher

@@ -6,7 +6,7 @@
 namespace metalog::dispatcher {
 namespace {
 
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kVersion = 3;
 constexpr Bytes kPiecePrefix = "piece/";
 // A piece can't know its own sequence number.
 constexpr uint64_t kThisPiece = UINT64_MAX;
@@ -38,6 +38,14 @@ struct RowEnd {
   Bytes parents;
 };
 
+// Since version 3. So many hashes of labels follow it.
+struct RowTraits {
+  bool is_new = false;
+  uint32_t active_s = 0;
+  uint32_t fair_key = 0;
+  uint8_t labels = 0;
+};
+
 template <class Start, class End>
 struct Parts {
   Start start;
@@ -52,7 +60,8 @@ PieceHeader header_naming(const SavedTable& newest) {
 
 bool take_header(Bytes& piece, PieceHeader& header) {
   const uint8_t& version = header.start.version;
-  return take(piece, header.start) && (version == 1 || (version == kVersion && take(piece, header.end)));
+  return take(piece, header.start) &&
+         (version == 1 || (version > 1 && version <= kVersion && take(piece, header.end)));
 }
 
 // Earlier releases let any client append here. A table can be made anew, so what is no piece names none.
@@ -70,6 +79,28 @@ bool are_tags(Bytes packed) {
   for (ShortBytes tag; !packed.empty();) {
     if (!take(packed, tag) || broken_tag_limit(tag)) return false;
   }
+  return true;
+}
+
+void encode_traits(Buffer& piece, const Table& table, Table::Handle handle) {
+  const Workflow& workflow = table.at(handle);
+  const LabelHashes labels = table.labels(handle);
+  const auto count = static_cast<uint8_t>(std::ranges::find(labels, 0) - labels.begin());
+  encode(piece, RowTraits{workflow.is_new, workflow.active_s, table.fair_key(handle), count});
+  for (const uint32_t label : std::span(labels).first(count)) encode(piece, label);
+}
+
+bool take_traits(Bytes& piece, Table& table, Table::Handle handle) {
+  RowTraits traits;
+  LabelHashes labels{};
+  if (!take(piece, traits) || traits.labels > labels.size()) return false;
+  for (uint32_t& label : std::span(labels).first(traits.labels)) {
+    if (!take(piece, label)) return false;
+  }
+  table.at(handle).is_new = traits.is_new;
+  table.at(handle).active_s = traits.active_s;
+  table.set_fair_key(handle, traits.fair_key);
+  table.set_labels(handle, labels);
   return true;
 }
 
@@ -104,6 +135,7 @@ bool load_piece(Table& table, Bytes piece) {
     const Bytes first_parent = end.parents.substr(0, 1 + parent_among(end.parents).size());
     table.set_parents(handle, table.at(handle).started == 0 ? end.parents : first_parent);
     table.at(handle).failures = row.failures;
+    if (header.start.version > 2 && !take_traits(piece, table, handle)) return false;
   }
   return true;
 }
@@ -138,6 +170,7 @@ void TableSaver::write_piece(uint64_t if_last) {
     encode(piece, Row{{workflow.id(), workflow.phase, workflow.due_ms, static_cast<uint32_t>(started),
                        workflow.failures, table_.wall_timer(*next)},
                       {static_cast<uint16_t>(started >> 32), table_.parents(*next)}});
+    encode_traits(piece, table_, *next);
   }
   cursor_ = next.value_or(0);
   if (!next) encode_at(piece.data(), header_naming(own_));

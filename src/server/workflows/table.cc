@@ -4,7 +4,7 @@
 
 namespace metalog::dispatcher {
 
-static_assert(sizeof(Workflow) == 24);
+static_assert(sizeof(Workflow) == 29);
 
 Bytes name_of(Phase phase) {
   constexpr std::array<Bytes, 5> kNames{"running", "waiting", "retrying", "lost", "ended"};
@@ -50,6 +50,8 @@ void Table::erase(Handle handle) {
   set_timer(handle, Workflow::kNoTime);
   set_activity(handle, Activity::kIdle);
   set_parents(handle, {});
+  fair_keys_.erase(handle);
+  labels_.erase(handle);
   --counts_.at(static_cast<size_t>(at(handle).phase));
   used_bytes_ -= chunks_[handle / kChunkRows].row_bytes;
   free(handle);
@@ -70,6 +72,24 @@ void Table::set_parents(Handle handle, Bytes packed) {
   parent_bytes_ -= parents(handle).size();
   parent_bytes_ += packed.size();
   packed.empty() ? void(parents_.erase(handle)) : void(parents_[handle] = packed);
+}
+
+uint32_t Table::fair_key(Handle handle) const {
+  const auto found = fair_keys_.find(handle);
+  return found == fair_keys_.end() ? 0 : found->second;
+}
+
+void Table::set_fair_key(Handle handle, uint32_t hash) {
+  hash == 0 ? void(fair_keys_.erase(handle)) : void(fair_keys_[handle] = hash);
+}
+
+LabelHashes Table::labels(Handle handle) const {
+  const auto found = labels_.find(handle);
+  return found == labels_.end() ? LabelHashes() : found->second;
+}
+
+void Table::set_labels(Handle handle, const LabelHashes& hashes) {
+  hashes[0] == 0 ? void(labels_.erase(handle)) : void(labels_[handle] = hashes);
 }
 
 void Table::set_phase(Handle handle, Phase phase) {
@@ -144,6 +164,8 @@ std::optional<Table::Handle> Table::first_from(Handle from) const {
 size_t Table::memory_bytes() const {
   return allocated_bytes_ + chunks_.capacity() * sizeof(Chunk) + parent_bytes_ +
          parents_.bucket_count() * sizeof(decltype(parents_)::value_type) +
+         fair_keys_.bucket_count() * sizeof(decltype(fair_keys_)::value_type) +
+         labels_.bucket_count() * sizeof(decltype(labels_)::value_type) +
          by_key_.bucket_count() * (sizeof(Handle) + 1) + timers_.capacity() * sizeof(Handle);
 }
 

@@ -1,5 +1,5 @@
 // The workflows of one partition that haven't ended, and their timers. Most of them only wait, so each takes
-// about 40 bytes beside its ID.
+// about 43 bytes beside its ID.
 #pragma once
 
 #include <array>
@@ -27,12 +27,22 @@ enum class Phase : uint8_t {
 enum class Activity : uint8_t {
   kIdle,
   kQueued,
-  kQueuedToRetry,
   kCalled,
   kSuspended,  // Since the call began, which is still open.
   kAnswered,   // The log has yet to show whether the answer is true.
   kDropping,   // It is lost.
 };
+
+// A function's queues, which take turns.
+enum class Queue : uint8_t {
+  kWoken,  // By a signal, a cancel or a child.
+  kTimers,
+  kStarts,
+  kRetries,
+  kAsked,  // By an operator's retry.
+  kSuspects,
+};
+inline constexpr size_t kQueues = static_cast<size_t>(Queue::kSuspects) + 1;
 
 Bytes name_of(Phase phase);
 
@@ -51,11 +61,18 @@ struct [[gnu::packed]] Workflow {
   // Its start's number, which tells it from an earlier workflow of the same ID. Zero if that was erased
   // unread.
   uint64_t started : 48 = 0;
-  uint32_t place = kNoPlace;  // Among the timers.
-  uint16_t failures = 0;      // In a row.
-  uint16_t error_hash = 0;    // Of the last error that was recorded.
-  uint16_t call = 0;          // The end of its current call's number.
+  uint32_t place = kNoPlace;        // Among the timers.
+  uint16_t failures = 0;            // In a row.
+  uint16_t error_hash = 0;          // Of the last error that was recorded.
+  uint16_t call = 0;                // The end of its current call's number.
+  Queue queue : 3 = Queue::kWoken;  // If it is queued.
+  uint8_t refusals : 4 = 0;         // In a row.
+  bool is_new : 1 = false;          // No run of it has suspended yet.
+  uint32_t active_s = 0;  // The Unix time of its last note that shows activity. Zero if that is unknown.
 };
+
+inline constexpr size_t kMostLabels = 8;
+using LabelHashes = std::array<uint32_t, kMostLabels>;  // Zeros follow the last.
 
 class Table {
  public:
@@ -80,6 +97,14 @@ class Table {
   // erased unread.
   Bytes parents(Handle handle) const;
   void set_parents(Handle handle, Bytes packed);
+  // Fair keys and labels may be personal data, and no erasure reaches a saved table. So it has only hashes.
+  const TagHasher& hasher() const { return hasher_; }
+  // Zero if it has none.
+  uint32_t fair_key(Handle handle) const;
+  void set_fair_key(Handle handle, uint32_t hash);
+  LabelHashes labels(Handle handle) const;
+  void set_labels(Handle handle, const LabelHashes& hashes);
+  const auto& labelled() const { return labels_; }
   // Workflow::kNoTime removes it.
   void set_timer(Handle handle, uint64_t due_ms);
   uint64_t first_due_ms() const { return timers_.empty() ? Workflow::kNoTime : at(timers_[0]).due_ms; }
@@ -144,6 +169,8 @@ class Table {
   std::vector<Handle> timers_;  // A binary heap.
   boost::unordered_flat_map<Handle, uint64_t> wall_timers_;
   boost::unordered_flat_map<Handle, std::string> parents_;
+  boost::unordered_flat_map<Handle, uint32_t> fair_keys_;
+  boost::unordered_flat_map<Handle, LabelHashes> labels_;
   std::array<size_t, 4> counts_{};
   size_t active_ = 0;
   size_t allocated_bytes_ = 0;

@@ -1,0 +1,50 @@
+// A queue in which keys take turns, and each key's items keep their order.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <list>
+
+#include "common/base/check.h"
+
+namespace metalog::dispatcher {
+
+template <class Item>
+class FairQueue {
+ public:
+  using Key = uint32_t;
+
+  size_t size() const { return size_; }
+
+  void push(Key key, Item item) {
+    ++size_;
+    const auto [line, is_new] = lines_.try_emplace(key);
+    if (is_new) turns_.push_back(key);
+    line->second.push_back(item);
+  }
+
+  Item take() {
+    CHECK(size_-- > 0);
+    const auto line = lines_.find(turns_.front());
+    const Item item = line->second.front();
+    line->second.pop_front();
+    line->second.empty() ? void(lines_.erase(line)) : turns_.push_back(line->first);
+    turns_.pop_front();
+    return item;
+  }
+
+  void erase_if(const auto& test) {
+    std::erase_if(turns_, [&](Key key) {
+      size_ -= lines_.at(key).remove_if(test);
+      return lines_.at(key).empty() && lines_.erase(key) == 1;
+    });
+  }
+
+ private:
+  // Every item may have a key of its own, and an empty deque takes over 500 bytes.
+  boost::unordered_flat_map<Key, std::list<Item>> lines_;
+  std::deque<Key> turns_;
+  size_t size_ = 0;
+};
+
+}  // namespace metalog::dispatcher

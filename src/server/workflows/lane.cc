@@ -1,0 +1,53 @@
+#include "server/workflows/lane.h"
+
+#include <numeric>
+
+namespace metalog::dispatcher {
+
+Lane::Lane(const Function& function, const std::string& own_name, Pools& pools)
+    : throttle(function.concurrency),
+      concurrency_(function.concurrency),
+      places_(pools.try_emplace("calls/" + function.prefix, own_name, concurrency_).first->second),
+      suspects_place_(pools.try_emplace("alone/" + function.prefix, own_name, 1).first->second) {}
+
+// Retries may hang until their timeout, so they leave a quarter of the places to workflows that are well.
+void Lane::set_seats(size_t seats) { most_retries_ = std::max<size_t>(concurrency_ * 3 / 4 / seats, 1); }
+
+void Lane::forget(ShardId shard) {
+  for (FairQueue<Queued>& queue : queues_)
+    queue.erase_if([&](const Queued& queued) { return queued.shard == shard; });
+}
+
+size_t Lane::backlog() const {
+  size_t sum = 0;
+  for (const FairQueue<Queued>& queue : queues_) sum += queue.size();
+  return sum;
+}
+
+uint32_t Lane::busy() const { return std::reduce(busy_.begin(), busy_.end()); }
+
+size_t Lane::ready(Queue queue) const {
+  const auto up_to = [&](size_t most) {
+    return std::min(queued(queue), most - std::min<size_t>(most, busy(queue)));
+  };
+  if (queue == Queue::kRetries) return up_to(most_retries_);
+  return queue == Queue::kSuspects ? up_to(suspects_place_.room()) : queued(queue);
+}
+
+std::optional<Lane::Queued> Lane::take(Time now) {
+  if (busy() >= std::min<size_t>(places_.room(), throttle.window(now))) return std::nullopt;
+  for (size_t left = kQueues; left > 0; --left) {
+    const auto queue = static_cast<Queue>(turn_++ % kQueues);
+    if (ready(queue) > 0) return line(queue).take();
+  }
+  return std::nullopt;
+}
+
+void Lane::report_demand(Time now) {
+  suspects_place_.set_demand(busy(Queue::kSuspects), busy(Queue::kSuspects) + queued(Queue::kSuspects), now);
+  size_t demand = busy();
+  for (size_t queue = 0; queue < kQueues; ++queue) demand += ready(static_cast<Queue>(queue));
+  places_.set_demand(busy(), std::max<size_t>(busy(), std::min(demand, throttle.window(now))), now);
+}
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,56 @@
+// One function's backlog at one dispatcher: which workflow is called next, and whether there is room.
+#pragma once
+
+#include "server/workflows/context.h"
+#include "server/workflows/fair_queue.h"
+#include "server/workflows/pool.h"
+#include "server/workflows/table.h"
+#include "server/workflows/throttle.h"
+
+namespace metalog::dispatcher {
+
+class Lane {
+ public:
+  // The workflow may have been called, or have ended, since it was queued.
+  struct Queued {
+    ShardId shard = 0;
+    Queue queue{};
+    Table::Handle handle = 0;
+  };
+
+  // It adds its own pools to `pools`.
+  Lane(const Function& function, const std::string& own_name, Pools& pools);
+
+  void set_seats(size_t seats);
+  void push(uint32_t fair_key, const Queued& queued) { line(queued.queue).push(fair_key, queued); }
+  void forget(ShardId shard);
+  size_t backlog() const;
+
+  // The queues take turns. Nothing if there is no room for any that has a workflow.
+  std::optional<Queued> take(Time now);
+  void occupy(Queue queue) { ++busy_.at(static_cast<size_t>(queue)); }
+  void release(Queue queue) { CHECK(busy_.at(static_cast<size_t>(queue))-- > 0); }
+  // Call it before any heartbeat that follows a change.
+  void report_demand(Time now);
+
+  Throttle throttle;
+
+ private:
+  FairQueue<Queued>& line(Queue queue) { return queues_.at(static_cast<size_t>(queue)); }
+  size_t queued(Queue queue) const { return queues_.at(static_cast<size_t>(queue)).size(); }
+  uint32_t busy(Queue queue) const { return busy_.at(static_cast<size_t>(queue)); }
+  uint32_t busy() const;
+  // How many of the queue's workflows lack only a place.
+  size_t ready(Queue queue) const;
+
+  const size_t concurrency_;
+  Pool& places_;
+  Pool& suspects_place_;
+  std::array<FairQueue<Queued>, kQueues> queues_;
+  std::array<uint32_t, kQueues>
+      busy_{};  // Open calls, and failed ones that keep their place a little longer.
+  size_t turn_ = 0;
+  size_t most_retries_ = 1;
+};
+
+}  // namespace metalog::dispatcher

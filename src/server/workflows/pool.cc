@@ -1,0 +1,116 @@
+#include "server/workflows/pool.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace metalog::dispatcher {
+namespace {
+
+// Moving a place takes three heartbeats, so one stays for at least this long where it is used.
+constexpr Duration kTurn = 100ms;
+
+}  // namespace
+
+void Pool::set_demand(uint32_t busy, size_t demand, Time now) {
+  busy_ = busy;
+  demand_ = std::min<size_t>(demand, limit_);
+  if (demand_ >= recent_demand_ || now >= recent_until_) {
+    recent_demand_ = demand_;
+    recent_until_ = now + kTurn;
+  }
+  if (busy > 0) turn_ends_ = std::min(turn_ends_, now + kTurn);
+  has_turn_ &= demand > 0 && now < turn_ends_;
+}
+
+uint32_t Pool::left_by_others(const auto& taken) const {
+  uint64_t sum = 0;
+  for (const auto& [name, claim] : others_) sum += claim ? taken(*claim) : limit_;
+  return limit_ - std::min<uint64_t>(sum, limit_);
+}
+
+bool Pool::knows_all_claims() const {
+  return std::ranges::all_of(others_, [](const auto& other) { return other.second.has_value(); });
+}
+
+void Pool::set_members(const std::vector<std::string>& members, size_t seats) {
+  std::erase_if(others_,
+                [&](const auto& other) { return !std::ranges::binary_search(members, other.first); });
+  for (const std::string& name : members) {
+    if (name != own_name_) others_.try_emplace(name);
+  }
+  seat_ = std::ranges::find(members, own_name_) - members.begin();
+  seats_ = std::min(seats, members.size());
+  // The others have dropped it, and may have taken its places.
+  if (seat_ >= seats_) seats_ = granted_ = 0;
+  compute_share();
+}
+
+void Pool::apply(const std::string& name, const Claim& claim, uint64_t seq) {
+  const auto held = [](const Claim& other) { return other.has; };
+  if (name == own_name_) {
+    const uint32_t before = granted_;
+    granted_ = std::min({claim.asks, claimed_.asks, std::max(granted_, left_by_others(held))});
+    logged_ = std::max(claim.has, std::min(claim.asks, left_by_others(held)));
+    if (before == 0 && granted_ > 0) {
+      ticket_ = seq;
+      has_turn_ = true;
+      turn_ends_ = kNever;
+    }
+  } else {
+    Claim& kept = others_.at(name).emplace();
+    const uint32_t left = left_by_others(held);
+    const uint32_t free = left - std::min(left, logged_);
+    kept = claim;
+    kept.has = std::max(claim.has, knows_all_claims() ? std::min(claim.asks, free) : claim.asks);
+  }
+  compute_share();
+}
+
+// Max-min fairness: it may have N places if each other one can still have N - 1, or what it has already.
+void Pool::compute_share() {
+  // It keeps what it has until it has heard from everyone.
+  if (!knows_all_claims()) {
+    share_ = granted_;
+    return;
+  }
+  const auto may_have = [&](uint32_t places) {
+    return places <= left_by_others([&](const Claim& other) {
+             const bool is_ahead = granted_ > 0 || other.ticket < ticket_;
+             return std::max(other.has, std::min(other.wants, std::max(places - 1, is_ahead ? 1U : 0U)));
+           });
+  };
+  share_ = 0;
+  for (uint32_t bit = std::bit_floor(limit_); bit > 0 && seats_ > 0; bit /= 2) {
+    if (may_have(share_ + bit)) share_ += bit;
+  }
+}
+
+Claim Pool::next_claim() const {
+  const uint32_t wants = std::max(demand_, std::min(recent_demand_, room()));
+  uint32_t asks = std::min(wants, fair_share());
+  // The places that nobody wants are spread evenly, so that most calls need no heartbeat.
+  if (const uint32_t unwanted = left_by_others([](const Claim& other) { return other.wants; });
+      seats_ > 0 && unwanted > wants) {
+    const uint32_t free = left_by_others([](const Claim& other) { return std::max(other.has, other.wants); });
+    asks = std::max(asks, std::min<uint32_t>(wants + share_of(unwanted - wants, seat_, seats_), free));
+  }
+  asks = std::max(asks, busy_);
+  return {std::clamp(granted_, busy_, asks), asks, wants, asks == 0 && wants > 0 ? ticket_ : 0};
+}
+
+Claim Pool::make_claim() {
+  claimed_ = next_claim();
+  granted_ = std::min(granted_, claimed_.has);
+  return claimed_;
+}
+
+bool Pool::is_pressing() const {
+  const bool another_waits = std::ranges::any_of(
+      others_, [](const auto& other) { return other.second && other.second->wants > other.second->has; });
+  if (!another_waits && demand_ <= granted_) return false;
+  const Claim next = next_claim();
+  if (demand_ > granted_ && (next.asks > next.has || claimed_.wants <= granted_)) return true;
+  return another_waits && (next.has < logged_ || (next.wants <= next.has && claimed_.wants > logged_));
+}
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,79 @@
+// A limit on concurrent calls that all dispatchers share. Each states a *claim* in its heartbeats, and the
+// order of the log decides who gets a free place. A dispatcher gives up only idle places, and before it says
+// so. So the places in use never exceed the limit while the dispatchers agree on who is alive.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/types.h"
+
+namespace metalog::dispatcher {
+
+struct Claim {
+  bool operator==(const Claim&) const = default;
+
+  uint32_t has = 0;     // It keeps these places,
+  uint32_t asks = 0;    // and takes free ones until it has this many.
+  uint32_t wants = 0;   // It could use this many.
+  uint64_t ticket = 0;  // If not everyone can have a place, the lowest ticket is next.
+};
+
+class Pool {
+ public:
+  Pool(std::string own_name, uint32_t limit) : own_name_(std::move(own_name)), limit_(limit) {}
+
+  // It may start a call while it has fewer than this.
+  uint32_t room() const { return std::min(granted_, fair_share()); }
+  // `demand` includes the `busy` places.
+  void set_demand(uint32_t busy, size_t demand, Time now);
+
+  // Call these for each heartbeat, in the log's order. `members` are sorted, and include the claim's writer.
+  void set_members(const std::vector<std::string>& members, size_t seats);
+  void apply(const std::string& name, const Claim& claim, uint64_t seq);
+
+  // For this dispatcher's next heartbeat. The places that it leaves out are given up at once.
+  Claim make_claim();
+  bool has_news() const { return next_claim() != claimed_; }
+  // Whether a workflow is waiting for that heartbeat, here or elsewhere.
+  bool is_pressing() const;
+
+ private:
+  Claim next_claim() const;
+  uint32_t fair_share() const { return std::max<uint32_t>(share_, has_turn_ ? 1 : 0); }
+  bool knows_all_claims() const;
+  void compute_share();
+  // What the others leave if each takes so many. One whose claim is unknown leaves nothing.
+  uint32_t left_by_others(const auto& taken) const;
+
+  const std::string own_name_;
+  const uint32_t limit_;
+  // Their last claims, where `has` includes what they took.
+  std::map<std::string, std::optional<Claim>> others_;
+  size_t seat_ = 0;
+  size_t seats_ = 0;  // Zero unless it has one.
+  Claim claimed_;
+  uint32_t granted_ = 0;
+  uint32_t logged_ = 0;  // What the others take it to have.
+  uint32_t share_ = 0;   // The most that it may have, given what the others have and want.
+  uint32_t busy_ = 0;
+  uint32_t demand_ = 0;
+  uint32_t recent_demand_ = 0;
+  Time recent_until_{};
+  // One that gets its first place uses that for a while, even if others wait.
+  uint64_t ticket_ = 0;
+  bool has_turn_ = false;
+  Time turn_ends_ = kNever;
+};
+
+// By name.
+using Pools = std::map<std::string, Pool>;
+
+// A seat's part of something that is shared out evenly.
+constexpr size_t share_of(size_t total, size_t seat, size_t seats) {
+  return total / seats + (seat < total % seats ? 1 : 0);
+}
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,51 @@
+#include "server/workflows/throttle.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace metalog::dispatcher {
+namespace {
+
+constexpr double kShrinkFactor = 0.85;
+// Calls may take minutes, so after an outage their answers alone would open the window too slowly.
+constexpr Duration kDoublingPeriod = 1s;
+constexpr Duration kFirstPause = 10ms;
+constexpr Duration kLongestPause = 1s;
+
+}  // namespace
+
+double Throttle::grown(Time now) const {
+  if (window_ >= limit_) return limit_;
+  const auto doublings = std::min<int64_t>((now - refused_at_) / kDoublingPeriod, 32);
+  return std::min(std::ldexp(window_, static_cast<int>(doublings)), limit_);
+}
+
+Time Throttle::next_change(Time now) const {
+  if (now < paused_until_) return paused_until_;
+  return grown(now) < limit_ ? now + kDoublingPeriod - (now - refused_at_) % kDoublingPeriod : kNever;
+}
+
+bool Throttle::is_down() const { return pause_ == kLongestPause; }
+
+void Throttle::on_refusal(Time now, size_t still_open) {
+  window_ = std::clamp(static_cast<double>(still_open), 1.0, grown(now));
+  refused_at_ = now;
+  if (still_open > 0) return;
+  // Even one call at a time is too fast.
+  pause_ = std::clamp(2 * pause_, kFirstPause, kLongestPause);
+  pause_until(now + pause_);
+  refused_at_ = now + pause_;
+}
+
+void Throttle::shrink(Time began, Time now) {
+  if (began < shrunk_at_) return;
+  shrunk_at_ = now;
+  window_ = std::max(window_ * kShrinkFactor, 1.0);
+}
+
+void Throttle::on_other_answer() {
+  if (pause_ < kFirstPause) window_ = std::min(window_ + 1 / window_, limit_);
+  pause_ /= 2;
+}
+
+}  // namespace metalog::dispatcher

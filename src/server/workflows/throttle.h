@@ -1,0 +1,40 @@
+// Finds how fast a function's platform takes calls, from its refusals (429 and 503). As in TCP, a window of
+// open calls shrinks by a factor and grows by one, so the dispatchers end up with equal parts.
+#pragma once
+
+#include "common/base/types.h"
+
+namespace metalog::dispatcher {
+
+class Throttle {
+ public:
+  explicit Throttle(size_t limit) : limit_(static_cast<double>(limit)), window_(limit_) {}
+
+  // How many calls may be open.
+  size_t window(Time now) const { return now < paused_until_ ? 0 : static_cast<size_t>(grown(now)); }
+  // When that next grows by itself.
+  Time next_change(Time now) const;
+
+  // It has refused every call for some seconds.
+  bool is_down() const;
+
+  // `still_open` leaves the refused call out.
+  void on_refusal(Time now, size_t still_open);
+  // After that, to leave room for the other dispatchers. Calls that went out together count once.
+  void shrink(Time began, Time now);
+  void on_other_answer();
+  void pause_until(Time until) { paused_until_ = std::max(paused_until_, until); }
+  void end_pause() { paused_until_ = {}; }
+
+ private:
+  double grown(Time now) const;
+
+  const double limit_;
+  double window_;
+  Time refused_at_{};
+  Time shrunk_at_{};
+  Duration pause_{};
+  Time paused_until_{};
+};
+
+}  // namespace metalog::dispatcher
