@@ -9,7 +9,7 @@
 **Cause.** `Compensations.are_unfinished` holds the group back only while some step could free the lock. A wait might never end, so the group was let go, and asyncio cancelled all its tasks at once.
 
 **Fix.** The group is let go at the same point, but the cancels of its blocked handlers are postponed (`_spared.py`). The holder is cancelled with the rest, so it needn't be seen: it may be the body, or have called `acquire`.
-The spared handlers are held like a failed group of their own, and each is cancelled once it has compensated. [The rules](../../docs/protocol/compensations.md#after-the-result) depend only on the code and the outcomes so far.
+The spared handlers are held like a failed group of their own, and each is cancelled once it has compensated. The rules depend only on the code and the outcomes so far.
 They hold under the patch `$spare blocked handlers`, so a history that has passed that point replays as before.
 
 **Tried in vain.** On paper: cancelling only the holder gives the lock to the next queued charge, and drains a limiter. Cancelling only its wait makes a race look won.

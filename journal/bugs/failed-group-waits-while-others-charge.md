@@ -2,7 +2,7 @@
 
 **Found by:** A model that tried to break [the sparing of blocked handlers](failed-group-drops-a-refund-behind-a-lock.md), which brought it. The release before is right (run).
 
-**Promise:** A failure stops the charges that queue at a limiter. [The rule](../../docs/protocol/compensations.md#after-the-result) does say that a holder outside is awaited, but not that the whole queue is.
+**Promise:** A failure stops the charges that queue at a limiter. The rule does say that a holder outside is awaited, but not that the whole queue is.
 
 **How it shows:** A group in a `gather` fails while its handler queues at a semaphore of 2, behind 6 charges with `cancellable=True`. The holders await their receipts. The failure is put off until all 6 are made.
 If the holder is a background task that keeps the lock until the workflow cancels it after the group, the workflow never ends (run).

@@ -1,6 +1,6 @@
 # A dropped TypeScript branch loses its second unmarked refund (open)
 
-**Found by:** A model that tried to break [the rule for steps after a result](../../docs/protocol/compensations.md#after-the-result), which brought it. The code before that makes the refund, and the release before doesn't (run).
+**Found by:** A model that tried to break the rule for steps after a result, which brought it. The code before that makes the refund, and the release before doesn't (run).
 
 **Promise:** A step in a `catch` or `finally` block is a compensation, and the workflow's result waits for it.
 

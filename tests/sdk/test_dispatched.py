@@ -99,7 +99,7 @@ class Dispatched(unittest.TestCase):
             server.request(method, "/any/path", body, {"Metalog-Signature": signature})
             response = server.getresponse()
             response.read()
-            self.run_ms = response.headers["Metalog-Run-Ms"]
+            self.failed_step = response.headers["Metalog-Step"]
             return response.status, response.headers["Metalog-Workflow"]
 
     @staticmethod
@@ -149,17 +149,10 @@ class Dispatched(unittest.TestCase):
         self.assertIsNone(self.result(id))
 
     @for_each_kind
-    def test_a_failed_run_says_how_long_it_took(self, kind):
-        self.client.append(id := f"{kind}/flaky/timed", '{"value": 1000000}', id="input")
-        began = time.monotonic()
-        self.assertEqual(self.post(kind, self.call(kind, id, timeout_ms=400)), (500, "stopped"))
-        self.assertLessEqual(int(self.run_ms), (time.monotonic() - began) * 1000)
-        self.assertGreaterEqual(int(self.run_ms), 199)  # It retries its step for half the timeout.
-
-    @for_each_kind
     def test_a_late_run_leaves_steps_and_retries_to_the_next(self, kind):
         self.client.append(id := f"{kind}/flaky/late", '{"value": 1000000}', id="input")
-        self.assertEqual(self.post(kind, self.call(kind, id, timeout_ms=0)), (500, "stopped"))
+        self.assertEqual(self.post(kind, self.call(kind, id, timeout_ms=0)), (500, None))
+        self.assertEqual(self.failed_step, "charge")
         self.client.append(id := f"{kind}/saga/late", "{}", id="input")
         for steps in (["reserve"], ["reserve", "charge"]):
             self.assertEqual(self.post(kind, self.call(kind, id, timeout_ms=0)), (200, None))
@@ -267,7 +260,7 @@ class Dispatched(unittest.TestCase):
             "\xe9",
             "v1=" + hmac.digest(other_key, call, "sha256").hex(),
         ):
-            self.assertEqual(self.post(kind, call, signature), (401, "stopped"))
+            self.assertEqual(self.post(kind, call, signature), (401, None))
         for body in (
             b"",
             b"[]",
@@ -277,7 +270,7 @@ class Dispatched(unittest.TestCase):
             self.call(kind, id + "x" * 255),
         ):
             self.assertEqual(self.post(kind, body), (400, None))
-        self.assertEqual(self.post(kind, self.call(kind, f"{kind}/unknown/1")), (404, "stopped"))
+        self.assertEqual(self.post(kind, self.call(kind, f"{kind}/unknown/1")), (404, None))
         self.assertEqual(self.post(kind, b"", method="GET"), (405, None))
         self.assertEqual(self.post(kind, call.ljust((16 << 10) + 1)), (413, None))
         self.assertEqual(len(list(self.client.records(id))), 1)

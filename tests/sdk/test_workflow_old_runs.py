@@ -87,7 +87,7 @@ class OldRuns(Stories):
                 first.open()
                 gate.await_run()
             else:
-                answer, gate = self.stalled(id, "labelled", "attempt/", fails=["label for Oslo"])
+                answer, gate = self.stalled(id, "labelled", "called/", fails=["label for Oslo"])
             self.trim(forget=True)
             self.begin_with(id, "labelled", "Lima")
             before = self.ids(id)

@@ -55,7 +55,7 @@ class Gate:
 class Stories(WithDrivers):
     def begin_call(self, id, name, fields=(), **options):
         """Gives a function that waits for the answer."""
-        usual = {"time": int(time.time() * 1000), "timeout_ms": 600_000, "overlap_ms": 0}
+        usual = {"time": int(time.time() * 1000), "timeout_ms": 600_000}
         call = json.dumps({"id": id, "prefix": "", **usual, **dict(fields)})
         key = self.client.call(metalog.request.function_keys(""))[0]
         signature = "v1=" + hmac.digest(key, call.encode(), "sha256").hex()

@@ -258,8 +258,8 @@ class World(Cluster):
             [BIN, *map(str, words), "--dir", self.dir], capture_output=True, text=True, input=input
         )
 
-    def start(self, id, input=None):
-        given(workflow.start(self.client, id, input), f"{id} didn't start")
+    def start(self, id, input=None, **options):
+        given(workflow.start(self.client, id, input, **options), f"{id} didn't start")
 
     def signal(self, id, event, value=None, name=None):
         return workflow.signal(self.client, id, event, value, id=name)

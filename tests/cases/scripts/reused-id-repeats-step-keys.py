@@ -1,6 +1,6 @@
 """A forgotten ID can be started again. A shipment charges and ends, is forgotten, and its ID is used for
-another order. The bank honours keys, and must book both charges. --control: the step adds the order to its
-key, as the manual advises.
+another order, with a `key`. The bank honours keys, and must book both charges. --control: the step adds the
+order to its key instead.
 """
 
 from kit.case import CONTROL, finish, given, until
@@ -20,8 +20,8 @@ with World() as w:
     for sdk in sdks("py", "aio", "ts"):
         w.serve(sdk, TS if sdk == "ts" else PYTHON)
         id = f"{sdk}/ship/1"
-        for order in "ab":
-            w.start(id, {"order": order, "suffix": order if CONTROL else ""})
+        for order, key in ("a", None), ("b", None if CONTROL else "b"):
+            w.start(id, {"order": order, "suffix": order if CONTROL else ""}, key=key)
             given(until(lambda id=id: w.has_ended(id)), f"it didn't end: {w.describe(id)}")
             w.trim(forget=True)
         booked = w.bank.effects(id)

@@ -9,11 +9,12 @@ const kind = process.argv[2];
 const client = new Client({ timeoutMs: 60_000, silenceLimitMs: 30_000 });
 
 function act(context, name, gated = false) {
-  return context.step(name, async () => {
+  const work = async () => {
     await client.append(`effects/${context.id}`, name, { id: name });
     if (gated) await client.read(`gate/${context.id}`, { waitMs: 600_000 });
     return name;
-  });
+  };
+  return context.step(name, work, { cancellable: name === "ship" || undefined });
 }
 
 const functions = {

@@ -30,7 +30,7 @@ def act(context, name, gated=False):
             await resolved(client.read(f"gate/{context.id}", wait=600))
         return name
 
-    return resolved(context.step(name, adapted(work)))
+    return resolved(context.step(name, adapted(work), cancellable=name == "ship" or None))
 
 
 async def ship(context, price):

@@ -4,7 +4,6 @@
 // among them. That keeps the history from there on, so once most of that is dead, they are copied to its end.
 import {
   asCheckpoint,
-  BACKLOG_FORMAT,
   type Entry,
   forgotten,
   jsonOf,
@@ -137,7 +136,7 @@ export class Inbox {
   /** Its fields of a checkpoint that follows the last record. Afterwards it can serve the next round. */
   checkpoint(): SavedInbox & { workflow_format?: number } {
     const [ids, backlog] = [this.#ids.save(), this.#summary()];
-    return backlog ? { ...ids, backlog, workflow_format: BACKLOG_FORMAT } : ids;
+    return backlog ? { ...ids, backlog } : ids;
   }
 
   listing(after: JsonSeq = 0, before: JsonSeq = Infinity): Listing {

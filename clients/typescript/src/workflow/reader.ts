@@ -12,6 +12,10 @@ export class Reader {
   history: History;
   protected readUpto = 0n;
   #lastRead = 0n;
+  /** It never rejects. */
+  #reading: Promise<void> | undefined;
+  #readsBegun = 0;
+  #readsDone = 0;
 
   constructor(
     readonly client: Client,
@@ -61,11 +65,28 @@ export class Reader {
     this.beginWith(history);
   }
 
+  /** Callers that come during a read share the next. Otherwise N of them would read N² records. */
+  async catchUp(signal?: AbortSignal): Promise<void> {
+    const needed = this.#readsBegun + 1;
+    while (this.#reading && this.#readsDone < needed) await this.#reading;
+    if (this.#readsDone >= needed) return;
+    let finish = (): void => undefined;
+    this.#reading = new Promise((resolve) => (finish = resolve));
+    try {
+      this.#readsBegun++;
+      await this.#readOn(signal);
+      this.#readsDone = this.#readsBegun;
+    } finally {
+      this.#reading = undefined;
+      finish();
+    }
+  }
+
   /**
    * A tag that was trimmed and forgotten would seem to have nothing new, or only what came later. So this
    * reads the last known record again.
    */
-  async catchUp(signal?: AbortSignal): Promise<void> {
+  async #readOn(signal?: AbortSignal): Promise<void> {
     let known = this.#lastRead;
     const after = known ? known - 1n : this.readUpto;
     for await (const page of this.client.pages(this.history.tag, { after, signal })) {

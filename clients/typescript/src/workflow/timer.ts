@@ -8,6 +8,10 @@ export function checkMs(ms: number): void {
   if (!(Number.isFinite(ms) && ms >= 0)) throw new RangeError(`${ms} is not a number of milliseconds`);
 }
 
+export function timerFields(ms: number): { value: number; ms: number } {
+  return { value: Date.now() + ms, ms };
+}
+
 export class Timer {
   readonly #recorder: Recorder;
   readonly #history: History;
@@ -27,8 +31,9 @@ export class Timer {
   }
 
   start(ms: number, origin: Content): void {
-    this.#ownEnd = Date.now() + Math.ceil(ms);
-    this.#recorder.put(this.id, { value: this.#ownEnd, ms: Math.ceil(ms), ...origin });
+    const fields = timerFields(Math.ceil(ms));
+    this.#ownEnd = fields.value;
+    this.#recorder.put(this.id, { ...fields, ...origin });
   }
 
   position(): Position | undefined {

@@ -7,11 +7,12 @@ from ._code_check import CodeCheck
 from ._entries import START
 from ._errors import TerminalError
 from ._history import History
+from ._interruption import Interruption
 from ._io import Io
 from ._operations import Operation
 from ._parents import CHILD_PREFIX
 from ._recorder import Recorder
-from ._starting import append_start, start_records
+from ._starting import append_start, input_of, start_records
 from ._steps import Step
 from ._timer import Position, position_of
 from ._values import Content
@@ -24,15 +25,18 @@ def _note_of(history: History, child: str) -> str:
 class Start(Step):
     """The child's start also carries the parent's tag. So it isn't repeated, though the child is trimmed."""
 
-    def __init__(self, recorder: Recorder, child: str, input: Any, awaited: bool) -> None:
+    def __init__(
+        self, recorder: Recorder, interruption: Interruption, child: str, input: Any, awaited: bool
+    ) -> None:
         history = recorder.history
         self._nonce = history.key_of(f"{'child' if awaited else 'start'}/{child}")
-        super().__init__(recorder, f"start/{self._nonce}", str, retries=0)
+        super().__init__(recorder, interruption, f"start/{self._nonce}", str, retries=0)
         self._child = child
         self._awaited = awaited
         parent = {"id": history.tag, "note": _note_of(history, child), "round": history.round}
         fields = {"parent": parent} if awaited else {}
-        self._records = start_records(input, self._nonce, [history.tag], **fields)
+        key = history.step_key(self.id) if "key" in history.start else None
+        self._records = start_records(input_of(input, key) | fields, self._nonce, [history.tag])
         self._began_after = 0
         self._was_erased = False
 
@@ -43,6 +47,9 @@ class Start(Step):
         self._began_after = outcome.get("seq", code.horizon + 1) - 1
         if outcome.get("value"):
             self._has_record()  # A signal to the child must not take the start's tombstone for its own.
+
+    def _needs_claim(self) -> bool:
+        return False
 
     def _has_record(self) -> bool:
         if self._was_erased or self._history.get(START, self._child):

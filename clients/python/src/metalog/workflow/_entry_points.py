@@ -15,14 +15,14 @@ from ..errors import IdReused, MetalogError
 from ._async_run import AsyncContext
 from ._blocking_run import Context
 from ._checkpoints import Checkpoint
-from ._entries import CANCEL, FORMAT, SIGNAL_PREFIX
+from ._entries import CANCEL, CANCEL_FORMAT, SIGNAL_PREFIX
 from ._errors import value_of
 from ._io import AsyncIo, BlockingIo, Io, complete
 from ._reader import Reader
 from ._recorder import Recorder
 from ._replay import check_event
 from ._rounds import Workflow, open_or_begin, run_rounds
-from ._starting import is_workflows, start_or_adopt, start_records
+from ._starting import input_of, is_workflows, start_or_adopt, start_records
 from ._status import Status, status_of, unfinished_page
 from ._values import decode, encode, same
 
@@ -36,6 +36,7 @@ def run(
     input: Any = None,
     *,
     name: str | None = None,
+    key: str | None = None,
     hold: bool = True,
 ) -> T:
     """Starts or resumes the workflow `id`, and gives its result. Every run gets the first run's input.
@@ -43,7 +44,7 @@ def run(
     Raises HistoryMismatch if the first run had a `name` and this is not it, and Trimmed if any of the
     history is gone. Trims pass over it until the result, unless the first run turns `hold` off.
     """
-    return cast(T, complete(_run(BlockingIo(client), id, workflow, input, name, hold)))
+    return cast(T, complete(_run(BlockingIo(client), id, workflow, input, name, key, hold)))
 
 
 async def run_async(
@@ -53,18 +54,22 @@ async def run_async(
     input: Any = None,
     *,
     name: str | None = None,
+    key: str | None = None,
     hold: bool = True,
 ) -> T:
-    return cast(T, await _run(AsyncIo(client), id, workflow, input, name, hold))
+    return cast(T, await _run(AsyncIo(client), id, workflow, input, name, key, hold))
 
 
-def start(client: Client, id: str, input: Any = None) -> bool:
-    """Has the cluster run the workflow `id`, by calling its prefix's function. False if it had begun."""
-    return complete(_start(BlockingIo(client), id, input))
+def start(client: Client, id: str, input: Any = None, *, key: str | None = None) -> bool:
+    """Has the cluster run the workflow `id`, by calling its prefix's function. False if it had begun.
+
+    Its steps' keys depend on `key`, which tells it from a forgotten workflow that had the same ID.
+    """
+    return complete(_start(BlockingIo(client), id, input, key))
 
 
-async def start_async(client: AsyncClient, id: str, input: Any = None) -> bool:
-    return await _start(AsyncIo(client), id, input)
+async def start_async(client: AsyncClient, id: str, input: Any = None, *, key: str | None = None) -> bool:
+    return await _start(AsyncIo(client), id, input, key)
 
 
 def signal(client: Client, workflow: str, event: str, value: Any = None, *, id: str | None = None) -> bool:
@@ -121,15 +126,17 @@ async def unfinished_async(client: AsyncClient, prefix: str = "") -> AsyncIterat
             yield status
 
 
-async def _run(io: Io, id: str, workflow: Workflow, input: Any, name: str | None, hold: bool) -> Any:
+async def _run(
+    io: Io, id: str, workflow: Workflow, input: Any, name: str | None, key: str | None, hold: bool
+) -> Any:
     recorder = Recorder(io, id, hold)
-    await open_or_begin(recorder, name, input)
+    await open_or_begin(recorder, name, key, input)
     await run_rounds(io, recorder, workflow)
     return _recorded_result(recorder)
 
 
-async def _start(io: Io, id: str, input: Any) -> bool:
-    return await start_or_adopt(io, id, start_records(input, os.urandom(16).hex()))
+async def _start(io: Io, id: str, input: Any, key: str | None) -> bool:
+    return await start_or_adopt(io, id, start_records(input_of(input, key), os.urandom(16).hex()))
 
 
 async def _cancel(io: Io, workflow: str, reason: str) -> bool:
@@ -140,7 +147,7 @@ async def _cancel(io: Io, workflow: str, reason: str) -> bool:
         return False
     if reader.history.cancel or reader.history.start.get("was_cancelled"):
         return True
-    data = encode({"workflow_format": FORMAT} | ({"reason": reason} if reason else {}))
+    data = encode({"workflow_format": CANCEL_FORMAT} | ({"reason": reason} if reason else {}))
     try:
         return await _append_note(io, workflow, CANCEL, data)
     except IdReused:

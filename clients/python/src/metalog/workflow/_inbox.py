@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Iterator
 from itertools import chain
 
-from ._entries import BACKLOG_FORMAT, SIGNAL_PREFIX, Entry, forgotten, log
+from ._entries import SIGNAL_PREFIX, Entry, forgotten, log
 from ._signal_ids import SignalIds
 from ._values import Content, decode, encode
 
@@ -101,7 +101,7 @@ class Inbox:
     def checkpoint(self) -> Content:
         """Its fields of a checkpoint that follows the last record. Afterwards it can serve the next round."""
         backlog = self._summary()
-        return self._ids.save() | ({"backlog": backlog, "workflow_format": BACKLOG_FORMAT} if backlog else {})
+        return self._ids.save() | ({"backlog": backlog} if backlog else {})
 
     def listing(self, after: int = 0, before: float = math.inf) -> Content:
         signals = [

@@ -1,5 +1,6 @@
 """Reads a workflow's newest round from the log into its History."""
 
+import asyncio
 import contextlib
 
 from .. import request
@@ -18,6 +19,8 @@ class Reader:
         self.history = History(tag)
         self._read_upto = 0
         self._last_read = 0
+        self._reading = asyncio.Lock()  # A blocking run never has to wait for it.
+        self._reads_begun = self._reads_done = 0
 
     async def open_if_kept(self) -> bool:
         """False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a
@@ -55,6 +58,15 @@ class Reader:
         return True
 
     async def catch_up(self) -> None:
+        """Callers that come during a read share the next. Otherwise N of them would read N² records."""
+        needed = self._reads_begun + 1
+        async with self._reading:
+            if self._reads_done < needed:
+                self._reads_begun += 1
+                await self._read_on()
+                self._reads_done = self._reads_begun
+
+    async def _read_on(self) -> None:
         """A tag that was trimmed and forgotten would seem to have nothing new, or only what came later. So
         this reads the last known record again."""
         known = self._last_read

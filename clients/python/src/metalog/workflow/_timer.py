@@ -21,6 +21,10 @@ def check_seconds(seconds: float) -> None:
         raise ValueError(f"{seconds!r} is not a number of seconds")
 
 
+def timer_fields(ms: int) -> Content:
+    return {"value": math.ceil(time.time() * 1000) + ms, "ms": ms}
+
+
 class Timer:
     def __init__(self, recorder: Recorder, id: str) -> None:
         self.id = id
@@ -34,9 +38,9 @@ class Timer:
         self._own_end: int | None = None
 
     def start(self, seconds: float, origin: Content) -> None:
-        ms = math.ceil(seconds * 1000)
-        self._own_end = math.ceil(time.time() * 1000) + ms
-        self._recorder.put(self.id, {"value": self._own_end, "ms": ms} | origin)
+        fields = timer_fields(math.ceil(seconds * 1000))
+        self._own_end = fields["value"]
+        self._recorder.put(self.id, fields | origin)
 
     def position(self) -> Position | None:
         start = self._history.get(self.id)

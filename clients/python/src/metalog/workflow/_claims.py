@@ -1,0 +1,116 @@
+"""A run records that it is about to call a step's function, so that no other run has to guess.
+
+`call/KEY/N` is a step's Nth claim. It names a run, or else stops the step. Twins that want the same number
+can't both have it. `called/KEY/N` closes it: that run's call has failed, and is no longer under way.
+"""
+
+from collections.abc import Sequence
+
+from ._entries import CALL_PREFIX, Claim, Entry
+from ._recorder import Recorder
+from ._timer import Timer, timer_fields
+from ._values import Content
+
+# A step that keeps failing must not keep growing its history. So this claim stays open, for all later runs.
+_SHARED_CLAIM = 8
+_OWN_RUNS_TIMEOUT_MS = 60_000
+_MAX_FAILURE_CHARACTERS = 1000
+
+
+class Claims:
+    """Those of one step. With `attempts`, each call has its own, and otherwise each run."""
+
+    def __init__(self, recorder: Recorder, step: str, attempts: int | None) -> None:
+        self.run = recorder.run
+        self._recorder = recorder
+        self._history = recorder.history
+        self._step = step
+        self._attempts = attempts
+        self._timer: Timer | None = None
+
+    def own(self) -> Claim | None:
+        """This run's open one."""
+        return next((it for it in self._all() if it.run == self.run and self._is_open(it)), None)
+
+    def were_made(self) -> bool:
+        return any(it.run for it in self._all())
+
+    def began_before(self, seq: int) -> bool:
+        return any(it.seq < seq for it in self._all()[:1])
+
+    def has_shared(self) -> bool:
+        return any(self._is_shared(it) and self._is_open(it) for it in self._all()[-1:])
+
+    def take(self, fields: Content) -> None:
+        """Queues the next one."""
+        if self._attempts:
+            dispatch = self._recorder.dispatch
+            fields = fields | timer_fields(dispatch.timeout_ms if dispatch else _OWN_RUNS_TIMEOUT_MS)
+        self._put({"run": self.run} | fields)
+
+    async def close(self, error: Exception) -> None:
+        if (own := self.own()) and not self._is_shared(own):
+            cause = f"{type(error).__name__}: {error}"
+            await self._recorder.append_now(own.end, {"error": cause[:_MAX_FAILURE_CHARACTERS]})
+
+    def stop(self, has_called: bool) -> None:
+        self._put({"stop": True, "in_doubt": has_called or any(it.run != self.run for it in self._all())})
+
+    def is_stopped(self) -> bool:
+        return any(not it.run for it in self._all()[-1:])
+
+    def is_in_doubt(self) -> bool:
+        """Whether a cancelled step may have had its effect."""
+        return not self.is_stopped() or bool(self._all()[-1].fields.get("in_doubt"))
+
+    def may_be_under_way(self, has_called: bool) -> bool:
+        """In another run. A step that hangs would renew that for ever, so it holds for two timeouts."""
+        others = [it for it in self._all() if it.run != self.run or self._is_shared(it)]
+        if not any(map(self._is_open, others)):
+            return False
+        if not (dispatch := self._recorder.dispatch):
+            return not has_called
+        times = [it.time for it in others if it is others[0] or not it.fields.get("stopping")]
+        cancel = self._history.cancel
+        return not dispatch.is_two_timeouts_past(max(*times, cancel.time if cancel else 0))
+
+    def are_suspect(self) -> bool:
+        """Whether the function may be what kills its process, or a neighbour could take its last attempt."""
+        count = 1 if self.attempts_left() == 1 else 2
+        return sum(map(self._is_open, self._all()[-count:])) == count
+
+    def attempts_left(self) -> int | None:
+        if not self._attempts:
+            return None
+        return max(self._attempts - len(self._counted()) - len(self._failures_of_format_4()), 0)
+
+    def awaited_call(self) -> Timer | None:
+        """The timeout of another run's attempt that may yet succeed."""
+        if not (calls := [it for it in self._counted() if self._is_open(it)]):
+            return None
+        if not self._timer or self._timer.id != calls[-1].id:
+            self._timer = Timer(self._recorder, calls[-1].id)
+        return None if self._timer.position() else self._timer
+
+    def last_failure(self) -> str:
+        ends = [*self._failures_of_format_4(), *(self._history.get(it.end) for it in self._counted())]
+        return (ends[-1] and ends[-1].text("error")) or "its run crashed or timed out"
+
+    def _all(self) -> Sequence[Claim]:
+        return self._history.claims_by_step.get(self._step, ())
+
+    def _counted(self) -> list[Claim]:
+        return [it for it in self._all() if "ms" in it.fields]
+
+    def _failures_of_format_4(self) -> Sequence[Entry]:
+        return self._history.attempts.get(self._history.key_of(self._step), ())
+
+    def _is_open(self, claim: Claim) -> bool:
+        return bool(claim.run) and not self._history.get(claim.end)
+
+    def _is_shared(self, claim: Claim) -> bool:
+        return not self._attempts and claim in self._all()[_SHARED_CLAIM - 1 :]
+
+    def _put(self, fields: Content) -> None:
+        id = f"{CALL_PREFIX}{self._history.step_key(self._step)[:16]}/{len(self._all()) + 1}"
+        self._recorder.put(id, {"step": self._step} | fields | self._history.format_field())

@@ -1,0 +1,95 @@
+// What interrupts a round's operations: its cancel, or else its function's end. A round has one interruption.
+//
+// A branch that goes on afterwards may be a handler, or a loop that nobody awaits. Where only its author can
+// tell which, the run fails and names the operation.
+import { Abandoned, Cancelled } from "./errors.js";
+import type { History } from "./history.js";
+import { type Position, positionOf, precedes } from "./position.js";
+import type { Recorder } from "./recorder.js";
+import type { Content } from "./values.js";
+
+const MAX_LATE_STEPS = 1000;
+const MAX_REFUSED_WAITS = 100_000;
+const ADVICE = "await that branch, or say whether the operation is cancellable";
+
+export class Interruption {
+  wasGiven = false;
+  gaveCancel = false;
+  /** What the branches get, once the function has ended. */
+  end: Content | undefined;
+  readonly #history: History;
+  /** In an earlier round. */
+  readonly #wasCancelled: boolean;
+  #hasReturned = false;
+  #lateSteps: Map<string, number> | undefined;
+  #refusedWaits = 0;
+
+  constructor({ history, beliefs }: Recorder) {
+    this.#history = history;
+    // An earlier release gives the workflow a second cancel, if a trim has let one in.
+    this.#wasCancelled = !!history.start.was_cancelled && (!history.cancel || beliefs.hold("one cancel"));
+  }
+
+  /** Whether the workflow has been given it. */
+  knowsOfCancel(): boolean {
+    return this.gaveCancel || this.#wasCancelled;
+  }
+
+  noteEnd(result: Content): void {
+    this.#hasReturned = !("error" in result);
+    const [{ name }, how] = this.#hasReturned ? [Abandoned, "returned"] : [Cancelled, "failed"];
+    this.end = { error: `${this.#history.tag} has ${how}`, classes: [name], cancelled: true };
+  }
+
+  noteGiven(): void {
+    this.wasGiven = true;
+    this.gaveCancel = !this.end;
+  }
+
+  /** What stops a cancellable operation, if there is a cause. */
+  error(): Content | undefined {
+    if (this.end && !this.gaveCancel) return this.end;
+    return this.#history.cancel || this.#wasCancelled ? this.#history.cancellation() : undefined;
+  }
+
+  isDue(): boolean {
+    return !this.wasGiven && (!!this.end || (!!this.#history.cancel && !this.#wasCancelled));
+  }
+
+  isDueBefore(position: Position): boolean {
+    return this.isDue() && (!!this.end || precedes(positionOf(this.#history.cancel) as Position, position));
+  }
+
+  /** Whether a cancellable wait that begins now gets the error at once. */
+  refusesWait(id: string): boolean {
+    if (!this.wasGiven && !this.#wasCancelled) return false;
+    if (++this.#refusedWaits <= MAX_REFUSED_WAITS) return true;
+    throw new Error(`a loop of ${this.#history.tag} keeps catching the error of '${id}'`);
+  }
+
+  /** A catch-all may have taken `Abandoned` for a failure, and must not begin its fallback. */
+  checkUnmarked(id: string): void {
+    if (!this.wasGiven || this.gaveCancel || !this.#hasReturned) return;
+    const problem = `has returned, and a branch that it left behind has begun '${id}'`;
+    throw new Error(`${this.#history.tag} ${problem}: ${ADVICE}`);
+  }
+
+  stuckAt(id: string): Error {
+    const problem = `has ended, and a branch that it left behind waits at '${id}'`;
+    return new Error(`${this.#history.tag} ${problem}: ${ADVICE}`);
+  }
+
+  /** A branch that has been left behind begins an unmarked step. */
+  countLateStep(id: string): void {
+    this.#lateSteps ??= new Map();
+    this.#lateSteps.set(id, this.#lateSteps.size + 1);
+  }
+
+  checkLateStep(id: string): void {
+    if ((this.#lateSteps?.get(id) ?? 0) <= MAX_LATE_STEPS) return;
+    throw new Error(
+      `a branch of ${this.#history.tag} was told to stop, and has gone on to '${id}': ` +
+        "give that step cancellable: true, or false if it must be made",
+    );
+  }
+}

@@ -1,0 +1,52 @@
+# Cancelling and compensating without guesses
+
+## The problem
+Release 0.3.0 stopped every step at a cancel, but for those that it took for compensations. It guessed that from Python's frames and bytecode, from JavaScript's source text, and from
+asyncio's private fields. Each fix of the guess bred another find. Twenty cases were open, which lost a refund, charged twice or hung, and the guess cost TypeScript 37% of its rate.
+
+A second guess was whether another run might be calling a step. It went by the dispatcher's timings, and a proxy's repeat or a cold start fooled it.
+
+## What a cancel stops
+| model | verdict |
+| --- | --- |
+| One cancel, to whatever is pending | It is right for waits. For steps it loses a refund that a declined card began just before the cancel, and it misses queued jobs. |
+| A lasting cancel, with shielded scopes | A forgotten shield skips the refund. So only an operation that asks for it gets a lasting cancel. |
+| Ending between steps | The workflow's own handlers can't compensate. This is `cancel --force`. |
+| An undo beside its step | Adopted. Alone it wouldn't protect an ordinary `catch`. |
+| Failing whenever a branch outlives the function | It would halt every `Promise.race`. It is kept for the cases in which only the author can tell. |
+
+So nothing stops a plain step. The price is that a forgotten option charges after a cancel. We chose that over a forgotten option that loses a refund in silence, since a late charge mostly looks like a later cancel.
+
+A prototype finished 128 histories that 0.3.0 had left in the middle of a cancel, with unchanged programs (measured). In 54 the books were the same, and in 49 every refund was made but so were unmarked charges.
+In 14 the run failed loudly, 7 kept waiting at an unmarked queued wait, and 4 made a queued delivery.
+
+## Claims
+A run appends a claim before it calls a step. That ends the second guess, and lets renamed code see a call that has no outcome yet.
+
+| design | appends for five steps | workflows a second |
+| --- | --- | --- |
+| 0.3.0 | 7 | 1,631 |
+| The outcome is given early, and shares an append with the next claim | 8 | 2,135 |
+| Each claim has its own append (chosen) | 12 | 14% fewer than that |
+
+These are measured medians of four short runs by turns, on three cores of a busy machine.
+
+The early outcome is in the commit "Stop only what a workflow allows, and claim each call of a step". No call or signal could follow from an outcome that was never recorded. But a step that had returned could be called again.
+If the code after a step kills its process, as a parser that runs out of memory would, the step's email is sent in every run, for ever. The property tests had to be loosened for it, too. So it was taken out.
+
+Two other ways to save the append were only reasoned. A claim that is sent while the function already runs protects nothing if that run is cut off. A claim for the step that came next in earlier workflows can't be told from a rename when the prediction is wrong.
+
+## Attempts
+`attempts` counted only exceptions, so a step that killed its process was called for ever. Now each call of such a step has its own claim, and the claims are the count.
+
+- One claim for each run, plus a record for each failure, counts a crash during a backoff twice.
+- Recording the failure as soon as the claims are used up lets an undo overtake a slow last call. So the last claim is also a timer, of the function's timeout.
+- Not counting a crash that a neighbour may have caused would allow more calls than `attempts`. So every claim counts, and the dispatcher calls a step alone after two lost calls, or before a last attempt that follows one.
+
+## Keys
+The prototype put the input's sequence number into every step's key. Then a start that is repeated after a restore charges twice. Only the caller knows whether it means a repeat,
+as [the bug's story](bugs/reused-id-repeats-step-keys.md) shows, so it says so with `key`.
+
+## Errors in minified code
+`instanceof` on a replayed error compared class names, which a minifier gives to other classes in the next build. A `name` field survives, but shows only on an instance, so the SDK constructs each class once.
+Always going by `name` would join classes that share one, and a registry would break every program. So a class goes by `name` only if its own has up to three characters, and fails the run if it then has none.

@@ -1,0 +1,98 @@
+"""What a run records before it calls a step, and what later runs make of that."""
+
+from metalog import workflow
+from watching import eventually
+from workflow_checks import key_of
+from workflow_stories import CONCURRENT, Stories, story
+
+IN_COMPANY, ALONE = {"alone": False}, {"alone": True}
+
+
+class Claims(Stories):
+    @story()
+    def test_a_step_returns_only_what_is_recorded(self, id):
+        workflow.start(self.client, id)
+        slow, gate = self.stalled(id, "drawn", "step/draw", code=1)
+        self.call(id, "drawn", code=2)
+        gate.open()
+        self.assertEqual(slow()["calls"], [])
+        self.assertEqual(self.books(id), ["pay 2"])
+
+    @story()
+    def test_a_step_that_keeps_failing_stops_growing_its_history(self, id):
+        workflow.start(self.client, id)
+        for _ in range(12):
+            self.call(id, "ship", status=500, fails=["charge"])
+        self.assertEqual(len(self.ids(id)), 2 + 8 + 7)
+
+    @story()
+    def test_other_code_halts_at_an_open_claim_until_that_is_closed(self, id):
+        workflow.start(self.client, id)
+        finish = self.held(id, "ship", "charge")
+        self.assertIn("has begun 'step/charge'", self.call(id, "echo", status=500)["text"])
+        self.client.append(id, "{}", id=self.ids(id)[-1].replace("call/", "called/"))
+        self.call(id, "echo")
+        self.assert_ends(id)
+        finish()
+
+    @story()
+    def test_the_last_attempt_is_awaited_until_its_timeout(self, id):
+        workflow.start(self.client, id, 1)
+        finish = self.held(id, "counted", "charge")
+        timeout = self.client.latest(id).time + 600_000
+        self.assertEqual(self.call(id, "counted")["calls"], [])
+        self.assertEqual(workflow.show(self.client, id).until, timeout)
+        workflow.cancel(self.client, id)
+        self.assertEqual(self.call(id, "counted")["calls"], [])
+        finish()
+        self.assert_ends(id, result="charge")
+
+    @story()
+    def test_calls_that_hang_use_up_the_attempts_and_are_undone_in_doubt(self, id):
+        workflow.start(self.client, id, 3)
+        self.call(id, "counted", status=500, fails=["charge"])
+        hung = [self.held(id, "counted", "charge", fields={"timeout_ms": 1}) for _ in range(2)]
+        self.assertEqual(self.call(id, "counted")["calls"], ["undo charge in doubt"])
+        self.assertIn("attempts (3): its run crashed or timed out", self.assert_ends(id, "failed").error)
+        self.assertIn(b'"step":"charge"', self.client.latest(id).data)
+        for finish in hung:
+            finish()
+
+    @story()
+    def test_a_step_whose_calls_were_lost_waits_to_be_called_alone(self, prefix):
+        for attempts, lost in (None, 2), (9, 2), (2, 1):
+            workflow.start(self.client, id := f"{prefix}/{attempts}", attempts)
+            hung = [self.held(id, "counted", "charge", fields=IN_COMPANY) for _ in range(lost)]
+            before = self.ids(id)
+            self.call(id, "counted", status=409, fields=IN_COMPANY)
+            self.assertEqual(self.ids(id), before)
+            self.call(id, "counted", fields=ALONE)
+            self.assert_ends(id, result="charge")
+            for finish in hung:
+                finish()
+
+    @story(*CONCURRENT)
+    def test_a_siblings_failure_costs_a_step_no_attempt(self, id):
+        workflow.start(self.client, id)
+        finish = self.held(id, "counted_beside_a_label", "charge", fails=["label"])
+        eventually("the label is given up", lambda: self.ids(id)[-1].startswith("called/"))
+        self.assertEqual(finish()["status"], 500)
+        self.assertEqual(self.call(id, "counted_beside_a_label")["calls"], ["label"])
+        self.assert_ends(id)
+
+    @story()
+    def test_a_starts_key_reaches_later_rounds_and_children(self, id):
+        def keys_with(key):
+            workflow.start(self.client, id, "first", key=key)
+            self.call(id, "keyed")
+            self.call(f"{id}/child", "keyed")
+            self.call(id, "keyed")
+            keys = workflow.result(self.client, id, timeout=0)
+            self.trim(forget=True)
+            return keys
+
+        plain, one, other = map(keys_with, (None, "a", "b"))
+        self.assertEqual(plain, [key_of(id, "1/step/key"), key_of(f"{id}/child", "step/key")])
+        self.assertEqual(one[0], key_of(id, "1/step/key\na"))
+        self.assertEqual(len({*plain, *one, *other}), 6)
+        self.assertEqual(keys_with("a"), one)
