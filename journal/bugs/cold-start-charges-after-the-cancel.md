@@ -1,4 +1,6 @@
-# After a cold start, a cancel doesn't stop a failing charge (a regression of b3568e4b) (open)
+# After a cold start, a cancel doesn't stop a failing charge (a regression of b3568e4b)
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by.** A model that tried to break the [fix for a proxy's slow repeat](patient-proxy-lets-the-refund-overtake-the-charge.md). That fix's story names this cost, by reasoning.
 
@@ -15,4 +17,4 @@ The earlier fix stays, since its bug was worse. Here the charge is recorded, so 
 
 **Cost.** None, since nothing was changed.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.

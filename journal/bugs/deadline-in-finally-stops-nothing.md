@@ -1,4 +1,6 @@
-# A deadline in a `finally` block doesn't stop a step that hangs (open)
+# A deadline in a `finally` block doesn't stop a step that hangs
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** A model that tried to break the fixes for [a group](cancel-stops-a-group-in-a-finally-block.md) and for [stored steps](typescript-finally-loses-its-stored-steps.md) in a `finally` block, which brought these two forms. The code before them and the release before end the workflow (run).
 
@@ -16,4 +18,4 @@ This hang shows, and ends when the service answers.
 
 **Cost:** A cancel stops such a raced TypeScript step, as in the release before.
 
-**Test:** The case of this name, which is expected to fail under asyncio. Three shapes in `tests/sdk/node_compensations.js` fail without TypeScript's fix.
+**Test:** The case of this name under asyncio. Three shapes in `tests/sdk/node_compensations.js` fail without TypeScript's fix.

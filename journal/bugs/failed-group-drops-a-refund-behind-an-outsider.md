@@ -1,4 +1,6 @@
-# A failed TaskGroup drops a refund whose lock is held outside it (open)
+# A failed TaskGroup drops a refund whose lock is held outside it
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** The model that took back [the wait for such a holder](failed-group-waits-while-others-charge.md). It is what remains of [an older bug](failed-group-drops-a-refund-behind-a-lock.md).
 
@@ -14,4 +16,4 @@
 
 **Cost:** None, since the release before does the same.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

@@ -1,4 +1,6 @@
-# A failed TaskGroup never ends if its handler awaits a lock that was taken by hand (open)
+# A failed TaskGroup never ends if its handler awaits a lock that was taken by hand
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by.** The model that wrote [the fix for a polling branch](held-group-hangs-beside-a-polling-branch.md), as that fix's limit.
 
@@ -12,4 +14,4 @@
 
 **Cost.** None, since nothing was changed.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.

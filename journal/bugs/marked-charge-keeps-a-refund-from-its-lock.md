@@ -1,4 +1,6 @@
-# A marked charge keeps a refund from its lock (open)
+# A marked charge keeps a refund from its lock
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** A model that tried to break [the bar on marked steps](dropped-branch-drains-a-limiter.md), which brought it. The code before that makes the charge and the refund, and the release before makes neither (run).
 
@@ -11,4 +13,4 @@ Nor is it if the lock was taken by hand or within an `asynccontextmanager`, or i
 
 **Fix:** None. Take no lock for a refund, or refund after the branches have ended.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

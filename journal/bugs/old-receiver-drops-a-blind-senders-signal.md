@@ -1,4 +1,6 @@
-# An earlier SDK drops the signal of a reused ID, if the sender may not read (open)
+# An earlier SDK drops the signal of a reused ID, if the sender may not read
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** The model that fixed [old-receiver-drops-a-second-lifes-signal](old-receiver-drops-a-second-lifes-signal.md), as the limit of its fix.
 
@@ -8,4 +10,4 @@
 
 **Cost:** None, since nothing was changed.
 
-**Test:** The case of this name, which is expected to fail. It needs the git history.
+**Test:** The case of this name. It needs the git history.

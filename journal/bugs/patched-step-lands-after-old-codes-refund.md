@@ -1,4 +1,6 @@
-# A patched step's effect lands after old code's refund (open)
+# A patched step's effect lands after old code's refund
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** A model testing the SDKs, once, in a rolling deploy. The case shows it every time.
 
@@ -14,4 +16,4 @@ and [halted a rollback](cancel-in-a-rollback-halts.md). A step that hangs looks 
 
 **Cost:** None, since nothing was changed.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

@@ -1,4 +1,6 @@
-# A polling branch that a handler starts keeps the workflow from ending (open)
+# A polling branch that a handler starts keeps the workflow from ending
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by.** A model that tried to break the latest fixes of workflows, at 439eaaa. The causes are its reading.
 
@@ -27,4 +29,4 @@ So did a `create_task(refund_all(context))` that the handler never awaits. These
 
 **Why the earlier fix stays.** The old bug was worse. It dropped those refunds silently and for good, while this one shows as a workflow that keeps running, and a mark or a forced cancel ends it.
 
-**Test.** The case of this name, which is expected to fail for asyncio. `tests/sdk/node_compensations.js` has `void`.
+**Test.** The case of this name for asyncio. `tests/sdk/node_compensations.js` has `void`.

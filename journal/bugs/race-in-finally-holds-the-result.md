@@ -1,4 +1,6 @@
-# A step that loses a race in a `finally` block holds the result (open)
+# A step that loses a race in a `finally` block holds the result
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** A model that tried to break [the fix for `finally` blocks](cancel-stops-a-finally-block.md). That fix, e515df89, brought it. Its parent and the release before are right (run).
 
@@ -14,4 +16,4 @@
 
 **Related:** While a step of such a block keeps failing after a cancel, the other branches aren't given the cancel, so their refunds wait until it succeeds (run). A step with `cancellable=False` did that before.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

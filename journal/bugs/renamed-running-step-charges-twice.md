@@ -1,4 +1,6 @@
-# A step that is renamed while it runs is made twice (open)
+# A step that is renamed while it runs is made twice
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by.** The property test of changed code, before the previous release. The manual has warned of it since, and the case now shows it on real processes, in all three SDKs.
 
@@ -22,4 +24,4 @@ The history is that of a rename: one open call, and code that begins another ste
 
 **Cost.** None, since nothing was changed.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.

@@ -1,4 +1,6 @@
-# A proxy that repeats a call lets the refund overtake the charge (open)
+# A proxy that repeats a call lets the refund overtake the charge
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by.** A model testing the clients named it as a lead, and the model that fixed [late calls](late-call-lets-the-refund-overtake-the-charge.md) wrote the case.
 
@@ -17,4 +19,4 @@
 
 **Cost.** None beyond that of the narrowing.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.

@@ -1,4 +1,6 @@
-# A forgotten ID that is used again has the same step keys (open)
+# A forgotten ID that is used again has the same step keys
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** A model reading the SDKs' workflow code.
 
@@ -34,4 +36,4 @@ Both programs follow the manual, and would charge twice. The program that the di
 
 **Cost:** None, since nothing was changed.
 
-**Test:** The case of this name, which is expected to fail. Its control adds the order to the key, as the manual advises.
+**Test:** The case of this name. Its control adds the order to the key, as the manual advises.

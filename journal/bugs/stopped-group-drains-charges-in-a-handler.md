@@ -1,4 +1,6 @@
-# A stopped TaskGroup makes every charge that queues in a handler (open)
+# A stopped TaskGroup makes every charge that queues in a handler
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** A model that tried to break [the sparing of blocked handlers](failed-group-drops-a-refund-behind-a-lock.md), which brought it. The release before is right (run).
 
@@ -18,4 +20,4 @@ The sparing stays, since a mark stops these charges, and nothing would save thos
 
 **Cost:** None, since nothing was changed.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

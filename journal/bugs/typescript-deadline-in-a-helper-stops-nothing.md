@@ -1,4 +1,6 @@
-# A TypeScript deadline in a helper doesn't stop a stored step (open)
+# A TypeScript deadline in a helper doesn't stop a stored step
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** A model that tried to break [the fix for a deadline in a `finally` block](deadline-in-finally-stops-nothing.md). [Sparing stored steps](typescript-finally-loses-its-stored-steps.md) brought it. The code before that and the release before end the workflow (run).
 
@@ -10,4 +12,4 @@
 
 **Fix:** None. Give the step's own call a timeout, and the step `attempts`.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

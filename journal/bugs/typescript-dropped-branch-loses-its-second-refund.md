@@ -1,4 +1,6 @@
-# A dropped TypeScript branch loses its second unmarked refund (open)
+# A dropped TypeScript branch loses its second unmarked refund
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** A model that tried to break the rule for steps after a result, which brought it. The code before that makes the refund, and the release before doesn't (run).
 
@@ -11,4 +13,4 @@ So a loop over three parcels refunds only the first. A marked refund is lost too
 
 **Fix:** None. Mark the handler's first step, or await the branch.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

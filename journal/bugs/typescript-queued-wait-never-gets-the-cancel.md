@@ -1,4 +1,6 @@
-# In TypeScript, a queued job that begins with a wait never gets the cancel (open)
+# In TypeScript, a queued job that begins with a wait never gets the cancel
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** A model that tried to break the second set of fixes of cancelling. **It is still open,** and the release before has it too.
 
@@ -29,4 +31,4 @@ Only the file's path could tell them apart, which a bundle loses and a library's
 
 **Cost:** None, since nothing was changed.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

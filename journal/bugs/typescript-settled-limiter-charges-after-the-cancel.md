@@ -1,4 +1,6 @@
-# In TypeScript, a limiter's jobs charge after the cancel if the workflow waits for them (open)
+# In TypeScript, a limiter's jobs charge after the cancel if the workflow waits for them
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** A model that tried [its own fix](typescript-limiter-charges-after-the-cancel.md) on four libraries. **It is still open,** and the release before has it too.
 
@@ -19,4 +21,4 @@ first.finally(() => open());  await opened;  await context.step("refund", refund
 
 **Cost:** None, since nothing was changed.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

@@ -1,4 +1,6 @@
-# With neither the inspector nor the file, TypeScript takes a step after a caught error for a compensation (open)
+# With neither the inspector nor the file, TypeScript takes a step after a caught error for a compensation
+
+This was open in 0.3.0, as described here. [The rules that replaced the guessing](../cancels-and-claims.md) ended it.
 
 **Found by:** The model that wrote [the fix which reads the file](typescript-without-its-text-ignores-the-cancel.md), as that fix's limit.
 
@@ -11,4 +13,4 @@
 
 **Cost.** None, since nothing was changed.
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

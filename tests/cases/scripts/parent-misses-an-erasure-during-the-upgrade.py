@@ -42,7 +42,7 @@ def state(name):
 
 
 old = serve(root + "/clients/python/src")
-workflow.start(client, "parent/1", None)
+c.must("workflows", "start", "parent/1", "null")
 given(until(lambda: state("parent/1") == state("child/1") == "waiting"), "they didn't come to wait")
 if not CONTROL:
     c.must("erase", "child/1")
