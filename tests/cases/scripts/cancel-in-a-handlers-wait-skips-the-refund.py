@@ -22,7 +22,8 @@ TS = """
 async function ship(context) {
   await context.step("charge", (key) => bank("charge", key, context.id), { cancellable: true });
   try {
-    await context.step("deliver", () => { throw new workflow.TerminalError("refused"); }, { cancellable: true });
+    await context.step("deliver", () => { throw new workflow.TerminalError("refused"); },
+                       { cancellable: true });
   } catch {
     await context.waitFor("returned", { cancellable: false });
     await context.step("refund", (key) => bank("refund", key, context.id));

@@ -1,6 +1,6 @@
 """A step hangs, as on a socket without a timeout, and each of the function's timeouts brings another run.
-Without `attempts`, it must keep no more than three of a WSGI server's threads. With `attempts=2`, its workflow
-must end. --control: the step raises instead.
+Without `attempts`, it must keep no more than three of a WSGI server's threads. With `attempts=2`, its
+workflow must end. --control: the step raises instead.
 """
 
 from kit.case import CONTROL, finish, given, until

@@ -19,7 +19,9 @@ async def measure(context, input):
         if key not in failed:
             raise failed.add(key) or OSError()
     def begin(context, n):
-        return context.child(f"aio/child/{n}", n) if how == "children" else context.step(str(n), fail_once, attempts=3)
+        if how == "children":
+            return context.child(f"aio/child/{n}", n)
+        return context.step(str(n), fail_once, attempts=3)
     async def parent(context, _):
         for first in range(0, 300, width):
             await asyncio.gather(*(begin(context, first + n) for n in range(width)))

@@ -9,7 +9,7 @@ import sys
 
 import metalog
 from kit.case import CONTROL, PYTHON_SDK, given, run, scratch, sh, verdict
-from kit.local import give_a_secret, small_cluster
+from kit.local import small_cluster
 from metalog import workflow
 
 ACCOUNT = """

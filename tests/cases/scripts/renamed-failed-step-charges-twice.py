@@ -1,5 +1,5 @@
-"""A charge has its effect, its answer is lost, and a deploy then renames the step. With a key that is made from
-`context.id`, as the guide advises, the bank must book it once. --control: the deploy keeps the name.
+"""A charge has its effect, its answer is lost, and a deploy then renames the step. With a key that is made
+from `context.id`, as the guide advises, the bank must book it once. --control: the deploy keeps the name.
 """
 
 from kit.case import CONTROL, finish, given, until

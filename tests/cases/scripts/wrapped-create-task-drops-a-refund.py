@@ -1,6 +1,6 @@
-"""A TaskGroup's body fails while one of its tasks compensates. That must finish, also if other code has wrapped
-`TaskGroup.create_task` or the loop's `create_task`, or a second copy of the SDK has run on the loop. A wrapper
-that makes tasks of its own must fail the run. --control: none of these.
+"""A TaskGroup's body fails while one of its tasks compensates. That must finish, also if other code has
+wrapped `TaskGroup.create_task` or the loop's `create_task`, or a second copy of the SDK has run on the loop.
+A wrapper that makes tasks of its own must fail the run. --control: none of these.
 """
 
 from kit.case import CONTROL, finish, until

@@ -20,7 +20,7 @@ class Interruption:
         self.was_given = False
         self.gave_cancel = False
         self.end: Content | None = None  # What the branches get, once the function has ended.
-        # In an earlier round. An earlier release gives the workflow a second cancel, if a trim has let one in.
+        # In a past round. An earlier release gives the workflow a second cancel, if a trim has let one in.
         self._was_cancelled = "was_cancelled" in history.start and (
             not history.cancel or recorder.beliefs.hold("one cancel")
         )
