@@ -69,6 +69,21 @@ void Faults::flip_bits() {
   boot_later(*node);
 }
 
+void Faults::lose_file() {
+  const Node* node = node_to_damage();
+  if (node == nullptr) return;
+  Host& host = *pick(random_, node->loops);
+  node->crash();
+  DamageBudget::Backup rest = budget_.back_up(host);
+  if (const std::string name = rest.folder.random_name(random_, ""); !name.empty()) {
+    cluster_.world().trace("FAULT", "lose ", host.name(), " ", name);
+    rest.folder.remove(name);
+    rest.tainted |= name.starts_with("held-");  // Only a read would notice.
+    budget_.restore(host, rest);
+  }
+  boot_later(*node);
+}
+
 void Faults::fail_reads() {
   const Node* node = node_to_damage();
   if (node == nullptr) return;

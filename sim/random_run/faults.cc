@@ -33,6 +33,7 @@ Faults::Faults(SimCluster& cluster, uint64_t seed, bool beyond_f)
                                                                  {&Faults::wipe, damage},
                                                                  {&Faults::roll_back, damage},
                                                                  {&Faults::flip_bits, damage},
+                                                                 {&Faults::lose_file, damage / 2},
                                                                  {&Faults::fail_reads, 1},
                                                                  {&Faults::interrupt_reads, 2}};
   while (mix_.empty()) {

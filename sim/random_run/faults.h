@@ -49,6 +49,7 @@ class Faults {
   void wipe();
   void roll_back();
   void flip_bits();
+  void lose_file();
   void fail_reads();
   void interrupt_reads();
 

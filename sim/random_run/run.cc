@@ -2,6 +2,7 @@
 
 #include "sim/random_run/audit.h"
 #include "sim/random_run/faults.h"
+#include "sim/random_run/mislaid_files.h"
 #include "sim/random_run/operator.h"
 
 namespace metalog::sim {
@@ -137,6 +138,7 @@ RunResult run_seed(const RunOptions& options) {
   } else if (options.mode != Mode::kGarbled) {
     report_halts(cluster);
     admin.finish();
+    if (random.chance(0.2) && faults.damage().corrupt_loops().empty()) mislay_files(cluster, random);
     demand_progress(cluster, workload, faults.damage(), random);
   }
 

@@ -194,6 +194,19 @@ void SimDisk::start_job(std::function<void()> job, std::function<void()> done) {
   }});
 }
 
+AsideFile SimDisk::set_aside(const std::string& name) {
+  AsideFile file{name, folder_.find(name)};
+  CHECK(file.inode != nullptr);
+  folder_.remove(name);
+  folder_.sync();
+  return file;
+}
+
+void SimDisk::put_back(const AsideFile& file) {
+  if (folder_.find(file.name) == nullptr) folder_.create(file.name, file.inode);
+  folder_.sync();
+}
+
 void SimDisk::flip_bit(const std::string& name, uint64_t offset, unsigned bit) {
   const std::shared_ptr<Inode> inode = folder_.find(name);
   CHECK(inode && offset < inode->size());

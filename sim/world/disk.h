@@ -70,6 +70,9 @@ class SimDisk final : public Disk {
   void wipe() { folder_ = {}; }
   Folder backup() const { return folder_.copy(); }
   void restore(const Folder& backup) { folder_ = backup.copy(); }
+  AsideFile set_aside(const std::string& name);
+  // Unless another file has that name by now.
+  void put_back(const AsideFile& file);
   void flip_bit(const std::string& name, uint64_t offset, unsigned bit = 0);
   // As Folder::flip_random_bit.
   std::optional<Flip> flip_random_bit(const std::string& name_part = "");

@@ -3,6 +3,24 @@
 #include <algorithm>
 
 namespace metalog::sim {
+namespace {
+
+std::string block_around(const Inode& inode, uint64_t offset) {
+  const uint64_t begin = std::min(offset / kBlockBytes * kBlockBytes, inode.size());
+  std::string block(std::min(kBlockBytes, inode.size() - begin), '\0');
+  inode.read(begin, block);
+  return block;
+}
+
+}  // namespace
+
+bool Flip::is_only_change_from(const Inode& old) const { return block_around(old, offset) == sound_block; }
+
+void Flip::undo() const {
+  std::string flipped = sound_block;
+  flipped[offset % kBlockBytes] = bad_byte;
+  if (block_around(*inode, offset).starts_with(flipped)) inode->flip_bit(offset, bit);
+}
 
 std::shared_ptr<Inode> Folder::find(const std::string& name) const {
   const auto found = visible_.find(name);
@@ -36,8 +54,16 @@ void Folder::make(Change change) {
   unsynced_.push_back(std::move(change));
 }
 
-std::shared_ptr<Inode> Folder::create(const std::string& name) {
-  make({{std::make_shared<Inode>(), name}});
+std::string Folder::random_name(Random& random, const std::string& name_part) const {
+  std::vector<std::string> names;
+  for (const auto& [name, inode] : visible_) {
+    if (name.find(name_part) != std::string::npos) names.push_back(name);
+  }
+  return names.empty() ? "" : names[random.below(names.size())];
+}
+
+std::shared_ptr<Inode> Folder::create(const std::string& name, std::shared_ptr<Inode> inode) {
+  make({{std::move(inode), name}});
   return find(name);
 }
 
@@ -84,11 +110,12 @@ std::optional<Flip> Folder::flip_random_bit(Random& random, const std::string& n
   if (blocks.empty()) return std::nullopt;
   const auto [file, offset] = blocks[random.below(blocks.size())];
   Inode& inode = *file->second;
-  std::string block(std::min(kBlockBytes, inode.size() - offset), '\0');
-  inode.read(offset, block);
+  const std::string block = block_around(inode, offset);
   // Most blocks of a small log are padding, where a flipped bit tests nothing.
   Flip flip{file->first, file->second, offset + random.below(block.find_last_not_of('\0') + 1)};
-  inode.flip_bit(flip.offset, random.below(8));
+  flip.bit = random.below(8);
+  flip.sound_block = block;
+  inode.flip_bit(flip.offset, flip.bit);
   inode.read(flip.offset, {&flip.bad_byte, 1});
   return flip;
 }

@@ -13,10 +13,23 @@ namespace metalog::sim {
 
 // A byte that was damaged on purpose.
 struct Flip {
+  // Whether its block is otherwise as in that older copy of the file.
+  bool is_only_change_from(const Inode& old) const;
+  // Flips the bit back, unless its block has been overwritten.
+  void undo() const;
+
   std::string file;
   std::shared_ptr<Inode> inode;
   uint64_t offset = 0;
   char bad_byte = 0;
+  unsigned bit = 0;
+  std::string sound_block;
+};
+
+// A file that was moved out of its folder.
+struct AsideFile {
+  std::string name;
+  std::shared_ptr<Inode> inode;
 };
 
 class Folder {
@@ -29,7 +42,11 @@ class Folder {
   // The name of a file that has these bytes. Empty if none has.
   std::string file_with(Bytes bytes) const;
 
-  std::shared_ptr<Inode> create(const std::string& name);
+  // Of a file whose name contains `name_part`. Empty if there is none.
+  std::string random_name(Random& random, const std::string& name_part) const;
+
+  std::shared_ptr<Inode> create(const std::string& name,
+                                std::shared_ptr<Inode> inode = std::make_shared<Inode>());
   void rename(const std::string& from, const std::string& to);
   void exchange(const std::string& one, const std::string& other);
   void remove(const std::string& name);

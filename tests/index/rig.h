@@ -42,7 +42,15 @@ class IndexRig {
     auto opened = Index::open(host.env(), options);
     if (!opened) return opened.failure();
     index = std::move(*opened);
-    host.on_poll = [this] { return index->poll(); };
+    host.on_poll = [this] {
+      const Time next = index->poll();
+      // It plays a loop whose log can give the index again.
+      if (const auto& bad = index->bad_file(); bad && bad->error_number == EBADMSG) {
+        if (host.disk().remove(bad->file)) std::ignore = host.disk().sync_folder();
+        host.env().reboot(bad->message);
+      }
+      return next;
+    };
     return {};
   }
   void end(sim::Ending ending) {

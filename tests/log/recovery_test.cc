@@ -248,6 +248,7 @@ TEST(LogDamage, AMissingFileShortensOnlyItsOwnShards) {
   ASSERT_TRUE(rig.host.disk().remove(find_on_disk(rig, rig.written[100]).first));
   EXPECT_NE(rig.read(rig.written[100]), Lookup::kReady);
   ASSERT_TRUE(rig.world.run_until([&] { return !rig.host.up(); }));
+  EXPECT_EQ(rig.boot().failure().error_number, ENOENT);
   rig.restart(sim::Ending::kCrash);
 
   const Offset end = rig.log->span(0).end;

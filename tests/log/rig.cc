@@ -15,11 +15,12 @@ Rig::Rig(uint64_t seed, const LogOptions& log_options)
 Status Rig::boot() {
   log.reset();
   host.boot();
-  auto opened = Log::open(host.env(), options);
+  auto opened = Log::open(host.env(), options, at_boot);
   if (!opened) {
     give_up_if_damaged(opened.failure());
     return opened.failure();
   }
+  at_boot = SyncedLog();
   log = std::move(*opened);
   host.on_poll = [this] {
     if (log->bad_file() && give_up_if_damaged(*log->bad_file())) host.env().reboot(log->bad_file()->message);
@@ -29,7 +30,8 @@ Status Rig::boot() {
 }
 
 bool Rig::give_up_if_damaged(const Failure& failure) {
-  if (failure.error_number != EBADMSG) return false;
+  if (failure.error_number != EBADMSG && failure.error_number != ENOENT) return false;
+  at_boot = kWhateverIsLeft;
   std::ignore = host.disk().remove(failure.file);
   return true;
 }

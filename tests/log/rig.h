@@ -36,7 +36,8 @@ class Rig {
   ~Rig() { host.crash(); }
 
   Status boot();
-  // Plays a loop whose shards are safe elsewhere: it removes a file that is damaged beyond repair.
+  // Plays a loop whose shards are safe elsewhere: it removes a file that is damaged beyond repair, and lets
+  // the next boot go on without what is lost.
   bool give_up_if_damaged(const Failure& failure);
   void restart(sim::Ending ending = sim::Ending::kPowerLoss);
 
@@ -65,6 +66,7 @@ class Rig {
   sim::World world;
   sim::Host& host;
   LogOptions options;
+  std::optional<SyncedLog> at_boot = SyncedLog();
   std::unique_ptr<Log> log;
   std::vector<Written> written;
   std::map<ShardId, std::vector<Epoch>> live;

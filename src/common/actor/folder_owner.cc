@@ -8,7 +8,6 @@
 namespace metalog {
 namespace {
 
-constexpr const char* kName = "owner";
 constexpr Duration kRetryDelay = 1s;
 
 struct Label {
@@ -39,7 +38,7 @@ Status check_role_of_files(Env& env) {
 }  // namespace
 
 Result<FolderOwner> FolderOwner::read(Env& env) {
-  const Result<std::string> content = read_small_file(env.disk(), kName, format_of(env));
+  const Result<std::string> content = read_small_file(env.disk(), kFile, format_of(env));
   if (!content && !is_missing_or_damaged(env, content.failure())) return content.failure();
   const std::optional<Label> label = content ? decode<Label>(*content) : std::nullopt;
   if (!label) {
@@ -58,7 +57,7 @@ void FolderOwner::claim(const std::string& node_name) {
   Env& env = *env_;
   env.disk().start_job(
       [&disk = env.disk(), format = format_of(env), label = encoded(Label{env.self, node_name}), status] {
-        *status = replace_small_file(disk, kName, format, label);
+        *status = replace_small_file(disk, kFile, format, label);
       },
       [this, &env, status, is_first] {
         labelled_ = status->ok();

@@ -8,6 +8,8 @@ namespace metalog {
 
 class FolderOwner {
  public:
+  static constexpr const char* kFile = "owner";
+
   // Blocking, and called before anything else touches the folder. Fails with EPROTO if the folder belongs to
   // another loop, node, role or cluster.
   static Result<FolderOwner> read(Env& env);

@@ -103,7 +103,7 @@ class StorageRestore final : public Restore {
     if (stage_ == Stage::kAnchoring && anchor_.known() && !ended()) end(check_room_for_index());
     if (log_->full()) end(Failure{"a storage node's disk has no room for its share of the backup"});
     const Time next = std::min(log_->poll(), index_->poll());
-    if (stage_ == Stage::kAnchoring) return std::min(next, anchor_.poll(options_.state));
+    if (stage_ == Stage::kAnchoring) return std::min(next, anchor_.poll(options_.state, log_->synced()));
     // The log and the index take in finished work when they are polled, which was too late for this turn.
     return std::min(next, env_.now + kLookAgain);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/ordering/copies.h"
+
 namespace metalog {
 namespace {
 
@@ -173,7 +175,7 @@ std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& 
   const size_t full_copies = std::ranges::count_if(change.replicas, [&](Address replica) {
     return progress_.holds_ordered(shard, replica) && !progress_.report(shard, replica)->damaged;
   });
-  if (full_copies <= tip_.f()) return std::nullopt;
+  if (!is_spare(CopyState::kSound, full_copies, tip_.f())) return std::nullopt;
 
   // The new epoch makes the removed replica's reports useless, should it ever be added again.
   const bool keeps_primary = state.primary != victim && state.primary != Address{};

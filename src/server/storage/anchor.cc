@@ -7,9 +7,10 @@
 namespace metalog::storage {
 namespace {
 
+constexpr uint32_t kVersion = 3;
 constexpr Duration kSaveInterval = 1s;
 
-FileFormat format_of(const Env& env, uint32_t version = 2) {
+FileFormat format_of(const Env& env, uint32_t version = kVersion) {
   return {.magic = 0x434e414d /* "MANC" */, .version = version, .cluster = env.cluster};
 }
 
@@ -20,18 +21,26 @@ std::string how_to_join(const State& state) {
       restore ? text(", or run `metalog restore` here with `--join ", format_restore_id(*restore), '`') : "");
 }
 
+Result<std::string> read_any_version(Env& env) {
+  const auto is_other = [](const auto& read) { return !read && read.failure().error_number == EPROTO; };
+  Result<std::string> content = read_small_file(env.disk(), Anchor::kFile, format_of(env));
+  for (uint32_t version = kVersion - 1; version > 0 && is_other(content); --version) {
+    if (auto old = read_small_file(env.disk(), Anchor::kFile, format_of(env, version)); !is_other(old))
+      return old;
+  }
+  return content;
+}
+
 }  // namespace
 
 Result<Anchor> Anchor::read(Env& env) {
   Anchor anchor(env);
-  auto content = read_small_file(env.disk(), kFile, format_of(env));
-  if (!content && content.failure().error_number == EPROTO) {
-    const auto old = read_small_file(env.disk(), kFile, format_of(env, 1));
-    if (old) content = *old + encoded(IncarnationId{}) + encoded(MetaIndex());
-    if (!old && old.failure().error_number != EPROTO) return old.failure();
-  }
+  const Result<std::string> content = read_any_version(env);
   if (content) {
-    anchor.saved_ = decode<Point>(*content).value_or(Point{});
+    // The fields that an older version lacks are zero.
+    std::string fields = *content;
+    fields.resize(encoded_size(Point{}));
+    anchor.saved_ = decode<Point>(fields).value_or(Point{});
   } else if (content.failure().error_number == EPROTO) {
     anchor.foreign_ = content.failure().message;
   } else if (content.failure().error_number == EBADMSG) {
@@ -83,8 +92,8 @@ wire::SeenEntry Anchor::seen() const {
   return {saved_.incarnation, saved_.index};
 }
 
-Time Anchor::poll(const State& state) {
-  const Point point{state.origin(), state.tail(), state.incarnations().current(), state.index()};
+Time Anchor::poll(const State& state, const SyncedLog& log) {
+  const Point point{state.origin(), state.tail(), state.incarnations().current(), state.index(), log};
   if (saving_ || point == saved_) return kNever;
   // Epochs of the new incarnation may be given out again after a restore, so the disk must say that it has
   // seen it.

@@ -1,10 +1,12 @@
 // Remembers, across boots, which metalog this loop followed and about how far. Sequencers that have lost most
 // of their disks offer another or a shorter one. Obeying that would delete records and reuse their numbers.
+// It also remembers how much of its own log was synced, so that a boot can tell a loss from a torn write.
 #pragma once
 
 #include "common/actor/env.h"
 #include "common/wire/consent.h"
 #include "server/ordering/state.h"
+#include "server/storage/log/synced_log.h"
 
 namespace metalog::storage {
 
@@ -28,10 +30,11 @@ class Anchor {
   uint64_t erasures() const { return erasures_; }
   // The newest entry that the disk says it has seen.
   wire::SeenEntry seen() const;
+  const SyncedLog& synced_log() const { return saved_.log; }
   // Saves at the next poll. Call it when a replica comes, since an older placement would delete it.
   void hurry() { save_at_ = {}; }
   // Call it every turn once the State has been accepted. Returns when to call it again.
-  Time poll(const State& state);
+  Time poll(const State& state, const SyncedLog& log);
 
  private:
   struct Point {
@@ -41,6 +44,7 @@ class Anchor {
     SeqNum tail;
     IncarnationId incarnation{};  // Version 1 ends before this.
     MetaIndex index;
+    SyncedLog log;  // Version 2 ends before this.
   };
 
   Env& env_;

@@ -5,22 +5,20 @@
 namespace metalog::storage {
 
 Leftovers::Leftovers(Env& env, const Feed& feed, std::vector<ShardId> unplaced, std::vector<UnfitShard> unfit)
-    : asker_(env, feed), unplaced_(std::move(unplaced)), unfit_(std::move(unfit)) {
+    : check_(env, feed), unplaced_(std::move(unplaced)), unfit_(std::move(unfit)) {
   CHECK(!unplaced_.empty() || !unfit_.empty());
   env.log(Severity::kWarning, problem());
 }
 
 bool Leftovers::are_spare(const wire::AdminReply& reply) const {
-  const auto status = asker_.status_in(reply);
-  if (!status) return false;
-  const std::vector<wire::ShardStatus>& shards = status->shards;
-  const auto is_whole = [&](ShardId id) {
-    return id < shards.size() && !shards[id].under_replicated && full_copies(shards[id]) > status->f;
+  const std::optional<SpareCheck::Answer> answer = check_.answer_in(reply);
+  if (!answer) return false;
+  // A replica that is absent may be the one whose folder this is.
+  const auto is_whole = [&](ShardId shard) {
+    return answer->is_spare(shard, CopyState::kSound) && answer->has_all_replicas(shard);
   };
-  // A loop that waits is silent, so it isn't among the full copies. If it asked for more than one, two such
-  // loops could wait for each other.
   const auto is_safe_elsewhere = [&](const UnfitShard& unfit) {
-    return unfit.shard < shards.size() && full_copies(shards[unfit.shard]) > 0;
+    return answer->is_spare(unfit.shard, CopyState::kFailed);
   };
   return std::ranges::all_of(unplaced_, is_whole) && std::ranges::all_of(unfit_, is_safe_elsewhere);
 }

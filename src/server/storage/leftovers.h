@@ -6,7 +6,7 @@
 // *unfit*: they must be discarded and copied again, but may be the last that is left of their records.
 #pragma once
 
-#include "server/storage/status_asker.h"
+#include "server/storage/spare_check.h"
 
 namespace metalog::storage {
 
@@ -22,11 +22,11 @@ class Leftovers {
   // Whether the answer shows that none of them is needed.
   bool are_spare(const wire::AdminReply& reply) const;
   // Asks the leader. Returns when to call it again.
-  Time poll() { return asker_.poll(); }
+  Time poll() { return check_.poll(); }
   std::string problem() const;
 
  private:
-  StatusAsker asker_;
+  SpareCheck check_;
   const std::vector<ShardId> unplaced_;
   const std::vector<UnfitShard> unfit_;
 };

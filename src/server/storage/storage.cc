@@ -4,7 +4,6 @@
 #include "server/routing/gateways.h"
 #include "server/routing/grid.h"
 #include "server/storage/anchor.h"
-#include "server/storage/bad_file.h"
 #include "server/storage/checkpointer.h"
 #include "server/storage/congestion.h"
 #include "server/storage/erase/purger.h"
@@ -25,6 +24,10 @@ constexpr Duration kBusyFor = 200ms;
 // Then the index has markers and postings of held records that the log can't give again.
 bool is_trimmed(const Log& log) {
   return std::ranges::any_of(log.shards(), [&](ShardId shard) { return log.span(shard).begin > Offset(); });
+}
+
+AtStake at_stake_in(const FolderOwner& owner, const Anchor& anchor) {
+  return owner.labelled() && anchor.known() ? AtStake::kPlaced : AtStake::kAll;
 }
 
 class Storage final : public Actor, private Feed::Listener {
@@ -61,7 +64,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   void receive(Address from, const Message& message) override {
     if (tell_what_it_has_seen(env_, feed_.state(), anchor_.seen(), from, message)) return;
-    if (bad_file_) return receive_while_stopped(from, message);
+    if (standstill_) return receive_while_stopped(from, message);
     if (is_bundle(message.type)) return on_bundle(from, message);
     if (const auto forward = message.as<wire::Forward>()) return on_forward(from, *forward);
     if (const auto reply = message.as<wire::AdminReply>()) {
@@ -84,7 +87,7 @@ class Storage final : public Actor, private Feed::Listener {
   void lost(Address peer) override { feed_.lost(peer); }
 
   Time poll() override {
-    if (bad_file_) return poll_while_stopped();
+    if (standstill_) return poll_while_stopped();
     context_.next_turn = kNever;
     context_.followers_are_read = gateway_.in_use();
     if (registered_) {
@@ -96,14 +99,15 @@ class Storage final : public Actor, private Feed::Listener {
       purger_.poll();
       checkpointer_.poll();
       if (std::exchange(context_.awaits_anchor, false)) anchor_.hurry();
-      context_.wake_at(anchor_.poll(feed_.state()));
+      context_.wake_at(anchor_.poll(feed_.state(), log_->synced()));
     }
     if (leftovers_) context_.wake_at(leftovers_->poll());
     context_.wake_at(log_->poll());
     context_.wake_at(index_->poll());
     context_.wake_at(held_disk_.poll());
-    if (log_->bad_file()) return stop_for(*log_->bad_file(), false);
-    if (index_->bad_file()) return stop_for(*index_->bad_file(), !is_trimmed(*log_));
+    if (log_->bad_file()) return stop_for(*log_->bad_file(), at_stake());
+    if (index_->bad_file())
+      return stop_for(*index_->bad_file(), is_trimmed(*log_) ? at_stake() : AtStake::kNone);
     report();
     context_.wake_at(feed_.poll());
     return context_.next_turn;
@@ -165,7 +169,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (log_->full()) health.problem = "the disk is full";
     if (!registered_) health.problem = "the sequencers have yet to register this boot";
     if (leftovers_) health.problem = leftovers_->problem();
-    if (bad_file_) health.problem = bad_file_->problem();
+    if (standstill_) health.problem = standstill_->problem();
     if (!feed_.connected()) health.problem = feed_.outage();
   }
 
@@ -186,18 +190,20 @@ class Storage final : public Actor, private Feed::Listener {
     if (const Member* member = feed_.state().member_at(env_.self)) owner_.claim(member->name);
   }
 
-  Time stop_for(const Failure& failure, bool recomputable) {
-    bad_file_.emplace(env_, feed_, failure, recomputable);
+  AtStake at_stake() const { return at_stake_in(owner_, anchor_); }
+
+  Time stop_for(const Failure& failure, AtStake at_stake) {
+    standstill_.emplace(env_, feed_, failure, at_stake);
     return poll_while_stopped();
   }
 
   void receive_while_stopped(Address from, const Message& message) {
-    if (const auto reply = message.as<wire::AdminReply>()) return bad_file_->on_reply(*reply);
+    if (const auto reply = message.as<wire::AdminReply>()) return standstill_->on_reply(*reply);
     feed_.receive(from, message);
   }
 
   Time poll_while_stopped() {
-    const Time next = bad_file_->poll();
+    const Time next = standstill_->poll();
     return std::min(next, feed_.poll());
   }
 
@@ -275,11 +281,11 @@ class Storage final : public Actor, private Feed::Listener {
     }
     // A restored metalog may name the boot that this one replaced, and must not take this one back.
     replaces_ = env_.boot;
-    if (bad_file_) return;
+    if (standstill_) return;
     if (registered_) return follow_placement({});
     if (const auto mismatch = mismatch_of_loops()) return env_.halt(*mismatch);
     std::vector<ShardId> unplaced = unplaced_on_disk();
-    if (owner_.labelled() && anchor_.known()) unplaced.clear();
+    if (at_stake() == AtStake::kPlaced) unplaced.clear();
     std::vector<UnfitShard> unfit = unfit_on_disk();
     for (const auto& [shard, flaw] : unfit) {
       if (state.shard(shard).replicas.size() > 1) continue;
@@ -485,8 +491,8 @@ class Storage final : public Actor, private Feed::Listener {
   Anchor anchor_;
   Checkpointer checkpointer_;
   Purger purger_;
-  std::optional<Leftovers> leftovers_;  // While it waits to hear that they are spare.
-  std::optional<BadFile> bad_file_;     // Once there is one, the loop only follows the metalog.
+  std::optional<Leftovers> leftovers_;    // While it waits to hear that they are spare.
+  std::optional<Standstill> standstill_;  // Once there is one, the loop only follows the metalog.
   Gateway gateway_{env_};
   Congestion congestion_{context_};
   Footprint footprint_{context_, [this](ShardId shard, Offset end) {
@@ -509,15 +515,21 @@ class Storage final : public Actor, private Feed::Listener {
 }  // namespace storage
 
 std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
+  using storage::AtStake;
   auto anchor = storage::Anchor::read(env);
-  const auto unopened = [&](const Failure& failure, bool recomputable = false) {
-    return storage::make_unopened(env, options, failure, anchor, recomputable);
-  };
   const auto owner = FolderOwner::read(env);
+  const auto unopened = [&](const Failure& failure, bool recomputable = false) {
+    const AtStake shards = owner && anchor ? storage::at_stake_in(*owner, *anchor) : AtStake::kAll;
+    return storage::make_unopened(env, options, failure, anchor, recomputable ? AtStake::kNone : shards);
+  };
   if (!owner) return unopened(owner.failure());
   if (!anchor) return unopened(anchor.failure());
-  auto log = Log::open(env, options.log);
+  const Result<bool> may_cut = storage::apply_permit(env.disk());
+  if (!may_cut) return unopened(may_cut.failure());
+  auto log = Log::open(env, options.log, *may_cut ? kWhateverIsLeft : anchor->synced_log());
   if (!log) return unopened(log.failure());
+  if (const Status used = *may_cut ? storage::remove_permit(env.disk()) : Status(); !used)
+    return unopened(used.failure());
   const bool is_trimmed = storage::is_trimmed(**log);
   auto index = Index::open(env, options.index,
                            is_trimmed ? Index::Remains::kKeepUntilCheckpoint : Index::Remains::kRemove);

@@ -2,8 +2,6 @@
 
 #include <cerrno>
 
-#include "server/storage/bad_file.h"
-
 namespace metalog::storage {
 namespace {
 
@@ -25,29 +23,29 @@ class Ended final : public Actor {
 class AwaitingFile final : public Actor, private Feed::Listener {
  public:
   AwaitingFile(Env& env, const StorageOptions& options, const Failure& failure, std::optional<Anchor> anchor,
-               bool recomputable)
+               AtStake at_stake)
       : env_(env),
         anchor_(std::move(anchor)),
         feed_(env, {.seeds = options.seeds, .anchored = anchor_ ? anchor_->seen() : wire::SeenEntry()},
               *this),
-        bad_file_(env, feed_, failure, recomputable) {}
+        standstill_(env, feed_, failure, at_stake) {}
 
   void receive(Address from, const Message& message) override {
     if (anchor_ && tell_what_it_has_seen(env_, feed_.state(), anchor_->seen(), from, message)) return;
     if (const auto reply = message.as<wire::AdminReply>()) {
       // The replicas of another history are no copies of this disk's.
-      if (!anchor_ || !anchor_->objection(feed_.state(), true)) bad_file_.on_reply(*reply);
+      if (!anchor_ || !anchor_->objection(feed_.state(), true)) standstill_.on_reply(*reply);
       return;
     }
     feed_.receive(from, message);
   }
   void lost(Address peer) override { feed_.lost(peer); }
   Time poll() override {
-    const Time next = bad_file_.poll();
+    const Time next = standstill_.poll();
     return std::min(next, feed_.poll());
   }
   Tenure tenure(Address loop) const override { return feed_.state().tenure(loop); }
-  void describe(Health& health) const override { health.problem = bad_file_.problem(); }
+  void describe(Health& health) const override { health.problem = standstill_.problem(); }
 
  private:
   void on_entry(const Change& /*change*/) override {}
@@ -56,19 +54,19 @@ class AwaitingFile final : public Actor, private Feed::Listener {
   Env& env_;
   const std::optional<Anchor> anchor_;
   Feed feed_;
-  BadFile bad_file_;
+  Standstill standstill_;
 };
 
 }  // namespace
 
 std::unique_ptr<Actor> make_unopened(Env& env, const StorageOptions& options, const Failure& failure,
-                                     const Result<Anchor>& anchor, bool recomputable) {
-  if (failure.file.empty()) return std::make_unique<Ended>(env, failure);
+                                     const Result<Anchor>& anchor, AtStake at_stake) {
+  if (!Standstill::is_cause(failure)) return std::make_unique<Ended>(env, failure);
   std::optional<Anchor> known;
   if (anchor) known.emplace(*anchor);
   // A damaged disk is one of the f that may fail, and consents as an empty one would.
   if (!anchor && anchor.failure().error_number == EBADMSG) known.emplace(env);
-  return std::make_unique<AwaitingFile>(env, options, failure, std::move(known), recomputable);
+  return std::make_unique<AwaitingFile>(env, options, failure, std::move(known), at_stake);
 }
 
 }  // namespace metalog::storage

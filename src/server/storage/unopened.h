@@ -2,12 +2,13 @@
 #pragma once
 
 #include "server/storage/anchor.h"
+#include "server/storage/standstill.h"
 #include "server/storage/storage.h"
 
 namespace metalog::storage {
 
-// `anchor` is as it was read. `recomputable` is as for BadFile.
+// `anchor` is as it was read.
 std::unique_ptr<Actor> make_unopened(Env& env, const StorageOptions& options, const Failure& failure,
-                                     const Result<Anchor>& anchor, bool recomputable);
+                                     const Result<Anchor>& anchor, AtStake at_stake);
 
 }  // namespace metalog::storage

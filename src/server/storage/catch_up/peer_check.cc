@@ -9,13 +9,13 @@ constexpr Duration kAskInterval = 50ms;
 
 }  // namespace
 
-bool PeerCheck::may_cut(bool may_be_sound) {
+bool PeerCheck::may_cut(CopyState copy) {
   const ShardId shard = replica_log_.shard();
   const Offset loaded = replica_log_.end().length;
   const Offset needed = std::min(context_.log.span(shard).end, replica_log_.ordering().ordered.length);
   const size_t copies =
       std::ranges::count_if(settled_, [&](const auto& peer) { return peer.second >= needed; });
-  if (needed <= loaded || copies > (may_be_sound ? context_.state().f() : 0)) return true;
+  if (needed <= loaded || is_spare(copy, copies, context_.state().f())) return true;
   if (replica_log_.ordering().replicas.size() > 1 && context_.due(ask_at_)) {
     peer_ = next_peer(context_, shard, peer_);
     context_.send(peer_, Pull{shard, loaded, 0});

@@ -3,6 +3,7 @@
 // go.
 #pragma once
 
+#include "server/ordering/copies.h"
 #include "server/storage/replica/messages.h"
 #include "server/storage/replica/replica_log.h"
 
@@ -12,9 +13,8 @@ class PeerCheck {
  public:
   PeerCheck(Context& context, const ReplicaLog& replica_log) : context_(context), replica_log_(replica_log) {}
 
-  // Whether the log past what has been loaded may go. If not, it asks the peers in turn. A copy that
-  // `may_be_sound` isn't one of the f that may fail, so it takes f+1 peers.
-  bool may_cut(bool may_be_sound);
+  // Whether the log past what has been loaded may go. If not, it asks the peers in turn.
+  bool may_cut(CopyState copy);
   void on_pulled(Address from, const Pulled& pulled);
 
  private:

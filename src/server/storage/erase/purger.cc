@@ -44,10 +44,12 @@ Purger::Purger(Context& context, Anchor& anchor, uint64_t loaded) : context_(con
   context.purged = std::min(loaded, context.log.purge_mark());
   for (const SavedReplica& replica : decode_replicas(context.index.checkpoint_state()))
     context.purged = std::min(context.purged, replica.purge_mark);
-  context.log.set_purge_mark(context.purged);
+  if (context.log.purge_mark() == kNoPurgeMark) context.log.set_purge_mark(context.purged);
 }
 
 void Purger::poll() {
+  // A mark isn't lowered at the boot, since the files with the count may yet be put back.
+  if (stage_ == Stage::kIdle) context_.log.set_purge_mark(context_.purged);
   const uint64_t ordered = context_.state().erasures().count();
   // The anchor was lost, and the sequencers were restored to an earlier point. They will give those numbers
   // out again, so the count must be gone from the disk before they do.

@@ -9,7 +9,6 @@
 namespace metalog::tag_index {
 namespace {
 
-constexpr const char* kManifestName = "index.manifest";
 constexpr uint32_t kManifestMagic = 0x4d494c4d;  // "MLIM"
 
 struct Manifest {

@@ -9,6 +9,8 @@
 
 namespace metalog::tag_index {
 
+inline constexpr const char* kManifestName = "index.manifest";
+
 struct Checkpoint {
   struct Shard {
     ShardId id = 0;

@@ -74,13 +74,13 @@ class Index {
   enum class Remains : uint8_t { kRemove, kKeepUntilCheckpoint };
 
   // Blocks, briefly however much it holds. If its files are damaged it starts empty, with no checkpoint.
-  // Fails with EPROTO for another cluster's or version's files. If it finds damage later, it discards its
-  // files and calls Env::reboot. A read that fails is no damage: that failure names its `file`.
+  // Fails with EPROTO for another cluster's or version's files.
+  // A read that fails is no damage: that failure names its `file`.
   static Result<std::unique_ptr<Index>> open(Env& env, const IndexOptions& options,
                                              Remains remains = Remains::kRemove);
   virtual ~Index() = default;
 
-  // Once a read has failed, the index does nothing more, and lookups fail.
+  // After damage or a failed read it does nothing more, and lookups fail. Without that file it starts empty.
   virtual const std::optional<Failure>& bad_file() const = 0;
 
   // Never reads the disk. A tag's postings come nearly in order: a link's may be late by any amount.

@@ -43,12 +43,10 @@ bool RunSet::waits_for_merges() const {
 
 void RunSet::fail(const Failure& failure) {
   if (failed()) return;
-  if (failure.file.empty()) {
-    env_.note_damage();
-    damage_ = text("the index is damaged, and will be rebuilt: ", failure.message);
-  } else {
-    bad_file_ = failure;
-  }
+  failure_ = failure;
+  // Without a manifest, the next start drops the runs.
+  if (failure.file.empty())
+    failure_ = {text("the index is damaged: ", failure.message), EBADMSG, kManifestName};
 }
 
 Time RunSet::poll(uint64_t oldest_generation) {
@@ -60,7 +58,8 @@ Time RunSet::poll(uint64_t oldest_generation) {
 
 Time RunSet::start_jobs() {
   if (failed()) {
-    if (!committing_ && !bad_file_) start_discard();
+    // A manifest that is being written would come back after its removal.
+    if (!committing_) bad_file_ = failure_;
     return kNever;
   }
   if (flush_ && flush_->slice.begin == flush_->slice.end) adopt_flush(nullptr);
@@ -167,16 +166,6 @@ void RunSet::start_removal() {
   spares_.retire(std::move(unused));
 }
 
-// Without a manifest, the next start removes the runs.
-void RunSet::start_discard() {
-  committing_ = true;
-  start_job(
-      env_.disk(), [disk = &env_.disk()] { return remove_manifest(*disk); },
-      [this](const Status& status) {
-        env_.reboot(status ? damage_ : text(damage_, "; ", status.failure().message));
-      });
-}
-
 void RunSet::plan() {
   plan_at_ = kNever;
   Runs idle;
@@ -249,7 +238,7 @@ void RunSet::describe(Health& health) const {
     disk_bytes += run->size_bytes();
     summary_bytes += run->summary_bytes;
   }
-  if (health.problem.empty()) health.problem = failed() ? damage_ : trouble_;
+  if (health.problem.empty()) health.problem = failure_ ? failure_->message : trouble_;
   health.gauge("index_files", "Sorted files in the index.", runs_.size());
   health.gauge("index_postings", "Postings and markers in the index's files.", postings);
   health.gauge("index_disk_bytes", "Size of the index's files.", disk_bytes);

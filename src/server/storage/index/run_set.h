@@ -29,9 +29,9 @@ class RunSet {
   const Checkpoint& durable() const { return *durable_; }
   bool waits_for_merges() const;
 
-  // After damage it discards the files, and then reboots. After a failed read it only stops.
+  // It stops, and leaves its files alone.
   void fail(const Failure& failure);
-  bool failed() const { return !damage_.empty() || bad_file_; }
+  bool failed() const { return failure_.has_value(); }
   const std::optional<Failure>& bad_file() const { return bad_file_; }
 
   // `oldest_generation` is the oldest that is still in memory.
@@ -54,7 +54,6 @@ class RunSet {
   void adopt_flush(std::shared_ptr<Run> run);
   void start_manifest();
   void start_removal();
-  void start_discard();
   void plan();
   void start_merge_step();
   void end_merge();
@@ -86,7 +85,7 @@ class RunSet {
   Time plan_at_{};
   Time retry_at_{};  // For flushes and manifests.
   std::string trouble_;
-  std::string damage_;
+  std::optional<Failure> failure_;
   std::optional<Failure> bad_file_;
 
   bool loading_ = false;

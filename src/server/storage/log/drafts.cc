@@ -5,14 +5,13 @@
 namespace metalog::wal {
 namespace {
 
-constexpr const char* kName = "drafts";
 constexpr size_t kSlots = 2;
 
 }  // namespace
 
 Result<FoundDrafts> FoundDrafts::read(Disk& disk) {
   FoundDrafts found;
-  const auto file = disk.open(kName, {.direct = true});
+  const auto file = disk.open(kDraftsFile, {.direct = true});
   if (!file && file.failure().error_number == ENOENT) return found;
   if (!file) return file.failure();
   found.slots_ = Blocks(kSlots);
@@ -36,13 +35,13 @@ Bytes FoundDrafts::find(uint64_t salt, uint64_t block) const {
 Result<DraftFile> DraftFile::reset(Disk& disk) {
   DraftFile drafts;
   drafts.memory_ = Blocks::zeros(kSlots);
-  const auto file = disk.open(kName, {.create = true, .direct = true});
+  const auto file = disk.open(kDraftsFile, {.create = true, .direct = true});
   Status status = file ? (*file)->write(0, drafts.memory_.view(0, kSlots)) : file.failure();
   if (status) status = (*file)->sync();
   if (status) status = disk.sync_folder();
   if (status) drafts.file_ = *file;
   // A purge blanks only a file that is in use, so the old drafts must not stay in one that isn't.
-  if (!status && status.failure().error_number == ENOSPC) status = file ? disk.remove(kName) : Status();
+  if (!status && status.failure().error_number == ENOSPC) status = file ? disk.remove(kDraftsFile) : Status();
   if (!status) return status.failure();
   return drafts;
 }

@@ -9,6 +9,8 @@
 
 namespace metalog::wal {
 
+inline constexpr const char* kDraftsFile = "drafts";
+
 // The drafts that a boot finds.
 class FoundDrafts {
  public:

@@ -198,6 +198,7 @@ class SegmentedLog final : public Log {
 
   uint64_t end_position() const override { return writer_.end_position(); }
   uint64_t durable_position() const override { return shared_.durable_position; }
+  SyncedLog synced() const override { return {shared_.durable_position, writer_.has_draft_file()}; }
   bool congested() const override {
     return writer_.unsynced_bytes() > std::clamp(shared_.options.recent_bytes / 8, 64 * kKiB, 16 * kMiB);
   }
@@ -335,9 +336,10 @@ class SegmentedLog final : public Log {
 
 namespace metalog {
 
-Result<std::unique_ptr<Log>> Log::open(Env& env, const LogOptions& options) {
+Result<std::unique_ptr<Log>> Log::open(Env& env, const LogOptions& options,
+                                       const std::optional<SyncedLog>& expected) {
   wal::Shared shared{env, options};
-  Result<wal::Recovered> recovered = wal::recover(shared);
+  Result<wal::Recovered> recovered = wal::recover(shared, expected);
   if (!recovered) return recovered.failure();
   return std::unique_ptr<Log>(std::make_unique<wal::SegmentedLog>(std::move(shared), std::move(*recovered)));
 }

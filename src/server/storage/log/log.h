@@ -10,6 +10,7 @@
 #include "common/actor/actor.h"
 #include "common/actor/env.h"
 #include "common/wire/batch.h"
+#include "server/storage/log/synced_log.h"
 #include "server/storage/lookup.h"
 #include "server/storage/pending_reads.h"
 
@@ -56,9 +57,11 @@ class Log {
 
   // Blocks, and reads only the recent tail. Each shard keeps the batches that it holds without a gap, and
   // all of those are durable. Fails with EPROTO for another cluster's or version's files.
-  // A failure that names a `file` has cost no data. Without that file it opens, with shorter spans.
+  // If it has lost a part, it changes nothing and fails: with ENOENT for a missing `file`, or with EBADMSG.
+  // Only kWhateverIsLeft opens it then, which ends each span before the loss and frees what follows.
   // After a failed write or sync the log calls Env::reboot.
-  static Result<std::unique_ptr<Log>> open(Env& env, const LogOptions& options);
+  static Result<std::unique_ptr<Log>> open(Env& env, const LogOptions& options,
+                                           const std::optional<SyncedLog>& expected = SyncedLog());
   virtual ~Log() = default;
 
   // Without those that are empty at offset 0, as a discarded one is.
@@ -129,6 +132,7 @@ class Log {
   // Everything below durable_position() is synced.
   virtual uint64_t end_position() const = 0;
   virtual uint64_t durable_position() const = 0;
+  virtual SyncedLog synced() const = 0;
   // Too much is waiting for the disk. Appends are still taken, but the caller should hold back.
   virtual bool congested() const = 0;
   // How many blocks have been asked for, and the disk has yet to read.

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kSaveGapPerSegment = 100us;
 constexpr Duration kMinSaveGap = 50ms;
 constexpr Duration kMaxSaveGap = 5s;
+constexpr Duration kMinCountGap = 1s;
 constexpr size_t kMaxWantedTables = 64;
 constexpr Duration kRereadGap = 1s;
 constexpr size_t kScrubStepBlocks = 64;
@@ -28,6 +29,7 @@ Maintenance::Maintenance(Shared& shared, DiskSpace& space, Writer& writer, Block
       cache_(cache),
       repairs_(repairs),
       sweeper_(sweeper),
+      count_at_(shared.env.now + kMinCountGap),
       scrub_block_(scrub_block),
       save_scrub_at_(shared.env.now + kScrubSaveGap) {}
 
@@ -64,8 +66,9 @@ Time Maintenance::poll() {
     repairs_.identify(*segment, *loaded);
   }
   Time wake = kNever;
-  for (const auto task : {&Maintenance::seal, &Maintenance::save, &Maintenance::load_table,
-                          &Maintenance::reread, &Maintenance::sweep, &Maintenance::scrub}) {
+  for (const auto task :
+       {&Maintenance::seal, &Maintenance::save, &Maintenance::count_files, &Maintenance::load_table,
+        &Maintenance::reread, &Maintenance::sweep, &Maintenance::scrub}) {
     if (!running_) wake = std::min(wake, (this->*task)());
   }
   return wake;
@@ -128,7 +131,17 @@ Time Maintenance::seal() {
   return kNever;
 }
 
+Duration Maintenance::save_gap() const {
+  return std::clamp(std::ssize(shared_.catalog.all()) * kSaveGapPerSegment, kMinSaveGap, kMaxSaveGap);
+}
+
 Time Maintenance::save() {
+  // A boot misses only the files that the manifest lists.
+  if (const std::vector<Segment>& all = shared_.catalog.all();
+      !all.empty() && newest_segment_ < all.back().id) {
+    newest_segment_ = all.back().id;
+    ++changes_;
+  }
   const uint64_t changes = this->changes();
   if (changes == saved_changes_ && repairs_.patches().empty() && shared_.replaced_files.empty() &&
       is_purge_mark_durable())
@@ -138,8 +151,7 @@ Time Maintenance::save() {
       sweeper_.is_finishing() ? !shared_.replaced_files.empty() : !is_purge_mark_durable();
   const Time due = ends_purge ? retry_at_ : next_save_;
   if (shared_.env.now < due) return due;
-  const auto segments = static_cast<int64_t>(shared_.catalog.all().size());
-  next_save_ = shared_.env.now + std::clamp(segments * kSaveGapPerSegment, kMinSaveGap, kMaxSaveGap);
+  next_save_ = shared_.env.now + save_gap();
 
   struct Work {
     Manifest manifest;
@@ -191,6 +203,23 @@ void Maintenance::on_saved(const std::vector<Segment>& unused, const std::vector
   if (std::erase_if(wanted_tables_, [&](SegmentId id) { return shared_.catalog.find(id) == nullptr; }) > 0) {
     ++shared_.rounds.loads_finished;
   }
+}
+
+// The scrub may not get to a missing file for days, and meanwhile a peer could count on this copy.
+Time Maintenance::count_files() {
+  if (shared_.env.now < count_at_) return count_at_;
+  start(
+      [&disk = shared_.env.disk(), segments = shared_.catalog.all()]() -> Status {
+        const auto names = disk.list();
+        if (!names) return {};  // That says nothing against any file.
+        for (const Segment& segment : segments) {
+          const std::string name = file_name(segment.file);
+          if (!std::ranges::binary_search(*names, name)) return missing(name);
+        }
+        return {};
+      },
+      [this] { count_at_ = shared_.env.now + std::max(save_gap(), kMinCountGap); });
+  return kNever;
 }
 
 Time Maintenance::load_table() {

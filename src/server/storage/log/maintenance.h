@@ -29,11 +29,13 @@ class Maintenance {
   // Each starts a job, or returns when it may have one.
   Time seal();
   Time save();
+  Time count_files();
   Time load_table();
   Time reread();
   Time sweep();
   Time scrub();
 
+  Duration save_gap() const;
   Time end_scrub_round();
   void scrub_closed(const Segment& segment, uint64_t first, size_t count);
   void scrub_open(const Segment& segment, uint64_t first, Bytes blocks);
@@ -63,6 +65,8 @@ class Maintenance {
   uint64_t changes_at_sweep_ = 0;
   uint64_t saved_purge_mark_ = shared_.purge_mark;
   Time next_save_{};
+  std::optional<SegmentId> newest_segment_;
+  Time count_at_;
   std::deque<SegmentId> wanted_tables_;
   uint64_t reread_block_ = 0;
   Time next_reread_ = kNever;

@@ -83,6 +83,9 @@ Status save_manifest(Disk& disk, ClusterId cluster, const Manifest& manifest) {
 Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster) {
   // A copy that can't be read may be sound, so that is no reason to go on without one.
   Result<std::optional<Manifest>> none;
+  std::optional<Manifest> newest;
+  size_t used_copy = 0;
+  std::string used;
   for (size_t copy = 0; copy < kCopies.size(); ++copy) {
     const Result<std::string> bytes = read_copy(disk, kCopies[copy]);
     if (!bytes) {
@@ -92,14 +95,17 @@ Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster) {
     const Result<Bytes> content = unwrap(Magic::kManifest, cluster, *bytes);
     if (!content && content.failure().error_number == EPROTO) return content.failure();
     std::optional<Manifest> manifest = content ? parse_manifest(*content) : std::nullopt;
-    if (!manifest) continue;
-    // It may read back without being durable. Writing the same bytes again can't tear it.
-    const std::string used = wrap(Magic::kManifest, cluster, *content);
-    if (Status status = write_copy(disk, kCopies[copy], used); !status) return status.failure();
-    if (Status status = write_spare_copy(disk, kCopies[1 - copy], used); !status) return status.failure();
-    return manifest;
+    // An old copy that was put back must not replace the newer one.
+    if (!manifest || (newest && manifest->position <= newest->position)) continue;
+    newest = std::move(manifest);
+    used_copy = copy;
+    used = wrap(Magic::kManifest, cluster, *content);
   }
-  return none;
+  if (!newest) return none;
+  // It may read back without being durable. Writing the same bytes again can't tear it.
+  if (Status status = write_copy(disk, kCopies[used_copy], used); !status) return status.failure();
+  if (Status status = write_spare_copy(disk, kCopies[1 - used_copy], used); !status) return status.failure();
+  return newest;
 }
 
 std::vector<Segment> take_unused(Manifest& manifest, SegmentId open) {

@@ -15,7 +15,8 @@ constexpr uint64_t kBootGapBlocks = uint64_t{1} << 20;
 
 class Recovery {
  public:
-  explicit Recovery(Shared& shared) : shared_(shared), disk_(shared.env.disk()) {}
+  Recovery(Shared& shared, const std::optional<SyncedLog>& expected)
+      : shared_(shared), disk_(shared.env.disk()), expected_(expected) {}
 
   Result<Recovered> run() {
     if (Status status = list_files(); !status) return status.failure();
@@ -26,6 +27,9 @@ class Recovery {
     if (!manifest->has_value() && !unlisted_.empty()) {
       warn("the log has no manifest, so all its segments are read");
       start.position = unlisted_.begin()->second.header.follows;
+      // Only the manifest knew where a trimmed log's spans begin.
+      if (expected_ && expected_->position > 0 && start.position > 0)
+        return Failure{"both copies of the log's manifest are missing or damaged", EBADMSG};
     }
 
     auto found = FoundDrafts::read(disk_);
@@ -38,6 +42,12 @@ class Recovery {
       if (Status status = restore_listed(segment); !status) return status.failure();
     }
     if (Status status = follow_chain(); !status) return status.failure();
+    if (Status status = check_end(); !status) return status.failure();
+
+    // Nothing has been destroyed up to here.
+    for (Replayed& replayed : replayed_) {
+      if (Status status = close(replayed); !status) return status.failure();
+    }
     auto draft_file = DraftFile::reset(disk_);
     if (!draft_file) return draft_file.failure();
 
@@ -56,6 +66,12 @@ class Recovery {
     SegmentHeader header;
   };
 
+  struct Replayed {
+    Segment segment;
+    std::shared_ptr<BatchTable> table;
+    std::optional<PlacedDraft> draft;
+  };
+
   void warn(const std::string& line) { shared_.env.log(Severity::kWarning, line); }
 
   Status list_files() {
@@ -66,6 +82,7 @@ class Recovery {
     for (const std::string& name : *names) {
       if (const auto file = parse_file_name(name)) files_.insert(*file);
     }
+    has_drafts_ = std::ranges::count(*names, kDraftsFile) > 0;
     if (!files_.empty()) next_file_ = *files_.rbegin() + 1;
     return {};
   }
@@ -107,7 +124,7 @@ class Recovery {
       if (!whole) return whole.failure();
       return *whole ? Status() : beyond_repair(segment.file);
     }
-    shared_.env.note_damage();
+    if (expected_) return missing(file_name(segment.file));
     warn(text(file_name(segment.file), " is lost: its shards fetch the rest of their logs from their peers"));
     shared_.layout.lose(segment.id);
     return {};
@@ -126,45 +143,67 @@ class Recovery {
     return {};
   }
 
+  // A bad block at the end is usually a torn write, but not below what was synced.
+  Status check_end() const {
+    if (!expected_ || shared_.durable_position >= expected_->position) return {};
+    return Failure{"the log ends before what it had synced, so its newest files are damaged or missing",
+                   EBADMSG};
+  }
+
   // False if it has no batch, or fewer than it is known to have had.
   Result<bool> replay(Segment segment) {
+    if (expected_ && expected_->has_drafts && !has_drafts_) return missing(kDraftsFile);
     auto file = SegmentFile::open(disk_, segment.file);
     if (!file) return file.failure();
     const bool is_closed = segment.end != 0 && segment.end < shared_.durable_position;
-    const auto batches = file->scan(segment, is_closed ? segment.end_block() : UINT64_MAX, drafts_);
-    if (!batches) return batches.failure();
-    if (batches->empty() || end_of(batches->back().location()) < segment.end) return false;
+    const auto scan = file->scan(segment, is_closed ? segment.end_block() : UINT64_MAX, drafts_);
+    if (!scan) return scan.failure();
+    if (scan->batches.empty() || scan->end() < segment.end) return false;
 
     auto table = std::make_shared<BatchTable>();
-    for (const StoredBatch& batch : *batches) {
+    for (const StoredBatch& batch : scan->batches) {
       table->add(batch);
       segment.end = end_of(batch.location());
       if (segment.end <= shared_.durable_position) continue;
       shared_.layout.replay(batch, segment.id);
       shared_.durable_position = segment.end;
     }
+    replayed_.push_back({segment, table, scan->draft});
+    return true;
+  }
 
-    Status status = file->harden(segment);
+  // It overwrites or frees whatever follows the segment's last batch.
+  Status close(Replayed& replayed) {
+    auto& [segment, table, draft] = replayed;
+    auto file = SegmentFile::open(disk_, segment.file);
+    if (!file) return file.failure();
+    Status status = draft ? file->write_draft(segment, *draft) : Status();
+    if (status) status = file->harden(segment);
     if (!status) return status.failure();
     status = file->seal(segment, *table);
     if (status) status = file->shrink(segment);
     if (!status && status.failure().error_number != ENOSPC) return status.failure();
     if (!segment.sealed()) shared_.tables[segment.id] = {table};
     shared_.catalog.put(segment);
-    return true;
+    return {};
   }
 
   Shared& shared_;
   Disk& disk_;
+  const std::optional<SyncedLog> expected_;
   std::set<FileId> files_;
+  bool has_drafts_ = false;
   FileId next_file_ = 0;
   FoundDrafts drafts_;
   std::map<SegmentId, Unlisted> unlisted_;
+  std::vector<Replayed> replayed_;
   std::vector<FileId> passed_files_;  // Their segments were freed or replaced before the manifest.
 };
 
 }  // namespace
 
-Result<Recovered> recover(Shared& shared) { return Recovery(shared).run(); }
+Result<Recovered> recover(Shared& shared, const std::optional<SyncedLog>& expected) {
+  return Recovery(shared, expected).run();
+}
 
 }  // namespace metalog::wal

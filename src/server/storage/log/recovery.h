@@ -17,6 +17,7 @@ struct Recovered {
 };
 
 // Blocks. Fills in `shared`. A crash or a full disk at any point leaves what gives the same result again.
-Result<Recovered> recover(Shared& shared);
+// `expected` is as for Log::open.
+Result<Recovered> recover(Shared& shared, const std::optional<SyncedLog>& expected);
 
 }  // namespace metalog::wal

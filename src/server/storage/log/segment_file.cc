@@ -15,6 +15,8 @@ Failure beyond_repair(FileId file) {
   return {text(file_name(file), " is damaged beyond repair"), EBADMSG, file_name(file)};
 }
 
+Failure missing(const std::string& file) { return {text(file, " is missing"), ENOENT, file}; }
+
 Result<SegmentFile> SegmentFile::open(Disk& disk, FileId id) {
   auto file = disk.open(file_name(id), {.direct = true});
   if (!file) return file.failure();
@@ -74,19 +76,22 @@ Result<SegmentHeader> SegmentFile::header(ClusterId cluster) {
   return parse_segment_header(block.view(0, 1), cluster);
 }
 
-Result<std::vector<StoredBatch>> SegmentFile::scan(const Segment& segment, uint64_t end_block,
-                                                   const FoundDrafts& drafts) {
+Result<Scan> SegmentFile::scan(const Segment& segment, uint64_t end_block, const FoundDrafts& drafts) {
   Result<Stretch> stretch = read_stretch(segment, segment.id + 1, end_block, BlockKind::kData);
   if (!stretch) return stretch.failure();
   auto& [payloads, bad_block] = *stretch;
+  Scan scan;
   if (const Bytes draft = bad_block ? drafts.find(segment.salt, *bad_block) : Bytes(); !draft.empty()) {
-    if (Status status = write(segment, *bad_block, draft, BlockKind::kLast); !status) return status.failure();
+    scan.draft = {*bad_block, draft};
     payloads.append(draft);
   }
-  std::vector<StoredBatch> batches;
   parse_batches(payloads.view(), segment.begin(),
-                [&](const StoredBatch& batch) { batches.push_back(batch); });
-  return batches;
+                [&](const StoredBatch& batch) { scan.batches.push_back(batch); });
+  return scan;
+}
+
+Status SegmentFile::write_draft(const Segment& segment, const PlacedDraft& draft) {
+  return write(segment, draft.block, draft.payload, BlockKind::kLast);
 }
 
 Status SegmentFile::harden(const Segment& segment) {
@@ -121,13 +126,13 @@ Status SegmentFile::load_table(Segment segment, ClusterId cluster, BatchTable& t
     return {};
   }
   if (auto found = header(cluster); !found && found.failure().error_number == EPROTO) return found.failure();
-  const auto batches = scan(segment, first, {});
-  if (!batches) return batches.failure();
-  if (batches->empty() || end_of(batches->back().location()) != segment.end) {
+  const auto scanned = scan(segment, first, {});
+  if (!scanned) return scanned.failure();
+  if (scanned->end() != segment.end) {
     // A patch ends the scan too, and then only the table knows the batches.
     return stretch ? beyond_repair(segment.file) : stretch.failure();
   }
-  for (const StoredBatch& batch : *batches) table.add(batch);
+  for (const StoredBatch& batch : scanned->batches) table.add(batch);
   const Status status = seal(segment, table);
   return status || status.failure().error_number == ENOSPC ? Status() : status;
 }

@@ -20,8 +20,21 @@ struct Patch {
   std::string payload;
 };
 
-// For a segment that has lost its layout. Once its file is removed, a boot shortens the spans.
+struct PlacedDraft {
+  uint64_t block = 0;
+  Bytes payload;
+};
+
+struct Scan {
+  uint64_t end() const { return batches.empty() ? 0 : end_of(batches.back().location()); }
+
+  std::vector<StoredBatch> batches;
+  std::optional<PlacedDraft> draft;  // If one ends them.
+};
+
+// For a segment that has lost its layout.
 Failure beyond_repair(FileId file);
+Failure missing(const std::string& file);
 
 class SegmentFile {
  public:
@@ -32,9 +45,9 @@ class SegmentFile {
   Status read_one(const Segment& segment, uint64_t block, char* into);
   Result<SegmentHeader> header(ClusterId cluster);
   // The whole batches before the first bad block, or before `end_block`. If the bad block has a draft, that
-  // takes its place on the disk, and ends the segment. It fails if that block can't be read.
-  Result<std::vector<StoredBatch>> scan(const Segment& segment, uint64_t end_block,
-                                        const FoundDrafts& drafts);
+  // takes its place, and ends the segment. It fails if that block can't be read.
+  Result<Scan> scan(const Segment& segment, uint64_t end_block, const FoundDrafts& drafts);
+  Status write_draft(const Segment& segment, const PlacedDraft& draft);
   // Makes durable what was scanned. After a failed sync that takes writing it again.
   Status harden(const Segment& segment);
   // Writes the table behind the batches, durably, and sets `table_bytes`.

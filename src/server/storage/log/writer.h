@@ -43,6 +43,7 @@ class Writer {
   SegmentId first_open() const { return open_ < images_.size() ? images_[open_]->segment.id : next_segment_; }
 
   uint64_t end_position() const { return end_position_; }
+  bool has_draft_file() const { return drafts_.file() != nullptr; }
   // How much the segments have grown in this boot.
   uint64_t added_bytes() const { return added_bytes_; }
   uint64_t unsynced_bytes() const { return unsynced_bytes_; }

@@ -294,7 +294,8 @@ bool Replica::load() {
     if (lookup == Lookup::kWait) return false;
     const bool may_be_needed =
         lookup == Lookup::kDamaged && (batch.count == 0 || replica_log.is_alive(batch, *vouched));
-    if (may_be_needed && !parts_->peer_check.may_cut(context_.log.last_read_failed())) return false;
+    const CopyState copy = context_.log.last_read_failed() ? CopyState::kSound : CopyState::kFailed;
+    if (may_be_needed && !parts_->peer_check.may_cut(copy)) return false;
     if (lookup == Lookup::kDamaged || !replica_log.add_batch(batch, *vouched, position)) {
       context_.log.truncate(shard_, replica_log.end().length);
     }

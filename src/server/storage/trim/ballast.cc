@@ -5,7 +5,6 @@
 namespace metalog::storage {
 namespace {
 
-constexpr const char* kName = "ballast";
 constexpr Duration kJobGap = 100ms;
 
 }  // namespace
@@ -39,7 +38,7 @@ Time Ballast::start(std::function<Result<uint64_t>(Disk&, File&)> job) {
   auto size = std::make_shared<std::optional<uint64_t>>();
   env_.disk().start_job(
       [&disk = env_.disk(), job = std::move(job), size] {
-        const auto file = disk.open(kName, {.create = true});
+        const auto file = disk.open(Ballast::kFile, {.create = true});
         if (!file) return;
         if (const Result<uint64_t> result = job(disk, **file)) *size = *result;
       },

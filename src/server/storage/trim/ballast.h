@@ -10,6 +10,8 @@ namespace metalog::storage {
 
 class Ballast {
  public:
+  static constexpr const char* kFile = "ballast";
+
   explicit Ballast(Env& env) : env_(env) {}
 
   // Call one of these every turn. Each returns when to call it again.

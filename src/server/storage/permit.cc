@@ -1,0 +1,49 @@
+#include "server/storage/permit.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "common/actor/folder_owner.h"
+#include "server/storage/anchor.h"
+#include "server/storage/trim/ballast.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr const char* kCutLogFile = "may-cut-log";
+constexpr const char* kEmptyFolderFile = "may-empty-folder";
+
+}  // namespace
+
+Status remove_file(Disk& disk, const std::string& name) {
+  const Status status = disk.remove(name);
+  return status || status.failure().error_number == ENOENT ? disk.sync_folder() : status;
+}
+
+Status write_permit(Disk& disk, Permit permit) {
+  // Even an empty file may need room, which the ballast keeps.
+  if (Status status = remove_file(disk, Ballast::kFile); !status) return status;
+  const auto file = disk.open(permit == Permit::kCutLog ? kCutLogFile : kEmptyFolderFile, {.create = true});
+  return file ? disk.sync_folder() : file.failure();
+}
+
+Result<bool> apply_permit(Disk& disk) {
+  const auto names = disk.list();
+  if (!names) return names.failure();
+  if (std::ranges::count(*names, kEmptyFolderFile) == 0) return std::ranges::count(*names, kCutLogFile) > 0;
+  // The last boot may have died before the permit was durable.
+  if (Status status = disk.sync_folder(); !status) return status.failure();
+  for (const std::string& name : *names) {
+    if (name == kEmptyFolderFile || name == Anchor::kFile || name == FolderOwner::kFile) continue;
+    if (Status status = disk.remove(name); !status) return status.failure();
+  }
+  if (Status status = disk.sync_folder(); !status) return status.failure();
+  return true;
+}
+
+Status remove_permit(Disk& disk) {
+  const Status status = remove_file(disk, kCutLogFile);
+  return status ? remove_file(disk, kEmptyFolderFile) : status;
+}
+
+}  // namespace metalog::storage

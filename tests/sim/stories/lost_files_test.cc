@@ -1,0 +1,179 @@
+// A loop that has lost a file destroys nothing else before it knows of another copy.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::HasSubstr;
+
+// The log is trimmed, and one record is held below the trim.
+class LostFiles : public Story {
+ protected:
+  explicit LostFiles(const ClusterOptions& options = {}) : Story(options) {
+    held = append(other_tag, "held", {.hold = wire::HoldChange::kHold});
+    trim(append_many(cluster.tag_on(0, "trimmed"), 40, 4000).back() + 1);
+    cluster.run_for(17s);
+    for (size_t i = 0; i < 3; ++i) {
+      kept.push_back(append(tag, mark(i), {.data = mark(i)}));
+      append_many(cluster.tag_on(0, "filler"), 20, 4000);
+    }
+    kept.push_back(append(tag, "in a draft"));
+    cluster.run_for(100ms);
+  }
+
+  static std::string mark(size_t number) { return text("mark number ", number); }
+  static std::string segment_with_own_mark(size_t node, const Folder& folder) {
+    return folder.file_with(mark(node));
+  }
+
+  void set_aside_on_each(const std::function<std::string(size_t, const Folder&)>& choose) {
+    for (size_t i = 0; i < hosts.size(); ++i)
+      aside.emplace_back(hosts[i], hosts[i]->disk().set_aside(choose(i, hosts[i]->disk().folder())));
+  }
+  void set_aside_on_each(const std::string& name) {
+    set_aside_on_each([&](size_t, const Folder&) { return name; });
+  }
+  void put_back() {
+    for (const auto& [host, file] : std::exchange(aside, {})) host->disk().put_back(file);
+  }
+  void while_all_are_down(const std::function<void()>& action) {
+    for (Host* host : hosts) host->crash();
+    action();
+    for (Host* host : hosts) host->boot();
+  }
+  void expect_all_to_wait(const std::string& why) {
+    cluster.run_for(15s);
+    for (Host* host : hosts) EXPECT_THAT(host->health().problem, HasSubstr(why));
+  }
+  void expect_all_records() {
+    ASSERT_TRUE(cluster.settle());
+    expect_on_every_replica(tag, kept);
+    expect_on_every_replica(other_tag, {held});
+  }
+
+  const std::vector<Host*> hosts = cluster.hosts(Role::kStorage);
+  SeqNum held;
+  std::vector<SeqNum> kept;
+  std::vector<std::pair<Host*, AsideFile>> aside;
+};
+
+TEST_F(LostFiles, AnotherSegmentOnEachReplicaCostsNothingOnceTheyAreBack) {
+  while_all_are_down([&] { set_aside_on_each(segment_with_own_mark); });
+  expect_all_to_wait("is missing");
+  put_back();
+  expect_all_records();
+}
+
+TEST_F(LostFiles, OneReplicaThatIsWholeAgainRefillsTheOthers) {
+  while_all_are_down([&] { set_aside_on_each(segment_with_own_mark); });
+  expect_all_to_wait("is missing");
+  aside.resize(1);
+  put_back();
+  expect_all_records();
+}
+
+TEST_F(LostFiles, ARunningPeerThatMissesOneIsNoCopy) {
+  set_aside_on_each(segment_with_own_mark);
+  cluster.storage(0).restart();
+  cluster.run_for(2s);
+  for (Host* host : hosts) EXPECT_THAT(host->health().problem, HasSubstr("is missing"));
+  expect_all_to_wait("is missing");
+  aside.resize(1);
+  put_back();
+  expect_all_records();
+}
+
+TEST_F(LostFiles, TheDraftsOrBothManifestsOfEveryReplicaCostNothingOnceTheyAreBack) {
+  while_all_are_down([&] { set_aside_on_each("drafts"); });
+  expect_all_to_wait("drafts is missing");
+  put_back();
+  ASSERT_NO_FATAL_FAILURE(expect_all_records());
+
+  while_all_are_down([&] {
+    for (const std::string name : {"manifest-a", "manifest-b"}) set_aside_on_each(name);
+  });
+  expect_all_to_wait("manifest");
+  while_all_are_down([&] { put_back(); });
+  expect_all_records();
+}
+
+TEST_F(LostFiles, TheFirstSegmentOfABootIsMissedToo) {
+  cluster.power_cycle_all();
+  ASSERT_TRUE(cluster.settle());
+  kept.push_back(append(tag, "newest", {.data = mark(3) + std::string(2 * kBlockBytes, 'd')}));
+  cluster.run_for(100ms);
+  while_all_are_down(
+      [&] { set_aside_on_each([](size_t, const Folder& folder) { return folder.file_with(mark(3)); }); });
+  expect_all_to_wait("is missing");
+  put_back();
+  expect_all_records();
+}
+
+TEST_F(LostFiles, ABadBlockInEveryOpenSegmentIsNotTakenForATornWrite) {
+  cluster.power_cycle_all();
+  for (size_t i = 3; i < 6; ++i) {
+    kept.push_back(append(tag, mark(i), {.data = std::string(kBlockBytes, 'd') + mark(i) + "!"}));
+    cluster.run_for(100ms);
+  }
+  cluster.run_for(1s);
+  const auto flip = [&](const std::string& bytes) {
+    for (const Node* node : cluster.nodes(Role::kStorage)) corrupt(*node, bytes);
+  };
+  while_all_are_down([&] { flip("mark number 4!"); });
+  expect_all_to_wait("ends before what it had synced");
+  while_all_are_down([&] { flip("lark number 4!"); });
+  expect_all_records();
+}
+
+TEST_F(LostFiles, APowerLossAtAnyPointOfGivingOneUpIsHarmless) {
+  Host& host = *hosts[0];
+  host.crash();
+  host.disk().set_aside(segment_with_own_mark(0, host.disk().folder()));
+  const Folder folder = host.disk().backup();
+  for (size_t changes = 6; changes < 30 && !HasFailure(); changes += 2) {
+    host.crash();
+    host.disk().restore(folder);
+    host.end_after_disk_changes(changes, Ending::kPowerLoss);
+    host.boot();
+    cluster.run_until("the power loss", [&] { return !host.up(); });
+    host.boot();
+    expect_all_records();
+  }
+}
+
+struct LostFilesOfTheOnlyCopy : LostFiles {
+  LostFilesOfTheOnlyCopy() : LostFiles({.f = 0, .storage_nodes = 1}) {}
+};
+
+TEST_F(LostFilesOfTheOnlyCopy, EachCanBePutBack) {
+  hosts[0]->crash();
+  const Folder folder = hosts[0]->disk().backup();
+  for (const auto& file : folder.files()) {
+    SCOPED_TRACE(file.first);
+    while_all_are_down([&] {
+      hosts[0]->disk().restore(folder);
+      set_aside_on_each(file.first);
+    });
+    cluster.run_for(300ms);
+    while_all_are_down([&] { put_back(); });
+    ASSERT_NO_FATAL_FAILURE(expect_all_records());
+  }
+}
+
+TEST_F(LostFilesOfTheOnlyCopy, ADamagedIndexKeepsItsManifest) {
+  SimDisk& disk = hosts[0]->disk();
+  const Folder sound = disk.backup();
+  const auto flip_every_run = [&] {
+    for (const auto& [name, inode] : sound.files()) {
+      if (name.starts_with("index-") && disk.folder().find(name)) disk.flip_bit(name, 100);
+    }
+  };
+  flip_every_run();
+  cluster.run_for(60s);
+  expect_all_to_wait("the index is damaged");
+  while_all_are_down(flip_every_run);
+  expect_all_records();
+}
+
+}  // namespace
+}  // namespace metalog::sim
