@@ -41,7 +41,9 @@ Member SimCluster::name_member(Role role) {
   const auto kind = static_cast<size_t>(role);
   const std::string name = text(kStems[kind], named_[kind]++);
   const bool racked = options_.racks && role == Role::kEngine;
-  const std::string domain = racked ? text("relay", (named_[kind] - 1) % options_.relays) : name;
+  std::string domain = racked ? text("relay", (named_[kind] - 1) % options_.relays) : name;
+  if (role == Role::kStorage && options_.domains > 0)
+    domain = text("domain", (named_[kind] - 1) % options_.domains);
   return {name, role, name + ":1", domain, role == Role::kStorage ? options_.loops : uint8_t{1}};
 }
 

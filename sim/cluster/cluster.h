@@ -20,7 +20,8 @@ struct ClusterOptions {
   uint8_t tag_hash_version = kTagHashVersion;
   size_t sequencers = 3;
   size_t storage_nodes = 3;
-  uint8_t loops = 1;  // Of each storage node.
+  uint8_t loops = 1;   // Of each storage node.
+  size_t domains = 0;  // Storage node N is in failure domain N modulo this. Zero: in one of its own.
   ShardId shards = 2;
   size_t engines = 2;
   size_t relays = 0;

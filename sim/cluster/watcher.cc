@@ -111,6 +111,7 @@ void Watcher::apply(Bytes entry) {
     world_.trace("metalog", state_.index(), " tail=", state_.tail(), " ", describe_entry(world_, entry));
   }
   for (const entry::Advance& advance : change->advances) check_cut_was_durable(advance.shard);
+  if (!change->only_cut) check_domains();
   record_new_trims();
   if (state_.trims().index == state_.index()) past_trims_[state_.tail()] = state_.trims();
 }
@@ -163,6 +164,32 @@ void Watcher::check_cut_was_durable(ShardId id) {
   }
 }
 
+// Once a shard has its replicas with at most f in each domain, it stays so while the members allow that.
+void Watcher::check_domains() {
+  const auto can_spread = [&](const std::vector<Address>& loops) {
+    std::map<std::string, size_t> in_domain;
+    size_t count = 0;
+    for (const Address loop : loops) {
+      if (++in_domain[state_.member_at(loop)->domain] <= std::max<size_t>(state_.f(), 1)) ++count;
+    }
+    return count >= full_replica_count(state_.f());
+  };
+  std::vector<Address> nodes;
+  for (const Member& member : state_.members()) {
+    if (member.role == Role::kStorage && !state_.is_draining(member.address()))
+      nodes.push_back(member.address());
+  }
+  const bool must_stay =
+      can_spread(nodes) && state_.policy().pins.empty() && state_.members_index() != state_.index();
+  for (ShardId id = 0; id < state_.shard_count(); ++id) {
+    if (can_spread(state_.shard(id).replicas)) {
+      spread_.insert(id);
+    } else if (spread_.erase(id) > 0 && must_stay) {
+      evidence_.problem("entry ", state_.index(), " crowds shard ", id, " into too few failure domains");
+    }
+  }
+}
+
 void Watcher::see(const wire::SnapshotPiece& piece) {
   if (piece.index <= state_.index()) return;
   std::string& bytes = snapshots_[piece.index];
@@ -176,6 +203,7 @@ void Watcher::see(const wire::SnapshotPiece& piece) {
   apply_proposals_behind(*state);
   if (state_.index() >= state->index()) return;
   state_ = std::move(*state);
+  spread_.clear();
   record_new_trims();
   apply_in_order();
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/wire/batch.h"
 #include "common/wire/feed.h"
@@ -56,6 +57,7 @@ class Watcher {
   void apply_proposals_behind(const State& published);
   void apply_in_order();
   void apply(Bytes entry);
+  void check_domains();
   void check_cut_was_durable(ShardId shard);
   void record_new_trims();
 
@@ -75,6 +77,7 @@ class Watcher {
   std::map<std::tuple<ShardId, Epoch, Offset>, std::vector<EntryHashes>> batch_hashes_;
   // The longest log that each boot of a replica has reported as durable.
   std::map<std::tuple<ShardId, Epoch, BootId>, Offset> durable_;
+  std::set<ShardId> spread_;  // As of the last entry, these outlast the loss of any failure domain.
 };
 
 }  // namespace metalog::sim

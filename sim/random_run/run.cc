@@ -45,6 +45,10 @@ ClusterOptions draw_cluster(Random& random) {
   options.sequencers = random.chance(0.25) ? 5 : 3;
   options.storage_nodes = 2 * options.f + 1 + one_of<size_t>(random, {0, 0, 1, 2});
   if (options.seed / 8192 % 5 == 0) draw_any_shape(options);
+  if (random.chance(0.2)) {
+    options.domains = 2 + random.below(3);
+    options.storage_nodes += random.below(3);
+  }
   options.loops = random.chance(0.15) ? 2 : 1;
   options.shards = one_of<ShardId>(random, {1, 2, 2, 3, 3, 5});
   options.engines = 2 + random.below(2);

@@ -96,6 +96,10 @@ bool Survey::serving() const {
          std::ranges::all_of(cluster.shards, [](const auto& shard) { return shard.problem.empty(); });
 }
 
+bool Survey::is_crowded(ShardId shard) const {
+  return std::ranges::binary_search(cluster.supplement.crowded_shards, shard);
+}
+
 std::vector<std::string> Survey::problems() const {
   std::vector<std::string> found;
   if (!silence.empty()) found.push_back(silence);
@@ -108,6 +112,9 @@ std::vector<std::string> Survey::problems() const {
       shards, [](const auto& shard) { return !shard.problem.empty(); }, "shards take no appends");
   count(
       shards, [](const auto& shard) { return shard.under_replicated; }, "shards under-replicated");
+  count(
+      shards, [this](const auto& shard) { return is_crowded(shard.id); },
+      "shards with too many replicas in one failure domain");
   count(
       nodes, [](const auto& node) { return !node.status.up; },
       "nodes down or unhealthy (" + name_those_down(nodes) + ")");

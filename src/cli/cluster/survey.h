@@ -26,6 +26,7 @@ struct Survey {
 
   // Every shard takes appends.
   bool serving() const;
+  bool is_crowded(ShardId shard) const;
   // What a person should look at. Empty if all is well.
   std::vector<std::string> problems() const;
 

@@ -90,6 +90,7 @@ std::string format_json(const Survey& survey) {
       {"retention", survey.silence.empty() ? json_of(cluster.additions.policy.retention) : Json()},
       {"workflows", survey.workflows ? json_of(*survey.workflows) : Json()},
       {"twins", list_of(cluster.additions.twins)},
+      {"crowded_shards", cluster.supplement.crowded_shards},
       {"nodes", list_of(survey.nodes)},
       {"shards", list_of(cluster.shards)}};
   return all.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';

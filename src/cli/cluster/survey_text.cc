@@ -56,13 +56,13 @@ Row row_of(const NodeSurvey& node, bool heard) {
   return row;
 }
 
-Row row_of(const wire::ShardStatus& shard) {
+Row row_of(const wire::ShardStatus& shard, bool is_crowded) {
   Row replicas;
   for (const wire::ReplicaStatus& replica : shard.replicas) {
     replicas.push_back(replica.node + (replica.healthy ? "" : text(" (unhealthy, lag ", replica.lag, ')')));
   }
-  const std::string note =
-      shard.problem.empty() && shard.under_replicated ? "under-replicated" : shard.problem;
+  const char* lack = is_crowded ? "crowded in one domain" : "under-replicated";
+  const std::string note = shard.problem.empty() && shard.under_replicated ? lack : shard.problem;
   return {text(shard.id), text(shard.epoch),           text(shard.records),
           shard.primary,  boost::join(replicas, ", "), note};
 }
@@ -111,7 +111,8 @@ std::string format_text(const Survey& survey, bool all_shards) {
   for (const NodeSurvey& node : survey.nodes) nodes.push_back(row_of(node, heard));
   std::vector<Row> shards{{"SHARD", "EPOCH", "RECORDS", "PRIMARY", "REPLICAS", "PROBLEM"}};
   for (const wire::ShardStatus& shard : cluster.shards) {
-    if (all_shards || shard.under_replicated || !shard.problem.empty()) shards.push_back(row_of(shard));
+    if (all_shards || shard.under_replicated || !shard.problem.empty())
+      shards.push_back(row_of(shard, survey.is_crowded(shard.id)));
   }
   return out + format_table(nodes) + format_table(shards);
 }

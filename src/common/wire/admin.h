@@ -143,6 +143,8 @@ struct StatusExtras {
 // An answer of version 3 ends before this.
 struct StatusSupplement {
   std::optional<IncarnationId> restore;  // The last that the log has gone through.
+  // In order. They are under-replicated because one failure domain has too many of their replicas.
+  std::vector<ShardId> crowded_shards;
 };
 
 struct ClusterStatus {

@@ -33,8 +33,7 @@ entry::ShardChanges Mover::plan(const Failover& failover) {
       // Alone, since the choice of the next depends on the loads that this one leaves.
       return entry.changes.empty() ? entry::ShardChanges{{std::move(*change)}} : entry;
     }
-    if (staying(shard).size() >= wanted_count(shard)) continue;
-    const Address replica = newcomer(shard, open_nodes(kSteady));
+    const Address replica = replacement(shard, open_nodes(kSteady));
     if (replica == Address{}) continue;
     placement_.add(replica);
     ++copying_[with_loop(replica, 0)];
@@ -72,7 +71,7 @@ bool Mover::settled(ShardId shard, const std::vector<const Member*>& open) const
   if (progress_.count_healthy(shard) + stuck < replicas.size()) return false;
   if (stuck == 0 && replicas.size() > wanted_count(shard)) return false;
   // A node that is stuck may stay so: the one that is being added may be there to replace it.
-  return staying(shard).size() >= wanted_count(shard) || newcomer(shard, open) == Address{};
+  return replacement(shard, open) == Address{};
 }
 
 std::vector<const Member*> Mover::nodes_for(ShardId shard) const {
@@ -91,6 +90,12 @@ size_t Mover::wanted_count(ShardId shard) const {
   return std::clamp(std::max(nodes, kept), tip_.f() + 1, full_replica_count(tip_.f()));
 }
 
+size_t Mover::count_spread(ShardId shard, std::span<const Address> replicas) const {
+  if (!placement_.share_a_domain(replicas)) return replicas.size();
+  return placement_.count_within(replicas,
+                                 placement_.domain_limit(nodes_for(shard), wanted_count(shard), tip_.f()));
+}
+
 std::vector<Address> Mover::staying(ShardId shard) const {
   std::vector<Address> replicas = tip_.shard(shard).replicas;
   std::erase_if(replicas, [&](Address replica) {
@@ -102,9 +107,22 @@ std::vector<Address> Mover::staying(ShardId shard) const {
   return replicas;
 }
 
+std::vector<Address> Mover::going(ShardId shard) const {
+  const std::vector<Address>& all = tip_.shard(shard).replicas;
+  const std::vector<Address> kept = staying(shard);
+  const size_t needed = std::min(count_spread(shard, all), wanted_count(shard));
+  std::vector<Address> replicas = all;
+  std::erase_if(replicas, [&](Address replica) {
+    std::vector<Address> others = all;
+    std::erase(others, replica);
+    return std::ranges::count(kept, replica) > 0 || count_spread(shard, others) < needed;
+  });
+  return replicas;
+}
+
 bool Mover::whole(ShardId shard) const {
   const size_t count = tip_.shard(shard).replicas.size();
-  return count == wanted_count(shard) && staying(shard).size() == count;
+  return count == wanted_count(shard) && count_spread(shard, staying(shard)) == count;
 }
 
 // Nodes that can take a replica now.
@@ -136,11 +154,20 @@ Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open) c
   return placement_.best_addition(staying(shard), nodes);
 }
 
+Address Mover::replacement(ShardId shard, const std::vector<const Member*>& open) const {
+  std::vector<Address> replicas = staying(shard);
+  const size_t before = count_spread(shard, replicas);
+  const Address replica = before < wanted_count(shard) ? newcomer(shard, open) : Address{};
+  if (replica == Address{}) return {};
+  replicas.push_back(replica);
+  return count_spread(shard, replicas) > before ? replica : Address{};
+}
+
 std::optional<entry::ShardChange> Mover::move_for_balance(const std::vector<const Member*>& open) const {
   const bool uneven = placement_.uneven();
   for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
     const std::vector<Address>& replicas = tip_.shard(shard).replicas;
-    if (!uneven && !placement_.crowded(replicas)) continue;
+    if (!uneven && !placement_.share_a_domain(replicas)) continue;
     if (progress_.count_healthy(shard) < replicas.size()) continue;
     const Address replica = newcomer(shard, open);
     if (replica != Address{} && placement_.improves(replicas, replica)) return addition(shard, replica);
@@ -156,9 +183,8 @@ entry::ShardChange Mover::addition(ShardId shard, Address replica) const {
 
 std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& failover) const {
   const ShardState& state = tip_.shard(shard);
-  const std::vector<Address> kept = staying(shard);
-  std::vector<Address> going = state.replicas;
-  std::erase_if(going, [&](Address replica) { return std::ranges::count(kept, replica) > 0; });
+  if (state.replicas.size() <= wanted_count(shard)) return std::nullopt;
+  const std::vector<Address> going = this->going(shard);
   const auto is_healthy = [&](Address replica) { return progress_.healthy(shard, replica); };
   const auto is_writable = [&](Address replica) { return progress_.writable(shard, replica); };
   const auto is_full = [&](Address replica) { return is_healthy(replica) && !is_writable(replica); };

@@ -1,6 +1,9 @@
 // Moves replicas: off nodes that are draining, stay away or full, or are ruled out by a pin, and onto nodes
 // that have too few or add a failure domain. A move adds a replica, waits for it to catch up, and then
 // removes one. It keeps no plan, so a new leader carries on.
+//
+// Replicas beyond their domain's limit don't count toward a shard's number. Absent nodes count toward that
+// limit, so the replicas of a domain that is away stay where they are.
 #pragma once
 
 #include "server/sequencer/failover.h"
@@ -19,6 +22,8 @@ class Mover {
   std::vector<const Member*> nodes_for(ShardId shard) const;
   // How many replicas the shard should have.
   size_t wanted_count(ShardId shard) const;
+  // How many the replicas are, without those that crowd a failure domain.
+  size_t count_spread(ShardId shard, std::span<const Address> replicas) const;
   // Whether some shard has too many replicas or too few, or one that is to go.
   bool moving() const;
   // Whether no replica is being moved, or is still to be.
@@ -31,6 +36,10 @@ class Mover {
   bool settled(ShardId shard, const std::vector<const Member*>& open) const;
   bool whole(ShardId shard) const;
   Address newcomer(ShardId shard, const std::vector<const Member*>& open) const;
+  // Zero unless the shard lacks a replica, and one of `open` can be that.
+  Address replacement(ShardId shard, const std::vector<const Member*>& open) const;
+  // Those that aren't staying, and whose removal would leave no domain crowded.
+  std::vector<Address> going(ShardId shard) const;
   std::optional<entry::ShardChange> move_for_balance(const std::vector<const Member*>& open) const;
   std::optional<entry::ShardChange> removal(ShardId shard, const Failover& failover) const;
   entry::ShardChange addition(ShardId shard, Address replica) const;

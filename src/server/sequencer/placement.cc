@@ -6,9 +6,12 @@
 namespace metalog {
 
 Placement::Placement(const std::vector<Member>& members, const std::vector<Pin>& pins) : pins_(pins) {
+  std::map<Bytes, size_t> domains;
   for (const Member& member : members) {
     if (member.role != Role::kStorage || member.loops == 0) continue;
-    nodes_[member.address()] = {&member, std::vector<int>(member.loops)};
+    size_t domain = order_.size();
+    if (!member.domain.empty()) domain = domains.try_emplace(member.domain, domain).first->second;
+    nodes_[member.address()] = {&member, std::vector<int>(member.loops), domain};
     order_.push_back(&member);
   }
 }
@@ -51,8 +54,25 @@ size_t Placement::pinned_count(ShardId shard) const {
   return own == pins_.end() ? 0 : own->nodes.size();
 }
 
-bool Placement::crowded(std::span<const Address> replicas) const {
+bool Placement::share_a_domain(std::span<const Address> replicas) const {
   return std::ranges::any_of(replicas, [&](Address replica) { return neighbours(replica, replicas) > 0; });
+}
+
+size_t Placement::domain_limit(std::span<const Member* const> nodes, size_t count, size_t f) const {
+  std::vector<Address> all;
+  for (const Member* node : nodes) all.push_back(node->address());
+  size_t limit = std::max<size_t>(f, 1);
+  while (limit < count && count_within(all, limit) < count) ++limit;
+  return limit;
+}
+
+size_t Placement::count_within(std::span<const Address> replicas, size_t limit) const {
+  std::vector<size_t> in_domain(order_.size());
+  size_t count = 0;
+  for (const Address replica : replicas) {
+    if (++in_domain[nodes_.at(with_loop(replica, 0)).domain] <= limit) ++count;
+  }
+  return count;
 }
 
 double Placement::load(Address node, int extra) const {
@@ -61,11 +81,10 @@ double Placement::load(Address node, int extra) const {
 }
 
 size_t Placement::neighbours(Address node, std::span<const Address> replicas) const {
-  const Member* member = nodes_.at(with_loop(node, 0)).member;
-  if (member->domain.empty()) return 0;
+  const Node& own = nodes_.at(with_loop(node, 0));
   return std::ranges::count_if(replicas, [&](Address replica) {
-    const Member* other = nodes_.at(with_loop(replica, 0)).member;
-    return other != member && other->domain == member->domain;
+    const Node& other = nodes_.at(with_loop(replica, 0));
+    return &other != &own && other.domain == own.domain;
   });
 }
 

@@ -24,8 +24,12 @@ class Placement {
   bool may_hold(Address replica, ShardId shard) const;
   // How many nodes the shard is pinned to, members or not. Zero if it has no pin.
   size_t pinned_count(ShardId shard) const;
-  // Whether two of them share a failure domain.
-  bool crowded(std::span<const Address> replicas) const;
+  bool share_a_domain(std::span<const Address> replicas) const;
+  // How many of a shard's `count` replicas one failure domain may hold: f, so that the shard outlasts its
+  // loss, but at least one, and more if the domains of `nodes` are too few.
+  size_t domain_limit(std::span<const Member* const> nodes, size_t count, size_t f) const;
+  // How many the replicas are, if no more than `limit` count in each domain.
+  size_t count_within(std::span<const Address> replicas, size_t limit) const;
   // The best loop, on one of `nodes`, to join these replicas. Zero if there is none.
   Address best_addition(std::span<const Address> replicas, std::span<const Member* const> nodes) const;
   // The replica that is best dropped from a shard that has too many: one that shares a domain, then one
@@ -38,6 +42,7 @@ class Placement {
   struct Node {
     const Member* member = nullptr;
     std::vector<int> on_loop;
+    size_t domain = 0;  // The place in `order_` of its domain's first node.
     int total = 0;
   };
 

@@ -35,14 +35,27 @@ std::string problem_of(const State& state, const Progress& progress, ShardId id)
   return stored ? "it is getting a new primary" : "no replica that is up holds all its ordered entries";
 }
 
+std::vector<Address> writable_replicas(const State& state, const Progress& progress, ShardId id) {
+  std::vector<Address> replicas = state.shard(id).replicas;
+  std::erase_if(replicas, [&](Address replica) { return !progress.writable(id, replica); });
+  return replicas;
+}
+
+bool is_crowded(const State& state, const Progress& progress, const Mover& mover, ShardId id) {
+  const std::vector<Address> replicas = writable_replicas(state, progress, id);
+  return mover.count_spread(id, replicas) < std::min(replicas.size(), mover.wanted_count(id));
+}
+
 wire::ShardStatus shard_status(const State& state, const Progress& progress, const Mover& mover, ShardId id) {
   const ShardState& shard = state.shard(id);
-  wire::ShardStatus status{.id = id,
-                           .epoch = shard.epoch,
-                           .primary = name_at(state, shard.primary),
-                           .records = shard.ordered.records.value,
-                           .under_replicated = progress.count_writable(id) < mover.wanted_count(id),
-                           .problem = problem_of(state, progress, id)};
+  wire::ShardStatus status{
+      .id = id,
+      .epoch = shard.epoch,
+      .primary = name_at(state, shard.primary),
+      .records = shard.ordered.records.value,
+      .under_replicated =
+          mover.count_spread(id, writable_replicas(state, progress, id)) < mover.wanted_count(id),
+      .problem = problem_of(state, progress, id)};
   for (const Address replica : shard.replicas) {
     status.replicas.push_back({name_at(state, replica), loop_of(replica), progress.healthy(id, replica),
                                lag_of(state, progress, id, replica)});
@@ -158,8 +171,10 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
       status.nodes.push_back({.member = member, .safe_to_stop = true});
     }
   }
-  for (ShardId id = 0; id < tip.shard_count(); ++id)
+  for (ShardId id = 0; id < tip.shard_count(); ++id) {
     status.shards.push_back(shard_status(tip, progress, mover, id));
+    if (is_crowded(tip, progress, mover, id)) status.supplement.crowded_shards.push_back(id);
+  }
   if (can_commit(raft)) return status;
   for (wire::ShardStatus& shard : status.shards)
     shard.problem = "it needs a majority of the sequencers that are up and whose disks answer";

@@ -16,7 +16,7 @@ class SpareCheck {
     Answer(wire::ClusterStatus status, std::string node, uint8_t loop)
         : status_(std::move(status)), node_(std::move(node)), loop_(loop) {}
 
-    size_t shard_count() const { return status_.shards.size(); }
+    ShardId shard_count() const { return static_cast<ShardId>(status_.shards.size()); }
     bool places_here(ShardId shard) const { return own_replica(shard) != nullptr; }
     bool is_spare(ShardId shard, CopyState copy) const;
     bool has_all_replicas(ShardId shard) const;

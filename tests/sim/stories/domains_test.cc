@@ -1,0 +1,101 @@
+// At most f replicas of a shard are in one failure domain, if the members have enough domains.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::Each;
+using testing::Field;
+using testing::SizeIs;
+
+class Domains : public Story {
+ protected:
+  explicit Domains(uint8_t f = 1, size_t nodes = 6, size_t domains = 3)
+      : Story({.f = f, .storage_nodes = nodes, .domains = domains, .shards = 8, .rebuild_after = 1s}) {
+    expect_every_shard_to_serve();
+  }
+
+  void in_domain(size_t domain, void (Node::*action)() const) {
+    for (const Node* node : cluster.nodes(Role::kStorage)) {
+      if (node->member.domain == text("domain", domain)) (node->*action)();
+    }
+  }
+  wire::ClusterStatus status() {
+    return *decode<wire::ClusterStatus>(engine(0).insist(wire::StatusCommand{}).text);
+  }
+  void expect_under_replicated(bool expected) {
+    EXPECT_THAT(status().shards, Each(Field(&wire::ShardStatus::under_replicated, expected)));
+  }
+  void expect_every_shard_to_serve() {
+    for (ShardId id = 0; id < cluster.options().shards; ++id)
+      ASSERT_TRUE(engine(0).call(append_of(cluster.tag_on(id), text(++appends_)), 500ms).ok()) << id;
+  }
+  void lose_each_domain_in_turn() {
+    for (size_t domain = 0; domain < cluster.options().domains; ++domain) {
+      in_domain(domain, &Node::power_loss);
+      expect_every_shard_to_serve();
+      cluster.run_for(5s);
+      expect_under_replicated(true);
+      in_domain(domain, &Node::boot);
+      ASSERT_TRUE(cluster.settle());
+      expect_under_replicated(false);
+    }
+  }
+
+ private:
+  size_t appends_ = 0;
+};
+
+TEST_F(Domains, OneThatIsAwayForLongKeepsItsReplicas) { lose_each_domain_in_turn(); }
+
+TEST_F(Domains, ALostNodeIsRebuiltInItsOwn) {
+  cluster.storage(0).crash();
+  cluster.run_for(5s);
+  expect_under_replicated(false);
+  for (ShardId id = 0; id < 8; ++id) EXPECT_TRUE(shard(id).has_replica(cluster.storage(3).member.address()));
+}
+
+TEST_F(Domains, OneThatIsRemovedIsRebuiltInTheOthers) {
+  in_domain(0, &Node::crash);
+  engine(0).insist(wire::DrainCommand{"store0"});
+  for (const char* name : {"store3", "store0"}) carry_out(cluster, wire::RemoveCommand{name});
+  expect_under_replicated(false);
+}
+
+struct DomainsForTwoFailures : Domains {
+  DomainsForTwoFailures() : Domains(2, 9) {}
+};
+
+TEST_F(DomainsForTwoFailures, NeverHoldThreeReplicas) { lose_each_domain_in_turn(); }
+
+struct TwoDomains : Domains {
+  TwoDomains() : Domains(1, 6, 2) {}
+};
+
+TEST_F(TwoDomains, AreNoFaultAndOneAloneServesAgain) {
+  expect_under_replicated(false);
+  in_domain(0, &Node::crash);
+  cluster.run_for(5s);
+  expect_every_shard_to_serve();
+  expect_under_replicated(true);
+}
+
+TEST_F(TwoDomains, WithAThirdAreCrowdedAndHealInParallel) {
+  const size_t filter = cluster.drop({.types = {storage::Pulled::kType}});
+  for (int i = 0; i < 2; ++i) {
+    Member fresh = cluster.add_node(Role::kStorage).member;
+    fresh.domain = "third";
+    engine(0).insist(wire::AddCommand{fresh});
+  }
+  cluster.run_for(3s);
+  expect_under_replicated(true);
+  EXPECT_THAT(status().supplement.crowded_shards, SizeIs(8));
+  EXPECT_THAT(status().shards, testing::Contains(Field(&wire::ShardStatus::replicas, SizeIs(4))).Times(4));
+  network().remove_filter(filter);
+  cluster.run_for(5s);
+  expect_under_replicated(false);
+  EXPECT_THAT(status().supplement.crowded_shards, IsEmpty());
+}
+
+}  // namespace
+}  // namespace metalog::sim
