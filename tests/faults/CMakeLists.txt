@@ -18,3 +18,4 @@ fault_test(RandomWithTwoFailuresAndRelays random_faults.py ${two_failures} --see
 fault_test(PowerCutsWithoutErasing random_faults.py ${power_cuts} --seed 4 --no-erase)
 fault_test(ErasingWithTwoFailuresAndRelays random_faults.py ${two_failures} --seed 5)
 fault_test(Workflows workflow_faults.py ${short} --seed 6 --seconds 8)
+fault_test(StateQueuesAndLocks object_faults.py --longest 1.5 --seed 7 --seconds 8)

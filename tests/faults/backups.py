@@ -11,6 +11,8 @@ import re
 import shutil
 import sys
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -46,7 +48,7 @@ class Backups:
         self._folder = cluster.client.folder / "backup"
         self._output = self._folder.with_suffix(".log")
         self._taken = 0
-        self._kept: list[Backup] = []
+        self.kept: list[Backup] = []
         self._start()
 
     def _start(self) -> None:
@@ -72,10 +74,10 @@ class Backups:
         self._taken += 1
         backup = Backup(self._folder.with_name(f"backup-{self._taken}"), self._start_ns, time.time_ns())
         shutil.copytree(self._folder, backup.folder, copy_function=os.link)
-        self._kept.append(backup)
-        if len(self._kept) > self._count:
+        self.kept.append(backup)
+        if len(self.kept) > self._count:
             stays = self._random.randrange(self._taken) < self._count
-            shutil.rmtree(self._kept.pop(self._random.randrange(self._count) if stays else -1).folder)
+            shutil.rmtree(self.kept.pop(self._random.randrange(self._count) if stays else -1).folder)
 
     def finish(self) -> None:
         """Waits for the one that is under way. Call it while the cluster is healthy."""
@@ -93,9 +95,9 @@ class Backups:
     def read_restored(self) -> None:
         """Call it once the recorders have ended."""
         tags = _tags_worth_reading(self._cluster.client.folder)
-        for backup in self._kept:
+        for backup in self.kept:
             _read_restored(self._cluster, backup, self._random.sample(tags, min(len(tags), _MOST_TAGS)))
-        log(f"{self._taken} backups, of which {len(self._kept)} were restored")
+        log(f"{self._taken} backups, of which {len(self.kept)} were restored")
 
 
 def _tags_worth_reading(folder: Path) -> list[str]:
@@ -106,7 +108,9 @@ def _tags_worth_reading(folder: Path) -> list[str]:
     )
 
 
-def _read_restored(cluster: Cluster, backup: Backup, tags: list[str]) -> None:
+@contextmanager
+def restored(cluster: Cluster, backup: Backup) -> Iterator[metalog.Client]:
+    """A client of a new cluster with the backup's data."""
     binary, place = cluster.client.binary, backup.folder.with_suffix(".restored")
     shape = [f"--storage={2 * cluster.f + 1}", "--engines=1", "--set=storage.segment=1MiB"]
     run(binary, "restore", backup.folder, "--dir", place, *shape, "--set=storage.recent=8MiB")
@@ -114,18 +118,23 @@ def _read_restored(cluster: Cluster, backup: Backup, tags: list[str]) -> None:
         run(binary, "up", "--dir", place, "--timeout", str(PATIENCE_S))
         nodes = json.loads(run(binary, "status", "--json", "--dir", place))["nodes"]
         engines = [node["address"] for node in nodes if node["role"] == "engine"]
-        with (
-            metalog.Client(engines, timeout=PATIENCE_S) as client,
-            backup.folder.with_suffix(".history").open("w") as file,
-        ):
-            print("metalog-history 1", file=file)
-            for tag in [None, *tags]:
-                for read in _read_all(client, tag):
-                    print("read", backup.start_ns, backup.end_ns, "-", read, file=file)
-            held = sum(1 for _ in client.held())
-            log(f"{backup.folder.name} has {client.tail()} records and {held} held tags")
+        with metalog.Client(engines, timeout=PATIENCE_S) as client:
+            yield client
     finally:
         run(binary, "down", "--dir", place)
+
+
+def _read_restored(cluster: Cluster, backup: Backup, tags: list[str]) -> None:
+    with (
+        restored(cluster, backup) as client,
+        backup.folder.with_suffix(".history").open("w") as file,
+    ):
+        print("metalog-history 1", file=file)
+        for tag in [None, *tags]:
+            for read in _read_all(client, tag):
+                print("read", backup.start_ns, backup.end_ns, "-", read, file=file)
+        held = sum(1 for _ in client.held())
+        log(f"{backup.folder.name} has {client.tail()} records and {held} held tags")
 
 
 def _read_all(client: metalog.Client, tag: str | None) -> list[str]:

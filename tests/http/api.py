@@ -12,7 +12,8 @@ SPEC = json.loads((ROOT / "docs/openapi.json").read_text())
 
 
 def check_against_spec(method: str, path: str, status: int, body: Any) -> None:
-    response = SPEC["paths"][path][method.lower()]["responses"][str(status)]
+    responses = SPEC["paths"][path][method.lower()]["responses"]
+    response = responses.get(str(status)) or responses["default"]
     if "$ref" in response:
         response = SPEC["components"]["responses"][response["$ref"].rsplit("/", 1)[1]]
     schema = response["content"]["application/json"]["schema"]

@@ -1,11 +1,12 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { unavailable } from "./engine.js";
-import { MetalogError } from "./errors.js";
+import { inDoubt, MetalogError } from "./errors.js";
 import { followedPages, recordsOf, snapshotPages } from "./paging.js";
+import { pagesFromPosition, positionOf } from "./position.js";
 import * as request from "./request.js";
 import { Session } from "./session.js";
-import { settingsOf } from "./settings.js";
+import { DEFAULT_TIMEOUT_MS, settingsOf } from "./settings.js";
 import type {
   ApiOptions,
   Appended,
@@ -21,6 +22,7 @@ import type {
   LatestOptions,
   LogRecord,
   Page,
+  Position,
   ReadOptions,
   RecordsOptions,
   ReleaseOptions,
@@ -33,18 +35,15 @@ const PURGE_PAUSE_MS = 200;
 
 /** For a failed request of a call whose earlier one has taken effect. */
 function failInDoubt(error: unknown): never {
-  if (!(error instanceof MetalogError) || error.outcome === "unknown") throw error;
-  const { code, retry, seq } = error;
-  throw new MetalogError({
-    code,
-    retry,
-    seq,
-    message: error.message.slice(`${code}: `.length),
-    maybeApplied: true,
-  });
+  throw inDoubt(error);
 }
 
 const optionsOf = new WeakMap<Client, ClientOptions>();
+
+/** That of a call which gives none. */
+export function timeoutOf(client: Client): number {
+  return optionsOf.get(client)?.timeoutMs ?? DEFAULT_TIMEOUT_MS;
+}
 
 /** A client with the same options, which has seen nothing of the log. */
 export function successorOf(client: Client): Client {
@@ -176,9 +175,19 @@ export class Client {
 
   /** The records after `after`, and then each new one. Once it has begun, it outlasts any outage. */
   follow(tag?: string, options: FollowOptions = {}): AsyncGenerator<LogRecord> {
+    const pages = (after: Seq | undefined): AsyncGenerator<Page> =>
+      followedPages((range, follows) => this.#readPage(tag, range, follows), tag !== undefined, {
+        ...options,
+        after,
+      });
     return recordsOf(
-      followedPages((range, follows) => this.#readPage(tag, range, follows), tag !== undefined, options),
+      options.position === undefined ? pages(options.after) : pagesFromPosition(this, tag, options, pages),
     );
+  }
+
+  /** How far the follower with this saved position has got, and how far it is behind. */
+  position(name: string, options: CallOptions = {}): Promise<Position> {
+    return positionOf(this, { name }, options);
   }
 
   /** Pending calls fail as `unavailable`. A client with none doesn't keep the process alive anyway. */

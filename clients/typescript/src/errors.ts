@@ -57,3 +57,16 @@ export function invalid(message: string): MetalogError {
 export function hasCode(error: unknown, code: ErrorCode): error is MetalogError {
   return error instanceof MetalogError && error.code === code;
 }
+
+/** The same error, for a call of which an earlier request may have taken effect. */
+export function inDoubt(error: unknown): unknown {
+  if (!(error instanceof MetalogError) || error.outcome === "unknown") return error;
+  const { code, retry, seq } = error;
+  return new MetalogError({
+    code,
+    retry,
+    seq,
+    message: error.message.slice(`${code}: `.length),
+    maybeApplied: true,
+  });
+}

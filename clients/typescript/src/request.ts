@@ -45,6 +45,7 @@ export interface Request<T> {
   readsTag?: boolean;
   /** It is a call of the API that changes nothing. */
   onlyGets?: boolean;
+  onLostAttempt?: () => void;
   /** It is part of a long read, so it doesn't time out while its page is arriving. */
   paged?: boolean;
   /** An append's date, if its caller gave one. Then it never begins again with a later one. */
@@ -239,6 +240,7 @@ export function api(method: string, path: string, options: ApiOptions): Request<
     needsQuorum: false, // Its answer doesn't prove that this engine's trim point is fresh.
     readsTag: true,
     onlyGets: method === "GET",
+    onLostAttempt: options.onLostAttempt,
   };
 }
 

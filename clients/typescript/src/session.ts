@@ -120,6 +120,7 @@ export class Session implements Owner {
 
   succeed(operation: Operation, result: unknown): void {
     this.#release(operation);
+    if (operation.maybeApplied) operation.request.onLostAttempt?.();
     operation.resolve(result);
   }
 

@@ -6,6 +6,8 @@ import { invalid } from "./errors.js";
 import { checkedMs } from "./request.js";
 import type { ClientOptions } from "./values.js";
 
+export const DEFAULT_TIMEOUT_MS = 10_000;
+
 export interface Endpoint {
   name: string;
   address: { host: string; port: number } | { path: string };
@@ -37,7 +39,7 @@ export function settingsOf(options: ClientOptions): Settings {
   return {
     endpoints: names.map((name) => parseEndpoint(name, unpadded(caFile ?? ""))),
     token: unpadded(options.token ?? env.METALOG_TOKEN ?? ""),
-    timeoutMs: checkedMs("timeoutMs", options.timeoutMs ?? 10_000),
+    timeoutMs: checkedMs("timeoutMs", options.timeoutMs ?? DEFAULT_TIMEOUT_MS),
     silenceLimitMs: Math.max(checkedMs("silenceLimitMs", options.silenceLimitMs ?? 1000), 2),
     retry: options.retry ?? true,
     maxPending: options.maxPending ?? 200_000,

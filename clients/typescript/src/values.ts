@@ -99,6 +99,19 @@ export interface RecordsOptions extends RangeOptions {
 export interface FollowOptions extends CallOptions, ScanOptions {
   after?: Seq;
   pageSize?: number;
+  /** A name under which it saves how far you have got. It goes on from there next time. */
+  position?: string;
+}
+
+export interface Position {
+  /** The follower has handled the records up to here. */
+  seq: bigint;
+  /** Counts those that it hasn't, up to 10,000. */
+  lag: number;
+  /** The age of the first of them. */
+  lagMs: number;
+  /** Some of them are gone. */
+  trimmed: boolean;
 }
 
 export interface TrimOptions extends CallOptions {
@@ -156,4 +169,6 @@ export interface ApiOptions extends CallOptions {
   /** The Idempotency-Key. */
   id?: string | undefined;
   waitMs?: number | undefined;
+  /** Called ahead of a success, if an earlier attempt may have taken effect too, or may yet. */
+  onLostAttempt?: () => void;
 }

@@ -26,7 +26,7 @@ std::optional<Response> refuse_unheeded(const Request& request, bool takes_body)
 }  // namespace
 
 Api::Api(boost::asio::io_context& context, const ServerOptions& options)
-    : sessions_(context, {options.engine}), security_(options.security) {
+    : sessions_(context, {.endpoints = {options.engine}}), security_(options.security) {
   for (const auto routes_of : kRouteFamilies)
     std::ranges::move(routes_of({sessions_, options}), std::back_inserter(routes_));
 }

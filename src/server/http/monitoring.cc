@@ -1,11 +1,15 @@
 #include "server/http/monitoring.h"
 
+#include <openssl/sha.h>
+
 #include <array>
 #include <charconv>
 #include <cmath>
 #include <map>
 
 #include "client/json/answers.h"
+#include "common/base/hex.h"
+#include "server/runtime/system.h"
 
 namespace metalog::http {
 namespace {
@@ -33,7 +37,34 @@ void add_sample(Families& families, const std::string& name, std::string labels,
       name + kSuffixes[kind] + (labels.empty() ? "" : "{" + labels + "}") + " " + number(metric.value) + "\n";
 }
 
+std::string escaped_label(Bytes value) {
+  std::string out;
+  for (const char letter : value) {
+    if (letter == '\\' || letter == '"' || letter == '\n') out += '\\';
+    out += letter == '\n' ? 'n' : letter;
+  }
+  return out;
+}
+
+std::string hashed_label(Bytes value) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(value.data()), value.size(), digest.data());
+  return to_hex(std::string(digest.begin(), digest.begin() + 8));
+}
+
 }  // namespace
+
+void add_queue_metrics(NodeHealth& health, const objects::QueueSizes& sizes, bool has_tenants) {
+  for (const auto& [name, size] : sizes.all()) {
+    const std::string labels = "queue=\"" + (has_tenants ? hashed_label(name) : escaped_label(name)) + "\"";
+    const auto add = [&](const char* metric, const char* help, double value) {
+      health.labelled.push_back({labels, {metric, help, Metric::Kind::kGauge, value}});
+    };
+    add("metalog_queue_depth", "A queue's jobs that aren't done.", static_cast<double>(size.depth));
+    add("metalog_queue_oldest_age_seconds", "How long ago the oldest of them was put.",
+        static_cast<double>(size.oldest_age_ms(unix_time_ms())) / 1e3);
+  }
+}
 
 Response render_health(const NodeHealth& health) {
   if (health.problem.empty()) return {200, R"({"status":"ok"})"};
@@ -48,6 +79,7 @@ Response render_metrics(const NodeHealth& health) {
   for (const Metric& metric : health.process) add_sample(families, metric.name, "", metric);
   for (const Metric& metric : health.dispatcher)
     add_sample(families, std::string("metalog_") + metric.name, "", metric);
+  for (const auto& [labels, metric] : health.labelled) add_sample(families, metric.name, labels, metric);
   for (size_t loop = 0; loop < health.loops.size(); ++loop) {
     const std::string labels = "loop=\"" + std::to_string(loop) + "\"";
     for (const Metric& metric : health.loops[loop]) {

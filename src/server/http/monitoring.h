@@ -2,9 +2,13 @@
 #pragma once
 
 #include "server/http/exchange.h"
+#include "server/objects/queue_sizes.h"
 #include "server/runtime/health.h"
 
 namespace metalog::http {
+
+// The metrics need no token. So if the cluster has tenants, a queue is labelled by a hash of its name.
+void add_queue_metrics(NodeHealth& health, const objects::QueueSizes& sizes, bool has_tenants);
 
 Response render_health(const NodeHealth& health);
 // Prometheus's text format.

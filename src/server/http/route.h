@@ -51,6 +51,7 @@ struct Exchange {
 };
 
 Response answer_to_append(const client::Appended& appended);
+inline Response answer_as_given(const client::ApiAnswer& answer) { return {answer.status, answer.body}; }
 
 enum class Body { kRefused, kTaken };
 
@@ -75,10 +76,12 @@ struct RouteContext {
 // Each family has a file of its own. It is called once for each thread, and what its handlers capture is used
 // only by that thread.
 Routes record_routes(const RouteContext& context);
+Routes object_routes(const RouteContext& context);
 Routes workflow_routes(const RouteContext& context);
 
 inline constexpr std::array kRouteFamilies{
     record_routes,
+    object_routes,
     workflow_routes,
 };
 

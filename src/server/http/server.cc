@@ -257,6 +257,7 @@ class RealServer final : public Server {
         {&Budgets::calls});
     add("metalog_http_buffered_bytes", "Large bodies and answers that are on their way.",
         {&Budgets::call_bytes, &Budgets::stranger_bytes});
+    add_queue_metrics(health, *options_.queue_sizes, options_.security != nullptr);
     return health;
   }
 

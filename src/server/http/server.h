@@ -7,6 +7,7 @@
 
 #include "common/base/result.h"
 #include "common/security/security.h"
+#include "server/objects/queue_sizes.h"
 #include "server/runtime/health.h"
 #include "server/runtime/passed_call.h"
 #include "server/runtime/system.h"
@@ -21,6 +22,10 @@ struct ServerOptions {
   size_t threads = 1;
   size_t memory_bytes = 256 * kMiB;  // For bodies and answers that are on their way.
   Duration patience = 120s;  // For a request to begin, for it to arrive, and for its answer to be taken.
+  // The addresses of the configuration's engines, which may include this one.
+  std::vector<std::string> listed_engines{};
+  std::string own_address{};
+  std::shared_ptr<objects::QueueSizes> queue_sizes = std::make_shared<objects::QueueSizes>();
 };
 
 class Server {

@@ -35,8 +35,10 @@ Sessions::Open& Sessions::open_for(const std::string& token) {
 }
 
 Sessions::Held Sessions::connect(const std::string& token, client::Mark mark) {
-  return std::make_shared<client::Session>(
-      context_, client::Options{.endpoints = endpoints_, .token = token, .mark = mark});
+  client::Options options = options_;
+  options.token = token;
+  options.mark = mark;
+  return std::make_shared<client::Session>(context_, std::move(options));
 }
 
 }  // namespace metalog::http

@@ -15,8 +15,9 @@ class Sessions {
  public:
   using Held = std::shared_ptr<client::Session>;
 
-  Sessions(boost::asio::io_context& context, std::vector<std::string> endpoints)
-      : context_(context), endpoints_(std::move(endpoints)) {}
+  // The options have no token or mark.
+  Sessions(boost::asio::io_context& context, client::Options options)
+      : context_(context), options_(std::move(options)) {}
 
   boost::asio::io_context& context() const { return context_; }
   // The sessions of a few recent tokens stay open between calls.
@@ -35,7 +36,7 @@ class Sessions {
   Open& open_for(const std::string& token);
 
   boost::asio::io_context& context_;
-  const std::vector<std::string> endpoints_;
+  const client::Options options_;
   std::map<std::string, Open> open_;  // By token.
   size_t prune_at_ = 0;
   std::array<Held, 16> recent_;

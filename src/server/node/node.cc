@@ -211,13 +211,19 @@ class Node {
   // An engine's clients can call the API even if it has no HTTP port.
   Status start_http() {
     if (!serves_api() && !node_.http) return {};
+    std::vector<std::string> engines;
+    for (const NodeConfig& node : config_.nodes) {
+      if (node.role == Role::kEngine) engines.push_back(node.address.text());
+    }
     auto server = http::Server::start(
         {.health = [this] { return health(); },
          .security = security_ ? &*security_ : nullptr,
          .https = security_ && node_.http && !is_loopback(listening_for(*node_.http).host),
          .engine = serves_api() ? "unix:" + gateway_socket_ : "",
          .threads = serves_api() ? config_.http_threads : 1,
-         .memory_bytes = config_.engine.memory_bytes});
+         .memory_bytes = config_.engine.memory_bytes,
+         .listed_engines = std::move(engines),
+         .own_address = node_.address.text()});
     if (!server) return server.failure();
     http_ = std::move(*server);
     return {};

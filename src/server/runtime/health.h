@@ -15,7 +15,8 @@ struct NodeHealth {
   // For each loop: its actor's metrics and its driver's. Kept apart, since gauges don't add up.
   std::vector<std::vector<Metric>> loops;
   std::vector<Metric> dispatcher;
-  std::vector<TraceEvent> trace;  // Of all loops.
+  std::vector<TraceEvent> trace;                           // Of all loops.
+  std::vector<std::pair<std::string, Metric>> labelled{};  // Named in full, each after its labels.
 };
 
 // Any thread may call it. It blocks for a second at most.

@@ -4,7 +4,10 @@ from . import request, workflow
 from .async_client import AsyncClient
 from .client import Client
 from .errors import BeyondTail, Conflict, IdReused, MetalogError, Restored, Trimmed
-from .values import Appended, Entry, HeldTag, Page, Record
+from .lock import Lock
+from .queue import Job, Queue, QueueSize
+from .state import State
+from .values import Appended, Entry, HeldTag, Page, Position, Record
 
 __all__ = [
     "Appended",
@@ -15,10 +18,16 @@ __all__ = [
     "Entry",
     "HeldTag",
     "IdReused",
+    "Job",
+    "Lock",
     "MetalogError",
     "Page",
+    "Position",
+    "Queue",
+    "QueueSize",
     "Record",
     "Restored",
+    "State",
     "Trimmed",
     "request",
     "workflow",

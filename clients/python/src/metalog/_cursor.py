@@ -1,6 +1,9 @@
 """Turns one long read into pages that skip and repeat nothing, whichever engines serve them."""
 
+from typing import Any
+
 from . import _wire, request
+from ._position import SavedPosition
 from .errors import MetalogError, Trimmed
 from .values import Page, Record
 
@@ -25,6 +28,7 @@ class Cursor:
         prefix: str = "",
         share: tuple[int, int] = (0, 1),
         batches: bool = False,
+        position: str | None = None,
     ) -> None:
         self.done = False
         self._tag = tag
@@ -42,8 +46,13 @@ class Cursor:
         self._wait = FOLLOW_WAIT_SECONDS if prefix == "" and share == (0, 1) else _SCAN_WAIT_SECONDS
         self._continues = False  # The tag's page before has said `more`.
         self._verifies = False  # It looks whether the last record that it has given is still there.
+        self._position = None if position is None else SavedPosition(position, tag, prefix, share)
+        # It loads or saves the position before its next read, and so after its last records were handled.
+        self._errand = self._position.load() if self._position else None
 
-    def next_read(self) -> request.Request[Page]:
+    def next_read(self) -> request.Request[Any]:
+        if self._errand:
+            return self._errand
         read = request.read(
             self._tag,
             after=self._after,
@@ -63,7 +72,12 @@ class Cursor:
             read.kind = _wire.READ  # `advance` can tell exactly.
         return read
 
-    def advance(self, page: Page) -> list[Record]:
+    def advance(self, result: Any) -> list[Record]:
+        if self._errand:
+            self._errand = None
+            self._after = self._after if self._waits else max(self._after, result["seq"])
+            return []
+        page: Page = result
         if self._verifies or (self._continues and not page.records):
             self._look_for_forgetting(page)
             return []
@@ -77,6 +91,7 @@ class Cursor:
             self._upto = None if self._follows and not self._continues else page.upto
         ended = self._upto is not None and (not page.more or self._after >= self._upto)
         self.done = ended or self._left <= 0
+        self._errand = self._position.save_after(page) if self._position else None
         return page.records
 
     def _look_for_forgetting(self, page: Page) -> None:

@@ -8,10 +8,11 @@ from . import request
 from ._blocking import BlockingDriver
 from ._cursor import OUTAGE_PAUSE_SECONDS, Cursor
 from ._interruption import raise_if_interruption
+from ._position import position_of
 from ._settings import Configured
 from .errors import MetalogError, client_closed
 from .request import Request
-from .values import Appended, Entry, HeldTag, Hold, Page, Record
+from .values import Appended, Entry, HeldTag, Hold, Page, Position, Record
 
 T = TypeVar("T")
 
@@ -222,11 +223,28 @@ class Client(Configured):
         prefix: str = "",
         share: tuple[int, int] = (0, 1),
         batches: bool = False,
+        position: str | None = None,
     ) -> Iterator[Record]:
-        """The records after `after`, and then each new one. Once it has begun, it outlasts any outage."""
+        """The records after `after`, and then each new one. Once it has begun, it outlasts any outage.
+
+        With the name of a `position`, it saves how far you have got, and goes on from there next time.
+        """
         return self._iterate(
-            Cursor(tag, after, page_size=page_size, follows=True, prefix=prefix, share=share, batches=batches)
+            Cursor(
+                tag,
+                after,
+                page_size=page_size,
+                follows=True,
+                prefix=prefix,
+                share=share,
+                batches=batches,
+                position=position,
+            )
         )
+
+    def position(self, name: str, *, timeout: float | None = None) -> Position:
+        """How far the follower with this saved position has got, and how far it is behind."""
+        return position_of(self.call(request.api("GET", "/v1/positions", {"name": name}, timeout=timeout)))
 
     def _iterate(self, cursor: Cursor) -> Iterator[Record]:
         while not cursor.done:

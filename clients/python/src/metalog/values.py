@@ -69,3 +69,15 @@ class HeldPage(NamedTuple):
     tags: list[HeldTag]
     cursor: str | None
     """For the next page. None after the last."""
+
+
+class Position(NamedTuple):
+    """A follower has handled the records up to `seq`. `lag` counts those that it hasn't, up to 10,000.
+
+    `lag_seconds` is the age of the first. With `trimmed`, some are gone.
+    """
+
+    seq: int
+    lag: int
+    lag_seconds: float
+    trimmed: bool

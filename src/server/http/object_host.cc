@@ -1,0 +1,116 @@
+#include "server/http/object_host.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+
+namespace metalog::http {
+namespace {
+
+struct HeldLog {
+  Sessions::Held session;
+  dispatcher::SessionLog log{*session};
+};
+
+// The session is the one that the token's objects use, so its mark covers their answers.
+objects::Caller caller_for(Exchange& exchange, Duration wait) {
+  const Sessions::Held session = exchange.sessions.for_call(exchange.token);
+  auto done = [session, answer = Exchange::answer_through(session.get(), exchange.respond, answer_as_given)](
+                  const client::Reply<objects::Answer>& reply) { answer(reply); };
+  return {exchange.token, exchange.timeout.value_or(client::Options().timeout), std::move(done), wait};
+}
+
+struct Carrier {
+  ~Carrier() {
+    if (const objects::CallPtr call = pending.lock()) call->withdraw();
+  }
+
+  objects::Objects::Pending pending;
+  Sessions::Held marked;
+};
+
+}  // namespace
+
+ObjectHost::ObjectHost(const RouteContext& context)
+    : sessions_(context.sessions),
+      timer_(sessions_.context()),
+      forwarder_(context),
+      objects_({.clock = {monotonic_now, unix_time_ms, [this](Time time) { wake_at(time); }},
+                .seed = random_id(),
+                .connect =
+                    [this](const std::string& token) {
+                      const auto held = std::make_shared<HeldLog>(HeldLog{sessions_.for_call(token)});
+                      return std::shared_ptr<objects::Log>(held, &held->log);
+                    },
+                .on_race = [this](const std::string& key) { forwarder_.note_race(key); },
+                .queue_sizes = context.options.queue_sizes}) {}
+
+void ObjectHost::serve(Exchange& exchange, const std::optional<client::Error>& fault, const Start& start,
+                       Duration wait) {
+  if (!exchange.has_sound_parameters()) return;
+  if (fault) return exchange.respond(failure(*fault));
+  const auto carrier = std::make_shared<Carrier>();
+  exchange.call = {carrier, wait > 0s};
+  if (!exchange.mark) {
+    carrier->pending = start(caller_for(exchange, wait));
+    return;
+  }
+  // Callers share the objects' session, so another one shows this caller's mark first.
+  carrier->marked = sessions_.connect(exchange.token, *exchange.mark);
+  client::Read read = client::Read::tail();
+  read.timeout = exchange.timeout;
+  carrier->marked->read(read, [&pending = carrier->pending, start,
+                               caller = caller_for(exchange, wait)](const client::Reply<client::Page>& tail) {
+    tail ? void(pending = start(caller)) : caller.done(tail.error());
+  });
+}
+
+void ObjectHost::serve_or_forward(Exchange& exchange, const std::optional<client::Error>& fault,
+                                  const Start& start, const std::string& key, bool is_commit) {
+  // The other engine would take an old request for a new one.
+  const bool is_old = exchange.request.arrived_after + objects::kOldestToShare / 2 < monotonic_now();
+  if (exchange.query.take_flag("forwarded") || fault || exchange.mark || exchange.query.finish() ||
+      (is_old && !is_commit))
+    return serve(exchange, fault, start);
+  const auto otherwise = [start, first = caller_for(exchange, {}), began = monotonic_now()] {
+    objects::Caller caller = first;
+    caller.timeout -= monotonic_now() - began;
+    start(std::move(caller));
+  };
+  if (!forwarder_.forward(exchange, key, is_commit, otherwise)) serve(exchange, fault, start);
+}
+
+void ObjectHost::wake_at(Time time) {
+  if (time == Time()) return boost::asio::post(sessions_.context(), [this] { poll(); });
+  if (time >= armed_for_) return;
+  timer_.expires_after((armed_for_ = time) - monotonic_now());
+  timer_.async_wait([this](const boost::system::error_code& cancelled) {
+    if (cancelled) return;
+    armed_for_ = kNever;
+    poll();
+  });
+}
+
+void ObjectHost::poll() { wake_at(objects_.poll()); }
+
+client::Milliseconds take_lease(QueryString& query, client::Milliseconds by_default) {
+  const client::Milliseconds lease = query.take_seconds("lease").value_or(by_default);
+  if (lease == 0ms) query.fail("the parameter lease must be more than 0");
+  return lease;
+}
+
+std::string take_needed_id(Exchange& exchange) {
+  std::string id = exchange.take_id();
+  if (id.empty())
+    exchange.query.fail("this request needs the header Idempotency-Key, which makes it safe to repeat");
+  return id;
+}
+
+Routes object_routes(const RouteContext& context) {
+  const auto host = std::make_shared<ObjectHost>(context);
+  Routes routes;
+  for (const auto routes_of : {state_routes, queue_routes, lock_and_position_routes})
+    std::ranges::move(routes_of(host), std::back_inserter(routes));
+  return routes;
+}
+
+}  // namespace metalog::http

@@ -1,0 +1,85 @@
+// The routes for queues.
+#include "server/http/object_host.h"
+#include "server/objects/limits.h"
+
+namespace metalog::http {
+namespace {
+
+using namespace objects;
+
+constexpr Milliseconds kDefaultLease = 30s;
+constexpr uint64_t kDefaultAttempts = 5;
+
+void put(ObjectHost& host, Exchange& exchange) {
+  const std::string name = exchange.query.take_needed("name");
+  const Milliseconds delay = exchange.query.take_seconds("delay", kMaxDelaySeconds).value_or(0ms);
+  const std::string id = exchange.take_id();
+  const client::Passed passed = exchange.take_since();
+  client::Session* session = exchange.begin();
+  if (session == nullptr) return;
+  if (const auto fault =
+          first_of({fault_in_queue_name(name), fault_in_value("the job", exchange.request.body)}))
+    return exchange.respond(failure(*fault));
+  host.objects().note_use_of_queue(exchange.token, name);
+  session->append({.tag = items_of(name),
+                   .data = item_for(exchange.request.body, delay),
+                   .id = id,
+                   .timeout = exchange.timeout,
+                   .passed = passed,
+                   .hold = client::Hold::kHold},
+                  exchange.answer(answer_to_append));
+}
+
+void use(ObjectHost& host, Exchange& exchange, const std::variant<Take, Settle>& request,
+         Duration wait = {}) {
+  const std::string name = exchange.query.take_needed("name");
+  const auto start = [&host, name, request](Caller caller) {
+    return host.objects().use_queue(std::move(caller), name, request);
+  };
+  host.serve(exchange, fault_in_queue_name(name), start, wait);
+}
+
+void take_jobs(ObjectHost& host, Exchange& exchange) {
+  QueryString& query = exchange.query;
+  const Take take{query.take_number("max").value_or(1), take_lease(query, kDefaultLease),
+                  query.take_number("attempts").value_or(kDefaultAttempts)};
+  if (take.most == 0 || take.most > kMaxJobsTaken)
+    query.fail(text("the parameter max must be from 1 to ", kMaxJobsTaken));
+  if (take.attempts == 0) query.fail("the parameter attempts must be at least 1");
+  use(host, exchange, take, query.take_seconds("wait").value_or(0ms));
+}
+
+void settle_job(ObjectHost& host, Exchange& exchange) {
+  QueryString& query = exchange.query;
+  const std::optional<Receipt> receipt = Receipt::parse(query.take_needed("receipt"));
+  if (!receipt) query.fail("the parameter receipt must be one that came with a job");
+  Settle settle{receipt.value_or(Receipt())};
+  const std::string action = query.take_needed("action");
+  if (action == "retry") {
+    settle.action = Settle::Action::kRetry;
+    settle.time = query.take_seconds("delay", kMaxDelaySeconds).value_or(0ms);
+  } else if (action == "extend") {
+    settle.action = Settle::Action::kExtend;
+    settle.time = take_lease(query, kDefaultLease);
+  } else if (action != "ack") {
+    query.fail("the parameter action must be ack, retry or extend");
+  }
+  use(host, exchange, settle);
+}
+
+void measure(ObjectHost& host, Exchange& exchange) {
+  const std::string name = exchange.query.take_needed("name");
+  host.serve(exchange, fault_in_queue_name(name),
+             [&host, name](Caller caller) { return host.objects().measure_queue(std::move(caller), name); });
+}
+
+}  // namespace
+
+Routes queue_routes(const std::shared_ptr<ObjectHost>& host) {
+  return {{"GET", "/v1/queues", on(host, measure), Body::kRefused, "name"},
+          {"POST", "/v1/queues/put", on(host, put), Body::kTaken, "name"},
+          {"POST", "/v1/queues/take", on(host, take_jobs), Body::kRefused, "name"},
+          {"POST", "/v1/queues/settle", on(host, settle_job), Body::kRefused, "name"}};
+}
+
+}  // namespace metalog::http

@@ -1,0 +1,90 @@
+// The routes for shared state.
+#include <set>
+
+#include "server/http/object_host.h"
+#include "server/objects/limits.h"
+
+namespace metalog::http {
+namespace {
+
+using namespace objects;
+
+std::vector<std::string> take_keys(QueryString& query) {
+  std::vector<std::string> keys = query.take_all("key");
+  query.require(!keys.empty(), "key");
+  if (std::set(keys.begin(), keys.end()).size() < keys.size()) query.fail("a key is given more than once");
+  return keys;
+}
+
+std::optional<Error> fault_in_keys(const std::vector<std::string>& keys) {
+  if (keys.size() > kMaxKeys)
+    return too_large(text("the call has ", keys.size(), " keys; the limit is ", kMaxKeys));
+  for (const std::string& key : keys) {
+    if (auto fault = fault_in_name(key)) return fault;
+  }
+  return std::nullopt;
+}
+
+uint64_t take_version(QueryString& query) {
+  const uint64_t version = query.take_number("version").value_or(1);
+  if (version == 0 || version > UINT32_MAX)
+    query.fail(text("the parameter version must be from 1 to ", UINT32_MAX));
+  return version;
+}
+
+void get(ObjectHost& host, Exchange& exchange) {
+  const std::vector<std::string> keys = take_keys(exchange.query);
+  host.serve(exchange, fault_in_keys(keys),
+             [&host, keys](Caller caller) { return host.objects().get(std::move(caller), keys); });
+}
+
+void apply_operation(ObjectHost& host, Exchange& exchange) {
+  QueryString& query = exchange.query;
+  const std::string key = query.take_needed("key");
+  const Apply apply{{take_needed_id(exchange), exchange.request.body},
+                    take_version(query),
+                    query.take_number("after"),
+                    exchange.request.arrived_after};
+  const auto fault = first_of({fault_in_name(key), fault_in_id(apply.operation.id),
+                               fault_in_value("the operation", apply.operation.op)});
+  const auto start = [&host, key, apply](Caller caller) {
+    return host.objects().apply(std::move(caller), key, apply);
+  };
+  host.serve_or_forward(exchange, fault, start, key, false);
+}
+
+void transact(ObjectHost& host, Exchange& exchange) {
+  QueryString& query = exchange.query;
+  const Transact transact{take_keys(query), take_needed_id(exchange), take_version(query),
+                          query.take_number("after"), query.take_number("conflicts").value_or(0)};
+  host.serve(
+      exchange, first_of({fault_in_keys(transact.keys), fault_in_id(transact.id)}),
+      [&host, transact](Caller caller) { return host.objects().transact(std::move(caller), transact); });
+}
+
+void commit(ObjectHost& host, Exchange& exchange) {
+  QueryString& query = exchange.query;
+  const std::optional<Turn> turn = Turn::parse(query.take_needed("turn"));
+  if (!turn) query.fail("the parameter turn must be the one that the turn gave");
+  const Commit commit{take_keys(query), take_version(query), turn.value_or(Turn())};
+  const auto start = [&host, commit, body = exchange.request.body](Caller caller) {
+    return host.objects().commit(std::move(caller), commit, body);
+  };
+  if (commit.keys.size() != 1 || commit.turn.reservation == 0 ||
+      host.objects().awaits(exchange.token, commit)) {
+    query.take_flag("forwarded");
+    return host.serve(exchange, fault_in_keys(commit.keys), start);
+  }
+  host.serve_or_forward(exchange, fault_in_keys(commit.keys), start, commit.keys[0], true);
+}
+
+}  // namespace
+
+Routes state_routes(const std::shared_ptr<ObjectHost>& host) {
+  return {{"GET", "/v1/state", on(host, get)},
+          {"POST", "/v1/state/apply", on(host, apply_operation), Body::kTaken, "key"},
+          {"POST", "/v1/state/transact", on(host, transact)},
+          {"POST", "/v1/state/commit", on(host, commit), Body::kTaken, "key"}};
+}
+
+}  // namespace metalog::http

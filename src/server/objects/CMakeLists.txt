@@ -1,0 +1,1 @@
+metalog_library(objects metalog_json)

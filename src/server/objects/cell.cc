@@ -1,0 +1,158 @@
+#include "server/objects/cell.h"
+
+#include "common/base/text.h"
+#include "common/wire/record.h"
+
+namespace metalog::objects {
+namespace {
+
+using client::Page;
+
+constexpr Bytes kMark = "$mark/";
+constexpr Bytes kClaim = "$claim/";
+constexpr Bytes kFence = "$fence/";
+constexpr uint32_t kLongestStep = 256;
+// A release costs as much as an append, so there is one for about this many bytes written. Chance decides,
+// since no engine knows what the others have written.
+constexpr double kBytesForATidying = 4 * kKiB;
+constexpr size_t kRecordOverheadBytes = 100;
+constexpr Duration kTidyingGap = 250ms;
+
+}  // namespace
+
+// Others may append to the tag, or name it as a further one. Their records are passed over, unless the tag
+// has nothing else: then the caller has probably taken a name that is in use.
+Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
+  Snapshot snapshot;
+  bool has_other_use = false;
+  for (uint32_t step = 1;;) {
+    const client::Read read{.tag = tag_, .upto = upto, .limit = step, .backward = true, .follows = false};
+    const Reply<Page> page = co_await world_.read(read);
+    if (failed_with(page, ErrorCode::kTrimmed)) {
+      if (std::exchange(step, 1) > 1) continue;
+      snapshot.is_lost = true;
+      if (snapshot.last == 0) snapshot.last = page.error().seq - 1;
+      co_return snapshot;
+    }
+    if (!page) co_return page.error();
+    snapshot.tail = std::max(snapshot.tail, page->upto);
+    for (const client::Record& record : *page) {
+      const bool is_own = record.tag == tag_;
+      if (snapshot.last == 0) {
+        snapshot.last = record.seq;
+        snapshot.is_claimed = is_own && record.id.starts_with(kClaim);
+      }
+      if (is_own && record.id.starts_with(kind_)) {
+        snapshot.seq = record.seq;
+        snapshot.value = record.data;
+        co_return snapshot;
+      }
+      if (!is_own && (record.id.starts_with(kMark) || record.id == kErasedId))
+        snapshot.marked_by.emplace_back(record.tag);
+      has_other_use |= is_own && !record.id.starts_with(kClaim) && !record.id.starts_with(kFence);
+    }
+    if (!page->more) break;
+    upto = page->next;
+    step = std::min(2 * step, kLongestStep);
+  }
+  if (!has_other_use) co_return snapshot;
+  co_return invalid(text("the tag '", tag_, "' is in use, and not as a ", kind_.substr(1, kind_.size() - 2)));
+}
+
+Task<Reply<Snapshot>> Cell::look(std::optional<uint64_t> upto) {
+  for (;;) {
+    const Reply<Snapshot> snapshot = co_await walk_back(upto);
+    if (!snapshot || !snapshot->is_lost) co_return snapshot;
+    // A trim may have taken the value only because a newer one has been written since the walk began.
+    const Reply<Page> latest = co_await world_.read(client::Read::latest(tag_));
+    if (failed_with(latest, ErrorCode::kTrimmed)) co_return snapshot;
+    if (!latest) co_return latest.error();
+    if (!latest->empty() && latest->begin()->seq == snapshot->last && snapshot->tail != 0) co_return snapshot;
+    if (upto)
+      co_return Error{.code = ErrorCode::kTrimmed, .retry = true, .message = "the snapshot is too old"};
+  }
+}
+
+Task<Reply<Snapshot>> Cell::open(bool claims) {
+  for (uint64_t own_claim = 0;;) {
+    const Reply<Snapshot> snapshot = co_await look();
+    if (!snapshot) co_return snapshot;
+    if (snapshot->is_lost) {
+      // An empty value gives the tag a last record that can be read, and keeps out what was made of the lost
+      // one.
+      Reply<uint64_t> written = co_await write(snapshot->last, "");
+      if (failed_with(written, ErrorCode::kConflict) && written.error().seq < snapshot->last)
+        written = co_await write(written.error().seq, "");
+      if (!written && !failed_with(written, ErrorCode::kConflict)) co_return written.error();
+    } else if (snapshot->is_claimed && snapshot->last != own_claim) {
+      const Reply<bool> changed = co_await await_change(snapshot->last, kCourtesy);
+      if (!changed) co_return changed.error();
+      if (!*changed) co_return snapshot;
+    } else if (std::exchange(claims, false)) {
+      const Reply<client::Appended> claim = co_await note(kClaim, std::nullopt);
+      if (!claim) co_return claim.error();
+      own_claim = claim->seq;
+    } else {
+      co_return snapshot;
+    }
+  }
+}
+
+Task<Reply<bool>> Cell::await_change(uint64_t last, Milliseconds wait) {
+  const client::Read read{.tag = tag_, .after = last, .limit = 1, .wait = wait};
+  const Reply<Page> page = co_await world_.read(read);
+  if (!page && !failed_with(page, ErrorCode::kTrimmed)) co_return page.error();
+  co_return !page || !page->empty();
+}
+
+Task<Reply<uint64_t>> Cell::write(uint64_t if_last, std::string value, std::vector<Companion> companions) {
+  companions.push_back({new_id(kind_), std::move(value)});
+  std::vector<client::Batch::Entry> entries;
+  size_t size_bytes = 0;
+  for (const Companion& record : companions) {
+    entries.push_back({record.data, record.id, record.also});
+    size_bytes += record.data.size() + kRecordOverheadBytes;
+  }
+  const client::Batch batch{.tag = tag_, .entries = entries, .if_last = if_last, .hold = client::Hold::kHold};
+  const Reply<client::Appended> appended = co_await world_.append(batch);
+  if (!appended) co_return appended.error();
+  written_ = appended->seq + entries.size() - 1;
+  owes_tidying_ |= world_.timers.random.chance(size_bytes / kBytesForATidying);
+  co_return written_;
+}
+
+Task<Reply<bool>> Cell::fence(uint64_t if_last) {
+  const Reply<client::Appended> appended = co_await note(kFence, if_last);
+  if (!appended && !failed_with(appended, ErrorCode::kConflict)) co_return appended.error();
+  co_return appended.ok();
+}
+
+Companion Cell::mark_for(std::vector<Bytes> others) const { return {new_id(kMark), "", std::move(others)}; }
+
+// If it fails, the next one makes up for it.
+Task<Done> Cell::tidy() {
+  if (std::exchange(owes_tidying_, false)) std::ignore = co_await world_.give_up(tag_, written_, written_);
+  co_return Done();
+}
+
+void Cell::tidy_meanwhile() {
+  if (!owes_tidying_ || tidying_.is_running() || world_.timers.now() < next_tidying_) return;
+  next_tidying_ = world_.timers.now() + kTidyingGap;
+  tidying_ = tidy();
+}
+
+// Two writers with one ID and the same value would both be told that they had written it. The time keeps that
+// from happening if two engines' generators ever meet.
+std::string Cell::new_id(Bytes kind) const {
+  Timers& timers = world_.timers;
+  return std::string(kind) + std::to_string(timers.random.next()) + "-" + std::to_string(timers.unix_ms());
+}
+
+Task<Reply<client::Appended>> Cell::note(Bytes kind, std::optional<uint64_t> if_last) {
+  const std::string id = new_id(kind);
+  const client::Batch::Entry entry{.id = id};
+  return world_.append(
+      {.tag = tag_, .entries = {&entry, 1}, .if_last = if_last, .hold = client::Hold::kHold});
+}
+
+}  // namespace metalog::objects

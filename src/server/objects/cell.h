@@ -1,0 +1,80 @@
+// A held tag that stores one value. Each change appends the whole value, on the condition that the tag's last
+// record is still the one that was read. docs/protocol/objects.md has the whole.
+#pragma once
+
+#include <algorithm>
+
+#include "common/base/buffer.h"
+#include "server/objects/world.h"
+
+namespace metalog::objects {
+
+struct Snapshot {
+  uint64_t tail = 0;  // Of the log.
+  uint64_t last = 0;  // The condition for a change.
+  uint64_t seq = 0;   // Of the record that has the value.
+  std::string value;  // Empty if there is none.
+  // The home tags of the marks that follow that record.
+  std::vector<std::string> marked_by;
+  bool is_lost = false;     // The value was erased, or released and trimmed. `last` may then be too high.
+  bool is_claimed = false;  // The last record is a claim.
+};
+
+// A record that is appended together with a value.
+struct Companion {
+  std::string id;
+  std::string data;
+  std::vector<Bytes> also{};
+};
+
+class Cell {
+ public:
+  // A writer that has lost this many races in a row claims the next.
+  static constexpr unsigned kLossesForAClaim = 4;
+
+  // `kind` begins the request IDs of its values, as in "$state/".
+  Cell(World& world, Bytes kind, std::string tag) : world_(world), kind_(kind), tag_(std::move(tag)) {}
+  Cell(const Cell&) = delete;
+  Cell& operator=(const Cell&) = delete;
+
+  const std::string& tag() const { return tag_; }
+  World& world() const { return world_; }
+
+  // A strong read. With `upto`, it fails as `trimmed` if that snapshot is too old: take a newer one.
+  Task<Reply<Snapshot>> look(std::optional<uint64_t> upto = {});
+  // A strong read by a writer, which is never `is_lost`. Other writers give way for a moment to one that
+  // `claims`, so that a busy writer can't keep a slower one out for ever.
+  Task<Reply<Snapshot>> open(bool claims = false);
+  // Whether the tag got a record after `last` in that time.
+  Task<Reply<bool>> await_change(uint64_t last, Milliseconds wait);
+
+  // Gives the number of the value's record.
+  Task<Reply<uint64_t>> write(uint64_t if_last, std::string value, std::vector<Companion> companions = {});
+  // Makes sure that no write with this condition lands from now on. False if one may have landed before.
+  Task<Reply<bool>> fence(uint64_t if_last);
+  // A record of no data, which shows in the other tags that it was appended.
+  Companion mark_for(std::vector<Bytes> others) const;
+
+  // Lets trims take what precedes the last write, if enough has gathered.
+  Task<Done> tidy();
+  // The same in the background, a few times a second at most.
+  void tidy_meanwhile();
+
+ private:
+  std::string new_id(Bytes kind) const;
+  Task<Reply<client::Appended>> note(Bytes kind, std::optional<uint64_t> if_last);
+  Task<Reply<Snapshot>> walk_back(std::optional<uint64_t> upto);
+
+  World& world_;
+  const Bytes kind_;
+  const std::string tag_;
+  uint64_t written_ = 0;
+  bool owes_tidying_ = false;
+  Time next_tidying_{};
+  Task<Done> tidying_;
+};
+
+// How long a writer waits for another that has claimed the tag, or has a transaction under way.
+inline constexpr Milliseconds kCourtesy{50};
+
+}  // namespace metalog::objects

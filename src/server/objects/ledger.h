@@ -1,0 +1,184 @@
+// An object whose reducer is built into the engine. Each round reads its value, runs all the calls that wait,
+// and appends the result once.
+#pragma once
+
+#include <list>
+
+#include "common/base/text.h"
+#include "common/wire/codec.h"
+#include "server/objects/cell.h"
+#include "server/objects/object.h"
+
+namespace metalog::objects {
+
+// `Value` begins with its `format`.
+template <class Value>
+Reply<Value> value_in(const Snapshot& snapshot) {
+  if (snapshot.value.empty()) return Value();
+  std::optional<Value> value = decode<Value>(snapshot.value);
+  if (value && value->format == Value().format) return std::move(*value);
+  return invalid(text("record ", snapshot.seq, " is malformed, or of a later release"));
+}
+
+template <class Value, class Request>
+class Ledger : public Object {
+ public:
+  Ledger(World& world, Bytes kind, std::string name) : Object(world), cell_(world, kind, std::move(name)) {}
+
+  void add(Request request, CallPtr call) {
+    waiters_.push_back({std::move(request), std::move(call)});
+    note_news();
+  }
+
+  Task<Done> run() final {
+    for (bool is_idle = false; !is_idle; is_idle = !has_news_) {
+      co_await serve_round();
+      cell_.tidy_meanwhile();
+      co_await rest();
+      if (!has_news_) co_await tidy();
+      if (!has_news_) co_await time_leases();
+    }
+    co_return Done();
+  }
+
+ protected:
+  struct Waiter {
+    Request request;
+    CallPtr call;
+    // Gives the answer, from the number of the record that has the round's value. Without it the call waits
+    // on.
+    std::function<Reply<Answer>(uint64_t seq)> verdict{};
+
+    void decide(Reply<Answer> reply) {
+      verdict = [reply = std::move(reply)](uint64_t /*seq*/) { return reply; };
+    }
+  };
+  using Round = std::vector<Waiter*>;
+
+  // Sees each value that is in the log. Returns when a round is due even if no call comes.
+  virtual Time observe(const Value& /*value*/) { return kNever; }
+  // Changes the value and gives verdicts. All that counts only if the value can then be written.
+  virtual Task<Reply<Done>> reduce(Value& value, const Snapshot& snapshot, const Round& round) = 0;
+  // Calls are still waiting after a round, so it should `watch` what could serve them.
+  virtual void on_waiting(const Value& /*value*/) {}
+  virtual Task<Done> tidy() { return cell_.tidy(); }
+
+  // Brings a round about when the tag has a record after `after`. An earlier watch, with its lower number,
+  // does so too.
+  void watch(Task<Done>& watching, const std::string& tag, uint64_t after) {
+    if (!watching.is_running()) watching = await_record(tag, after);
+  }
+  void note_news() {
+    has_news_ = true;
+    wake();
+  }
+
+  Cell cell_;
+  Time round_due_ = kNever;  // For the calls that wait.
+
+ private:
+  static constexpr size_t kMostLeaseKeepers = 65'536;
+
+  Task<Done> await_record(const std::string& tag, uint64_t after) {
+    const client::Read read{.tag = tag, .after = after, .limit = 1, .wait = 5s};
+    const Reply<client::Page> page = co_await world_.read(read);
+    if (page) {
+      note_news();
+    } else {
+      round_due_ = std::min(round_due_, now() + kLinger);
+      wake();
+    }
+    co_return Done();
+  }
+
+  // A round is for those who came before its read, so even one that writes nothing gives them a current
+  // answer.
+  Task<Done> serve_round() {
+    has_news_ = false;
+    round_due_ = kNever;
+    Round round;
+    for (Waiter& waiter : waiters_) {
+      waiter.verdict = nullptr;
+      round.push_back(&waiter);
+    }
+    const Time began = now();
+    const Reply<uint64_t> seq = co_await read_and_write(round);
+    if (failed_with(seq, ErrorCode::kConflict)) {
+      ++losses_;
+      has_news_ = true;
+      co_return Done();
+    }
+    losses_ = 0;
+    if (!seq && lease_due_ != kNever) lease_due_ = seq.error().retry ? now() + 1s : kNever;
+    for (const Waiter* waiter : round) {
+      if (!seq) waiter->call->fail(seq.error());
+      if (seq && waiter->verdict) waiter->call->answer(waiter->verdict(*seq));
+    }
+    const size_t answered = waiters_.remove_if([](const Waiter& waiter) { return waiter.call->has_ended(); });
+    co_await gather(waiters_, answered, now() - began);
+    co_return Done();
+  }
+
+  Task<Reply<uint64_t>> read_and_write(const Round& round) {
+    const Reply<Snapshot> snapshot =
+        co_await cell_.open(losses_ > 0 && losses_ % Cell::kLossesForAClaim == 0);
+    if (!snapshot) co_return snapshot.error();
+    const Reply<Value> before = value_in<Value>(*snapshot);
+    if (!before) co_return before.error();
+    Value value = *before;
+    lease_due_ = observe(value);
+    const Reply<Done> reduced = co_await reduce(value, *snapshot, round);
+    if (!reduced) co_return reduced.error();
+    Reply<uint64_t> seq = snapshot->seq;
+    if (std::string bytes = encoded(value); bytes != encoded(*before)) {
+      set_doubt(round, true);
+      seq = co_await cell_.write(snapshot->last, std::move(bytes));
+      if (!seq) {
+        set_doubt(round, seq.error().outcome == client::Outcome::kUnknown);
+        co_return seq;
+      }
+      lease_due_ = observe(value);
+    }
+    if (std::ranges::any_of(
+            round, [](const Waiter* waiter) { return !waiter->verdict && !waiter->call->has_ended(); })) {
+      watch(watching_, cell_.tag(), std::max(*seq, snapshot->last));
+      on_waiting(value);
+    }
+    co_return seq;
+  }
+
+  static void set_doubt(const Round& round, bool in_doubt) {
+    for (const Waiter* waiter : round) waiter->call->in_doubt = in_doubt && waiter->verdict;
+  }
+
+  // It ends with news, unless there are no calls.
+  Task<Done> rest() {
+    if (waiters_.empty() && !has_news_) co_await sleep_until(std::min(lease_due_, now() + kLinger));
+    for (const Waiter& waiter : waiters_) round_due_ = std::min(round_due_, waiter.call->wait_until);
+    while (!waiters_.empty() && !has_news_) {
+      const Time due = std::min(round_due_, lease_due_);
+      co_await sleep_until(due);
+      has_news_ |= now() >= due;
+    }
+    co_return Done();
+  }
+
+  // A lease is timed from when this object first saw it. If the object went, that would begin anew.
+  Task<Done> time_leases() {
+    const bool stays = lease_due_ != kNever && world_.lease_keepers < kMostLeaseKeepers;
+    if (!stays) co_return Done();
+    ++world_.lease_keepers;
+    co_await sleep_until(lease_due_);
+    --world_.lease_keepers;
+    has_news_ = true;
+    co_return Done();
+  }
+
+  std::list<Waiter> waiters_;
+  bool has_news_ = false;
+  Time lease_due_ = kNever;
+  unsigned losses_ = 0;  // In a row.
+  Task<Done> watching_;
+};
+
+}  // namespace metalog::objects

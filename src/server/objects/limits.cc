@@ -1,0 +1,54 @@
+#include "server/objects/limits.h"
+
+#include <nlohmann/json.hpp>
+
+#include "common/base/json_view.h"
+#include "common/base/text.h"
+#include "common/wire/record.h"
+
+namespace metalog::objects {
+namespace {
+
+std::optional<Error> error_of(const std::optional<BrokenLimit>& broken) {
+  if (!broken) return std::nullopt;
+  return broken->too_large ? too_large(broken->message) : invalid(broken->message);
+}
+
+}  // namespace
+
+std::optional<Error> fault_in_name(Bytes name) {
+  return error_of(broken_name_limit("a key or name", name, kMaxNameBytes));
+}
+
+std::optional<Error> fault_in_queue_name(Bytes name) {
+  if (name.ends_with(kDeadLettersEnding)) name.remove_suffix(kDeadLettersEnding.size());
+  return fault_in_name(name);
+}
+
+std::optional<Error> fault_in_id(Bytes id) {
+  return error_of(broken_name_limit("the request ID", id, kMaxOperationIdBytes));
+}
+
+std::optional<Error> fault_in_value(const char* what, Bytes value) {
+  if (value.size() > kMaxValueBytes)
+    return too_large(text(what, " has ", value.size(), " bytes; the limit is ", kMaxValueBytes));
+  // The parser would take a zero byte for the end, and pass over a byte order mark.
+  if (value.find('\0') != Bytes::npos || value.starts_with('\xef') || !nlohmann::json::accept(value))
+    return invalid(text(what, " isn't JSON with valid Unicode text"));
+  if (json::View::of(value).levels() > kMaxValueLevels)
+    return too_large(text(what, " has more than ", kMaxValueLevels, " levels"));
+  return std::nullopt;
+}
+
+std::optional<Error> first_of(std::initializer_list<std::optional<Error>> faults) {
+  for (const std::optional<Error>& fault : faults) {
+    if (fault) return fault;
+  }
+  return std::nullopt;
+}
+
+bool is_same_value(Bytes first, Bytes second) {
+  return first == second || nlohmann::json::parse(first) == nlohmann::json::parse(second);
+}
+
+}  // namespace metalog::objects

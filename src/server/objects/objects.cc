@@ -1,0 +1,136 @@
+#include "server/objects/objects.h"
+
+namespace metalog::objects {
+
+Objects::Tenant& Objects::tenant_of(const std::string& token) {
+  const auto found = tenants_.find(token);
+  if (found != tenants_.end()) return found->second;
+  return tenants_.emplace(token, Tenant{{options_.connect(token), timers_}}).first->second;
+}
+
+CallPtr Objects::call_of(Caller& caller) {
+  return std::make_shared<Call>(timers_, caller.wait, caller.timeout, std::move(caller.done));
+}
+
+template <class T>
+void Objects::with(const std::string& token, const Name& name, const auto& use, auto&&... arguments) {
+  Tenant& tenant = tenant_of(token);
+  Work& work = tenant.works[name];
+  if (!work.object) work.object = std::make_unique<T>(tenant.world, name.second, arguments...);
+  use(static_cast<T&>(*work.object));
+  if (!work.task.is_running()) work.task = supervise(token, name, work.object->run());
+}
+
+Objects::Pending Objects::start_job(Caller caller, const std::function<Task<Done>(World&, CallPtr)>& job) {
+  Tenant& tenant = tenant_of(caller.token);
+  const CallPtr call = call_of(caller);
+  const Name name(Kind::kJob, std::to_string(++jobs_));
+  tenant.works[name].task = supervise(caller.token, name, job(tenant.world, call));
+  return call;
+}
+
+Task<Done> Objects::supervise(std::string token, Name name, Task<Done> work) {
+  const Done done = co_await work;
+  timers_.soon([this, token = std::move(token), name = std::move(name)] {
+    const auto tenant = tenants_.find(token);
+    if (tenant == tenants_.end()) return;
+    std::map<Name, Work>& works = tenant->second.works;
+    // A new call may have had it run again.
+    if (const auto found = works.find(name); found != works.end() && !found->second.task.is_running())
+      works.erase(found);
+    if (works.empty()) tenants_.erase(tenant);
+  });
+  co_return done;
+}
+
+Objects::Pending Objects::get(Caller caller, std::vector<std::string> keys) {
+  return start_job(std::move(caller), [&](World& world, CallPtr call) {
+    return get_states(world, std::move(keys), std::move(call));
+  });
+}
+
+Objects::Pending Objects::apply(Caller caller, const std::string& key, Apply apply) {
+  const CallPtr call = call_of(caller);
+  const auto use = [&](Key& object) { object.apply(std::move(apply), call); };
+  with<Key>(caller.token, {Kind::kKey, key}, use, [this, key] { options_.on_race(key); });
+  return call;
+}
+
+Objects::Pending Objects::transact(Caller caller, Transact transact) {
+  return start_job(std::move(caller), [&](World& world, CallPtr call) {
+    return begin_transaction(world, std::move(transact), std::move(call));
+  });
+}
+
+Key* Objects::key_awaiting(const std::string& token, const Commit& commit) {
+  const auto tenant = tenants_.find(token);
+  if (tenant == tenants_.end() || commit.keys.size() != 1) return nullptr;
+  const auto found = tenant->second.works.find({Kind::kKey, commit.keys[0]});
+  if (found == tenant->second.works.end()) return nullptr;
+  auto* key = static_cast<Key*>(found->second.object.get());
+  return key->awaits(commit.turn) ? key : nullptr;
+}
+
+Objects::Pending Objects::commit(Caller caller, Commit commit, Bytes body) {
+  Key* key = key_awaiting(caller.token, commit);
+  if (const std::optional<Error> fault = commit.fill(body)) {
+    if (key != nullptr) key->abandon_turn();
+    call_of(caller)->fail(failure_of(commit, *fault, 0));
+    return {};
+  }
+  if (key == nullptr) {
+    return start_job(std::move(caller), [&](World& world, CallPtr call) {
+      return commit_transaction(world, std::move(commit), std::move(call));
+    });
+  }
+  const CallPtr call = call_of(caller);
+  key->commit(std::move(commit), call);
+  return call;
+}
+
+void Objects::note_use_of_queue(const std::string& token, const std::string& name) {
+  const Tenant& tenant = tenant_of(token);
+  const Name gauge(Kind::kGauge, name);
+  if (tenant.world.gauges < QueueGauge::kMostKept || tenant.works.contains(gauge))
+    with<QueueGauge>(token, gauge, std::mem_fn(&QueueGauge::note_use), *options_.queue_sizes);
+}
+
+Objects::Pending Objects::use_queue(Caller caller, const std::string& name,
+                                    const std::variant<Take, Settle>& request) {
+  const CallPtr call = call_of(caller);
+  const auto on_dead_letter = [this, token = caller.token, name] {
+    note_use_of_queue(token, dead_letters_of(name));
+  };
+  const auto use = [&](Queue& queue) { queue.add(request, call); };
+  with<Queue>(caller.token, {Kind::kQueue, name}, use, on_dead_letter);
+  note_use_of_queue(caller.token, name);
+  return call;
+}
+
+Objects::Pending Objects::measure_queue(Caller caller, const std::string& name) {
+  const CallPtr call = call_of(caller);
+  const auto use = [&](QueueGauge& gauge) { gauge.ask(call); };
+  with<QueueGauge>(caller.token, {Kind::kGauge, name}, use, *options_.queue_sizes);
+  return call;
+}
+
+Objects::Pending Objects::use_lock(Caller caller, const std::string& name, LockRequest request) {
+  const CallPtr call = call_of(caller);
+  with<Lock>(caller.token, {Kind::kLock, name}, [&](Lock& lock) { lock.add(std::move(request), call); });
+  return call;
+}
+
+Objects::Pending Objects::save_position(Caller caller, const std::string& name, PositionValue value) {
+  const CallPtr call = call_of(caller);
+  with<Position>(caller.token, {Kind::kPosition, name},
+                 [&](Position& position) { position.add(std::move(value), call); });
+  return call;
+}
+
+Objects::Pending Objects::get_position(Caller caller, std::string name, std::optional<Followed> expected) {
+  return start_job(std::move(caller), [&](World& world, CallPtr call) {
+    return objects::get_position(world, std::move(name), std::move(expected), std::move(call));
+  });
+}
+
+}  // namespace metalog::objects

@@ -1,0 +1,89 @@
+// Shared state, queues, locks and positions, for one thread. It is a client of the log, under each caller's
+// own token, and has no sockets or clocks of its own.
+#pragma once
+
+#include "server/objects/key.h"
+#include "server/objects/lock.h"
+#include "server/objects/position.h"
+#include "server/objects/queue_gauge.h"
+#include "server/objects/transaction.h"
+
+namespace metalog::objects {
+
+struct ObjectsOptions {
+  Clock clock;
+  uint64_t seed = 0;  // No two may share it.
+  // The log is kept for as long as the token has work.
+  std::function<std::shared_ptr<Log>(const std::string& token)> connect;
+  // Another writer has got in ahead of a turn of this key.
+  std::function<void(const std::string& key)> on_race = [](const std::string& /*key*/) {};
+  std::shared_ptr<QueueSizes> queue_sizes = std::make_shared<QueueSizes>();
+};
+
+struct Caller {
+  std::string token;
+  Duration timeout{};             // On top of `wait`.
+  client::Callback<Answer> done;  // Called from `poll`.
+  Duration wait{};
+};
+
+// Each call gives its Call, by which the caller can withdraw it. Names and values must be within the limits.
+class Objects {
+ public:
+  using Pending = std::weak_ptr<Call>;
+
+  explicit Objects(ObjectsOptions options)
+      : options_(std::move(options)), timers_(options_.clock, options_.seed) {}
+
+  Pending get(Caller caller, std::vector<std::string> keys);
+  Pending apply(Caller caller, const std::string& key, Apply apply);
+  Pending transact(Caller caller, Transact transact);
+  // `body` has the states and the operations, and is checked here.
+  Pending commit(Caller caller, Commit commit, Bytes body);
+  // Whether callers of this thread wait for that commit.
+  bool awaits(const std::string& token, const Commit& commit) {
+    return key_awaiting(token, commit) != nullptr;
+  }
+
+  // Has the queue measured for the metrics. A producer only appends, so it calls this.
+  void note_use_of_queue(const std::string& token, const std::string& name);
+  Pending use_queue(Caller caller, const std::string& name, const std::variant<Take, Settle>& request);
+  Pending measure_queue(Caller caller, const std::string& name);
+  Pending use_lock(Caller caller, const std::string& name, LockRequest request);
+  Pending save_position(Caller caller, const std::string& name, PositionValue value);
+  Pending get_position(Caller caller, std::string name, std::optional<Followed> expected);
+
+  // Returns when it should be called again, unless the clock's `wake_at` asks for sooner.
+  Time poll() { return timers_.poll(); }
+  bool is_idle() const { return tenants_.empty(); }
+
+ private:
+  enum class Kind { kKey, kQueue, kGauge, kLock, kPosition, kJob };
+  using Name = std::pair<Kind, std::string>;
+
+  // An object, or a job for one call.
+  struct Work {
+    std::unique_ptr<Object> object;
+    Task<Done> task;
+  };
+  struct Tenant {
+    World world;
+    std::map<Name, Work> works{};
+  };
+
+  Tenant& tenant_of(const std::string& token);
+  CallPtr call_of(Caller& caller);
+  Key* key_awaiting(const std::string& token, const Commit& commit);
+  // Finds or makes the object, and runs it after `use` has had it.
+  template <class T>
+  void with(const std::string& token, const Name& name, const auto& use, auto&&... arguments);
+  Pending start_job(Caller caller, const std::function<Task<Done>(World&, CallPtr)>& job);
+  Task<Done> supervise(std::string token, Name name, Task<Done> work);
+
+  const ObjectsOptions options_;
+  Timers timers_;
+  std::map<std::string, Tenant> tenants_;  // By token. Each has work.
+  uint64_t jobs_ = 0;
+};
+
+}  // namespace metalog::objects

@@ -1,0 +1,203 @@
+#include "server/objects/state.h"
+
+#include <charconv>
+
+#include "client/json/answers.h"
+#include "common/base/json_view.h"
+#include "common/base/text.h"
+#include "server/objects/limits.h"
+
+namespace metalog::objects {
+namespace {
+
+constexpr const char* kOperationKind = "$op/";
+
+State state_of(const json::View& object) {
+  return {object["version"].count(), std::string(object["state"].spelling())};
+}
+
+std::string members_of(const State& state) {
+  return R"("version":)" + std::to_string(state.version) + R"(,"state":)" + state.json;
+}
+
+std::optional<Error> fault_in(const Operation& operation) {
+  if (auto fault = fault_in_id(operation.id)) return fault;
+  if (auto fault = fault_in_value("the operation", operation.op)) return fault;
+  return fault_in_value("the answer", operation.answer);
+}
+
+Operation operation_of(std::string id, const json::View& object) {
+  return {std::move(id), std::string(object["op"].spelling()), std::string(object["answer"].spelling())};
+}
+
+}  // namespace
+
+std::optional<Turn> Turn::parse(Bytes text) {
+  Turn turn;
+  const char* at = std::from_chars(text.begin(), text.end(), turn.reservation).ptr;
+  while (at != text.end() && turn.lasts.size() < kMaxKeys)
+    at = std::from_chars(at + 1, text.end(), turn.lasts.emplace_back()).ptr;
+  return turn.text() == text ? std::optional(turn) : std::nullopt;
+}
+
+std::string Turn::text() const {
+  std::string out = std::to_string(reservation);
+  for (const uint64_t last : lasts) (out += '-') += std::to_string(last);
+  return out;
+}
+
+std::optional<Error> Commit::fill(Bytes body) {
+  const json::View whole = json::View::of(body);
+  // One more than the limit is enough to refuse it.
+  const bool has_states = whole["states"].for_each_element([&](const json::View& state) {
+    if (states.size() <= kMaxKeys) states.emplace_back(state.spelling());
+  });
+  const bool has_operations = whole["operations"].for_each_element([&](const json::View& object) {
+    if (operations.size() <= kMaxTurnOperations)
+      operations.push_back(operation_of(object["id"].text(), object));
+  });
+  if (!has_states || !has_operations)
+    return invalid(R"(the body must be JSON with the lists "states" and "operations")");
+  if (turn.lasts.size() != keys.size()) return invalid("the turn is for another number of keys");
+  if (states.size() != (operations.empty() ? 0 : keys.size()))
+    return invalid("give one state for each key, or none if no operation has succeeded");
+  if (operations.size() > kMaxTurnOperations)
+    return too_large(text("a commit has at most ", kMaxTurnOperations, " operations"));
+  for (const std::string& state : states) {
+    if (auto fault = fault_in_value("the state", state)) return fault;
+  }
+  for (const Operation& operation : operations) {
+    if (auto fault = fault_in(operation)) return fault;
+  }
+  return std::nullopt;
+}
+
+Reply<KeyState> state_in(const Cell& cell, const Snapshot& snapshot) {
+  KeyState key{cell.tag(), snapshot.last};
+  if (snapshot.value.empty()) return key;
+  const json::View value = json::View::of(snapshot.value);
+  key.state = state_of(value);
+  if (const json::View offered = value["offer"]; offered.exists()) {
+    Offer offer{offered["home"].text(), offered["home_last"].count(), state_of(offered)};
+    if (std::ranges::count(snapshot.marked_by, offer.home) > 0) {
+      key.state = std::move(offer.state);
+    } else {
+      key.open_offer = std::move(offer);
+    }
+  }
+  if (fault_in_value("", key.state.json)) return invalid(text("record ", snapshot.seq, " isn't a state"));
+  return key;
+}
+
+std::string value_of(const State& state, const Offer* offer) {
+  if (offer == nullptr) return "{" + members_of(state) + "}";
+  return text('{', members_of(state), R"(,"offer":{"home":)", json::quoted(offer->home), R"(,"home_last":)",
+              offer->home_last, ',', members_of(offer->state), "}}");
+}
+
+std::vector<Companion> records_of(const std::vector<Operation>& operations) {
+  std::vector<Companion> records;
+  records.reserve(operations.size() + 2);
+  for (const Operation& done : operations)
+    records.push_back(
+        {kOperationKind + done.id, R"({"op":)" + done.op + R"(,"answer":)" + done.answer + "}"});
+  return records;
+}
+
+Task<Reply<KeyState>> settle(Cell& cell, bool claims) {
+  for (;;) {
+    const Reply<Snapshot> snapshot = co_await cell.open(std::exchange(claims, false));
+    if (!snapshot) co_return snapshot.error();
+    const Reply<KeyState> key = state_in(cell, *snapshot);
+    if (!key || !key->open_offer) co_return key;
+    const Reply<bool> changed = co_await cell.await_change(key->last, kCourtesy);
+    if (!changed) co_return changed.error();
+    if (*changed) continue;
+    // If the commit gets in ahead of the fence, its mark breaks the condition of the write below.
+    const Offer& offer = key->open_offer.value();
+    Cell home(cell.world(), kStateKind, offer.home);
+    const Reply<bool> fenced = co_await home.fence(offer.home_last);
+    if (!fenced) {
+      Error error = fenced.error();
+      error.message = "can't abort an unfinished transaction on this key: " + error.message;
+      co_return error;
+    }
+    const Reply<uint64_t> restored = co_await cell.write(key->last, value_of(key->state));
+    if (!restored && !failed_with(restored, ErrorCode::kConflict)) co_return restored.error();
+  }
+}
+
+Task<Reply<Search>> search(Cell& cell, std::string id, std::optional<uint64_t> after, uint64_t& floor) {
+  const std::string record_id = kOperationKind + id;
+  for (uint64_t from = after.value_or(floor);;) {
+    client::Read read = client::Read::by_id(cell.tag(), record_id);
+    read.after = from;
+    const Reply<client::Page> page = co_await cell.world().read(read);
+    if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > from + 1) {
+      floor = from = page.error().seq - 1;
+      continue;
+    }
+    if (!page) co_return page.error();
+    if (!page->empty()) {
+      Operation applied = operation_of(std::move(id), json::View::of(page->begin()->data));
+      if (fault_in(applied)) co_return invalid(text("record ", page->begin()->seq, " isn't an operation"));
+      co_return Search{std::move(applied), page->upto};
+    }
+    if (from == after.value_or(from)) co_return Search{std::nullopt, page->upto};
+    co_return Error{
+        .code = ErrorCode::kTrimmed,
+        .seq = from + 1,
+        .message = "the key has lost records since `after`, and one of them may have had this ID"};
+  }
+}
+
+// The log looks at the IDs before the condition.
+bool has_lost_race(const Error& error, uint64_t last) {
+  return error.code == ErrorCode::kConflict || (error.code == ErrorCode::kIdReused && error.seq > last);
+}
+
+Error failure_of(const Commit& commit, const Error& error, uint64_t last) {
+  using enum ErrorCode;
+  if (has_lost_race(error, last)) return conflict("a key has changed since the turn began");
+  const bool may_be_anothers =
+      error.code == kIdReused || error.code == kTrimmed || error.code == kInvalid || error.code == kTooLarge;
+  if (commit.operations.size() > 1 && may_be_anothers)
+    return conflict("one of the turn's operations is refused: " + error.message);
+  return error;
+}
+
+Reply<Answer> answer_to_repeat(Bytes op, const Operation& applied) {
+  if (is_same_value(op, applied.op)) return Answer{200, R"({"answer":)" + applied.answer + "}"};
+  return Error{.code = ErrorCode::kIdReused, .message = "the key has had another operation with this ID"};
+}
+
+std::optional<Error> refuse_older(uint64_t version, const KeyState& key) {
+  if (version >= key.state.version) return std::nullopt;
+  return invalid(text("the state of '", key.key, "' has version ", key.state.version,
+                      ", and this caller knows only ", version));
+}
+
+Answer answer_with_turn(uint64_t reservation, std::span<const KeyState> keys,
+                        std::span<const Operation* const> operations) {
+  Turn turn{reservation};
+  for (const KeyState& key : keys) turn.lasts.push_back(key.last);
+  std::string body = R"({"turn":")" + turn.text() + "\"," + json_of(keys) + R"(,"operations":[)";
+  for (const Operation* operation : operations) {
+    body += body.ends_with('[') ? R"({"id":)" : R"(,{"id":)";
+    json::append_string(body, operation->id);
+    body.append(R"(,"op":)").append(operation->op).append("}");
+  }
+  return {202, body + "]}"};
+}
+
+std::string json_of(std::span<const KeyState> keys) {
+  std::string out = R"("states":[)";
+  for (const KeyState& key : keys) {
+    out += out.ends_with('[') ? R"({"key":)" : R"(,{"key":)";
+    json::append_string(out, key.key);
+    out.append(",").append(members_of(key.state)).append("}");
+  }
+  return out + "]";
+}
+
+}  // namespace metalog::objects

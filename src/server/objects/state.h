@@ -1,0 +1,86 @@
+// A key's records, and the JSON of turns and commits.
+#pragma once
+
+#include "server/objects/cell.h"
+
+namespace metalog::objects {
+
+inline constexpr Bytes kStateKind = "$state/";
+
+struct State {
+  uint64_t version = 0;  // Zero if the key has no state.
+  std::string json = "null";
+};
+
+// A transaction's new state for a key other than its home. It counts once a mark of the home follows.
+struct Offer {
+  std::string home;
+  uint64_t home_last = 0;  // The condition of its commit.
+  State state;
+};
+
+struct KeyState {
+  std::string key;
+  uint64_t last = 0;
+  State state;
+  std::optional<Offer> open_offer{};
+};
+
+struct Operation {
+  std::string id;
+  std::string op;        // JSON.
+  std::string answer{};  // JSON, once it has run.
+};
+
+// What a search for an operation's ID has found.
+struct Search {
+  std::optional<Operation> applied;
+  uint64_t upto = 0;
+};
+
+// Says which states a commit was made of.
+struct Turn {
+  static std::optional<Turn> parse(Bytes text);
+  std::string text() const;
+
+  uint64_t reservation = 0;  // Unless it is zero, an engine keeps the key's other callers waiting for it.
+  std::vector<uint64_t> lasts;
+};
+
+struct Commit {
+  // Takes the states and the operations from a request's body, or says what is wrong with it.
+  std::optional<Error> fill(Bytes body);
+
+  std::vector<std::string> keys;
+  uint64_t version = 0;
+  Turn turn;
+  // Both are empty if the reducer has failed. The commit then only confirms that the turn's states were
+  // current.
+  std::vector<std::string> states{};
+  std::vector<Operation> operations{};
+};
+
+Reply<KeyState> state_in(const Cell& cell, const Snapshot& snapshot);
+std::string value_of(const State& state, const Offer* offer = nullptr);
+std::vector<Companion> records_of(const std::vector<Operation>& operations);
+
+// Reads the key for a writer. It has no open offer: one that stays open for a moment is aborted.
+Task<Reply<KeyState>> settle(Cell& cell, bool claims);
+// With `after`, it fails as `trimmed` unless it can tell that no later record had the ID. `floor` remembers
+// between calls how far the tag is trimmed.
+Task<Reply<Search>> search(Cell& cell, std::string id, std::optional<uint64_t> after, uint64_t& floor);
+
+// Whether a write with the condition `last` has failed because another got in first.
+bool has_lost_race(const Error& error, uint64_t last);
+// What a commit's caller is told of such a write's error. After `conflict` it begins again.
+Error failure_of(const Commit& commit, const Error& error, uint64_t last);
+
+// For a caller whose ID the `applied` operation has.
+Reply<Answer> answer_to_repeat(Bytes op, const Operation& applied);
+std::optional<Error> refuse_older(uint64_t version, const KeyState& key);
+Answer answer_with_turn(uint64_t reservation, std::span<const KeyState> keys,
+                        std::span<const Operation* const> operations);
+// The member "states".
+std::string json_of(std::span<const KeyState> keys);
+
+}  // namespace metalog::objects

@@ -1,0 +1,176 @@
+#include "server/objects/transaction.h"
+
+#include <deque>
+
+#include "client/json/answers.h"
+
+namespace metalog::objects {
+namespace {
+
+using Cells = std::deque<Cell>;
+using KeyStates = std::vector<KeyState>;
+
+Cells cells_of(World& world, const std::vector<std::string>& keys) {
+  Cells cells;
+  for (const std::string& key : keys) cells.emplace_back(world, kStateKind, key);
+  return cells;
+}
+
+size_t home_among(const std::vector<std::string>& keys) {
+  return std::ranges::min_element(keys) - keys.begin();
+}
+
+// A function can't be recorded, so a transaction's operation is the list of its keys.
+std::string operation_for(const std::vector<std::string>& keys) {
+  std::string out;
+  for (const std::string& key : keys) json::append_string(out += out.empty() ? '[' : ',', key);
+  return out + "]";
+}
+
+Task<Reply<KeyState>> look_at(Cell& cell, std::optional<uint64_t> upto) {
+  const Reply<Snapshot> snapshot = co_await cell.look(upto);
+  if (!snapshot) co_return snapshot.error();
+  co_return state_in(cell, *snapshot);
+}
+
+// The key's state, if it is still the one that a turn gave.
+Task<Reply<KeyState>> confirm(Cell& cell, uint64_t last, uint64_t version) {
+  const Reply<Snapshot> snapshot = co_await cell.look();
+  if (!snapshot) co_return snapshot.error();
+  const Reply<KeyState> key = state_in(cell, *snapshot);
+  if (!key) co_return key;
+  if (snapshot->is_lost || key->last != last || key->open_offer) co_return conflict("a key has changed");
+  if (const std::optional<Error> refusal = refuse_older(version, *key)) co_return *refusal;
+  co_return key;
+}
+
+// Runs `read` for each index at once.
+template <class Read>
+Task<Reply<KeyStates>> read_all(size_t count, Read read) {
+  std::vector<Task<Reply<KeyState>>> tasks;
+  while (tasks.size() < count) tasks.push_back(read(tasks.size()));
+  KeyStates keys;
+  for (const Task<Reply<KeyState>>& task : tasks) {
+    const Reply<KeyState> key = co_await task;
+    if (!key) co_return key.error();
+    keys.push_back(*key);
+  }
+  co_return keys;
+}
+
+// Makes the offers, and then commits at the home. `offers` gets the number of each one that has landed.
+Task<Reply<uint64_t>> write_all(Cells& cells, const KeyStates& keys, const Commit& commit, Call& call,
+                                std::map<size_t, uint64_t>& offers) {
+  const size_t home = home_among(commit.keys);
+  std::map<size_t, Task<Reply<uint64_t>>> offering;
+  std::vector<Bytes> others;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (i == home) continue;
+    const Offer offer{keys[home].key, keys[home].last, {commit.version, commit.states[i]}};
+    offering[i] = cells[i].write(keys[i].last, value_of(keys[i].state, &offer));
+    others.emplace_back(keys[i].key);
+  }
+  std::optional<Error> failure;
+  for (const auto& offer : offering) {
+    const Reply<uint64_t> written = co_await offer.second;
+    written ? void(offers[offer.first] = *written) : void(failure = written.error());
+  }
+  if (failure) co_return *failure;
+  if (call.has_ended()) co_return conflict("its caller has been told that it wasn't applied");
+  std::vector<Companion> records = records_of(commit.operations);
+  if (!others.empty()) records.push_back(cells[home].mark_for(std::move(others)));
+  call.in_doubt = true;
+  const State state{commit.version, commit.states[home]};
+  const Reply<uint64_t> written =
+      co_await cells[home].write(keys[home].last, value_of(state), std::move(records));
+  if (!written) call.in_doubt = written.error().outcome == client::Outcome::kUnknown;
+  co_return written;
+}
+
+}  // namespace
+
+Task<Done> get_states(World& world, std::vector<std::string> keys, CallPtr call) {
+  Cells cells = cells_of(world, keys);
+  while (!call->has_ended()) {
+    std::optional<uint64_t> upto;
+    if (cells.size() > 1) {
+      const Reply<client::Page> tail = co_await world.read(client::Read::tail());
+      if (!tail) {
+        call->fail(tail.error());
+        break;
+      }
+      upto = tail->upto;
+    }
+    const auto read = [&](size_t i) { return look_at(cells[i], upto); };
+    const Reply<KeyStates> states = co_await read_all(cells.size(), read);
+    if (states) {
+      call->answer(Answer{200, "{" + json_of(*states) + "}"});
+    } else if (!failed_with(states, ErrorCode::kTrimmed)) {
+      call->fail(states.error());
+    }
+  }
+  co_return Done();
+}
+
+Task<Done> begin_transaction(World& world, Transact transact, CallPtr call) {
+  Cells cells = cells_of(world, transact.keys);
+  const size_t home = home_among(transact.keys);
+  const bool claims = transact.losses > 0 && transact.losses % Cell::kLossesForAClaim == 0;
+  uint64_t floor = 0;
+  const Task<Reply<KeyStates>> reading =
+      read_all(cells.size(), [&](size_t i) { return settle(cells[i], claims); });
+  Reply<Search> found = co_await search(cells[home], transact.id, transact.after, floor);
+  const Reply<KeyStates> keys = co_await reading;
+  if (keys && found && found->upto < (*keys)[home].last)
+    found = co_await search(cells[home], transact.id, transact.after, floor);
+  const Operation operation{transact.id, operation_for(transact.keys)};
+  if (!found) {
+    call->in_doubt = failed_with(found, ErrorCode::kTrimmed);
+    call->fail(found.error());
+  } else if (const std::optional<Operation>& applied = found->applied) {
+    call->answer(answer_to_repeat(operation.op, *applied));
+  } else if (!keys) {
+    call->fail(keys.error());
+  } else {
+    for (const KeyState& key : *keys) {
+      if (const std::optional<Error> refusal = refuse_older(transact.version, key)) call->fail(*refusal);
+    }
+    const Operation* own = &operation;
+    call->answer(answer_with_turn(0, *keys, {&own, 1}));
+  }
+  co_return Done();
+}
+
+Task<Done> commit_transaction(World& world, Commit commit, CallPtr call) {
+  Cells cells = cells_of(world, commit.keys);
+  const auto read = [&](size_t i) { return confirm(cells[i], commit.turn.lasts[i], commit.version); };
+  const Reply<KeyStates> keys = co_await read_all(cells.size(), read);
+  if (!keys) call->fail(keys.error());
+  if (keys && commit.operations.empty()) {
+    // The holder of a lapsed turn may have run the failed operation on a later state, and mustn't commit
+    // that.
+    const Reply<bool> fenced = co_await cells[0].fence(commit.turn.lasts[0]);
+    if (!fenced || !*fenced) call->fail(fenced ? conflict("a key has changed") : fenced.error());
+    call->answer(Answer{200, "{}"});
+  }
+  if (call->has_ended()) co_return Done();
+
+  std::map<size_t, uint64_t> offers;
+  const Reply<uint64_t> written = co_await write_all(cells, *keys, commit, *call, offers);
+  if (written) {
+    call->answer(Answer{200, "{}"});
+  } else {
+    call->fail(failure_of(commit, written.error(), commit.turn.lasts[home_among(commit.keys)]));
+  }
+  if (!written && !call->in_doubt) {
+    // This only saves the next writers their wait: they would abort the offers themselves.
+    std::vector<Task<Reply<uint64_t>>> restoring;
+    restoring.reserve(offers.size());
+    for (const auto& [i, seq] : offers) restoring.push_back(cells[i].write(seq, value_of((*keys)[i].state)));
+    for (const Task<Reply<uint64_t>>& task : restoring) std::ignore = co_await task;
+  }
+  for (Cell& cell : cells) co_await cell.tidy();
+  co_return Done();
+}
+
+}  // namespace metalog::objects

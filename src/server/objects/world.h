@@ -1,0 +1,26 @@
+// All that the objects of one token may use: the log under that token, time and chance.
+#pragma once
+
+#include "server/objects/call.h"
+#include "server/objects/task.h"
+#include "server/workflows/log.h"
+
+namespace metalog::objects {
+
+using dispatcher::Log;
+
+struct World {
+  // These copy their requests at once. The page owns its bytes.
+  Task<Reply<client::Page>> read(const client::Read& read) const;
+  Task<Reply<client::Appended>> append(const client::Batch& batch) const;
+  // Lets trims take the held tag's records below `before`.
+  Task<Reply<std::string>> give_up(std::string_view tag, uint64_t before, uint64_t upto) const;
+
+  std::shared_ptr<Log> log;
+  Timers& timers;
+  // Objects that have no call, and stay in memory to time leases or to measure queues.
+  size_t lease_keepers = 0;
+  size_t gauges = 0;
+};
+
+}  // namespace metalog::objects

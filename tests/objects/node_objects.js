@@ -1,0 +1,92 @@
+// State, queues, locks and positions through the TypeScript SDK. METALOG_ENDPOINT names the engine.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Client, Lock, Queue, State } from "../../clients/typescript/dist/index.js";
+
+const PATIENCE_MS = 120_000;
+const client = new Client({ timeoutMs: PATIENCE_MS, silenceLimitMs: PATIENCE_MS });
+const add = (total, amount) => [total + amount, total + amount];
+const range = (count) => [...Array(count).keys()];
+
+test("a reducer that fails halfway harms no other caller, and repeats get their answers", async () => {
+  const reducer = (items, n) => {
+    items.push(n);
+    if (n % 3 === 0) throw new RangeError(`no ${n}`);
+    return [items, n === 50 ? NaN : n];
+  };
+  const state = new State(client, "node/failing/", reducer, { initial: [] });
+  const call = (n) => state.apply("k", n, { id: `${n}` }).catch((error) => error.name);
+  const expected = range(100).map((n) => (n % 3 === 0 ? "RangeError" : n === 50 ? "TypeError" : n));
+  for (let round = 0; round < 2; round++) assert.deepEqual(await Promise.all(range(100).map(call)), expected);
+  assert.deepEqual(
+    (await state.get("k")).sort((a, b) => a - b),
+    expected.filter(Number.isInteger),
+  );
+  await assert.rejects(state.apply("k", 2, { id: "1" }), { code: "id_reused", outcome: "not_applied" });
+  await assert.rejects(new State(client, "node/", async () => [1, 1]).apply("async", 1), TypeError);
+});
+
+test("an operation that hangs others' reducers is left to its own caller", async () => {
+  let hasHung = false;
+  const oldReducer = (total, amount) => {
+    while (amount === 100) hasHung = true;
+    return add(total, amount);
+  };
+  const [old, newer] = [oldReducer, add].map((it) => new State(client, "node/hanging/", it, { initial: 0 }));
+  let rounds = 0;
+  for (; !hasHung; rounds++) await Promise.all([old.apply("k", 1), old.apply("k", 1), newer.apply("k", 100)]);
+  assert.equal(await old.get("k"), 102 * rounds);
+});
+
+test("competing transactions all count, and a new version keeps older callers out", async () => {
+  const state = new State(client, "node/moving/", add, { initial: 0 });
+  await Promise.all(range(8).map(() => state.transact(["b", "a"], ([b, a]) => [[b - 1, a + 1], null])));
+  const newer = new State(client, "node/moving/", add, {
+    initial: 0,
+    version: 2,
+    upgrade: (euros) => 100 * euros,
+  });
+  assert.deepEqual(await newer.getMany(["a", "b"]), [800, -800]);
+  assert.equal(await newer.apply("a", 1), 801);
+  await assert.rejects(state.get("a"), { code: "invalid" });
+});
+
+test("a job that uses up its attempts becomes a dead letter", async () => {
+  const queue = new Queue(client, "node/jobs", { leaseMs: PATIENCE_MS, attempts: 2 });
+  await queue.put({ n: 1 }, { id: "one" });
+  assert.equal((await queue.put({ n: 1 }, { id: "one" })).duplicate, true);
+  const [first] = await queue.take();
+  assert.equal((await queue.size()).leased, 1);
+  await first.retry({ afterMs: 10 });
+  await (await queue.take({ waitMs: PATIENCE_MS }))[0].extend({ leaseMs: 1 });
+  await assert.rejects(first.extend(), { code: "conflict" });
+  const [dead] = await queue.deadLetters.take({ waitMs: PATIENCE_MS });
+  assert.deepEqual([dead.id, dead.body], ["one", { n: 1 }]);
+});
+
+test("a lock is renewed while it is held, and released after a failure", async () => {
+  const lock = new Lock(client, "node/lock", { leaseMs: 3000 });
+  const work = async (fence) => {
+    const renewal = await client.read(lock.name, { after: fence, waitMs: PATIENCE_MS, limit: 1 });
+    const again = await client.read(lock.name, { after: renewal.records[0].seq, waitMs: PATIENCE_MS });
+    throw new RangeError(`renewed: ${again.records.length > 0}`);
+  };
+  await assert.rejects(lock.hold(work), /renewed: true/);
+  const lasting = new Lock(client, lock.name, { leaseMs: PATIENCE_MS });
+  assert.ok(await lasting.acquire({ waitMs: 0 }));
+  assert.equal(await lasting.acquire({ waitMs: 10 }), undefined);
+});
+
+test("a follower goes on after the last page that it has handled", async () => {
+  for (const n of range(5)) await client.append("node/feed", `${n}`);
+  const follow = async () => {
+    let seen = "";
+    for await (const record of client.follow("node/feed", { position: "node/position", pageSize: 1 }))
+      if ((seen += record.data).length === 3) return seen;
+  };
+  assert.deepEqual(
+    [await follow(), await follow(), (await client.position("node/position")).lag],
+    ["012", "234", 1],
+  );
+});

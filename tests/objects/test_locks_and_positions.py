@@ -1,0 +1,113 @@
+import asyncio
+import itertools
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import metalog
+from metalog import Lock, request
+from object_case import FOR_EVER, ObjectCase, together
+from watching import PATIENCE_S, eventually
+
+
+class LocksAndPositions(ObjectCase):
+    def setUp(self):
+        self.name = self._testMethodName
+        self.locks = [Lock(client, self.name, lease=FOR_EVER) for client in self.clients]
+        self.lock = self.locks[0]
+
+    def test_holders_take_turns_with_rising_fences(self):
+        events = []
+
+        def work(n):
+            with self.locks[n % 2] as fence:
+                events.append(fence)
+                time.sleep(0.001)
+                events.append(fence)
+
+        together(work, range(80), 8)
+        self.assertEqual((events, len(set(events))), (sorted(events), 80))
+        self.assertEqual(self.cluster.run("lock", self.name), "free; 0 waiting\n")
+
+    def test_waiters_are_served_in_order(self):
+        def work():
+            with self.lock as fence:
+                return fence
+
+        held, waiters = self.lock.acquire(), []
+        self.assertIsNone(self.locks[1].acquire(wait=0.05))
+        with ThreadPoolExecutor(3) as pool:
+            for _ in range(3):
+                waiters.append(pool.submit(work))
+                eventually(
+                    "it waits",
+                    lambda: (
+                        json.loads(self.cluster.run("lock", self.name, "--json"))["waiting"] == len(waiters)
+                    ),
+                )
+            self.assertEqual(self.cluster.run("lock", self.name), f"held with fence {held}; 3 waiting\n")
+            self.lock.release(held)
+        fences = [held, *(waiter.result() for waiter in waiters)]
+        self.assertEqual(fences, sorted(set(fences)))
+
+    def test_a_holder_whose_lease_has_ended_cannot_touch_the_next_ones(self):
+        brief, began = Lock(self.client, self.name, lease=0.3), time.monotonic()
+        old = brief.acquire()
+        self.trim_all()
+        new = self.locks[1].acquire()
+        self.assertGreaterEqual(time.monotonic() - began, 0.3)
+        self.assertGreater(new, old)
+        self.assert_refused("conflict", brief.renew, old)
+        brief.release(old)
+        self.assertIsNone(brief.acquire(wait=0))
+        self.lock.renew(new)
+
+    def test_a_repeated_request_gets_the_same_fence(self):
+        acquire = request.api("POST", "/v1/locks/acquire", {"name": self.name, "lease": FOR_EVER}, id="same")
+        fences = [self.clients[n % 2].call(acquire)["fence"] for n in range(3)]
+        self.assertEqual(fences, [self.client.read(self.name).records[0].seq] * 3)
+
+    def test_a_block_renews_its_lease(self):
+        def is_renewed(fence):
+            return len(self.client.read(self.name, after=fence).records) >= 2
+
+        with Lock(self.client, self.name, lease=3) as fence:
+            eventually("it is renewed", lambda: is_renewed(fence))
+
+        async def main():
+            client = metalog.AsyncClient(self.engines[0]["address"], timeout=PATIENCE_S)
+            async with client, Lock(client, self.name, lease=3) as fence:
+                await asyncio.to_thread(eventually, "it is renewed", lambda: is_renewed(fence))
+
+        asyncio.run(main())
+        self.assertTrue(self.lock.acquire(wait=0))
+
+    def test_a_follower_goes_on_after_the_last_page_that_it_has_handled(self):
+        prefix = f"{self.name}/ship/"
+        seqs = [self.client.append(f"{prefix}{n}", "").seq for n in range(7)]
+
+        def follow(count):
+            records = self.clients[1].follow(prefix=prefix, position=self.name, page_size=1)
+            return [record.seq for record in itertools.islice(records, count)]
+
+        self.assertEqual(self.client.position(self.name), (0, 0, 0, False))
+        self.assertEqual((follow(3), follow(3)), (seqs[:3], seqs[2:5]))
+        position = self.client.position(self.name)
+        self.assertEqual((position.lag, position.trimmed), (3, False))
+        self.assertRegex(
+            self.cluster.run("position", self.name), rf"^at {position.seq}; behind by 3 records and \d+ s\n"
+        )
+        self.assert_refused("invalid", next, self.client.follow(position=self.name))
+        self.trim_all()
+        self.assertEqual(self.client.position(self.name), (position.seq, 0, 0, True))
+        self.assertRaises(metalog.Trimmed, follow, 1)
+
+    def test_a_position_only_rises_and_not_past_the_tail(self):
+        def save(seq):
+            return self.client.call(request.api("PUT", "/v1/positions", {"name": self.name, "seq": seq}))[
+                "seq"
+            ]
+
+        first, second = (self.client.append("filler", "").seq for _ in range(2))
+        self.assertEqual([save(second), save(first)], [second, second])
+        self.assert_refused("beyond_tail", save, second + 10**9)

@@ -1,0 +1,225 @@
+import asyncio
+import json
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import metalog
+from metalog import State, request
+from object_case import ObjectCase, together
+from watching import PATIENCE_S
+
+
+def add(total, amount):
+    if total + amount < 0:
+        raise LookupError("out of stock")
+    return total + amount, total + amount
+
+
+def move(amount):
+    return lambda states: ([states[0] - amount, *states[1:-1], states[-1] + amount], states[0] - amount)
+
+
+class Keys(ObjectCase):
+    def setUp(self):
+        self.prefix = f"{self._testMethodName}/"
+        self.states = [State(client, self.prefix, add, initial=0) for client in self.clients]
+        self.state = self.states[0]
+
+    def post(self, verb, body, engine=0, id=None, **parameters):
+        parameters["key"] = self.prefix + "k"
+        return self.clients[engine].call(
+            request.api("POST", f"/v1/state/{verb}", parameters, json.dumps(body), id=id)
+        )
+
+    def test_each_writer_through_either_engine_gets_its_own_answer_also_when_it_repeats(self):
+        answers = together(lambda n: self.states[n % 2].apply("k", 1, id=str(n // 2)), range(600))
+        self.assertEqual(answers[::2], answers[1::2])
+        self.assertCountEqual(answers[::2], range(1, 301))
+        self.assertEqual([state.get("k") for state in self.states], [300, 300])
+        self.assertEqual(self.state.get("unused"), 0)
+        self.assertEqual(
+            self.cluster.run("state", self.prefix + "k", self.prefix + "un&used"),
+            f"{self.prefix}k\tversion 1\t300\n{self.prefix}un&used\tno state\n",
+        )
+
+    def test_a_repeat_gets_its_answer_although_the_reducer_would_now_fail(self):
+        self.state.apply("k", 1)
+        self.assertEqual([self.state.apply("k", -1, id="last") for _ in range(2)], [0, 0])
+        self.assertRaises(LookupError, self.state.apply, "k", -1, id="another")
+        self.assert_refused("id_reused", self.state.apply, "k", 5, id="last")
+        self.assertEqual(self.state.apply("k", 2, id="another"), 2)
+
+    def test_a_reducer_that_fails_halfway_harms_no_other_caller(self):
+        def reducer(items, n):
+            items.append(n)
+            if n % 3 == 0:
+                raise LookupError(n)
+            # Only the engine refuses this answer.
+            return items, json.loads("[" * 101 + "]" * 101) if n == 50 else n
+
+        def call(n):
+            try:
+                return State(self.clients[n % 2], self.prefix, reducer, initial=[]).apply("k", n)
+            except (LookupError, metalog.MetalogError) as error:
+                return getattr(error, "code", error.args)
+
+        expected = [(n,) if n % 3 == 0 else "too_large" if n == 50 else n for n in range(100)]
+        self.assertEqual(together(call, range(100)), expected)
+        self.assertCountEqual(self.state.get("k"), [n for n in expected if isinstance(n, int)])
+
+    def test_an_operation_that_hangs_others_reducers_is_left_to_its_own_caller(self):
+        hangs = []
+
+        def old_reducer(total, amount):
+            while amount == 100:
+                hangs[:] = [True]
+            return add(total, amount)
+
+        async def main():
+            async with metalog.AsyncClient(self.engines[0]["address"], timeout=PATIENCE_S) as client:
+                old, new = (State(client, self.prefix, it, initial=0) for it in (old_reducer, add))
+                rounds = 0
+                while not hangs:
+                    await asyncio.gather(old.apply("k", 1), old.apply("k", 1), new.apply("k", 100))
+                    rounds += 1
+                self.assertEqual(await old.get("k"), 102 * rounds)
+
+        asyncio.run(main())
+
+    def test_a_caller_that_freezes_in_its_turn_only_delays_the_others(self):
+        turn = self.post("apply", 5, id="frozen")
+        self.assertCountEqual(together(lambda _: self.state.apply("k", 1), range(8)), range(1, 9))
+        commit = {"states": [5], "operations": [{"id": "frozen", "op": 5, "answer": 5}]}
+        self.assert_refused("conflict", self.post, "commit", commit, turn=turn["turn"])
+        self.assertEqual(self.state.get("k"), 8)
+
+    def test_a_turn_can_be_committed_through_another_engine(self):
+        turn = self.post("apply", 5, id="moved")
+        self.post(
+            "commit",
+            {"states": [5], "operations": [{"id": "moved", "op": 5, "answer": "ok"}]},
+            1,
+            turn=turn["turn"],
+        )
+        self.assertEqual((self.state.apply("k", 5, id="moved"), self.state.apply("k", 1)), ("ok", 6))
+
+    def test_an_operation_that_has_failed_cannot_land_with_a_lapsed_turn(self):
+        turn = self.post("apply", 5, id="frozen")
+        # A lapse gives the others turns like this one, which nobody waits for.
+        own = self.post("transact", {}, id="failed")
+        self.post("commit", {"states": [], "operations": []}, turn=own["turn"])
+        done = [{"id": "frozen", "op": 5, "answer": 5}, {"id": "failed", "op": -1, "answer": 4}]
+        self.assert_refused(
+            "conflict", self.post, "commit", {"states": [4], "operations": done}, turn=turn["turn"]
+        )
+
+    def test_a_new_version_upgrades_the_state_and_keeps_older_callers_out(self):
+        self.state.apply("k", 3, id="first")
+
+        def reducer(state, amount):
+            return {"total": state["total"] + amount}, None
+
+        self.assert_refused("invalid", State(self.client, self.prefix, reducer, version=2).apply, "k", 1)
+        newer = State(self.client, self.prefix, reducer, version=2, upgrade=lambda total, _: {"total": total})
+        self.assertEqual(newer.get("k"), {"total": 3})
+        newer.apply("k", 1)
+        self.assert_refused("invalid", self.state.apply, "k", 1)
+        self.assert_refused("invalid", self.state.transact, ["k", "l"], move(1))
+        self.assert_refused("invalid", self.state.get, "k")
+        self.assertEqual((newer.get("k"), self.state.apply("k", 3, id="first")), ({"total": 4}, 3))
+
+    def test_input_past_the_limits_changes_nothing(self):
+        replace = State(self.client, self.prefix, lambda _, size: ("x" * size, None))
+        replace.apply("k" * (230 - len(self.prefix)), 65_534, id="i" * 120)
+        self.assert_refused("too_large", replace.apply, "k", 65_535)
+        self.assert_refused("too_large", replace.apply, "k" * 230, 1)
+        self.assert_refused("too_large", replace.apply, "k", 1, id="i" * 121)
+        self.assert_refused("too_large", self.state.transact, list(map(str, range(33))), move(1))
+        self.assert_refused("invalid", self.state.transact, ["k", "k"], move(1))
+        self.assertRaises(TypeError, State(self.client, self.prefix, lambda *_: ({1: 2}, None)).apply, "k", 1)
+        self.assertIsNone(replace.get("k"))
+
+    def test_a_tag_of_another_use_is_refused_and_a_stray_record_is_passed_over(self):
+        self.client.append(self.prefix + "events", "hello")
+        self.assert_refused("invalid", self.state.apply, "events", 1)
+        self.state.apply("k", 1)
+        self.client.append(self.prefix + "events", "hello", also=[self.prefix + "k"])
+        self.client.append(self.prefix + "k", "hello")
+        self.assertEqual(self.state.apply("k", 1), 2)
+
+    def test_a_trim_takes_the_history_and_leaves_the_state(self):
+        before = self.client.tail()
+
+        async def main():
+            async with metalog.AsyncClient(self.engines[0]["address"], timeout=PATIENCE_S) as client:
+                await asyncio.gather(
+                    *(self.state.through(client).apply("k", 1, id=str(n)) for n in range(5000))
+                )
+
+        asyncio.run(main())
+        self.await_held_bytes(self.prefix, 50_000)
+        self.assertEqual((self.state.get("k"), self.state.apply("k", 1)), (5000, 5001))
+        self.assertRaises(metalog.Trimmed, self.state.apply, "k", 1, id="0", after=before)
+        self.assertEqual(self.state.apply("k", 1, after=self.client.tail()), 5002)
+
+    def test_a_key_that_is_erased_or_released_and_trimmed_begins_anew(self):
+        self.state.transact(["k", "released", "spared"], lambda _: ([7, 7, 7], None))
+        turn = self.post("apply", 1, id="late")
+        self.client.erase(self.prefix + "k")
+        self.client.release(self.prefix + "released")
+        self.assertEqual(self.state.get_many(["k", "spared"]), [0, 7])
+        commit = {"states": [8], "operations": [{"id": "late", "op": 1, "answer": 8}]}
+        self.assert_refused("conflict", self.post, "commit", commit, 1, turn=turn["turn"])
+        self.client.append("filler", "")
+        self.trim_all()
+        self.assertEqual(self.state.get_many(["k", "released", "spared"]), [0, 0, 7])
+        self.assertEqual([self.state.apply(key, 1) for key in ("k", "released", "spared")], [1, 1, 8])
+
+    def test_transfers_keep_their_sum_in_every_snapshot(self):
+        keys, draw = list("abcde"), random.Random(1)
+        plan = [(draw.sample(keys, draw.randint(2, 3)), draw.randint(1, 9)) for _ in range(60)]
+
+        def transfer(n):
+            some, amount = plan[n // 2]
+            self.assertEqual(sum(self.state.get_many(keys)), 0)
+            return self.states[n % 2].transact(some, move(amount), id=str(n // 2))
+
+        answers = together(transfer, range(2 * len(plan)), 6)
+        self.assertEqual(answers[::2], answers[1::2])
+        expected = [
+            sum(amount * ((some[-1] == key) - (some[0] == key)) for some, amount in plan) for key in keys
+        ]
+        self.assertEqual(self.state.get_many(keys), expected)
+
+    def test_the_largest_transaction_and_one_that_fails(self):
+        keys = [str(n) for n in range(32)]
+        self.state.transact(keys, lambda _: (list(range(32)), None))
+        self.assertRaises(LookupError, self.state.transact, keys, lambda states: add(states[0], -1))
+        self.assertEqual(self.state.get_many(keys), list(range(32)))
+
+    def test_a_transaction_gets_through_on_a_key_that_is_always_busy(self):
+        stop = []
+
+        def keep_busy():
+            count = 0
+            while not stop:
+                count += bool(self.states[1].apply("k", 1))
+            return count
+
+        with ThreadPoolExecutor(4) as pool:
+            writers = [pool.submit(keep_busy) for _ in range(4)]
+            try:
+                for _ in range(5):
+                    self.state.transact(["j", "k"], move(1))
+            finally:
+                stop.append(True)
+        self.assertEqual(self.state.get_many(["j", "k"]), [-5, 5 + sum(it.result() for it in writers)])
+
+    def test_an_offer_that_a_dead_engine_left_is_aborted_for_good(self):
+        home, other = self.prefix + "home", self.prefix + "k"
+        offer = {"version": 1, "state": 1, "offer": {"home": home, "home_last": 0, "version": 1, "state": 50}}
+        self.client.append(other, json.dumps(offer), id="$state/dead", hold=True)
+        self.assertEqual((self.state.get("k"), self.state.apply("k", 1)), (1, 2))
+        self.assert_refused(
+            "conflict", self.client.append, home, "", id="$mark/late", also=[other], if_last=0
+        )
