@@ -5,10 +5,13 @@ from typing import Any
 
 from outside import Ledger
 
-STAGES = ["reserve", "charge", "label", "clear", "deliver"]
+STAGES = ["charge", "label", "clear", "deliver"]
 
 
 def problems(ledger: Ledger, inputs: dict[str, Any], results: dict[str, str]) -> Iterator[str]:
+    boxes = sorted(deed.detail for deed in ledger.deeds("label"))
+    if boxes != list(range(1, len(boxes) + 1)):
+        yield f"the parcels got the boxes {boxes}"
     for subject, order in inputs.items():
         deeds = ledger.deeds(subject=subject)
         is_container = subject.startswith("container/")
@@ -26,8 +29,8 @@ def problems(ledger: Ledger, inputs: dict[str, Any], results: dict[str, str]) ->
             arrived = [deed.receipt for deed in before if deed.action == "label" and deed.subject in parcels]
             if len(arrived) != order or sorted(arrived) != sorted(deeds[0].detail):
                 yield f"{subject} was sealed with {deeds[0].detail} when {arrived} had arrived"
-        elif deeds[1].detail != order["price"]:
-            yield f"{subject} was billed {deeds[1].detail}, not {order['price']}"
+        elif deeds[0].detail != order["price"]:
+            yield f"{subject} was billed {deeds[0].detail}, not {order['price']}"
 
 
 def table(ledger: Ledger, shipments: list[str]) -> Iterator[str]:

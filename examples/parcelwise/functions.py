@@ -7,13 +7,19 @@ from metalog import workflow
 from outside import call
 
 
+def take_box(taken: int, _: None) -> tuple[int, int]:
+    """A reducer. It gives the new state, and the answer: the number of the caller's box."""
+    return taken + 1, taken + 1
+
+
+client = metalog.Client()
+stock = metalog.State(client, "stock/", take_box, initial=0)
+labels = metalog.Queue(client, "labels", lease=2, attempts=100)
+
+
 def shipment(context: workflow.Context, order: dict[str, Any]) -> str:
-    # If the shipment is cancelled or fails, the undos run, latest first.
-    slot = context.step(
-        "reserve",
-        lambda key: call("reserve", key, context.id),
-        undo=lambda key, done: call("unreserve", key, context.id, done.key),
-    )
+    # All shipments share this key, and each takes one box however often it runs.
+    box = context.apply("reserve", stock, "boxes", None)
     # The process may die after the bank has billed and before the result is recorded. Then this runs
     # again, with the same key, and the bank answers as it did the first time.
     context.step(
@@ -21,16 +27,18 @@ def shipment(context: workflow.Context, order: dict[str, Any]) -> str:
         lambda key: call("charge", key, context.id, order["price"]),
         undo=lambda key, done: call("refund", key, context.id, done.key),
     )
-    label = context.step("label", lambda key: call("label", key, context.id, slot), cancellable=True)
+    job = {"shipment": context.id, "box": box}
+    context.step("label", lambda key: int(labels.put(job, id=key).seq), cancellable=True)
+    # This ends the run. No process waits, and the printer's signal brings the next call.
+    label = context.wait_for("labelled")
     context.signal(order["container"], "arrived", label)
-    # This ends the run. No process waits, and the signal brings the next call.
     clearance = context.wait_for("customs")
     return context.step("deliver", lambda key: call("deliver", key, context.id, clearance), cancellable=True)
 
 
 def container(context: workflow.Context, parcels: int) -> str:
-    labels = [context.wait_for("arrived") for _ in range(parcels)]
-    return context.step("seal", lambda key: call("seal", key, context.id, labels), cancellable=True)
+    arrived = [context.wait_for("arrived") for _ in range(parcels)]
+    return context.step("seal", lambda key: call("seal", key, context.id, arrived), cancellable=True)
 
 
-app = workflow.wsgi_app(metalog.Client(), {"shipment/": shipment, "container/": container})
+app = workflow.wsgi_app(client, {"shipment/": shipment, "container/": container})

@@ -1,4 +1,4 @@
-"""The world outside the log: the warehouse, the bank and the carrier, as one HTTP service with a ledger.
+"""The world outside the log: the bank and the carrier, as one HTTP service with a ledger.
 
 Like a payment API, it acts once for each idempotency key. It knows nothing else about retries: a request
 with a new key is billed again.

@@ -43,7 +43,7 @@ def trimmed_but_held(client: metalog.Client) -> int:
     try:
         client.read(limit=1)
     except metalog.Trimmed as trimmed:
-        return sum(held.first < trimmed.seq for held in client.held())
+        return sum(held.first < trimmed.seq for held in client.held("shipment/"))
     return 0
 
 

@@ -2,11 +2,13 @@
 
 import logging
 import socket
+import threading
 from socketserver import ThreadingMixIn
 from typing import Any
 from wsgiref.simple_server import WSGIRequestHandler, WSGIServer
 
 from functions import app
+from printer import print_labels
 
 
 class Server(ThreadingMixIn, WSGIServer):
@@ -26,6 +28,7 @@ class Quiet(WSGIRequestHandler):
 
 if __name__ == "__main__":
     logging.disable()
+    threading.Thread(target=print_labels, daemon=True).start()
     server = Server(("", 0), Quiet)
     server.set_app(app)
     server.serve_forever()

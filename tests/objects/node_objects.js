@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Client, Lock, Queue, State } from "../../clients/typescript/dist/index.js";
+import { Client, Lock, Queue, State, workflow } from "../../clients/typescript/dist/index.js";
 
 const PATIENCE_MS = 120_000;
 const client = new Client({ timeoutMs: PATIENCE_MS, silenceLimitMs: PATIENCE_MS });
@@ -50,6 +50,20 @@ test("competing transactions all count, and a new version keeps older callers ou
   assert.deepEqual(await newer.getMany(["a", "b"]), [800, -800]);
   assert.equal(await newer.apply("a", 1), 801);
   await assert.rejects(state.get("a"), { code: "invalid" });
+});
+
+test("a workflow's step that is repeated gets its operation's first answer", async () => {
+  const state = new State(client, "node/flowing/", add, { initial: 0 });
+  const calls = [];
+  const apply = async (key, op, options) => {
+    const answer = await state.apply(key, op, options);
+    if (calls.push(options) === 1) throw new Error("the answer is lost");
+    return answer;
+  };
+  const flow = (context) => context.apply("add", { through: () => ({ apply }) }, "k", 5);
+  assert.deepEqual([await workflow.run(client, "node/flow", flow, null), await state.get("k")], [5, 5]);
+  assert.ok(calls[0].after > 0n);
+  assert.deepEqual(calls[1], calls[0]);
 });
 
 test("a job that uses up its attempts becomes a dead letter", async () => {

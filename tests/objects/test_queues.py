@@ -30,7 +30,7 @@ class Queues(ObjectCase):
         self.assertCountEqual([n for numbers in together(consume, range(12)) for n in numbers], range(500))
         self.assertEqual(self.queue.size(), metalog.QueueSize(0, 0, 0, 0))
         self.await_held_bytes(self.name + "/$items", 0)
-        self.await_held_bytes(self.name, 60_000)
+        self.await_held_bytes(self.name, 16_000)
         self.queue.put("again")
         self.assertEqual([job.body for job in self.queue.take(5)], ["again"])
 

@@ -157,7 +157,7 @@ class Keys(ObjectCase):
                 )
 
         asyncio.run(main())
-        self.await_held_bytes(self.prefix, 50_000)
+        self.await_held_bytes(self.prefix, 16_000)
         self.assertEqual((self.state.get("k"), self.state.apply("k", 1)), (5000, 5001))
         self.assertRaises(metalog.Trimmed, self.state.apply, "k", 1, id="0", after=before)
         self.assertEqual(self.state.apply("k", 1, after=self.client.tail()), 5002)

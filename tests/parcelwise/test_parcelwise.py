@@ -9,14 +9,16 @@ from local_cluster import ROOT
 from outside import Ledger
 
 INPUTS = {"container/1": 1, "shipment/1": {"container": "container/1", "price": 9}}
-IN_ORDER = ["reserve", "charge", "label", "seal", "clear", "deliver"]
+IN_ORDER = ["charge", "label", "seal", "clear", "deliver"]
 
 
-def problems_after(actions, result=None):
+def problems_after(actions, result=None, box=1):
     ledger, receipts = Ledger(), {}
     for index, action in enumerate(actions):
         subject, detail = (
-            ("container/1", [receipts.get("label", "")]) if action == "seal" else ("shipment/1", 9)
+            ("container/1", [receipts.get("label", "")])
+            if action == "seal"
+            else ("shipment/1", box if action == "label" else 9)
         )
         receipts[action] = ledger.enter(f"key{index}", action, subject, detail)
     results = {"container/1": receipts["seal"], "shipment/1": result or receipts["deliver"]}
@@ -41,6 +43,7 @@ class Parcelwise(unittest.TestCase):
 
     def test_the_audit_notices_breaches(self):
         self.assertEqual(problems_after(IN_ORDER), [])
+        self.assertEqual(len(problems_after(IN_ORDER, box=2)), 1)
         self.assertEqual(len(problems_after([*IN_ORDER, "charge"])), 1)
-        self.assertEqual(len(problems_after(["reserve", "charge", "seal", "label", "clear", "deliver"])), 1)
+        self.assertEqual(len(problems_after(["charge", "seal", "label", "clear", "deliver"])), 1)
         self.assertEqual(len(problems_after(IN_ORDER, result="another")), 1)

@@ -1,5 +1,7 @@
 #include "server/objects/cell.h"
 
+#include <charconv>
+
 #include "common/base/text.h"
 #include "common/wire/record.h"
 
@@ -12,9 +14,10 @@ constexpr Bytes kMark = "$mark/";
 constexpr Bytes kClaim = "$claim/";
 constexpr Bytes kFence = "$fence/";
 constexpr uint32_t kLongestStep = 256;
-// A release costs as much as an append, so there is one for about this many bytes written. Chance decides,
-// since no engine knows what the others have written.
-constexpr double kBytesForATidying = 4 * kKiB;
+constexpr size_t kMostPassedOver = 10'000;
+// A release costs as much as an append, so there is one for this many bytes written. Any engine may have
+// written them, so each value's request ID ends with the count.
+constexpr size_t kBytesForATidying = 8 * kKiB;
 constexpr size_t kRecordOverheadBytes = 100;
 constexpr Duration kTidyingGap = 250ms;
 
@@ -25,6 +28,7 @@ constexpr Duration kTidyingGap = 250ms;
 Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
   Snapshot snapshot;
   bool has_other_use = false;
+  size_t passed = 0;
   for (uint32_t step = 1;;) {
     const client::Read read{.tag = tag_, .upto = upto, .limit = step, .backward = true, .follows = false};
     const Reply<Page> page = co_await world_.read(read);
@@ -45,13 +49,17 @@ Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
       if (is_own && record.id.starts_with(kind_)) {
         snapshot.seq = record.seq;
         snapshot.value = record.data;
+        const Bytes count = record.id.substr(record.id.rfind('/') + 1);
+        std::from_chars(count.begin(), count.end(), untidy_bytes_);
         co_return snapshot;
       }
       if (!is_own && (record.id.starts_with(kMark) || record.id == kErasedId))
         snapshot.marked_by.emplace_back(record.tag);
       has_other_use |= is_own && !record.id.starts_with(kClaim) && !record.id.starts_with(kFence);
     }
-    if (!page->more) break;
+    const bool is_crowded = (passed += page->size()) > kMostPassedOver;
+    has_other_use |= is_crowded;
+    if (!page->more || is_crowded) break;
     upto = page->next;
     step = std::min(2 * step, kLongestStep);
   }
@@ -106,25 +114,25 @@ Task<Reply<bool>> Cell::await_change(uint64_t last, Milliseconds wait) {
 }
 
 Task<Reply<uint64_t>> Cell::write(uint64_t if_last, std::string value, std::vector<Companion> companions) {
-  companions.push_back({new_id(kind_), std::move(value)});
+  size_t untidy_bytes = untidy_bytes_ + value.size() + kRecordOverheadBytes;
+  for (const Companion& record : companions) untidy_bytes += record.data.size() + kRecordOverheadBytes;
+  if (untidy_bytes >= kBytesForATidying) untidy_bytes = 0;
+  companions.push_back({new_id(kind_) + "/" + std::to_string(untidy_bytes), std::move(value)});
   std::vector<client::Batch::Entry> entries;
-  size_t size_bytes = 0;
-  for (const Companion& record : companions) {
-    entries.push_back({record.data, record.id, record.also});
-    size_bytes += record.data.size() + kRecordOverheadBytes;
-  }
+  entries.reserve(companions.size());
+  for (const Companion& record : companions) entries.push_back({record.data, record.id, record.also});
   const client::Batch batch{.tag = tag_, .entries = entries, .if_last = if_last, .hold = client::Hold::kHold};
   const Reply<client::Appended> appended = co_await world_.append(batch);
   if (!appended) co_return appended.error();
   written_ = appended->seq + entries.size() - 1;
-  owes_tidying_ |= world_.timers.random.chance(size_bytes / kBytesForATidying);
+  owes_tidying_ |= untidy_bytes == 0;
   co_return written_;
 }
 
-Task<Reply<bool>> Cell::fence(uint64_t if_last) {
+Task<Reply<Done>> Cell::fence(uint64_t if_last) {
   const Reply<client::Appended> appended = co_await note(kFence, if_last);
   if (!appended && !failed_with(appended, ErrorCode::kConflict)) co_return appended.error();
-  co_return appended.ok();
+  co_return Done();
 }
 
 Companion Cell::mark_for(std::vector<Bytes> others) const { return {new_id(kMark), "", std::move(others)}; }

@@ -50,8 +50,8 @@ class Cell {
 
   // Gives the number of the value's record.
   Task<Reply<uint64_t>> write(uint64_t if_last, std::string value, std::vector<Companion> companions = {});
-  // Makes sure that no write with this condition lands from now on. False if one may have landed before.
-  Task<Reply<bool>> fence(uint64_t if_last);
+  // Makes sure that no write with this condition lands from now on.
+  Task<Reply<Done>> fence(uint64_t if_last);
   // A record of no data, which shows in the other tags that it was appended.
   Companion mark_for(std::vector<Bytes> others) const;
 
@@ -69,6 +69,7 @@ class Cell {
   const Bytes kind_;
   const std::string tag_;
   uint64_t written_ = 0;
+  size_t untidy_bytes_ = 0;  // As of the value that was last read.
   bool owes_tidying_ = false;
   Time next_tidying_{};
   Task<Done> tidying_;

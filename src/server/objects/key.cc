@@ -99,6 +99,7 @@ bool Key::give_turn(const KeyState& key, const Waiters& waiters) {
   for (Waiter* waiter : waiters) {
     waiter->is_in_turn = false;
     if (const std::optional<Error> refusal = refuse_older(waiter->version, key)) waiter->call->fail(*refusal);
+    if (waiter->is_split_off) give_own_turn(key, *waiter);
     if (waiter->call->has_ended() || size_bytes > kTurnBytes) continue;
     if (holder == nullptr) holder = waiter;
     const bool is_shared =
@@ -184,10 +185,13 @@ Task<Done> Key::append(const KeyState& key, const Waiters& waiters) {
 // One of the operations may crash its runner, or be what the log refuses. And if the turn's holder is frozen,
 // so may be many of the others. None of them must get to hold up the key in its turn.
 void Key::split(const KeyState& key, const Waiters& waiters) {
-  for (const Waiter* waiter : waiters) {
-    const Operation* own = &waiter->operation;
-    if (!waiter->call->has_ended()) waiter->call->answer(answer_with_turn(0, {&key, 1}, {&own, 1}));
-  }
+  for (Waiter& waiter : waiters_) waiter.is_split_off = true;
+  for (const Waiter* waiter : waiters) give_own_turn(key, *waiter);
+}
+
+void Key::give_own_turn(const KeyState& key, const Waiter& waiter) {
+  const Operation* own = &waiter.operation;
+  if (!waiter.call->has_ended()) waiter.call->answer(answer_with_turn(0, {&key, 1}, {&own, 1}));
 }
 
 void Key::drop_ended() {

@@ -40,6 +40,7 @@ class Key final : public Object {
     std::optional<uint64_t> absent_upto{};  // No record up to here has its ID.
     bool runs_only_itself = false;          // Nobody else is given its operation.
     bool is_in_turn = false;
+    bool is_split_off = false;  // Nobody waits for its turn.
   };
   using Waiters = std::vector<Waiter*>;
 
@@ -51,7 +52,8 @@ class Key final : public Object {
   Task<Done> await_commit(uint64_t last);
   Task<Done> watch_for_others(uint64_t last);
   Task<Done> append(const KeyState& key, const Waiters& waiters);
-  static void split(const KeyState& key, const Waiters& waiters);
+  void split(const KeyState& key, const Waiters& waiters);
+  static void give_own_turn(const KeyState& key, const Waiter& waiter);
   void drop_ended();
 
   Cell cell_;

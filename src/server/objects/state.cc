@@ -116,7 +116,7 @@ Task<Reply<KeyState>> settle(Cell& cell, bool claims) {
     // If the commit gets in ahead of the fence, its mark breaks the condition of the write below.
     const Offer& offer = key->open_offer.value();
     Cell home(cell.world(), kStateKind, offer.home);
-    const Reply<bool> fenced = co_await home.fence(offer.home_last);
+    const Reply<Done> fenced = co_await home.fence(offer.home_last);
     if (!fenced) {
       Error error = fenced.error();
       error.message = "can't abort an unfinished transaction on this key: " + error.message;

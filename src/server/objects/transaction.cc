@@ -149,9 +149,11 @@ Task<Done> commit_transaction(World& world, Commit commit, CallPtr call) {
   if (keys && commit.operations.empty()) {
     // The holder of a lapsed turn may have run the failed operation on a later state, and mustn't commit
     // that.
-    const Reply<bool> fenced = co_await cells[0].fence(commit.turn.lasts[0]);
-    if (!fenced || !*fenced) call->fail(fenced ? conflict("a key has changed") : fenced.error());
+    const KeyState& key = keys->front();
+    const Reply<uint64_t> rewritten = co_await cells[0].write(key.last, value_of(key.state));
+    if (!rewritten) call->fail(failure_of(commit, rewritten.error(), key.last));
     call->answer(Answer{200, "{}"});
+    co_await cells[0].tidy();
   }
   if (call->has_ended()) co_return Done();
 

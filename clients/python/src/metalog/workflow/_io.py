@@ -27,6 +27,10 @@ class _Io(Generic[AnyClient]):
         self._users = client
         self._client: AnyClient = client if client._closed else _successors.get(client, client)
 
+    @property
+    def client(self) -> AnyClient:
+        return self._client
+
     def renewed(self) -> Self:
         return type(self)(self._users)
 

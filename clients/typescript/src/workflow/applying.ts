@@ -1,0 +1,24 @@
+// `context.apply` is a step whose key is its operation's ID.
+import type { State } from "../state.js";
+import { TerminalError } from "./errors.js";
+import type { Recorder } from "./recorder.js";
+
+/** The step's function. Its first claim precedes every use of the ID, so no trim can hide a repeat. */
+export function applying<S, Op, Answer>(
+  recorder: Recorder,
+  name: string,
+  state: State<S, Op, Answer>,
+  key: string,
+  op: Op,
+): (id: string) => Promise<Answer> {
+  return async (id) => {
+    const after = recorder.history.claimsByStep.get(`step/${name}`)?.[0]?.seq;
+    try {
+      return await state.through(recorder.client).apply(key, op, { id, after });
+    } catch (cause) {
+      // The key doesn't record a failure, so a twin's call could succeed after the step had recorded one.
+      if (!(cause instanceof TerminalError)) throw cause;
+      throw new TypeError("a reducer must return its refusal as the answer, and not throw it", { cause });
+    }
+  };
+}

@@ -1,0 +1,36 @@
+// What callers send about keys and queues, and what anyone may append to a key's tag.
+#include <nlohmann/json.hpp>
+
+#include "fuzz.h"
+#include "server/objects/queue.h"
+#include "server/objects/state.h"
+
+namespace metalog::fuzz {
+
+using namespace objects;
+
+std::vector<std::string> seeds() {
+  const Offer offer{"home", 7, {2, R"({"a":[1.5,"\u00e9"]})"}};
+  return {"5-7-9", "12-1", value_of({1, "3"}, &offer),
+          R"({"states":[[1]],"operations":[{"id":"a","op":{"b":1e5},"answer":null}]})"};
+}
+
+void run(Bytes input) {
+  if (const std::optional<Turn> turn = Turn::parse(input)) CHECK(turn->lasts.size() <= kMaxKeys);
+  if (const std::optional<Receipt> receipt = Receipt::parse(input)) CHECK(receipt->text() == input);
+  if (!fault_in_value("", input)) CHECK(is_same_value(input, std::string(input) + " "));
+
+  Timers timers({}, 0);
+  World world{nullptr, timers};
+  const Cell cell(world, kStateKind, "key");
+  for (const char* marker : {"home", "another"}) {
+    const Reply<KeyState> key = state_in(cell, {.value = std::string(input), .marked_by = {marker}});
+    if (key) CHECK(nlohmann::json::accept(answer_with_turn(0, {&*key, 1}, {}).body));
+  }
+  Commit commit{{"key"}, 1, {0, {0}}};
+  if (commit.fill(input) || commit.states.empty()) return;
+  for (const Companion& record : records_of(commit.operations)) CHECK(nlohmann::json::accept(record.data));
+  CHECK(state_in(cell, {.value = value_of({1, commit.states[0]})})->state.json == commit.states[0]);
+}
+
+}  // namespace metalog::fuzz

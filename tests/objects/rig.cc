@@ -1,0 +1,58 @@
+#include "objects/rig.h"
+
+namespace metalog::objects {
+
+ObjectServer::ObjectServer(SimCluster& cluster, size_t index)
+    : cluster_(cluster),
+      engine_(cluster.engine(index % cluster.options().engines).host()),
+      host_(cluster.world().add_host(text("objects", index), make_address(Role::kClient, 0), nullptr,
+                                     {.fresh_address = true})) {
+  host_.crash();
+  boot();
+}
+
+void ObjectServer::boot() {
+  host_.resume();
+  if (host_.up()) return;
+  host_.boot();
+  log_ = std::make_shared<WireLog>(cluster_, host_, engine_);
+  objects_ = std::make_unique<Objects>(
+      ObjectsOptions{.clock = {[this] { return host_.env().now; },
+                               [this] { return host_.env().wall_clock_ms(); }, [](Time /*time*/) {}},
+                     .seed = host_.env().random.next(),
+                     .connect = [this](const std::string& /*token*/) { return log_; }});
+  host_.on_poll = [this] {
+    for (const std::function<void()>& arrival : std::exchange(arrivals_, {})) arrival();
+    const Time next = log_->poll();
+    return std::min(next, objects_->poll());
+  };
+}
+
+void ObjectServer::crash() {
+  host_.crash();
+  objects_.reset();
+  log_.reset();
+  arrivals_.clear();
+}
+
+Task<Reply<Answer>> ObjectServer::ask(const Start& start, Duration wait) {
+  return from_callback<Reply<Answer>>([&](const auto& done) {
+    Scheduler& scheduler = cluster_.world().scheduler();
+    scheduler.after(host_.up() ? wait + kTimeout + 100ms : 10ms, [done] {
+      done(client::Error{.outcome = client::Outcome::kUnknown, .retry = true, .message = "no answer"});
+    });
+    if (!host_.up()) return;
+    const auto answer = [&scheduler, done](const Reply<Answer>& reply) {
+      scheduler.after(20us, [=] { done(reply); });
+    };
+    arrivals_.emplace_back([=, this] { start(*objects_, {"", kTimeout, answer, wait}); });
+    host_.wake();
+  });
+}
+
+Task<Done> pause(SimCluster& cluster, Duration time) {
+  return from_callback<Done>(
+      [&](const auto& done) { cluster.world().scheduler().after(time, [done] { done({}); }); });
+}
+
+}  // namespace metalog::objects

@@ -1,0 +1,56 @@
+import asyncio
+
+import metalog
+from metalog import workflow
+from object_case import ObjectCase
+from watching import PATIENCE_S
+
+
+def add(total, amount):
+    if amount < 0:
+        raise workflow.TerminalError("refused")
+    return total + amount, total + amount
+
+
+class Crashing(metalog.State):
+    def apply(self, *arguments, **options):
+        super().apply(*arguments, **options)
+        raise SystemExit
+
+
+class FromWorkflows(ObjectCase):
+    def setUp(self):
+        self.id = self._testMethodName
+        self.state, self.crashing = (
+            it(self.client, f"{self.id}/", add, initial=0) for it in (metalog.State, Crashing)
+        )
+
+    def run_with(self, state, amount=5):
+        return workflow.run(
+            self.client, self.id, lambda context, _: context.apply("add", state, "k", amount, retries=0), None
+        )
+
+    def test_a_run_that_follows_a_crash_gets_the_first_answer(self):
+        self.assertRaises(SystemExit, self.run_with, self.crashing)
+        self.state.apply("k", 1)
+
+        async def flow(context, _):
+            return [await context.apply(name, self.state, "k", 5) for name in ("add", "again")]
+
+        async def main():
+            async with metalog.AsyncClient(self.engines[1]["address"], timeout=PATIENCE_S) as client:
+                return await workflow.run_async(client, self.id, flow, None)
+
+        self.assertEqual(asyncio.run(main()), [5, 11])
+
+    def test_a_repeat_whose_record_was_trimmed_is_not_applied_again(self):
+        self.assertRaises(SystemExit, self.run_with, self.crashing)
+        self.client.release(f"{self.id}/k", before=self.client.latest(f"{self.id}/k").seq)
+        self.trim_all()
+        self.assertRaisesRegex(metalog.Trimmed, "lost records since", self.run_with, self.state)
+        self.id += " anew"
+        self.assertEqual(self.run_with(self.state), 10)
+
+    def test_a_reducers_exception_is_never_recorded_as_the_outcome(self):
+        self.assertRaisesRegex(TypeError, "must return its refusal", self.run_with, self.state, -1)
+        self.assertEqual(self.run_with(self.state), 5)
