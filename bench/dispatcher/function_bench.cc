@@ -4,6 +4,7 @@
 //
 // It prints its port. Each line of its input is then a command, which is answered with a line of JSON:
 //   start FIRST END    Starts those workflows. Each is called, reads its history, and suspends with a timer.
+//   label FIRST END    The same, with one of 5,000 customers as a label and as the fair key.
 //   signal FIRST END   Signals them. Each is called, reads its history, and ends.
 //   probe FIRST END    The same, one at a time, and times each from sending the signal to its call.
 #include <atomic>
@@ -168,6 +169,8 @@ class Bench {
             {"p99_ms", times_ms.at(times_ms.size() * 99 / 100)}};
   }
 
+  std::atomic<bool> has_labels = false;
+
  private:
   void accept() {
     Worker& worker = workers_[connections_++ % workers_.size()];
@@ -188,7 +191,9 @@ class Bench {
         CHECK(reply.ok());
         --in_flight_;
       };
-      if (starts) return start_workflow(worker.log, {id_of(number)}, R"({"price":10})", {}, done);
+      dispatcher::StartOptions options;
+      if (has_labels) options.traits = {text(number % 5000), {{"customer", text(number % 5000)}}};
+      if (starts) return start_workflow(worker.log, {id_of(number)}, R"({"price":10})", options, done);
       signal_workflow(worker.log, {id_of(number)}, "go", "", "1", done);
     });
   }
@@ -211,9 +216,11 @@ int main(int argc, char** argv) try {
   CHECK(argc >= 3);
   metalog::Bench bench(std::stoul(argv[1]), {argv + 2, argv + argc});
   std::string command;
-  for (uint64_t first = 0, end = 0; std::cin >> command >> first >> end;)
-    std::cout << (command == "probe" ? bench.probe(first, end) : bench.flood(command == "start", first, end))
+  for (uint64_t first = 0, end = 0; std::cin >> command >> first >> end;) {
+    bench.has_labels = command == "label";
+    std::cout << (command == "probe" ? bench.probe(first, end) : bench.flood(command != "signal", first, end))
               << std::endl;
+  }
   std::quick_exit(0);
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

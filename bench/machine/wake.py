@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures one dispatcher: its calls a second, its memory for waiting workflows, and a signal's delay.
+"""Measures one dispatcher: its calls a second, its memory for waiting workflows, lists, and a signal's delay.
 
 The cluster's file has one engine, which only dispatches. The function and the load use further engines.
 """
@@ -9,7 +9,9 @@ import json
 import os
 import subprocess
 import time
+import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
@@ -79,10 +81,29 @@ class Trial:
         )
         return f"{calls} calls for {end - first}, {calls / answer['seconds']:.0f} calls/s, {', '.join(cpu)}"
 
-    def run(self, count: int) -> None:
+    def time_list(self, query: str) -> None:
+        times = []
+        for _ in range(6):
+            began = time.monotonic()
+            with urllib.request.urlopen(f"{self.cluster.urls('engine')[0]}/v1/workflows?{query}") as answer:
+                rows = len(json.load(answer)["workflows"])
+            times.append(round(1000 * (time.monotonic() - began)))
+        print(f"{rows} rows with {query}, in ms: {times}", flush=True)
+
+    def probe(self, what: str, first: int) -> None:
+        print(what, "{p50_ms:.2f} ms, p99 {p99_ms:.2f} ms".format(**self.ask("probe", first, first + PROBES)))
+
+    def probe_beside_lists(self) -> None:
+        with ThreadPoolExecutor() as pool:
+            probing = pool.submit(self.probe, "the same beside lists:", PROBES)
+            while not probing.done():
+                urllib.request.urlopen(f"{self.cluster.urls('engine')[0]}/v1/workflows").close()
+            probing.result()
+
+    def run(self, count: int, labels: bool) -> None:
         self.restart()
         empty = resident_bytes(self.pid)
-        print("started:", self.flood("start", 0, count), flush=True)
+        print("started:", self.flood("label" if labels else "start", 0, count), flush=True)
         grown = resident_bytes(self.pid)
         table = self.cluster.metrics("engine")["dispatcher_table_bytes"]
         began = time.monotonic()
@@ -93,14 +114,20 @@ class Trial:
             f"the process grew by {(grown - empty) / count:.0f},",
             f"and is larger by {(resident_bytes(self.pid) - empty) / count:.0f} after the takeover",
         )
-        print("signal to call: {p50_ms:.2f} ms, p99 {p99_ms:.2f} ms".format(**self.ask("probe", 0, PROBES)))
-        print("signalled:", self.flood("signal", PROBES, count), flush=True)
+        for query in "state=waiting", "state=retrying", "label=customer=7":
+            self.time_list(query)
+        self.probe("signal to call:", 0)
+        self.probe_beside_lists()
+        print("signalled:", self.flood("signal", 2 * PROBES, count), flush=True)
         assert not self.cluster.run("workflows list")
+        for query in "state=completed", "state=failed", "state=ended&label=customer=7":
+            self.time_list(query)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workflows", type=int, default=1_000_000)
+    parser.add_argument("--labels", action="store_true", help="each has a label and a fair key")
     parser.add_argument("--engines", type=int, default=3, help="for the function and the load")
     parser.add_argument("--threads", type=int, default=6, help="of the function and the load")
     parser.add_argument("--concurrency", type=int, default=512)
@@ -120,7 +147,7 @@ def main() -> None:
             )
         command = (options.bin / "function_bench", options.threads, *endpoints)
         function = stack.enter_context(running(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
-        Trial(cluster, function).run(options.workflows)
+        Trial(cluster, function).run(options.workflows, options.labels)
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@
 #include "client/json/answers.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/listing.h"
+#include "server/workflows/query.h"
 #include "server/workflows/requests.h"
 
 namespace metalog::cli {
@@ -18,16 +19,25 @@ using client::Reply;
 
 // What any of these commands may be given.
 struct Arguments {
+  bool has_filter() const { return !prefix.empty() || !state.empty() || !labels.empty() || idle_seconds > 0; }
+
   Target target;
   std::string id;
   std::string value = "null";
   std::string name;
+  std::string key;
   std::string fair_key;
   std::vector<std::string> labels;
   std::string event;
   std::string signal_id;
   std::string reason;
+  std::string prefix;
   std::string state;
+  uint64_t idle_seconds = 0;
+  uint64_t limit = UINT64_MAX;
+  bool is_long = false;
+  bool dry_run = false;
+  bool abandon_claims = false;
   bool force = false;
   bool json = false;
 };
@@ -39,6 +49,9 @@ class Connection {
       : session_(loop_, options), log_(session_, one_call ? std::optional(options.timeout) : std::nullopt) {}
 
   dispatcher::Log& log() { return log_; }
+  Reply<client::ApiAnswer> api(const client::ApiCall& call) {
+    return await<client::ApiAnswer>([&](auto& /*log*/, auto done) { session_.api(call, done); });
+  }
 
   // `begin` gets the log, and the callback for its request.
   template <class T>
@@ -84,7 +97,7 @@ Status start(const Arguments& arguments, Connection& connection) {
   const Result<dispatcher::Traits> traits = traits_of(arguments);
   if (!traits) return traits.failure();
   const auto started = connection.await<bool>([&](auto& log, auto done) {
-    start_workflow(log, {arguments.id}, *input, {arguments.name, *traits}, done);
+    start_workflow(log, {arguments.id}, *input, {arguments.name, *traits, arguments.key}, done);
   });
   return print_verdict(arguments, started, "started", "it was started before");
 }
@@ -99,7 +112,56 @@ Status signal(const Arguments& arguments, Connection& connection) {
   return print_outcome((arguments.json ? json::of(*sent) : std::to_string(sent->seq)) + '\n');
 }
 
+// Prints each page as it comes, and gives the number of rows. `target` has its question mark.
+Result<uint64_t> print_pages(const Arguments& arguments, Connection& connection, Bytes method,
+                             std::string target) {
+  constexpr uint64_t kPageRows = 500;
+  target += parameter("prefix", arguments.prefix) + parameter("state", arguments.state);
+  for (const std::string& label : arguments.labels) target += parameter("label", label);
+  if (arguments.idle_seconds > 0) target += text("&idle_for=", arguments.idle_seconds);
+  uint64_t rows = 0;
+  for (std::string cursor;;) {
+    const auto answer =
+        connection.api({method, text(target, "&limit=", std::min(kPageRows, arguments.limit - rows),
+                                     parameter("cursor", cursor))});
+    if (!answer) return failure_of(answer.error());
+    const auto page = json::View::of(answer->body);
+    std::string out;
+    page["workflows"].for_each_element([&](const json::View& row) {
+      out += line_for(row, arguments.json);
+      ++rows;
+    });
+    if (const Status printed = print(out); !printed) return printed.failure();
+    cursor = page["cursor"].text();
+    if (cursor.empty() || rows >= arguments.limit) return rows;
+  }
+}
+
+Status act_on_all(const Arguments& arguments, Connection& connection, const std::string& target, Bytes verb) {
+  if (!arguments.id.empty() || !arguments.has_filter())
+    return Failure{
+        "give either an ID, or any of --prefix, --state, --label and --idle-for, which --dry-run needs"};
+  const auto tail = connection.api({"GET", "/v1/tail"});
+  if (!tail) return failure_of(tail.error());
+  const Result<uint64_t> count = print_pages(arguments, connection, "POST",
+                                             text(target, "&upto=", json::View::of(tail->body)["seq"].count(),
+                                                  "&dry_run=", std::boolalpha, arguments.dry_run));
+  if (!count) return count.failure();
+  std::cerr << *count << (arguments.dry_run ? " would be " : " ") << verb << '\n';
+  return {};
+}
+
+bool names_one(const Arguments& arguments) {
+  return !arguments.id.empty() && !arguments.has_filter() && !arguments.dry_run;
+}
+
 Status cancel(const Arguments& arguments, Connection& connection) {
+  if (!names_one(arguments)) {
+    return act_on_all(arguments, connection,
+                      text("/v1/workflows/cancel-all?force=", std::boolalpha, arguments.force,
+                           parameter("reason", arguments.reason)),
+                      "cancelled");
+  }
   const auto cancelled = connection.await<bool>([&](auto& log, auto done) {
     cancel_workflow(log, {arguments.id}, arguments.reason, arguments.force, done);
   });
@@ -107,18 +169,35 @@ Status cancel(const Arguments& arguments, Connection& connection) {
 }
 
 Status retry(const Arguments& arguments, Connection& connection) {
+  if (!names_one(arguments)) {
+    return act_on_all(
+        arguments, connection,
+        text("/v1/workflows/retry-all?abandon_claims=", std::boolalpha, arguments.abandon_claims), "retried");
+  }
+  const auto request =
+      arguments.abandon_claims ? dispatcher::abandon_claims_and_retry : dispatcher::retry_workflow;
   const auto retried =
-      connection.await<bool>([&](auto& log, auto done) { retry_workflow(log, {arguments.id}, done); });
+      connection.await<bool>([&](auto& log, auto done) { request(log, {arguments.id}, done); });
   return print_verdict(arguments, retried, "retried", "it had ended before");
 }
 
+Status list_rows(const Arguments& arguments, Connection& connection) {
+  const Result<uint64_t> count = print_pages(arguments, connection, "GET", "/v1/workflows?");
+  return count ? Status() : count.failure();
+}
+
+// A short list reads the tables itself, and no history. It also has the workflows that no table has.
 Status list(const Arguments& arguments, Connection& connection) {
+  const dispatcher::Query query{.state = arguments.state};
+  if (arguments.is_long || !arguments.labels.empty() || arguments.idle_seconds > 0 ||
+      arguments.limit != UINT64_MAX || query.wants_ended() || query.wants_halted())
+    return list_rows(arguments, connection);
   const auto reply = connection.await<std::string>([](auto& log, auto done) { log.partitions(done); });
   if (!reply) return failure_of(reply.error());
   const auto layout = decode<wire::Partitions>(*reply);
   if (!layout || layout->note_tags.empty()) return Failure{"the engine named no partitions"};
   std::string out;
-  dispatcher::Listing listing(connection.log(), *layout, arguments.id, arguments.state,
+  dispatcher::Listing listing(connection.log(), *layout, arguments.prefix, arguments.state,
                               [&](Bytes id, Bytes state, uint64_t until_ms) {
                                 out += line_for(id, state, until_ms, arguments.json);
                               });
@@ -129,7 +208,7 @@ Status list(const Arguments& arguments, Connection& connection) {
   };
   const Reply<bool> tables = read(&dispatcher::Listing::read_tables);
   if (!tables && tables.error().code == client::ErrorCode::kForbidden)
-    return Failure{"forbidden: listing workflows needs the right to read the prefix $workflows/"};
+    return list_rows(arguments, connection);
   if (!tables) return failure_of(tables.error());
   const Reply<bool> held = read(&dispatcher::Listing::read_held_tags);
   if (Status printed = print(out); !printed || held) return printed;
@@ -148,6 +227,27 @@ Status show(const Arguments& arguments, client::Client& client) {
   return report ? print(*report) : report.failure();
 }
 
+void add_filters(CLI::App& command, Arguments& arguments, bool only_lists) {
+  command
+      .add_option(only_lists ? "PREFIX,--prefix" : "--prefix", arguments.prefix,
+                  "All whose ID begins with this")
+      ->check(only_lists ? CLI::Validator() : not_empty());
+  std::vector<std::string> states(dispatcher::kListedStates.begin(), dispatcher::kListedStates.end());
+  if (only_lists) states.emplace_back(dispatcher::kUnstarted);
+  if (!only_lists)
+    std::erase_if(states, [](const std::string& it) { return dispatcher::Query{.state = it}.wants_ended(); });
+  command.add_option("--state", arguments.state, "All in this state")->check(CLI::IsMember(states));
+  command.add_option("--label", arguments.labels, "All with this label, as NAME=VALUE")
+      ->allow_extra_args(false)
+      ->check(not_empty());
+  const std::map<std::string, uint64_t> units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
+  command
+      .add_option("--idle-for", arguments.idle_seconds,
+                  "All that have only waited or failed for so long, such as 2h")
+      ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED));
+  if (!only_lists) command.add_flag("--dry-run", arguments.dry_run, "Only list them");
+}
+
 }  // namespace
 
 void add_workflow_commands(CLI::App& app) {
@@ -159,15 +259,19 @@ void add_workflow_commands(CLI::App& app) {
     CLI::App* command = group.add_subcommand(name, description);
     arguments->target.add_options(*command);
     command->add_flag("--json", arguments->json, "Print JSON");
+    const bool takes_filters = action == list || action == retry || action == cancel;
     if (action != list)
-      command->add_option("ID", arguments->id, "The workflow's")->required()->check(not_empty());
+      command->add_option("ID", arguments->id, "The workflow's")
+          ->required(!takes_filters)
+          ->check(not_empty());
+    if (takes_filters) add_filters(*command, *arguments, action == list);
     on_run(*command, [arguments, action]() -> Status {
       if (action == nullptr)
         return arguments->target.with_client(
             [&](client::Client& client) { return show(*arguments, client); });
       const Result<client::Options> options = arguments->target.options();
       if (!options) return options.failure();
-      Connection connection(*options, action != list);
+      Connection connection(*options, action != list && names_one(*arguments));
       return action(*arguments, connection);
     });
     return command;
@@ -177,6 +281,10 @@ void add_workflow_commands(CLI::App& app) {
   CLI::App* command = add("start", "Start a workflow, once, and have the cluster call its function", start);
   command->add_option("INPUT", arguments->value, kValueHelp);
   command->add_option("--name", arguments->name, "The name that its function must have");
+  command
+      ->add_option("--key", arguments->key,
+                   "Gives its steps other keys than an earlier workflow of this ID had")
+      ->check(not_empty());
   command->add_option("--fair-key", arguments->fair_key,
                       "Workflows with different keys take turns for calls");
   command->add_option("--label", arguments->labels, "NAME=VALUE, to find it by. Up to 8")
@@ -188,12 +296,13 @@ void add_workflow_commands(CLI::App& app) {
   command->add_option("--id", arguments->signal_id, "A signal ID, which makes it safe to repeat")
       ->check(not_empty());
 
-  command = add("list", "List the workflows that haven't ended", list);
-  command->add_option("PREFIX", arguments->id, "Only those whose ID begins with this");
-  command->add_option("--state", arguments->state, "Only those in this state")
-      ->check(CLI::IsMember({"running", "waiting", "retrying", "unstarted"}));
+  command = add("list", "List workflows, by default those that haven't ended", list);
+  command->add_flag("--long", arguments->is_long, "With their last activity, labels, failing step and error");
+  command->add_option("--limit", arguments->limit, "At most so many")->transform(whole_number(1));
 
-  add("retry", "Have a workflow's function called now, whatever its backoff", retry);
+  command = add("retry", "Have a workflow's function called now, whatever its backoff", retry);
+  command->add_flag("--abandon-claims", arguments->abandon_claims,
+                    "Let it go on without the steps at which it halts");
 
   add("show", "Print a workflow's state, what it waits for, its last error and its history", nullptr);
 

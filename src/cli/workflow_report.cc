@@ -1,5 +1,7 @@
 #include "cli/workflow_report.h"
 
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <iomanip>
 
 #include "cli/streams.h"
@@ -8,14 +10,13 @@
 #include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
-#include "server/workflows/listing.h"
-#include "server/workflows/notes.h"
-#include "server/workflows/standing.h"
+#include "server/workflows/summary.h"
 
 namespace metalog::cli {
 namespace {
 
 using dispatcher::Phase;
+using dispatcher::Summary;
 using dispatcher::Workflow;
 
 std::string date_of(uint64_t time_ms) {
@@ -50,89 +51,53 @@ Result<std::vector<client::Record>> kept_records(client::Client& client, const s
   return records;
 }
 
-// The signals that were accepted, and that the workflow ended without taking.
-struct Untaken {
-  static constexpr size_t kMostListed = 100;
-
-  void add(std::string id, std::string event) {
-    if (signals.size() < kMostListed) signals.emplace_back(std::move(id), std::move(event));
-  }
-
-  uint64_t count = 0;
-  std::vector<std::pair<std::string, std::string>> signals;  // Each one's ID and event.
-};
-
-// The last run lists those that it has seen, and any later one is untaken too.
-Untaken untaken_of(Bytes id, const std::vector<client::Record>& records) {
-  Untaken untaken;
-  const auto is_own = [&](const client::Record& record, Bytes name) {
-    return record.tag == id && record.id == name;
-  };
-  const auto result =
-      std::ranges::find_if(records, [&](const auto& it) { return is_own(it, wire::kResultId); });
-  const auto listing = std::find_if(records.begin(), result,
-                                    [&](const auto& it) { return is_own(it, dispatcher::kUntakenId); });
-  if (result == records.end() || listing == result) return untaken;
-  const auto list = json::View::of(listing->data);
-  untaken.count = list["count"].count();
-  list["signals"].for_each_element(
-      [&](const json::View& signal) { untaken.add(signal["id"].text(), signal["event"].text()); });
-  const uint64_t seen = list["seen"].count();
-  for (const client::Record& record : std::span(records.begin(), result)) {
-    if (record.seq <= seen || record.tag != id || !record.id.starts_with(wire::kSignalPrefix)) continue;
-    ++untaken.count;
-    untaken.add(std::string(record.id.substr(wire::kSignalPrefix.size())),
-                json::View::of(record.data)["event"].text());
-  }
-  return untaken;
+std::string indented(Bytes message) {
+  std::string out;
+  std::vector<std::string> lines;
+  for (const std::string& line : boost::split(lines, message, boost::is_any_of("\n")))
+    out += "  " + escaped(line) + '\n';
+  return out;
 }
 
-struct Summary {
-  void add(const client::Record& record) {
-    begun |= dispatcher::begins_round(record);
-    if (!wire::is_note(record.id) || phase == Phase::kEnded) return;
-    suspension = {};
-    events.clear();
-    phase = dispatcher::phase_after(record.id);
-    cancelled |= record.id == dispatcher::kCancelId;
-    // Either shows that a run has got past the failure.
-    if (phase == Phase::kWaiting || phase == Phase::kEnded) failure.reset();
-    if (phase == Phase::kWaiting) {
-      suspension = dispatcher::Suspension::parse(record.data);
-      json::View::of(record.data)["events"].for_each_element(
-          [&](const json::View& event) { events.push_back(event.text()); });
-    }
-    if (phase == Phase::kRetrying) {
-      failure = dispatcher::FailedCall::parse(record.data);
-      failed_at_ms = record.time_ms;
-    }
-  }
-  Bytes state() const { return begun || phase != Phase::kRunning ? name_of(phase) : dispatcher::kUnstarted; }
-  bool has_timer() const { return suspension.until_ms != Workflow::kNoTime; }
+std::string in_step(Bytes step) { return step.empty() ? "" : " in the step " + escaped(step); }
 
-  bool begun = false;
-  bool cancelled = false;
-  Phase phase = Phase::kRunning;
-  dispatcher::Suspension suspension;
-  std::vector<std::string> events;  // That it waits for.
-  std::optional<dispatcher::FailedCall> failure;
-  uint64_t failed_at_ms = 0;
-  Untaken untaken;
-};
-
-std::string as_text(Bytes id, const Summary& summary, const std::vector<client::Record>& records) {
-  std::string out = text(escaped(id), summary.phase == Phase::kEnded ? " has " : " is ", summary.state(),
-                         summary.cancelled ? ", and was cancelled\n" : "\n");
-  for (const std::string& event : summary.events) out += text("waits for the event ", escaped(event), '\n');
-  if (summary.has_timer()) out += text("waits until ", date_of(summary.suspension.until_ms), '\n');
+std::string lines_on_errors(const Summary& summary) {
+  std::string out;
+  if (summary.phase == Phase::kEnded && summary.outcome != dispatcher::Outcome::kCompleted)
+    out += text("its error", in_step(summary.failed_step), ":\n", indented(summary.error));
   if (summary.failure) {
-    out += text("last error (attempt ", summary.failure->attempt, ", ", date_of(summary.failed_at_ms),
-                "): ", escaped(summary.failure->error), '\n');
+    out += text("last error", in_step(summary.failure->step), " (attempt ", summary.failure->attempt, ", ",
+                date_of(summary.failed_at_ms), "):\n", indented(summary.failure->error));
   }
-  for (const auto& [signal, event] : summary.untaken.signals)
+  for (const auto& [end, step] : summary.blocking_claims)
+    out += text("halts at an open claim: the step ", escaped(step),
+                " may have had its effect, and this code doesn't reach it\n");
+  if (summary.is_halted())
+    out += "deploy code that does, or check that effect and run `metalog workflows retry --abandon-claims`\n";
+  return out;
+}
+
+std::string as_text(const Summary& summary, bool is_unserved, const std::vector<client::Record>& records) {
+  const Bytes id = summary.id;
+  std::string out =
+      text(escaped(id), summary.phase == Phase::kEnded ? " has ended" : text(" is ", summary.state()),
+           summary.was_cancelled ? ", and was cancelled\n" : "\n");
+  if (is_unserved) out += "no function serves it: none of the cluster's has a prefix of this ID\n";
+  for (const auto& [name, value] : summary.traits.labels)
+    out += text("label ", escaped(name), '=', escaped(value), '\n');
+  if (!summary.traits.fair_key.empty()) out += text("fair key ", escaped(summary.traits.fair_key), '\n');
+  for (const std::string& event : summary.events) out += text("waits for the event ", escaped(event), '\n');
+  if (summary.until_ms != Workflow::kNoTime) out += text("waits until ", date_of(summary.until_ms), '\n');
+  for (const std::string& step : summary.pending_steps)
+    out += text(summary.was_cancelled ? "the cancel waits for the step " : "is in the step ", escaped(step),
+                '\n');
+  for (const std::string& step : summary.plain_steps_after_cancel)
+    out += text("the plain step ", escaped(step), " was called after the cancel\n");
+  out += lines_on_errors(summary);
+  for (const auto& [signal, event] : summary.untaken)
     out += text("never took the signal ", escaped(signal), ", of the event ", escaped(event), '\n');
-  if (summary.untaken.count > summary.untaken.signals.size())
-    out += text("never took ", summary.untaken.count - summary.untaken.signals.size(), " further signals\n");
+  if (summary.untaken_count > summary.untaken.size())
+    out += text("never took ", summary.untaken_count - summary.untaken.size(), " further signals\n");
   out += '\n';
   for (const client::Record& record : records) {
     out += text(record.seq, '\t', date_of(record.time_ms), '\t',
@@ -142,19 +107,13 @@ std::string as_text(Bytes id, const Summary& summary, const std::vector<client::
   return out;
 }
 
-std::string as_json_text(Bytes id, const Summary& summary, const std::vector<client::Record>& records) {
-  std::string events;
-  for (const std::string& event : summary.events) events += (events.empty() ? "" : ",") + json::quoted(event);
+std::string as_json_text(const Summary& summary, bool is_unserved,
+                         const std::vector<client::Record>& records) {
+  const bool has_ended = summary.phase == Phase::kEnded;
   std::string out =
-      text(R"({"id":)", json::quoted(id), R"(,"state":)", json::quoted(summary.state()), R"(,"cancelled":)",
-           std::boolalpha, summary.cancelled, R"(,"events":[)", events, R"(],"until":)",
-           summary.has_timer() ? std::to_string(summary.suspension.until_ms) : "null", R"(,"last_error":)",
-           summary.failure ? summary.failure->data() : "null", R"(,"untaken_count":)", summary.untaken.count,
-           R"(,"untaken":[)");
-  for (const auto& [signal, event] : summary.untaken.signals)
-    out += text(out.ends_with('[') ? "" : ",", R"({"id":)", json::quoted(signal), R"(,"event":)",
-                json::quoted(event), '}');
-  out += R"(],"history":[)";
+      text(R"({"id":)", json::quoted(summary.id), R"(,"state":")", has_ended ? "ended" : summary.state(),
+           R"(","outcome":)", has_ended ? json::quoted(summary.state()) : "null", ',', full_fields(summary),
+           R"(,"unserved":)", std::boolalpha, is_unserved, R"(,"history":[)");
   for (const client::Record& record : records)
     json::append_record(out += out.ends_with('[') ? "" : ",", record);
   return out + "]}\n";
@@ -171,15 +130,42 @@ std::string line_for(Bytes id, Bytes state, uint64_t until_ms, bool as_json) {
   return (escaped(id) + '\t').append(state) + (has_timer ? "\tuntil " + date_of(until_ms) : "") + '\n';
 }
 
+std::string line_for(const json::View& row, bool as_json) {
+  if (as_json) return text(row.spelling(), '\n');
+  std::string out = text(escaped(row["id"].text()), '\t',
+                         row["halted"].spelling() == "true" ? "halted" : row["state"].text(), "\tactive ",
+                         date_of(row["active"].count()));
+  row["labels"].for_each_member([&](const json::View& name, const json::View& value) {
+    out += text('\t', escaped(name.text()), '=', escaped(value.text()));
+  });
+  row["events"].for_each_element([&](const json::View& event) { out += "\tevent " + escaped(event.text()); });
+  if (row["until"].number()) out += "\tuntil " + date_of(row["until"].count());
+  if (const std::string step = row["step"].text(); !step.empty()) out += "\tstep " + escaped(step);
+  if (const std::string error = row["error"].text(); !error.empty())
+    out += '\t' + escaped(error.substr(0, error.find('\n')));
+  return out + '\n';
+}
+
+std::string parameter(Bytes name, Bytes value) {
+  std::string out = value.empty() ? "" : text('&', name, '=');
+  for (const unsigned char byte : value) out += text('%', std::hex, byte / 16, byte % 16);
+  return out;
+}
+
 Result<std::string> report_on_workflow(client::Client& client, const std::string& id, bool as_json) {
   const auto records = kept_records(client, id);
   if (!records) return records.failure();
   if (records->empty()) return Failure{"no workflow has this ID"};
-  Summary summary{.untaken = untaken_of(id, *records)};
-  for (const client::Record& record : *records) {
-    if (record.tag == id) summary.add(record);
+  dispatcher::Summarizer summarizer(id);
+  std::for_each(records->rbegin(), records->rend(),
+                [&](const client::Record& record) { summarizer.take(record); });
+  const Summary& summary = summarizer.summary();
+  bool is_unserved = false;
+  if (summary.needs_function()) {
+    const auto shown = client.api({"GET", "/v1/workflows/show?" + parameter("id", id)});
+    is_unserved = shown && json::View::of(shown->body)["unserved"].spelling() == "true";
   }
-  return (as_json ? as_json_text : as_text)(id, summary, *records);
+  return (as_json ? as_json_text : as_text)(summary, is_unserved, *records);
 }
 
 }  // namespace metalog::cli

@@ -1,6 +1,7 @@
 // Workflows as `metalog workflows list` and `show` print them.
 #pragma once
 
+#include "common/base/json_view.h"
 #include "common/base/result.h"
 #include "metalog/client.h"
 #include "server/workflows/table.h"
@@ -9,7 +10,12 @@ namespace metalog::cli {
 
 // `until_ms` may be Workflow::kNoTime.
 std::string line_for(Bytes id, Bytes state, uint64_t until_ms, bool as_json);
-// It needs only the workflow's own records.
+// For a row of the API's list.
+std::string line_for(const json::View& row, bool as_json);
+// It needs only the right to read the workflow's own records.
 Result<std::string> report_on_workflow(client::Client& client, const std::string& id, bool as_json);
+
+// "&NAME=VALUE" for a request of the API. Nothing if the value is empty.
+std::string parameter(Bytes name, Bytes value);
 
 }  // namespace metalog::cli

@@ -8,28 +8,26 @@
 namespace metalog::http {
 namespace {
 
-TEST(AnswerParser, OnlyTheHandlerCanSayThatAFailedRunIsOver) {
-  for (const int status : {200, 408, 429, 500, 502, 503, 504, 524}) {
-    for (const Bytes mark : {"", "metalog-workflow: stopped\r\n"}) {
-      const std::string answer = text("HTTP/1.1 ", status, " X\r\n", mark, "Content-Length: 0\r\n\r\n");
-      Bytes input = answer;
-      AnswerParser parser;
-      ASSERT_FALSE(parser.parse(input));
-      EXPECT_EQ(parser.answer(0).may_still_run, status != 200 && mark.empty()) << answer;
-    }
-  }
+dispatcher::Answer parsed(int status, Bytes headers) {
+  const std::string answer = text("HTTP/1.1 ", status, " X\r\n", headers, "Content-Length: 0\r\n\r\n");
+  Bytes input = answer;
+  AnswerParser parser;
+  EXPECT_FALSE(parser.parse(input));
+  return parser.answer(0);
 }
 
-TEST(AnswerParser, TakesARunsTimeOrElseZero) {
-  for (const auto& [value, expected] :
-       {std::pair{"1500", 1500ms}, {"-1", 0ms}, {"99999999999", 0ms}, {"", 0ms}}) {
-    const std::string answer =
-        text("HTTP/1.1 500 X\r\nmetalog-run-ms: ", value, "\r\nContent-Length: 0\r\n\r\n");
-    Bytes input = answer;
-    AnswerParser parser;
-    ASSERT_FALSE(parser.parse(input));
-    EXPECT_EQ(parser.answer(0).ran_for, expected) << answer;
-  }
+TEST(AnswerParser, TellsRefusalsAndSuspectsFromFailures) {
+  using Kind = dispatcher::Answer::Kind;
+  for (const int status : {429, 503}) EXPECT_EQ(parsed(status, "").kind, Kind::kRefused);
+  for (const int status : {409, 500, 502}) EXPECT_EQ(parsed(status, "").kind, Kind::kFailed);
+  EXPECT_EQ(parsed(409, "metalog-workflow: suspect\r\n").kind, Kind::kSuspect);
+}
+
+TEST(AnswerParser, TakesTheFailingStepAndOnlyEndsOfClaims) {
+  const auto answer =
+      parsed(500, "metalog-step: a%20%C3%A9\r\nmetalog-claim: called/a/1,result, 2/called/b/1\r\n");
+  EXPECT_EQ(answer.step, "a é");
+  EXPECT_EQ(answer.claims, (std::vector<std::string>{"called/a/1", "2/called/b/1"}));
 }
 
 TEST(RetryAfter, IsSecondsOrADateByTheServersClock) {

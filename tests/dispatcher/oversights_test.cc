@@ -1,4 +1,4 @@
-// What makes no note, and what a call must say of those before it.
+// What makes no note.
 #include "dispatcher/stories.h"
 #include "server/workflows/erased_workflows.h"
 #include "server/workflows/listing.h"
@@ -15,64 +15,6 @@ using testing::SizeIs;
 void release_before(Rig& rig, const std::string& tag, uint64_t seq) {
   EXPECT_TRUE(rig.await<std::string>(
       [&](WireLog& log, auto done) { log.release({.tag = tag, .before = seq}, done); }));
-}
-
-TEST_F(Dispatched, ACallSaysForHowLongOneThatGotNoAnswerMayStillRun) {
-  cluster.run_for(3s);
-  fate = [&](const std::string& id) {
-    return calls[id].size() > 1 ? Fate::kRuns : id == "ship/hung" ? Fate::kHangs : Fate::kFails;
-  };
-  for (const char* id : {"ship/hung", "ship/failed"}) start(id, {.signals = 2});
-  ASSERT_TRUE(await_waiting(2));
-  EXPECT_EQ(overlaps["ship/failed"], 0s);
-  EXPECT_GT(overlaps["ship/hung"], 1s);
-  cluster.run_for(2s);
-  signal("ship/hung");
-  ASSERT_TRUE(await_waiting(2));
-  EXPECT_EQ(overlaps["ship/hung"], 0s);
-}
-
-TEST_F(Dispatched, ACallThatTookFarLongerThanItsFailedRunMayHaveHadAnother) {
-  cluster.run_for(3s);
-  fate = [&](const std::string& id) {
-    if (calls[id].size() > 1) return Fate::kRuns;
-    return id == "ship/slow" ? Fate::kFailsSlowly : Fate::kFailsAsProxysRepeat;
-  };
-  for (const char* id : {"ship/slow", "ship/repeated"}) start(id);
-  ASSERT_TRUE(await_ends(2));
-  EXPECT_EQ(overlaps["ship/slow"], 0s);
-  EXPECT_GT(overlaps["ship/repeated"], 1s);
-}
-
-TEST_F(Dispatched, ACallThatWasAnsweredWithSuccessAndNoSuspensionMayStillRun) {
-  cluster.run_for(3s);
-  fate = [&](const std::string& id) {
-    return calls[id].size() > 1 ? Fate::kRuns : Fate::kAnswersWithoutRunning;
-  };
-  start("ship/1");
-  ASSERT_TRUE(await_end("ship/1"));
-  EXPECT_GT(overlaps["ship/1"], 1s);
-}
-
-TEST_F(Dispatched, ACallAfterATakeoverSaysThatThePredecessorsMayStillRun) {
-  cluster.run_for(3s);
-  fate = [&](const std::string& id) { return calls[id].size() > 1 ? Fate::kRuns : Fate::kHangs; };
-  start("ship/1");
-  cluster.run_for(100ms);
-  EXPECT_EQ(overlaps["ship/1"], 0s);
-  restart_all();
-  ASSERT_TRUE(await_end("ship/1"));
-  EXPECT_GT(overlaps["ship/1"], 1s);
-}
-
-TEST_F(Dispatched, ACallAfterAnAbsenceSaysThatOthersMayStillRun) {
-  cluster.run_for(3s);
-  for (Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->pause();
-  cluster.run_for(5s);
-  for (Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->resume();
-  start("ship/1");
-  ASSERT_TRUE(await_end("ship/1"));
-  EXPECT_GT(overlaps["ship/1"], 0s);
 }
 
 TEST_F(Dispatched, SignalsDoNotPutFailingWorkflowsAheadOfThoseThatAreWell) {

@@ -63,6 +63,8 @@ class RandomRun {
     const std::string& id = ids_.emplace_back(text(one_of(random_, {"a/", "b/"}), ids_.size()));
     Plan plan{random_.below(4), random_.chance(0.4) ? any_scale(random_, 1ms, 3s) : 0s};
     plan.traits = {text(ids_.size() % 3), {{"lot", text(ids_.size() % 2)}}};
+    if (ids_.size() % 5 < 2) plan.result = R"({"error":"declined"})";
+    plans_[id] = plan;
     const Duration start = random_.between(0s, period);
     rig_.cluster.world().scheduler().after(start, [this, id, plan] { rig_.start(id, plan); });
     for (size_t i = 0; i < plan.signals; ++i)
@@ -158,8 +160,28 @@ class RandomRun {
       rig_.cluster.settle();
       for (int seconds = 0; seconds < 120 && !rig_.list().empty(); ++seconds) rig_.cluster.run_for(1s);
       EXPECT_THAT(rig_.list(), testing::IsEmpty());
+      expect_kept_results_to_be_found();
     }
     EXPECT_EQ(rig_.cluster.verdict(), "");
+  }
+
+  // Without functions, nothing holds the notes or the tables that have the labels.
+  void expect_kept_results_to_be_found() {
+    if (retires_) return;
+    rig_.cluster.run_for(10s);
+    std::vector<std::string> failed;
+    std::vector<std::string> labelled;
+    for (const auto& each : plans_) {
+      const std::string& id = each.first;
+      const auto result = rig_.await<client::Page>(
+          [&](WireLog& log, auto done) { log.read(client::Read::by_id(id, "result"), done); });
+      if (!result) continue;
+      if (each.second.result != "{}") failed.push_back(id);
+      if (each.second.traits.labels.at("lot") == "1") labelled.push_back(id);
+    }
+    EXPECT_THAT(rig_.find({.state = "failed", .limit = 3}), testing::UnorderedElementsAreArray(failed));
+    EXPECT_THAT(rig_.find({.state = "ended", .labels = {{"lot", "1"}}, .limit = 3}),
+                testing::UnorderedElementsAreArray(labelled));
   }
 
   const bool erases_;
@@ -168,6 +190,7 @@ class RandomRun {
   Rig rig_;
   Faults faults_;
   std::vector<std::string> ids_;
+  std::map<std::string, Plan> plans_;
   bool healed_ = false;
 };
 

@@ -94,7 +94,6 @@ void DispatcherProcess::call(const dispatcher::Call& call,
     EXPECT_LE(rig_.open_calls(call.function, true), 1);
   }
   rig_.cluster.world().trace(host_.name(), "calls ", call.id, ", attempt ", call.attempt);
-  rig_.overlaps[std::string(call.id)] = call.overlap;
   rig_.serve(call, [this, boot = host_.boots(), number = call.number](dispatcher::Answer answer) {
     if (!host_.up() || host_.boots() != boot) return;
     answers_.emplace_back(number, std::move(answer));
@@ -226,11 +225,6 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
     if (drawn == Fate::kThrottled) answer({Kind::kRefused, "HTTP 429", 30s});
     if (drawn == Fate::kSaysGone) answer({Kind::kGone});
     if (drawn == Fate::kAnswersWithoutRunning) answer({Kind::kDone});
-    if (drawn == Fate::kFailsSlowly || drawn == Fate::kFailsAsProxysRepeat) {
-      cluster.world().scheduler().after(1500ms, [=, this] {
-        answer({.error = error(), .ran_for = drawn == Fate::kFailsSlowly ? 1490ms : 10ms});
-      });
-    }
   });
 }
 
@@ -289,6 +283,22 @@ std::map<std::string, std::string> Rig::list() {
         [&](auto handle) { states.emplace(table.at(handle).id(), name_of(table.at(handle).phase)); });
   }
   return states;
+}
+
+std::vector<std::string> Rig::find(dispatcher::Query query) {
+  if (!catalog_) catalog_.emplace(logs_.front());
+  for (std::vector<std::string> ids;;) {
+    const auto found =
+        await<dispatcher::Candidates>([&](WireLog& /*log*/, auto done) { catalog_->search(0, query, done); });
+    const auto rows = !found ? found.error() : await<dispatcher::Rows>([&](WireLog& log, auto done) {
+      read_rows(log, query, *found, nullptr, done);
+    });
+    if (!rows) return {describe(rows.error())};
+    EXPECT_LE(rows->workflows.size(), query.limit);
+    for (const dispatcher::Summary& row : rows->workflows) ids.push_back(row.id);
+    query.cursor = rows->cursor;
+    if (query.cursor.empty()) return ids;
+  }
 }
 
 std::vector<client::Record> Rig::history(const std::string& id) {

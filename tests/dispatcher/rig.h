@@ -6,8 +6,9 @@
 #include <set>
 
 #include "dispatcher/wire_log.h"
+#include "server/workflows/catalog.h"
 #include "server/workflows/dispatcher.h"
-#include "server/workflows/traits.h"
+#include "server/workflows/rows.h"
 
 namespace metalog::sim {
 
@@ -31,8 +32,6 @@ enum class Fate {
   kThrottled,
   kRefused,
   kRunsOnlyAlone,
-  kFailsSlowly,
-  kFailsAsProxysRepeat,
 };
 
 class Rig;
@@ -109,6 +108,8 @@ class Rig {
   std::vector<std::string> note_tags();
   // As `metalog workflows list` has them: each ID's state.
   std::map<std::string, std::string> list();
+  // As the API lists them, through all pages.
+  std::vector<std::string> find(dispatcher::Query query);
   std::vector<client::Record> history(const std::string& id);
   bool await_end(const std::string& id, Duration limit = 10s);
   bool await_waiting(size_t count);
@@ -122,8 +123,7 @@ class Rig {
   std::function<Fate(const std::string& id)> fate = [](const std::string& /*id*/) { return Fate::kRuns; };
   std::function<std::string()> error = [] { return "out of paper"; };
   std::map<std::string, std::vector<Time>> calls;
-  std::map<std::string, Duration> overlaps;  // As its last call said.
-  std::set<std::string> started;             // As acknowledged.
+  std::set<std::string> started;  // As acknowledged.
   std::map<std::string, Time> ended;
   // Each call checks the limits across all dispatchers, unless one may have been dropped while it had calls.
   bool may_drop_callers = false;
@@ -134,6 +134,7 @@ class Rig {
            const std::function<void(dispatcher::Answer)>& answer);
 
   std::deque<WireLog> logs_;  // The users' and the function's: one for each engine.
+  std::optional<dispatcher::Catalog> catalog_;
   std::vector<Address> users_;
   size_t next_log_ = 0;
   std::map<std::string, Plan> plans_;

@@ -312,10 +312,12 @@ TEST_F(Undispatched, TwinsThatSaveATableAtOnceLeaveOneOfThemWhole) {
   std::array<dispatcher::Table, 2> tables;
   for (size_t i = 0; i < 20; ++i) tables.at(i % 2).add(text(i % 2, '/', i));
   const auto save = [&](const std::vector<uint64_t>& positions) {
+    dispatcher::OutcomeIndex index(context);
     std::deque<dispatcher::TableSaver> savers;
     size_t done = 0;
     for (const uint64_t as_of : positions)
-      savers.emplace_back(context, tables.at(as_of - 1), notes, as_of, 0, [&](bool /*saved*/) { ++done; });
+      savers.emplace_back(context, tables.at(as_of - 1), index, notes, as_of, 0,
+                          [&](bool /*saved*/) { ++done; });
     cluster.run_until("they are done", [&] { return done == positions.size(); });
     std::string owners;
     for (const auto& [id, state] : list()) owners += id[0];

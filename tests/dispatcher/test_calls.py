@@ -122,8 +122,8 @@ class Calls(FunctionCase):
         self.assertEqual((call[0], call[1]["Host"]), ("/run?a=b", f"localhost:{server.port}"))
         body = json.loads(call[2])
         self.assertEqual((body["id"], body["prefix"], body["timeout_ms"]), (id, "ship/", 60_000))
-        self.assertIn(body["overlap_ms"], range(60_001))
-        self.assertGreater(int(body["seen"]), 0)
+        self.assertIs(body["alone"], False)
+        self.assertIn(body["call"], range(1, 2**53))
         self.assertTrue(self.is_signed(call, self.function_keys("ship/")))
         self.assertFalse(self.is_signed(call, self.function_keys("ship")))
         eventually("it waits", lambda: self.listed() == {id: "waiting"})
@@ -407,7 +407,8 @@ class Calls(FunctionCase):
     def test_an_error_is_shown_only_until_a_run_has_got_past_it(self):
         self.begin(LocalCluster)
         self.do("workflows", "start", "ship/1")
-        for note, shown in ("workflow/suspend/1", "ship/1 is waiting"), ("result", "ship/1 has ended"):
+        waiting = "ship/1 is waiting\nno function serves it: none of the cluster's has a prefix of this ID"
+        for note, shown in ("workflow/suspend/1", waiting), ("result", "ship/1 has ended"):
             self.do("append", "ship/1", '{"error": "no paper"}', "--id", f"workflow/failure/{note}")
             self.do("append", "ship/1", "{}", "--id", f"signal/{note}")
             self.assertEqual(self.show("ship/1")["last_error"]["error"], "no paper")

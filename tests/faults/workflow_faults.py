@@ -6,6 +6,7 @@ disagree show, and so does a workflow that began twice, took a wrong signal, wok
 """
 
 import argparse
+import contextlib
 import itertools
 import logging
 import secrets
@@ -31,6 +32,7 @@ from metalog import workflow
 STARTERS = 4
 REST_S = 0.1
 PAYMENTS = 3
+LOTS = 8
 LONGEST_SLEEP_S = 12
 
 
@@ -87,7 +89,7 @@ class Orders:
     def place(self, client: metalog.Client, number: int) -> None:
         """Each payment but the last is sent twice. After the last, the workflow may end and be forgotten."""
         id = f"flow/order/{number}"
-        _insist(workflow.start, client, id, number)
+        _insist(workflow.start, client, id, number, fair_key=str(number % 3), labels=_labels_of(number))
         self.started.append(number)
         for payment in sorted([*range(PAYMENTS), *range(PAYMENTS - 1)]):
             _insist(workflow.signal, client, id, "payment", payment, id=str(payment))
@@ -104,6 +106,21 @@ class Orders:
             for what in list(seen):
                 if len(seen[what]) != 1 or seen[what] != expected.get(what, seen[what]):
                     yield f"order {number} saw {seen[what]} as its {what}"
+
+
+def _labels_of(number: int) -> dict[str, str]:
+    return {"lot": str(number % LOTS)}
+
+
+def inspect_lot(client: metalog.Client, lot: int) -> None:
+    """An operator's retries may come at any time, and must change nothing."""
+    with contextlib.suppress(metalog.MetalogError):
+        ended = (row.id for row in workflow.list(client, "flow/", state="ended", labels=_labels_of(lot)))
+        for ids in workflow.retry_all(client, "flow/", labels=_labels_of(lot)), list(ended):
+            if len(set(ids)) < len(ids) or any(
+                int(id.removeprefix("flow/order/")) % LOTS != lot for id in ids
+            ):
+                raise Failed(f"lot {lot} was listed as {ids}")
 
 
 def _insist(call: Callable[..., bool], *arguments: Any, **options: Any) -> None:
@@ -129,7 +146,11 @@ def serve(cluster: Cluster, client: metalog.Client, orders: Orders) -> None:
 
 def await_ends(cluster: Cluster, client: metalog.Client, orders: Orders) -> None:
     deadline = time.monotonic() + PATIENCE_S
-    while left := [*orders.unfinished(), *workflow.unfinished(client, "flow/")]:
+    while left := [
+        *orders.unfinished(),
+        *workflow.unfinished(client, "flow/"),
+        *workflow.list(client, "flow/"),
+    ]:
         cluster.require_no_crash()
         if time.monotonic() > deadline:
             raise Failed(f"{len(left)} workflows were left behind, such as {left[:3]}")
@@ -147,10 +168,15 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
         while not closed.wait(REST_S):
             orders.place(client, next(numbers))
 
+    def inspect() -> None:
+        """A retry would hide a lost wake-up, so the other lots get none."""
+        while not closed.wait(1):
+            inspect_lot(client, 0)
+
     erasing = ["--erase"] if arguments.erase else []
     load = Recorder(cluster.client, arguments.seed, arguments.rate, "--keep", str(arguments.keep), *erasing)
-    with ThreadPoolExecutor(STARTERS) as pool:
-        starters = [pool.submit(place_orders) for _ in range(STARTERS)]
+    with ThreadPoolExecutor(STARTERS + 1) as pool:
+        starters = [pool.submit(place_orders) for _ in range(STARTERS)] + [pool.submit(inspect)]
         try:
             end = time.monotonic() + arguments.seconds
             while time.monotonic() < end:

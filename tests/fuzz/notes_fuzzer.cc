@@ -1,9 +1,12 @@
 // What a dispatcher reads from the log: a piece of a saved table, and then notes.
+#include <nlohmann/json.hpp>
+
 #include "common/wire/record.h"
 #include "common/wire/workflow.h"
 #include "fuzz.h"
 #include "server/workflows/notes.h"
 #include "server/workflows/saved_table.h"
+#include "server/workflows/summary.h"
 
 namespace metalog::fuzz {
 namespace {
@@ -40,12 +43,14 @@ std::vector<std::string> seeds() {
     append_record(notes, tag, id, {&parent, 1}, data);
   };
   for (const Bytes tag : {"a", "b", "c"}) {
-    add(tag, kStartId, "null");
+    add(tag, kStartId, R"({"fair_key":"k","labels":{"a":"b"}})");
     add(tag, kSuspendPrefix, R"({"events":["x"],"until":5000,"until_wall":6000})");
   }
   add("a", kSuspendPrefix, R"({"events":["\ud83c",)" + std::string(1000, '[') + std::string(1001, ']') + '}');
   add("a", kFailurePrefix, R"({"error":"\ud83c\udf82\ud83c\n","attempt":1e30})");
-  add("a", kFailurePrefix, FailedCall{"down", 3}.data());
+  add("a", kFailurePrefix, FailedCall{"down", 3, "pay", {"called/k/1"}}.data());
+  add("a", "call/k/1", R"({"step":"step/pay","run":"1"})");
+  add("a", wire::kInputId, R"({"value":[1],"labels":{"a":"b"}})");
   add("a", wire::kResultId, "1");
   add("b", wire::kResultId, kLostResult);
   add("c", kErasedId, "");
@@ -63,9 +68,15 @@ void run(Bytes input) {
   Table table;
   (void)load_piece(table, take_piece(input));
   uint64_t seq = 0;
+  Summarizer summarizer("a");
   for (RecordView record; take_record(input, record) && !broken_limit(record);) {
     apply_note(table, kNoteTag, {++seq, 1000, record.tag, record.id, record.data, record.also});
+    const client::Record older{UINT32_MAX - seq, 1000, record.tag, record.id, record.data};
+    summarizer.take(older);
+    IndexEntry::parse(older);
   }
+  const std::string shown = '{' + full_fields(summarizer.summary()) + '}';
+  CHECK(shown.find("\\u") != std::string::npos || nlohmann::json::accept(shown));
   check_counts(table);
   check_timers(table);
 }

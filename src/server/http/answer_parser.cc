@@ -1,9 +1,11 @@
 #include "server/http/answer_parser.h"
 
+#include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
-#include <charconv>
 
 #include "server/http/call_headers.h"
+#include "server/http/query.h"
+#include "server/workflows/notes.h"
 
 namespace metalog::http {
 namespace {
@@ -34,9 +36,8 @@ Answer AnswerParser::answer(uint64_t now_ms) const {
           .error = text("HTTP ", status_, redirects ? " (redirects aren't followed) to " + location_ : "",
                         body.empty() ? "" : ": ", body),
           .retry_after = is_busy ? retry_after(retry_after_, date_, now_ms) : 0s,
-          // Whatever stands before the handler may have given up on it, and with any status.
-          .may_still_run = !says_stopped_,
-          .ran_for = std::chrono::milliseconds(run_ms_)};
+          .step = step_,
+          .claims = claims_};
 }
 
 void AnswerParser::on_response_impl(int status, Text /*reason*/, int /*version*/, Error& /*error*/) {
@@ -47,12 +48,16 @@ void AnswerParser::on_header_field(Field field, Text name, Text value, Error& /*
   if (field == Field::location) location_ = value.substr(0, kBodyBytes);
   if (field == Field::retry_after) retry_after_ = value;
   if (field == Field::date) date_ = value;
-  if (boost::beast::iequals(name, "Metalog-Run-Ms"))
-    std::from_chars(value.data(), value.data() + value.size(), run_ms_);
+  const Bytes content(value.data(), value.size());
+  if (boost::beast::iequals(name, "Metalog-Step")) step_ = decoded_path(content).substr(0, kMaxIdBytes);
+  if (boost::beast::iequals(name, "Metalog-Claim")) {
+    std::vector<std::string> ends;
+    for (const std::string& end : boost::split(ends, content, boost::is_any_of(", ")))
+      dispatcher::FailedCall::add_claim(claims_, end);
+  }
   if (!boost::beast::iequals(name, "Metalog-Workflow")) return;
   says_gone_ |= value == "gone";
   says_suspect_ |= value == "suspect";
-  says_stopped_ |= value == "stopped";
 }
 
 void AnswerParser::on_body(Text part) { body_.append(part.substr(0, kBodyBytes - body_.size())); }

@@ -24,8 +24,8 @@ class AnswerParser final : public GuardedParser<false> {
   unsigned status_ = 0;
   bool says_gone_ = false;
   bool says_suspect_ = false;
-  bool says_stopped_ = false;
-  uint32_t run_ms_ = 0;
+  std::string step_;
+  std::vector<std::string> claims_;
   std::string location_;
   std::string retry_after_;
   std::string date_;

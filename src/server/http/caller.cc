@@ -50,8 +50,6 @@ client::Endpoint to_look_up(client::Endpoint endpoint) {
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   using Done = std::function<void(const Answer&)>;
-  // Writes the request. It is told whether an earlier attempt may have arrived.
-  using Render = std::function<void(std::string& request, bool after_lost_attempt)>;
 
   // Of the name's addresses, it tries `shunned` last.
   Connection(asio::io_context& context, const client::Endpoint& endpoint, asio::ssl::context* trust,
@@ -64,10 +62,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const std::string& address() const { return rotation_->last_address; }
   const std::string& shunned() const { return shunned_; }
 
-  void exchange(Render render, Done done) {
-    render_ = std::move(render);
+  void exchange(Bytes request, Done done) {
+    request_ = request;
     done_ = std::move(done);
-    has_lost_attempt_ = false;
     reused_ = is_open();
     reused_ ? write() : connect();
   }
@@ -144,7 +141,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void write() {
     parser_.reset();
-    render_(request_, has_lost_attempt_);
     if (tls_) return asio::async_write(*tls_, asio::buffer(request_), then(&Connection::on_written));
     asio::async_write(socket_, asio::buffer(request_), then(&Connection::on_written));
   }
@@ -184,7 +180,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The function may have closed an idle connection just as the call went out.
   void on_broken(const ErrorCode& error) {
     disconnect();
-    has_lost_attempt_ = true;
     if (std::exchange(reused_, false) && !(parser_ && parser_->got_some())) return connect();
     fail("no answer from", error == asio::error::eof ? "it closed the connection" : error.message());
   }
@@ -196,7 +191,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // the call up says the same.
     if (parser_->status() == 408 && std::exchange(reused_, false)) {
       disconnect();
-      has_lost_attempt_ = true;
       return connect();
     }
     if (error || !parser_->is_done() || !parser_->keep_alive() || !input_.empty()) disconnect();
@@ -208,10 +202,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     finish({.error = text(what, ' ', endpoint_.spelling, ": ", why)});
   }
 
-  void finish(Answer answer) {
-    answer.may_still_run |= has_lost_attempt_;
-    std::exchange(done_, nullptr)(answer);
-  }
+  void finish(const Answer& answer) { std::exchange(done_, nullptr)(answer); }
 
   Socket socket_;
   std::optional<asio::ssl::stream<Socket&>> tls_;
@@ -221,13 +212,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const std::shared_ptr<client::Dialer::Rotation> rotation_ = std::make_shared<client::Dialer::Rotation>();
   std::weak_ptr<client::Dialer> dialer_;
   bool reused_ = false;
-  bool has_lost_attempt_ = false;
   Time opened_at_{};
   std::string request_;
   std::array<char, kReadBytes> room_{};  // For the read that is under way.
   Buffer input_;
   std::optional<AnswerParser> parser_;
-  Render render_;
   Done done_;
 };
 
@@ -236,7 +225,6 @@ struct Destination {
   std::unique_ptr<asio::ssl::context> trust;
   std::string head;      // Of each request, up to the signature.
   std::string body_end;  // The fields that are the same in all of them.
-  Duration timeout{};
 };
 
 Result<Destination> destination_of(const dispatcher::Function& function) {
@@ -245,8 +233,7 @@ Result<Destination> destination_of(const dispatcher::Function& function) {
   Destination to{.endpoint = url->endpoint,
                  .head = text("POST ", url->target, " HTTP/1.1\r\n",
                               header_lines(url->authority, function.headers), "Metalog-Signature: v1="),
-                 .body_end = text(R"(,"timeout_ms":)", function.timeout / 1ms, R"(,"prefix":)"),
-                 .timeout = function.timeout};
+                 .body_end = text(R"(,"timeout_ms":)", function.timeout / 1ms, R"(,"prefix":)")};
   json::append_string(to.body_end, function.prefix);
   to.body_end += '}';
   if (to.endpoint.kind != client::Endpoint::Kind::kTls) return to;
@@ -316,10 +303,9 @@ class CallingThread {
   void begin(const SignedCall& signed_call) {
     const dispatcher::Call& call = signed_call.call;
     Connection& connection = *(open_[call.number] = {call.function, connection_for(call)}).connection;
-    const auto render = [this, signed_call](std::string& out, bool after_lost_attempt) {
-      write_request(out, signed_call, after_lost_attempt);
-    };
-    connection.exchange(render, [this, number = call.number, function = call.function](const Answer& answer) {
+    write_request(request_, signed_call);
+    connection.exchange(request_, [this, number = call.number,
+                                   function = call.function](const Answer& answer) {
       std::shared_ptr<Connection> used = std::move(open_.at(number).connection);
       open_.erase(number);
       std::string& unanswering = unanswering_[function];
@@ -357,7 +343,7 @@ class CallingThread {
     return newest;
   }
 
-  void write_request(std::string& out, const SignedCall& signed_call, bool after_lost_attempt) {
+  void write_request(std::string& out, const SignedCall& signed_call) {
     const auto& [call, id, keys] = signed_call;
     const Destination& to = destinations_[call.function];
     body_ = R"({"id":)";
@@ -365,10 +351,6 @@ class CallingThread {
     body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
     body_.append(R"(,"call":)").append(std::to_string(call.number));
     body_.append(R"(,"alone":)").append(call.is_alone ? "true" : "false");
-    const auto overlap =
-        std::chrono::ceil<std::chrono::milliseconds>(after_lost_attempt ? to.timeout : call.overlap);
-    body_.append(R"(,"overlap_ms":)").append(std::to_string(overlap.count()));
-    body_.append(R"(,"seen":")").append(std::to_string(call.seen)).append("\"");
     boost::algorithm::hex_lower(keys.voucher, std::back_inserter(body_ += R"(,"voucher":")"));
     body_.append(R"(","time":)").append(std::to_string(call.time_ms)).append(to.body_end);
     out = to.head;
@@ -385,6 +367,7 @@ class CallingThread {
   const std::function<void(uint64_t, const Answer&)> on_answer_;
   boost::unordered_flat_map<uint64_t, Open> open_;
   std::string body_;
+  std::string request_;
   std::thread thread_{[this] {
     name_this_thread("caller");
     const auto work = asio::make_work_guard(context_);

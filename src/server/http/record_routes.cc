@@ -61,23 +61,6 @@ client::Error may_be_late() {
               "Send it again, best with the log's tail as the parameter upto"};
 }
 
-void start_read(Exchange& exchange, client::Read read, std::string (*render)(const client::Page&)) {
-  read.timeout = exchange.timeout;
-  auto send = [respond = exchange.respond, render](client::Session& session, const client::Read& sent) {
-    const auto done = Exchange::answer_through(&session, respond, [render](const client::Page& page) {
-      return Response{200, render(page)};
-    });
-    session.read(sent, done);
-  };
-  exchange.call.blocking = read.wait > 0ms;
-  if (exchange.call.blocking && !exchange.mark) {
-    if (exchange.has_sound_parameters())
-      exchange.call.carrier = exchange.blocking_reads.start(exchange.token, read, std::move(send));
-  } else if (client::Session* session = exchange.begin()) {
-    send(*session, read);
-  }
-}
-
 void append(Exchange& exchange) {
   QueryString& query = exchange.query;
   const std::string tag = query.take_needed("tag");
@@ -115,14 +98,14 @@ void read(Exchange& exchange) {
   read.prefix = prefix;
   read.share = share.value_or(read.share);
   read.batches = query.take_flag("batches");
-  start_read(exchange, read, json::of);
+  exchange.start_read(read, [](const client::Page& page) { return Response{200, json::of(page)}; });
 }
 
 void latest(Exchange& exchange) {
   const std::string tag = exchange.query.take("tag").value_or("");
   client::Read read = client::Read::latest(tag);
   read.upto = exchange.query.take_number("upto");
-  start_read(exchange, read, render_latest);
+  exchange.start_read(read, [](const client::Page& page) { return Response{200, render_latest(page)}; });
 }
 
 void tail(Exchange& exchange) {

@@ -50,6 +50,19 @@ bool Exchange::has_sound_parameters() {
   return !mistake;
 }
 
+void Exchange::start_read(client::Read read, Response (*render)(const client::Page&)) {
+  read.timeout = timeout;
+  auto send = [respond = respond, render](client::Session& through, const client::Read& sent) {
+    through.read(sent, answer_through(&through, respond, render));
+  };
+  call.blocking = read.wait > 0ms;
+  if (call.blocking && !mark) {
+    if (has_sound_parameters()) call.carrier = blocking_reads.start(token, read, std::move(send));
+  } else if (begin() != nullptr) {
+    send(*session, read);
+  }
+}
+
 client::Passed Exchange::take_since() {
   const std::optional<uint64_t> since = query.take_number("since");
   if (since == 0U)

@@ -19,6 +19,9 @@ struct Exchange {
   // If not, it has answered.
   bool has_sound_parameters();
 
+  // In place of `begin`, for a request that is one read, which may wait.
+  void start_read(client::Read read, Response (*render)(const client::Page&));
+
   client::Passed take_since();
   // The Idempotency-Key. Empty if there is none.
   std::string take_id();

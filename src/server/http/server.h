@@ -19,6 +19,7 @@ struct ServerOptions {
   const Security* security = nullptr;  // With it, the API needs tokens. It must outlive the server.
   bool https = false;                  // Only with `security`.
   std::string engine;                  // An endpoint. With it, the API is served.
+  std::string dispatchers_password;    // With it, that engine lets the dispatchers' tags be read.
   size_t threads = 1;
   size_t memory_bytes = 256 * kMiB;  // For bodies and answers that are on their way.
   Duration patience = 120s;  // For a request to begin, for it to arrive, and for its answer to be taken.

@@ -1,9 +1,17 @@
 // The routes for workflows.
-#include "server/http/route.h"
+#include "client/json/answers.h"
+#include "server/http/workflow_finder.h"
 #include "server/workflows/requests.h"
+#include "server/workflows/rows.h"
 
 namespace metalog::http {
 namespace {
+
+using client::Reply;
+using dispatcher::Summary;
+
+constexpr size_t kMostRows = 1000;
+constexpr uint32_t kLongestIdleSeconds = 1'000'000'000;
 
 auto answer_when_decided(const char* field, unsigned status) {
   return [field, status](bool decided) {
@@ -26,15 +34,157 @@ dispatcher::Addressee take_addressee(Exchange& exchange) {
   return {exchange.query.take_needed("id"), exchange.take_since()};
 }
 
+dispatcher::Traits take_labels(QueryString& query) {
+  dispatcher::Traits traits;
+  for (const std::string& label : query.take_all("label")) {
+    if (const auto mistake = traits.add_label(label)) query.fail(*mistake);
+  }
+  return traits;
+}
+
+dispatcher::Query take_query(QueryString& given) {
+  dispatcher::Query query{.prefix = given.take("prefix").value_or(""),
+                          .state = given.take("state").value_or(""),
+                          .labels = take_labels(given).labels,
+                          .cursor = given.take("cursor").value_or("")};
+  if (const auto idle = given.take_seconds("idle_for", kLongestIdleSeconds))
+    query.idle_since_ms = unix_time_ms() - idle->count();
+  query.limit = std::min(given.take_number("limit").value_or(query.limit), kMostRows);
+  if (query.limit == 0) given.fail("the parameter limit must be at least 1");
+  if (!query.state.empty() && std::ranges::count(dispatcher::kListedStates, query.state) == 0)
+    given.fail("the state must be running, waiting, retrying, halted, completed, failed, cancelled or ended");
+  if (query.wants_ended() && query.cursor.find_first_not_of("0123456789") != std::string::npos)
+    given.fail("the cursor is not that of a page with this state");
+  return query;
+}
+
+std::string json_of(const Summary& summary, Bytes fields) {
+  return text(R"({"id":)", json::quoted(summary.id), R"(,"state":")", summary.state(), R"(",)", fields, '}');
+}
+
+Response answer_with_rows(const dispatcher::Rows& rows) {
+  std::string body = R"({"workflows":[)";
+  for (const Summary& row : rows.workflows)
+    (body += body.ends_with('[') ? "" : ",") += json_of(row, row_fields(row));
+  return {200, body + R"(],"cursor":)" + (rows.cursor.empty() ? "null" : json::quoted(rows.cursor)) + '}'};
+}
+
+using Action = std::function<void(dispatcher::Log&, const Summary&, const client::Callback<bool>&)>;
+
+// Answers with a page of rows, once it has done the action, if any, with each.
+void serve_page(WorkflowFinder& finder, Exchange& exchange, const dispatcher::Query& query,
+                const Action& action) {
+  const auto on_found = [=, caller = std::weak_ptr(exchange.call.carrier), session = exchange.session,
+                         timeout = exchange.timeout, done = exchange.answer(answer_with_rows)](
+                            const Reply<dispatcher::Candidates>& found) {
+    // The finder has a session of its own, so the caller's may be gone.
+    const auto alive = caller.lock();
+    if (!alive) return;
+    if (!found) return done(Reply<dispatcher::Rows>(found.error()));
+    const auto log = log_for(*session, timeout);
+    const dispatcher::RowAction act =
+        action ? std::bind_front(action, std::ref(*log)) : dispatcher::RowAction();
+    read_rows(*log, query, *found, act, keeping(log, done));
+  };
+  finder.search(exchange.token, query, on_found);
+}
+
+void list_workflows(WorkflowFinder& finder, Exchange& exchange) {
+  const dispatcher::Query query = take_query(exchange.query);
+  if (exchange.begin() != nullptr) serve_page(finder, exchange, query, nullptr);
+}
+
+void act_on_all(WorkflowFinder& finder, Exchange& exchange, dispatcher::Query query, const Action& action) {
+  const bool is_dry_run = exchange.query.take_flag("dry_run");
+  const std::optional<uint64_t> upto = exchange.query.take_number("upto");
+  query.started_upto = upto.value_or(query.started_upto);
+  if (query.wants_ended()) exchange.query.fail("a workflow that has ended can't be retried or cancelled");
+  if (exchange.begin_dated(is_dry_run || upto) != nullptr)
+    serve_page(finder, exchange, query, is_dry_run ? nullptr : action);
+}
+
+auto take_retry(QueryString& query) {
+  return query.take_flag("abandon_claims") ? dispatcher::abandon_claims_and_retry
+                                           : dispatcher::retry_workflow;
+}
+
+void retry_all(WorkflowFinder& finder, Exchange& exchange) {
+  const auto action = [retry = take_retry(exchange.query), passed = exchange.take_since()](
+                          dispatcher::Log& log, const Summary& row, const auto& done) {
+    retry(log, {row.id, passed}, done);
+  };
+  act_on_all(finder, exchange, take_query(exchange.query), action);
+}
+
+void cancel_all(WorkflowFinder& finder, Exchange& exchange) {
+  const auto action = [reason = exchange.query.take("reason").value_or(""),
+                       force = exchange.query.take_flag("force"), passed = exchange.take_since()](
+                          dispatcher::Log& log, const Summary& row, const auto& done) {
+    // It started by `upto`, but may have made a checkpoint since.
+    dispatcher::Addressee to{row.id, passed, row.last};
+    to.passed->upto = row.last;
+    dispatcher::cancel_workflow(log, to, reason, force, [done](const Reply<bool>& reply) {
+      if (reply || reply.error().code != client::ErrorCode::kConflict) return done(reply);
+      done(client::Error{.retry = true,
+                         .message = "a workflow has just begun a round: send the request again"});
+    });
+  };
+  const dispatcher::Query query = take_query(exchange.query);
+  if (query.prefix.empty() && query.labels.empty() && query.state.empty() &&
+      query.idle_since_ms == UINT64_MAX)
+    exchange.query.fail("this would cancel every workflow: give a prefix, a state, a label or an idle time");
+  act_on_all(finder, exchange, query, action);
+}
+
+void show_workflow(WorkflowFinder& finder, Exchange& exchange) {
+  const std::string id = exchange.query.take_needed("id");
+  client::Session* session = exchange.begin();
+  if (session == nullptr) return;
+  finder.check_served(id, [=, caller = std::weak_ptr(exchange.call.carrier),
+                           log = log_for(*session, exchange.timeout),
+                           respond = exchange.respond](std::optional<bool> served) {
+    const auto render = [served](const Summary& summary) {
+      if (summary.last == 0) return refusal(404, "not_found", "no workflow has this ID");
+      const bool is_unserved = summary.needs_function() && served == false;
+      return Response{
+          200, json_of(summary, text(full_fields(summary), R"(,"unserved":)", std::boolalpha, is_unserved))};
+    };
+    if (const auto alive = caller.lock())
+      read_summary(*log, id, dispatcher::Detail::kFull,
+                   keeping(log, Exchange::answer_through(session, respond, render)));
+  });
+}
+
+Response answer_with_result(const client::Page& page) {
+  if (page.empty()) return {202, R"({"state":"unfinished"})"};
+  dispatcher::Summarizer summarizer{std::string(page.first()->tag)};
+  summarizer.take(*page.first());
+  return {200, json_of(summarizer.summary(), outcome_fields(summarizer.summary()))};
+}
+
+void await_result(Exchange& exchange) {
+  const std::string id = exchange.query.take_needed("id");
+  client::Read read = client::Read::by_id(id, wire::kResultId);
+  read.wait = exchange.query.take_seconds("wait").value_or(0ms);
+  exchange.start_read(read, answer_with_result);
+}
+
+void retry_workflow(Exchange& exchange) {
+  const dispatcher::Addressee to = take_addressee(exchange);
+  const auto retry = take_retry(exchange.query);
+  client::Session* session = exchange.begin();
+  if (session == nullptr) return;
+  const auto log = log_for(*session, exchange.timeout);
+  retry(*log, to, keeping(log, exchange.answer(answer_when_decided("retried", 200))));
+}
+
 void start_workflow(Exchange& exchange) {
   const dispatcher::Addressee to = take_addressee(exchange);
   QueryString& query = exchange.query;
-  dispatcher::StartOptions options{query.take("name").value_or("")};
+  dispatcher::StartOptions options{query.take("name").value_or(""), take_labels(query),
+                                   query.take("key").value_or("")};
   if (const auto mistake = options.traits.set_fair_key(query.take("fair_key").value_or("")))
     query.fail(*mistake);
-  for (const std::string& label : query.take_all("label")) {
-    if (const auto mistake = options.traits.add_label(label)) query.fail(*mistake);
-  }
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
   const auto log = log_for(*session, exchange.timeout);
@@ -67,8 +217,19 @@ void cancel_workflow(Exchange& exchange) {
 
 }  // namespace
 
-Routes workflow_routes(const RouteContext& /*context*/) {
-  return {{"POST", "/v1/workflows/start", start_workflow, Body::kTaken},
+Routes workflow_routes(const RouteContext& context) {
+  const auto finding = [finder = std::make_shared<WorkflowFinder>(context)](auto handle) {
+    return [finder, handle](Exchange& exchange) { handle(*finder, exchange); };
+  };
+  // No request has this parameter, so only one thread loads the tables.
+  constexpr Bytes kOneThread = "catalog";
+  return {{"GET", "/v1/workflows", finding(list_workflows), Body::kRefused, kOneThread},
+          {"POST", "/v1/workflows/retry-all", finding(retry_all), Body::kRefused, kOneThread},
+          {"POST", "/v1/workflows/cancel-all", finding(cancel_all), Body::kRefused, kOneThread},
+          {"GET", "/v1/workflows/show", finding(show_workflow)},
+          {"GET", "/v1/workflows/result", await_result},
+          {"POST", "/v1/workflows/retry", retry_workflow},
+          {"POST", "/v1/workflows/start", start_workflow, Body::kTaken},
           {"POST", "/v1/workflows/signal", signal_workflow, Body::kTaken},
           {"POST", "/v1/workflows/cancel", cancel_workflow}};
 }

@@ -220,6 +220,7 @@ class Node {
          .security = security_ ? &*security_ : nullptr,
          .https = security_ && node_.http && !is_loopback(listening_for(*node_.http).host),
          .engine = serves_api() ? "unix:" + gateway_socket_ : "",
+         .dispatchers_password = dispatchers_password_,
          .threads = serves_api() ? config_.http_threads : 1,
          .memory_bytes = config_.engine.memory_bytes,
          .listed_engines = std::move(engines),

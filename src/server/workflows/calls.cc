@@ -25,9 +25,6 @@ constexpr uint8_t kMostExcusedRefusals = 15;
 constexpr Duration kAnswerGrace = 1s;
 // A million timers may be due together, and notes and answers must be served meanwhile.
 constexpr size_t kTimersInATurn = 256;
-// A proxy may give a slow run up, repeat the call, and pass on only the second answer. All that shows of the
-// first run is the time that it took.
-constexpr Duration kLeastProxyPatience = 1s;
 
 // An answer's body may quote the workflow's data, and no erasure reaches a node's log.
 std::string without_body(const std::string& error) {
@@ -148,10 +145,8 @@ Time Calls::poll(bool may_call) {
   for (size_t function = 0; function < routes_.size(); ++function) {
     const Duration timeout = context_.options.functions[function].timeout;
     for (auto& open = routes_[function].open; !open.empty() && open.begin()->second.began + timeout <= now;) {
-      close(function, open.begin()->first,
-            {.error = text("no answer within ", timeout / 1.0s, " s"), .may_still_run = true});
+      close(function, open.begin()->first, {.error = text("no answer within ", timeout / 1.0s, " s")});
     }
-    routes_[function].unanswered.expire(now);
   }
   if (now >= close_at_) close_finished_calls();
   if (first_due_ms_ < context_.log_time_ms()) fire_timers();
@@ -210,15 +205,9 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
   route.open.emplace_hint(
       route.open.end(), number,
       Open{{queued.shard, workflow.call, std::string(workflow.id())}, context_.now(), queued.queue});
-  // Whoever had the partition before may have left calls running.
-  const Partition& partition = *partitions_[queued.shard];
-  const Time alone_since = std::max(partition.ready_since(), settled_since_);
-  const Time earlier_end = std::max(route.unanswered.end_of(workflow.id()),
-                                    alone_since + context_.options.functions[function].timeout);
   context_.caller.call(
       {number, function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(),
-       queued.queue == Queue::kSuspects, std::max<Duration>(earlier_end - context_.now(), 0s),
-       partition.position()},
+       queued.queue == Queue::kSuspects},
       [this, function, number](const Answer& answer) { on_answer(function, number, answer); });
 }
 
@@ -231,19 +220,12 @@ std::optional<Table::Handle> Calls::find(const Target& target, Activity activity
   return workflow.activity == activity && workflow.call == target.call ? handle : std::nullopt;
 }
 
-void Calls::note_unanswered(size_t function, const std::string& id) {
-  routes_[function].unanswered.add(id, context_.now() + context_.options.functions[function].timeout);
-}
-
 void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
   Route& route = routes_[function];
   Lane& lane = route.lane;
   auto node = route.open.extract(number);
   CHECK(!node.empty());
   Open& open = node.mapped();
-  const bool may_be_repeat =
-      answer.ran_for && context_.now() - open.began - *answer.ran_for >= kLeastProxyPatience;
-  if (answer.may_still_run || may_be_repeat) note_unanswered(function, open.target.id);
   Partition* partition = partitions_[open.target.shard].get();
   const std::optional<Table::Handle> called = find(open.target, Activity::kCalled);
   if (called) {
@@ -261,7 +243,7 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
                                              " failed: ", without_body(answer.error)));
   }
   if (answer.kind >= Answer::Kind::kSuspect && !is_excused) {
-    return on_failure(open.target, answer.error, [this, &lane, began = open.began, queue = open.queue] {
+    return on_failure(open.target, answer, [this, &lane, began = open.began, queue = open.queue] {
       context_.after(began + kLeastFailureTime - context_.now(), [&lane, queue] { lane.release(queue); });
     });
   }
@@ -312,18 +294,17 @@ void Calls::check_history(const Target& target, Answer::Kind answer) {
     Partition& partition = *partitions_[target.shard];
     if (standing && standing->state != Standing::State::kLive) return partition.lose(*handle);
     if (!standing) context_.note_error(standing.error());
-    // A gateway may answer at once, and leave the run to go on.
-    if (const auto function = function_for(target.id)) note_unanswered(*function, target.id);
-    on_failure(target,
-               answer == Answer::Kind::kGone
-                   ? "the function can't find the workflow's history: does its client use this cluster?"
-                   : "the function answered with success, but neither suspended nor ended the workflow",
-               [] {});
+    on_failure(
+        target,
+        {.error = answer == Answer::Kind::kGone
+                      ? "the function can't find the workflow's history: does its client use this cluster?"
+                      : "the function answered with success, but neither suspended nor ended the workflow"},
+        [] {});
   });
 }
 
 // A run replays its whole history, so a long row of failures is recorded ever more seldom.
-void Calls::on_failure(const Target& target, const std::string& error, const std::function<void()>& done) {
+void Calls::on_failure(const Target& target, const Answer& answer, const std::function<void()>& done) {
   ++failures_;
   const auto handle = find(target, Activity::kAnswered);
   if (!handle) return done();
@@ -334,7 +315,7 @@ void Calls::on_failure(const Target& target, const std::string& error, const std
   table.set_timer(*handle, retry_at_ms(context_.log_time_ms(), workflow.failures, context_.random.next()));
   first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);
 
-  const uint16_t error_hash = hash_of_error(error);
+  const uint16_t error_hash = hash_of_error(answer.error) ^ static_cast<uint16_t>(hash64(answer.step));
   if (workflow.phase != Phase::kRetrying || std::has_single_bit(workflow.failures)) {
     workflow.new_errors = 0;
   } else if (workflow.error_hash != error_hash && workflow.new_errors < kMostNewErrors) {
@@ -343,7 +324,7 @@ void Calls::on_failure(const Target& target, const std::string& error, const std
     return done();
   }
   workflow.error_hash = error_hash;
-  const std::string data = FailedCall{error, workflow.failures}.data();
+  const std::string data = FailedCall{answer.error, workflow.failures, answer.step, answer.claims}.data();
   context_.log.read(client::Read::latest(target.id), [=, this](const Reply<client::Page>& page) {
     record_failure(target.id, data, page && !page->empty() ? page->first()->seq : 0, done);
   });

@@ -7,7 +7,6 @@
 #include "common/actor/actor.h"
 #include "server/workflows/lane.h"
 #include "server/workflows/partition.h"
-#include "server/workflows/unanswered_calls.h"
 
 namespace metalog::dispatcher {
 
@@ -19,8 +18,6 @@ class Calls {
   Calls(Context& context, const Partitions& partitions, Pools& pools);
 
   void set_seats(size_t seats);
-  // Until then, another dispatcher may have had any of the partitions.
-  void set_settled_since(Time since) { settled_since_ = since; }
   void on_change(Partition& partition, Table::Handle handle, const client::Record& note = {});
   // Call it before the partition goes. Its calls go on, and their answers are ignored.
   void forget(ShardId shard);
@@ -47,7 +44,6 @@ class Calls {
   struct Route {
     Lane lane;
     std::map<uint64_t, Open> open;  // By number, and so oldest first.
-    UnansweredCalls unanswered;
     Time quiet_until{};
   };
 
@@ -59,7 +55,6 @@ class Calls {
   void fire_wall_timers();
   void start(size_t function, const Lane::Queued& queued);
   void close(size_t function, uint64_t number, const Answer& instead);
-  void note_unanswered(size_t function, const std::string& id);
   void on_answer(size_t function, uint64_t number, const Answer& answer);
   // Whether the workflow is to be called again without that counting as its failure.
   bool excuses(Route& route, const Open& open, const Answer& answer, Workflow* workflow);
@@ -69,7 +64,7 @@ class Calls {
   // For an answer that no note bears out.
   void check_history(const Target& target, Answer::Kind answer);
   // `done` runs once the failure is recorded, or needn't be.
-  void on_failure(const Target& target, const std::string& error, const std::function<void()>& done);
+  void on_failure(const Target& target, const Answer& answer, const std::function<void()>& done);
   // `last` is the workflow's last record, or zero if that is unknown.
   void record_failure(const std::string& id, const std::string& data, uint64_t last,
                       const std::function<void()>& done);
@@ -80,7 +75,6 @@ class Calls {
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
   Time wall_timers_at_{};
   Time close_at_{};
-  Time settled_since_{};
   // Other dispatchers' calls have other numbers, and JavaScript's numbers are exact below 2^53.
   const uint64_t first_number_ = context_.random.next() >> 12;
   uint64_t calls_ = 0;

@@ -56,7 +56,7 @@ void Census::take(const std::string& tag, const Standing& standing) {
   if (standing.state != State::kLive) return;
   if (standing.dispatched && customer != nullptr)
     customer->on_live(tag, standing.start.value_or(standing.round),
-                      standing.parent_is_proven ? standing.parent : "");
+                      standing.parent_is_proven ? standing.parent : "", standing.traits);
   for (const auto& [id, child] : standing.children) {
     if (customer_for(id) != nullptr) child.start ? check_child(tag, id, *child.start) : tell(tag, id);
   }
@@ -83,7 +83,8 @@ void Census::check_child(const std::string& parent, const std::string& child, ui
       if (!standing) return finish(standing.error());
       // A later round that names another parent may be another workflow's.
       if (standing->state == State::kLive && (standing->round < started || standing->parent == parent)) {
-        customer_for(child)->on_live(child, started, standing->parent == parent ? parent : "");
+        customer_for(child)->on_live(child, started, standing->parent == parent ? parent : "",
+                                     standing->traits);
       } else {
         tell(parent, child);
       }

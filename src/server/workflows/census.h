@@ -14,7 +14,7 @@ namespace metalog::dispatcher {
 class Census {
  public:
   struct Customer {
-    std::function<void(Bytes id, uint64_t started, Bytes parent)> on_live;
+    std::function<void(Bytes id, uint64_t started, Bytes parent, const Traits&)> on_live;
     std::function<void(Bytes id, uint64_t started)> on_erased;
     // By then each parent has been told whose child in this partition is gone.
     std::function<void()> on_done;

@@ -37,8 +37,6 @@ struct Call {
   uint32_t attempt = 0;
   uint64_t time_ms = 0;
   bool is_alone = false;  // No other suspect of this function is being called.
-  Duration overlap{};     // For so long, an earlier call of this workflow may still be running.
-  uint64_t seen = 0;      // The log had reached this record before the call was made.
 };
 
 struct Answer {
@@ -52,10 +50,9 @@ struct Answer {
 
   Kind kind = Kind::kFailed;
   std::string error;
-  Duration retry_after{};      // The function asks for no calls for so long.
-  bool may_still_run = false;  // The call may have arrived, and its own answer hasn't.
-  // How much of the call's time the handler accounts for, if the answer may be a handler's.
-  std::optional<Duration> ran_for{};
+  Duration retry_after{};           // The function asks for no calls for so long.
+  std::string step;                 // That failed, if the function names one.
+  std::vector<std::string> claims;  // As in FailedCall.
 };
 
 class Caller {
@@ -75,6 +72,14 @@ struct World {
   std::function<void(Severity, const std::string&)> report;
   uint64_t seed = 0;
 };
+
+// False if the record is in the log, or never can be.
+inline bool may_yet_succeed(const Reply<client::Appended>& reply) {
+  if (reply) return false;
+  const ErrorCode code = reply.error().code;
+  return code != ErrorCode::kEnded && code != ErrorCode::kIdReused &&
+         (code != ErrorCode::kTrimmed || reply.error().retry);
+}
 
 class Context : public World {
  public:

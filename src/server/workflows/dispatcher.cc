@@ -74,7 +74,6 @@ void Dispatcher::on_left_behind(Partition& partition) {
 
 Time Dispatcher::poll() {
   context_.run_timers();
-  if (roster_) calls_.set_settled_since(roster_->settled_since());
   // While it is cut off, others take over, and its calls would come on top of theirs.
   const Time next = calls_.poll(roster_ && roster_->is_in_touch());
   return std::min({next, roster_ ? roster_->hurry() : kNever, context_.next_timer()});

@@ -20,13 +20,13 @@ class FairQueue {
     ++size_;
     const auto [line, is_new] = lines_.try_emplace(key);
     if (is_new) turns_.push_back(key);
-    line->second.push_back(item);
+    line->second.push_back(std::move(item));
   }
 
   Item take() {
     CHECK(size_-- > 0);
     const auto line = lines_.find(turns_.front());
-    const Item item = line->second.front();
+    Item item = std::move(line->second.front());
     line->second.pop_front();
     line->second.empty() ? void(lines_.erase(line)) : turns_.push_back(line->first);
     turns_.pop_front();

@@ -8,10 +8,9 @@
 #include "common/wire/workflow.h"
 #include "server/workflows/held_walk.h"
 #include "server/workflows/note_reader.h"
+#include "server/workflows/notes.h"
 
 namespace metalog::dispatcher {
-
-inline constexpr Bytes kUnstarted = "unstarted";
 
 class Listing {
  public:

@@ -14,13 +14,6 @@ using State = Standing::State;
 
 constexpr size_t kAtOnce = 64;
 
-bool may_yet_succeed(const Appended& reply) {
-  if (reply) return false;
-  const ErrorCode code = reply.error().code;
-  return code != ErrorCode::kEnded && code != ErrorCode::kIdReused &&
-         (code != ErrorCode::kTrimmed || reply.error().retry);
-}
-
 }  // namespace
 
 void tell_of_loss(Context& context, Bytes parent, Bytes child,

@@ -101,6 +101,7 @@ void NoteReader::follow(OnChange on_change, Done done) {
 void NoteReader::apply(const client::Page& page, const OnChange& on_change) {
   for (const client::Record& note : page) {
     CHECK(note.seq > position_);
+    if (on_result_ && note.id == wire::kResultId) on_result_(note);
     if (const auto changed = apply_note(*table_, note_tag_, note)) on_change(*changed, note);
   }
   position_ = page.next;

@@ -23,6 +23,9 @@ class NoteReader {
   // happened since the reader was at `position`.
   void check_remembered(uint64_t position, const Callback<bool>& done);
 
+  // It sees every result before the table does, also during `load`.
+  void watch_results(std::function<void(const client::Record&)> watcher) { on_result_ = std::move(watcher); }
+
   const std::string& note_tag() const { return note_tag_; }
   // `load` may replace it.
   Table& table() { return *table_; }
@@ -59,6 +62,7 @@ class NoteReader {
   bool whole_ = false;
   uint64_t gap_end_ = 0;        // The notes up to here were found to be trimmed.
   uint64_t useless_table_ = 0;  // The last piece of a table that was, or is malformed.
+  std::function<void(const client::Record&)> on_result_;
   Done done_;
   Lifetime lifetime_;
 };

@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kFirstBackoff = 100ms;
 constexpr Duration kLongestBackoff = 60s;
+constexpr size_t kMostClaims = 32;
 constexpr size_t kMostParentBytes = 16 * kKiB;
 
 // Anyone who may append could have written a note, so a field may be missing or of any type.
@@ -61,11 +62,44 @@ Suspension Suspension::parse(Bytes data) {
 
 FailedCall FailedCall::parse(Bytes data) {
   const auto call = json::View::of(data);
-  return {call["error"].text(), static_cast<uint16_t>(number_in(call["attempt"], UINT16_MAX))};
+  FailedCall failure{call["error"].text(), static_cast<uint16_t>(number_in(call["attempt"], UINT16_MAX)),
+                     call["step"].text()};
+  call["claims"].for_each_element([&](const json::View& end) { add_claim(failure.claims, end.text()); });
+  return failure;
 }
 
 std::string FailedCall::data() const {
-  return text(R"({"attempt":)", attempt, R"(,"error":)", json::quoted(error), '}');
+  std::string out = text(R"({"attempt":)", attempt, R"(,"error":)", json::quoted(error));
+  if (!step.empty()) out += R"(,"step":)" + json::quoted(step);
+  for (const std::string& end : claims)
+    out += (&end == claims.data() ? R"(,"claims":[)" : ",") + json::quoted(end);
+  return out + (claims.empty() ? "}" : "]}");
+}
+
+void FailedCall::add_claim(std::vector<std::string>& claims, Bytes end) {
+  if (claims.size() < kMostClaims && without_round(end).starts_with(kClaimEndPrefix) && !broken_id_limit(end))
+    claims.emplace_back(end);
+}
+
+Bytes name_of(Outcome outcome) {
+  constexpr std::array<Bytes, 3> kNames{"completed", "failed", "cancelled"};
+  return kNames.at(static_cast<size_t>(outcome));
+}
+
+Outcome outcome_of(Bytes result) {
+  // Most have no error, and a search is far quicker than a walk through a large value.
+  if (result.find(R"("error")") == Bytes::npos) return Outcome::kCompleted;
+  const auto content = json::View::of(result);
+  if (!content["error"].exists()) return Outcome::kCompleted;
+  bool is_cancelled = false;
+  content["classes"].for_each_element(
+      [&](const json::View& name) { is_cancelled |= name.text() == "Cancelled"; });
+  return is_cancelled ? Outcome::kCancelled : Outcome::kFailed;
+}
+
+Bytes without_round(Bytes id) {
+  const size_t end = id.find_first_not_of("0123456789");
+  return end > 0 && end != Bytes::npos && id[end] == '/' ? id.substr(end + 1) : id;
 }
 
 Phase phase_after(Bytes note_id) {
@@ -116,15 +150,14 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
   if (!wire::is_note(note.id)) return std::nullopt;
   auto handle = table.find(note.tag);
   // An operator's retry also brings back a workflow that the table lacks.
-  if (note.id == kStartId || (!handle && note.id.starts_with(kRetryPrefix)))
+  if (note.id == kStartId || (!handle && note.id.starts_with(kRetryPrefix))) {
     handle = add_started(table, note.tag, note.seq, parent_among(note.packed_also));
+    table.at(*handle).is_new = true;
+    Traits::parse(note.data).store(table, *handle);
+  }
   if (!handle || table.at(*handle).phase == Phase::kLost) return std::nullopt;
   Workflow& workflow = table.at(*handle);
   if (shows_activity(note.id)) workflow.active_s = note.time_ms / 1000;
-  if (note.id == kStartId) {
-    workflow.is_new = true;
-    Traits::parse(note.data).store(table, *handle);
-  }
   // Whoever ends a workflow without its history can't know its parent.
   if (note.id == wire::kResultId && note.data == kLostResult) {
     make_lost(table, *handle);

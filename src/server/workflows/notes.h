@@ -23,6 +23,21 @@ inline constexpr Bytes kLostResult = R"({"error":"the workflow's history was era
 // A workflow whose history is gone can't end itself. This record does, and its home is the tag of notes.
 inline constexpr Bytes kGonePrefix = "gone/";
 
+// These two are no notes. A run claims each call of a step, and closes the claim if that call fails.
+inline constexpr Bytes kClaimPrefix = "call/";
+inline constexpr Bytes kClaimEndPrefix = "called/";
+
+// The state of a tag that has signals but no input.
+inline constexpr Bytes kUnstarted = "unstarted";
+
+enum class Outcome : uint8_t { kCompleted, kFailed, kCancelled };
+inline constexpr std::array kOutcomes{Outcome::kCompleted, Outcome::kFailed, Outcome::kCancelled};
+Bytes name_of(Outcome outcome);
+Outcome outcome_of(Bytes result);
+
+// From round 1 on, most request IDs begin with its number.
+Bytes without_round(Bytes id);
+
 struct Suspension {
   static Suspension parse(Bytes data);
 
@@ -33,9 +48,14 @@ struct Suspension {
 struct FailedCall {
   static FailedCall parse(Bytes data);
   std::string data() const;
+  // It ignores what is no end of a claim, since an operator with wider rights may append it.
+  static void add_claim(std::vector<std::string>& claims, Bytes end);
 
   std::string error;
   uint16_t attempt = 1;
+  std::string step;
+  // The run has halted at open claims, which records with these request IDs would close.
+  std::vector<std::string> claims;
 };
 
 inline bool is_tombstone(const client::Record& record) {

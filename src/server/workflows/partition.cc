@@ -20,6 +20,7 @@ Partition::Partition(Context& context, Census& census, Listener& listener, const
       layout_(layout),
       shard_(shard),
       reader_(context.log, layout.hasher, layout.note_tags.at(shard)) {
+  reader_.watch_results([this](const client::Record& result) { index_.add(table(), result); });
   hold();
 }
 
@@ -46,7 +47,8 @@ void Partition::load() {
 // A census reads every held tag, which may take long, so the notes are served meanwhile. If one has ended a
 // workflow that the census then adds, that costs a call too many.
 void Partition::take_census() {
-  const auto on_live = [this, missed_upto = position()](Bytes id, uint64_t round, Bytes parent) {
+  const auto on_live = [this, missed_upto = position()](Bytes id, uint64_t round, Bytes parent,
+                                                        const Traits& traits) {
     // A later start is a note, which knows best. The census may only have a checkpoint's number for an
     // earlier.
     const auto known = table().find(id);
@@ -56,6 +58,7 @@ void Partition::take_census() {
     // Only its parent's check may know its parent.
     const std::string its_parent(parent.empty() && !is_new ? parent_among(table().parents(*known)) : parent);
     const Table::Handle handle = add_started(table(), id, started, its_parent);
+    traits.store(table(), handle);
     if (is_new) on_change(handle);
   };
   const auto on_erased = [this](Bytes id, uint64_t started) {
@@ -153,7 +156,7 @@ void Partition::save_if_due() {
     save_at_ = std::min(save_at_, now + context_.options.save_within);
   if (now < save_at_ && unsaved_bytes < std::max(table().used_bytes(), context_.options.least_unsaved_bytes))
     return;
-  saver_.emplace(context_, table(), note_tag(), reader_.position(), erasures_,
+  saver_.emplace(context_, table(), index_, note_tag(), reader_.position(), erasures_,
                  [this, read_bytes = reader_.read_bytes(), erasures = erasures_](bool saved) {
                    if (saved) {
                      saved_bytes_ = read_bytes;

@@ -69,6 +69,7 @@ class Partition {
   const ShardId shard_;
   NoteReader reader_;
   LostWorkflows lost_{context_, *this};
+  OutcomeIndex index_{context_};
   uint64_t erasures_ = 0;
   uint64_t saved_erasures_ = 0;
   Time ready_since_ = kNever;

@@ -6,8 +6,9 @@
 #include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
-#include "server/workflows/notes.h"
+#include "server/workflows/fan_out.h"
 #include "server/workflows/request_parts.h"
+#include "server/workflows/summary.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -113,9 +114,11 @@ void start_workflow(Log& log, const Addressee& to, Bytes input, const StartOptio
   const Reply<Bytes> value = checked_value(input);
   if (!value) return done(value.error());
   const std::string traits = options.traits.fields();
-  const Start start{
-      .input = text(R"({"value":)", *value, ',', kFormatField, field("name", options.name), traits, '}'),
-      .note = text(R"({"nonce":")", random_id(""), '"', traits, '}')};
+  // An SDK that would ignore the key must refuse the workflow.
+  const Bytes format = options.key.empty() ? kFormatField : R"("workflow_format":5)";
+  const Start start{.input = text(R"({"value":)", *value, ',', format, field("name", options.name),
+                                  field("key", options.key), traits, '}'),
+                    .note = text(R"({"nonce":")", random_id(""), '"', traits, '}')};
   append_start(log, to, start, 0, done);
 }
 
@@ -147,13 +150,34 @@ void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done) {
     if (!standing->dispatched && !standing->checkpointed)
       return done(invalid("the cluster doesn't run this workflow. `metalog workflows start` hands it over"));
     log.append_one({.tag = to.id,
-                    .data = "{}",
+                    .data = text('{', kFormatField, standing->traits.fields(), '}'),
                     .id = random_id(kRetryPrefix),
                     .passed = to.passed,
                     .hold = Hold::kHoldIfNew},
                    [done](const Reply<client::Appended>& reply) {
                      reply || is_too_late(reply.error()) ? done(reply.ok()) : done(reply.error());
                    });
+  });
+}
+
+void abandon_claims_and_retry(Log& log, const Addressee& to, const Callback<bool>& done) {
+  read_summary(log, to.id, Detail::kRow, [=, &log](const Reply<Summary>& summary) {
+    if (!summary) return done(summary.error());
+    const auto close = [&log, to, claims = summary->blocking_claims](size_t index,
+                                                                     const FanOut::Finish& finish) {
+      log.append_one({.tag = to.id,
+                      .data = R"({"error":"an operator has closed this claim"})",
+                      .id = std::next(claims.begin(), static_cast<ptrdiff_t>(index))->first,
+                      .passed = to.passed},
+                     [finish](const Reply<client::Appended>& reply) {
+                       const bool is_closed = reply || reply.error().code == ErrorCode::kIdReused;
+                       finish(is_closed ? std::nullopt : std::optional(reply.error()));
+                     });
+    };
+    FanOut::run(summary->blocking_claims.size(), close,
+                [=, &log, rest = summary->is_halted() ? in_doubt(done) : done](const auto& error) {
+                  error ? rest(*error) : retry_workflow(log, to, rest);
+                });
   });
 }
 

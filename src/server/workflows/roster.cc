@@ -13,8 +13,6 @@ constexpr Duration kBeatPeriod = 500ms;
 constexpr size_t kMissedBeats = 5;
 constexpr Duration kSilence = 3 * kBeatPeriod;
 constexpr Duration kOutOfTouch = kMissedBeats * kBeatPeriod;
-// From the first to the last of the beats that drop a member.
-constexpr Duration kQuickestTakeover = (kMissedBeats - 1) * kBeatPeriod;
 constexpr client::Milliseconds kWait = 1s;
 constexpr Duration kCheckPeriod = 4 * kBeatPeriod;
 // Hundreds of engines may stand by, and they are needed only if all active ones have died.
@@ -85,10 +83,6 @@ std::optional<size_t> Roster::seat() const {
 
 bool Roster::is_in_touch() const { return context_.now() < read_at_ + kOutOfTouch; }
 
-Time Roster::settled_since() const {
-  return context_.now() < read_at_ + kQuickestTakeover ? settled_since_ : context_.now();
-}
-
 // The last beat names the members, so a newcomer needn't wait to hear from each.
 void Roster::join() {
   const auto on_tail = [this](const Reply<client::Page>& tail) {
@@ -114,7 +108,6 @@ void Roster::follow() {
       return context_.after(Context::kPause, [this] { follow(); });
     }
     position_ = page.error().seq - 1;
-    settled_since_ = context_.now();
     for (auto& [name, member] : members_) member.last = {};
     for (auto& [name, pool] : pools_) pool.set_members({}, seats_);
     follow();
@@ -123,12 +116,7 @@ void Roster::follow() {
 }
 
 void Roster::on_page(const client::Page& page) {
-  settled_since_ = settled_since();
-  for (const client::Record& record : page) {
-    take(record, false);
-    // A later beat may undo the change, but others have acted on it.
-    if (seated() != active_) settled_since_ = context_.now();
-  }
+  for (const client::Record& record : page) take(record, false);
   position_ = page.next;
   const bool stands_by = !page.more && !seat() && active_.size() == seats_;
   stands_by ? context_.after(kStandbysPause, [this] { follow(); }) : follow();

@@ -69,8 +69,6 @@ class Roster {
   std::optional<size_t> seat() const;
   // Whether the log has answered lately. If not, others may have taken over.
   bool is_in_touch() const;
-  // Since then it has followed the beats without a break, and none of them has changed the active ones.
-  Time settled_since() const;
   // The metalog has at least so many.
   void note_erasures(uint64_t count) { erasures_ = std::max(erasures_, count); }
   // Beats ahead of time if a pool needs that. Returns when to call it again.
@@ -111,7 +109,6 @@ class Roster {
   uint64_t position_ = 0;
   uint64_t erasures_ = 0;
   Time read_at_{};
-  Time settled_since_{};
   Time calm_at_{};  // When an active one was last heard, or had no need to be.
   Time check_at_{};
   Time hurry_at_{};

@@ -140,10 +140,11 @@ bool load_piece(Table& table, Bytes piece) {
   return true;
 }
 
-TableSaver::TableSaver(Context& context, const Table& table, std::string note_tag, uint64_t as_of,
-                       uint64_t erasures, std::function<void(bool saved)> done)
+TableSaver::TableSaver(Context& context, const Table& table, OutcomeIndex& index, std::string note_tag,
+                       uint64_t as_of, uint64_t erasures, std::function<void(bool saved)> done)
     : context_(context),
       table_(table),
+      index_(index),
       note_tag_(std::move(note_tag)),
       table_tag_(table_tag_for(note_tag_)),
       done_(std::move(done)),
@@ -173,13 +174,20 @@ void TableSaver::write_piece(uint64_t if_last) {
     encode_traits(piece, table_, *next);
   }
   cursor_ = next.value_or(0);
-  if (!next) encode_at(piece.data(), header_naming(own_));
+  if (next) return append(piece.view(), if_last, false);
+  encode_at(piece.data(), header_naming(own_));
+  // A successor couldn't index the workflows that this table has dropped.
+  index_.after_writing(
+      lifetime_.guard([=, this, last = std::string(piece.view())] { append(last, if_last, true); }));
+}
+
+void TableSaver::append(Bytes piece, uint64_t if_last, bool complete) {
   context_.log.append_one({.tag = table_tag_,
-                           .data = piece.view(),
+                           .data = piece,
                            .id = context_.fresh_id(kPiecePrefix),
                            .if_last = if_last,
                            .hold = client::Hold::kHold},
-                          lifetime_.guard([this, complete = !next](const Reply<client::Appended>& reply) {
+                          lifetime_.guard([this, complete](const Reply<client::Appended>& reply) {
                             on_written(reply, complete);
                           }));
 }

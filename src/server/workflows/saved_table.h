@@ -2,7 +2,7 @@
 // Each piece names the newest table that is complete, so the tag's last record always leads to one.
 #pragma once
 
-#include "server/workflows/context.h"
+#include "server/workflows/outcome_index.h"
 #include "server/workflows/table.h"
 
 namespace metalog::dispatcher {
@@ -28,18 +28,21 @@ void find_saved_table(Log& log, Bytes table_tag,
 // dispatchers may both think that a partition is theirs, so each piece is conditional on the one before.
 class TableSaver {
  public:
-  // The table must outlive it. `done` may destroy it, and is told whether the notes up to `as_of` are saved.
-  TableSaver(Context& context, const Table& table, std::string note_tag, uint64_t as_of, uint64_t erasures,
-             std::function<void(bool saved)> done);
+  // The table and the index must outlive it. `done` may destroy it, and is told whether the notes up to
+  // `as_of` are saved.
+  TableSaver(Context& context, const Table& table, OutcomeIndex& index, std::string note_tag, uint64_t as_of,
+             uint64_t erasures, std::function<void(bool saved)> done);
 
  private:
   void write_piece(uint64_t if_last);
+  void append(Bytes piece, uint64_t if_last, bool complete);
   void on_written(const Reply<client::Appended>& reply, bool complete);
   void release();
   void finish(bool saved) { std::exchange(done_, nullptr)(saved); }
 
   Context& context_;
   const Table& table_;
+  OutcomeIndex& index_;
   const std::string note_tag_;
   const std::string table_tag_;
   std::function<void(bool)> done_;

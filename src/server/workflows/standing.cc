@@ -98,6 +98,7 @@ class Search : public std::enable_shared_from_this<Search> {
     const auto round = json::View::of(record.data);
     if (record.id != kInputId) take_untaken(record, round["backlog"]["count"]);
     standing_.round = record.seq;
+    standing_.traits = Traits::parse(record.data);
     standing_.checkpointed = record.id != kInputId;
     standing_.dispatched |= round["started"].exists();
     standing_.was_cancelled = standing_.checkpointed &&

@@ -5,7 +5,7 @@
 
 #include "common/wire/workflow.h"
 #include "server/workflows/log.h"
-#include "server/workflows/table.h"
+#include "server/workflows/traits.h"
 
 namespace metalog::dispatcher {
 
@@ -39,6 +39,7 @@ struct Standing {
 
   // The rest is of a live one.
   uint64_t round = 0;  // The record that begins its round.
+  Traits traits;
   bool checkpointed = false;
   bool dispatched = false;     // The cluster runs it.
   bool was_cancelled = false;  // In an earlier round.

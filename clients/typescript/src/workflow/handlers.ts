@@ -56,6 +56,47 @@ export function nodeHandler(
   };
 }
 
+/** The parts that matter of the events of a function URL, of API Gateway, and of a load balancer. */
+export interface LambdaEvent {
+  httpMethod?: string;
+  requestContext?: object;
+  headers?: Record<string, string | undefined> | null;
+  multiValueHeaders?: Record<string, string[] | undefined> | null;
+  body?: string | null;
+  isBase64Encoded?: boolean;
+}
+
+export interface LambdaResult {
+  statusCode: number;
+  headers?: Record<string, string>;
+  multiValueHeaders?: Record<string, string[]>;
+  body: string;
+  isBase64Encoded: false;
+}
+
+/** `fetchHandler` for AWS Lambda, behind a function URL, API Gateway or an Application Load Balancer. */
+export function lambdaHandler(
+  client: Client,
+  workflows: Record<string, Workflow>,
+): (event: LambdaEvent) => Promise<LambdaResult> {
+  const functions = new Functions(client, workflows);
+  return async (event) => {
+    const method =
+      event.httpMethod ?? (event.requestContext as { http?: { method: string } } | undefined)?.http?.method;
+    const given = Object.entries<string | string[] | undefined>(
+      event.headers ?? event.multiValueHeaders ?? {},
+    );
+    const signature = String(given.find(([name]) => name.toLowerCase() === SIGNATURE)?.[1]);
+    const call = Buffer.from(event.body ?? "", event.isBase64Encoded ? "base64" : "utf8");
+    const { status, headers, text } = await functions.answer(method, signature, call);
+    // A load balancer takes headers only in the form in which it has given them.
+    const form = event.multiValueHeaders
+      ? { multiValueHeaders: Object.fromEntries(Object.entries(headers).map(([name, it]) => [name, [it]])) }
+      : { headers };
+    return { statusCode: status, body: method === "HEAD" ? "" : text, isBase64Encoded: false, ...form };
+  };
+}
+
 async function bodyOf(request: NodeRequest): Promise<Buffer | Answer> {
   if (request.readable && request.rawBody === undefined) {
     // What is left of a call that is too large must not take the connection, and the answer, with it.

@@ -24,6 +24,9 @@ export interface Status {
   until?: number;
   /** Why it failed, or else why its last run did, if none has succeeded since. */
   error?: string;
+  /** The one that raised that error. */
+  step?: string;
+  labels: Record<string, string>;
   result?: unknown;
   /** Once it has ended: the oldest signals that it accepted and never took. */
   untaken: UntakenSignal[];
@@ -71,6 +74,7 @@ function fold(history: History): Status {
     id: history.tag,
     state: "running",
     input: history.start.value,
+    labels: (history.start.labels ?? {}) as Status["labels"],
     steps,
     events: [],
     untaken: [],
@@ -79,15 +83,15 @@ function fold(history: History): Status {
   const result = history.get("result");
   if (result) {
     Object.assign(status, untakenOf(history, result));
-    const { error, classes, value } = history.content(result) as Recorded;
+    const { error, classes, value, step } = history.content(result) as Recorded;
     if (error === undefined) return { ...status, state: "completed", result: value };
-    return { ...status, state: classes?.includes(Cancelled.name) ? "cancelled" : "failed", error };
+    return { ...status, state: classes?.includes(Cancelled.name) ? "cancelled" : "failed", error, step };
   }
   const notes = own.filter(({ id }) => isNote(id));
   const [last, failure] = [notes.at(-1), notes.filter(({ id }) => id.startsWith(FAILURE_PREFIX)).at(-1)];
   // A suspension shows that a run has got past the failures before it.
   if (failure && failure.seq > (history.suspension?.seq ?? 0n))
-    status.error = (history.content(failure) as Recorded).error;
+    ({ error: status.error, step: status.step } = history.content(failure) as Recorded);
   if (!last?.id.startsWith(SUSPEND_PREFIX))
     return failure && failure === last ? { ...status, state: "retrying" } : status;
   const { events = [], until } = history.content(last) as Partial<Status>;
@@ -102,4 +106,4 @@ function untakenOf(history: History, result: Entry): Partial<Status> {
   return { untaken: [...known.signals, ...later.signals], untakenCount: known.count + later.count };
 }
 
-type Recorded = { value?: unknown; error?: string; classes?: string[] };
+type Recorded = { value?: unknown; error?: string; step?: string; classes?: string[] };

@@ -1,5 +1,6 @@
 """The web applications that a cluster calls to run workflows."""
 
+import base64
 from collections.abc import Awaitable, Callable, Iterable, Mapping, MutableMapping
 from http import HTTPStatus
 from typing import Any
@@ -50,6 +51,33 @@ def _read_body(environ: dict[str, Any]) -> bytes | None:
     while len(body) < size and (part := environ["wsgi.input"].read(size - len(body))):
         body += part
     return body
+
+
+def lambda_handler(
+    client: Client, workflows: Mapping[str, Callable[[Context, Any], Any]]
+) -> Callable[[Mapping[str, Any], object], dict[str, Any]]:
+    """`wsgi_app` for AWS Lambda, behind a function URL, API Gateway or an Application Load Balancer."""
+    functions = Functions(BlockingIo(client), workflows)
+
+    def handle(event: Mapping[str, Any], _context: object = None) -> dict[str, Any]:
+        method = event.get("httpMethod") or event.get("requestContext", {}).get("http", {}).get("method", "")
+        lists = event.get("multiValueHeaders") or {}
+        given = event.get("headers") or {name: values[-1] for name, values in lists.items()}
+        signature = next((it for name, it in given.items() if name.lower() == "metalog-signature"), "")
+        call = (event.get("body") or "").encode(errors="replace")
+        if event.get("isBase64Encoded"):
+            call = base64.b64decode(call)
+        answer = complete(functions.answer(method, signature.encode(errors="replace"), call))
+        headers, body = answer.headers_and_body(method)
+        # A load balancer takes headers only in the form in which it has given them.
+        form: dict[str, Any] = (
+            {"multiValueHeaders": {name: [it] for name, it in headers}}
+            if lists
+            else {"headers": dict(headers)}
+        )
+        return {"statusCode": answer.status, "body": body.decode(), "isBase64Encoded": False, **form}
+
+    return handle
 
 
 def asgi_app(

@@ -34,7 +34,9 @@ class Start(Step):
         self._child = child
         self._awaited = awaited
         parent = {"id": history.tag, "note": _note_of(history, child), "round": history.round}
-        fields = {"parent": parent} if awaited else {}
+        fields: Content = {"parent": parent} if awaited else {}
+        if "fair_key" in history.start:
+            fields["fair_key"] = history.start["fair_key"]
         key = history.step_key(self.id) if "key" in history.start else None
         self._records = start_records(input_of(input, key) | fields, self._nonce, [history.tag])
         self._began_after = 0

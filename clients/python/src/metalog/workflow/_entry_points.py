@@ -4,7 +4,7 @@ import contextlib
 import math
 import os
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from typing import Any, TypeVar, cast
 
 from .. import request
@@ -22,9 +22,9 @@ from ._reader import Reader
 from ._recorder import Recorder
 from ._replay import check_event
 from ._rounds import Workflow, open_or_begin, run_rounds
-from ._starting import input_of, is_workflows, start_or_adopt, start_records
+from ._starting import input_of, is_workflows, start_or_adopt, start_records, traits_of
 from ._status import Status, status_of, unfinished_page
-from ._values import decode, encode, same
+from ._values import Content, decode, encode, same
 
 T = TypeVar("T")
 
@@ -60,16 +60,33 @@ async def run_async(
     return cast(T, await _run(AsyncIo(client), id, workflow, input, name, key, hold))
 
 
-def start(client: Client, id: str, input: Any = None, *, key: str | None = None) -> bool:
+def start(
+    client: Client,
+    id: str,
+    input: Any = None,
+    *,
+    key: str | None = None,
+    fair_key: str | None = None,
+    labels: Mapping[str, str] | None = None,
+) -> bool:
     """Has the cluster run the workflow `id`, by calling its prefix's function. False if it had begun.
 
-    Its steps' keys depend on `key`, which tells it from a forgotten workflow that had the same ID.
+    Its steps' keys depend on `key`, which tells it from a forgotten workflow that had the same ID. Workflows
+    with different `fair_key`s take turns for calls, and `list` finds it by its `labels`.
     """
-    return complete(_start(BlockingIo(client), id, input, key))
+    return complete(_start(BlockingIo(client), id, input_of(input, key) | traits_of(fair_key, labels)))
 
 
-async def start_async(client: AsyncClient, id: str, input: Any = None, *, key: str | None = None) -> bool:
-    return await _start(AsyncIo(client), id, input, key)
+async def start_async(
+    client: AsyncClient,
+    id: str,
+    input: Any = None,
+    *,
+    key: str | None = None,
+    fair_key: str | None = None,
+    labels: Mapping[str, str] | None = None,
+) -> bool:
+    return await _start(AsyncIo(client), id, input_of(input, key) | traits_of(fair_key, labels))
 
 
 def signal(client: Client, workflow: str, event: str, value: Any = None, *, id: str | None = None) -> bool:
@@ -135,8 +152,8 @@ async def _run(
     return _recorded_result(recorder)
 
 
-async def _start(io: Io, id: str, input: Any, key: str | None) -> bool:
-    return await start_or_adopt(io, id, start_records(input_of(input, key), os.urandom(16).hex()))
+async def _start(io: Io, id: str, input: Content) -> bool:
+    return await start_or_adopt(io, id, start_records(input, os.urandom(16).hex()))
 
 
 async def _cancel(io: Io, workflow: str, reason: str) -> bool:

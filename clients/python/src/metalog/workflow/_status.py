@@ -1,7 +1,8 @@
 """What has become of a workflow, by its records."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from types import MappingProxyType
 from typing import Any, Literal, NamedTuple
 
 from .. import request
@@ -33,6 +34,9 @@ class Status(NamedTuple):
     untaken: Sequence[dict[str, str]] = ()
     """Once it has ended: the `id` and `event` of the oldest signals that it accepted and never took."""
     untaken_count: int = 0
+    labels: Mapping[str, str] = MappingProxyType({})
+    step: str | None = None
+    """The one that raised the error."""
 
 
 async def status_of(io: Io, workflow: str) -> Status | None:
@@ -62,7 +66,9 @@ async def unfinished_page(io: Io, prefix: str, cursor: str) -> tuple[list[Status
 def _fold(history: History) -> Status:
     own = [entry for entry in history.entries if entry.tag == history.tag]
     steps = [entry.id.removeprefix("step/") for entry in own if entry.id.startswith("step/")]
-    status = Status(history.tag, "running", history.start.get("value"), steps, [])
+    status = Status(
+        history.tag, "running", history.start.get("value"), steps, [], labels=history.start.get("labels", {})
+    )
     if result := history.get("result"):
         if (record := history.get("untaken")) and "seen" in (known := record.fields()):
             later = history.inbox.listing(after=known["seen"], before=result.seq)
@@ -73,13 +79,16 @@ def _fold(history: History) -> Status:
         if "error" not in content:
             return status._replace(state="completed", result=content.get("value"))
         cancelled = Cancelled.__name__ in content.get("classes", ())
-        return status._replace(state="cancelled" if cancelled else "failed", error=content["error"])
+        return status._replace(
+            state="cancelled" if cancelled else "failed", error=content["error"], step=content.get("step")
+        )
     notes = [entry for entry in own if entry.id.startswith(NOTE_PREFIXES)]
     # A suspension shows that a run has got past the failures before it.
     since = history.suspension.seq if history.suspension else 0
     if failures := [note for note in notes if note.id.startswith(FAILURE_PREFIX) and note.seq > since]:
         state: Any = "retrying" if failures[-1] is notes[-1] else "running"
-        status = status._replace(state=state, error=failures[-1].content().get("error"))
+        content = failures[-1].content()
+        status = status._replace(state=state, error=content.get("error"), step=content.get("step"))
     if notes and notes[-1].id.startswith(SUSPEND_PREFIX):
         content = notes[-1].content()
         status = status._replace(

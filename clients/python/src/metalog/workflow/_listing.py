@@ -1,0 +1,171 @@
+"""Finding workflows, and retrying or cancelling many. The engines do the work."""
+
+import builtins
+from collections.abc import AsyncIterator, Iterator, Mapping
+from typing import Literal, NamedTuple
+
+from .. import request
+from ..async_client import AsyncClient
+from ..client import Client
+from ._io import AsyncIo, BlockingIo, Io, complete
+from ._starting import spelled_labels
+
+_PAGE_ROWS = 200
+_State = Literal["running", "waiting", "retrying", "halted", "completed", "failed", "cancelled", "ended"]
+
+
+class Row(NamedTuple):
+    id: str
+    state: Literal["running", "waiting", "retrying", "completed", "failed", "cancelled"]
+    active: int
+    """When it last did more than fail, in Unix milliseconds."""
+    labels: dict[str, str]
+    fair_key: str | None
+    events: builtins.list[str]
+    until: int | None
+    error: str | None
+    step: str | None
+    """The one that raised that error."""
+    halted: bool
+    """Whether its code doesn't reach a step that may have had its effect."""
+
+
+def list(
+    client: Client,
+    prefix: str = "",
+    *,
+    state: _State | None = None,
+    labels: Mapping[str, str] | None = None,
+    idle_for: float | None = None,
+) -> Iterator[Row]:
+    """By default those that haven't ended, in the order of their IDs. Ended ones come newest first."""
+    pages = _Pages(BlockingIo(client), "", prefix, state, labels, idle_for)
+    while pages.has_more:
+        yield from complete(pages.next())
+
+
+async def list_async(
+    client: AsyncClient,
+    prefix: str = "",
+    *,
+    state: _State | None = None,
+    labels: Mapping[str, str] | None = None,
+    idle_for: float | None = None,
+) -> AsyncIterator[Row]:
+    pages = _Pages(AsyncIo(client), "", prefix, state, labels, idle_for)
+    while pages.has_more:
+        for row in await pages.next():
+            yield row
+
+
+def retry(client: Client, workflow: str, *, abandon_claims: bool = False) -> bool:
+    """Has its function called now, whatever its backoff. False if it has ended.
+
+    With `abandon_claims`, a halted workflow goes on without the steps that its code doesn't reach.
+    """
+    return complete(_retry(BlockingIo(client), workflow, abandon_claims))
+
+
+async def retry_async(client: AsyncClient, workflow: str, *, abandon_claims: bool = False) -> bool:
+    return await _retry(AsyncIo(client), workflow, abandon_claims)
+
+
+def retry_all(
+    client: Client,
+    prefix: str = "",
+    *,
+    abandon_claims: bool = False,
+    dry_run: bool = False,
+    state: _State | None = None,
+    labels: Mapping[str, str] | None = None,
+    idle_for: float | None = None,
+) -> builtins.list[str]:
+    """Retries those that `list` gives, and returns their IDs."""
+    pages = _Pages(BlockingIo(client), "/retry-all", prefix, state, labels, idle_for)
+    return complete(pages.act(abandon_claims=abandon_claims, dry_run=dry_run))
+
+
+async def retry_all_async(
+    client: AsyncClient,
+    prefix: str = "",
+    *,
+    abandon_claims: bool = False,
+    dry_run: bool = False,
+    state: _State | None = None,
+    labels: Mapping[str, str] | None = None,
+    idle_for: float | None = None,
+) -> builtins.list[str]:
+    pages = _Pages(AsyncIo(client), "/retry-all", prefix, state, labels, idle_for)
+    return await pages.act(abandon_claims=abandon_claims, dry_run=dry_run)
+
+
+def cancel_all(
+    client: Client,
+    prefix: str = "",
+    *,
+    reason: str = "",
+    dry_run: bool = False,
+    state: _State | None = None,
+    labels: Mapping[str, str] | None = None,
+    idle_for: float | None = None,
+) -> builtins.list[str]:
+    """Cancels those that `list` gives, and returns their IDs. It spares those that start meanwhile."""
+    pages = _Pages(BlockingIo(client), "/cancel-all", prefix, state, labels, idle_for)
+    return complete(pages.act(reason=reason or None, dry_run=dry_run))
+
+
+async def cancel_all_async(
+    client: AsyncClient,
+    prefix: str = "",
+    *,
+    reason: str = "",
+    dry_run: bool = False,
+    state: _State | None = None,
+    labels: Mapping[str, str] | None = None,
+    idle_for: float | None = None,
+) -> builtins.list[str]:
+    pages = _Pages(AsyncIo(client), "/cancel-all", prefix, state, labels, idle_for)
+    return await pages.act(reason=reason or None, dry_run=dry_run)
+
+
+async def _retry(io: Io, workflow: str, abandon_claims: bool) -> bool:
+    call = request.api("POST", "/v1/workflows/retry", {"id": workflow, "abandon_claims": abandon_claims})
+    return bool((await io.call(call))["retried"])
+
+
+class _Pages:
+    def __init__(
+        self,
+        io: Io,
+        action: str,
+        prefix: str,
+        state: _State | None,
+        labels: Mapping[str, str] | None,
+        idle_for: float | None,
+    ) -> None:
+        if not isinstance(prefix, str):
+            raise TypeError(f"the prefix must be a string, not {prefix!r}")
+        self.has_more = True
+        self._io = io
+        self._action = action
+        self._parameters: dict[str, object] = {
+            "prefix": prefix or None,
+            "state": state,
+            "label": spelled_labels({} if labels is None else labels),
+            "idle_for": idle_for,
+            "limit": _PAGE_ROWS,
+        }
+
+    async def next(self) -> builtins.list[Row]:
+        method = "POST" if self._action else "GET"
+        page = await self._io.call(request.api(method, "/v1/workflows" + self._action, self._parameters))
+        self._parameters["cursor"] = page["cursor"]
+        self.has_more = page["cursor"] is not None
+        return [Row(*(row[field] for field in Row._fields)) for row in page["workflows"]]
+
+    async def act(self, **options: object) -> builtins.list[str]:
+        self._parameters |= options | {"upto": await self._io.call(request.tail())}
+        ids = []
+        while self.has_more:
+            ids += [row.id for row in await self.next()]
+        return ids

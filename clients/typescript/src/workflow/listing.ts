@@ -1,0 +1,109 @@
+// Finding workflows, and retrying or cancelling many. The engines do the work.
+import type { Client } from "../client.js";
+import type { ApiOptions } from "../values.js";
+import { spelledLabels } from "./starting.js";
+import type { Status } from "./status.js";
+import { current, replaceIfRestored, withCurrent } from "./successors.js";
+
+const PAGE_ROWS = 200;
+
+export interface Row extends Pick<Status, "id" | "state" | "labels" | "events" | "until" | "error" | "step"> {
+  /** When it last did more than fail, in Unix milliseconds. */
+  active: number;
+  fairKey?: string;
+  /** Whether its code doesn't reach a step that may have had its effect. */
+  halted: boolean;
+}
+
+export interface Filters {
+  state?: Status["state"] | "halted" | "ended";
+  labels?: Record<string, string>;
+  idleForMs?: number;
+}
+
+type Query = ApiOptions["parameters"];
+
+/** By default those that haven't ended, in the order of their IDs. Ended ones come newest first. */
+export async function* list(client: Client, prefix = "", filters: Filters = {}): AsyncGenerator<Row> {
+  const used = current(client);
+  try {
+    yield* rows(used, "", queryOf(prefix, filters));
+  } catch (error) {
+    await replaceIfRestored(client, used, error);
+    throw error;
+  }
+}
+
+/**
+ * Has its function called now, whatever its backoff. False if it has ended.
+ * With `abandonClaims`, a halted workflow goes on without the steps that its code doesn't reach.
+ */
+export function retry(client: Client, workflow: string, { abandonClaims = false } = {}): Promise<boolean> {
+  return withCurrent(client, async (client) => {
+    const parameters = { id: workflow, abandon_claims: abandonClaims };
+    return ((await client.api("POST", "/v1/workflows/retry", { parameters })) as { retried: boolean })
+      .retried;
+  });
+}
+
+/** Retries those that `list` gives, and gives their IDs. */
+export function retryAll(
+  client: Client,
+  prefix = "",
+  { abandonClaims, dryRun, ...filters }: Filters & { abandonClaims?: boolean; dryRun?: boolean } = {},
+): Promise<string[]> {
+  return act(client, "/retry-all", prefix, filters, { abandon_claims: abandonClaims, dry_run: dryRun });
+}
+
+/** Cancels those that `list` gives, and gives their IDs. It spares those that start meanwhile. */
+export function cancelAll(
+  client: Client,
+  prefix = "",
+  { reason = "", dryRun, ...filters }: Filters & { reason?: string; dryRun?: boolean } = {},
+): Promise<string[]> {
+  return act(client, "/cancel-all", prefix, filters, { reason: reason || undefined, dry_run: dryRun });
+}
+
+function act(
+  client: Client,
+  action: string,
+  prefix: string,
+  filters: Filters,
+  options: Query,
+): Promise<string[]> {
+  return withCurrent(client, async (client) => {
+    const query = { ...queryOf(prefix, filters), ...options, upto: await client.tail() };
+    const ids: string[] = [];
+    for await (const { id } of rows(client, action, query)) ids.push(id);
+    return ids;
+  });
+}
+
+function queryOf(prefix: string, { state, labels = {}, idleForMs, ...others }: Filters): Query {
+  // A filter that was dropped would widen a cancel.
+  const [unknown] = Object.keys(others);
+  if (unknown) throw new TypeError(`the filters are state, labels and idleForMs, and not ${unknown}`);
+  if (typeof prefix !== "string") throw new TypeError("the prefix must be a string");
+  return {
+    prefix: prefix || undefined,
+    state,
+    label: spelledLabels(labels),
+    idle_for: idleForMs === undefined ? undefined : idleForMs / 1000,
+    limit: PAGE_ROWS,
+  };
+}
+
+async function* rows(client: Client, action: string, query: Query): AsyncGenerator<Row> {
+  let cursor: string | undefined;
+  do {
+    const answer = client.api(action ? "POST" : "GET", `/v1/workflows${action}`, {
+      parameters: { ...query, cursor },
+    });
+    const page = (await answer) as { workflows: Record<string, unknown>[]; cursor: string | null };
+    for (const { fair_key: fairKey, ...fields } of page.workflows) {
+      const given = Object.entries({ ...fields, fairKey }).filter(([, value]) => value !== null);
+      yield Object.fromEntries(given) as unknown as Row;
+    }
+    cursor = page.cursor ?? undefined;
+  } while (cursor !== undefined);
+}

@@ -1,0 +1,65 @@
+#include "server/http/workflow_finder.h"
+
+#include "common/security/token.h"
+#include "server/workflows/roster.h"
+
+namespace metalog::http {
+namespace {
+
+using client::ErrorCode;
+
+constexpr Duration kLongestIdle = 10min;
+
+bool is_restored(const auto& reply) { return !reply && reply.error().code == ErrorCode::kRestored; }
+
+}  // namespace
+
+WorkflowFinder::Open& WorkflowFinder::begin_request() {
+  if (!open_) open_.emplace(sessions_.connect(options_.dispatchers_password));
+  ++open_->requests;
+  return *open_;
+}
+
+void WorkflowFinder::end_request(bool was_restored) {
+  --open_->requests;
+  open_->is_void |= was_restored;
+  timer_.expires_after(open_->is_void ? 0s : kLongestIdle);
+  timer_.async_wait([this](const boost::system::error_code& cancelled) {
+    if (!cancelled && open_ && open_->requests == 0) open_.reset();
+  });
+}
+
+void WorkflowFinder::search(const std::string& token, dispatcher::Query query,
+                            const client::Callback<dispatcher::Candidates>& done) {
+  if (options_.security != nullptr) {
+    const Result<Rights> rights = check_token(options_.security->secrets(), token, unix_time_ms());
+    if (!rights)
+      return done(client::Error{.code = ErrorCode::kUnauthenticated, .message = rights.failure().message});
+    query.readable = rights->read;
+  }
+  if (std::ranges::none_of(query.readable, [&](Bytes it) {
+        return it.starts_with(query.prefix) || query.prefix.starts_with(it);
+      }))
+    return done(client::Error{.code = ErrorCode::kForbidden,
+                              .message = "the token may not read any tag with this prefix"});
+  begin_request().catalog.search(hash64(token), std::move(query), [this, done](const auto& reply) {
+    end_request(is_restored(reply));
+    // That concerns this session, and the caller's may be younger.
+    is_restored(reply) ? done(client::Error{.retry = true, .message = "the log has just been restored"})
+                       : done(reply);
+  });
+}
+
+void WorkflowFinder::check_served(const std::string& id,
+                                  const std::function<void(std::optional<bool>)>& done) {
+  begin_request().log.read(
+      client::Read::latest(dispatcher::kRosterTag), [=, this](const client::Reply<client::Page>& page) {
+        end_request(is_restored(page));
+        if (!page) return done(std::nullopt);
+        const auto beat = page->empty() ? std::nullopt : dispatcher::Beat::parse(*page->first());
+        done(beat &&
+             std::ranges::any_of(beat->functions, [&](Bytes prefix) { return id.starts_with(prefix); }));
+      });
+}
+
+}  // namespace metalog::http

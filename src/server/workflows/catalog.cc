@@ -1,0 +1,97 @@
+#include "server/workflows/catalog.h"
+
+#include "server/workflows/fan_out.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+constexpr size_t kMostSearchesOfATenant = 32;
+
+}  // namespace
+
+void Catalog::search(uint32_t tenant, Query query, Callback<Candidates> done) {
+  if (searches_[tenant] == kMostSearchesOfATenant) {
+    return done(client::Error{.code = ErrorCode::kOverloaded,
+                              .retry = true,
+                              .message = "this token has too many listings under way"});
+  }
+  ++searches_[tenant];
+  waiting_.push(tenant, {tenant, std::move(query), std::move(done)});
+  begin_next();
+}
+
+void Catalog::begin_next() {
+  if (current_ || waiting_.size() == 0) return;
+  current_ = waiting_.take();
+  if (!readers_.empty()) return begin();
+  log_.partitions([this](const Reply<std::string>& reply) {
+    if (!reply) return finish(reply.error());
+    layout_ = decode<wire::Partitions>(*reply).value_or(wire::Partitions());
+    for (const std::string& tag : layout_.note_tags) {
+      if (!tag.empty()) readers_.emplace_back(log_, layout_.hasher, tag);
+    }
+    readers_.empty() ? finish(client::Error{.retry = true, .message = "the engine knows no partitions yet"})
+                     : begin();
+  });
+}
+
+void Catalog::begin() {
+  if (!current_->query.wants_ended()) return scan_tables();
+  search_ended(log_, layout_, current_->query, [this](const Reply<Candidates>& reply) { finish(reply); });
+}
+
+void Catalog::scan_tables() {
+  lowest_.clear();
+  const auto load = [this](size_t index, const FanOut::Finish& loaded) {
+    readers_[index].load([this, index, loaded](const Reply<bool>& reply) {
+      if (!reply) return loaded(reply.error());
+      scan(readers_[index].table());
+      loaded({});
+    });
+  };
+  FanOut::run(readers_.size(), load, [this](const std::optional<client::Error>& error) {
+    if (error) return finish(*error);
+    std::ranges::sort_heap(lowest_);
+    Candidates page;
+    if (lowest_.size() > current_->query.limit) {
+      lowest_.pop_back();
+      page.cursor = lowest_.back();
+    }
+    for (std::string& id : lowest_) page.found.push_back({std::move(id)});
+    finish(page);
+  });
+}
+
+// It keeps one more than the limit, which shows whether there is a further page.
+void Catalog::scan(const Table& table) {
+  const Query& query = current_->query;
+  const std::array phases{query.wants(Phase::kRunning), query.wants(Phase::kWaiting),
+                          query.wants(Phase::kRetrying), false};
+  const unsigned least_failures = query.wants_halted() ? 1 : 0;
+  const auto consider = [&](Table::Handle handle) {
+    const Workflow& workflow = table.at(handle);
+    if (!phases.at(static_cast<size_t>(workflow.phase)) || workflow.failures < least_failures ||
+        workflow.active_s > query.idle_since_ms / 1000 || workflow.started > query.started_upto)
+      return;
+    const Bytes id = workflow.id();
+    const bool is_full = lowest_.size() > query.limit;
+    if ((is_full && id >= lowest_.front()) || id <= query.cursor || !query.wants_id(id)) return;
+    is_full ? void(std::ranges::pop_heap(lowest_)) : void(lowest_.emplace_back());
+    lowest_.back() = id;
+    std::ranges::push_heap(lowest_);
+  };
+  if (query.labels.empty()) return table.for_each(consider);
+  const LabelHashes wanted = hashes_of(query.labels, layout_.hasher);
+  for (const auto& [handle, labels] : table.labelled()) {
+    if (has_all(labels, wanted)) consider(handle);
+  }
+}
+
+void Catalog::finish(const Reply<Candidates>& reply) {
+  const Search search = *std::exchange(current_, std::nullopt);
+  if (--searches_.at(search.tenant) == 0) searches_.erase(search.tenant);
+  search.done(reply);
+  begin_next();
+}
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,43 @@
+// Finds the candidates for a listing. It has a copy of every partition's table, which it brings up to date
+// for each query and then scans. So it costs nothing between queries, and never delays a dispatcher.
+#pragma once
+
+#include "server/workflows/fair_queue.h"
+#include "server/workflows/note_reader.h"
+#include "server/workflows/query.h"
+
+namespace metalog::dispatcher {
+
+// Destroy it together with its log, or while it is idle.
+class Catalog {
+ public:
+  // The log must be able to read the dispatchers' tags.
+  explicit Catalog(Log& log) : log_(log) {}
+
+  // Queries are served one at a time, and tenants take turns.
+  void search(uint32_t tenant, Query query, Callback<Candidates> done);
+  bool is_idle() const { return !current_; }
+
+ private:
+  struct Search {
+    uint32_t tenant = 0;
+    Query query;
+    Callback<Candidates> done;
+  };
+
+  void begin_next();
+  void begin();
+  void scan_tables();
+  void scan(const Table& table);
+  void finish(const Reply<Candidates>& reply);
+
+  Log& log_;
+  wire::Partitions layout_;
+  std::deque<NoteReader> readers_;
+  FairQueue<Search> waiting_;
+  std::map<uint32_t, size_t> searches_;  // By tenant.
+  std::optional<Search> current_;
+  std::vector<std::string> lowest_;  // A heap of the lowest IDs so far.
+};
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,125 @@
+#include "common/base/json_view.h"
+#include "server/workflows/fan_out.h"
+#include "server/workflows/outcome_index.h"
+#include "server/workflows/query.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+constexpr size_t kMostRecords = 200'000;
+constexpr size_t kLeastPageRecords = 16;
+constexpr size_t kMostPageRecords = 4096;
+
+// Merges the tags by sequence number, so one number is the cursor for them all.
+class EndedSearch : public std::enable_shared_from_this<EndedSearch> {
+ public:
+  EndedSearch(Log& log, const wire::Partitions& layout, const Query& query, Callback<Candidates> done)
+      : log_(log), query_(query), labels_(hashes_of(query.labels, layout.hasher)), done_(std::move(done)) {
+    // Most workflows complete, so their results are dense enough among the notes.
+    if (labels_[0] == 0 && query.wants(Outcome::kCompleted)) {
+      for (const std::string& tag : layout.note_tags) {
+        if (!tag.empty()) sources_.push_back({tag});
+      }
+      return;
+    }
+    reads_index_ = true;
+    for (const Outcome outcome : kOutcomes) {
+      if (query.wants(outcome)) sources_.push_back({index_tag_for(outcome, labels_[0])});
+    }
+  }
+
+  void begin() {
+    log_.read(client::Read::tail(), [self = shared_from_this()](const Reply<client::Page>& tail) {
+      if (!tail) return self->done_(tail.error());
+      const std::string& cursor = self->query_.cursor;
+      for (Source& source : self->sources_)
+        source.upto = cursor.empty() ? tail->upto : std::min(tail->upto, json::View::of(cursor).count());
+      self->read_all(4 * self->query_.limit / self->sources_.size());
+    });
+  }
+
+ private:
+  // Its records in (after, upto] are unread.
+  struct Source {
+    std::string tag;
+    uint64_t after = 0;
+    uint64_t upto = 0;
+  };
+
+  void read_all(size_t records) {
+    records = std::clamp(records, kLeastPageRecords, kMostPageRecords);
+    const auto self = shared_from_this();
+    FanOut::run(
+        sources_.size(),
+        [=](size_t index, const FanOut::Finish& finish) {
+          self->read(self->sources_[index], records, finish);
+        },
+        [=](const std::optional<client::Error>& error) {
+          error ? self->done_(*error) : self->conclude(records);
+        });
+  }
+
+  void read(Source& source, uint32_t records, const FanOut::Finish& finish) {
+    if (source.upto <= source.after) return finish({});
+    log_.read(
+        {.tag = source.tag, .after = source.after, .upto = source.upto, .limit = records, .backward = true},
+        [this, &source, finish](const Reply<client::Page>& page) {
+          if (page) {
+            for (const client::Record& record : *page) take(record);
+            source.upto = page->more ? page->next : 0;
+          } else if (page.error().code == ErrorCode::kTrimmed && page.error().seq > source.after + 1) {
+            source.after = page.error().seq - 1;
+          } else {
+            return finish(page.error());
+          }
+          finish({});
+        });
+  }
+
+  void take(const client::Record& record) {
+    // Large notes count as many.
+    records_ += 1 + record.data.size() / kKiB;
+    if (record.time_ms > query_.idle_since_ms) return;
+    std::optional<IndexEntry> entry;
+    if (reads_index_) {
+      entry = IndexEntry::parse(record);
+    } else if (record.id == wire::kResultId && record.data != kLostResult &&
+               query_.wants(outcome_of(record.data))) {
+      entry = {std::string(record.tag), record.seq};
+    }
+    if (!entry || !query_.wants_id(entry->id) || !has_all(entry->labels, labels_)) return;
+    newest_[record.seq] = {entry->id, entry->result_seq};
+    if (newest_.size() > query_.limit) newest_.erase(std::prev(newest_.end()));
+  }
+
+  void conclude(size_t records) {
+    uint64_t unread = 0;
+    for (const Source& source : sources_)
+      unread = std::max(unread, source.upto > source.after ? source.upto : 0);
+    const bool is_full = newest_.size() == query_.limit && newest_.rbegin()->first > unread;
+    if (!is_full && unread != 0 && records_ < kMostRecords) return read_all(4 * records);
+    if (is_full) unread = newest_.rbegin()->first - 1;
+    Candidates page{.cursor = unread == 0 ? "" : std::to_string(unread)};
+    for (const auto& [seq, candidate] : newest_) {
+      if (seq > unread) page.found.push_back(candidate);
+    }
+    done_(page);
+  }
+
+  Log& log_;
+  const Query query_;
+  const LabelHashes labels_;
+  const Callback<Candidates> done_;
+  std::vector<Source> sources_;
+  bool reads_index_ = false;
+  std::map<uint64_t, Candidates::Candidate, std::greater<>> newest_;
+  size_t records_ = 0;
+};
+
+}  // namespace
+
+void search_ended(Log& log, const wire::Partitions& layout, const Query& query, Callback<Candidates> done) {
+  std::make_shared<EndedSearch>(log, layout, query, std::move(done))->begin();
+}
+
+}  // namespace metalog::dispatcher

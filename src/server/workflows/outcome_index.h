@@ -1,0 +1,54 @@
+// An index of the workflows that have failed or were cancelled, and of those with labels that have ended. An
+// entry is a record whose request ID is its result's number, so a successor may append it again. The tags
+// aren't held, so an entry expires with its history.
+#pragma once
+
+#include <deque>
+
+#include "server/workflows/context.h"
+#include "server/workflows/notes.h"
+
+namespace metalog::dispatcher {
+
+// Zero stands for any label, and is of no use with `kCompleted`. Several labels share a tag.
+std::string index_tag_for(Outcome outcome, uint32_t label);
+
+struct IndexEntry {
+  static std::optional<IndexEntry> parse(const client::Record& record);
+
+  std::string id;
+  uint64_t result_seq = 0;
+  LabelHashes labels{};
+};
+
+// Writes one partition's entries.
+class OutcomeIndex {
+ public:
+  explicit OutcomeIndex(Context& context) : context_(context) {}
+
+  // Call it before the table drops the workflow.
+  void add(const Table& table, const client::Record& result);
+  // Runs `action` once all that has been added by now is in the log, which may be at once. It replaces any
+  // earlier action.
+  void after_writing(std::function<void()> action);
+
+ private:
+  struct Pending {
+    std::string tag;
+    IndexEntry entry;
+    bool is_written = false;
+  };
+
+  void go_on();
+  void write(uint64_t number);
+
+  Context& context_;
+  std::deque<Pending> pending_;
+  uint64_t written_ = 0;  // The first pending one has this number.
+  uint64_t sent_ = 0;
+  uint64_t awaited_ = 0;
+  std::function<void()> action_;
+  Lifetime lifetime_;
+};
+
+}  // namespace metalog::dispatcher

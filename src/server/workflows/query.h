@@ -1,0 +1,54 @@
+// Which workflows a listing is after.
+#pragma once
+
+#include "server/workflows/log.h"
+#include "server/workflows/notes.h"
+#include "server/workflows/traits.h"
+
+namespace metalog::dispatcher {
+
+inline constexpr std::array<Bytes, 8> kListedStates{"running",   "waiting", "retrying",  "halted",
+                                                    "completed", "failed",  "cancelled", "ended"};
+
+struct Query {
+  bool wants_ended() const {
+    return std::ranges::any_of(kOutcomes, [&](Outcome it) { return wants(it); });
+  }
+  bool wants(Outcome outcome) const { return state == "ended" || state == name_of(outcome); }
+  // A halted workflow is retrying, or running after a note.
+  bool wants(Phase phase) const {
+    if (phase >= Phase::kLost) return false;
+    return state.empty() || state == name_of(phase) || (wants_halted() && phase != Phase::kWaiting);
+  }
+  bool wants_halted() const { return state == "halted"; }
+  bool wants_id(Bytes id) const {
+    return id.starts_with(prefix) &&
+           std::ranges::any_of(readable, [&](Bytes it) { return id.starts_with(it); });
+  }
+
+  std::string prefix;
+  std::string state;  // One of kListedStates, or empty for all that haven't ended.
+  Labels labels;
+  uint64_t idle_since_ms = UINT64_MAX;
+  uint64_t started_upto = UINT64_MAX;     // Only for those that haven't ended.
+  std::vector<std::string> readable{""};  // The prefixes that the caller may read.
+  size_t limit = 100;
+  // From the page before. It is an ID, or among those that have ended a sequence number.
+  std::string cursor;
+};
+
+// What the tables or the index say. The workflows' own records have the last word.
+struct Candidates {
+  struct Candidate {
+    std::string id;
+    uint64_t result_seq = 0;
+  };
+
+  std::vector<Candidate> found;
+  std::string cursor;  // Empty after the last page.
+};
+
+// Reads the index of outcomes or the notes, newest first. The work is bounded, so a page may be short.
+void search_ended(Log& log, const wire::Partitions& layout, const Query& query, Callback<Candidates> done);
+
+}  // namespace metalog::dispatcher

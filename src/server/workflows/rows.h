@@ -1,0 +1,22 @@
+// Turns a listing's candidates into rows. Each is read from its workflow's own tag with the caller's rights,
+// so a row never shows another tenant's workflow, an erased one, or what a stale table says.
+#pragma once
+
+#include "server/workflows/query.h"
+#include "server/workflows/summary.h"
+
+namespace metalog::dispatcher {
+
+struct Rows {
+  std::vector<Summary> workflows;
+  std::string cursor;
+};
+
+// Its value is false if the workflow had ended, and then its row is left out.
+using RowAction = std::function<void(const Summary&, const Callback<bool>& done)>;
+
+// Does `action`, if there is one, with each workflow that matches.
+void read_rows(Log& log, const Query& query, const Candidates& candidates, const RowAction& action,
+               const Callback<Rows>& done);
+
+}  // namespace metalog::dispatcher

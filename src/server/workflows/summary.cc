@@ -1,0 +1,197 @@
+#include "server/workflows/summary.h"
+
+#include "common/base/json_view.h"
+#include "common/base/text.h"
+#include "server/workflows/standing.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+constexpr Bytes kStepPrefix = "step/";
+constexpr uint32_t kFirstPageRecords = 64;
+constexpr uint32_t kPageRecords = 1024;
+
+void add_to(std::set<std::string>& list, Bytes item) {
+  if (list.size() < Summary::kMostListed) list.emplace(item);
+}
+
+class Reading : public std::enable_shared_from_this<Reading> {
+ public:
+  Reading(Log& log, std::string id, Detail detail, Callback<Summary> done)
+      : log_(log), summarizer_(std::move(id)), may_skip_(detail == Detail::kRow), done_(std::move(done)) {}
+
+  void read() {
+    log_.read({.tag = summary_.id, .upto = upto_, .limit = limit_, .backward = true},
+              [self = shared_from_this()](const Reply<client::Page>& page) {
+                page ? self->on_page(*page) : self->on_error(page.error());
+              });
+  }
+
+ private:
+  void on_page(const client::Page& page) {
+    for (const client::Record& record : page) summarizer_.take(record);
+    if (!page.more || summarizer_.is_complete()) return done_(summary_);
+    upto_ = page.next;
+    if (limit_ == kFirstPageRecords && !has_met_trim_) limit_ = kPageRecords;
+    const bool lacks_only_input =
+        summary_.active_ms != 0 && (!summary_.failure || summary_.failure->claims.empty());
+    lacks_only_input&& std::exchange(may_skip_, false) ? read_input() : read();
+  }
+
+  // If that is trimmed, a checkpoint has the labels.
+  void read_input() {
+    log_.read(client::Read::by_id(summary_.id, kInputId),
+              [self = shared_from_this()](const Reply<client::Page>& page) {
+                if (!page || page->empty()) return self->read();
+                self->summarizer_.take(*page->first());
+                self->done_(self->summary_);
+              });
+  }
+
+  // A page that reaches what a checkpoint has released fails whole.
+  void on_error(const client::Error& error) {
+    if (error.code != ErrorCode::kTrimmed) return done_(error);
+    has_met_trim_ = true;
+    limit_ /= 2;
+    if (limit_ > 0) return read();
+    if (!summary_.has_begun && summary_.phase != Phase::kEnded) return done_(error);
+    Summary rest = summary_;
+    rest.lacks_beginning = !rest.has_begun;
+    done_(rest);
+  }
+
+  Log& log_;
+  Summarizer summarizer_;
+  const Summary& summary_ = summarizer_.summary();
+  bool may_skip_;
+  const Callback<Summary> done_;
+  std::optional<uint64_t> upto_;
+  uint32_t limit_ = kFirstPageRecords;
+  bool has_met_trim_ = false;
+};
+
+}  // namespace
+
+Bytes Summary::state() const {
+  if (phase == Phase::kEnded) return name_of(outcome);
+  return has_begun || phase != Phase::kRunning ? name_of(phase) : kUnstarted;
+}
+
+void Summarizer::take(const client::Record& record) {
+  summary_.last = std::max(summary_.last, record.seq);
+  oldest_ = record.seq;
+  if (record.tag != summary_.id) return;
+  if (record.id == wire::kResultId) return take_result(record);
+  if (summary_.phase == Phase::kEnded) take_untaken(record);
+  if (wire::is_note(record.id)) return take_note(record);
+  if (summary_.has_begun) return;
+  if (begins_round(record)) return take_round(record);
+  const Bytes name = without_round(record.id);
+  if (name.starts_with(kStepPrefix) || name.starts_with(kClaimEndPrefix)) settled_.emplace(name);
+  if (name.starts_with(kClaimPrefix)) take_claim(record, name);
+}
+
+// Whatever came after it doesn't count.
+void Summarizer::take_result(const client::Record& record) {
+  const auto result = json::View::of(record.data);
+  summary_ = {.id = summary_.id,
+              .last = summary_.last,
+              .phase = Phase::kEnded,
+              .active_ms = record.time_ms,
+              .result_seq = record.seq,
+              .outcome = outcome_of(record.data),
+              .result = std::string(result["value"].spelling()),
+              .error = result["error"].text(),
+              .failed_step = result["step"].text()};
+  has_note_ = has_suspension_ = true;
+}
+
+void Summarizer::take_note(const client::Record& note) {
+  const Phase phase = phase_after(note.id);
+  summary_.is_dispatched |= note.id == kStartId || phase != Phase::kRunning;
+  if (summary_.active_ms == 0 && shows_activity(note.id)) summary_.active_ms = note.time_ms;
+  if (note.id == kCancelId) {
+    summary_.was_cancelled = true;
+    summary_.plain_steps_after_cancel = plain_steps_;
+  }
+  if (phase == Phase::kRetrying && !has_suspension_ && !summary_.failure) {
+    summary_.failure = FailedCall::parse(note.data);
+    summary_.failed_at_ms = note.time_ms;
+  }
+  has_suspension_ |= phase == Phase::kWaiting;
+  if (std::exchange(has_note_, true)) return;
+  summary_.phase = phase;
+  if (phase != Phase::kWaiting) return;
+  summary_.until_ms = Suspension::parse(note.data).until_ms;
+  json::View::of(note.data)["events"].for_each_element([&](const json::View& event) {
+    if (summary_.events.size() < Summary::kMostListed) summary_.events.push_back(event.text());
+  });
+}
+
+void Summarizer::take_round(const client::Record& record) {
+  const auto round = json::View::of(record.data);
+  summary_.has_begun = true;
+  summary_.input = round["value"].spelling();
+  summary_.traits = Traits::parse(record.data);
+  if (summary_.active_ms == 0) summary_.active_ms = record.time_ms;
+  if (record.id == kInputId) return;
+  summary_.is_dispatched |= round["started"].exists();
+  // Signals and a cancel may lie between a checkpoint and what it covers.
+  needs_after_ = round["covers"].exists() ? round["covers"].count() : record.seq;
+  if (round["was_cancelled"].spelling() != "true" && !round["cancel"].is_object()) return;
+  summary_.was_cancelled = true;
+  summary_.plain_steps_after_cancel = plain_steps_;
+}
+
+void Summarizer::take_untaken(const client::Record& record) {
+  std::deque<Summary::Signal>& untaken = summary_.untaken;
+  if (record.id == kUntakenId && !seen_) {
+    const auto list = json::View::of(record.data);
+    seen_ = list["seen"].count();
+    summary_.untaken_count = list["count"].count();
+    list["signals"].for_each_element([&](const json::View& signal) {
+      if (untaken.size() < Summary::kMostListed)
+        untaken.push_back({signal["id"].text(), signal["event"].text()});
+    });
+    listed_signals_ = untaken.size();
+  } else if (record.id.starts_with(wire::kSignalPrefix) && record.seq > seen_.value_or(0)) {
+    ++late_count_;
+    late_signals_.push_front({std::string(record.id.substr(wire::kSignalPrefix.size())),
+                              json::View::of(record.data)["event"].text()});
+    if (late_signals_.size() > Summary::kMostListed) late_signals_.pop_back();
+  }
+  // Without a list, none was left.
+  if (!seen_) return;
+  summary_.untaken_count += std::exchange(late_count_, 0);
+  for (; !late_signals_.empty(); late_signals_.pop_back())
+    untaken.insert(untaken.begin() + static_cast<ptrdiff_t>(listed_signals_), late_signals_.back());
+  untaken.resize(std::min(untaken.size(), Summary::kMostListed));
+}
+
+void Summarizer::take_claim(const client::Record& claim, Bytes name) {
+  const auto content = json::View::of(claim.data);
+  const std::string step_id = content["step"].text();
+  if (!step_id.starts_with(kStepPrefix) || broken_id_limit(step_id)) return;
+  const Bytes step = Bytes(step_id).substr(kStepPrefix.size());
+  const bool is_newest_word = settled_.insert(step_id).second;
+  if (!content["run"].exists()) return;
+  const json::View mark = content["cancellable"];
+  if (!mark.exists() && content["in_step"].spelling() != "true") add_to(plain_steps_, step);
+  const std::string end = text(kClaimEndPrefix, name.substr(kClaimPrefix.size()));
+  const bool is_open = !settled_.contains(end);
+  if (is_newest_word && summary_.phase != Phase::kEnded && (is_open || mark.spelling() != "true"))
+    add_to(summary_.pending_steps, step);
+  const std::string end_id = text(claim.id.substr(0, claim.id.size() - name.size()), end);
+  if (is_open && summary_.pending_steps.contains(std::string(step)) && summary_.failure &&
+      std::ranges::count(summary_.failure->claims, end_id) > 0)
+    summary_.blocking_claims[end_id] = step;
+}
+
+void read_summary(Log& log, std::string id, Detail detail, Callback<Summary> done) {
+  // No tag at all would read the whole log.
+  if (const auto broken = broken_tag_limit(id))
+    return done(client::Error{.code = ErrorCode::kInvalid, .message = broken->message});
+  std::make_shared<Reading>(log, std::move(id), detail, std::move(done))->read();
+}
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,146 @@
+// Lists of workflows, and what is shown of one.
+#include "dispatcher/stories.h"
+
+namespace metalog::sim {
+namespace {
+
+using dispatcher::Summary;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::SizeIs;
+using testing::UnorderedElementsAre;
+
+constexpr const char* kFailure = R"({"error":"declined","step":"charge"})";
+
+class Finding : public Undispatched {
+ protected:
+  void begin() {
+    boot_all();
+    await_seats();
+  }
+  void run_to_end(const std::string& id, const Plan& plan) {
+    start(id, plan);
+    ASSERT_TRUE(await_end(id));
+    cluster.run_for(20ms);
+  }
+  Summary summary_of(const char* id) {
+    return *await<Summary>(
+        [&](WireLog& log, auto done) { read_summary(log, id, dispatcher::Detail::kFull, done); });
+  }
+
+  const dispatcher::Traits acme{.labels = {{"customer", "acme"}, {"carrier", "dhl"}}};
+};
+
+TEST_F(Finding, UnfinishedOnesAreFoundByStateLabelAndIdleTimeAlsoInSavedTables) {
+  options.save_within = 1s;
+  begin();
+  fate = [](const std::string& id) { return id == "ship/stuck" ? Fate::kFails : Fate::kRuns; };
+  start("ship/stuck", {.traits = acme});
+  start("ship/old", {.signals = 2, .traits = {.labels = {{"customer", "acme"}}}});
+  start("ship/busy", {.signals = 200, .traits = acme});
+  cluster.run_for(10s);
+  trim_all();
+  start_many("ship/new/", 7, {.signals = 1});
+  for (int i = 0; i < 100; ++i) signal("ship/busy");
+  cluster.run_for(10s);
+  const uint64_t between_ms = history("ship/new/0").front().time_ms - 5000;
+
+  EXPECT_THAT(find({.limit = 3}), SizeIs(10));
+  EXPECT_THAT(find({.state = "retrying"}), ElementsAre("ship/stuck"));
+  EXPECT_THAT(find({.labels = acme.labels}), ElementsAre("ship/busy", "ship/stuck"));
+  EXPECT_THAT(find({.idle_since_ms = between_ms}), ElementsAre("ship/old", "ship/stuck"));
+  EXPECT_THAT(find({.prefix = "ship/", .readable = {"ship/o", "x"}}), ElementsAre("ship/old"));
+  erase("ship/old");
+  EXPECT_TRUE(*cancel("ship/busy", true));
+  EXPECT_THAT(find({.labels = {{"customer", "acme"}}}), ElementsAre("ship/stuck"));
+}
+
+TEST_F(Finding, EndedOnesComeNewestFirstAndOnceThoughASuccessorMeetsThemAgain) {
+  begin();
+  run_to_end("ship/trimmed", {.traits = acme, .result = kFailure});
+  trim_all();
+  run_to_end("ship/1", {.traits = acme, .result = kFailure});
+  run_to_end("ship/2", {.traits = acme});
+  run_to_end("ship/3", {.result = kFailure});
+  run_to_end("ship/4", {});
+  start("ship/5", {.signals = 1, .traits = acme});
+  ASSERT_TRUE(await_waiting(1));
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  EXPECT_TRUE(*cancel("ship/5", true));
+  begin();
+  cluster.run_for(1s);
+
+  for (const size_t limit : {1, 100}) {
+    EXPECT_THAT(find({.state = "failed", .limit = limit}), ElementsAre("ship/3", "ship/1"));
+    EXPECT_THAT(find({.state = "completed", .limit = limit}), ElementsAre("ship/4", "ship/2"));
+    EXPECT_THAT(find({.state = "cancelled", .limit = limit}), ElementsAre("ship/5"));
+    EXPECT_THAT(find({.state = "ended", .limit = limit}), SizeIs(5));
+    EXPECT_THAT(find({.state = "ended", .labels = acme.labels, .limit = limit}),
+                ElementsAre("ship/5", "ship/2", "ship/1"));
+  }
+  EXPECT_EQ(summary_of("ship/3").failed_step, "charge");
+  erase("ship/3");
+  EXPECT_THAT(find({.state = "failed"}), ElementsAre("ship/1"));
+}
+
+TEST_F(Finding, OneThatOutlivedTheRetentionIsFoundWhileItsResultIsKept) {
+  begin();
+  start("ship/1", {.signals = 1, .traits = acme, .result = kFailure});
+  ASSERT_TRUE(await_waiting(1));
+  const uint64_t suspension = history("ship/1").back().seq;
+  signal("ship/1");
+  cluster.run_for(1s);
+  EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.trim({suspension}, done); }));
+  EXPECT_THAT(find({.state = "failed", .labels = acme.labels}), ElementsAre("ship/1"));
+}
+
+TEST_F(Finding, OneThatCompletesWithoutLabelsCostsNoEntry) {
+  begin();
+  start_many("ship/", 300);
+  ASSERT_TRUE(await_ends(300));
+  cluster.run_for(1s);
+  const auto all = await<client::Page>([](WireLog& log, auto done) { log.read({.limit = 100'000}, done); });
+  for (const client::Record& record : *all) EXPECT_FALSE(record.tag.starts_with("$workflows/completed"));
+  EXPECT_THAT(find({.prefix = "ship/29", .state = "completed", .limit = 4}), SizeIs(11));
+}
+
+TEST_F(Finding, ACancelWaitsForAPendingStepAndPlainStepsAfterItAreNamed) {
+  start("ship/1");
+  await_acknowledgements();
+  append({.tag = "ship/1", .data = R"({"step":"step/book","run":"a"})", .id = "call/b/1"});
+  EXPECT_TRUE(*cancel("ship/1", false));
+  append({.tag = "ship/1", .data = R"({"step":"step/charge","run":"a"})", .id = "call/c/1"});
+  append(
+      {.tag = "ship/1", .data = R"({"step":"step/refund","run":"a","cancellable":false})", .id = "call/r/1"});
+  append({.tag = "ship/1", .data = R"({"step":"step/deliver","stop":true})", .id = "call/d/1"});
+  for (const char* id : {"step/charge", "step/refund"}) append({.tag = "ship/1", .data = "{}", .id = id});
+  EXPECT_THAT(summary_of("ship/1").pending_steps, ElementsAre("book"));
+  EXPECT_THAT(summary_of("ship/1").plain_steps_after_cancel, ElementsAre("charge"));
+}
+
+TEST_F(Finding, ARetryClosesJustTheOpenClaimsAtWhichARunHasHalted) {
+  for (const char* id : {"ship/1", "ship/2"}) {
+    start(id);
+    await_acknowledgements();
+    append({.tag = id, .data = R"({"round":1,"started":true})", .id = "checkpoint"});
+    append({.tag = id, .data = R"({"step":"step/charge","run":"a"})", .id = "1/call/c/1"});
+    append({.tag = id, .data = R"({"step":"step/book","run":"a"})", .id = "1/call/b/1"});
+  }
+  append({.tag = "ship/1",
+          .data = R"({"attempt":1,"claims":["1/called/c/1","1/called/x/1","result"]})",
+          .id = "workflow/failure/1"});
+  append({.tag = "ship/2", .data = R"({"attempt":1})", .id = "workflow/failure/1"});
+  EXPECT_THAT(summary_of("ship/1").blocking_claims, ElementsAre(Pair("1/called/c/1", "charge")));
+  EXPECT_THAT(find({.state = "halted"}), ElementsAre("ship/1"));
+
+  const size_t before = history("ship/1").size();
+  EXPECT_TRUE(*await<bool>([](WireLog& log, auto done) { abandon_claims_and_retry(log, {"ship/1"}, done); }));
+  ASSERT_THAT(history("ship/1"), SizeIs(before + 2));
+  EXPECT_EQ(history("ship/1").at(before).id, "1/called/c/1");
+  EXPECT_THAT(find({.state = "halted"}), IsEmpty());
+  EXPECT_THAT(find({}), UnorderedElementsAre("ship/1", "ship/2"));
+}
+
+}  // namespace
+}  // namespace metalog::sim

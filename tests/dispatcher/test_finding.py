@@ -1,0 +1,113 @@
+"""Tenants list, show, retry and cancel their own workflows, over HTTP and on the command line."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import test_calls
+from api import Api
+from secure_cluster import SecureCluster
+from watching import eventually
+
+TRACE = b"Error: no \x1b[1mpaper\n    at print"
+BROKEN = b"HTTP/1.1 500 x\r\nMetalog-Step: print%%20label\r\nContent-Length: %d\r\n\r\n" % len(TRACE) + TRACE
+
+
+class Finding(test_calls.FunctionCase):
+    def setUp(self):
+        server = self.serve(lambda call: BROKEN if "stuck" in call["id"] else self.wait_once(call))
+        functions = (f"--function={tenant}/ship/=http://127.0.0.1:{server.port}" for tenant in "ab")
+        self.begin(SecureCluster, *functions)
+        self.api = Api(self.cluster.nodes("engine")[0]["http"])
+        self.token = self.cluster.token("--read", "a/", "--append", "a/")
+        for id in "a/ship/1", "a/ship/2", "a/ship/stuck", "b/ship/1", "b/ship/stuck":
+            self.do("workflows", "start", id, "--label", "customer=" + ("zeta" if "2" in id else "a&c=me ü"))
+            self.await_state(id, "retrying" if "stuck" in id else "waiting")
+
+    def call(self, method, verb="", token=None, **query):
+        headers = {"Authorization": f"Bearer {token or self.token}"}
+        return self.api.call(method, "/v1/workflows" + verb, None, headers, query)
+
+    def ids(self, method="GET", verb="", **query):
+        status, page = self.call(method, verb, limit=1, **query)
+        self.assertEqual(status, 200, page)
+        rest = self.ids(method, verb, **query | {"cursor": page["cursor"]}) if page["cursor"] else []
+        return [row["id"] for row in page["workflows"]] + rest
+
+    def own(self, *arguments):
+        return self.cluster.run("workflows", *arguments, "--token", self.token)
+
+    def test_a_tenant_finds_and_sees_only_its_own(self):
+        self.assertEqual(self.ids(), ["a/ship/1", "a/ship/2", "a/ship/stuck"])
+        self.assertEqual(self.ids(label="customer=a&c=me ü"), ["a/ship/1", "a/ship/stuck"])
+        self.assertEqual(self.ids(idle_for=86_400), [])
+        (row,) = self.call("GET", state="retrying")[1]["workflows"]
+        self.assertEqual((row["step"], row["labels"]), ("print label", {"customer": "a&c=me ü"}))
+        self.assertEqual(len(self.own("list").splitlines()), 3)
+        self.assertEqual(self.own("list", "--idle-for", "1d"), "")
+        self.assertRegex(
+            self.own("list", "a/ship/s", "--label", "customer=a&c=me ü"),
+            r"^a/ship/stuck\tretrying\t.*\tstep print label\tHTTP 500: Error: no \\u001b\[1mpaper\n$",
+        )
+        self.assertRegex(
+            self.own("show", "a/ship/stuck"), r"in the step print label .*:\n  HTTP 500.*\n      at print\n"
+        )
+        for verb, query in (
+            ("", {"prefix": "b/"}),
+            ("/show", {"id": "b/ship/1"}),
+            ("/result", {"id": "b/ship/1"}),
+        ):
+            self.assertEqual(self.call("GET", verb, **query)[0], 403)
+        self.assertEqual(self.call("GET", token=self.cluster.token("--append", "a/"))[0], 403)
+        self.assertEqual(self.call("GET", "/show", id="a/none")[0], 404)
+        for bad in {"state": "lost"}, {"label": "x"}, {"limit": 0}, {"state": "failed", "cursor": "a/"}:
+            self.assertEqual(self.call("GET", **bad)[0], 400)
+        self.assertEqual(self.call("POST", "/start", id="a/x", label=[f"{n}=1" for n in range(9)])[0], 400)
+
+        self.own("start", "a/shp/9")
+        self.assertIn("no function serves it", self.own("show", "a/shp/9"))
+        self.assertFalse(self.call("GET", "/show", id="a/ship/1")[1]["unserved"])
+
+    def test_results_are_awaited_and_failures_are_listed(self):
+        self.assertEqual(self.call("GET", "/result", id="a/ship/1"), (202, {"state": "unfinished"}))
+        failure = '{"error": "declined", "step": "charge"}'
+        with ThreadPoolExecutor() as pool:
+            awaited = pool.submit(self.call, "GET", "/result", id="a/ship/2", wait=50)
+            for id, result in (
+                ("a/ship/1", failure),
+                ("b/ship/1", failure),
+                ("a/ship/2", '{"value": ["\\ud83c"]}'),
+            ):
+                self.do("append", id, result, "--id", "result", "--release")
+            self.assertEqual(awaited.result()[1]["result"], ["\ud83c"])
+        self.assertEqual(self.call("GET", "/result", id="a/ship/1")[1]["step"], "charge")
+        eventually("it is listed", lambda: self.ids(state="failed") == ["a/ship/1"])
+        eventually("by its label too", lambda: self.ids(state="ended", label="customer=zeta") == ["a/ship/2"])
+        self.assertEqual(self.ids(state="ended"), ["a/ship/2", "a/ship/1"])
+        self.assertEqual(json.loads(self.own("list", "--state", "failed", "--json"))["error"], "declined")
+        self.assertEqual(self.show("a/ship/1")["outcome"], "failed")
+
+    def test_bulk_calls_reach_just_what_their_dry_run_lists(self):
+        def notes(id):
+            return " ".join(record["id"] for record in self.show(id)["history"])
+
+        label = "--label", "customer=a&c=me ü"
+        self.assertEqual(len(self.own("cancel", *label, "--force", "--dry-run").splitlines()), 2)
+        self.assertEqual(len(self.listed()), 5)
+        self.own("retry", "--state", "retrying")
+        self.assertEqual([id for id in self.listed() if "workflow/retry/" in notes(id)], ["a/ship/stuck"])
+
+        upto = int(self.do("tail"))
+        self.own("start", "a/ship/later", *label)
+        self.assertEqual(self.call("POST", "/cancel-all", prefix="a/")[0], 400)
+        self.assertEqual(self.call("POST", "/cancel-all", upto=upto)[0], 400)
+        reader = self.cluster.token("--read", "*")
+        for verb in "/cancel-all", "/retry-all":
+            self.assertEqual(self.call("POST", verb, reader, prefix="b/", upto=upto)[0], 403)
+        self.assertEqual(self.call("POST", "/retry", id="b/ship/1")[0], 403)
+        self.assertEqual(self.call("POST", "/retry", id="a/ship/2"), (200, {"retried": True}))
+        for flags in [], ["a/ship/1", "--dry-run"], ["--prefix", ""]:
+            self.refusal("workflows", "cancel", *flags, *self.flags)
+        cancelled = self.ids("POST", "/cancel-all", label=label[1], force="true", upto=upto)
+        self.assertEqual(cancelled, ["a/ship/1", "a/ship/stuck"])
+        self.assertEqual(sorted(self.listed()), ["a/ship/2", "a/ship/later", "b/ship/1", "b/ship/stuck"])
+        eventually("they are listed", lambda: sorted(self.ids(state="cancelled")) == cancelled)

@@ -1,0 +1,67 @@
+// test_managing.py's stories for TypeScript. Standard input is the function's listening socket.
+import assert from "node:assert/strict";
+import { createServer } from "node:http";
+import { buffer } from "node:stream/consumers";
+import { setTimeout as pause } from "node:timers/promises";
+
+import { Client, workflow } from "metalog";
+
+async function ship(context, plan) {
+  if (plan === "begin") return new workflow.Checkpoint("wait");
+  if (plan !== "wait")
+    return context.step("charge", () => Promise.reject(new workflow.TerminalError("declined")));
+  await context.start(`${context.id}/child`, "decline");
+  return context.waitFor("go");
+}
+
+const client = new Client(undefined, { timeoutMs: 60_000 });
+const handler = workflow.lambdaHandler(client, { "js/": ship });
+let calls = 0;
+createServer(async (request, response) => {
+  const [call, shape, signature] = [await buffer(request), calls++ % 3, request.headers["metalog-signature"]];
+  const lists = { httpMethod: "POST", multiValueHeaders: { "metalog-signature": [signature] } };
+  const events = [
+    { requestContext: { http: { method: "POST" } }, headers: request.headers, body: String(call) },
+    { ...lists, headers: { "Metalog-Signature": signature }, body: String(call), isBase64Encoded: false },
+    { ...lists, body: call.toString("base64"), isBase64Encoded: true },
+  ];
+  const result = await handler(events[shape]);
+  response.writeHead(result.statusCode, shape ? result.multiValueHeaders : result.headers).end(result.body);
+}).listen({ fd: 0 });
+
+async function awaitRows(count, filters) {
+  for (; ; await pause(10)) {
+    const rows = [];
+    for await (const row of workflow.list(client, "js/", filters)) rows.push(row);
+    if (rows.length === count) return rows.sort((one, other) => one.id.localeCompare(other.id));
+  }
+}
+
+const labels = { customer: "acme & söhne=1" };
+await workflow.start(client, "js/1", "begin", { labels, fairKey: "acme" });
+await workflow.start(client, "js/2", "wait");
+await awaitRows(2, { state: "waiting" });
+assert.deepEqual((await awaitRows(1, { labels }))[0].labels, labels);
+assert.deepEqual((await workflow.show(client, "js/1")).labels, labels);
+const failed = await awaitRows(2, { state: "failed" });
+assert.deepEqual(
+  failed.map((it) => `${it.id} ${it.fairKey} ${it.step}`),
+  ["js/1/child acme charge", "js/2/child undefined charge"],
+);
+assert.equal((await workflow.show(client, "js/1/child")).step, "charge");
+for (const bad of [{ "a=b": "c" }, { a: 1 }, new Map([["a", "b"]]), ["a"], { a: "x".repeat(254) }])
+  await assert.rejects(workflow.start(client, "js/bad", null, { labels: bad }), /labels/);
+
+await assert.rejects(workflow.cancelAll(client, "js/", { label: labels }), TypeError);
+assert.deepEqual(await workflow.cancelAll(client, "js/", { idleForMs: 86_400_000 }), []);
+assert.deepEqual(await workflow.cancelAll(client, "js/", { dryRun: true }), ["js/1", "js/2"]);
+assert.deepEqual(await workflow.cancelAll(client, "js/", { labels, reason: "closed" }), ["js/1"]);
+assert.match((await awaitRows(1, { state: "cancelled", labels }))[0].error, /closed/);
+assert.equal(await workflow.retry(client, "js/1"), false);
+
+await client.append("js/2", '{"step": "step/new", "run": "killed"}', { id: "call/0123456789abcdef/1" });
+await workflow.signal(client, "js/2", "go", "on");
+await awaitRows(1, { state: "halted" });
+assert.deepEqual(await workflow.retryAll(client, "js/", { abandonClaims: true }), ["js/2"]);
+assert.equal(await workflow.result(client, "js/2"), "on");
+process.exit(0);

@@ -1,0 +1,131 @@
+"""Both SDKs label, list, retry and cancel workflows, whose functions get their calls as Lambda's events."""
+
+import base64
+import itertools
+import json
+import logging
+import os
+import socket
+import subprocess
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import metalog
+from conformance_cluster import ConformanceCluster
+from metalog import workflow
+from watching import eventually
+
+ACME = {"customer": "acme & söhne=1"}
+SHAPES = itertools.cycle(range(3))
+
+
+def ship(context, plan):
+    if plan == "begin":
+        return workflow.Checkpoint("wait")
+    if plan == "wait":
+        context.start(f"{context.id}/child", "decline")
+        return context.wait_for("go")
+    return context.step("charge", decline)
+
+
+def decline(_key):
+    raise workflow.TerminalError("declined")
+
+
+class Gateway(BaseHTTPRequestHandler):
+    """It is by turns a function URL, a REST API, and a load balancer with multi-value headers."""
+
+    def do_POST(self):
+        call, shape = self.rfile.read(int(self.headers["content-length"])), next(SHAPES)
+        lower = {name.lower(): value for name, value in self.headers.items()}
+        lists = {"httpMethod": "POST", "multiValueHeaders": {name: [it] for name, it in lower.items()}}
+        events = (
+            {"requestContext": {"http": {"method": "POST"}}, "headers": lower, "body": call.decode()},
+            lists | {"headers": dict(self.headers), "body": call.decode(), "isBase64Encoded": False},
+            lists | {"body": base64.b64encode(call).decode(), "isBase64Encoded": True},
+        )
+        result = json.loads(json.dumps(self.server.handler(events[shape], None)))
+        self.send_response(result["statusCode"])
+        for name, value in result["multiValueHeaders" if shape else "headers"].items():
+            self.send_header(name, value[0] if shape else value)
+        self.end_headers()
+        self.wfile.write(result["body"].encode())
+
+    def log_message(self, *_):
+        pass
+
+
+class Managing(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        logging.disable()
+        server = cls.enterClassContext(ThreadingHTTPServer(("127.0.0.1", 0), Gateway))
+        cls.listener = cls.enterClassContext(socket.create_server(("127.0.0.1", 0)))
+        ports = {"py": server.server_port, "js": cls.listener.getsockname()[1]}
+        cls.cluster = ConformanceCluster(
+            False, *(f"--function={it}/=http://127.0.0.1:{ports[it]}" for it in ports)
+        )
+        cls.addClassCleanup(cls.cluster.close)
+        cls.client = cls.enterClassContext(metalog.Client(cls.cluster.names["engine0"], timeout=60))
+        server.handler = workflow.lambda_handler(cls.client, {"py/": ship})
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        cls.addClassCleanup(server.shutdown)
+
+    def await_rows(self, ids, prefix, **filters):
+        def rows():
+            return sorted(workflow.list(self.client, prefix, **filters))
+
+        eventually(f"{ids} are listed", lambda: [row.id for row in rows()] == ids)
+        return rows()
+
+    def test_labels_outlast_a_checkpoint_and_a_child_gets_the_fair_key(self):
+        workflow.start(self.client, "py/a/1", "begin", labels=ACME, fair_key="acme")
+        workflow.start(self.client, "py/a/2", "begin")
+        (row,) = self.await_rows(["py/a/1"], "py/a/", state="waiting", labels=ACME)
+        self.assertEqual((row.labels, row.events), (ACME, ["go"]))
+        self.assertEqual(workflow.show(self.client, "py/a/1").labels, ACME)
+        rows = self.await_rows(["py/a/1/child", "py/a/2/child"], "py/a/", state="failed")
+        self.assertEqual(
+            [(it.fair_key, it.step, it.labels) for it in rows], [("acme", "charge", {}), (None, "charge", {})]
+        )
+        self.assertEqual(workflow.show(self.client, "py/a/1/child").step, "charge")
+        self.assertEqual(workflow.cancel_all(self.client, "py/a/", idle_for=86_400), [])
+        with self.assertRaises(TypeError):
+            workflow.cancel_all(self.client, "py/a/", label=ACME)
+        self.assertEqual(workflow.cancel_all(self.client, "py/a/", dry_run=True), ["py/a/1", "py/a/2"])
+        self.assertEqual(workflow.cancel_all(self.client, "py/", labels=ACME, reason="closed"), ["py/a/1"])
+        self.assertIn("closed", self.await_rows(["py/a/1"], "py/", state="cancelled")[0].error)
+        self.assertEqual([workflow.retry(self.client, f"py/a/{n}") for n in (1, 2)], [False, True])
+
+    def test_bad_labels_are_refused(self):
+        for labels in (
+            {"a=b": "c"},
+            {"": "c"},
+            {"a": 1},
+            {"a": "x" * 254},
+            dict.fromkeys("123456789", ""),
+            ["a"],
+        ):
+            with self.assertRaises((TypeError, ValueError)):
+                workflow.start(self.client, "py/bad", labels=labels)
+        self.assertIsNone(workflow.show(self.client, "py/bad"))
+
+    def test_one_command_lets_halted_workflows_go_on(self):
+        ids = [f"py/h/{n}" for n in range(3)]
+        for id in ids:
+            workflow.start(self.client, id, "wait")
+        self.await_rows(ids, "py/h/", state="waiting")
+        for id in ids:
+            self.client.append(id, '{"step": "step/new", "run": "killed"}', id="call/0123456789abcdef/1")
+            workflow.signal(self.client, id, "go", id)
+        self.await_rows(ids, "py/", state="halted")
+        self.assertIn("halts at an open claim: the step new", self.cluster.run("workflows", "show", ids[0]))
+        self.cluster.run("workflows", "retry", "--state", "halted", "--abandon-claims")
+        self.assertEqual([workflow.result(self.client, id, timeout=240) for id in ids], ids)
+
+    def test_typescript(self):
+        variables = os.environ | {"METALOG_ENDPOINT": self.cluster.names["engine0"]}
+        program = Path(__file__).with_name("node_managing.js")
+        subprocess.run(["node", program], stdin=self.listener, env=variables, check=True, timeout=240)
