@@ -96,3 +96,14 @@ class Claims(Stories):
         self.assertEqual(one[0], key_of(id, "1/step/key\na"))
         self.assertEqual(len({*plain, *one, *other}), 6)
         self.assertEqual(keys_with("a"), one)
+
+    @story()
+    def test_a_run_that_loses_a_race_with_other_codes_claim_records_nothing(self, prefix):
+        for name, record in ("drawn", "call/"), ("echo", "result"), ("twice_round", "checkpoint"):
+            workflow.start(self.client, id := f"{prefix}/{name}", 0)
+            loser, gate = self.stalled(id, name, record)
+            finish = self.held(id, "ship", "charge")
+            before = self.ids(id)
+            gate.open()
+            self.assertEqual((loser()["status"], self.ids(id)), (500, before))
+            self.assertEqual(finish()["status"], 200)

@@ -12,6 +12,7 @@ the function's client.
 import http.client
 import json
 import os
+import random
 import re
 import subprocess
 import sys
@@ -113,6 +114,9 @@ server.listen(0, "127.0.0.1", () => console.log(String(server.address().port)));
 """
 
 
+_NO_FUNCTION = 502, {}, b"no function is up"
+
+
 class _Server(ThreadingHTTPServer):
     request_queue_size = 256
 
@@ -144,6 +148,7 @@ class Bank:
     def __init__(self):
         self.calls, self._effects, self._gates, self._failures = Counter(), [], {}, Counter()
         self._lock, self._keys = threading.Lock(), set()
+        self.slowest = 0  # A request takes up to so many seconds to arrive.
         self.url = _serve(self._answer)
 
     def delay(self, what, id):
@@ -161,6 +166,7 @@ class Bank:
 
     def _answer(self, _, body):
         what, key, id = json.loads(body)
+        time.sleep(self.slowest * random.random() ** 4)
         if gate := self._gates.pop((what, id), None):
             gate.stop_here()
         with self._lock:
@@ -240,8 +246,15 @@ class World(Cluster):
     def _balance(self, headers, body):
         id = json.loads(body)["id"]
         self.calls[id] += 1
+        return self.route(id, headers, body)
+
+    def route(self, id, headers, body):
+        process = self.routes.get(id.split("/")[0])
+        return self.forward(process, headers, body) if process else _NO_FUNCTION
+
+    def forward(self, process, headers, body):
         try:
-            conn = http.client.HTTPConnection("127.0.0.1", self.routes[id.split("/")[0]].port)
+            conn = http.client.HTTPConnection("127.0.0.1", process.port)
             conn.request("POST", "/", body, {"Metalog-Signature": headers["Metalog-Signature"]})
             reply = conn.getresponse()
             return (
@@ -249,8 +262,8 @@ class World(Cluster):
                 {k: v for k, v in reply.getheaders() if k.lower().startswith("metalog-")},
                 reply.read(),
             )
-        except (KeyError, OSError, http.client.HTTPException):
-            return 502, {}, b"no function is up"
+        except (OSError, http.client.HTTPException):
+            return _NO_FUNCTION
 
     def cli(self, *words, input=None):
         """It may fail."""

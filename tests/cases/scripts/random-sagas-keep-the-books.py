@@ -1,0 +1,150 @@
+"""Drawn sagas keep a bank's books right. Each call goes to any SDK and any version of the code, and some go
+to two. Sagas are cancelled and processes killed. After each batch, its IDs are forgotten and used again with
+other keys. Every fifth batch has a restore. `--workflows N` and `--seed N` choose another run.
+"""
+
+import json
+import random
+import threading
+import time
+from collections import Counter
+
+import metalog
+from kit.case import option, scratch, until, verdict
+from kit.sagas import VERSIONS, draw_plan, leaves_of, problems_with, repeats_in, source_of
+from kit.workflows import World
+from metalog import workflow
+
+WORKFLOWS, TIMEOUT = option("--workflows", 60), 8
+BATCH = min(WORKFLOWS // 2, 100)
+draw, counts, problems = random.Random(option("--seed", 1)), Counter(), []
+
+
+class Order:
+    def __init__(self, number, has_restore):
+        self.overlaps = number % BATCH % 3 > 0
+        self.id, self.name = f"any/saga/{self.overlaps}/{number % BATCH}", f"order{number}"
+        self.plan = draw_plan(draw, self.overlaps)
+        self.input = {"name": self.name, "plan": self.plan, "is_lossy": draw.random() < 0.5}
+        # A renamed step repeats an effect whose answer or claim was lost, as the guide says.
+        self.input["may_rename"] = not (self.input["is_lossy"] or has_restore)
+        self.events = [name for do, name, *_ in leaves_of(self.plan) if do == "wait"]
+        self.events += ["cancel"] * (draw.random() < 0.4)
+        draw.shuffle(self.events)
+        self.sent, self.has_lost_records = 0, False
+
+    def start(self):
+        workflow.start(w.client, self.id, self.input, key=self.name)
+
+    def send(self, count):
+        for event in self.events[self.sent : self.sent + count]:
+            if event == "cancel":
+                workflow.cancel(w.client, self.id)
+            else:
+                w.signal(self.id, event, name=event)
+        self.sent += count
+
+    def family(self):
+        """The ID, name and plan of each of its workflows that has begun."""
+        children = [it[1:] for it in leaves_of(self.plan) if it[0] == "child"]
+        others = [(f"{self.id}/{name}", f"{self.name}/{name}", plan) for name, plan in children]
+        return [it for it in [(self.id, self.name, self.plan), *others] if w.show(it[0])]
+
+    def has_ended(self):
+        return w.has_ended(self.id) and all(w.has_ended(id) for id, *_ in self.family())
+
+    def check(self):
+        for id, name, plan in self.family():
+            books, state = w.bank.effects(name), w.show(id).state
+            counts.update([state, *(it.split()[0] for it in books)])
+            # What it did after the backup is unknown to its history, so only its keys can protect it.
+            found = problems_with(books, plan, state == "completed", id not in w.overdue)
+            if found := list(repeats_in(books) if self.has_lost_records else found):
+                problems.append(f"{name} is {state}: {found}. Plan: {plan}. Books: {books}. Log: {w.ids(id)}")
+
+
+class Platform(World):
+    def __init__(self):
+        super().__init__(set=f"dispatcher.timeout={TIMEOUT}s")
+        self.pool, self.overdue = {}, set()
+        self.bank.slowest = 0.15
+
+    def deploy(self, sdk, version):
+        self.pool[sdk, version] = self.serve(sdk, source_of(sdk, version), prefix="any")
+
+    def route(self, id, headers, body):
+        fitting = [it for (sdk, _), it in self.pool.items() if sdk != "py" or "False" in id]
+        if random.random() < 0.15:
+            counts["twins"] += 1
+            threading.Thread(target=self.timed, args=(random.choice(fitting), headers, body)).start()
+        return self.timed(random.choice(fitting), headers, body)
+
+    def timed(self, process, headers, body):
+        began, answer = time.monotonic(), self.forward(process, headers, body)
+        if time.monotonic() - began > TIMEOUT:
+            self.overdue.add(json.loads(body)["id"])
+        return answer
+
+    def restore(self, backup):
+        self.run("down")
+        self.run("restore", backup)
+        self.run("up")
+        self.client = metalog.Client(self.addresses)
+
+
+def disturb(orders):
+    for index, order in enumerate(orders):
+        order.start()
+        time.sleep(draw.random() / 50)
+        for earlier in orders[max(index - 2, 0) : index + 1]:
+            earlier.send(draw.random() < 0.4)
+        if draw.random() < 0.08:
+            w.pool[victim := draw.choice(sorted(w.pool))].kill()
+            w.deploy(*victim)
+            counts["crashes"] += 1
+
+
+def run_batch(first, has_restore):
+    orders = [Order(first + n, has_restore) for n in range(BATCH)]
+    half = len(orders) // 2
+    disturb(orders[:half])
+    if has_restore:
+        settled = {order for order in orders if order.has_ended()}
+        w.run("backup", backup := scratch())
+    disturb(orders[half:])
+    if has_restore:
+        w.restore(backup)
+        counts["restores"] += 1
+        for order in set(orders) - settled:
+            order.sent, order.has_lost_records = 0, True
+            order.start()
+            counts["only checked for repeats"] += 1
+    for order in orders:
+        order.send(len(order.events))
+
+    def all_have_ended():
+        live[:] = [order for order in live if not order.has_ended()]
+        for id, *_ in (it for order in live for it in order.family()):
+            if w.show(id).state == "retrying":
+                w.cli("workflows", "retry", id)
+        return not live
+
+    live = list(orders)
+    until(all_have_ended, 120)
+    problems.extend(
+        f"{id} is {w.describe(id)}: {plan} {w.ids(id)}" for it in live for id, _, plan in it.family()
+    )
+    for order in set(orders) - set(live):
+        order.check()
+    w.trim(forget=True)
+
+
+with Platform() as w:
+    for sdk in "py", "aio", "ts":
+        for version in VERSIONS:
+            w.deploy(sdk, version)
+    for first in range(0, WORKFLOWS, BATCH):
+        if not problems:
+            run_batch(first, has_restore=first // BATCH % 5 == 1)
+    print(*problems, sep="\n")
+    verdict(not problems, f"{len(problems)} problems, with {dict(counts)}")
