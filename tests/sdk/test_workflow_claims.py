@@ -107,3 +107,14 @@ class Claims(Stories):
             gate.open()
             self.assertEqual((loser()["status"], self.ids(id)), (500, before))
             self.assertEqual(finish()["status"], 200)
+
+    @story()
+    def test_nor_does_it_if_a_signal_has_overtaken_its_first_try(self, id):
+        workflow.start(self.client, id)
+        loser, first, second = self.stalled(id, "drawn", "call/", "call/")
+        self.signal(id, "other")
+        first.open()
+        second.await_run()
+        finish = self.held(id, "ship", "charge")
+        second.open()
+        self.assertEqual((loser()["status"], finish()["status"]), (500, 200))

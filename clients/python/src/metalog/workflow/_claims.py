@@ -54,7 +54,8 @@ class Claims:
             await self._recorder.append_now(own.end, {"error": cause[:_MAX_FAILURE_CHARACTERS]})
 
     def stop(self, has_called: bool) -> None:
-        self._put({"stop": True, "in_doubt": has_called or any(it.run != self.run for it in self._all())})
+        by_others = any(it.run != self.run for it in self._all()) or self._history.may_lack_claims()
+        self._put({"stop": True, "in_doubt": has_called or by_others})
 
     def is_stopped(self) -> bool:
         return any(not it.run for it in self._all()[-1:])

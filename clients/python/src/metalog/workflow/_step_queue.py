@@ -1,0 +1,53 @@
+"""The pending steps whose functions aren't running, and which of them a run may call now."""
+
+from collections.abc import Collection
+
+from ._dispatch import Dispatch
+from ._operations import Operation
+from ._steps import Step
+
+
+class StepQueue:
+    def __init__(self, pending: Collection[Operation], dispatch: Dispatch | None) -> None:
+        self._pending = pending
+        self._dispatch = dispatch
+        self._uncalled: list[Step] = []
+        self._recording: list[Step] = []  # They have queued a record, and go on when the history does.
+
+    def add(self, step: Step) -> None:
+        self._uncalled.append(step)
+
+    def note_new_records(self) -> None:
+        self._uncalled += self._recording
+        self._recording = []
+
+    def resting(self) -> list[Step]:
+        """After `take`: those that are left to another run, or wait for one."""
+        return [it for it in self._uncalled if it in self._pending]
+
+    def take(self) -> list[Step]:
+        """It raises the error of a step that this run has given up."""
+        uncalled, dispatch = [it for it in self.resting() if not it.position()], self._dispatch
+        if failed := [it for it in uncalled if it.failure]:
+            self._raise_unless_delayed(max(failed, key=lambda it: it.in_step))
+        # A late run leaves new steps to the next. Each run calls some, however long its replay took.
+        is_ending = failed or (dispatch and dispatch.has_called_steps and dispatch.is_late())
+        due: list[Step] = []
+        self._uncalled = []
+        for step in uncalled:
+            if step.failure or (is_ending and not (step.in_step or step.timer or step.claims.own())):
+                self._uncalled.append(step)
+            elif step.prepare():
+                due.append(step)
+            else:
+                (self._uncalled if step.timer or step.is_suspect else self._recording).append(step)
+        if dispatch and due:
+            dispatch.has_called_steps = True
+        return due
+
+    def _raise_unless_delayed(self, step: Step) -> None:
+        assert step.failure
+        if step.in_step or not any(isinstance(it, Step) and it.delays_failure() for it in self._pending):
+            if self._dispatch:
+                self._dispatch.failed_step = step.name
+            raise step.failure
