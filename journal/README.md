@@ -23,6 +23,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [who-can-reach-whom](who-can-reach-whom.md): Finding a node that is up but can't be connected to.
 - [forgetting-epochs](forgetting-epochs.md): Keeping the metalog's table of epochs bounded.
 - [folders-names-and-lives](folders-names-and-lives.md): Detecting a swapped folder, a name in use twice, and a restored history.
+- [consent-of-all](consent-of-all.md): Why one or two sequencers wait for every storage node, and how an operator excuses one.
 
 ## Storage
 - [log-block-checksums](log-block-checksums.md): Why the log checksums blocks and not batches.

@@ -9,7 +9,7 @@ What is marked open is a delay, a refusal or a cost. Anything worse that remains
 | --- | --- |
 | Pulls, repairs, `Replicate`, markers, held pages and links from an old history; a pull in the moment before an old node halts | Closed by [the stamp](bugs/old-storage-node-feeds-a-restored-replica.md). |
 | Votes and terms from another history; halting on one sequencer's word; advice to empty folders | Closed by [lineages](bugs/old-hosts-overwrite-a-restored-cluster.md). |
-| Any old membership whose disks are all old or removed | Closed by [consent](bugs/first-sequencer-forks-after-a-power-cut.md), but for [a known issue](bugs/old-hosts-with-a-removed-replica-fork-the-log.md). |
+| Any old membership whose disks are all old or removed | Closed by [the consent of all](consent-of-all.md). |
 | HTTP trims, releases, cancels and `if_last` in an engine that slept through a restore | Closed: [it halts](bugs/paused-engine-erases-the-restored-history.md). |
 | A failed read of a run, the drafts, a batch at the boot or the anchor; real damage to every index manifest | Closed by [one rule for bad files](bugs/one-failed-read-discards-a-trimmed-log.md), and [for the anchor](bugs/left-out-node-without-its-anchor-serves-the-lost-history.md). |
 | Four failed reads of a held file count as lost bytes | Can't lose data: a rewrite ends only once it has read or borrowed every record. Run: with 4, 40 or all reads failing on all three replicas, no answer was wrong, and all 200 records were there afterwards. |

@@ -1,4 +1,4 @@
-# Old hosts and a removed replica fork the log (open)
+# Old hosts and a removed replica fork the log
 
 **Found by:** a model fixing [the same with a current file](removed-replica-consents-to-a-fork.md).
 
@@ -6,12 +6,9 @@
 
 **Cause:** That sequencer, the replica with an old disk and the removed node are, byte for byte, the cluster as it once was, with one replica down.
 
-**Fix:** None. They can't tell this from a restart of that cluster, which must go on, and no message from today's nodes need reach them first. It takes an old
-disk of a sequencer from a time with one or two, and f+1 replicas of that time that are old or were removed while down.
-
-**Cost:** None.
-
 **Tried in vain:** On paper, asking all of a shard's replicas. A cluster with one sequencer could then not restart while a storage node is dead, nor replace it.
 And with two nodes that were removed while down, the third's old disk would still complete the set.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix:** [Every storage node must consent](../consent-of-all.md), unless an operator excuses it.
+
+**Test:** The case of this name.

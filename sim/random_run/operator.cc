@@ -1,8 +1,30 @@
 #include "sim/random_run/operator.h"
 
+#include "server/sequencer/raft/consent.h"
+#include "sim/cluster/excuse.h"
 #include "sim/random_run/draw.h"
 
 namespace metalog::sim {
+
+Operator::Operator(SimCluster& cluster, uint64_t seed) : cluster_(cluster), random_(seed) {
+  if (cluster.options().sequencers <= raft::kMostThatNeedConsent) excuse_awaited({});
+}
+
+// It does what a sequencer's health check says at two looks in a row.
+void Operator::excuse_awaited(const std::set<std::string>& awaited_before) {
+  std::set<std::string> awaited;
+  for (const Host* sequencer : cluster_.hosts(Role::kSequencer)) {
+    const std::string problem = sequencer->health().problem;
+    for (const Node* node : cluster_.nodes(Role::kStorage)) {
+      if (problem.ends_with(text("member excuse ", node->member.name, '`')))
+        awaited.insert(node->member.name);
+    }
+  }
+  for (const std::string& name : awaited) {
+    if (awaited_before.contains(name)) start_excuse(cluster_, name);
+  }
+  cluster_.world().scheduler().after(200ms, [this, awaited] { excuse_awaited(awaited); });
+}
 
 void Operator::start_change() {
   if (finishing_ || !idle() || cluster_.state().index() == MetaIndex()) return;

@@ -1,7 +1,9 @@
-// Someone who changes the cluster's members while the faults go on, one command at a time.
+// Someone who changes the cluster's members while the faults go on, one command at a time, and excuses the
+// storage nodes that one or two sequencers keep waiting for.
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "sim/cluster/cluster.h"
 
@@ -9,7 +11,7 @@ namespace metalog::sim {
 
 class Operator {
  public:
-  Operator(SimCluster& cluster, uint64_t seed) : cluster_(cluster), random_(seed) {}
+  Operator(SimCluster& cluster, uint64_t seed);
 
   // Does nothing while an earlier change is under way.
   void start_change();
@@ -20,6 +22,7 @@ class Operator {
   bool idle() const { return plan_.empty(); }
   Member any_member(Role role);
   void replace(Role role);
+  void excuse_awaited(const std::set<std::string>& awaited_before);
   void send();
   void on_answer(const Answer& answer);
 

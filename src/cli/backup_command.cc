@@ -5,6 +5,7 @@
 #include "cli/cluster/local_cluster.h"
 #include "cli/commands.h"
 #include "cli/progress_line.h"
+#include "cli/secret_choice.h"
 #include "cli/validators.h"
 #include "server/node/back_up.h"
 #include "server/node/config_file.h"
@@ -18,25 +19,24 @@ struct BackupFlags {
   std::string dir;
   std::string config;
   std::vector<std::string> endpoints;
-  std::string secret_file;
-  bool insecure = false;
+  SecretChoice secret;
   std::optional<std::string> rate;
   bool quick = false;
   int timeout_seconds = 60;
 };
 
-BackupSource source_in(const Config& config) {
+ClusterAccess source_in(const Config& config) {
   constexpr size_t kMostAsked = 16;
-  BackupSource source{.cluster = config.cluster, .secret_file = config.path_to(config.secret_file)};
+  ClusterAccess source{.cluster = config.cluster, .secret_file = config.path_to(config.secret_file)};
   for (const Member& member : config.members()) {
     if (source.endpoints.size() < kMostAsked) source.endpoints.push_back(member.endpoint);
   }
   return source;
 }
 
-Result<BackupSource> source_at(const std::vector<std::string>& endpoints) {
+Result<ClusterAccess> source_at(const std::vector<std::string>& endpoints) {
   constexpr Bytes kTls = "tls://";
-  BackupSource source;
+  ClusterAccess source;
   for (const std::string& endpoint : endpoints) {
     if (endpoint.starts_with("unix:")) continue;
     source.endpoints.push_back(endpoint.substr(endpoint.starts_with(kTls) ? kTls.size() : 0));
@@ -46,17 +46,17 @@ Result<BackupSource> source_at(const std::vector<std::string>& endpoints) {
 }
 
 // As for the other commands, a flag beats the environment.
-Result<BackupSource> find_source(const BackupFlags& flags) {
+Result<ClusterAccess> find_source(const BackupFlags& flags) {
   if (!flags.endpoints.empty()) return source_at(flags.endpoints);
   if (!flags.config.empty()) {
     const Result<Config> config = load_config(flags.config);
-    return config ? Result<BackupSource>(source_in(*config)) : config.failure();
+    return config ? Result<ClusterAccess>(source_in(*config)) : config.failure();
   }
   const char* listed = std::getenv("METALOG_ENDPOINT");  // NOLINT(concurrency-mt-unsafe)
   if (flags.dir.empty() && listed != nullptr && *listed != '\0')
     return source_at(CLI::detail::split(listed, ','));
   const Result<LocalCluster> cluster = LocalCluster::open(flags.dir.empty() ? kDefaultClusterDir : flags.dir);
-  return cluster ? Result<BackupSource>(source_in(cluster->config())) : cluster.failure();
+  return cluster ? Result<ClusterAccess>(source_in(cluster->config())) : cluster.failure();
 }
 
 Status run_backup(const BackupFlags& flags) {
@@ -65,9 +65,9 @@ Status run_backup(const BackupFlags& flags) {
       flags.rate ? parse_quantity(*flags.rate, Unit::kBytes) : BackupOptions().bytes_per_second;
   if (!rate) return Failure{"--rate: " + rate.failure().message};
   if (*rate < kLeastRate) return Failure{"--rate: it must be at least 64KiB"};
-  Result<BackupSource> source = find_source(flags);
+  Result<ClusterAccess> source = find_source(flags);
   if (!source) return source.failure();
-  if (!flags.secret_file.empty() || flags.insecure) source->secret_file = flags.secret_file;
+  flags.secret.apply(source->secret_file);
 
   ProgressLine line;
   BackupOptions options{.bytes_per_second = *rate,
@@ -107,9 +107,7 @@ void add_backup_command(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->excludes(dir, config);
-  auto* secret = command.add_option("--secret-file", flags->secret_file,
-                                    "The cluster's secret, in place of cluster.secret_file");
-  command.add_flag("--insecure", flags->insecure, "For nodes that run with --insecure")->excludes(secret);
+  flags->secret.add_to(command);
   command.add_option("--rate", flags->rate,
                      "The most that it takes from one storage loop in a second. Default: 6MiB, and more "
                      "while the log is quiet or trims outrun it");

@@ -18,6 +18,7 @@ void add_local_commands(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_member_commands(CLI::App& app);
+void add_excuse_command(CLI::App& member);
 void add_setup_commands(CLI::App& app);
 void add_recording_command(CLI::App& app);
 void add_check_command(CLI::App& app);

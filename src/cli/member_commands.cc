@@ -174,6 +174,7 @@ void add_member_commands(CLI::App& app) {
   }
   adding->add_option("--role", flags->role, "In a local cluster: makes and starts the node")
       ->check(CLI::IsMember({"sequencer", "storage", "relay"}));
+  add_excuse_command(member);
 }
 
 }  // namespace metalog::cli

@@ -181,7 +181,7 @@ TEST_F(Backups, AnErasureAfterTheCutDoesNotPassForTheOneThatGetsItsNumberAfterAR
   cluster.engine(0).erase({"somebody else", cluster.engine(0).tail()});
   ASSERT_FALSE(outcome);
   expect_success();
-  ASSERT_EQ(manifest()->state.erasures().count(), 0);
+  ASSERT_EQ(manifest()->state.erasures().count(), 1);
 
   SimCluster restored(same_shape());
   ASSERT_TRUE(restore(restored));

@@ -49,7 +49,10 @@ Time Subscriber::poll() {
 
 void FakeStore::receive(Address from, const Message& message) {
   metalog_.receive(from, message);
-  if (const auto ask = message.as<wire::AskSeen>()) env_.send(from, wire::Seen{ask->asker});
+  knobs_.has_anchor |= metalog_.state.tail() > SeqNum();
+  if (const auto ask = message.as<wire::AskSeen>())
+    env_.send(from,
+              wire::Seen{.asker = ask->asker, .anchored = {.index = MetaIndex(knobs_.has_anchor ? 1 : 0)}});
   const auto batch = message.as<Replicate>();
   const auto found = batch ? replicas_.find(batch->shard) : replicas_.end();
   if (found == replicas_.end() || found->second.epoch != batch->epoch || knobs_.disk_full) return;

@@ -36,6 +36,8 @@ struct StoreKnobs {
   bool catches_up = true;
   bool damaged = false;
   bool disk_full = false;
+  bool has_anchor =
+      false;  // It sets this at its first record. The anchor then fits any metalog that isn't empty.
 };
 
 // A storage loop whose logs are only lengths, and whose disk is empty at every boot.
@@ -43,7 +45,7 @@ class FakeStore final : public Actor {
  public:
   static constexpr uint64_t kRecordBytes = 100;
 
-  FakeStore(Env& env, const std::vector<Member>& seeds, const StoreKnobs& knobs)
+  FakeStore(Env& env, const std::vector<Member>& seeds, StoreKnobs& knobs)
       : env_(env), knobs_(knobs), metalog_(env, seeds) {}
 
   void receive(Address from, const Message& message) override;
@@ -65,7 +67,7 @@ class FakeStore final : public Actor {
   void report();
 
   Env& env_;
-  const StoreKnobs& knobs_;
+  StoreKnobs& knobs_;
   Subscriber metalog_;
   std::map<ShardId, Replica> replicas_;
   Address reported_to_{};

@@ -2,16 +2,11 @@
 #pragma once
 
 #include "server/backup/backup.h"
+#include "server/node/visitor.h"
 
 namespace metalog {
 
-struct BackupSource {
-  std::vector<std::string> endpoints;  // Of any nodes. One that is up is enough.
-  std::optional<ClusterId> cluster;    // If it is known which cluster they should belong to.
-  std::string secret_file;             // Empty for a cluster without TLS.
-};
-
 // Blocks. It fills in the seeds and `on_end`, and `on_progress` runs on another thread.
-Result<BackupSummary> back_up(const BackupSource& source, const std::string& folder, BackupOptions options);
+Result<BackupSummary> back_up(const ClusterAccess& source, const std::string& folder, BackupOptions options);
 
 }  // namespace metalog

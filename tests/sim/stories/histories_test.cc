@@ -1,6 +1,7 @@
 // No node takes data, votes or a halt from another history: one that a restore has taken back, or one that an
 // old disk would begin. Restores break the promises on purpose, so these stories do without the checker.
 #include "server/sequencer/raft/messages.h"
+#include "sim/cluster/excuse.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -64,6 +65,11 @@ class Histories : public testing::Test {
   void replay(const std::vector<Overheard>& heard) {
     for (const Overheard& one : heard) one.from->send(one.to, Message{one.type, one.body});
     cluster.run_for(500ms);
+  }
+
+  void excuse(const Node& node) {
+    start_excuse(cluster, node.member.name);
+    cluster.run_for(1s);
   }
 
   void expect_no_halt() {
@@ -268,7 +274,7 @@ TEST_F(OneSequencer, GetsNoConsentFromAReplacedNodeThatItsFileStillLists) {
   cluster.network().isolate({&first, &beside_it, &replaced.host(), &cluster.engine(0).host()});
   restart_with({{&first, old.at(&first)}, {&beside_it, old.at(&beside_it)}});
   EXPECT_EQ(first.metric("sequencer_leader"), 0);
-  EXPECT_THAT(first.health().problem, HasSubstr("every storage node of the file"));
+  EXPECT_THAT(first.health().problem, HasSubstr("every storage node"));
 }
 
 TEST_F(OneSequencer, RestartsWithASequencerInItsFileThatWasNeverAdded) {
@@ -277,10 +283,33 @@ TEST_F(OneSequencer, RestartsWithASequencerInItsFileThatWasNeverAdded) {
   EXPECT_EQ(first.metric("sequencer_leader"), 1);
 }
 
-TEST_F(OneSequencer, RestartsWithoutOneReplica) {
+TEST_F(OneSequencer, RestartsWithoutOneReplicaOnceThatIsExcused) {
   cluster.network().isolate({&cluster.storage(2).host()});
-  restart_with({});
-  EXPECT_EQ(cluster.engine(0).call(Read{.limit = 0}, 1s).upto, SeqNum(3));
+  excuse(cluster.storage(2));  // Ahead of time, it counts for nothing.
+  for (int start = 0; start < 2; ++start) {
+    restart_with({});
+    EXPECT_THAT(cluster.engine(0).host().health().problem, HasSubstr("member excuse store2"));
+    excuse(cluster.storage(1));
+    EXPECT_EQ(cluster.leader(), nullptr);
+    excuse(cluster.storage(2));
+    EXPECT_EQ(cluster.engine(0).call(Read{.limit = 0}, 1s).upto, SeqNum(3));
+  }
+}
+
+// As if one had been removed since, and so were none of the f that may fail.
+TEST_F(OneSequencer, TheWordOfTwoOldReplicasIsNotEnoughAndNoExcuseOverrulesTheThird) {
+  Disks old = copy_disks();
+  append("later", 2);
+  cluster.run_for(2s);
+  const Node& current = cluster.storage(2);
+  old.erase(&current.host());
+  cluster.network().isolate({&current.host()});
+  restart_with(old);
+  EXPECT_EQ(cluster.leader(), nullptr);
+  cluster.network().heal();
+  cluster.run_for(1s);
+  excuse(current);
+  EXPECT_THAT(first.health().problem, HasSubstr("has seen entries of the metalog that this sequencer lacks"));
 }
 
 // The empty one may be a node that was removed, and so none of the f that may fail.
@@ -330,9 +359,28 @@ TEST_F(OneSequencerAndTwoReplicas, ALoopThatWaitsWithABadFileStillConsents) {
   EXPECT_NE(cluster.leader(), nullptr);
 }
 
-TEST_F(OneSequencerAndTwoReplicas, RestartsBesideAnEmptiedReplica) {
+TEST_F(OneSequencerAndTwoReplicas, RestartsBesideAnEmptiedReplicaOnceThatIsExcused) {
   restart_with({{&cluster.storage(0).host(), Folder()}});
+  EXPECT_THAT(cluster.sequencer(0).host().health().problem,
+              HasSubstr("store0 can't, since its folder is empty"));
+  excuse(cluster.storage(0));
   append("later", 1);
+}
+
+struct TwoSequencers : Histories {
+  TwoSequencers() : Histories({.sequencers = 2, .shards = 1}) {}
+};
+
+TEST_F(TwoSequencers, AnExcuseServesOneElectionThoughASequencerRunsOn) {
+  cluster.storage(2).crash();
+  excuse(cluster.storage(2));
+  for (const size_t restarted : {0, 0, 1, 1}) {
+    cluster.sequencer(restarted).restart();
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.leader(), nullptr);
+    excuse(cluster.storage(2));
+    EXPECT_NE(cluster.leader(), nullptr);
+  }
 }
 
 }  // namespace

@@ -1,16 +1,15 @@
 // An election by all outvotes an old disk only if "all" are today's sequencers, and those are read from the
 // very disk that is in doubt. A cluster may have grown since it had one or two. So such an election, and such
-// a founding, needs the *consent* of f+1 replicas of one shard: none of them has seen an entry that the
-// candidate lacks. At least one has a current disk, and a cluster grows only while all are there to record
-// that.
+// a founding, needs the *consent* of every storage loop that the candidate names: none of them has seen an
+// entry that it lacks. No smaller number is enough, since an old disk also names nodes that have been
+// removed, and those are not among the f that may fail.
 //
-// But an old disk also names nodes that have been removed since, which are not among the f that may fail. So
-// a loop with an empty disk counts only at a founding, or if all the shard's replicas consent. And if the
-// configuration has sequencers that the disk lacks, every storage loop of the configuration must consent.
+// A loop with an empty disk knows nothing, so it counts only while the log has no record. Only an operator
+// can know that a dead or emptied node hides no newer metalog, and *excuses* it.
 #pragma once
 
-#include <functional>
 #include <map>
+#include <set>
 
 #include "common/actor/env.h"
 #include "common/wire/consent.h"
@@ -23,26 +22,29 @@ inline constexpr size_t kMostThatNeedConsent = 2;
 
 class Consent {
  public:
-  // `tip` is at the end of the candidate's log. If that is empty, the replicas are those of `founding`.
-  Consent(Env& env, State tip, const std::function<entry::Founding()>& founding,
-          const std::vector<Member>& configured);
+  // `tip` is at the end of the candidate's log. If that is empty, the `configured` nodes are asked.
+  // `excused` has names, and must outlive this.
+  Consent(Env& env, State tip, const std::vector<Member>& configured, const std::set<std::string>& excused);
 
   void on_answer(Address loop, const wire::Seen& seen);
-  bool given() const { return given_; }
+  bool given() const { return first_lacking() == nullptr; }
   // Why not, for a person.
   std::string obstacle() const;
 
  private:
-  bool vouch(const std::vector<Address>& replicas) const;
-  bool consents(const Member& node) const;
+  // A node's is the last, in this order, that any of its loops has.
+  enum class Answer { kConsents, kEmpty, kSilent, kRefuses };
+
+  Answer answer_of(const Member& node) const;
+  // Any loop's refusal voids the excuses, also that of a node which is too new for the candidate to name.
+  bool is_refused() const;
+  const Member* first_lacking() const;
 
   Env& env_;
   const State tip_;
-  entry::Founding placement_;           // Only its f and its replicas count.
-  std::vector<Member> awaited_;         // Storage nodes that must all consent, and haven't yet.
-  std::map<Address, bool> consenting_;  // With whether each counts toward the f+1.
-  bool refused_ = false;
-  bool given_ = false;
+  const std::set<std::string>& excused_;
+  std::vector<Member> asked_;
+  std::map<Address, Answer> answers_;
 };
 
 }  // namespace metalog::raft

@@ -75,9 +75,19 @@ bool Raft::has_consent() {
   if (!consent_) {
     Result<State> tip = log_.tip();
     if (!tip) return true;  // It halts on taking office.
-    consent_.emplace(env_, std::move(*tip), setup_.founding, setup_.members);
+    consent_.emplace(env_, std::move(*tip), setup_.members, excused_);
   }
   return consent_->given();
+}
+
+std::string Raft::take_excuse(const std::string& name) {
+  const std::vector<Member> named = members();
+  const auto node = std::ranges::find(named, name, &Member::name);
+  if (node == named.end() || node->role != Role::kStorage)
+    return text("its metalog has no storage node named '", name, "'");
+  if (!has_leader() && excused_.insert(name).second)
+    env_.log(Severity::kWarning, text("an operator has excused ", name, " from this election"));
+  return "";
 }
 
 void Raft::begin_pre_vote() {

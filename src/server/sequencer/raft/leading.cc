@@ -15,6 +15,7 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
   CHECK((voted_for_ == entry::Boot{env_.self, env_.boot}));
   CHECK(elected_by_all.empty() ? voter_ : elected_by_all.size() == sequencers_.size());
   campaign_.reset();
+  consent_.reset();
   Result<State> tip = log_.tip();
   if (!tip) return env_.halt(tip.failure().message);
   leader_ = env_.self;

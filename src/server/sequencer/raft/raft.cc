@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/sequencer/raft/excuse.h"
+
 namespace metalog::raft {
 namespace {
 
@@ -23,6 +25,10 @@ Raft::Raft(Env& env, const AwakeClock& clock, Log& log, Setup setup)
 bool Raft::receive(Address from, const Message& message) {
   if (const auto seen = message.as<wire::Seen>(); seen && seen->asker == env_.boot) {
     if (consent_) consent_->on_answer(from, *seen);
+    return true;
+  }
+  if (const auto excuse = message.as<Excuse>()) {
+    env_.send(from, ExcuseReply{take_excuse(excuse->name), has_leader()});
     return true;
   }
   if (role_of(from) != Role::kSequencer || from == env_.self) return false;
@@ -106,7 +112,6 @@ void Raft::enter_term(Term term) {
   ++fruitless_terms_;
   voted_for_.reset();
   unsent_vote_.reset();
-  consent_.reset();
   following_ = false;
   leader_heard_ = Time{};
   matched_ = acknowledged_ = MetaIndex();
@@ -126,11 +131,13 @@ void Raft::on_new_entry(Bytes entry) {
   }
 }
 
+std::vector<Member> Raft::members() const {
+  return log_.last() == MetaIndex() ? setup_.members : log_.members();
+}
+
 void Raft::read_members() {
-  std::vector<Member> members = log_.members();
-  if (members.empty()) members = setup_.members;
   sequencers_.clear();
-  for (const Member& member : members) {
+  for (const Member& member : members()) {
     if (member.role != Role::kSequencer) continue;
     sequencers_.push_back(member.address());
     if (member.address() != env_.self) env_.introduce(member);
@@ -145,7 +152,9 @@ void Raft::commit_to(MetaIndex index) {
     setup_.on_commit(log_.at(log_.commit()));
     follow_admission();
   }
-  if (log_.committed().term() == log_.term()) fruitless_terms_ = 0;
+  if (log_.committed().term() != log_.term()) return;
+  fruitless_terms_ = 0;
+  excused_.clear();
 }
 
 void Raft::follow_admission() {

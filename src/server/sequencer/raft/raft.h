@@ -88,6 +88,7 @@ class Raft {
   Duration disk_wait() const { return log_.writing() ? clock_.now() - disk_moved_at_ : 0s; }
   void enter_term(Term term);
   void on_new_entry(Bytes entry);
+  std::vector<Member> members() const;
   void read_members();
   void commit_to(MetaIndex index);
   void follow_admission();
@@ -111,6 +112,8 @@ class Raft {
   void miss_leader();
   void step_election();
   bool has_consent();
+  // Returns why it can't, or nothing.
+  std::string take_excuse(const std::string& name);
   void begin_pre_vote();
   void begin_vote();
   void on_vote_request(Address from, const VoteRequest& request);
@@ -140,7 +143,11 @@ class Raft {
   std::optional<entry::Boot> voted_for_ = entry::Boot{};
   std::optional<VoteRequest> unsent_vote_;  // Granted, and waiting for the term to be durable.
   std::optional<Campaign> campaign_;
-  std::optional<Consent> consent_;  // While its election waits for that.
+  // Until it leads or follows. If each term asked anew, two candidates would get it at once, and split the
+  // vote again.
+  std::optional<Consent> consent_;
+  // Until a leader has committed. It is never stored, so no old disk brings it back.
+  std::set<std::string> excused_;
   uint64_t rounds_ = 0;
   Time campaign_at_{};
   Time ask_at_{};
