@@ -57,6 +57,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [erasing](erasing.md): Removing one tag's data from every disk.
 - [backup](backup.md): Copying a running cluster, and restoring it onto other nodes.
 - [restore-identity](restore-identity.md): Telling a second restore from a host that is restored late.
+- [one-cut](one-cut.md): Ending a backup at an exact cut while erasures never let up.
 
 ## Engines
 - [engine-index](engine-index.md): How an engine learns that a tag has changed.

@@ -1,4 +1,4 @@
-# Under steady erasures, a restore lacks the appends before the last ones (open)
+# Under steady erasures, a restore lacks the appends before the last ones
 
 **Found by:** The model that fixed [the same for rare erasures](restore-has-an-erasure-without-the-append-before-it.md). It is what that fix leaves.
 
@@ -10,6 +10,6 @@
 
 **Tried in vain:** Moving the cut, which only shortens the stretch. Without a bound, the backup would never end here. An exact answer needs the replicas to keep erased data until a running backup has it, and an erasure must not wait for that.
 
-**Cost:** None, since nothing more was changed.
+**Fix:** Erasures wait briefly after all, and [a backup is exactly one cut](../one-cut.md).
 
-**Test:** The case of this name, which is expected to fail.
+**Test:** The case of this name.

@@ -23,6 +23,7 @@ struct BackupFlags {
   std::optional<std::string> rate;
   bool quick = false;
   int timeout_seconds = 60;
+  int64_t pause_seconds = BackupOptions().erasure_pause / 1s;
 };
 
 ClusterAccess source_in(const Config& config) {
@@ -73,7 +74,8 @@ Status run_backup(const BackupFlags& flags) {
   BackupOptions options{.bytes_per_second = *rate,
                         .speeds_up = !flags.rate,
                         .reread = !flags.quick,
-                        .timeout = std::chrono::seconds(flags.timeout_seconds)};
+                        .timeout = std::chrono::seconds(flags.timeout_seconds),
+                        .erasure_pause = std::chrono::seconds(flags.pause_seconds)};
   // A replica keeps trimmed records only for a backup that asks often.
   options.chunk_bytes = std::min<uint64_t>(options.chunk_bytes, *rate / 16);
   options.on_progress = [&](const BackupProgress& now) {
@@ -115,6 +117,11 @@ void add_backup_command(CLI::App& app) {
   command
       .add_option("--timeout", flags->timeout_seconds, "Seconds without progress, after which it gives up")
       ->transform(whole_number(1, 86'400))
+      ->capture_default_str();
+  command
+      .add_option("--pause-erasures", flags->pause_seconds,
+                  "The most seconds that erasures may wait for the backup to end")
+      ->transform(whole_number(0, 86'400))
       ->capture_default_str();
   on_run(command, [flags] { return run_backup(*flags); });
 }

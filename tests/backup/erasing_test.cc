@@ -139,24 +139,81 @@ TEST_F(ErasingPastTheCut, LeavesTheFolderWithTheRestoredClustersNextBackup) {
   EXPECT_EQ(folder().folder().file_with("secret"), "");
 }
 
-TEST_F(ErasingPastTheCut, LeavesNothingInTheBackupOfAClusterThatWasRestoredWithoutIt) {
-  cluster.run_for(1s);
-  options.bytes_per_second = 32 * kMiB;
+TEST_F(ErasingPastTheCut, ThatAnOldManifestListsIsRestoredAndSparesTheSamePlaces) {
   back_up();
-  const MetaIndex cut = manifest()->state.index();
+  client.erase({person, append(person, 5).back()});
+  later_erasures = {cluster.state().erasures().at(1)};
+  later_erasures[0].upto = manifest()->state.tail();
   SimCluster restored(same_shape());
   ASSERT_TRUE(restore(restored));
-  ASSERT_TRUE(restored.settle());
+  expect_data_of(0, restored);
+  ASSERT_TRUE(
+      restored.engine(0).insist(append_of(person, "back", {.data = "new address", .also = {city}})).ok());
+  restored.run_until("a purge", [&] { return restored.find_on_disks("secret").empty(); });
+  expect_data_of(1, restored);
+}
 
-  folder().restore(Folder());
-  options.bytes_per_second = 32 * kKiB;
-  copy_a_part();
-  client.erase({person, client.tail()});
-  expect_success();
-  ASSERT_EQ(manifest()->state.index(), cut);
-  back_up_from(restored);
-  back_up();
-  expect_restored_data_of(kRecords);
+// Several programs each keep appending a new address, and erasing the one before.
+class SteadyErasures : public testing::Test, public Rig {
+ protected:
+  static constexpr size_t kPeople = 8;
+
+  SteadyErasures() {
+    options.bytes_per_second = 32 * kKiB;
+    for (size_t i = 0; i < kPeople; ++i) first_.push_back(append(text("person", i), 1).back());
+    back_up();
+    machine->options.link.delay = 5ms;  // So no round fits between two erasures.
+    for (size_t i = 0; i < kPeople; ++i) correct(text("person", i), first_[i]);
+    start_backup();
+  }
+
+  void expect_an_address_for_each() {
+    SimCluster restored(same_shape());
+    ASSERT_TRUE(restore(restored));
+    ASSERT_TRUE(restored.settle());
+    expect_log_of(*manifest(), truth, restored);
+    std::set<std::string> tags;
+    for (const auto& [seq, record] : truth.records(manifest()->state)) {
+      if (!record.erased) tags.insert(record.tag);
+    }
+    EXPECT_EQ(tags.size(), kPeople);
+  }
+
+  Duration longest_erase{};
+
+ private:
+  void correct(const std::string& tag, SeqNum old) {
+    cluster.engine(0).start(append_of(tag, text("after", old)), 60s, [this, tag, old](const Answer& made) {
+      cluster.engine(0).start(
+          wire::EraseCommand{tag, old}, 60s,
+          [this, tag, seq = made.seq, began = cluster.world().now()](const Answer& erased) {
+            longest_erase = std::max(longest_erase, cluster.world().now() - began);
+            if (erased.ok()) correct(tag, seq);
+          });
+    });
+  }
+
+  std::vector<SeqNum> first_;
+};
+
+TEST_F(SteadyErasures, WaitForTheBackupToReachOneCut) {
+  const Result<BackupSummary> summary = await_backup();
+  ASSERT_TRUE(summary) << summary.failure().message;
+  cluster.run_for(300ms);
+  EXPECT_GT(cluster.state().erasures().count(), manifest()->state.erasures().count());
+  EXPECT_LT(longest_erase, 2s);
+  expect_an_address_for_each();
+}
+
+TEST_F(SteadyErasures, WaitNoLongerThanAllowedAndThePreviousBackupStaysWhole) {
+  options.erasure_pause = 15ms;
+  start_backup();
+  const Result<BackupSummary> summary = await_backup();
+  ASSERT_FALSE(summary);
+  EXPECT_THAT(summary.failure().message, testing::HasSubstr("--pause-erasures"));
+  EXPECT_LT(longest_erase, 50ms);
+  EXPECT_EQ(manifest()->state.tail(), SeqNum(kPeople));
+  expect_an_address_for_each();
 }
 
 struct ErasingManyPastTheCut : ErasingPastTheCut {

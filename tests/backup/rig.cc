@@ -66,7 +66,10 @@ BackupSummary Rig::back_up() {
 }
 
 Result<backup::Manifest> Rig::manifest() {
-  return backup::read_finished(Workshop(cluster, cluster.world().cluster(), folder().backup()).shelf.disk());
+  auto read =
+      backup::read_finished(Workshop(cluster, cluster.world().cluster(), folder().backup()).shelf.disk());
+  if (read) read->later_erasures = later_erasures;
+  return read;
 }
 
 ClusterOptions Rig::with_same_id(ClusterOptions shape) {

@@ -43,6 +43,7 @@ class Rig {
   TrueLog truth{cluster};
   BackupOptions options{
       .speeds_up = false, .save_interval = 20ms, .chunk_bytes = 2 * kKiB, .piece_bytes = 8 * kKiB};
+  std::vector<Erasure> later_erasures;  // `manifest` lists them, as one of release 0.3.0 may.
   Host* machine = nullptr;
   std::optional<Result<BackupSummary>> outcome;
 

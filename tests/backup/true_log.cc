@@ -95,7 +95,7 @@ std::vector<SeqNum> TrueLog::numbers(ShardId id) const {
   return seqs;
 }
 
-Records TrueLog::records(const State& cut, size_t later_erasures) const {
+Records TrueLog::records(const State& cut) const {
   Records numbered;
   for (ShardId id = 0; id < cluster_.state().shard_count(); ++id) {
     const std::vector<SeqNum> seqs = numbers(id);
@@ -105,12 +105,8 @@ Records TrueLog::records(const State& cut, size_t later_erasures) const {
     }
   }
   CHECK(numbered.size() == cluster_.state().tail().value);
-  Erasures erasures = cut.erasures();
-  for (size_t added = 0; added < later_erasures; ++added) {
-    const Erasure& next = cluster_.state().erasures().at(erasures.count() + 1);
-    erasures.add(next, cut.home_of(next.tag), cluster_.state().tail());
-  }
-  for (auto& [seq, record] : numbered) record.erased = erasures.covers(cluster_.key_of(record.tag), seq);
+  for (auto& [seq, record] : numbered)
+    record.erased = cut.erasures().covers(cluster_.key_of(record.tag), seq);
   return numbered;
 }
 
@@ -154,7 +150,7 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
 
 void expect_log_of(const backup::Manifest& manifest, const TrueLog& truth, SimCluster& cluster) {
   const State& cut = manifest.state;
-  const Records records = truth.records(cut, manifest.later_erasures.size());
+  const Records records = truth.records(cut);
   std::vector<SeqNum> kept;
   // A tag whose records all lie past the cut is here too, and must be new.
   std::map<std::string, std::vector<SeqNum>> tags;

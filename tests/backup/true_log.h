@@ -20,8 +20,8 @@ class TrueLog {
   // Before the cluster's first append. Its shards need followers, and must forget no epoch.
   explicit TrueLog(SimCluster& cluster);
 
-  // They are erased as of the cut, and by so many of the erasures that followed it.
-  std::map<SeqNum, Record> records(const State& cut, size_t later_erasures = 0) const;
+  // They are erased as of the cut.
+  std::map<SeqNum, Record> records(const State& cut) const;
   // What the changes up to the cut make of each tag's hold.
   std::map<TagKey, storage::Hold> holds(const State& cut) const;
 

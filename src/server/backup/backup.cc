@@ -95,13 +95,10 @@ class Backup final : public Actor, private Feed::Listener {
     }
   }
 
-  // The markers that a shard is about to copy will be newer than the cut. And the manifest can't list an
-  // erasure past the cut that the feed has jumped over.
+  // The markers that a shard is about to copy will be newer than the cut.
   void void_cut_if_outdated() {
     if (stage_ <= Stage::kCopyingMarkers || stage_ >= Stage::kFinishing) return;
-    const bool missed_erasures =
-        stage_ >= Stage::kCopyingToCut && shared_.erasures.outdates(cut_.erasures().count());
-    if (missed_erasures || !all_have_markers()) stage_ = Stage::kCopyingMarkers;
+    if (!all_have_markers()) stage_ = Stage::kCopyingMarkers;
   }
 
   Time step() {
@@ -116,6 +113,7 @@ class Backup final : public Actor, private Feed::Listener {
         std::ranges::any_of(shared_.sources, [](const auto& item) { return item.second.is_in_transit(); });
     Time next = kNever;
     if (stage_ != Stage::kFinishing) {
+      next = shared_.chase.poll(feed_.upstream().leader());
       for (size_t id = 0; id < shards_.size(); ++id) next = std::min(next, shards_[id].poll(target_of(id)));
       void_cut_if_outdated();
       if (stage_ >= Stage::kCopyingMarkers) go_on();
@@ -159,16 +157,10 @@ class Backup final : public Actor, private Feed::Listener {
         [this](const Status& status) { status ? start_shards() : shared_.fail(status.failure()); });
   }
 
-  // A cluster that was restored to the folder's cut from elsewhere has data that the pieces may lack.
-  bool has_later_erasures_of(const Manifest& manifest) const {
-    return std::ranges::all_of(manifest.later_erasures, [this](const Erasure& erasure) {
-      return shared_.erasures.covers(erasure.tag, erasure.upto);
-    });
-  }
-
   void start_shards() {
     const std::optional<Manifest>& earlier = resumed_ ? folder_.unfinished() : folder_.finished();
-    const bool adds = earlier && has_later_erasures_of(*earlier);
+    // A cluster that was restored to that cut from elsewhere would have data that such pieces lack.
+    const bool adds = earlier && earlier->later_erasures.empty();
     for (size_t id = 0; id < feed_.state().shard_count(); ++id)
       shards_.emplace_back(shared_, id, adds ? earlier->shards[id] : ShardManifest());
     shared_.note_progress();
@@ -219,13 +211,13 @@ class Backup final : public Actor, private Feed::Listener {
     save_unfinished();
   }
 
-  // An erasure may rely on the appends before it, as when they replace its data. The backup follows those
-  // for as long as it gains on the log.
+  // The pieces may lack that erasure's data, and it may rely on the appends before it, as when they replace
+  // that data.
   void move_cut_past_erasures() {
     const State& state = feed_.state();
-    const uint64_t gap = state.tail() - cut_.tail();
-    if (state.erasures().count() == cut_.erasures().count() || gap == 0 || gap >= last_gap_) return;
-    last_gap_ = gap;
+    if (state.erasures().count() == cut_.erasures().count()) return;
+    if (Status gains = shared_.chase.on_move(state.tail() - cut_.tail()); !gains)
+      shared_.fail(gains.failure());
     cut_ = state;
     // A restored cluster purges the erasures that are still listed, so only others are worth a further pass.
     if (state.erasures().outdates(shared_.at_cut->count()))
@@ -254,19 +246,10 @@ class Backup final : public Actor, private Feed::Listener {
                });
   }
 
-  std::vector<Erasure> later_erasures() const {
-    std::vector<Erasure> later;
-    for (uint64_t number = cut_.erasures().count() + 1; number <= shared_.erasures.count(); ++number) {
-      Erasure& erasure = later.emplace_back(shared_.erasures.at(number));
-      erasure.upto = std::min(erasure.upto, cut_.tail());
-    }
-    return later;
-  }
-
   void finish_folder() {
-    CHECK(!first_behind());
+    CHECK(!first_behind() && feed_.state().erasures().count() == cut_.erasures().count());
     stage_ = Stage::kFinishing;
-    Manifest manifest{env_.cluster, cut_, shard_manifests(), later_erasures()};
+    Manifest manifest{env_.cluster, cut_, shard_manifests()};
     const BackupSummary summary{cut_.tail(), shared_.progress.copied_bytes, manifest.size_bytes()};
     job_.start(
         [this, manifest = std::move(manifest)] { return folder_.finish(manifest); },
@@ -307,7 +290,6 @@ class Backup final : public Actor, private Feed::Listener {
   Stage stage_ = Stage::kJoining;
   FenceTicket ticket_;
   State cut_;
-  uint64_t last_gap_ = UINT64_MAX;  // By so many records the cut has last moved.
   std::deque<ShardCopy> shards_;
   Job job_{env_};
   std::optional<Unfinished> unsaved_;

@@ -31,6 +31,7 @@ struct BackupOptions {
   bool speeds_up = true;
   bool reread = true;           // Otherwise only the sizes of the folder's pieces are checked.
   Duration timeout = 60s;       // It gives up after so long without progress.
+  Duration erasure_pause = 5s;  // The longest that erasures wait for it to reach the tail.
   Duration save_interval = 5s;  // An interruption loses at most the work of this time.
   uint32_t chunk_bytes = 512 * kKiB;
   uint64_t piece_bytes = 256 * kMiB;

@@ -52,8 +52,9 @@ struct Manifest {
   // is the cut: every shard's log ends at its ordered length.
   State state;
   std::vector<ShardManifest> shards;
-  // Those that were ordered after the cut and before the copying ended, oldest first, with no `upto` past the
-  // cut. The pieces may lack any part of their data, so a restore must order them.
+  // Only release 0.3.0 lists any: those that were ordered after the cut and before the copying ended, oldest
+  // first, with no `upto` past the cut. The pieces may lack any part of their data, so a restore must order
+  // them.
   std::vector<Erasure> later_erasures;
 };
 

@@ -200,7 +200,7 @@ void ShardCopy::try_elsewhere() {
 void ShardCopy::charge(Address from, size_t size_bytes, bool was_read) {
   const BackupOptions& options = shared_.options;
   const uint64_t least_bytes = was_read ? options.chunk_bytes / kLeastShareOfChunk : 0;
-  const uint64_t cost = std::max<uint64_t>(size_bytes, least_bytes);
+  const uint64_t cost = shared_.chase.lifts_rate() ? 0 : std::max<uint64_t>(size_bytes, least_bytes);
   const unsigned doublings = options.speeds_up ? overtaken_ + (shared_.quiet ? kQuietDoublings : 0) : 0;
   shared_.source(from).on_answer(Duration(1s) * cost / options.bytes_per_second / (1 << doublings));
 }

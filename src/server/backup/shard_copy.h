@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "server/backup/backup.h"
+#include "server/backup/chase.h"
 #include "server/backup/job.h"
 #include "server/backup/manifest.h"
 #include "server/backup/source.h"
@@ -28,6 +28,7 @@ struct Shared {
   Erasures erasures;
   TagHasher hasher;
   std::shared_ptr<const Erasures> at_cut;  // Null until there is a cut.
+  Chase chase{env, options};
   BackupProgress progress;
   Time progressed_at = env.now;
   std::optional<Failure> failure;

@@ -16,6 +16,7 @@ class Admin {
 
   void on_request(Address from, const wire::AdminRequest& request);
   void on_boundary(Address from, wire::TellBoundary told) { eraser_.on_boundary(from, std::move(told)); }
+  void pause_erasures(Duration duration) { eraser_.pause(duration); }
   // Gives a member this endpoint and domain, unless another change is under way.
   void update(const Member& member) { run(wire::AddCommand{member}); }
   // Sends the answers whose entries have been committed.

@@ -1,5 +1,7 @@
 #include "server/sequencer/eraser.h"
 
+#include "common/wire/erasure_pause.h"
+
 namespace metalog {
 namespace {
 
@@ -68,12 +70,17 @@ void Eraser::on_boundary(Address from, wire::TellBoundary told) {
     gathered_.push_back({told.commander, std::move(*told.erasure)});
 }
 
+void Eraser::pause(Duration duration) {
+  paused_until_ =
+      std::max(paused_until_, env_.now + std::clamp<Duration>(duration, 0s, wire::kLongestErasurePause));
+}
+
 void Eraser::poll() {
   const bool in_flight = proposed_at_ > raft_.log().commit();
   if (!in_flight) std::ranges::move(std::exchange(proposed_, {}), std::back_inserter(committed_));
   // After a large job, every snapshot would otherwise have its whole list until the next erasure.
   const bool may_compact = env_.now >= compact_at_ && raft_.tip().erasures().weight() > kept_erasures_;
-  const bool may_propose = !in_flight && (!gathered_.empty() || may_compact);
+  const bool may_propose = !in_flight && env_.now >= paused_until_ && (!gathered_.empty() || may_compact);
   if (committed_.empty() && !may_propose) return;
   const Slowest behind = slowest();
   for (const Call& call : std::exchange(committed_, {})) answer(call, behind);

@@ -24,6 +24,7 @@ class Eraser {
   // Either message may be lost, and then the engine repeats its command.
   void on_command(const wire::Commander& commander, const wire::EraseCommand& command);
   void on_boundary(Address from, wire::TellBoundary told);
+  void pause(Duration duration);
   void poll();
 
  private:
@@ -61,6 +62,7 @@ class Eraser {
   std::vector<Call> committed_;
   MetaIndex proposed_at_;
   Time compact_at_{};
+  Time paused_until_{};
   std::deque<std::pair<Time, uint64_t>> purges_;  // When each count of purged erasures was first seen.
 };
 

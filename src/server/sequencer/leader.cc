@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/backoff.h"
+#include "common/wire/erasure_pause.h"
 #include "server/sequencer/presence.h"
 #include "server/sequencer/status.h"
 
@@ -56,6 +57,8 @@ void Leader::receive(Address from, const Message& message) {
   } else if (auto told = message.as<wire::TellBoundary>();
              told && (role_of(from) == Role::kStorage || role_of(from) == Role::kRelay)) {
     admin_.on_boundary(from, std::move(*told));
+  } else if (const auto pause = message.as<wire::PauseErasures>()) {
+    admin_.pause_erasures(pause->duration);
   } else if (const auto twin = message.as<TwinSeen>(); twin && raft_.tip().member_at(twin->loop) != nullptr) {
     progress_.note_twin(twin->loop, twin->host);
   } else if (auto presence = message.as<wire::Presence>()) {

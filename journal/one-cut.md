@@ -1,0 +1,20 @@
+# A backup is exactly one cut
+
+## The problem
+Replicas never give out erased data, so a backup's pieces may lack the data of erasures that were ordered after its cut. Release 0.3.0 moved the cut past those for as long as it gained on the log, and then listed the rest for the restore to order.
+The restored log then had an erasure without the appends before it. Sixteen threads that each appended an address and erased the one before left up to 15 of 16 tags with no address at all (measured, at 256 KiB a second).
+
+## Options
+| option | result |
+| --- | --- |
+| Move the cut without bound. | The backup never ends under steady erasures. |
+| Replicas keep erased data until running backups have it, as CockroachDB's protected timestamps do. | Rejected on paper. It hands out bytes whose erasure was acknowledged. |
+| Pause erasures for the whole backup. | Rejected on paper. They would wait for hours. |
+| Pause them only for the last stretch. | Chosen. |
+
+A backup now ends only if its second fence shows no erasure past the cut, and its exactness rests on that alone. The pause is a message to the leader that lapses after 200 ms unless it is renewed. So it needs no entry in the metalog, and neither a backup that dies nor a failover leaves anything behind.
+
+A move that isn't under half of the last counts as no gain. The backup then lifts its rate before it pauses anything: a log that grows faster than the default rate may be an hour ahead by then, and 5 s would be spent in vain.
+A rate that the operator has fixed is lifted only during the pause. A backup that still doesn't gain after the pause fails, and the previous one stays whole.
+
+The rule for erasures that the backup never saw listed was deleted, since any erasure now moves the cut.
