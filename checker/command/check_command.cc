@@ -6,6 +6,7 @@
 
 #include "checker/history/checker.h"
 #include "cli/commands.h"
+#include "cli/validators.h"
 #include "common/base/text.h"
 
 namespace metalog::cli {
@@ -47,6 +48,7 @@ void add_check_command(CLI::App& app) {
   const auto arguments = std::make_shared<CheckArguments>();
   CLI::App& command = *app.add_subcommand("check", "Test a recorded history against the promises");
   command.add_option("files", arguments->paths, "All the files of one history")
+      ->check(no_url())
       ->required()
       ->check(CLI::ExistingFile);
   command.add_flag("--partial", arguments->options.partial, "The log has appends that these files lack");

@@ -5,6 +5,7 @@
 
 #include "checker/recording/recording.h"
 #include "cli/target.h"
+#include "cli/validators.h"
 
 namespace metalog::cli {
 namespace {
@@ -42,7 +43,7 @@ void add_recording_command(CLI::App& app) {
   settings.seed = std::random_device()();
   CLI::App& command = *app.add_subcommand("record", "Run a test workload, and write its history for `check`");
   arguments->target.add_options(command);
-  command.add_option("file", settings.path, "The history to write")->required();
+  command.add_option("file", settings.path, "The history to write")->check(no_url())->required();
   command.add_option("--seconds", arguments->seconds, "How long, unless a signal ends it sooner")
       ->check(CLI::Range(0.0, 1e8))
       ->capture_default_str();

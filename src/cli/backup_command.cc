@@ -97,12 +97,17 @@ void add_backup_command(CLI::App& app) {
   const auto flags = std::make_shared<BackupFlags>();
   CLI::App& command =
       *app.add_subcommand("backup", "Copy a running cluster as of one cut, adding to what the folder has");
-  command.add_option("folder", flags->folder, "Where the backup is kept")->required()->check(not_empty());
+  command.add_option("folder", flags->folder, "Where the backup is kept")
+      ->check(no_url())
+      ->required()
+      ->check(not_empty());
   auto* dir = command
                   .add_option("--dir", flags->dir,
                               text("A local cluster's folder (default ", kDefaultClusterDir, ")"))
+                  ->check(no_url())
                   ->check(not_empty());
   auto* config = command.add_option("--config", flags->config, "The cluster's configuration")
+                     ->check(no_url())
                      ->check(not_empty())
                      ->excludes(dir);
   command.add_option("--endpoint", flags->endpoints, "Any of the cluster's nodes (Env:METALOG_ENDPOINT)")

@@ -58,9 +58,11 @@ void add_excuse_command(CLI::App& member) {
       "excuse", "Let one or two sequencers start without a dead or emptied storage node");
   command.add_option("name", flags->name, "The storage node")->required();
   auto* dir = command.add_option("--dir", flags->dir, "A local cluster's folder")
+                  ->check(no_url())
                   ->check(not_empty())
                   ->capture_default_str();
   command.add_option("--config", flags->config, "The cluster's newest configuration")
+      ->check(no_url())
       ->check(not_empty())
       ->excludes(dir);
   flags->secret.add_to(command);

@@ -135,6 +135,7 @@ void add_local_commands(CLI::App& app) {
   CLI::App& down_command = *app.add_subcommand("down", "Stop a local cluster, and keep its data");
   for (CLI::App* command : {&up_command, &down_command}) {
     command->add_option("--dir", flags->dir, "The cluster's folder")
+        ->check(no_url())
         ->check(not_empty())
         ->capture_default_str();
   }

@@ -6,6 +6,7 @@
 #include "cli/cluster/local_cluster.h"
 #include "cli/see_through.h"
 #include "cli/target.h"
+#include "cli/validators.h"
 #include "server/node/admin.h"
 #include "server/node/config_file.h"
 
@@ -170,7 +171,8 @@ void add_member_commands(CLI::App& app) {
   }
   for (CLI::App* each : {adding, replacing}) {
     each->add_option("new", flags->new_name, "The new node")->required();
-    each->add_option("--config", flags->config, "A configuration that describes it. Not needed with --dir");
+    each->add_option("--config", flags->config, "A configuration that describes it. Not needed with --dir")
+        ->check(no_url());
   }
   adding->add_option("--role", flags->role, "In a local cluster: makes and starts the node")
       ->check(CLI::IsMember({"sequencer", "storage", "relay"}));

@@ -81,8 +81,9 @@ Status run_node_command(const NodeFlags& flags) {
 }
 
 void add_shared_flags(CLI::App& command, NodeFlags& flags) {
-  command.add_option("--secret-file", flags.secret_file,
-                     "The cluster's secret, in place of cluster.secret_file");
+  command
+      .add_option("--secret-file", flags.secret_file, "The cluster's secret, in place of cluster.secret_file")
+      ->check(no_url());
   command.add_option("--set", flags.settings, "Overrides a setting, such as engine.memory=1GiB")
       ->type_name("KEY=VALUE");
   command.add_flag("--insecure", flags.insecure, "No TLS and no tokens, even beyond loopback");
@@ -109,7 +110,9 @@ void add_node_command(CLI::App& app) {
       "HOST:PORT");
   CLI::App& command = *app.add_subcommand("node", "Run one node in the foreground");
   auto* name = command.add_option("--name", flags->name, "The node's name");
-  auto* config = command.add_option("--config", flags->config, "The cluster's configuration")->needs(name);
+  auto* config = command.add_option("--config", flags->config, "The cluster's configuration")
+                     ->check(no_url())
+                     ->needs(name);
   add_shared_flags(command, *flags);
   const auto joining = [&](const char* flag, auto& value, const char* help) {
     return command.add_option(flag, value, help)
@@ -119,7 +122,7 @@ void add_node_command(CLI::App& app) {
   joining("--seed", flags->seeds, "Any node of the cluster")->check(endpoint)->delimiter(',');
   joining("--listen", flags->listen, "Where clients connect")->check(endpoint)->capture_default_str();
   joining("--http", flags->http, "Where it serves HTTP")->check(endpoint);
-  joining("--socket", flags->socket, "A Unix socket for clients");
+  joining("--socket", flags->socket, "A Unix socket for clients")->check(no_url());
   joining("--loops", flags->loops, "Threads")->transform(whole_number(1, kMaxLoops));
   on_run(command, [flags] { return run_node_command(*flags); });
 }
@@ -128,7 +131,7 @@ void add_host_command(CLI::App& app) {
   const auto flags = std::make_shared<NodeFlags>();
   const auto options = std::make_shared<HostOptions>();
   CLI::App& command = *app.add_subcommand("host", "Run all of this machine's nodes in the foreground");
-  command.add_option("--config", flags->config, "The cluster's configuration")->required();
+  command.add_option("--config", flags->config, "The cluster's configuration")->check(no_url())->required();
   command.add_option("host", options->host,
                      "As the configuration spells it. Default: this machine's addresses");
   command.add_flag("--no-restart", options->leave_dead,

@@ -213,12 +213,19 @@ Status run_restore(const RestoreFlags& flags) {
 void add_restore_command(CLI::App& app) {
   const auto flags = std::make_shared<RestoreFlags>();
   CLI::App& command = *app.add_subcommand("restore", "Make a stopped or new cluster's data from a backup");
-  command.add_option("folder", flags->folder, "Where the backup is kept")->required()->check(not_empty());
+  command.add_option("folder", flags->folder, "Where the backup is kept")
+      ->check(no_url())
+      ->required()
+      ->check(not_empty());
   CLI::App& local = *command.add_option_group("A local cluster");
-  local.add_option("--dir", flags->dir, "The cluster's folder")->check(not_empty())->capture_default_str();
+  local.add_option("--dir", flags->dir, "The cluster's folder")
+      ->check(no_url())
+      ->check(not_empty())
+      ->capture_default_str();
   flags->shape.add_to(local);
   auto* config =
       command.add_option("--config", flags->config, "Restores this machine's nodes of that configuration")
+          ->check(no_url())
           ->check(not_empty());
   for (CLI::Option* option :
        local.get_options([](const CLI::Option* own) { return own->get_name() != "--help"; }))

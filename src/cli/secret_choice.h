@@ -10,7 +10,8 @@ class SecretChoice {
   // This object must outlive the parsing.
   void add_to(CLI::App& command) {
     auto* file =
-        command.add_option("--secret-file", file_, "The cluster's secret, in place of cluster.secret_file");
+        command.add_option("--secret-file", file_, "The cluster's secret, in place of cluster.secret_file")
+            ->check(no_url());
     command.add_flag("--insecure", insecure_, "For nodes that run with --insecure")->excludes(file);
   }
 

@@ -78,18 +78,22 @@ void add_config_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("config", "Make a new cluster's configuration from a list of hosts");
   command.add_option("hosts", flags->hosts_file, "A file with a host on each line, or - for standard input")
+      ->check(no_url())
       ->required();
-  command.add_option("--out", flags->out, "The file to write")->capture_default_str();
+  command.add_option("--out", flags->out, "The file to write")->check(no_url())->capture_default_str();
   flags->shape.add_to(command);
   flags->functions.add_to(command);
   command.add_option("--port", flags->layout.first_port, "Each host's first port")
       ->transform(whole_number(1, 65'534))
       ->capture_default_str();
   command.add_option("--data-dir", flags->layout.data_dir, "Where the nodes' folders go")
+      ->check(no_url())
       ->check(not_empty())
       ->capture_default_str();
-  auto* secret = command.add_option("--secret-file", flags->secret_file,
-                                    "From the file's folder. Made if it is missing");
+  auto* secret =
+      command
+          .add_option("--secret-file", flags->secret_file, "From the file's folder. Made if it is missing")
+          ->check(no_url());
   command.add_flag("--insecure", flags->insecure, "No secret: the nodes then need --insecure too")
       ->excludes(secret);
   secret->check(not_empty())->capture_default_str();
@@ -139,6 +143,7 @@ void add_secret_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("secret", "Make a new secret, or change a running cluster's");
   auto* file =
       command.add_option("file", flags->file, "The file, which only you can read. Default: standard output")
+          ->check(no_url())
           ->check(not_empty());
   auto* add =
       command.add_flag("--add", flags->add, "Step 1 of a change: also accept a new secret")->needs(file);
@@ -157,8 +162,9 @@ void add_secret_command(CLI::App& app) {
 
 struct SecretSource {
   void add_to(CLI::App& command) {
-    auto* file = command.add_option("--secret-file", secret_file, "The cluster's secret");
+    auto* file = command.add_option("--secret-file", secret_file, "The cluster's secret")->check(no_url());
     command.add_option("--config", config_file, "Or the configuration that names it")
+        ->check(no_url())
         ->excludes(file)
         ->capture_default_str();
   }

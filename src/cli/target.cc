@@ -21,6 +21,7 @@ std::string variable(const char* name) {
 void Target::add_options(CLI::App& command) {
   auto* dir =
       command.add_option("--dir", dir_, text("A local cluster's folder (default ", kDefaultClusterDir, ")"))
+          ->check(no_url())
           ->check(not_empty());
   command
       .add_option("--endpoint", endpoints_,
@@ -31,9 +32,11 @@ void Target::add_options(CLI::App& command) {
   // An empty one is given too: `--token "$UNSET"` must not get the variable's rights.
   command.add_option_function<std::string>(
       "--token", [this](const std::string& token) { token_ = token; }, "An access token (Env:METALOG_TOKEN)");
-  command.add_option_function<std::string>(
-      "--ca", [this](const std::string& file) { ca_file_ = file; },
-      "The cluster's CA certificate, for TLS (Env:METALOG_CA)");
+  command
+      .add_option_function<std::string>(
+          "--ca", [this](const std::string& file) { ca_file_ = file; },
+          "The cluster's CA certificate, for TLS (Env:METALOG_CA)")
+      ->check(no_url());
   command.add_option("--timeout", timeout_seconds_, "Seconds to keep trying an operation")
       ->check(between(0.001, 1e6))
       ->capture_default_str();

@@ -6,6 +6,7 @@
 
 #include "common/base/text.h"
 #include "metalog/types.h"
+#include "server/node/local_path.h"
 
 namespace metalog::cli {
 
@@ -14,6 +15,8 @@ inline CLI::Validator not_empty() {
   return {[](const std::string& value) { return std::string(value.empty() ? "it must not be empty" : ""); },
           ""};
 }
+
+inline CLI::Validator no_url() { return {flaw_of_path, ""}; }
 
 // For `transform`. CLI11 alone would read -1 as 2^64 - 1, 010 as 8, and nothing as 0.
 inline CLI::Validator whole_number(uint64_t least = 0, uint64_t most = UINT64_MAX) {

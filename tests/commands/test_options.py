@@ -46,6 +46,39 @@ class Config(unittest.TestCase):
                 self.assertIn("must not be empty", self.attempt(*words).stderr)
                 self.assertEqual(list(self.folder.iterdir()), [])
 
+    def test_a_url_is_refused_as_a_path(self) -> None:
+        for words in (
+            "backup",
+            "backup there --config",
+            "restore",
+            "restore there --dir",
+            "up --dir",
+            "tail --ca",
+            "secret",
+            "record",
+            "bench --out",
+            "bench --history",
+            "config - --out",
+            "config - --data-dir",
+            "config - --secret-file",
+        ):
+            for url in ("s3://bucket/log", "s3:/bucket/log", "me@host:/backups"):
+                with self.subTest(words, url=url):
+                    result = self.attempt(*words.split(), url)
+                    self.assertNotEqual(result.returncode, 0)
+                    self.assertIn("is a URL", result.stderr)
+                    self.assertEqual(list(self.folder.iterdir()), [])
+
+    def test_a_url_is_refused_as_a_path_in_the_file(self) -> None:
+        self.written("--data-dir", "./s3://data")
+        file = self.folder / "cluster.toml"
+        sound = file.read_text()
+        self.assertEqual(self.attempt("ca").returncode, 0)
+        for key in ("dir", "secret_file"):
+            with self.subTest(key):
+                file.write_text(sound.replace(f'\n{key} = "', f'\n{key} = "gs://'))
+                self.assertIn("is a URL", self.attempt("ca").stderr)
+
 
 class Workflows(CommandCase):
     def test_an_empty_value_is_no_json(self) -> None:

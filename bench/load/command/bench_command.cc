@@ -135,13 +135,17 @@ class BenchCommand {
     bench::Settings& s = arguments_.settings;
     group_ = "Results";
     command_.add_flag("--json", arguments_.json, "Print JSON")->group(group_);
-    command_.add_option("--out", arguments_.out, "Also save the results, for `bench merge`")->group(group_);
+    command_.add_option("--out", arguments_.out, "Also save the results, for `bench merge`")
+        ->check(no_url())
+        ->group(group_);
     command_.add_option("--history", s.history_path, "Record every operation in FILE.*, for `check`")
+        ->check(no_url())
         ->type_name("FILE")
         ->group(group_);
     whole("--history-sample", s.history_sample, 1, 1'000'000,
           "Record the operations of one tag in this many");
     command_.add_option("--config", arguments_.config, "Measure the CPU of this configuration's nodes")
+        ->check(no_url())
         ->group(group_);
     real("--window", s.window_seconds, 0.1, kMostSeconds, "Seconds in a window")->capture_default_str();
     real("--rtt-ms", s.round_trip_ms, 0, 1e4, "The network's idle round trip, which widens the limits");
@@ -196,6 +200,7 @@ class BenchCommand {
     command_.add_subcommand("merge", "Report on the --out files of a run's processes")
         ->fallthrough()
         ->add_option("FILES", arguments_.files, "One for each process")
+        ->check(no_url())
         ->required();
     command_.require_subcommand(0, 1);
   }

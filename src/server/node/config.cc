@@ -8,6 +8,7 @@
 #include "common/wire/record.h"
 #include "server/http/call_headers.h"
 #include "server/http/function_url.h"
+#include "server/node/local_path.h"
 #include "server/node/spelling.h"
 #include "server/sequencer/placement.h"
 
@@ -141,6 +142,10 @@ std::optional<Mistake> find_double_claim(const Config& config) {
 std::optional<Mistake> find_node_mistake(const Config& config, size_t index) {
   const NodeConfig& node = config.nodes[index];
   if (node.keeps_data() && node.dir.empty()) return Mistake{index, "dir", "is missing: this role keeps data"};
+  for (const auto& [key, path] :
+       {std::pair{"dir", node.dir}, {"socket", node.socket}, {"pid_file", node.pid_file}}) {
+    if (const std::string flaw = flaw_of_path(path); !flaw.empty()) return Mistake{index, key, flaw};
+  }
   if (node.role == Role::kSequencer && node.loops != 1)
     return Mistake{index, "loops", "a sequencer has one loop"};
   if (node.role != Role::kEngine && !node.socket.empty())
@@ -162,6 +167,7 @@ std::optional<Mistake> find_function_mistake(const Config& config) {
       return Mistake{{}, text("function[", &function - config.functions.data(), ']'), std::string(message)};
     };
     if (const auto url = http::FunctionUrl::parse(function.url); !url) return mistake(url.failure().message);
+    if (const std::string flaw = flaw_of_path(function.ca_file); !flaw.empty()) return mistake(flaw);
     if (const Status headers = http::check_headers(function.headers); !headers)
       return mistake(headers.failure().message);
     if (const auto broken = function.prefix.empty() ? std::nullopt : broken_tag_limit(function.prefix))
@@ -286,6 +292,8 @@ std::optional<Mistake> find_mistake(const Config& config) {
   for (size_t i = 0; i < config.nodes.size(); ++i) {
     if (auto mistake = find_node_mistake(config, i)) return mistake;
   }
+  if (const std::string flaw = flaw_of_path(config.secret_file); !flaw.empty())
+    return Mistake{{}, "cluster.secret_file", flaw};
   if (auto mistake = find_double_claim(config)) return mistake;
   if (auto mistake = find_function_mistake(config)) return mistake;
   if (config.count(Role::kSequencer) == 0) return Mistake{{}, "node", "no node has the role \"sequencer\""};
