@@ -105,6 +105,7 @@ struct SecretFlags {
   bool add = false;
   bool promote = false;
   bool retire = false;
+  bool convert = false;
 };
 
 // Returns what the operator has to do before the next step.
@@ -127,7 +128,7 @@ Result<std::string> take_step(const SecretFlags& flags, Secrets& secrets) {
 }
 
 Status change_secret(const SecretFlags& flags) {
-  Result<Secrets> secrets = read_secrets(flags.file, OddText::kTakeItsBytes);
+  Result<Secrets> secrets = read_secrets(flags.file);
   if (!secrets) return secrets.failure();
   const Result<std::string> then = take_step(flags, *secrets);
   if (!then) return then.failure();
@@ -135,6 +136,14 @@ Status change_secret(const SecretFlags& flags) {
   std::cout << "Copy " << flags.file << " to each host. Once every node shows metalog_secrets_fingerprint "
             << secrets->fingerprint() << ",\n"
             << *then << ".\n";
+  return {};
+}
+
+Status convert_secret(const std::string& file) {
+  const Result<Secrets> secrets = read_secrets_to_convert(file);
+  if (!secrets) return secrets.failure();
+  if (Status written = rewrite_file(file, secrets->format()); !written) return written;
+  std::cout << file << " is now printable ASCII, and has the same keys. Copy it to each host.\n";
   return {};
 }
 
@@ -149,10 +158,17 @@ void add_secret_command(CLI::App& app) {
       command.add_flag("--add", flags->add, "Step 1 of a change: also accept a new secret")->needs(file);
   auto* promote =
       command.add_flag("--promote", flags->promote, "Step 2: use the new one")->needs(file)->excludes(add);
-  command.add_flag("--retire", flags->retire, "Step 3: refuse the old one, and so revoke its tokens")
+  auto* retire =
+      command.add_flag("--retire", flags->retire, "Step 3: refuse the old one, and so revoke its tokens")
+          ->needs(file)
+          ->excludes(add, promote);
+  command
+      .add_flag("--convert", flags->convert,
+                "Rewrites a secret that isn't printable ASCII, and keeps its keys")
       ->needs(file)
-      ->excludes(add, promote);
+      ->excludes(add, promote, retire);
   on_run(command, [flags]() -> Status {
+    if (flags->convert) return convert_secret(flags->file);
     if (flags->add || flags->promote || flags->retire) return change_secret(*flags);
     if (!flags->file.empty()) return write_secret(flags->file);
     std::cout << Secret::generate() << '\n';

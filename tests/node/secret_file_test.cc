@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "common/base/random.h"
-#include "common/base/text.h"
 #include "runtime/scratch_folder.h"
 #include "server/node/files.h"
 
@@ -51,38 +49,18 @@ TEST_F(SecretFile, AnEditorDoesNotMakeItAnother) {
   }
 }
 
-TEST_F(SecretFile, RandomBytesAreTakenAsTheyAre) {
-  const std::string bytes = "\xff\xfe\r\n" + std::string(32, '\x80');
-  EXPECT_EQ(*save(bytes), *Secret::from_text(bytes));
-}
-
-TEST_F(SecretFile, RandomBytesDoNotPassForText) {
-  Random random(1);
-  for (int i = 0; i < 300; ++i) {
-    std::string bytes(40, '\0');
-    for (char& byte : bytes) byte = static_cast<char>(random.next());
-    EXPECT_TRUE(save(bytes)) << i;
-  }
-}
-
-TEST_F(SecretFile, OtherLettersAreTheSameSecretOrTheirEncodingIsNamed) {
+TEST_F(SecretFile, OtherBytesAreRefusedAndKeepTheirKeysWhenConverted) {
   const std::string digits = Secret::generate();
-  const std::string plain = digits + "\xc3\xbc\n";
-  EXPECT_EQ(*save(plain), *Secret::from_text(plain));
-  EXPECT_EQ(*save(digits + "\xc3\xbc\r\n"), *Secret::from_text(plain));
-  for (const auto& [content, cause] :
-       {std::pair{"\xef\xbb\xbf" + plain, "a byte order mark"},
-        {as_windows_saves(digits + "\xfc\n", true), "UTF-16"},
-        {text(digits, "\r\n", plain), "Windows line ends"},
-        {digits + "\xfc\n", "isn't UTF-8"},
-        {std::string(32, '\xf1') + " \xe5\n", "isn't UTF-8"},
-        {as_windows_saves(digits, true).substr(2), "UTF-16 without"},
-        {'\0' + as_windows_saves(digits, true).substr(2, 63), "UTF-16 without"}}) {
-    const Result<Secrets> secrets = save(content);
-    ASSERT_FALSE(secrets) << cause;
-    EXPECT_THAT(secrets.failure().message, HasSubstr(cause));
-    EXPECT_EQ(*read_secrets(path, OddText::kTakeItsBytes), *Secret::from_text(content));
+  for (const std::string& content :
+       {digits + "\xc3\xbc\n", digits + "\xfc\n", digits + '\0', as_windows_saves(digits + "\xfc\n", true),
+        as_windows_saves(digits, true).substr(2), "\xff\xfe\r\n" + std::string(32, '\x80')}) {
+    const Result<Secrets> refused = save(content);
+    ASSERT_FALSE(refused);
+    EXPECT_THAT(refused.failure().message, HasSubstr("must be printable ASCII"));
+    EXPECT_EQ(*read_secrets_to_convert(path), *Secret::from_text(content));
   }
+  ASSERT_TRUE(save(as_windows_saves(digits + '\n', false)));
+  EXPECT_EQ(*read_secrets_to_convert(path), *Secret::from_text(digits));
 }
 
 TEST_F(SecretFile, AMistakeIsNamed) {

@@ -5,11 +5,11 @@
 
 namespace metalog {
 
-// Text whose bytes differ from its plain UTF-8. A cluster may have its keys from either.
-enum class OddText { kRefuse, kTakeItsBytes };
-
-// An editor's byte order mark, UTF-16 or line ends don't make it another secret.
-Result<Secrets> read_secrets(const std::string& path, OddText odd_text = OddText::kRefuse);
+// The file must be printable ASCII. An editor's byte order mark, UTF-16 or line ends don't make it another
+// secret.
+Result<Secrets> read_secrets(const std::string& path);
+// It takes any other file's bytes as they are, as releases up to 0.3.0 did.
+Result<Secrets> read_secrets_to_convert(const std::string& path);
 
 class SecretWatch {
  public:
