@@ -87,12 +87,14 @@ void Feed::on_update(Address from, const wire::Update& update) {
 void Feed::on_fence_reply(Address from, wire::FenceReply reply) {
   // A reply to an earlier boot may carry a round number that this one has used too.
   if (reply.boot != env_.boot) return;
-  if (role_of(from) == Role::kRelay) {
-    env_.peers.answered(from, reply.asked);
-    upstream_.on_fence_from(from);
+  const bool is_relays = role_of(from) == Role::kRelay;
+  const Duration took = reply.asked.age(env_.now);
+  if (is_relays) env_.peers.answered(from, reply.asked);
+  const std::optional<Fence> fence = fences_.on_reply(from, std::move(reply));
+  if (is_relays) {
+    upstream_.on_fence_from(from, took, fence.has_value());
     notice_upstream();
   }
-  const std::optional<Fence> fence = fences_.on_reply(from, std::move(reply));
   if (!fence) return;
   // No leader has an empty log, and whoever passes a fence may count on the founding.
   if (fence->index == MetaIndex() && fence->applied_at_start == MetaIndex()) return (void)fences_.request();

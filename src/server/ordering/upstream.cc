@@ -13,6 +13,8 @@ constexpr Duration kSearchInterval = 40ms;
 constexpr Duration kEntryTimeout = 15ms;
 // Relays that answer but have no leader are most likely waiting for an election, which is better left alone.
 constexpr Duration kElectionTime = 1s;
+constexpr Duration kSlowWay = 500ms;
+constexpr Duration kTrialInterval = 200ms;
 constexpr uint32_t kCrowd = 8;  // Fewer engines at a relay aren't worth a move.
 constexpr size_t kMostCompared = 4;
 
@@ -160,12 +162,14 @@ void Upstream::on_update(Address from, const wire::Update& update) {
   overdue_probes_ = 0;
 }
 
-void Upstream::on_fence_from(Address relay) {
+void Upstream::on_fence_from(Address relay, Duration took, bool is_first) {
   if (relay == current_ || rank_of(relay) == relays_.size()) return;
+  // The late answers to its trials would lead it away from the quick relay that it has found.
+  if (took > kSlowWay && !is_first) return;
   const bool trusted = !env_.peers.suspects(relay);
   // Between two suspects, it would otherwise move with every fence.
   const bool may_move = trusted || env_.now - moved_at_ >= env_.tuning.probation;
-  if (!connected() || !through_relay() || (may_move && env_.peers.suspects(current_)) ||
+  if (!connected() || !through_relay() || is_slow() || (may_move && env_.peers.suspects(current_)) ||
       (trusted && rank_of(relay) < rank_of(current_)))
     switch_to(relay);
 }
@@ -312,8 +316,19 @@ Time Upstream::next_test() const {
   return tests ? tested_at_ + std::max(wire::kReportInterval, timeout_) : kNever;
 }
 
+bool Upstream::is_slow() const { return through_relay() && timeout_ > kSlowWay; }
+
+// The spare may be as slow, so a node whose way is slow tries every relay in turn.
+Time Upstream::next_trial() const {
+  return is_slow() && relays_.size() > 1 ? tried_at_ + kTrialInterval : kNever;
+}
+
 Time Upstream::poll() {
   timeout_ = env_.frames.timeout(current_);
+  if (env_.now >= next_trial()) {
+    tried_at_ = env_.now;
+    to_test_.push_back(relays_[trials_++ % relays_.size()]);
+  }
   if (env_.now >= next_test()) {
     tested_at_ = env_.now;
     to_test_.push_back(current_);
@@ -322,7 +337,8 @@ Time Upstream::poll() {
   if (env_.now >= spare_silent_at_) replace_spare();
   if (subscribed_to_sequencers_ && !wants_sequencers()) tell_sequencers(false);
   if (probe_now_ || env_.now >= next_probe()) probe();
-  return std::min({next_probe(), next_test(), spare_silent_at_, connected() ? silent_at() : kNever});
+  return std::min(
+      {next_probe(), next_test(), next_trial(), spare_silent_at_, connected() ? silent_at() : kNever});
 }
 
 }  // namespace metalog

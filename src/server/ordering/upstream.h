@@ -29,7 +29,8 @@ class Upstream {
   std::vector<ShardId> wanted_tags() const;
   void on_update(Address from, const wire::Update& update);
   void on_load(Address relay, uint32_t engines);
-  void on_fence_from(Address relay);
+  // `is_first` says that this reply completed its round.
+  void on_fence_from(Address relay, Duration took, bool is_first);
   void on_late_fence();
   void lost(Address peer);
   // An entry should come soon. If none does, the other publishers are asked.
@@ -84,6 +85,8 @@ class Upstream {
   Duration entry_timeout() const;
   Time silent_at() const;
   Time next_test() const;
+  bool is_slow() const;
+  Time next_trial() const;
   Time next_probe() const;
 
   Env& env_;
@@ -123,6 +126,8 @@ class Upstream {
   Time probed_at_;
   Time renew_at_;
   Time tested_at_;
+  Time tried_at_;
+  size_t trials_ = 0;
   MetaIndex newest_at_probe_;
   bool probe_now_ = true;
   Time expecting_since_ = kNever;

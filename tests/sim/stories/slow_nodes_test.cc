@@ -194,11 +194,10 @@ TEST_P(MostRelaysSlow, EnginesFindTheOneThatIsNot) {
     quick_reads();
     cluster.run_for(1s);
   }
-  const size_t quick = quick_reads();
-  if (quick < 4) GTEST_SKIP() << "a known issue, expected to fail: only " << quick << " engines are quick";
+  EXPECT_EQ(quick_reads(), 4U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, MostRelaysSlow, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, MostRelaysSlow, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
 }  // namespace metalog::sim
