@@ -21,6 +21,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [slow-nodes](slow-nodes.md): Taking duties from a node that is slow but alive.
 - [suspicion-among-many](suspicion-among-many.md): Avoiding false suspicion when a node has many peers.
 - [who-can-reach-whom](who-can-reach-whom.md): Finding a node that is up but can't be connected to.
+- [whole-fences](whole-fences.md): Serving through a relay that reaches only the leader, and finding the one quick relay.
 - [forgetting-epochs](forgetting-epochs.md): Keeping the metalog's table of epochs bounded.
 - [folders-names-and-lives](folders-names-and-lives.md): Detecting a swapped folder, a name in use twice, and a restored history.
 - [consent-of-all](consent-of-all.md): Why one or two sequencers wait for every storage node, and how an operator excuses one.

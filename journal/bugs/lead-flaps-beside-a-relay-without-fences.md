@@ -1,4 +1,4 @@
-# The lead flaps beside a relay that gets no fences (open)
+# The lead flaps beside a relay that gets no fences
 
 **Found by** a model that cut links to test the rules for passing on the lead.
 
@@ -10,6 +10,6 @@
 
 **Tried in vain.** [Asking more of an heir](lead-moves-to-a-sequencer-that-the-relay-misses.md), in two forms. The followers that take turns are missed by no node that they hear of, since the relay can't tell them.
 
-**Cost.** None, since nothing was changed.
+**Fix.** [The leader gives whole fences](../whole-fences.md), so such a relay serves, and it passes commands on.
 
-**Test.** The case of this name, which is timed and expected to fail.
+**Test.** The case of this name, which is timed.

@@ -21,6 +21,7 @@ Faults::Faults(SimCluster& cluster, uint64_t seed, bool beyond_f)
                                                                  {&Faults::isolate, 5},
                                                                  {&Faults::split, 3},
                                                                  {&Faults::cut_one_link, 4},
+                                                                 {&Faults::leave_only_the_leader, 3},
                                                                  {&Faults::cut_off_engine, 2},
                                                                  {&Faults::lose_one_type, 6},
                                                                  {&Faults::degrade_network, 4},

@@ -35,6 +35,7 @@ class Faults {
   void isolate();
   void split();
   void cut_one_link();
+  void leave_only_the_leader();
   void cut_off_engine();
   void lose_one_type();
   void degrade_network();

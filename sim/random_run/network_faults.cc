@@ -65,6 +65,15 @@ void Faults::cut_one_link() {
   if (&one != &other) obstruct(between(random_, one.loops, other.loops));
 }
 
+void Faults::leave_only_the_leader() {
+  const Node& node =
+      *pick(random_, cluster_.nodes(cluster_.options().relays > 0 ? Role::kRelay : Role::kEngine));
+  std::vector<Host*> followers = cluster_.hosts(Role::kSequencer);
+  if (const Node* leader = cluster_.leader()) std::erase(followers, &leader->host());
+  trace("cut the following sequencers off from", node);
+  if (!followers.empty()) obstruct(between(random_, node.loops, followers));
+}
+
 void Faults::cut_off_engine() {
   if (std::exchange(engine_cut_off_, true)) return;
   Host& engine = cluster_.engine(random_.below(cluster_.options().engines)).host();

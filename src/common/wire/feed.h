@@ -77,11 +77,17 @@ struct FenceRequest {
   Timestamp sent;
 };
 
+// To the leader, which asks the other sequencers itself, and answers as a relay does.
+struct WholeFenceRequest {
+  static constexpr uint8_t kType = 73;
+  FenceRequest request;
+};
+
 enum class Standing : uint8_t {
   kLearner,  // Counts toward no majority.
   kVoter,    // A leader too, until it has committed an entry of its own term.
   kLeader,
-  kRelay,  // `commit` is a whole fence.
+  kWhole,  // `commit` is a whole fence: the sender has seen to the majority.
 };
 
 struct FenceReply {
@@ -97,5 +103,14 @@ struct FenceReply {
   IncarnationId incarnation{};  // Of the entry at `commit`.
   Timestamp asked;              // The request's.
 };
+
+inline FenceReply whole_fence(const FenceRequest& request, MetaIndex commit, IncarnationId incarnation) {
+  return {.boot = request.boot,
+          .round = request.round,
+          .standing = Standing::kWhole,
+          .commit = commit,
+          .incarnation = incarnation,
+          .asked = request.sent};
+}
 
 }  // namespace metalog::wire

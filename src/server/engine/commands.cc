@@ -56,6 +56,7 @@ void Commands::enqueue(Command& command) {
 
 // Only the leader answers, so there is no need to know which it is.
 void Commands::send(Command& command) {
+  const bool is_repeat = command.stage != Stage::kUnsent;
   const bool paced =
       command.stage == Stage::kUnsent && std::holds_alternative<wire::EraseCommand>(command.body);
   set_stage(command, paced ? Stage::kPaced : Stage::kSent);
@@ -64,6 +65,8 @@ void Commands::send(Command& command) {
   if (!std::holds_alternative<wire::StatusCommand>(command.body))
     request.incarnation = context_.state().incarnations().current_in_short();
   for (const Address sequencer : context_.feed.upstream().sequencers()) context_.env.send(sequencer, request);
+  if (const Address relay = context_.feed.upstream().gateway(); is_repeat && relay != Address())
+    context_.env.send(relay, request);
   slots_.set_timer(command, std::min(context_.env.now + kResendInterval, command.caller.deadline));
 }
 

@@ -47,7 +47,7 @@ bool Feed::receive(Address from, const Message& message) {
 
 std::string Feed::problem() const {
   if (!connected()) return outage();
-  return gets_fences() ? "" : "it hears the leading sequencer, but gets no answer from a majority";
+  return fences_.failing() ? "it hears the leading sequencer, but gets no answer from a majority" : "";
 }
 
 void Feed::lost(Address peer) {

@@ -66,7 +66,6 @@ class Feed : Applier::Listener {
   std::string outage() const { return connectivity_.outage(); }
   // Why it can't serve reads, connected or not. Empty if it can.
   std::string problem() const;
-  bool gets_fences() const { return !fences_.failing(); }
   // False if it fails to connect to every replica of most shards.
   bool reaches_storage() const { return connectivity_.reaches_storage(); }
   size_t unreachable_shards() const { return connectivity_.unreachable_shards(); }

@@ -16,51 +16,25 @@ constexpr unsigned kFailingAfterTries = 8;
 
 }  // namespace
 
-void Fences::count(Round& round, Address from, wire::FenceReply reply) {
-  if (reply.standing != Standing::kVoter && reply.standing != Standing::kLeader) return;
-  // Each reply was made after the round began, so a voter's lowest term is the one that says most.
-  const auto known = std::ranges::find(round.votes, reply.voter, &Vote::boot);
-  if (known == round.votes.end()) {
-    round.votes.push_back({from, reply.voter, reply.term});
-  } else {
-    known->term = std::min(known->term, reply.term);
-  }
-  if (reply.standing == Standing::kLeader && (!round.leader || reply.term > round.leader->term)) {
-    round.leader = std::move(reply);
-    round.leader_address = from;
-  }
-}
-
-std::vector<Address> Fences::supporters(const Round& round) {
-  const std::vector<BootId>& electorate = round.leader->sequencers;
-  std::vector<Address> found;
-  for (const Vote& vote : round.votes) {
-    if (vote.term <= round.leader->term && std::ranges::find(electorate, vote.boot) != electorate.end()) {
-      found.push_back(vote.from);
-    }
-  }
-  return found;
-}
-
 std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
   if (open_.empty() || reply.round - open_.front().ticket.value >= open_.size()) return std::nullopt;
   const auto round = open_.begin() + static_cast<ptrdiff_t>(reply.round - open_.front().ticket.value);
   CHECK(round->ticket.value == reply.round);
   Fence fence{round->ticket, reply.commit, round->applied, from, reply.incarnation};
-  if (role_of(from) == Role::kSequencer) {
-    const wire::Timestamp asked = reply.asked;
-    count(*round, from, std::move(reply));
-    if (!round->leader) return std::nullopt;
-    std::vector<Address> majority = supporters(*round);
-    if (majority.size() * 2 <= round->leader->sequencers.size()) return std::nullopt;
-    env_.peers.answered(from, asked);
+  const wire::Timestamp asked = reply.asked;
+  const bool is_whole = reply.standing == Standing::kWhole;
+  const bool is_sequencers = role_of(from) == Role::kSequencer;
+  if (!is_whole) {
+    if (is_sequencers) round->quorum.count(from, std::move(reply));
+    std::vector<Address> majority = round->quorum.majority();
+    if (majority.empty()) return std::nullopt;
     quickest_ = std::move(majority);
-    fence.index = round->leader->commit;
-    fence.incarnation = round->leader->incarnation;
-    fence.source = round->leader_address;
-  } else if (role_of(from) != Role::kRelay || reply.standing != Standing::kRelay) {
-    return std::nullopt;
+    fence.index = round->quorum.leaders_reply().commit;
+    fence.incarnation = round->quorum.leaders_reply().incarnation;
+    fence.source = round->quorum.leader();
   }
+  if (is_sequencers) env_.peers.answered(from, asked);
+  relies_on_leader_ = is_whole && is_sequencers;
   open_.erase(open_.begin(), round + 1);
   failures_ = 0;
   // While answers keep coming, the later rounds are only queueing behind this one.
@@ -81,9 +55,12 @@ void Fences::ask(const Round& round) {
     relays.push_back(upstream_.current());
     if (failures_ > 0) upstream_.on_late_fence();
   } else {
-    const bool widely = failures_ > 0 || round.ticket.value % kRoundsForEachWideOne == 0 ||
+    const bool lacks_majority = failures_ > 0 || relies_on_leader_;
+    const bool widely = lacks_majority || round.ticket.value % kRoundsForEachWideOne == 0 ||
                         std::ranges::find(quickest_, upstream_.current()) == quickest_.end();
     for (const Address sequencer : widely ? upstream_.sequencers() : quickest_) env_.send(sequencer, request);
+    if (lacks_majority && upstream_.connected())
+      env_.send(upstream_.current(), wire::WholeFenceRequest{request});
   }
   std::ranges::sort(relays);
   relays.erase(std::unique(relays.begin(), relays.end()), relays.end());

@@ -1,10 +1,12 @@
 // Gets fences. A fence is a metalog index at least as new as any that anyone could have applied when its
 // round began. It takes a leader that has committed in its own term, and a majority with no higher term.
+// A relay finds that out for its askers, and so does the leader for a node whose own round has failed.
 #pragma once
 
 #include <deque>
 #include <optional>
 
+#include "server/ordering/fence_quorum.h"
 #include "server/ordering/state.h"
 #include "server/ordering/upstream.h"
 
@@ -42,21 +44,12 @@ class Fences {
   uint64_t rounds_begun() const { return next_.value - 1; }
 
  private:
-  struct Vote {
-    Address from{};
-    BootId boot{};
-    Term term;
-  };
   struct Round {
     FenceTicket ticket;
     MetaIndex applied;
-    std::vector<Vote> votes;
-    std::optional<wire::FenceReply> leader;
-    Address leader_address{};
+    FenceQuorum quorum;
   };
 
-  static void count(Round& round, Address from, wire::FenceReply reply);
-  static std::vector<Address> supporters(const Round& round);
   Time next_start() const;
   void begin_round();
   void ask(const Round& round);
@@ -70,6 +63,7 @@ class Fences {
   Time began_at_;
   std::deque<Round> open_;         // By ticket, with no gaps.
   std::vector<Address> quickest_;  // The last majority. Most rounds ask only them.
+  bool relies_on_leader_ = false;  // Its whole fence came before a majority's replies, the last time.
   Time retry_at_ = kNever;
   unsigned failures_ = 0;
   Time failing_since_{};  // The first of those.

@@ -6,6 +6,7 @@
 #include "common/wire/erasure.h"
 #include "server/ordering/feed.h"
 #include "server/ordering/publisher.h"
+#include "server/relay/command_proxy.h"
 #include "server/relay/forwarder.h"
 
 namespace metalog::relay {
@@ -19,7 +20,7 @@ class Relay final : public Actor, Feed::Listener {
       : env_(env), feed_(env, {.seeds = options.seeds}, *this), publisher_(env, feed_.state()) {}
 
   void receive(Address from, const Message& message) override {
-    if (forwarder_.receive(from, message)) return;
+    if (forwarder_.receive(from, message) || commands_.receive(from, message)) return;
     switch (message.type) {
       case wire::Report::kType:
         if (role_of(from) == Role::kStorage) reporters_.insert(from);
@@ -105,7 +106,7 @@ class Relay final : public Actor, Feed::Listener {
   };
 
   // If not, it stops serving, so that its engines look for another way.
-  bool works() const { return feed_.connected() && feed_.gets_fences() && feed_.reaches_storage(); }
+  bool works() const { return feed_.connected() && feed_.reaches_storage(); }
 
   void on_entry_bytes(Bytes entry) override { publisher_.publish(entry); }
   void on_entry(const Change& change) override {
@@ -130,12 +131,8 @@ class Relay final : public Actor, Feed::Listener {
   void answer_fences() {
     for (; !fences_.empty() && fences_.front().ticket <= feed_.fenced(); fences_.pop_front()) {
       const WaitingFence& fence = fences_.front();
-      env_.send(fence.engine, wire::FenceReply{.boot = fence.request.boot,
-                                               .round = fence.request.round,
-                                               .standing = wire::Standing::kRelay,
-                                               .commit = feed_.state().index(),
-                                               .incarnation = feed_.state().incarnations().current(),
-                                               .asked = fence.request.sent});
+      env_.send(fence.engine, wire::whole_fence(fence.request, feed_.state().index(),
+                                                feed_.state().incarnations().current()));
     }
   }
 
@@ -143,6 +140,7 @@ class Relay final : public Actor, Feed::Listener {
   Feed feed_;
   Publisher publisher_;
   Forwarder forwarder_{env_, feed_};
+  CommandProxy commands_{env_, feed_.upstream()};
   std::deque<WaitingFence> fences_;
   boost::unordered_flat_set<Address> reporters_;
   uint64_t fence_requests_ = 0;

@@ -215,7 +215,8 @@ void Leader::resign_if_cut_off() {
   outage_ = {clock_.now(), std::min(outage_.resignations + 1, kMaxDoublings), progress_.absences()};
 }
 
-// One that reaches no storage serves nothing, and even behind a relay its commands go straight to the leader.
+// One that reaches no storage serves nothing, and even behind a relay its commands are slow if it misses the
+// leader.
 bool Leader::suits_an_engine(Address sequencer) const {
   const Attendance& attendance = progress_.attendance();
   const State& tip = raft_.tip();

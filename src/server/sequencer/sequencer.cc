@@ -9,6 +9,7 @@
 #include "server/sequencer/leader_watch.h"
 #include "server/sequencer/presence.h"
 #include "server/sequencer/status.h"
+#include "server/sequencer/whole_fences.h"
 
 namespace metalog {
 namespace {
@@ -40,10 +41,10 @@ class Sequencer final : public Actor {
     if (message.type == wire::Subscribe::kType && role_of(from) == Role::kStorage) raft_.on_seeker(from);
     if (message.type == wire::Subscribe::kType && !raft_.serving())
       env_.send(from, wire::NotLeading{!raft_.voter(), raft_.has_leader(), raft_.obstacle()});
-    if (answer_probe(env_, log_.committed(), from, message)) return;
+    if (answer_probe(env_, log_.committed(), from, message) || whole_fences_.receive(from, message)) return;
     if (const auto request = message.as<wire::FenceRequest>()) {
       ++fences_;
-      env_.send(from, raft_.fence(*request, log_.committed().in_use()));
+      env_.send(from, raft_.fence(*request));
     } else if (message.type == PolicyRequest::kType && role_of(from) == Role::kSequencer) {
       env_.send(from, PolicyReply{env_.boot, options_.policy});
     } else if (raft_.receive(from, message)) {
@@ -63,6 +64,7 @@ class Sequencer final : public Actor {
     claim_folder();
     seekers_.poll(raft_.sequencers());
     presence_.poll();
+    whole_fences_.poll();
     const Time leader_due = leader_ ? leader_->poll() : kNever;
     const Time watch_due = leader_watch_.poll();
     const Time raft_due = raft_.flush();
@@ -178,6 +180,7 @@ class Sequencer final : public Actor {
   Publisher publisher_;
   raft::Raft raft_;
   LeaderWatch leader_watch_{env_, clock_, raft_};
+  WholeFences whole_fences_{env_, raft_};
   SeekerCount seekers_{env_};
   SequencerPresence presence_{env_, clock_, raft_, options_};
   Outage outage_;

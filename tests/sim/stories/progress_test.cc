@@ -18,6 +18,12 @@ void put_firewall(Network& network, const std::vector<Host*>& side, const std::v
   }
 }
 
+std::vector<Host*> following_sequencers(SimCluster& cluster) {
+  std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
+  std::erase(followers, &cluster.leader()->host());
+  return followers;
+}
+
 class Ageing : public Story {
  protected:
   explicit Ageing(ClusterOptions options = {}) : Story((options.retention = {.age = 8s}, options)) {
@@ -123,11 +129,23 @@ TEST_F(OneRelay, ThatIsCutOffFromStorageIsPassedBy) {
   expect_engines_to_do_without_it();
 }
 
-TEST_F(OneRelay, ThatReachesOnlyTheLeaderIsPassedBy) {
-  std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
-  std::erase(followers, &cluster.leader()->host());
-  network().partition({&relay}, followers);
-  expect_engines_to_do_without_it();
+TEST_F(OneRelay, ThatReachesOnlyTheLeaderServesEnginesThatHaveNoOtherWay) {
+  const Term term = cluster.state().term();
+  put_firewall(network(), {&relay}, following_sequencers(cluster));
+  cluster.run_for(3s);
+  put_firewall(network(), cluster.hosts(Role::kEngine), cluster.hosts(Role::kStorage));
+  put_firewall(network(), cluster.hosts(Role::kEngine), cluster.leader()->loops);
+  cluster.run_for(3s);
+  for (int i = 0; i < 30; ++i, cluster.run_for(200ms)) {
+    const Answer made = engine(0).call(append_of(tag, text("later", i)), 100ms);
+    ASSERT_TRUE(made.ok()) << i;
+    EXPECT_TRUE(engine(1).call(Read{.tag = other_tag}, 100ms).ok()) << i;
+    EXPECT_TRUE(engine(1).call(wire::EraseCommand{tag, made.seq}, 1s).ok()) << i;
+    EXPECT_TRUE(engine(0).call(Trim{made.seq}, 1s).ok()) << i;
+  }
+  EXPECT_EQ(relay.health().problem, "");
+  EXPECT_EQ(cluster.state().term(), term);
+  network().heal();
 }
 
 TEST_F(OneRelay, FailsItsHealthCheckOnceItIsRemoved) {
@@ -203,17 +221,28 @@ TEST_F(CutOffEnginesBehindARelay, GetAnotherLeaderForTheirCommands) {
   network().heal();
 }
 
-TEST_F(CutOffEngines, OneThatReachesOnlyTheLeaderFailsItsHealthCheck) {
-  std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
-  std::erase(followers, &cluster.leader()->host());
-  network().partition({&engine(0).host()}, followers);
+TEST_F(CutOffEngines, OneThatReachesOnlyTheLeaderReadsOrFailsItsHealthCheck) {
+  network().partition({&engine(0).host()}, following_sequencers(cluster));
+  EXPECT_TRUE(engine(0).call(Read{.tag = tag}, 1s).ok());
+  EXPECT_TRUE(engine(0).call(Read{.tag = tag}, 3ms).ok());  // Only the first waits for a timeout.
+  cluster.drop({.types = {wire::WholeFenceRequest::kType}});
   EXPECT_FALSE(engine(0).call(Read{.tag = tag}, 3s).ok());
   EXPECT_THAT(engine(0).host().health().problem, HasSubstr("majority"));
 }
 
+TEST_F(CutOffEngines, GetNoFenceFromALeaderThatWasDeposedInItsSleep) {
+  Host& deposed = cluster.leader()->host();
+  network().partition({&engine(1).host()}, following_sequencers(cluster));
+  ASSERT_TRUE(engine(1).call(Read{.limit = 0}, 1s).ok());
+  deposed.pause();
+  network().isolate({&engine(1).host(), &deposed});
+  append(tag, "charge");
+  deposed.resume();
+  EXPECT_FALSE(engine(1).call(Read{.limit = 0}, 1s).ok());
+}
+
 TEST_F(Ageing, StopsWhileMostSequencersDisksHang) {
-  std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
-  std::erase(followers, &cluster.leader()->host());
+  const std::vector<Host*> followers = following_sequencers(cluster);
   for (Host* host : followers) host->disk().options = {.min_latency = 1h, .max_latency = 1h};
   cluster.run_for(20s);
   EXPECT_EQ(cluster.leader()->host().metric("shards_stalled"), cluster.options().shards);

@@ -84,13 +84,13 @@ Time Raft::flush() {
   return campaign_ ? std::min(ask_at_, campaign_at_) : campaign_at_;
 }
 
-wire::FenceReply Raft::fence(const wire::FenceRequest& request, bool may_lead) const {
+wire::FenceReply Raft::fence(const wire::FenceRequest& request) const {
   wire::FenceReply reply{.boot = request.boot,
                          .round = request.round,
                          .term = log_.term(),
                          .voter = env_.boot,
                          .asked = request.sent};
-  if (!serving() || !may_lead) {
+  if (!serving() || !log_.committed().in_use()) {
     reply.standing = voter_ ? wire::Standing::kVoter : wire::Standing::kLearner;
     return reply;
   }

@@ -57,8 +57,8 @@ class Raft {
   Address leader() const { return leader_; }
   const Log& log() const { return log_; }
   const std::vector<Address>& sequencers() const { return sequencers_; }
-  // Unless `may_lead`, even a leader answers as a mere voter.
-  wire::FenceReply fence(const wire::FenceRequest& request, bool may_lead) const;
+  // Until a shard has begun, even a leader answers as a mere voter.
+  wire::FenceReply fence(const wire::FenceRequest& request) const;
   // Never campaigns again.
   void retire() { retired_ = true; }
 

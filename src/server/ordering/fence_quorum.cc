@@ -1,0 +1,34 @@
+#include "server/ordering/fence_quorum.h"
+
+#include <algorithm>
+
+namespace metalog {
+
+void FenceQuorum::count(Address from, wire::FenceReply reply) {
+  using wire::Standing;
+  if (reply.standing != Standing::kVoter && reply.standing != Standing::kLeader) return;
+  // Each reply was made after the round began, so a voter's lowest term is the one that says most.
+  const auto known = std::ranges::find(votes_, reply.voter, &Vote::boot);
+  if (known == votes_.end()) {
+    votes_.push_back({from, reply.voter, reply.term});
+  } else {
+    known->term = std::min(known->term, reply.term);
+  }
+  if (reply.standing == Standing::kLeader && (leader_ == Address() || reply.term > leaders_reply_.term)) {
+    leaders_reply_ = std::move(reply);
+    leader_ = from;
+  }
+}
+
+std::vector<Address> FenceQuorum::majority() const {
+  const std::vector<BootId>& electorate = leaders_reply_.sequencers;
+  std::vector<Address> found;
+  for (const Vote& vote : votes_) {
+    if (vote.term <= leaders_reply_.term && std::ranges::find(electorate, vote.boot) != electorate.end())
+      found.push_back(vote.from);
+  }
+  if (found.size() * 2 <= electorate.size()) found.clear();
+  return found;
+}
+
+}  // namespace metalog

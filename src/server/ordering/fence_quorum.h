@@ -1,0 +1,31 @@
+// Counts the sequencers' replies to one round of a fence.
+#pragma once
+
+#include "common/wire/feed.h"
+
+namespace metalog {
+
+class FenceQuorum {
+ public:
+  // The reply must have been made after the round began.
+  void count(Address from, wire::FenceReply reply);
+  // A leader and those of its voters that know no higher term, once they are a majority. Until then empty.
+  std::vector<Address> majority() const;
+
+  // These are for after that.
+  const wire::FenceReply& leaders_reply() const { return leaders_reply_; }
+  Address leader() const { return leader_; }
+
+ private:
+  struct Vote {
+    Address from{};
+    BootId boot{};
+    Term term;
+  };
+
+  std::vector<Vote> votes_;
+  wire::FenceReply leaders_reply_;
+  Address leader_{};
+};
+
+}  // namespace metalog
