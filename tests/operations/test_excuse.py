@@ -25,6 +25,15 @@ class Excuse(OperatorCase):
         self.healthy_nodes()
         self.assertIn("kept", self.do("read", "parcel"))
 
+    def test_none_is_taken_against_a_storage_node_that_knows_better(self) -> None:
+        self.start_cluster("--sequencers", "1")
+        sequencer = self.leader()
+        self.stop(sequencer)
+        shutil.rmtree(sequencer["dir"])
+        self.start_node(sequencer)
+        self.await_health(sequencer, 503, "that this sequencer lacks")
+        self.assertIn("no excuse counts", self.refusal("member", "excuse", "storage1"))
+
     def test_three_sequencers_take_none(self) -> None:
         self.start_cluster()
         self.assertIn("need no excuse", self.refusal("member", "excuse", "storage1"))

@@ -1,5 +1,5 @@
 """A relay is cut off from both followers. Then the engines are cut off from the leader and from storage.
-No leader can give them strong reads. Right: the lead settles, so that appends go on through the relay.
+Right: the lead settles, and appends, strong reads and trims go on through the relay.
 --control leaves the relay its links.
 """
 
@@ -24,7 +24,7 @@ with Net(routed=True, relays=1) as c:
 
     def repeat(call, engine):
         while time.monotonic() < end:
-            call(c.http(engine))
+            statuses.append(call(c.http(engine))[0])
             time.sleep(0.03)
 
     calls = (
@@ -32,9 +32,13 @@ with Net(routed=True, relays=1) as c:
         lambda http: http.get(tag="t/1", timeout=1),
         lambda http: http.call("POST", "/v1/trim", before=1, upto=5, timeout=1),
     )
-    first, end = term(), time.monotonic() + 20
+    first, end, statuses = term(), time.monotonic() + 20, []
     with ThreadPoolExecutor() as pool:
         for each in [pool.submit(repeat, call, engine) for call in calls for engine in c.of("engine")]:
             each.result()
     elections = term() - first
-    verdict(elections < 3, f"{elections:.0f} elections in 20 s")
+    failed = sum(status not in (200, 201) for status in statuses)
+    verdict(
+        elections < 3 and not failed,
+        f"{elections:.0f} elections in 20 s, and {failed} of {len(statuses)} calls failed",
+    )

@@ -30,14 +30,14 @@ class Consent {
   bool given() const { return first_lacking() == nullptr; }
   // Why not, for a person.
   std::string obstacle() const;
+  // Any loop's refusal voids the excuses, also that of a node which is too new for the candidate to name.
+  bool is_refused() const;
 
  private:
   // A node's is the last, in this order, that any of its loops has.
   enum class Answer { kConsents, kEmpty, kSilent, kRefuses };
 
   Answer answer_of(const Member& node) const;
-  // Any loop's refusal voids the excuses, also that of a node which is too new for the candidate to name.
-  bool is_refused() const;
   const Member* first_lacking() const;
 
   Env& env_;

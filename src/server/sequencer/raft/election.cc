@@ -85,6 +85,7 @@ std::string Raft::take_excuse(const std::string& name) {
   const auto node = std::ranges::find(named, name, &Member::name);
   if (node == named.end() || node->role != Role::kStorage)
     return text("its metalog has no storage node named '", name, "'");
+  if (consent_ && consent_->is_refused()) return "no excuse counts, since " + consent_->obstacle();
   if (!has_leader() && excused_.insert(name).second)
     env_.log(Severity::kWarning, text("an operator has excused ", name, " from this election"));
   return "";
