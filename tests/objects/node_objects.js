@@ -79,6 +79,16 @@ test("a job that uses up its attempts becomes a dead letter", async () => {
   assert.deepEqual([dead.id, dead.body], ["one", { n: 1 }]);
 });
 
+test("an aborted take gets no job", async () => {
+  const [queue, stop] = [new Queue(client, "node/aborted"), new AbortController()];
+  const aborted = queue.take({ waitMs: PATIENCE_MS, signal: stop.signal });
+  await queue.size();
+  stop.abort();
+  await assert.rejects(aborted);
+  await queue.put(1);
+  assert.equal((await queue.take()).length, 1);
+});
+
 test("a lock is renewed while it is held, and released after a failure", async () => {
   const lock = new Lock(client, "node/lock", { leaseMs: 3000 });
   const work = async (fence) => {

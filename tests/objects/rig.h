@@ -25,6 +25,7 @@ class ObjectServer {
   Task<Reply<Answer>> ask(const Start& start, Duration wait = {});
 
   Host& host() { return host_; }
+  WireLog& log() { return *log_; }
   bool is_idle() const { return !objects_ || objects_->is_idle(); }
 
  private:

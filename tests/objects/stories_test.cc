@@ -24,6 +24,40 @@ class ObjectStories : public testing::Test {
     });
   }
 
+  Task<Done> consume(std::string queue, size_t& done) {
+    const ObjectServer::Start take = [=](Objects& objects, const auto& caller) {
+      objects.use_queue(caller, queue, Take{1, 1h, 1});
+    };
+    for (;; ++done) {
+      const Reply<Answer> taken = co_await first.ask(take);
+      Settle settle;
+      json_in(taken)["jobs"].for_each_element(
+          [&](const json::View& job) { settle.receipt = Receipt::parse(job["receipt"].text()).value(); });
+      if (settle.receipt.seq == 0) co_return Done();
+      const ObjectServer::Start ack = [=](Objects& objects, const auto& caller) {
+        objects.use_queue(caller, queue, settle);
+      };
+      co_await pause(cluster, cluster.world().random().between(0us, 500us));
+      std::ignore = co_await first.ask(ack);
+    }
+  }
+
+  size_t jobs_done_by(size_t count) {
+    const std::string queue = text("for ", count);
+    const std::string item = item_for("1", 0ms);
+    const std::vector<client::Batch::Entry> items(100, {item});
+    for (size_t batches = 0; batches < count; ++batches) {
+      first.log().append({.tag = items_of(queue), .entries = items},
+                         [](const auto& appended) { EXPECT_TRUE(appended); });
+      cluster.run_for(20ms);
+    }
+    size_t done = 0;
+    std::vector<Task<Done>> consumers;
+    while (consumers.size() < count) consumers.push_back(consume(queue, done));
+    cluster.run_for(200ms);
+    return done;
+  }
+
   Time now() { return cluster.world().now(); }
 
   SimCluster cluster;
@@ -68,6 +102,14 @@ TEST_F(ObjectStories, AFrozenProcessHoldsUpAKeyForOneTurnHoweverManyCallsItHas) 
   const Time began = now();
   EXPECT_TRUE(json_in(result_of(cluster, apply("awake")))["turn"].exists());
   EXPECT_LT(now(), began + 700ms);
+}
+
+TEST_F(ObjectStories, ThirtyTwoConsumersGetOverFifteenTimesTheRateOfOne) {
+  const size_t alone = jobs_done_by(1);
+  const size_t together = jobs_done_by(32);
+  RecordProperty("jobs", text(alone, " alone, ", together, " together"));
+  EXPECT_GT(alone, 10);
+  EXPECT_GT(together, 15 * alone);
 }
 
 TEST_F(ObjectStories, WaitingCallersCostNoAppends) {

@@ -90,6 +90,19 @@ class Queues(ObjectCase):
 
         self.assertEqual((asyncio.run(main()), self.queue.size().depth), ("late", 0))
 
+    def test_a_cancelled_take_gets_no_job(self):
+        async def main():
+            async with metalog.AsyncClient(self.engines[0]["address"], timeout=PATIENCE_S) as client:
+                queue = Queue(client, self.name, lease=FOR_EVER)
+                cancelled = asyncio.create_task(queue.take(wait=FOR_EVER))
+                await queue.size()
+                cancelled.cancel()
+                await asyncio.wait([cancelled])
+                await queue.put(1)
+                return [job.attempt for job in await queue.take()]
+
+        self.assertEqual(asyncio.run(main()), [1])
+
     def test_erased_jobs_are_dropped_and_a_stray_record_spoils_no_other(self):
         for n in range(3):
             self.queue.put(n)

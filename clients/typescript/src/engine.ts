@@ -5,11 +5,12 @@ import type { Rotation } from "./dialer.js";
 import type { Failure } from "./errors.js";
 import { Connection, PING, TRIAL } from "./connection.js";
 import type { Mark } from "./mark.js";
-import { dated, isAppend, read, type Request } from "./request.js";
+import { dated, isAppend, read, type Request, withdrawal } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
 import {
   clusterOf,
   DONE,
+  ENVELOPE,
   ERROR,
   failureOf,
   type HeldPage,
@@ -108,7 +109,10 @@ export class Engine {
 
   /** Removes its attempt, if that is still here. */
   forget(operation: Operation): void {
-    this.#operations.delete(operation.number);
+    const { number, request } = operation;
+    if (!this.#operations.delete(number) || !this.#connection?.established) return;
+    // The engine would otherwise still give it a job or a lock.
+    if (request.type === ENVELOPE && request.waitMs > 0) this.#connection.send(withdrawal(number), PING, 0);
   }
 
   /** A suspect that has rested is trusted again once it serves a strong read. */

@@ -244,6 +244,13 @@ export function api(method: string, path: string, options: ApiOptions): Request<
   };
 }
 
+export function withdrawal(call: number): Pick<Request<unknown>, "type" | "body"> {
+  out.discard();
+  out.u8(wire.WITHDRAW_SUBTYPE);
+  out.u64(call);
+  return { type: wire.ENVELOPE, body: out.take() };
+}
+
 function sizedBytes(bytes: Uint8Array): void {
   checkLimit("the call", bytes.length, MAX_DATA_BYTES);
   out.u32(bytes.length);

@@ -26,6 +26,7 @@ export const FOLLOW = 25;
 export const FUNCTION_KEYS = 28;
 export const ENVELOPE = 31;
 export const CALL_SUBTYPE = 1;
+export const WITHDRAW_SUBTYPE = 2;
 export const MAX_MESSAGE_BYTES = 16 << 20;
 
 /** In the high half of an item's time. */

@@ -155,6 +155,7 @@ std::optional<std::string> refusal(const Rights& rights, const Message& request)
   }
   if (request.as<wire::ListErasures>())
     return unless(rights.may_read(wire::kDispatchersPrefix), "the token may not read the dispatchers' tags");
+  if (wire::open_envelope<wire::Withdraw>(request)) return std::nullopt;
   if (wire::open_envelope<wire::Call>(request)) return std::nullopt;  // Its handler uses the same token.
   if (request.as<wire::ListPartitions>()) return std::nullopt;        // It shows nothing that is in the log.
   if (request.as<wire::Resume>()) return std::nullopt;  // It shows only the tail, which every token may read.

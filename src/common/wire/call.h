@@ -8,7 +8,7 @@ namespace metalog::wire {
 inline constexpr uint8_t kEnvelopeType = 31;
 
 // It follows the request's number and its timeout.
-enum class Subtype : uint8_t { kCall = 1 };
+enum class Subtype : uint8_t { kCall = 1, kWithdraw };
 
 // A request of the HTTP API, made with the connection's token. A failure comes back as an Error.
 struct Call {
@@ -21,6 +21,16 @@ struct Call {
   Bytes target;   // The path and the query.
   ShortBytes id;  // Unless it is empty, the header Idempotency-Key.
   Bytes body;
+};
+
+// Nobody waits for that Call any more, so it mustn't get a job or a lock. If it is still pending, it fails.
+// This itself is answered with Done.
+struct Withdraw {
+  static constexpr uint8_t kType = kEnvelopeType;
+  uint64_t request = 0;
+  uint32_t timeout_ms = 0;
+  Subtype subtype = Subtype::kWithdraw;
+  uint64_t call = 0;
 };
 
 struct CallAnswer {

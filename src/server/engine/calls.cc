@@ -10,7 +10,7 @@ void Calls::start(Caller caller, wire::Call call) {
   if (!withdraw)
     return context_.clients.refuse(caller, {wire::ErrorCode::kInvalid, "this engine serves no API"});
   pending_[call.request] = {caller, call.method != "GET", std::move(withdraw)};
-  by_client_.emplace(caller.client, call.request);
+  by_client_.emplace(caller.client, caller.request, call.request);
 }
 
 void Calls::on_answer(const Message& message) {
@@ -31,18 +31,28 @@ void Calls::on_answer(const Message& message) {
     context_.clients.answer(call->caller, answer);
 }
 
+void Calls::withdraw(Address client, const wire::Withdraw& withdraw) {
+  const auto found = by_client_.lower_bound({client, withdraw.call, 0});
+  if (found != by_client_.upper_bound({client, withdraw.call, UINT64_MAX}))
+    abandon(std::get<2>(*found), Refusal{wire::ErrorCode::kInvalid, "the call was withdrawn"});
+  context_.env.send(client, wire::Done{.request = withdraw.request});
+}
+
 void Calls::abandon_all_of(Address client, const std::optional<Refusal>& refusal) {
-  for (auto next = by_client_.lower_bound({client, 0}); next != by_client_.end() && next->first == client;) {
-    const Pending call = take((next++)->second).value();
-    call.withdraw();
-    context_.clients.abandon(call.caller, refusal, call.may_change_log);
-  }
+  auto next = by_client_.lower_bound({client, 0, 0});
+  while (next != by_client_.end() && std::get<0>(*next) == client) abandon(std::get<2>(*next++), refusal);
+}
+
+void Calls::abandon(uint64_t number, const std::optional<Refusal>& refusal) {
+  const Pending call = take(number).value();
+  call.withdraw();
+  context_.clients.abandon(call.caller, refusal, call.may_change_log);
 }
 
 std::optional<Calls::Pending> Calls::take(uint64_t number) {
   auto node = pending_.extract(number);
   if (!node) return std::nullopt;
-  by_client_.erase({node.mapped().caller.client, number});
+  by_client_.erase({node.mapped().caller.client, node.mapped().caller.request, number});
   return std::move(node.mapped());
 }
 

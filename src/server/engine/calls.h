@@ -17,6 +17,7 @@ class Calls {
   void start(Caller caller, wire::Call call);
   // A CallAnswer or an Error, from the handlers. They answer each call by its timeout.
   void on_answer(const Message& message);
+  void withdraw(Address client, const wire::Withdraw& withdraw);
   void abandon_all_of(Address client, const std::optional<Refusal>& refusal);
 
  private:
@@ -26,12 +27,13 @@ class Calls {
     std::function<void()> withdraw;
   };
 
+  void abandon(uint64_t number, const std::optional<Refusal>& refusal);
   std::optional<Pending> take(uint64_t number);
 
   Context context_;
   uint64_t last_number_ = 0;
   std::map<uint64_t, Pending> pending_;
-  std::set<std::pair<Address, uint64_t>> by_client_;
+  std::set<std::tuple<Address, uint64_t, uint64_t>> by_client_;  // With its number, and then ours.
 };
 
 }  // namespace metalog::engine

@@ -178,6 +178,8 @@ class Engine final : public Actor, Feed::Listener {
               wire::AskDate, wire::ReleasingAppend, wire::Follow>(client, message))
       return;
     if (const auto call = wire::open_envelope<wire::Call>(message)) return serve_decoded(client, *call);
+    if (const auto withdraw = wire::open_envelope<wire::Withdraw>(message))
+      return calls_.withdraw(client, *withdraw);
     if (const auto resume = message.as<wire::Resume>()) {
       clients_.on_resume(client, *resume);
       return watermarks_.on_resume(client, *resume);

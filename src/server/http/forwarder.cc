@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "common/security/certificates.h"
+#include "server/objects/queue.h"
 
 namespace metalog::http {
 namespace {
@@ -20,7 +21,8 @@ std::string target_for(const Request& request) {
   std::string target = request.path + "?forwarded=true";
   std::istringstream query(request.query);
   for (std::string parameter; std::getline(query, parameter, '&');) {
-    if (!parameter.starts_with("timeout=")) target.append("&").append(parameter);
+    if (!parameter.starts_with("timeout=") && !parameter.starts_with("wait="))
+      target.append("&").append(parameter);
   }
   return target;
 }
@@ -42,23 +44,23 @@ void Forwarder::note_race(const std::string& key) {
   if (raced_at_.size() < kMostKeys) raced_at_[key] = now;
 }
 
-bool Forwarder::forward(Exchange& exchange, const std::string& key, bool is_commit,
-                        const std::function<void()>& otherwise) {
+Sessions::Held Forwarder::forward(Exchange& exchange, const std::string& key, bool is_commit,
+                                  const std::function<void()>& otherwise) {
   const auto raced = raced_at_.find(key);
   const Time now = monotonic_now();
   if (raced == raced_at_.end() || now > raced->second + kForwardingTime + (is_commit ? kGraceForCommits : 0s))
-    return false;
+    return nullptr;
   Peer* peer = choose(key, now);
-  if (peer == nullptr) return false;
+  if (peer == nullptr) return nullptr;
   if (!peer->sessions) connect(*peer);
-  const Sessions::Held session = peer->sessions.value().for_call(exchange.token);
-  exchange.call.carrier = session;
+  Sessions::Held session = peer->sessions.value().for_call(exchange.token);
   const Request& request = exchange.request;
   const client::Milliseconds timeout = std::min(kPatience, exchange.timeout.value_or(kPatience));
   session->api({"POST", target_for(request), request.body, exchange.take_id(), 0ms, timeout},
-               [peer, otherwise, respond = exchange.respond,
+               [peer, otherwise, waits = exchange.call.blocking, respond = exchange.respond,
                 asked = session.get()](const client::Reply<client::ApiAnswer>& answer) {
                  using enum client::ErrorCode;
+                 if (waits && answer && answer->body == objects::kNoJobs) return otherwise();
                  if (answer || answer.error().code == kConflict)
                    return Exchange::answer_through(asked, respond, answer_as_given)(answer);
                  const client::Error& error = answer.error();
@@ -68,7 +70,7 @@ bool Forwarder::forward(Exchange& exchange, const std::string& key, bool is_comm
                  }
                  error.outcome == client::Outcome::kUnknown ? respond(failure(error)) : otherwise();
                });
-  return true;
+  return session;
 }
 
 Forwarder::Peer* Forwarder::choose(const std::string& key, Time now) {

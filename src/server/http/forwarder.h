@@ -1,5 +1,5 @@
-// Engines that write one key undo each other's turns. So after losing such a race, an engine passes the key's
-// calls for a while to one engine of the configuration, on which all agree. That is only for speed: any
+// Engines that write one key or queue undo each other's work. So after losing such a race, an engine passes
+// its calls for a while to one engine of the configuration, on which all agree. That is only for speed: any
 // engine can serve any call.
 #pragma once
 
@@ -12,10 +12,11 @@ class Forwarder {
   explicit Forwarder(const RouteContext& context);
 
   void note_race(const std::string& key);
-  // Passes the call on, unless this engine is to serve it. `otherwise` runs if the other engine fails and has
-  // done nothing.
-  bool forward(Exchange& exchange, const std::string& key, bool is_commit,
-               const std::function<void()>& otherwise);
+  // Passes the call on without its wait, and gives the session that carries it. Null if this engine is to
+  // serve it. `otherwise` runs if the other engine has failed and done nothing, or has no job for a call that
+  // waits.
+  Sessions::Held forward(Exchange& exchange, const std::string& key, bool is_commit,
+                         const std::function<void()>& otherwise);
 
  private:
   struct Peer {

@@ -25,7 +25,7 @@ struct Carrier {
   }
 
   objects::Objects::Pending pending;
-  Sessions::Held marked;
+  Sessions::Held session;
 };
 
 }  // namespace
@@ -55,28 +55,32 @@ void ObjectHost::serve(Exchange& exchange, const std::optional<client::Error>& f
     return;
   }
   // Callers share the objects' session, so another one shows this caller's mark first.
-  carrier->marked = sessions_.connect(exchange.token, *exchange.mark);
+  carrier->session = sessions_.connect(exchange.token, *exchange.mark);
   client::Read read = client::Read::tail();
   read.timeout = exchange.timeout;
-  carrier->marked->read(read, [&pending = carrier->pending, start,
-                               caller = caller_for(exchange, wait)](const client::Reply<client::Page>& tail) {
+  carrier->session->read(read, [&pending = carrier->pending, start, caller = caller_for(exchange, wait)](
+                                   const client::Reply<client::Page>& tail) {
     tail ? void(pending = start(caller)) : caller.done(tail.error());
   });
 }
 
 void ObjectHost::serve_or_forward(Exchange& exchange, const std::optional<client::Error>& fault,
-                                  const Start& start, const std::string& key, bool is_commit) {
-  // The other engine would take an old request for a new one.
-  const bool is_old = exchange.request.arrived_after + objects::kOldestToShare / 2 < monotonic_now();
-  if (exchange.query.take_flag("forwarded") || fault || exchange.mark || exchange.query.finish() ||
-      (is_old && !is_commit))
-    return serve(exchange, fault, start);
-  const auto otherwise = [start, first = caller_for(exchange, {}), began = monotonic_now()] {
+                                  const Start& start, const Forwarding& how) {
+  if (exchange.query.take_flag("forwarded") || how.stays || fault || exchange.mark || exchange.query.finish())
+    return serve(exchange, fault, start, how.wait);
+  const auto carrier = std::make_shared<Carrier>();
+  exchange.call = {carrier, how.wait > 0s};
+  const auto serve_here = [&pending = carrier->pending, start, first = caller_for(exchange, how.wait),
+                           began = monotonic_now()] {
     objects::Caller caller = first;
     caller.timeout -= monotonic_now() - began;
-    start(std::move(caller));
+    pending = start(std::move(caller));
   };
-  if (!forwarder_.forward(exchange, key, is_commit, otherwise)) serve(exchange, fault, start);
+  carrier->session =
+      forwarder_.forward(exchange, how.key, how.is_commit, [serve_here, weak = std::weak_ptr(carrier)] {
+        if (!weak.expired()) serve_here();
+      });
+  if (!carrier->session) serve_here();
 }
 
 void ObjectHost::wake_at(Time time) {

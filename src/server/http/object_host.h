@@ -8,6 +8,13 @@
 
 namespace metalog::http {
 
+struct Forwarding {
+  std::string key;  // Or a queue's name.
+  bool stays = false;
+  bool is_commit = false;
+  Duration wait{};
+};
+
 class ObjectHost {
  public:
   using Start = std::function<objects::Objects::Pending(objects::Caller)>;
@@ -20,7 +27,7 @@ class ObjectHost {
              Duration wait = {});
   // The same, unless another engine is serving the key's calls.
   void serve_or_forward(Exchange& exchange, const std::optional<client::Error>& fault, const Start& start,
-                        const std::string& key, bool is_commit);
+                        const Forwarding& how);
 
   objects::Objects& objects() { return objects_; }
 

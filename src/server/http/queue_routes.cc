@@ -36,7 +36,7 @@ void use(ObjectHost& host, Exchange& exchange, const std::variant<Take, Settle>&
   const auto start = [&host, name, request](Caller caller) {
     return host.objects().use_queue(std::move(caller), name, request);
   };
-  host.serve(exchange, fault_in_queue_name(name), start, wait);
+  host.serve_or_forward(exchange, fault_in_queue_name(name), start, {.key = name, .wait = wait});
 }
 
 void take_jobs(ObjectHost& host, Exchange& exchange) {

@@ -50,7 +50,9 @@ void apply_operation(ObjectHost& host, Exchange& exchange) {
   const auto start = [&host, key, apply](Caller caller) {
     return host.objects().apply(std::move(caller), key, apply);
   };
-  host.serve_or_forward(exchange, fault, start, key, false);
+  // Another engine would take an old request for a new one.
+  const bool is_old = apply.arrived_after + kOldestToShare / 2 < monotonic_now();
+  host.serve_or_forward(exchange, fault, start, {key, is_old});
 }
 
 void transact(ObjectHost& host, Exchange& exchange) {
@@ -70,12 +72,10 @@ void commit(ObjectHost& host, Exchange& exchange) {
   const auto start = [&host, commit, body = exchange.request.body](Caller caller) {
     return host.objects().commit(std::move(caller), commit, body);
   };
-  if (commit.keys.size() != 1 || commit.turn.reservation == 0 ||
-      host.objects().awaits(exchange.token, commit)) {
-    query.take_flag("forwarded");
-    return host.serve(exchange, fault_in_keys(commit.keys), start);
-  }
-  host.serve_or_forward(exchange, fault_in_keys(commit.keys), start, commit.keys[0], true);
+  const bool stays = commit.keys.size() != 1 || commit.turn.reservation == 0 ||
+                     host.objects().awaits(exchange.token, commit);
+  host.serve_or_forward(exchange, fault_in_keys(commit.keys), start,
+                        {stays ? "" : commit.keys[0], stays, true});
 }
 
 }  // namespace

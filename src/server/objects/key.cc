@@ -132,7 +132,7 @@ Task<Done> Key::watch_for_others(uint64_t last) {
   if (!changed || !*changed || !turn_) co_return Done();
   is_overtaken_ = true;
   ++losses_;
-  on_race_();
+  world_.on_race(cell_.tag());
   abandon_turn();
   co_return Done();
 }
@@ -174,7 +174,7 @@ Task<Done> Key::append(const KeyState& key, const Waiters& waiters) {
   committer->in_doubt = written.error().outcome == client::Outcome::kUnknown;
   if (has_lost_race(written.error(), key.last)) {
     ++losses_;
-    on_race_();
+    world_.on_race(cell_.tag());
   } else {
     split(key, waiters);
   }

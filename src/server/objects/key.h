@@ -22,9 +22,7 @@ struct Apply {
 
 class Key final : public Object {
  public:
-  // `on_race` hears whenever another writer has got in ahead of a commit.
-  Key(World& world, std::string key, std::function<void()> on_race)
-      : Object(world), cell_(world, kStateKind, std::move(key)), on_race_(std::move(on_race)) {}
+  Key(World& world, std::string key) : Object(world), cell_(world, kStateKind, std::move(key)) {}
 
   void apply(Apply apply, CallPtr call);
   bool awaits(const Turn& turn) const { return turn_ && turn.text() == turn_->text(); }
@@ -57,7 +55,6 @@ class Key final : public Object {
   void drop_ended();
 
   Cell cell_;
-  const std::function<void()> on_race_;
   std::list<Waiter> waiters_;
   uint64_t floor_ = 0;
   // This object has written every record from `others_last_`, exclusive, to `own_last_`, and has held their

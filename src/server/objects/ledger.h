@@ -105,6 +105,7 @@ class Ledger : public Object {
     const Reply<uint64_t> seq = co_await read_and_write(round);
     if (failed_with(seq, ErrorCode::kConflict)) {
       ++losses_;
+      world_.on_race(cell_.tag());
       has_news_ = true;
       co_return Done();
     }

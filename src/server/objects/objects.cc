@@ -5,7 +5,7 @@ namespace metalog::objects {
 Objects::Tenant& Objects::tenant_of(const std::string& token) {
   const auto found = tenants_.find(token);
   if (found != tenants_.end()) return found->second;
-  return tenants_.emplace(token, Tenant{{options_.connect(token), timers_}}).first->second;
+  return tenants_.emplace(token, Tenant{{options_.connect(token), timers_, options_.on_race}}).first->second;
 }
 
 CallPtr Objects::call_of(Caller& caller) {
@@ -52,7 +52,7 @@ Objects::Pending Objects::get(Caller caller, std::vector<std::string> keys) {
 Objects::Pending Objects::apply(Caller caller, const std::string& key, Apply apply) {
   const CallPtr call = call_of(caller);
   const auto use = [&](Key& object) { object.apply(std::move(apply), call); };
-  with<Key>(caller.token, {Kind::kKey, key}, use, [this, key] { options_.on_race(key); });
+  with<Key>(caller.token, {Kind::kKey, key}, use);
   return call;
 }
 

@@ -15,8 +15,8 @@ struct ObjectsOptions {
   uint64_t seed = 0;  // No two may share it.
   // The log is kept for as long as the token has work.
   std::function<std::shared_ptr<Log>(const std::string& token)> connect;
-  // Another writer has got in ahead of a turn of this key.
-  std::function<void(const std::string& key)> on_race = [](const std::string& /*key*/) {};
+  // As in World.
+  std::function<void(const std::string& tag)> on_race = [](const std::string& /*tag*/) {};
   std::shared_ptr<QueueSizes> queue_sizes = std::make_shared<QueueSizes>();
 };
 

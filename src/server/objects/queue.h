@@ -9,6 +9,7 @@
 namespace metalog::objects {
 
 inline constexpr Bytes kQueueKind = "$queue/";
+inline constexpr Bytes kNoJobs = R"({"jobs":[]})";
 
 inline std::string items_of(Bytes queue) { return std::string(queue) + "/$items"; }
 // It is a queue too.

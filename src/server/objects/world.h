@@ -18,6 +18,8 @@ struct World {
 
   std::shared_ptr<Log> log;
   Timers& timers;
+  // Another writer has got in ahead of an append to this key or queue.
+  std::function<void(const std::string& tag)> on_race{};
   // Objects that have no call, and stay in memory to time leases or to measure queues.
   size_t lease_keepers = 0;
   size_t gauges = 0;

@@ -84,8 +84,12 @@ class Session:
 
     def withdraw(self, operation: Operation) -> None:
         """Nobody waits for it any more."""
-        if operation.connection:
-            operation.connection.operations.pop(operation.number, None)
+        connection, request = operation.connection, operation.request
+        if connection and connection.operations.pop(operation.number, None) and request.wait:
+            # The engine would otherwise still give it a job or a lock.
+            is_open = connection.established and not connection.closed
+            if is_open and request.kind == _wire.ENVELOPE:
+                connection.send(request, PING, 0, _wire.WITHDRAW + _wire.SINCE.pack(operation.number))
         self._release(operation)
 
     def flush(self) -> None:
