@@ -2,6 +2,8 @@
 //
 //   five_steps.js serve SYSTEM PORT PROCESSES
 //   five_steps.js load SYSTEM ADDRESS IN_FLIGHT WARMUP_SECONDS SECONDS
+//
+// With KEYS=N in its environment, the load adds to N shared counters instead.
 import assert from "node:assert/strict";
 import cluster from "node:cluster";
 import { Agent, createServer, request } from "node:http";
@@ -10,9 +12,10 @@ import { createRequire } from "node:module";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, workflow } from "metalog";
+import { Client, State, workflow } from "metalog";
 
 const STEPS = ["reserve", "charge", "label", "pack", "ship"];
+const KEYS = Number(process.env.KEYS ?? 0);
 
 async function fiveSteps(step, number) {
   for (const name of STEPS) number = await step(name, () => number + 1);
@@ -32,6 +35,11 @@ const systems = {
         return workflow.result(client, `order/${number}`);
       };
     },
+    adder(address) {
+      const add = (total, amount) => [total + amount, total + amount];
+      const counters = new State(new Client({ endpoints: address }), "counter/", add, { initial: 0 });
+      return (key, id) => counters.apply(key, 1, { id });
+    },
   },
   restate: {
     server() {
@@ -39,22 +47,49 @@ const systems = {
         "@restatedev/restate-sdk",
       );
       const run = (context, number) => fiveSteps((name, fn) => context.run(name, fn), number);
-      const services = [restate.workflow({ name: "order", handlers: { run } })];
+      const add = async (context, amount) => {
+        const total = ((await context.get("total")) ?? 0) + amount;
+        context.set("total", total);
+        return total;
+      };
+      const services = [
+        restate.workflow({ name: "order", handlers: { run } }),
+        restate.object({ name: "counter", handlers: { add } }),
+      ];
       return createHttp2Server(restate.createEndpointHandler({ services }));
     },
     caller(address) {
-      const [host, port] = address.split(":");
-      const headers = { "content-type": "application/json" };
-      const options = { host, port, headers, method: "POST", agent: new Agent({ keepAlive: true }) };
-      return (number) =>
-        new Promise((resolve, reject) => {
-          request({ ...options, path: `/order/${number}/run` }, (response) => resolve(json(response)))
-            .on("error", reject)
-            .end(String(number));
-        });
+      return (number) => post(address, `/order/${number}/run`, number);
+    },
+    adder(address) {
+      return (key, id) => post(address, `/counter/${key}/add`, 1, { "idempotency-key": id });
     },
   },
 };
+
+const agent = new Agent({ keepAlive: true });
+
+function post(address, path, number, moreHeaders) {
+  const [host, port] = address.split(":");
+  const headers = { "content-type": "application/json", ...moreHeaders };
+  return new Promise((resolve, reject) => {
+    request({ host, port, path, headers, method: "POST", agent }, (response) => resolve(json(response)))
+      .on("error", reject)
+      .end(String(number));
+  });
+}
+
+function checkedCalls(system, address) {
+  if (KEYS === 0) {
+    const call = system.caller(address);
+    return async (number) => assert.equal(await call(number), number + STEPS.length);
+  }
+  const [add, seen] = [system.adder(address), new Set()];
+  return async (number) => {
+    const total = await add(String(number % KEYS), String(number));
+    assert.ok(total > 0 && seen.size < seen.add(total * KEYS + (number % KEYS)).size);
+  };
+}
 
 function serve(system, port, processes) {
   if (cluster.isPrimary && processes > 1) for (let index = 0; index < processes; index++) cluster.fork();
@@ -63,12 +98,12 @@ function serve(system, port, processes) {
 
 /** Prints a line when the measuring begins, and JSON at its end. */
 async function load(system, address, inFlight, warmupSeconds, seconds) {
-  const call = system.caller(address);
+  const call = checkedCalls(system, address);
   let [next, latencies] = [0, []];
   async function loop() {
     for (;;) {
       const [number, began] = [next++, performance.now()];
-      assert.equal(await call(number), number + STEPS.length);
+      await call(number);
       latencies.push(performance.now() - began);
     }
   }

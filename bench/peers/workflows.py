@@ -97,6 +97,7 @@ class Trial(ExitStack):
             arguments.warmup,
             arguments.seconds,
             heard=True,
+            KEYS=str(arguments.keys),
         )
         assert load.stdout
         groups = [servers, [functions], [load.pid]]
@@ -131,6 +132,7 @@ def main() -> None:
     parser.add_argument("--only", action="append", choices=["metalog", "restate"], help="may be repeated")
     parser.add_argument("--repeats", type=int, default=3, help="of each system")
     parser.add_argument("--in-flight", type=int, default=512, help="workflows at once")
+    parser.add_argument("--keys", type=int, default=0, help="add to so many shared counters instead")
     parser.add_argument("--warmup", type=float, default=5, help="seconds")
     parser.add_argument("--seconds", type=float, default=15, help="of each run")
     parser.add_argument("--processes", type=int, default=3, help="that serve the function")
@@ -142,7 +144,7 @@ def main() -> None:
         # Restate asks GitHub for its latest release when it starts, and has no setting against that.
         sys.exit("run this through tests/support/in-own-network, so that it has only loopback")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the servers are stopped.
-    print(HEADER)
+    print(HEADER.replace("workflows", "  updates") if arguments.keys else HEADER)
     for system in (arguments.only or ["metalog", "restate"]) * arguments.repeats:
         with Trial(arguments) as trial:
             print(trial.measure(system), flush=True)
