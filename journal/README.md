@@ -100,6 +100,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [assumptions](assumptions.md): What the code assumes of the system and its libraries.
 
 ## Clients and workflows
+- [shared-state](shared-state.md): Combining a busy key's operations in the engine, and transactions, queues and locks on top of the log.
 - [client-outcomes](client-outcomes.md): When a client may say that an append had no effect.
 - [clients-on-real-hosts](clients-on-real-hosts.md): Clients under forks, stalls, slow names and slow links.
 - [sdks-and-workflows](sdks-and-workflows.md): The design of the SDKs and the workflow library.

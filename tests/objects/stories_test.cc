@@ -104,6 +104,32 @@ TEST_F(ObjectStories, AFrozenProcessHoldsUpAKeyForOneTurnHoweverManyCallsItHas) 
   EXPECT_LT(now(), began + 700ms);
 }
 
+TEST_F(ObjectStories, ATransactionIsAllOrNothingWhereverItsEngineFreezes) {
+  const auto commit = [](ObjectServer& server, const Commit& head, const char* body) {
+    return server.ask([=](Objects& objects, const auto& caller) { objects.commit(caller, head, body); });
+  };
+  std::set<std::vector<uint64_t>> outcomes;
+  for (Duration delay = 0us; delay < 5ms; delay += 100us) {
+    const std::vector<std::string> keys{text("home", delay.count()), text("other", delay.count())};
+    const auto committing = commit(first, {keys, 1, {0, {0, 0}}},
+                                   R"({"states":[1,1],"operations":[{"id":"t","op":0,"answer":0}]})");
+    cluster.run_for(delay);
+    first.host().pause();
+    // A writer aborts any offer that it finds.
+    EXPECT_TRUE(result_of(cluster, second.ask([&](Objects& objects, const auto& caller) {
+      objects.transact(caller, {{keys[1]}, "w", 1});
+    })));
+    first.host().resume();
+    std::vector<uint64_t> outcome{result_of(cluster, committing) ? 1U : 0U};
+    const Reply<Answer> states = result_of(
+        cluster, second.ask([&](Objects& objects, const auto& caller) { objects.get(caller, keys); }));
+    json_in(states)["states"].for_each_element(
+        [&](const json::View& key) { outcome.push_back(key["state"].count()); });
+    outcomes.insert(outcome);
+  }
+  EXPECT_THAT(outcomes, testing::ElementsAre(testing::ElementsAre(0, 0, 0), testing::ElementsAre(1, 1, 1)));
+}
+
 TEST_F(ObjectStories, ThirtyTwoConsumersGetOverFifteenTimesTheRateOfOne) {
   const size_t alone = jobs_done_by(1);
   const size_t together = jobs_done_by(32);

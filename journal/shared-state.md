@@ -1,0 +1,68 @@
+# Shared state, queues and locks
+
+## The problem
+The manual's recipe for shared state was to read, decide and append with `if_last`. With 64 writers on one counter it made 150 to 270 updates a second, with a p99 of over a second,
+and a queue that was built the same way got no faster with more consumers. [The protocol's page](../docs/protocol/objects.md) has what was built.
+
+## Options for a busy key
+These are measured, with Python prototypes and 64 writers, on three cores of a busy machine. Trust only the ratios.
+
+| method | updates a second | worst p99 |
+| --- | --- | --- |
+| Each writer compares and appends. | 160 to 200 | 1.9 s |
+| Writers append intents, and two processes fold them. | 16,500 to 17,400 | 9 ms |
+| Each of the 64 folds them. | 4,700 to 5,300 | 30 ms |
+| One combiner puts all waiting operations in one conditional batch. | 16,600 | 12 ms |
+| Three combiners compete. | 4,900 to 7,300 | 53 ms |
+| Sixteen compete. | 840 to 1,500 | 700 ms |
+
+Combining is as fast as folding. Folding would make every past answer depend on today's reducer, and every reader need that code. So whole states are stored, the engine combines, and engines that collide forward to one of them.
+The engine runs no user's code, so a caller runs the reducer for the others. The prototypes had no such round trip, which is one reason why the product is slower than they were.
+
+## Decisions while building
+- **Calls reach the HTTP handlers through the binary protocol.** The logic then exists once, rights are checked as for any client, and each SDK has only the turn.
+- **A commit needs no memory of its turn.** It names the records that it was made of. Otherwise an HTTP caller behind a load balancer would never get one through, and nor would a slow reducer.
+- **IDs are searched before the reducer runs.** The first plan looked only after the log had said `id_reused`. But a repeat of "take the last one" fails in the reducer, and never gets that far. The search costs a read for each operation.
+- **Each round reads the key again.** A cached state would hide an erasure, and let a reducer fail on a stale state. The read runs beside the searches, so it adds no round trip.
+- **Others' operations run under a time limit,** in a thread in Python and under a script's timeout in Node. The lapse of a turn frees only the waiters: its holder would have hung on an operation that wasn't its own. One that kills the process still takes the holder with it.
+- **A failure isn't recorded, so it must be fenced.** A lapsed turn's holder could commit the same operation on a later state. So a failure outside a reserved turn rewrites the key. A stray attempt could do the same, so after a lost attempt the SDKs report an unknown outcome.
+  A workflow's twin could too, so `context.apply` doesn't take a reducer's `TerminalError` as an outcome. Recording failures would have closed all three, but then a mended reducer could never be retried with the same ID.
+- **A claim is an append with no condition.** An optimistic transaction could otherwise lose to a busy key for ever.
+- **A round waits briefly for the callers that the last one answered.** In the simulator, 32 consumers then do 26 times the jobs of one, and 18 times without it.
+- **When to release a key's history** was first left to chance, in proportion to the bytes written, since no engine knows what others wrote. That gave no bound, and could release a tiny key's records while a workflow's step still needed them. Now each value's ID carries the count.
+- **A cancelled `take` is withdrawn from the engine.** At first the client only forgot it, as it does a blocking read. The engine then gave it the next job.
+- **The logic is written as coroutines.** g++ 12 has known bugs with temporaries inside `co_await`, so each has a statement of its own. Clang 14 can't compile inline ones with `-fsanitize=function`.
+
+## What is left as it is
+- A delayed job takes one of a queue's 4,096 open places, so more than that hold up the jobs behind them. A tag for each span of time would lift that.
+- Aborting an offer takes the right to append to its home. The engine could use its own rights, but then a forged offer would make it write to another tenant's tag.
+- Only one token's operations are combined. Mixing tokens would show one tenant's operations to another.
+
+## Figures
+All are measured on four cores of a machine whose load was two to four times its cores, with callers and servers on the same four. They show ratios at best.
+
+| `bench/objects/run.py --seconds 2`, one run, a blocking Python process for each caller | a second | p99 |
+| --- | --- | --- |
+| the old recipe, 64 writers, 3 engines | 270 | 1,109 ms |
+| one key, 1 writer | 466 | 8 ms |
+| one key, 64 writers, 1 or 3 engines | 2,738 or 2,649 | 75 ms |
+| 100,000 keys, 64 writers on 1 engine, or 192 on 3 | 3,158 or 1,916 | 68 or 582 ms |
+| a queue, 1 consumer | 349 | 10 ms |
+| a queue, 32 consumers, 1 engine | 3,160 | 34 ms |
+| transfers among 1,000 keys, 32 writers | 1,883 | 42 ms |
+
+The targets were 8,000 updates or 25 times the recipe, 15 times one consumer, and 2,000 transfers. This run misses all three. A call costs its Python process at least 150 µs, so the four cores are the likely limit, which a quiet machine must confirm.
+
+| `bench/peers/workflows.py --keys N --in-flight 64`, one copy each, three runs of 4 s by turns | Metalog | Restate 1.8 |
+| --- | --- | --- |
+| updates a second of one key | 4,302 to 5,570 | 78 to 82 |
+| of 10,000 keys | 4,827 to 4,981 | 749 to 832 |
+| the servers' CPU for an update, with one key and with 10,000 | 54 µs, 112 µs | 4,680 µs, 1,360 µs |
+
+After a million updates and a trim, a key kept one record of 83 bytes.
+
+## Checks
+Spin searches 1.4 million states of three competing writers, and finds a breach when any of four rules is removed. The checker of real processes must catch 13 kinds of planted breach in each run's own calls.
+
+Two bugs were planted in the product, and the simulator's 12 usual seeds caught neither. Leaving out the fence needs an engine to freeze within one millisecond of a commit, so a story now freezes one at every step.
+Reading several keys without a common snapshot went unnoticed too, probably because an engine gives one fence to all the reads of a turn.
