@@ -12,7 +12,7 @@
 namespace metalog::bench {
 namespace {
 
-// Operations are retried until this long after the run's end.
+// Operations are retried until this long after the run's end, except in a run with a flood.
 constexpr Duration kGrace = 10s;
 constexpr client::Milliseconds kUntimedPatience = 60s;
 // A wake-up for each arrival would cost more than the step. The delay counts as latency.
@@ -39,8 +39,9 @@ Generator::Generator(const Plan& plan, Job& job, size_t index, HistoryFile* hist
   // A thread uses as few engines as still loads them all evenly, since that makes its batches larger.
   const size_t engines = plan.settings.client.endpoints.size();
   const size_t groups = std::gcd(engines, plan.threads);
+  const size_t to_each = 1 + (plan.settings.connections - 1) / (plan.threads * engines / groups);
   const size_t count =
-      plan.settings.connection_per_function ? share_of(plan.settings.functions) : engines / groups;
+      plan.settings.connection_per_function ? share_of(plan.settings.functions) : to_each * engines / groups;
   for (size_t i = 0; i < count; ++i) {
     const size_t engine = (index + i * groups) % engines;
     outlets_.push_back({engine, &open_channel(engine)});
@@ -69,6 +70,7 @@ Channel& Generator::detour(const Outlet& outlet) {
 }
 
 client::Milliseconds Generator::patience(Time now) const {
+  if (plan_.settings.burst_rate > 0) return plan_.settings.client.timeout;
   if (plan_.end == kNever) return kUntimedPatience;
   return std::chrono::ceil<client::Milliseconds>(plan_.end + kGrace - now);
 }

@@ -28,6 +28,7 @@ struct Settings {
   uint64_t threads = 0;  // Zero chooses by the load.
   uint64_t seed = 1;
   bool sticky = false;
+  uint64_t connections = 1;  // At least so many.
   bool connection_per_function = false;
 
   uint64_t record_bytes = 256;

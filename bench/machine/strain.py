@@ -30,6 +30,7 @@ _CALM_S = 4
 _DOWN_S = 1.5
 _STUTTER_S = 6
 _MEMORY_BACK_S = 60
+_FLOOD_CONNECTIONS = 70
 
 
 def _signal(nodes: list[Json], number: signal.Signals) -> None:
@@ -137,6 +138,7 @@ def _strain(cluster: Cluster, scenario: str, options: argparse.Namespace) -> Non
     if floods:
         flags += (
             f" --burst-rate {FLOOD_TIMES_PEAK * options.peak} --burst-at {_CALM_S} --burst-seconds {length}"
+            f" --connections {_FLOOD_CONNECTIONS}"
         )
 
     def now() -> float:

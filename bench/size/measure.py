@@ -269,6 +269,7 @@ def overload(_: argparse.Namespace) -> None:
                 burst_rate=round(2 * peak),
                 burst_at=1,
                 burst_seconds=5,
+                timeout=60,
                 seconds=12,
                 window=1,
                 threads=6,

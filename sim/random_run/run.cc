@@ -21,6 +21,7 @@ Tuning draw_tuning(Random& random) {
   tuning.least_timeout = any_scale(random, 1, 10) * 1ms;
   tuning.recent_seq_ranges = any_scale(random, 1, 1024);
   tuning.tolerable_queue = any_scale(random, 1, 20) * 1ms;
+  tuning.longest_queue = 25 * tuning.tolerable_queue;
   tuning.tolerable_delay = any_scale(random, 1, 200) * 1ms;
   tuning.most_credit_bytes = any_scale(random, 1, 4096) * kKiB;
   tuning.cuts_in_flight = any_scale(random, 1, 16);
@@ -122,6 +123,7 @@ RunResult run_seed(const RunOptions& options) {
   Random random(hash64(encoded(options.seed)));
   SimCluster cluster(draw_cluster(random));
   draw_speeds(cluster, random);
+  for (Host* engine : cluster.hosts(Role::kEngine)) engine->options.usual_tenants = 1 + options.seed % 3;
   Workload workload(cluster, random.next());
   Faults faults(cluster, random.next(), options.mode == Mode::kBeyondF);
 

@@ -21,7 +21,8 @@ class Host::HostEnv final : public Env {
   void hang_up(Address peer) override { host_.world_.network().hang_up(host_, peer); }
   TenantId tenant_of(Address client) const override {
     const auto found = host_.tenants.find(client);
-    return found == host_.tenants.end() ? TenantId() : found->second;
+    if (found != host_.tenants.end()) return found->second;
+    return TenantId{hash64(encoded(client)) % host_.options.usual_tenants};
   }
   size_t backlog_bytes(Address peer) const override {
     return host_.world_.network().backlog_bytes(host_, peer);

@@ -43,6 +43,7 @@ struct HostOptions {
   Duration stall_after_clock{};
   Duration reboot_delay = 10ms;
   Tuning tuning;               // From the next boot on.
+  uint64_t usual_tenants = 1;  // Its clients are spread over so many, from zero on.
   bool fresh_address = false;  // Draws another at every boot, as engines and client connections do.
 };
 
@@ -107,7 +108,7 @@ class Host final : private SimDisk::Owner {
   bool powered() const { return powered_; }
 
   HostOptions options;
-  std::map<Address, TenantId> tenants;  // Of its clients. Any other is tenant zero.
+  std::map<Address, TenantId> tenants;  // Of its clients that have none of the usual ones.
   // A host without an actor calls these instead. They are cleared when its boot ends.
   std::function<void(Address from, const Message&)> on_receive;
   std::function<void(Address peer)> on_lost;

@@ -203,6 +203,7 @@ struct TokenFlags {
   Rights rights;
   bool all = false;
   std::optional<std::string> lifetime;
+  std::optional<std::string> tenant;
 };
 
 // An empty prefix is more often a shell variable that isn't set than a wish to allow everything.
@@ -222,6 +223,7 @@ Status print_token(const TokenFlags& flags) {
   if (flags.all) rights = Rights::all();
   if (rights == Rights())
     return Failure{"name a right: --read PREFIX, --append PREFIX, --signal PREFIX, --admin or --all"};
+  if (flags.tenant && flags.tenant->empty()) return Failure{"--tenant: the name is empty"};
   if (flags.lifetime) {
     const Result<uint64_t> lifetime_ns = parse_quantity(*flags.lifetime, Unit::kNanoseconds);
     if (!lifetime_ns) return Failure{"--expires: " + lifetime_ns.failure().message};
@@ -229,7 +231,8 @@ Status print_token(const TokenFlags& flags) {
   }
   const Result<Secrets> secrets = flags.source.load();
   if (!secrets) return secrets.failure();
-  const Result<std::string> token = mint_token(secrets->newest(), rights, random_id());
+  const Result<std::string> token =
+      mint_token(secrets->newest(), rights, random_id(), flags.tenant.value_or(""));
   if (!token) return token.failure();
   std::cout << *token << '\n';
   return {};
@@ -249,6 +252,8 @@ void add_token_command(CLI::App& app) {
   command.add_flag("--admin", flags->rights.admin, "Trim, status and membership");
   command.add_flag("--all", flags->all, "Every right")->excludes(read, append, signal);
   command.add_option("--expires", flags->lifetime, "After this long, such as 12h or 30d. Default: never");
+  command.add_option("--tenant", flags->tenant, "Tokens with one name have one share of the cluster")
+      ->type_name("NAME");
   on_run(command, [flags] { return print_token(*flags); });
 }
 

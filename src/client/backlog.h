@@ -1,72 +1,61 @@
-// The calls of a session that wait because it has too many queued ahead, or because an engine refused them.
+// The calls of a session that wait for room in its window, and the order in which they get it.
 //
-// Sent at once, they would stand in front of every later call until the last of them was done. Retried on a
-// timer, they would cost more the more there were. So they take only the room that new calls leave: a few are
-// in flight, and more only while that delays no others.
+// They go in order while that serves them all in time. Once the oldest has used half of its time, some must
+// fail, and in order all would be late. So the newest go first then, and also while a long backlog shrinks.
+// Old ones then take only spare room, so calls are quick again as soon as a flood has ended.
 #pragma once
 
-#include <algorithm>
 #include <deque>
+#include <optional>
 
-#include "common/base/check.h"
-#include "common/base/types.h"
+#include "client/window.h"
 
 namespace metalog::client {
 
 class Backlog {
  public:
-  // What an attempt in flight counts as. A blocking read is no work while it waits, so it counts as nothing.
-  enum class Place : uint8_t { kNone, kNew, kOld };
+  explicit Backlog(const Window& window) : window_(window) {}
 
-  // If answers are quick, what is in flight waits for a shard that is down, and is in nobody's way.
-  bool has_room() const { return new_ + old_ < kMostInFlight || latest_ <= kQuickInACrowd; }
-  void add(uint64_t call) { waiting_.push_back(call); }
-  bool has_next() const { return !waiting_.empty() && old_ < window_ && has_room(); }
-  // The call may have ended, or been sent, since it was added.
-  uint64_t take_next() {
-    const uint64_t call = waiting_.front();
-    waiting_.pop_front();
-    return call;
-  }
+  bool empty() const { return calls_.empty(); }
+  void add(uint64_t call, Time now, Time deadline);
+  // The next that the window has room for. It may have ended since it was added. A call whose time is nearly
+  // over is left to time out.
+  std::optional<uint64_t> take_next(Time now);
 
-  void occupy(Place place) { count_of(place) += place == Place::kNone ? 0 : 1; }
-  void vacate(Place place) {
-    if (place == Place::kNone) return;
-    CHECK(count_of(place) > 0);
-    --count_of(place);
+  // A call that another's callback makes goes on with work that has begun, which would be wasted if the call
+  // failed. So it may pass the backlog. Chains of calls earn those passes by ending, or else endless ones
+  // would keep the window to themselves.
+  void on_end_of_chain() {
+    passes_ = std::min(passes_ + kPassesForEachChain, kPassesForEachChain * window_.size());
   }
-
-  void note_answer(Place place, Duration took) {
-    if (place == Place::kNone) return;
-    latest_ = took;
-    quickest_ = std::min(quickest_, took);
-    if (place != Place::kOld) return;
-    if (waiting_.empty()) {
-      window_ = kLeastWindow;
-    } else if (new_ > 0 && took > 2 * quickest_ + kTolerableQueue) {
-      note_overload();
-    } else {
-      window_ = std::min(window_ + 1, kMostInFlight);
-    }
+  bool take_pass() {
+    if (passes_ == 0) return false;
+    --passes_;
+    return true;
   }
-  void note_overload() { window_ = std::max(window_, kLeastWindow + kWeightOfSlow) - kWeightOfSlow; }
 
  private:
-  // Somewhat fewer than an engine with the default memory takes from one client.
-  static constexpr size_t kMostInFlight = 32'768;
-  static constexpr size_t kLeastWindow = 16;
-  static constexpr size_t kWeightOfSlow = 8;
-  static constexpr Duration kTolerableQueue = 5ms;
-  static constexpr Duration kQuickInACrowd = 25ms;
+  static constexpr size_t kPassesForEachChain = 7;
 
-  size_t& count_of(Place place) { return place == Place::kOld ? old_ : new_; }
+  struct Call {
+    bool has_used_eighths(int count, Time now) const { return now - since >= (deadline - since) / 8 * count; }
 
-  size_t new_ = 0;
-  size_t old_ = 0;
-  size_t window_ = kLeastWindow;  // For the old ones.
-  Duration latest_{};             // How long the latest answer took.
-  Duration quickest_ = Duration::max();
-  std::deque<uint64_t> waiting_;
+    uint64_t number = 0;
+    Time since;
+    Time deadline;
+  };
+
+  void end_period(Time now);
+
+  const Window& window_;
+  std::deque<Call> calls_;
+  size_t added_ = 0;  // These two count in this period.
+  size_t taken_ = 0;
+  Time period_ends_;
+  bool held_back_ = false;  // In this period, there has been room for more than the new calls.
+  bool is_draining_ = false;
+  size_t newest_in_a_row_ = 0;
+  size_t passes_ = 0;
 };
 
 }  // namespace metalog::client

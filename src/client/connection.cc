@@ -12,6 +12,7 @@
 
 #include "client/fork_delay.h"
 #include "common/base/text.h"
+#include "common/wire/client.h"
 #include "common/wire/inbox.h"
 
 namespace metalog::client {
@@ -297,7 +298,8 @@ Result<std::shared_ptr<asio::ssl::context>> load_trust(const std::string& ca_fil
   trust->load_verify_file(ca_file, error);
   if (!error) trust->set_verify_mode(asio::ssl::verify_peer, error);
   if (error) return Failure{text("cannot load the CA file ", ca_file, ": ", error.message())};
-  if (X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(trust->native_handle()), kServerName, 0) != 1) {
+  if (X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(trust->native_handle()), kServerName, 0) != 1 ||
+      SSL_CTX_set1_groups_list(trust->native_handle(), wire::kTlsGroups) != 1) {
     return Failure{"TLS could not be set up"};
   }
   return trust;

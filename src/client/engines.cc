@@ -86,13 +86,16 @@ void Engines::close() {
   }
 }
 
+// It dials one at a time, or after a restart of all engines every client would shake hands with each.
 size_t Engines::choose_past_suspects(size_t first, Time now) {
   std::optional<size_t> fallback;
+  bool is_dialing = std::ranges::any_of(engines_, &Engine::is_dialing);
   for (size_t step = 0; step < engines_.size(); ++step) {
     const size_t index = (first + step) % engines_.size();
     const Engine& engine = engines_[index];
     if (!engine.suspect) return index;
-    if (now >= engine.rest_until && !engine.on_trial) start_trial(index, now);
+    if (engine.has_rested(now) && (engine.connection || !is_dialing)) start_trial(index, now);
+    is_dialing |= engine.is_dialing();
     if (engine.connection && (!fallback || (engine.welcomed && !engines_[*fallback].welcomed)))
       fallback = index;
   }
@@ -113,9 +116,10 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
                                          silence_limit_ / 4, engine.rotation);
     append_message(engine.connection->output(), wire::Hello{.token = token_});
     engine.resumed_seq = mark_.seq;
-    append_message(engine.connection->output(), wire::Resume{.wishes = wire::Resume::kTellTrimPoints,
-                                                             .incarnation = IncarnationId{mark_.life},
-                                                             .seq = SeqNum(mark_.seq)});
+    append_message(engine.connection->output(),
+                   wire::Resume{.wishes = wire::Resume::kTellTrimPoints | wire::Resume::kTellCrowded,
+                                .incarnation = IncarnationId{mark_.life},
+                                .seq = SeqNum(mark_.seq)});
   }
   engine.request_bytes += size_bytes;
   if (engine.request_bytes > kQuickBytes && !engine.reports_progress) {
@@ -202,6 +206,7 @@ void Engines::expect(const Message& message) { owner_.expect(message); }
 void Engines::on_message(size_t label, const Message& message) {
   Engine& engine = engines_[label];
   if (!engine.welcomed) return on_greeting(label, message);
+  if (const auto crowded = message.as<wire::Crowded>()) return on_crowded(engine, 1ms * crowded->queued_ms);
   if (message.type == wire::Progress::kType) return;
   if (message.type == wire::Incarnation::kType && on_incarnation(label, message)) return;
   if (message.type == wire::TrimPoints::kType && on_trim_points(label, message)) return;
@@ -218,6 +223,12 @@ void Engines::on_message(size_t label, const Message& message) {
     const auto error = message.as<wire::Error>();
     on_lost(label, error ? std::string(error->message) : "it sent an answer to nothing");
   }
+}
+
+// Without a queue it is only short of memory, as it also is when it has been cut off.
+void Engines::on_crowded(Engine& engine, Duration queued) {
+  if (queued > 0s) engine.crowded_at = engine.served_at = engine.silent_since;
+  owner_.on_crowded(queued);
 }
 
 bool Engines::on_incarnation(size_t index, const Message& message) {
@@ -271,6 +282,9 @@ void Engines::on_lost(size_t label, const std::string& reason) {
 void Engines::drop(size_t index, const Error& error) {
   Engine& engine = engines_[index];
   if (!engine.connection) return;
+  // So the dials go through the list without a pause.
+  if (engine.is_dialing() && index + 1 < size() && engines_[index + 1].has_rested(clock_.read()))
+    start_trial(index + 1, clock_.last_read());
   engine.connection->close();
   engine = {.endpoint = std::move(engine.endpoint),
             .rotation = std::move(engine.rotation),

@@ -34,6 +34,8 @@ class Engines final : public Connection::Listener {
     virtual bool on_answer(size_t engine, uint64_t request, const Message& answer) = 0;
     // There is at least one.
     virtual void on_trim_points(std::vector<wire::AgedTrim> newest_first) = 0;
+    // An engine says that the session's requests queue for so long.
+    virtual void on_crowded(Duration queued) = 0;
     // Nothing that was sent to this engine will be answered. The owner must withdraw what is unsent.
     virtual void on_lost(size_t engine, const Error& error) = 0;
   };
@@ -56,6 +58,10 @@ class Engines final : public Connection::Listener {
   size_t choose(size_t first, Time now) {
     if (first < engines_.size() && !engines_[first].suspect) return first;
     return choose_past_suspects(first, now);
+  }
+  // Where to repeat an attempt. An engine that is crowded works, and in a crowd a new connection adds work.
+  size_t next_after(size_t engine, Time sent_at) const {
+    return engine + (engines_[engine].crowded_at > sent_at ? 0 : 1);
   }
   // Where to write one request. It connects if need be.
   Buffer& output_for_request(size_t engine, Time now, size_t size_bytes = 0);
@@ -88,6 +94,8 @@ class Engines final : public Connection::Listener {
  private:
   struct Engine {
     bool is_awaited() const { return connection && (answers_owed > 0 || !welcomed); }
+    bool is_dialing() const { return connection && !welcomed && !connection->is_looking_up(); }
+    bool has_rested(Time now) const { return suspect && !on_trial && now >= rest_until; }
 
     Endpoint endpoint;
     std::shared_ptr<Dialer::Rotation> rotation = std::make_shared<Dialer::Rotation>();
@@ -102,6 +110,7 @@ class Engines final : public Connection::Listener {
     Time silent_since;
     Time pinged_at = kNever;
     Time served_at;
+    Time crowded_at;
     bool suspect = false;
     bool on_trial = false;
     uint32_t failures = 0;  // Since it last served a call that needs storage.
@@ -116,6 +125,7 @@ class Engines final : public Connection::Listener {
   // These are false if it is malformed.
   [[gnu::noinline]] bool on_incarnation(size_t index, const Message& message);
   [[gnu::noinline]] bool on_trim_points(size_t index, const Message& message);
+  [[gnu::noinline]] void on_crowded(Engine& engine, Duration queued);
   size_t choose_past_suspects(size_t first, Time now);
   void start_trial(size_t index, Time now);
   void end_trial(size_t index, const Message& answer);

@@ -15,8 +15,8 @@ namespace metalog::client {
 namespace {
 
 constexpr size_t kKeptBufferBytes = 8 * kKiB;
-// Finding what has expired means looking at every operation, so it is done no more often than this.
-constexpr Duration kExpiryGrain = 5ms;
+// Moving the horizon means looking at every operation, so it moves at least this far.
+constexpr Duration kHorizonStep = 250ms;
 
 // Few enough that their requests are still in the cache when they are launched.
 constexpr size_t kMostQueued = 16;
@@ -121,6 +121,7 @@ void Multiplexer::admit(Operation& operation) {
   CHECK(&operation == free_slots_.back());
   free_slots_.pop_back();
   pending_bytes_ += operation.request.message.size();
+  operation.follows = std::exchange(is_answering_, false);
   operation.stage = Stage::kQueued;
   operation.deadline = kNever;
   if (operation.request.needs_date) operation.began = dates_.begin(clock_now());
@@ -146,43 +147,72 @@ void Multiplexer::admit(Operation& operation) {
     const Request& request = operation->request;
     operation->wait_until = clock_.real() + request.wait;
     operation->deadline = now + request.wait + request.timeout.value_or(options_.timeout);
-    if (operation->deadline < first_deadline_) {
-      first_deadline_ = operation->deadline;
-      clock_.ring_towards(first_deadline_);
-    }
-    const bool goes = backlog_.has_room() || request.wait > Duration::zero();
-    goes ? send(*operation, Backlog::Place::kNew, now) : hold_back(*operation, now);
+    if (operation->deadline < horizon_) watch_deadline(*operation);
+    const bool goes = (backlog_.empty() && window_.has_room()) || request.wait > Duration::zero() ||
+                      (operation->follows && backlog_.take_pass());
+    goes ? send(*operation, now) : hold_back(*operation, now);
   }
   queued_.clear();
 }
 
-// New calls may leave no room for long, and so may those that wait for a dead shard. So a call goes anyway
-// when about half of its remaining time has passed.
+void Multiplexer::watch_deadline(const Operation& operation) {
+  horizon_ = std::min(horizon_, std::max(operation.deadline, clock_.last_read() + kHorizonStep));
+  if (operation.deadline < horizon_)
+    deadlines_.push({operation.deadline, static_cast<uint32_t>(operation.number)});
+  clock_.ring_towards(operation.deadline);
+}
+
 void Multiplexer::hold_back(Operation& operation, Time now) {
-  const Duration left = operation.deadline - now;
-  const Time at = now + random_.between(left / 4, left * 3 / 4);
   operation.stage = Stage::kInBacklog;
-  backlog_.add(operation.number);
-  retry_queue_.push({at, operation.number});
-  clock_.ring_by(at);
+  operation.renumber();
+  backlog_.add(operation.number, now, operation.deadline);
+  ring_for_waiting();
 }
 
-void Multiplexer::send(Operation& operation, Backlog::Place place, Time now) {
-  CHECK(operation.place == Backlog::Place::kNone);
-  if (operation.request.wait == Duration::zero()) backlog_.occupy(operation.place = place);
-  const bool again = operation.failures > 0;
-  retries_ += again ? 1 : 0;
-  attempt(operation, again ? operation.engine + 1 : 0, now);
+// A blocking read is no work while it waits.
+void Multiplexer::send(Operation& operation, Time now) {
+  CHECK(!operation.in_window);
+  operation.in_window = operation.request.wait == Duration::zero();
+  if (operation.in_window) window_.enter();
+  attempt(operation, 0, now);
 }
 
-// The backlog moves in a later turn, so the call that follows from this one's answer gets its place first.
-void Multiplexer::vacate(Operation& operation) {
-  backlog_.vacate(std::exchange(operation.place, Backlog::Place::kNone));
-  if (backlog_.has_next()) clock_.ring_by(clock_.last_read());
+void Multiplexer::repeat(Operation& operation, Time now) {
+  ++retries_;
+  attempt(operation, engines_->next_after(operation.engine, operation.sent_at), now);
+}
+
+// They move in a later turn, so the calls that follow from this turn's answers get their places first.
+void Multiplexer::ring_for_waiting() {
+  if (!backlog_.empty())
+    clock_.ring_by(window_.has_room() ? clock_.last_read()
+                                      : std::max(window_.grows_by(), clock_.last_read()));
+  if (!refused_.empty()) clock_.ring_by(std::max(retry_budget_.next(), clock_.last_read()));
+}
+
+void Multiplexer::send_waiting(Time now) {
+  while (!resting_.empty() && resting_.top().at <= now) {
+    Operation* operation = find(resting_.top().number, Stage::kResting);
+    resting_.pop();
+    if (operation == nullptr || now >= operation->deadline) continue;
+    const bool was_refused = operation->last_error->code == ErrorCode::kOverloaded;
+    was_refused ? refused_.push_back(operation->number) : repeat(*operation, now);
+  }
+  for (; !refused_.empty(); refused_.pop_front()) {
+    Operation* operation = find(refused_.front(), Stage::kResting);
+    if (operation == nullptr || now >= operation->deadline) continue;
+    if (!retry_budget_.take(now)) break;
+    repeat(*operation, now);
+  }
+  window_.on_time(now);
+  while (const std::optional<uint64_t> number = backlog_.take_next(now)) {
+    if (Operation* operation = find(*number, Stage::kInBacklog)) send(*operation, now);
+  }
 }
 
 void Multiplexer::release(Operation& operation) {
-  vacate(operation);
+  if (std::exchange(operation.in_window, false)) window_.leave();
+  ring_for_waiting();
   pending_bytes_ -= operation.request.message.size();
   if (operation.request.message.capacity() > kKeptBufferBytes) operation.request.message = {};
   operation.stage = Stage::kFree;
@@ -202,8 +232,7 @@ Multiplexer::Operation* Multiplexer::find(uint64_t number, Stage stage) {
 }
 
 void Multiplexer::attempt(Operation& operation, size_t first_engine, Time now) {
-  operation.number += Engines::kFirstRequest;
-  if (operation.number < Engines::kFirstRequest) operation.number += Engines::kFirstRequest;
+  operation.renumber();
   const size_t engine = engines_->choose(first_engine, now);
   if (engine == engines_->size()) return rest(operation, engines_->last_failure());
   operation.stage = Stage::kInFlight;
@@ -245,13 +274,13 @@ Milliseconds Multiplexer::attempt_timeout(const Operation& operation, Time from)
 }
 
 void Multiplexer::rest(Operation& operation, const Error& error) {
-  if (error.code == ErrorCode::kOverloaded) backlog_.note_overload();
-  vacate(operation);
   const Duration first = error.code == ErrorCode::kUnavailable ? 5ms : 20ms;
-  const Time at = clock_.read() + backoff(random_, first, operation.failures++);
+  const Time from =
+      std::max(clock_.read(), error.code == ErrorCode::kOverloaded ? window_.crowded_until() : Time());
+  const Time at = from + backoff(random_, first, operation.failures++);
   operation.stage = Stage::kResting;
   operation.last_error = std::make_unique<Error>(error);
-  retry_queue_.push({at, operation.number});
+  resting_.push({at, operation.number});
   clock_.ring_by(at);
 }
 
@@ -378,10 +407,13 @@ bool Multiplexer::succeed(Operation& operation, std::optional<T>&& value) {
   if (!value) return false;
   engines_->note_reach(operation.engine, reach_of(*value));
   if (operation.request.needs_quorum) note_served(operation);
-  backlog_.note_answer(operation.place, clock_.last_read() - operation.sent_at);
+  window_.on_answer(operation.sent_at, clock_.last_read());
+  retry_budget_.on_answer(operation.failures > 0);
+  is_answering_ = operation.in_window;
   const Callback<T> done = std::get<Callback<T>>(std::move(operation.done));
   release(operation);
   call_back(done, std::move(*value));
+  if (std::exchange(is_answering_, false)) backlog_.on_end_of_chain();
   return true;
 }
 
@@ -409,25 +441,18 @@ void Multiplexer::on_failed_attempt(Operation& operation, const Error& error) {
 void Multiplexer::on_alarm() {
   const auto self = shared_from_this();
   const Time now = clock_.read();
-  if (now >= first_deadline_) expire(now);
-  while (!retry_queue_.empty() && retry_queue_.top().at <= now) {
-    const uint64_t number = retry_queue_.top().number;
-    retry_queue_.pop();
-    Operation* rested = find(number, Stage::kResting);
-    Operation* operation = rested != nullptr ? rested : find(number, Stage::kInBacklog);
-    if (operation == nullptr || now >= operation->deadline) continue;
-    const bool was_refused = rested != nullptr && rested->last_error->code == ErrorCode::kOverloaded;
-    was_refused ? hold_back(*operation, now) : send(*operation, Backlog::Place::kNew, now);
-  }
-  while (backlog_.has_next()) {
-    Operation* operation = find(backlog_.take_next(), Stage::kInBacklog);
-    if (operation != nullptr && now < operation->deadline) send(*operation, Backlog::Place::kOld, now);
-  }
+  expire(now);
+  send_waiting(now);
   if (closed_) return;
   engines_->watch();
-  if (under_way() == 0) first_deadline_ = kNever;
-  clock_.ring_towards(first_deadline_);
-  if (!retry_queue_.empty()) clock_.ring_by(retry_queue_.top().at);
+  if (under_way() == 0) {
+    horizon_ = kNever;
+    deadlines_ = {};
+  }
+  clock_.ring_towards(deadlines_.empty() ? horizon_ : deadlines_.top().at);
+  if (!resting_.empty()) clock_.ring_by(resting_.top().at);
+  if (!refused_.empty()) clock_.ring_by(retry_budget_.next());
+  if (!backlog_.empty()) clock_.ring_by(window_.grows_by());
 }
 
 // The parent goes on with what is pending, so here its outcome is unknown.
@@ -443,22 +468,27 @@ void Multiplexer::on_fork() {
 }
 
 void Multiplexer::expire(Time now) {
-  first_deadline_ = kNever;
-  // Callbacks may add slots. Their operations see to `first_deadline_` themselves.
-  for (size_t slot = 0, count = operations_.size(); slot < count && !closed_; ++slot) {
-    Operation& operation = operations_[slot];
-    if (operation.stage == Stage::kFree) continue;
-    if (now >= operation.deadline && operation.request.paged && operation.stage == Stage::kInFlight &&
+  if (now >= horizon_) {
+    horizon_ = kNever;
+    operations_.for_each([&](const Operation& operation) {
+      if (operation.stage != Stage::kFree && operation.deadline < horizon_) watch_deadline(operation);
+    });
+  }
+  bool gave_up = false;
+  while (!closed_ && !deadlines_.empty() && deadlines_.top().at <= now) {
+    Operation& operation = operations_[deadlines_.top().number];
+    deadlines_.pop();
+    if (operation.stage == Stage::kFree || now < operation.deadline) continue;
+    if (operation.request.paged && operation.stage == Stage::kInFlight &&
         engines_->is_receiving_from(operation.engine)) {
       operation.deadline = now + engines_->silence_limit();
-    }
-    if (now >= operation.deadline) {
-      give_up(operation, "timed out");
+      watch_deadline(operation);
     } else {
-      first_deadline_ = std::min(first_deadline_, std::max(operation.deadline, now + kExpiryGrain));
+      gave_up = true;
+      give_up(operation, "timed out");
     }
   }
-  withdraw_given_up();
+  if (gave_up) withdraw_given_up();
 }
 
 // An operation that waited behind a connection was reported as not applied, so it must never go out.

@@ -9,7 +9,9 @@
 #include "client/engines.h"
 #include "client/fork_watch.h"
 #include "client/request.h"
+#include "client/retry_budget.h"
 #include "client/slots.h"
+#include "client/window.h"
 #include "common/base/memory.h"
 #include "metalog/session.h"
 
@@ -65,6 +67,11 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   enum class Stage : uint8_t { kFree, kQueued, kInFlight, kResting, kInBacklog };
 
   struct alignas(kCacheLineBytes) Operation {
+    void renumber() {
+      number += Engines::kFirstRequest;
+      if (number < Engines::kFirstRequest) number += Engines::kFirstRequest;
+    }
+
     bool in_doubt() const {
       return maybe_applied && request.changes_log && !request.needs_tail &&
              (!request.needs_date || since != SeqNum());
@@ -80,7 +87,8 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
     Stage stage = Stage::kFree;
     bool maybe_applied = false;
     bool has_met_its_id = false;  // A refusal has shown that a trimmed record had it.
-    Backlog::Place place{};
+    bool follows = false;         // It is the first call that another one's callback has made.
+    bool in_window = false;       // From its first attempt to its end, unless it is a blocking read.
     uint32_t failures = 0;
     size_t engine = 0;
     Time wait_until;  // These two are in real time, unlike the others.
@@ -95,13 +103,16 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
     std::unique_ptr<Error> last_error;
   };
 
-  struct Retry {
-    auto operator<=>(const Retry&) const = default;
+  struct Timer {
+    auto operator<=>(const Timer&) const = default;
 
     Time at;
     uint64_t number = 0;
   };
 
+  using Timers = std::priority_queue<Timer, std::vector<Timer>, std::greater<>>;
+
+  void on_crowded(Duration queued) override { window_.on_crowded(queued, clock_.last_read()); }
   void expect(const Message& answer) override;
   bool on_answer(size_t engine, uint64_t request, const Message& answer) override;
   void on_lost(size_t engine, const Error& error) override;
@@ -139,9 +150,12 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   Milliseconds attempt_timeout(const Operation& operation, Time from) const;
   [[gnu::noinline]] void rest(Operation& operation, const Error& error);
   [[gnu::noinline]] void hold_back(Operation& operation, Time now);
-  void send(Operation& operation, Backlog::Place place, Time now);
-  void vacate(Operation& operation);
+  void send(Operation& operation, Time now);
+  void repeat(Operation& operation, Time now);
+  void send_waiting(Time now);
+  void ring_for_waiting();
   void on_failed_attempt(Operation& operation, const Error& error);
+  void watch_deadline(const Operation& operation);
   void expire(Time now);
   // `withdraw_given_up` must follow before the loop runs again.
   void give_up(Operation& operation, const std::string& why);
@@ -167,9 +181,15 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   bool launch_is_posted_ = false;
   std::array<const Operation*, Connection::kLookAhead / 2> expected_{};
   size_t expected_count_ = 0;
-  std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retry_queue_;
-  Backlog backlog_;
-  Time first_deadline_ = kNever;  // No pending operation's is earlier.
+  bool is_answering_ = false;  // A callback runs that has yet to make a call.
+  Window window_;
+  Backlog backlog_{window_};
+  Timers resting_;
+  std::deque<uint64_t> refused_;  // They have rested, and wait for the budget.
+  RetryBudget retry_budget_;
+  // Most calls end long before their deadlines, so only those up to the horizon have a timer, by their slot.
+  Timers deadlines_;
+  Time horizon_ = kNever;
   Dates dates_;
   size_t pending_bytes_ = 0;
   size_t posted_ = 0;  // Refusals and exceptions.

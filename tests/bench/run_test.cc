@@ -76,6 +76,7 @@ TEST(MainJob, PassesInEveryMode) {
       [](Settings& settings) { settings.rate = 5000; },
       [](Settings& settings) { settings.sticky = true; },
       [](Settings& settings) { settings.connection_per_function = true; },
+      [](Settings& settings) { settings.connections = 9; },
       [](Settings& settings) { settings.functions = 1; },
   };
   for (const auto& mode : modes) {

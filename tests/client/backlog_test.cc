@@ -1,76 +1,140 @@
-// A session's backlog, in front of an engine that answers in order, at a fixed rate.
+// A session's window and backlog, in front of an engine that answers in order, at a fixed rate.
 #include "client/backlog.h"
 
 #include <gtest/gtest.h>
 
+#include "client/retry_budget.h"
+#include "client/window.h"
+
 namespace metalog::client {
 namespace {
-
-using Place = Backlog::Place;
 
 class BacklogTest : public testing::Test {
  protected:
   static constexpr size_t kAnswersPerMs = 500;
 
-  void send(Place place) {
-    backlog.occupy(place);
-    sent.emplace_back(now, place);
+  // A call is named by the time at which it was made.
+  void call(bool follows = false) {
+    const auto made = static_cast<uint64_t>(now.time_since_epoch().count());
+    ++waiting;
+    follows&& backlog.take_pass() ? send(made) : backlog.add(made, now, now + timeout);
   }
 
-  // Returns the longest that a new call took, if it was sent at once.
-  Duration run(Duration duration, size_t calls_per_ms) {
-    Duration longest{};
+  void send(uint64_t made) {
+    --waiting;
+    window.enter();
+    sent.push_back({Time(Duration(made)), now});
+  }
+
+  void answer() {
+    const Sent first = sent.front();
+    sent.pop_front();
+    if (const Duration queued = now - first.at - distance; queued > 20ms) window.on_crowded(queued, now);
+    times.push_back(now - first.made);
+    window.on_answer(first.at, now);
+    window.leave();
+    closed_loop ? call(true) : backlog.on_end_of_chain();
+  }
+
+  // Leaves in `times` how long each call took that was answered.
+  void run(Duration duration, size_t calls_per_ms) {
+    times.clear();
     for (const Time end = now + duration; now < end; now += 1ms) {
-      for (size_t i = 0; i < kAnswersPerMs && !sent.empty() && sent.front().first + distance <= now; ++i) {
-        const auto [at, place] = sent.front();
-        sent.pop_front();
-        ++answered;
-        if (place == Place::kNew) longest = std::max(longest, now - at);
-        backlog.note_answer(place, now - at);
-        backlog.vacate(place);
-      }
-      for (size_t i = 0; i < calls_per_ms; ++i)
-        backlog.has_room() ? send(Place::kNew) : backlog.add(++waiting);
-      for (; backlog.has_next(); backlog.take_next(), --waiting) send(Place::kOld);
+      for (size_t i = 0; i < kAnswersPerMs && !sent.empty() && sent.front().at + distance <= now; ++i)
+        answer();
+      for (size_t i = 0; i < calls_per_ms; ++i) call();
+      window.on_time(now);
+      while (const std::optional<uint64_t> made = backlog.take_next(now)) send(*made);
     }
-    return longest;
   }
 
-  Backlog backlog;
+  struct Sent {
+    Time made;
+    Time at;
+  };
+
+  Window window;
+  Backlog backlog{window};
   Time now;
   Duration distance = 1ms;
-  std::deque<std::pair<Time, Place>> sent;
+  Duration timeout = 1h;
+  bool closed_loop = false;  // Each answer brings another call.
+  std::deque<Sent> sent;
+  std::vector<Duration> times;
   size_t waiting = 0;
-  size_t answered = 0;
 };
 
 TEST_F(BacklogTest, AFloodWaitsInTheClientAndTheEngineStaysBusy) {
-  EXPECT_LT(run(2s, 3 * kAnswersPerMs), 100ms);
-  EXPECT_GE(answered, 1990 * kAnswersPerMs);
+  run(2s, 3 * kAnswersPerMs);
+  EXPECT_LE(sent.size(), 30 * kAnswersPerMs);
+  EXPECT_GE(times.size(), 1990 * kAnswersPerMs);
 }
 
 TEST_F(BacklogTest, NewCallsAreQuickAfterAFloodWhileItsBacklogTakesTheSpareRoom) {
   run(2s, 3 * kAnswersPerMs);
   run(500ms, 350);
-  const size_t before = waiting;
-  EXPECT_LE(run(2s, 350), 15ms);
-  EXPECT_GT(waiting, 0);
-  EXPECT_GE(before - waiting, 2000 * (kAnswersPerMs - 350) * 9 / 10);
+  run(2s, 350);
+  EXPECT_GE(std::ranges::count_if(times, [](Duration time) { return time <= 15ms; }), 1990 * 350);
+  EXPECT_FALSE(backlog.empty());
+  EXPECT_GE(times.size() - 2000 * 350, 2000 * (kAnswersPerMs - 350) * 9 / 10);
+}
+
+TEST_F(BacklogTest, WhenSomeCallsMustFailMostOfTheOthersAreQuick) {
+  timeout = 1s;
+  run(1s, 3 * kAnswersPerMs);
+  run(1s, 3 * kAnswersPerMs);
+  EXPECT_GE(std::ranges::count_if(times, [](Duration time) { return time <= 50ms; }), 850 * kAnswersPerMs);
 }
 
 TEST_F(BacklogTest, WithNoNewCallsItDrainsAtTheFullRateHoweverLongAnswersTake) {
   run(2s, 3 * kAnswersPerMs);
   distance = 40ms;
   run(1s, 0);
-  const size_t before = waiting;
   run(1s, 0);
-  EXPECT_GE(before - waiting, 990 * kAnswersPerMs);
+  EXPECT_GE(times.size(), 990 * kAnswersPerMs);
 }
 
 TEST_F(BacklogTest, CallsThatWaitForADeadShardHoldNoOthersBack) {
-  for (int i = 0; i < 100'000; ++i) backlog.occupy(Place::kNew);
+  for (int i = 0; i < 100'000; ++i) window.enter();
   run(1s, 100);
   EXPECT_EQ(waiting, 0);
+}
+
+TEST_F(BacklogTest, ALoaderThatReplacesEachCallHasThemServedInOrder) {
+  closed_loop = true;
+  timeout = 3s;
+  run(1ms, 400 * kAnswersPerMs);
+  run(2s, 0);
+  EXPECT_LE(std::ranges::max(times), 402ms);
+  EXPECT_GE(times.back(), 398ms);
+}
+
+TEST_F(BacklogTest, SuchALoaderLosesNoCallAfterAnOutageOfHalfItsTimeout) {
+  closed_loop = true;
+  timeout = 3s;
+  run(1ms, 100 * kAnswersPerMs);
+  run(500ms, 0);
+  now += timeout / 2;
+  run(1s, 0);
+  closed_loop = false;
+  run(500ms, 0);
+  EXPECT_EQ(waiting, 0);
+}
+
+TEST(RetryBudget, AllowsFewRepeatsWithoutAnswersAndMoreAsRepeatsSucceed) {
+  RetryBudget budget;
+  const auto take_all = [&](Duration at) {
+    size_t count = 0;
+    while (budget.take(Time(at))) ++count;
+    return count;
+  };
+  take_all(1h);
+  EXPECT_EQ(take_all(1h + 1s), 50);
+  EXPECT_EQ(budget.next(), Time(1h + 1s + 20ms));
+  for (const auto& [was_repeated, earned] : {std::pair(false, 10), std::pair(true, 150)}) {
+    for (int i = 0; i < 100; ++i) budget.on_answer(was_repeated);
+    EXPECT_EQ(take_all(1h + 1s), earned);
+  }
 }
 
 }  // namespace

@@ -225,6 +225,22 @@ TEST_F(Tenants, OneTokenCantTakeEveryConnectionHoweverItIsSpelled) {
   EXPECT_TRUE(answers(*welcomed(engine_, token_for("b"))));
 }
 
+TEST_F(Tenants, TokensWithOneNameHaveOneShareButEachItsOwnRights) {
+  const auto named = [&](const std::string& prefix, Bytes name) {
+    return *mint_token(security_.secrets().newest(), {.read = {prefix}}, 0, name);
+  };
+  const auto first = welcomed(engine_, named("ours/", "shop"));
+  std::vector<std::unique_ptr<RawClient>> crowd;
+  do {
+    crowd.push_back(std::make_unique<RawClient>(engine_.member()));
+    crowd.back()->send(wire::Hello{.token = named(text(crowd.size()), "shop")});
+  } while (crowd.back()->next<wire::Welcome>() && crowd.size() < 400);
+  EXPECT_TRUE(answers(*welcomed(engine_, named("ours/", "bank"))));
+  EXPECT_EQ(refusal_of(engine_, wire::Hello{.token = named("new", "shop")}), ErrorCode::kOverloaded);
+  EXPECT_TRUE(answers(*first));
+  EXPECT_FALSE(answers(*crowd.front()));
+}
+
 TEST_F(Tenants, ManySmallHoardsDontGetAnotherTenantsLargeRequestClosed) {
   const std::string part = encoded(uint32_t{16 * kMiB}) + std::string(12 * kMiB, char{wire::Append::kType});
   const auto bystander = welcomed(engine_, token_for("b"));

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "server/engine/clients.h"
 #include "sim/world/world.h"
 
 namespace metalog::engine {
@@ -19,7 +20,7 @@ class CreditsTest : public testing::Test {
   void ask(ShardId shard) {
     Request& request = slots.acquire();
     request = {request.token, shard};
-    if (credits.borrow(shard, request.loan, Credits::kRequestCost, Address{1}, request.token)) send(request);
+    if (credits.borrow(shard, request.loan, kRequestCost, {{}, Address{1}, request.token})) send(request);
   }
   void send(const Request& request) {
     under_way[request.shard].emplace_back(env.now + distance, request.token);
@@ -34,7 +35,7 @@ class CreditsTest : public testing::Test {
       for (size_t i = 0; i < capacity && !line.empty() && line.front().first <= env.now; ++i, ++served) {
         Request& request = *slots.find(line.front().second);
         const bool queued = marks && env.now - line.front().first > env.tuning.tolerable_queue;
-        credits.repay(0, request.loan, queued || env.random.chance(stray_marks));
+        credits.repay(request.loan, queued || env.random.chance(stray_marks));
         slots.release(request);
         line.pop_front();
       }
@@ -45,7 +46,9 @@ class CreditsTest : public testing::Test {
 
   sim::World world{1};
   Env& env = world.add_host("engine", make_address(Role::kEngine, 1)).env();
-  Credits credits{env};
+  Rising trim_points;
+  Clients clients{env, kMiB, trim_points};
+  Credits credits{env, clients};
   Slots<Request> slots{Pool::kReads, 0};
   std::array<std::deque<std::pair<Time, Token>>, 2> under_way;
   Duration distance = 1ms;
@@ -122,7 +125,7 @@ TEST_F(CreditsTest, RequestsThatEndWhileTheyWaitAreNotStarted) {
   run(1s, 30, 1);
   slots.for_each([&](Request& request) {
     if (request.loan.state != Loan::State::kWaiting) return;
-    credits.cancel(0, request.loan);
+    credits.cancel(request.loan);
     slots.release(request);
   });
   EXPECT_EQ(credits.waiting(), 0);

@@ -125,15 +125,15 @@ TEST_F(PeerHealthTest, ATimeoutIsLongOnlyWhileAnswersAreSlow) {
 }
 
 TEST_F(PeerHealthTest, LateRequestsAreRepeatedForATenthOfTheNewOnesAndOldOnesAlways) {
-  while (health.may_repeat(now)) {
+  while (health.may_repeat({}, now)) {
   }
   int repeats = 0;
   for (int i = 0; i < 1000; ++i) {
-    health.earn();
-    repeats += health.may_repeat(now) ? 1 : 0;
+    health.earn({});
+    repeats += health.may_repeat({}, now) ? 1 : 0;
   }
   EXPECT_NEAR(repeats, 100, 1);
-  EXPECT_TRUE(health.may_repeat(now - tuning.surely_lost));
+  EXPECT_TRUE(health.may_repeat({}, now - tuning.surely_lost));
 }
 
 }  // namespace

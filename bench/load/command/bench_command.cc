@@ -109,6 +109,7 @@ class BenchCommand {
     command_
         .add_flag("--simple", arguments_.simple, "A step is an append and 2.5 latest reads, sent at once")
         ->group(group_);
+    whole("--connections", s.connections, 1, 100'000, "The functions share at least so many");
     command_.add_flag("--connection-per-function", s.connection_per_function, "Don't share connections")
         ->group(group_);
     whole("--record-bytes", s.record_bytes, bench::kLeastDataBytes, kMaxDataBytes, "A record's data")
@@ -239,7 +240,8 @@ class BenchCommand {
     }
     if (results.totals.wrong_answers > 0)
       return Failure{text(results.totals.wrong_answers, " answers were wrong")};
-    if (results.error_count() > 0)
+    // A flood is meant to offer more than can be done in time.
+    if (results.error_count() > 0 && arguments_.settings.burst_rate == 0)
       return Failure{
           text(results.error_count(), " operations failed, the first with: ", results.first_error)};
     return {};

@@ -12,6 +12,8 @@ import { Writer } from "./writer.js";
 
 /** Every engine's certificate has this name, wherever it runs. */
 const SERVER_NAME = "metalog";
+/** For the key exchange, cheapest first. Some systems would prefer P-384, which costs twenty times as much. */
+const TLS_GROUPS = "X25519:P-256:P-384:P-521";
 /** The engine starts on this much while a long turn of the event loop makes more. */
 const FLUSH_BYTES = 12 << 10;
 /** Type, request number and timeout. */
@@ -136,7 +138,14 @@ export class Connection {
   #adopt(socket: net.Socket, ca: Buffer | undefined): void {
     this.noteActivity(this.#clock.read());
     this.#socket = ca
-      ? tls.connect({ socket, ca, servername: SERVER_NAME, minVersion: "TLSv1.3", rejectUnauthorized: true })
+      ? tls.connect({
+          socket,
+          ca,
+          servername: SERVER_NAME,
+          minVersion: "TLSv1.3",
+          ecdhCurve: TLS_GROUPS,
+          rejectUnauthorized: true,
+        })
       : socket;
     // The session's timer keeps the process alive, and only while something is pending.
     this.#socket

@@ -9,6 +9,7 @@ import { dated, isAppend, read, type Request, withdrawal } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
 import {
   clusterOf,
+  CROWDED,
   DONE,
   ENVELOPE,
   ERROR,
@@ -42,6 +43,8 @@ export interface Operation {
   tailSeen: bigint;
   /** A refusal has shown that a trimmed record had it. */
   hasMetItsId: boolean;
+  /** It is in the window from its first attempt on, unless it is a blocking read. */
+  place: "outside" | "window" | "ended";
   failures: number;
   maybeApplied: boolean;
   lastFailure: Failure | undefined;
@@ -60,6 +63,9 @@ export interface Owner {
   acceptsCluster(cluster: bigint): boolean;
   /** Gives an append a date if it has none and a fresh one is known, and returns its date. */
   dateOf(operation: Operation): bigint;
+  onFailedDial(engine: number): void;
+  onCrowded(queuedMs: number, now: number): void;
+  noteAnswer(operation: Operation, now: number): void;
   succeed(operation: Operation, result: unknown): void;
   onFailedAttempt(operation: Operation, failure: Failure, engine: number): void;
 }
@@ -82,16 +88,26 @@ export class Engine {
   #failures = 0;
   #restUntil = 0;
   #servedAt = -Infinity;
+  #crowdedAt = -Infinity;
   #onTrial = false;
 
   constructor(
     private readonly owner: Owner,
     private readonly endpoint: Endpoint,
-    private readonly index: number,
+    readonly index: number,
   ) {}
 
   get connected(): boolean {
     return this.#connection !== undefined;
+  }
+
+  get dialing(): boolean {
+    return !this.welcomed && this.#connection?.lookingUp === false;
+  }
+
+  /** Where to repeat an attempt. An engine that is crowded works, and in a crowd a new connection adds work. */
+  nextAfter({ sentAt }: Operation): number {
+    return this.index + (this.#crowdedAt > sentAt ? 0 : 1);
   }
 
   /** Whether an answer is arriving right now. */
@@ -117,7 +133,7 @@ export class Engine {
 
   /** A suspect that has rested is trusted again once it serves a strong read. */
   tryOut(now: number): void {
-    if (this.#onTrial || now < this.#restUntil) return;
+    if (!this.suspect || this.#onTrial || now < this.#restUntil) return;
     this.#onTrial = true;
     this.#connectionForRequest(now).send(TRIAL_REQUEST, TRIAL, this.owner.settings.silenceLimitMs);
   }
@@ -247,6 +263,7 @@ export class Engine {
       return;
     }
     const number = answer.u53();
+    if (answer.type === CROWDED) return this.#onCrowded(answer.u16(), connection.silentSince);
     if (connection.answersOwed-- === 0) throw new Malformed();
     const now = connection.silentSince;
     if (answer.type === ERROR) {
@@ -268,10 +285,17 @@ export class Engine {
       if (isAppend(request) || request.readsTag) this.#noteServed(now);
       if (request.needsQuorum && connection.trimmedBefore > 0n)
         dates.renew(connection.trimmedBefore, clock.real);
+      this.owner.noteAnswer(operation, now);
       this.owner.succeed(operation, result);
     } else if (number === TRIAL) {
       this.#endTrial(undefined, now);
     }
+  }
+
+  /** Without a queue it is only short of memory, as it also is when it has been cut off. */
+  #onCrowded(queuedMs: number, now: number): void {
+    if (queuedMs > 0) this.#crowdedAt = this.#servedAt = now;
+    this.owner.onCrowded(queuedMs, now);
   }
 
   #onRefusal(number: number, failure: Failure, now: number): void {
@@ -327,6 +351,7 @@ export class Engine {
   }
 
   #drop(failure: Failure): void {
+    if (!this.welcomed) this.owner.onFailedDial(this.index);
     this.close();
     this.#distrust(this.owner.clock.read());
     this.lastFailure = { ...failure, maybeApplied: false };

@@ -5,12 +5,18 @@ import { Dates } from "./dates.js";
 import { backoff, Engine, type Operation, type Owner, unavailable } from "./engine.js";
 import { type Failure, MetalogError } from "./errors.js";
 import { Mark } from "./mark.js";
+import { Line, RetryBudget, Window } from "./overload.js";
 import { ASK_DATE, checkedMs, extendRelease, isAppend, type Request } from "./request.js";
 import type { Settings } from "./settings.js";
 import type { CallOptions } from "./values.js";
 import { FOLLOW, FUNCTION_KEYS, LIST_HELD, READ, SCAN } from "./wire.js";
 
 const CLOSED: Failure = { code: "unavailable", message: "the client was closed" };
+const QUEUED: Failure = {
+  code: "overloaded",
+  message: "it waited behind the client's other calls",
+  retry: true,
+};
 const FULL: Failure = { code: "overloaded", message: "the client has too much pending", retry: true };
 const TOO_SLOW =
   "the answers are too slow to tell whether the append began before the trim that freed its ID";
@@ -32,12 +38,18 @@ export class Session implements Owner {
   readonly dates = new Dates();
   readonly #engines: Engine[];
   readonly #resting = new Map<Operation, NodeJS.Timeout>();
+  readonly #window = new Window();
+  readonly #backlog = new Line<Operation>();
+  /** They have rested, and wait for the budget. */
+  readonly #refused = new Line<Operation>();
+  readonly #budget = new RetryBudget();
   readonly #aborts = new Aborts<Operation>((operation) => this.#abort(operation));
   #cluster: bigint | undefined;
   #pending = 0;
   #pendingBytes = 0;
   #firstDeadline = Infinity;
   #timer: NodeJS.Timeout | undefined;
+  #sendIsDue = false;
   #closed = false;
 
   constructor(readonly settings: Settings) {
@@ -79,6 +91,7 @@ export class Session implements Owner {
       hasMetItsId: false,
       failures: 0,
       maybeApplied: false,
+      place: "outside",
       lastFailure: undefined,
       signal,
       engine: undefined,
@@ -88,7 +101,10 @@ export class Session implements Owner {
     this.#pendingBytes += request.body.length;
     if (deadline < this.#firstDeadline) this.ringBy(this.clock.halfwayTo((this.#firstDeadline = deadline)));
     if (signal) this.#aborts.add(signal, operation);
-    this.#attempt(operation, 0, now);
+    if (request.waitMs > 0) return this.#attempt(operation, 0, now);
+    if (this.#backlog.isEmpty && this.#window.hasRoom) return this.#admit(operation, now);
+    this.#backlog.push(operation);
+    this.#sendWaiting(now);
   }
 
   close(): void {
@@ -118,6 +134,20 @@ export class Session implements Owner {
     return operation.since;
   }
 
+  /** So the dials go through the list without a pause. */
+  onFailedDial(engine: number): void {
+    this.#engines[engine + 1]?.tryOut(this.clock.read());
+  }
+
+  onCrowded(queuedMs: number, now: number): void {
+    this.#window.onCrowded(queuedMs, now);
+  }
+
+  noteAnswer(operation: Operation, now: number): void {
+    this.#window.onAnswer(operation.sentAt, now);
+    this.#budget.onAnswer(operation.failures > 0);
+  }
+
   succeed(operation: Operation, result: unknown): void {
     this.#release(operation);
     if (operation.maybeApplied) operation.request.onLostAttempt?.();
@@ -132,7 +162,7 @@ export class Session implements Owner {
       // Its caller still waits, so the hold that overtook it is no later than the call.
       this.#attempt(operation, engine, this.clock.read());
     } else if (failure.retry && this.settings.retry) {
-      this.#rest(operation, failure, engine + 1);
+      this.#rest(operation, failure, operation.engine?.nextAfter(operation) ?? 0);
     } else {
       this.#fail(operation, failure);
     }
@@ -169,6 +199,27 @@ export class Session implements Owner {
     operation.since = date;
   }
 
+  #admit(operation: Operation, now: number): void {
+    operation.place = "window";
+    this.#window.enter();
+    this.#attempt(operation, 0, now);
+  }
+
+  #sendWaiting(now: number): void {
+    while (!this.#refused.isEmpty && now >= this.#budget.nextTime) {
+      const operation = this.#refused.takeOldest();
+      if (operation && operation.place !== "ended" && this.#budget.take(now))
+        this.#attempt(operation, operation.engine?.nextAfter(operation) ?? 0, now);
+    }
+    this.#window.onTime(now);
+    while (!this.#backlog.isEmpty && this.#window.hasRoom) {
+      const operation = this.#backlog.takeNext(now);
+      if (operation?.place === "outside") this.#admit(operation, now);
+    }
+    if (!this.#refused.isEmpty) this.ringBy(this.#budget.nextTime);
+    if (!this.#backlog.isEmpty) this.ringBy(this.#window.growsBy);
+  }
+
   #attempt(operation: Operation, first: number, now: number): void {
     const engine = this.#choose(first, now);
     if (engine) return engine.attempt(operation, now);
@@ -182,7 +233,8 @@ export class Session implements Owner {
     for (let step = 0; step < this.#engines.length; step++) {
       const engine = this.#engines[(first + step) % this.#engines.length];
       if (!engine?.suspect) return engine;
-      engine.tryOut(now);
+      // One dial at a time, or after a restart of all engines every client would shake hands with each.
+      if (engine.connected || !this.#engines.some(({ dialing }) => dialing)) engine.tryOut(now);
       if (engine.connected && (!fallback || (engine.welcomed && !fallback.welcomed))) fallback = engine;
     }
     return fallback;
@@ -193,10 +245,13 @@ export class Session implements Owner {
     const retry = (): void => {
       this.#resting.delete(operation);
       const now = this.clock.read();
-      if (now >= operation.deadline) this.#timeOut(operation);
-      else this.#attempt(operation, nextEngine, now);
+      if (now >= operation.deadline) return this.#timeOut(operation);
+      if (failure.code !== "overloaded") return this.#attempt(operation, nextEngine, now);
+      this.#refused.push(operation);
+      this.#sendWaiting(now);
     };
-    const pauseMs = backoff(failure.code === "unavailable" ? 5 : 20, operation.failures++);
+    let pauseMs = backoff(failure.code === "unavailable" ? 5 : 20, operation.failures++);
+    if (failure.code === "overloaded") pauseMs += Math.max(this.#window.crowdedUntil - this.clock.read(), 0);
     this.#resting.set(operation, setTimeout(retry, Math.ceil(pauseMs)));
   }
 
@@ -206,6 +261,7 @@ export class Session implements Owner {
     this.clock.alarm = Infinity;
     if (now >= this.#firstDeadline) this.#expire(now);
     for (const engine of this.#engines) engine.watch(now);
+    this.#sendWaiting(now);
     if (this.#pending === 0) this.#firstDeadline = Infinity;
     this.ringBy(this.clock.halfwayTo(this.#firstDeadline));
   }
@@ -233,7 +289,9 @@ export class Session implements Owner {
       this.#resting.delete(operation);
       withdrawn.push(operation);
     }
-    return withdrawn;
+    const queued = this.#backlog.withdraw(due);
+    for (const operation of queued) operation.lastFailure = QUEUED;
+    return withdrawn.concat(queued, this.#refused.withdraw(due)).filter(({ place }) => place !== "ended");
   }
 
   #abort(operation: Operation): void {
@@ -260,5 +318,14 @@ export class Session implements Owner {
     if (operation.signal) this.#aborts.delete(operation.signal, operation);
     this.#pendingBytes -= operation.request.body.length;
     if (--this.#pending === 0) this.#timer?.unref();
+    if (operation.place === "window") this.#window.leave();
+    operation.place = "ended";
+    if (this.#sendIsDue || (this.#backlog.isEmpty && this.#refused.isEmpty)) return;
+    // Not at once, since the same signal may be about to abort those that wait.
+    this.#sendIsDue = true;
+    queueMicrotask(() => {
+      this.#sendIsDue = false;
+      this.#sendWaiting(this.clock.read());
+    });
   }
 }

@@ -12,6 +12,7 @@ export const DONE = 9;
 export const ERROR = 10;
 export const ASK_PROGRESS = 11;
 export const PROGRESS = 12;
+export const CROWDED = 26;
 export const RESUME = 14;
 export const LIFE = 15;
 export const DATED_APPEND = 16;
@@ -78,6 +79,10 @@ export class Reader {
 
   u8(): number {
     return this.#view.getUint8(this.skip(1));
+  }
+
+  u16(): number {
+    return this.#view.getUint16(this.skip(2), true);
   }
 
   u32(): number {

@@ -6,6 +6,7 @@
 
 #include "common/actor/disk.h"
 #include "common/actor/frames.h"
+#include "common/actor/load_shares.h"
 #include "common/actor/outbox.h"
 #include "common/actor/peer_health.h"
 #include "common/actor/queue_delay.h"
@@ -19,11 +20,6 @@ namespace metalog {
 namespace wire {
 struct Call;
 }
-
-// Clients that have shown the same token. Without tokens, all are tenant zero.
-enum class TenantId : uint64_t {};
-// That of an engine's own dispatcher. No token gives it.
-inline constexpr TenantId kDispatcherTenant{UINT64_MAX};
 
 enum class Severity { kDebug, kInfo, kWarning, kError };
 
@@ -40,6 +36,10 @@ class Env {
 
   // Whether requests queue here for so long that their engines should send fewer.
   bool is_congested() const { return queue_delay.get() > tuning.tolerable_queue; }
+  // Counts a request, and says whether its sender is among those that should.
+  bool marks(TenantId tenant, Address sender, size_t cost) {
+    return is_congested() && load_shares.charge(tenant, sender, cost, now);
+  }
 
   // Says where a member listens. The first message to one of its loops then opens a connection.
   // Engines and clients are reached only over connections that they opened.
@@ -91,6 +91,7 @@ class Env {
   Frames frames{self, tuning};
   PeerHealth peers{now, tuning};
   QueueDelay queue_delay;
+  LoadShares load_shares;
   Trace trace;
 };
 

@@ -128,12 +128,13 @@ Duration PeerHealth::timeout(Role role, unsigned failures) const {
   return tuning_.timeout(std::min(2 * answers.mean + 4 * answers.deviation, most), failures);
 }
 
-bool PeerHealth::may_repeat(Time sent_at) {
+bool PeerHealth::may_repeat(TenantId tenant, Time sent_at) {
   if (now_ - sent_at >= tuning_.surely_lost) return true;
-  const double refill = kSavedRepeats * (now_ - std::exchange(repeats_counted_at_, now_)) / kRefill;
-  repeats_ = std::min(repeats_ + refill, kSavedRepeats);
-  if (repeats_ < 1) return false;
-  --repeats_;
+  auto& [repeats, counted_at] = budget_of(tenant);
+  const double refill = kSavedRepeats * (now_ - std::exchange(counted_at, now_)) / kRefill;
+  repeats = std::min(repeats + refill, kSavedRepeats);
+  if (repeats < 1) return false;
+  --repeats;
   return true;
 }
 

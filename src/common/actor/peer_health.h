@@ -10,6 +10,7 @@
 
 #include "common/actor/tuning.h"
 #include "common/wire/address.h"
+#include "common/wire/tenant.h"
 #include "common/wire/timestamp.h"
 
 namespace metalog {
@@ -52,11 +53,11 @@ class PeerHealth {
 
   // How long to wait for an answer from this role. It doubles with each try that went unanswered.
   Duration timeout(Role role, unsigned failures = 0) const;
-  // Each new request earns a share of a repeat.
-  void earn() { repeats_ += tuning_.repeats_per_request; }
+  // Each new request earns its tenant a share of a repeat.
+  void earn(TenantId tenant) { budget_of(tenant).repeats += tuning_.repeats_per_request; }
   // For a request that is late, with no sign that it is lost. Repeating all of those would keep an overloaded
   // cluster overloaded.
-  [[nodiscard]] bool may_repeat(Time sent_at);
+  [[nodiscard]] bool may_repeat(TenantId tenant, Time sent_at);
   // When to ask that again, after a no.
   Time next_try(Time sent_at) const;
 
@@ -79,6 +80,12 @@ class PeerHealth {
     Duration slowest{};  // In that turn.
   };
 
+  struct Budget {
+    double repeats = 0;
+    Time counted_at;
+  };
+
+  Budget& budget_of(TenantId tenant) { return budgets_[static_cast<uint64_t>(tenant) % budgets_.size()]; }
   Answers& answers_of(Role role) { return answers_[static_cast<size_t>(role) % answers_.size()]; }
   const Answers& answers_of(Role role) const { return answers_[static_cast<size_t>(role) % answers_.size()]; }
   void note_turn(Role role);
@@ -89,8 +96,8 @@ class PeerHealth {
   const Tuning& tuning_;
   boost::unordered_flat_map<Address, Peer> peers_;
   std::array<Answers, static_cast<size_t>(Role::kClient)> answers_{};
-  double repeats_ = 0;
-  Time repeats_counted_at_;
+  // Time alone refills a budget a little, so there must be few, however many tenants there are.
+  std::array<Budget, 64> budgets_{};
 };
 
 }  // namespace metalog

@@ -41,6 +41,10 @@ struct Tuning {
   // or than this on their whole way. A network delays by tens of milliseconds for reasons of its own.
   Duration tolerable_delay = 100ms;
   size_t most_credit_bytes = 4 * kMiB;
+  // A client is told to send less while its requests queue at the engine for longer than the first, and past
+  // the second it is refused.
+  Duration tolerable_client_queue = 20ms;
+  Duration longest_queue = 500ms;
 
   // The most relays that follow the sequencers or any one hub, and storage loops that write to the leader.
   uint32_t fan_out = 24;

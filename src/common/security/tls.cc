@@ -8,6 +8,7 @@
 #include "common/base/text.h"
 #include "common/base/types.h"
 #include "common/security/openssl.h"
+#include "common/wire/client.h"
 
 namespace metalog {
 namespace {
@@ -92,6 +93,7 @@ SSL_CTX* make_context(const ServerIdentity& identity) {
   SSL_CTX* context = SSL_CTX_new(TLS_method());
   CHECK(context && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") == 1);
+  CHECK(SSL_CTX_set1_groups_list(context, wire::kTlsGroups) == 1);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

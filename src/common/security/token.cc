@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/hash.h"
 #include "common/base/hex.h"
 #include "common/base/text.h"
 #include "common/wire/call.h"
@@ -34,7 +35,13 @@ struct UniqueRights {
   uint64_t nonce = 0;
 };
 
+struct NamedRights {
+  UniqueRights unique;
+  std::string tenant;
+};
+
 std::optional<Rights> decode_rights(Bytes bytes) {
+  if (const auto named = decode<NamedRights>(bytes)) return named->unique.rights;
   if (const auto unique = decode<UniqueRights>(bytes)) return unique->rights;
   std::optional<Rights> rights = decode<Rights>(bytes);
   return rights ? rights : decode<Rights>(std::string(bytes) + encoded(Rights().signal));
@@ -82,8 +89,10 @@ bool Rights::may_read(Bytes tag) const { return covers(read, tag); }
 bool Rights::may_append(Bytes tag) const { return covers(append, tag); }
 bool Rights::may_signal(Bytes tag) const { return covers(signal, tag); }
 
-Result<std::string> mint_token(const Secret& secret, const Rights& rights, std::optional<uint64_t> nonce) {
+Result<std::string> mint_token(const Secret& secret, const Rights& rights, std::optional<uint64_t> nonce,
+                               Bytes tenant) {
   std::string content = nonce ? encoded(UniqueRights{rights, *nonce}) : encoded_rights(rights);
+  if (!tenant.empty()) content = encoded(NamedRights{{rights, nonce.value_or(0)}, std::string(tenant)});
   const Key signature = signature_of(secret, content);
   content.append(signature.begin(), signature.end());
   std::string token = std::string(kTokenPrefix) + to_hex(content);
@@ -115,6 +124,14 @@ Result<Rights> check_token(const Secrets& secrets, Bytes token, uint64_t now_ms)
   }
   if (rights->expired(now_ms)) return Failure{"the token has expired"};
   return *std::move(rights);
+}
+
+// The top bit is left to the dispatchers.
+TenantId tenant_of(Bytes token) {
+  const std::optional<std::string> content = from_hex(token.substr(kTokenPrefix.size()));
+  CHECK(content && content->size() >= sizeof(Key));
+  const auto named = decode<NamedRights>(Bytes(*content).substr(0, content->size() - sizeof(Key)));
+  return TenantId{secure_hash128(named ? named->tenant : *content, 0).low >> 1};
 }
 
 std::string normal_form(Bytes token) {

@@ -8,6 +8,7 @@
 
 #include "common/security/secret.h"
 #include "common/wire/message.h"
+#include "common/wire/tenant.h"
 
 namespace metalog {
 
@@ -30,16 +31,20 @@ struct Rights {
   std::vector<std::string> signal;
 };
 
-// A token is this, and then in hexadecimal the encoded rights, perhaps a nonce, and their signature.
+// A token is this, and then in hexadecimal the encoded rights, perhaps a nonce and a tenant's name, and their
+// signature.
 inline constexpr Bytes kTokenPrefix = "mlt1.";
 inline constexpr size_t kMaxTokenBytes = 4 * kKiB;
 
-// Letters, digits and "_-." only. Fails if it would be longer than kMaxTokenBytes. A tenant is a token's
-// text, so tokens with the same rights need a `nonce` to tell them apart.
-Result<std::string> mint_token(const Secret& secret, const Rights& rights,
-                               std::optional<uint64_t> nonce = {});
+// Letters, digits and "_-." only. Fails if it would be longer than kMaxTokenBytes. A token that names no
+// tenant is one of its own, so tokens with the same rights need a `nonce` to tell them apart.
+Result<std::string> mint_token(const Secret& secret, const Rights& rights, std::optional<uint64_t> nonce = {},
+                               Bytes tenant = {});
 // Fails, saying why, if the token is missing, forged, of another cluster, revoked or expired.
 Result<Rights> check_token(const Secrets& secrets, Bytes token, uint64_t now_ms);
+
+// For a token that has passed that check.
+TenantId tenant_of(Bytes token);
 
 // Hexadecimal has two cases, so a token has many spellings. This gives the same text for all.
 std::string normal_form(Bytes token);

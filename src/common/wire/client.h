@@ -12,6 +12,8 @@ namespace metalog::wire {
 
 inline constexpr uint32_t kClientMagic = 0x474f4c4d;  // "MLOG"
 inline constexpr uint16_t kClientVersion = 1;
+// For the key exchange, cheapest first. Some systems would prefer P-384, which costs twenty times as much.
+inline constexpr const char* kTlsGroups = "X25519:P-256:P-384:P-521";
 // An append first asks for a date, unless its client has learned the trim point within this time. An engine
 // waits longer before it acknowledges a trim, so a call that begins afterwards is dated by that trim at once.
 inline constexpr Duration kDateLifetime = 100ms;
@@ -176,6 +178,15 @@ struct AskProgress {
 struct Progress {
   static constexpr uint8_t kType = 12;
   uint64_t request = 0;
+};
+
+// Many of this connection's requests queue, so its client should have fewer under way, and should not repeat
+// a refused one before `queued_ms` have passed. If its Resume has asked for that, this comes again and again
+// while the queue lasts. It answers no request.
+struct Crowded {
+  static constexpr uint8_t kType = 26;
+  uint64_t request = 0;
+  uint16_t queued_ms = 0;
 };
 
 enum class ErrorCode : uint8_t {

@@ -7,6 +7,7 @@
 #include "common/wire/message.h"
 #include "common/wire/share.h"
 #include "common/wire/tag.h"
+#include "common/wire/tenant.h"
 #include "common/wire/timestamp.h"
 
 namespace metalog {
@@ -27,7 +28,7 @@ struct Route {
   Address replica{};
   uint64_t token = 0;
   Timestamp sent;
-  bool congested = false;  // Set by a loop on the way that has too long a queue.
+  bool congested = false;  // Set by a loop on the way whose queue is too long because of this sender.
   // In a grid, the second relay on the way. Beyond the first relay it names that one, for the way back.
   Address partner{};
 };
@@ -59,6 +60,7 @@ struct ShardAppend {
   // For a command, or a release without a condition: the tail at some moment before it began. What came as a
   // wire::Append can be neither, and has kUndated here.
   SeqNum upto;
+  TenantId tenant{};
 };
 
 enum class AppendStatus : uint8_t {
@@ -130,6 +132,7 @@ struct Fetch {
   // Only with kWholeShard. Then `limit` is unused, and `id` is a prefix that one of a record's tags must
   // have.
   std::optional<ShardScan> scan;
+  TenantId tenant{};
 };
 
 enum class FetchStatus : uint8_t {

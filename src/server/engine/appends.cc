@@ -14,6 +14,7 @@ constexpr Duration kTimeForEachKiB = 20us;
 // A record with links gets its claim only after a cut has ordered those.
 constexpr Duration kLinkingTime = 16ms;
 constexpr int kWaysWithLinks = 3;
+constexpr int kMostSendsBesideAFlood = 16;
 constexpr Duration kStalledLinkPause = 500ms;
 
 RecordView first_of(Bytes valid_records) {
@@ -34,9 +35,9 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
       network_repeats_(network_repeats),
       slots_(Pool::kAppends, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
-      plain_credits_(context.env),
-      linked_credits_(context.env),
-      batch_credits_(context.env) {}
+      plain_credits_(context.env, context.clients),
+      linked_credits_(context.env, context.clients),
+      batch_credits_(context.env, context.clients) {}
 
 [[gnu::flatten]] void Appends::start(Address client, const wire::DatedAppend& request, Form form) {
   CHECK(request.since != SeqNum());
@@ -45,7 +46,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   if (!context_.clients.admit(append.caller, request.records.size())) return slots_.release(append);
   context_.clients.track(append.caller, append.token);
   ++started_;
-  context_.env.peers.earn();
+  context_.env.peers.earn(append.caller.tenant);
   const State& state = context_.state();
   CHECK(append.loan.state == Loan::State::kNone && append.records.empty());
   static_cast<Progress&>(append) = {};
@@ -61,7 +62,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   for (Bytes rest = request.records; take_record(rest, record);) {
     size_t copies = 1;
     record.for_each_also([&](Bytes /*tag*/) { ++copies; });
-    append.cost += copies * (Credits::kRequestCost + record.bytes.size());
+    append.cost += copies * (kRequestCost + record.bytes.size());
     append.further_tags += copies - 1;
   }
   if (context_.founded()) append.tag = context_.hasher()(record.tag);
@@ -133,7 +134,7 @@ void Appends::confirm_end(Append& append) {
 
 void Appends::start_check(const Append& append) {
   const RecordView first = first_of(append.records.view());
-  reads_.check(append.token, first.tag, first.id, append.caller.deadline);
+  reads_.check(append.token, first.tag, first.id, append.caller);
 }
 
 void Appends::check_held(Append& append) {
@@ -173,8 +174,10 @@ void Appends::send(Append& append) {
   Env& env = context_.env;
   append.sent_at = env.now;
   append.shard = context_.state().home_of(append.tag);
-  if (!credits_for(append).borrow(append.shard, append.loan, append.cost, append.caller.client,
-                                  append.token)) {
+  if (!credits_for(append).borrow(
+          append.shard, append.loan, append.cost,
+          {append.caller.tenant, append.caller.client, append.token, append.sends == 0})) {
+    if (append.loan.state == Loan::State::kNone) return refuse(append, too_busy(append.shard));
     append.stage = Stage::kWantsCredit;
     return set_timer(append, kNever);
   }
@@ -193,6 +196,7 @@ void Appends::send(Append& append) {
   wire::ShardAppend& request = request_;
   context_.router.fill(request.route, entrance, append.token, append.timeouts);
   request.primary = shard.primary;
+  request.tenant = append.caller.tenant;
   request.shard = append.shard;
   request.epoch = shard.epoch;
   request.since = append.since;
@@ -224,7 +228,7 @@ void Appends::back_off(Append& append) {
 void Appends::send_to_new_primary(Append& append) {
   append.timeouts = 0;
   const bool first = append.sends == 0 || !std::exchange(append.met_failover, true);
-  if (first || context_.env.peers.may_repeat(append.sent_at)) return send(append);
+  if (first || context_.env.peers.may_repeat(append.caller.tenant, append.sent_at)) return send(append);
   append.stage = Stage::kSent;
   set_timer(append, context_.env.peers.next_try(append.sent_at));
 }
@@ -267,7 +271,7 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
 
 // Its credit is its home's, and appends with links to other shards need that.
 void Appends::wait_for_stalled_link(Append& append) {
-  credits_for(append).cancel(append.shard, append.loan);
+  credits_for(append).cancel(append.loan);
   append.met_stalled_link = append.resting = true;
   set_timer(append, context_.env.now + context_.env.random.between(kStalledLinkPause / 2, kStalledLinkPause));
 }
@@ -291,7 +295,9 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   if (status == AppendStatus::kLinkStalled) return wait_for_stalled_link(append);
   const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
-    credits_for(append).repay(append.shard, append.loan, true);
+    // Without a mark the overload is another tenant's, which is being slowed down.
+    if (!reply.route.congested && append.sends < kMostSendsBesideAFlood) return back_off(append);
+    credits_for(append).repay(append.loan, true);
     refuse(append,
            {ErrorCode::kOverloaded, text("shard ", append.shard, " is overloaded"), {}, maybe_applied});
   } else if (status == AppendStatus::kDiskFull) {
@@ -521,7 +527,8 @@ void Appends::on_timer(Append& append) {
   const Address entrance = append.timeouts == 0 && append.gateway != Address() ? append.gateway : primary;
   if (context_.router.lost_in_partner(entrance, append.sent_at)) return send(append);
   const bool moving = peers.is_in_transit(context_.router.path_to(primary, append.timeouts), append.sent_at);
-  if (!append.resting && (moving || (!is_stranded(append) && !peers.may_repeat(append.sent_at)))) {
+  if (!append.resting &&
+      (moving || (!is_stranded(append) && !peers.may_repeat(append.caller.tenant, append.sent_at)))) {
     return set_timer(append, peers.next_try(append.sent_at));
   }
   ++append.timeouts;
@@ -530,7 +537,7 @@ void Appends::on_timer(Append& append) {
 
 void Appends::acknowledge(Append& append, bool duplicate) {
   duplicates_ += duplicate ? 1 : 0;
-  credits_for(append).repay(append.shard, append.loan, append.answer.congested);
+  credits_for(append).repay(append.loan, append.answer.congested);
   const Caller& caller = append.caller;
   latencies_.add(context_.env.now - caller.began);
   const SeqNum seq = append.answer.seq;
@@ -545,7 +552,7 @@ void Appends::acknowledge(Append& append, bool duplicate) {
 }
 
 void Appends::acknowledge_command(Append& append) {
-  credits_for(append).repay(append.shard, append.loan, append.answer.congested);
+  credits_for(append).repay(append.loan, append.answer.congested);
   context_.clients.answer(append.caller, wire::Done{append.caller.request});
   close(append);
 }
@@ -560,7 +567,7 @@ void Appends::refuse(Append& append, const Refusal& refusal) {
 }
 
 void Appends::close(Append& append) {
-  credits_for(append).cancel(append.shard, append.loan);
+  credits_for(append).cancel(append.loan);
   recycle(append.records);
   slots_.release(append);
 }

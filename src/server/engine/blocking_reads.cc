@@ -9,7 +9,7 @@ void Reads::sleep(Read& read, const Validity& validity, SeqNum snapshot) {
   read.query.after = snapshot;
   read.tries = {};
   read.waited = true;
-  credits_.cancel(read.shard, read.loan);
+  credits_.cancel(read.loan);
   slots_.set_timer(read, read.query.wait_until);
   waiters_.expect(read.shard);
   const Offset length = context_.state().shard(read.shard).ordered.length;

@@ -11,6 +11,9 @@ using wire::ErrorCode;
 
 // A tenant may hold this many bytes for each that is still free.
 constexpr size_t kBytesForAFreeOne = 4;
+constexpr Duration kCrowdedPeriod = 10ms;
+constexpr uint64_t kArrivalsForEachQueued = 8;
+constexpr Duration kLongestPause = 1s;
 constexpr size_t kMaxLargePages = 8;
 constexpr size_t kMaxLargePagesEach = 4;
 constexpr size_t kMaxLargePagesOfATenant = 6;  // Unless it is the only one.
@@ -52,7 +55,26 @@ void Clients::turn_to(Address client) {
   latest_account_ = account.get();
 }
 
+// A client slows all its calls alike. So it isn't told while only a few queue, as for one busy shard of many.
+void Clients::note_queued(Address client, Duration wait, bool lacks_memory) {
+  const auto found = accounts_.find(client);
+  if (found == accounts_.end() || found->second->period_ends == kNever) return;
+  Account& account = *found->second;
+  ++account.queued;
+  account.queued_for += wait;
+  if (env_.now < account.period_ends || (wait <= env_.tuning.tolerable_client_queue && !lacks_memory)) return;
+  if (account.queued * kArrivalsForEachQueued >= account.arrivals) {
+    ++crowded_;
+    const Duration mean = std::min<Duration>(account.queued_for / account.queued, kLongestPause);
+    env_.send(client, wire::Crowded{.queued_ms = static_cast<uint16_t>(mean / 1ms)});
+  }
+  account.period_ends = env_.now + kCrowdedPeriod;
+  account.arrivals = account.queued = 0;
+  account.queued_for = {};
+}
+
 bool Clients::turn_away(const Caller& caller) {
+  if (!stopping_ && !caller.blocking) note_queued(caller.client, {}, true);
   refuse(caller, stopping_ ? Refusal{ErrorCode::kUnavailable, "the engine is stopping"} : too_busy());
   return false;
 }
@@ -159,6 +181,7 @@ void Clients::on_resume(Address client, const wire::Resume& resume) {
   turn_to(client);
   if ((resume.wishes & wire::Resume::kTellTrimPoints) != 0) latest_account_->told_trim_point = {};
   latest_account_->follows_by_waiting = resume.wishes == 0;
+  if ((resume.wishes & wire::Resume::kTellCrowded) != 0) latest_account_->period_ends = {};
 }
 
 void Clients::tell_trim_points(const Caller& caller, SeqNum with_first_above) {
@@ -212,6 +235,7 @@ void Clients::describe(Health& health) const {
   health.gauge("engine_clients", "Connections that have sent a request.", accounts_.size());
   health.gauge("engine_request_bytes", "Memory held by requests in flight.",
                total_.bytes[0] + total_.bytes[1]);
+  health.counter("engine_crowded_total", "Times that a client was told to send less.", crowded_);
   health.counter("engine_overloaded_total", "Requests refused because of overload.", overloaded_);
   health.counter("engine_unavailable_total", "Requests that reached their deadline.", unavailable_);
 }

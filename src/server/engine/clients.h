@@ -32,6 +32,7 @@ struct Caller {
 
   Address client{};
   uint64_t request = 0;
+  TenantId tenant{};  // Set once it is admitted.
   Time deadline;
   Time began;
   Account* account = nullptr;  // Its client's, once it is admitted.
@@ -52,6 +53,10 @@ struct Refusal {
 
 inline Refusal too_busy() {
   return {wire::ErrorCode::kOverloaded, "the engine has too many requests in flight"};
+}
+
+inline Refusal too_busy(ShardId shard) {
+  return {wire::ErrorCode::kOverloaded, text("too many requests of this client wait for shard ", shard)};
 }
 
 // A read that fits this needs no permit.
@@ -78,6 +83,11 @@ struct Account : Usage {
   Tenant* tenant = nullptr;
   RequestLists::List requests{};
   Time greedy_until;
+  // The requests that came, and those that queued, in a period that ends no sooner than this.
+  uint64_t arrivals = 0;
+  uint64_t queued = 0;
+  Duration queued_for{};
+  Time period_ends = kNever;               // It stays so unless the client wants to be told of queues.
   SeqNum told_trim_point = SeqNum::max();  // It stays so unless the client wants to be told.
   bool follows_by_waiting = false;         // It is of a release that has no wire::Follow.
 };
@@ -93,9 +103,15 @@ class Clients {
   [[nodiscard]] bool admit(Caller& caller, size_t request_bytes) {
     if (caller.client != latest_client_ || latest_account_ == nullptr) turn_to(caller.client);
     caller.account = latest_account_;
+    caller.tenant = latest_account_->tenant->id;
     latest_request_at_ = env_.now;
+    ++latest_account_->arrivals;
+    if (env_.marks(caller.tenant, caller.client, kRequestCost + request_bytes))
+      note_queued(caller.client, env_.queue_delay.get());
     return (!stopping_ && reserve(caller, request_bytes + kRequestOverheadBytes)) || turn_away(caller);
   }
+  // A request of this client has waited so long for its turn, or would have.
+  [[gnu::noinline]] void note_queued(Address client, Duration wait, bool lacks_memory = false);
   // From now on it admits nothing.
   void stop() { stopping_ = true; }
   bool is_stopping() const { return stopping_; }
@@ -211,6 +227,7 @@ class Clients {
   Time latest_request_at_ = Time::min();   // That of `latest_client_`,
   Time earlier_request_at_ = Time::min();  // and the last of any other.
   bool stopping_ = false;
+  uint64_t crowded_ = 0;
   uint64_t overloaded_ = 0;
   uint64_t unavailable_ = 0;
 };

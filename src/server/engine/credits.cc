@@ -2,48 +2,85 @@
 
 #include <algorithm>
 
+#include "server/engine/clients.h"
+
 namespace metalog::engine {
 
-void Credits::join_line(Account& account, Loan& loan, Address client, Token token) {
+Credit& Credits::turn_to(TenantId tenant, ShardId shard) {
+  std::unique_ptr<Credit>& credit = credits_[{tenant, shard}];
+  if (!credit) {
+    credit = std::make_unique<Credit>(
+        Credit{.tenant = tenant, .limit = env_.tuning.most_credit_bytes, .window = kInitialWindow});
+  }
+  if (shard >= latest_.size()) latest_.resize(shard + 1);
+  return *(latest_[shard] = credit.get());
+}
+
+void Credits::join_line(Loan& loan, Borrower borrower) {
+  Credit& credit = *loan.credit;
+  if (credit.lines.empty()) credit.moving_since = credit.moved_at = env_.now;
+  Credit::Line& line = credit.lines[borrower.client];
+  const Duration longest = env_.tuning.longest_queue;
+  if (borrower.may_be_refused && line.last_wait > longest && env_.now - credit.moved_at < longest / 2)
+    return clients_.note_queued(borrower.client, line.last_wait);
+  loan.since = env_.now;
   loan.state = Loan::State::kWaiting;
-  account.lines.by_key[env_.tenant_of(client)].by_key[client].push_back(token);
+  line.push_back(borrower.token);
   ++waiting_;
   ++tokens_;
 }
 
-void Credits::end_round(Account& account) const {
-  if (account.slow_less_quick > 0) {
-    account.credit = std::max(std::min(account.credit, account.most_lent) * 3 / 4, kLeastCredit);
+void Credits::end_round(Credit& credit) const {
+  if (credit.slow_less_quick > 0) {
+    credit.limit = std::max(std::min(credit.limit, credit.most_lent) * 3 / 4, kLeastCredit);
   } else {
-    account.credit = std::min(account.credit + account.credit / 4, env_.tuning.most_credit_bytes);
+    credit.limit = std::min(credit.limit + credit.limit / 4, env_.tuning.most_credit_bytes);
   }
-  account.window = std::max(2 * std::exchange(account.most_loans, account.loans), kInitialWindow);
-  account.round_began = env_.now;
-  account.most_lent = account.lent;
-  account.slow_less_quick = 0;
+  credit.window = std::max(2 * std::exchange(credit.most_loans, credit.loans), kInitialWindow);
+  credit.round_began = env_.now;
+  credit.most_lent = credit.lent;
+  credit.slow_less_quick = 0;
 }
 
-Token Credits::next_in_line(Account& account) {
-  if (account.lines.empty() || !account.has_room()) return 0;
-  --tokens_;
-  return account.lines.take_next();
-}
-
-Token Credits::take_next_of(std::deque<Token>& line) {
-  const Token token = line.front();
-  line.pop_front();
+Token Credits::lend_to_next(const LoanOf& loan_of) {
+  Token token = 0;
+  while (token == 0 && !freed_.empty()) {
+    Credit& credit = *freed_.back();
+    if (credit.lines.empty() || !credit.has_room()) {
+      freed_.pop_back();
+      continue;
+    }
+    --tokens_;
+    credit.lines.serve([&](Address client, Credit::Line& line) {
+      if (Loan* loan = loan_of(line.front())) {
+        token = line.front();
+        line.last_wait = end_wait(*loan);
+        clients_.note_queued(client, line.last_wait);
+        --waiting_;
+        lend(*loan);
+      }
+      return true;
+    });
+  }
   return token;
 }
 
-void Credits::keep_only(const std::function<bool(Token)>& waits) {
-  const auto is_empty = [](const auto& line) { return line.second.empty(); };
-  for (Account& account : accounts_) {
-    for (auto& [tenant, lines] : account.lines.by_key) {
-      for (auto& [client, line] : lines.by_key) tokens_ -= std::erase_if(line, std::not_fn(waits));
-      std::erase_if(lines.by_key, is_empty);
-    }
-    std::erase_if(account.lines.by_key, is_empty);
-  }
+Duration Credits::end_wait(const Loan& loan) const {
+  Credit& credit = *loan.credit;
+  if (env_.now - std::exchange(credit.moved_at, env_.now) >= env_.tuning.longest_queue / 2)
+    credit.moving_since = env_.now;
+  return env_.now - std::max(loan.since, credit.moving_since);
+}
+
+void Credits::prune(const LoanOf& loan_of) {
+  CHECK(freed_.empty());
+  for (const auto& [key, credit] : credits_)
+    tokens_ -= credit->lines.erase_if([&](Token token) { return loan_of(token) == nullptr; });
+  if (credits_.size() < prune_at_) return;
+  erase_if(credits_,
+           [](const auto& entry) { return entry.second->loans == 0 && entry.second->lines.empty(); });
+  latest_.clear();
+  prune_at_ = 2 * credits_.size() + kKeptCredits;
 }
 
 }  // namespace metalog::engine

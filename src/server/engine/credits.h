@@ -1,28 +1,57 @@
-// How much work of one kind an engine may have under way at each shard. Without a bound, an overload would
-// queue in sockets, relays and logs, where it times out, is sent again and looks like a failure.
+// How much work of one kind an engine may have under way for each tenant at each shard. Without a bound, an
+// overload would queue in sockets, relays and logs, where it times out, is sent again and looks like a
+// failure.
 //
-// A shard's credit shrinks while nearly all of its answers say that a loop on their way is congested, and
+// A credit shrinks while nearly all of its answers say that its tenant congests a loop on their way, and
 // grows otherwise: a queue that empties now and then is no overload. Delay alone counts only when it is
-// gross: sending less cures no network that is merely slow. What has no credit waits here, where tenants take
-// turns, and each one's clients do, and other shards' work passes it.
+// gross: sending less cures no network that is merely slow. Quick answers to a few requests say nothing about
+// thousands. So, as in TCP's slow start, the number under way at most doubles in each round.
 //
-// Quick answers to a few requests say nothing about thousands. So, as in TCP's slow start, the number under
-// way at most doubles in each round.
+// What has no credit waits here, where a tenant's clients take turns. A client whose requests wait for long
+// is told to send fewer, and if they wait for much longer, its further ones are refused.
 #pragma once
 
-#include <deque>
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
 #include "common/actor/env.h"
+#include "common/base/round_robin.h"
 #include "server/engine/slots.h"
 
 namespace metalog::engine {
 
-// A request's part of its shard's credit.
+class Clients;
+
+// One tenant's, with one shard.
+struct Credit {
+  struct Line : std::deque<Token> {
+    Duration last_wait{};  // Of the request that left it last.
+  };
+
+  bool has_room() const { return lent < limit && loans < window; }
+
+  TenantId tenant{};
+  size_t limit = 0;
+  size_t lent = 0;
+  uint32_t window = 0;
+  uint32_t loans = 0;
+  // A round ends when a request that began in it is answered.
+  Time round_began;
+  size_t most_lent = 0;
+  uint32_t most_loans = 0;
+  int slow_less_quick = 0;
+  Duration distance = Duration::max();  // The time that a request takes without any queue.
+  RoundRobin<Address, Line> lines;
+  // The lines have moved from the first time to the second. A wait for a shard that is down is no overload.
+  Time moving_since;
+  Time moved_at;
+};
+
+// A request's part of a credit.
 struct Loan {
   enum class State : uint8_t { kNone, kWaiting, kHeld };
 
+  Credit* credit = nullptr;
   Time since;
   uint32_t cost = 0;
   State state = State::kNone;
@@ -30,40 +59,43 @@ struct Loan {
 
 class Credits {
  public:
-  // Costs are in bytes. A request, a further record and a link each cost as much as so many.
-  static constexpr size_t kRequestCost = 768;
+  struct Borrower {
+    TenantId tenant{};
+    Address client{};
+    Token token = 0;
+    bool may_be_refused = false;
+  };
 
-  explicit Credits(const Env& env) : env_(env) {}
+  Credits(const Env& env, Clients& clients) : env_(env), clients_(clients) {}
 
-  // If it says no, the request waits, and `grant` names it later.
-  [[nodiscard]] bool borrow(ShardId shard, Loan& loan, size_t cost, Address client, Token token) {
+  // If it says no, the loan is waiting, and `grant` names the request later. Or else the request is refused.
+  [[nodiscard]] bool borrow(ShardId shard, Loan& loan, size_t cost, const Borrower& borrower) {
     if (loan.state != Loan::State::kNone) return loan.state == Loan::State::kHeld;
-    if (shard >= accounts_.size()) accounts_.resize(shard + 1, {.credit = env_.tuning.most_credit_bytes});
-    Account& account = accounts_[shard];
+    Credit* credit = shard < latest_.size() ? latest_[shard] : nullptr;
+    if (credit == nullptr || credit->tenant != borrower.tenant) credit = &turn_to(borrower.tenant, shard);
+    loan.credit = credit;
     loan.cost = static_cast<uint32_t>(cost);
-    account.has_room() && account.lines.empty() ? lend(account, loan)
-                                                : join_line(account, loan, client, token);
+    credit->has_room() && credit->lines.empty() ? lend(loan) : join_line(loan, borrower);
     return loan.state == Loan::State::kHeld;
   }
   // The request was answered.
-  void repay(ShardId shard, Loan& loan, bool congested) {
+  void repay(Loan& loan, bool congested) {
     if (loan.state == Loan::State::kHeld) {
-      Account& account = accounts_[shard];
-      account.slow_less_quick += congested || has_queued(account, loan) ? 1 : -kWeightOfQuick;
-      if (loan.since >= account.round_began) end_round(account);
+      loan.credit->slow_less_quick += congested || has_queued(loan) ? 1 : -kWeightOfQuick;
+      if (loan.since >= loan.credit->round_began) end_round(*loan.credit);
     }
-    cancel(shard, loan);
+    cancel(loan);
   }
   // It has ended, or waits for something that is no queue. The loan may be in any state.
-  void cancel(ShardId shard, Loan& loan) {
+  void cancel(Loan& loan) {
     const Loan::State state = std::exchange(loan.state, Loan::State::kNone);
     if (state == Loan::State::kWaiting) --waiting_;
     if (state != Loan::State::kHeld) return;
-    Account& account = accounts_[shard];
-    CHECK(account.lent >= loan.cost && account.loans > 0);
-    account.lent -= loan.cost;
-    --account.loans;
-    if (!account.lines.empty() && (freed_.empty() || freed_.back() != shard)) freed_.push_back(shard);
+    Credit& credit = *loan.credit;
+    CHECK(credit.lent >= loan.cost && credit.loans > 0);
+    credit.lent -= loan.cost;
+    --credit.loans;
+    if (!credit.lines.empty() && (freed_.empty() || freed_.back() != &credit)) freed_.push_back(&credit);
   }
 
   // Calls `start` for each request that has its loan now. T has a member `Loan loan`.
@@ -73,86 +105,55 @@ class Credits {
       T* request = slots.find(token);
       return request != nullptr && request->loan.state == Loan::State::kWaiting ? &request->loan : nullptr;
     };
-    while (!freed_.empty()) {
-      const ShardId shard = freed_.back();
-      const Token token = next_in_line(accounts_[shard]);
-      if (token == 0) freed_.pop_back();
-      if (Loan* loan = loan_of(token)) {
-        --waiting_;
-        lend(accounts_[shard], *loan);
-        start(*slots.find(token));
-      }
+    if (!freed_.empty()) {
+      const LoanOf find_loan = loan_of;
+      while (const Token token = lend_to_next(find_loan)) start(*slots.find(token));
     }
     // Behind a shard that is down, requests time out and leave their tokens behind.
-    if (tokens_ > 2 * waiting_ + 1024) keep_only(loan_of);
+    if (tokens_ > 2 * waiting_ + 1024 || credits_.size() >= prune_at_) prune(loan_of);
   }
 
   size_t waiting() const { return waiting_; }
 
  private:
+  using LoanOf = std::function<Loan*(Token)>;  // Null unless the request still waits.
+
   static constexpr uint32_t kInitialWindow = 64;
   static constexpr size_t kLeastCredit = 4 * kRequestCost;
   static constexpr int kWeightOfQuick = 4;
+  static constexpr size_t kKeptCredits = 8192;
 
-  // A line for each key. They take turns, and none is empty.
-  template <class Key, class Line>
-  struct Lines {
-    bool empty() const { return by_key.empty(); }
-    Token take_next() {
-      auto line = by_key.upper_bound(served);
-      if (line == by_key.end()) line = by_key.begin();
-      served = line->first;
-      const Token token = take_next_of(line->second);
-      if (line->second.empty()) by_key.erase(line);
-      return token;
-    }
-
-    std::map<Key, Line> by_key;
-    Key served{};
-  };
-  static Token take_next_of(auto& lines) { return lines.take_next(); }
-  static Token take_next_of(std::deque<Token>& line);
-
-  struct Account {
-    bool has_room() const { return lent < credit && loans < window; }
-
-    size_t credit = 0;
-    size_t lent = 0;
-    uint32_t window = kInitialWindow;
-    uint32_t loans = 0;
-    // A round ends when a request that began in it is answered.
-    Time round_began;
-    size_t most_lent = 0;
-    uint32_t most_loans = 0;
-    int slow_less_quick = 0;
-    Duration distance = Duration::max();  // The time that a request takes without any queue.
-    Lines<TenantId, Lines<Address, std::deque<Token>>> lines;
-  };
-
-  void lend(Account& account, Loan& loan) const {
+  [[gnu::noinline]] Credit& turn_to(TenantId tenant, ShardId shard);
+  void lend(Loan& loan) const {
+    Credit& credit = *loan.credit;
     loan.since = env_.now;
     loan.state = Loan::State::kHeld;
-    account.lent += loan.cost;
-    account.most_lent = std::max(account.most_lent, account.lent);
-    account.most_loans = std::max(account.most_loans, ++account.loans);
+    credit.lent += loan.cost;
+    credit.most_lent = std::max(credit.most_lent, credit.lent);
+    credit.most_loans = std::max(credit.most_loans, ++credit.loans);
   }
-  void join_line(Account& account, Loan& loan, Address client, Token token);
-  void end_round(Account& account) const;
+  [[gnu::noinline]] void join_line(Loan& loan, Borrower borrower);
+  void end_round(Credit& credit) const;
   // A link that is short of bandwidth has its queue where no loop sees it. If sending the least hasn't
   // shortened the way, it has simply become longer.
-  bool has_queued(Account& account, const Loan& loan) const {
+  bool has_queued(const Loan& loan) const {
+    Credit& credit = *loan.credit;
     const Duration took = env_.now - loan.since;
-    const bool sent_least = account.credit == kLeastCredit && loan.since >= account.round_began;
-    account.distance = sent_least ? took : std::min(account.distance, took);
-    return took > 2 * account.distance + env_.tuning.tolerable_delay;
+    const bool sent_least = credit.limit == kLeastCredit && loan.since >= credit.round_began;
+    credit.distance = sent_least ? took : std::min(credit.distance, took);
+    return took > 2 * credit.distance + env_.tuning.tolerable_delay;
   }
-  // Zero if there is none, or no credit for it.
-  Token next_in_line(Account& account);
-  void keep_only(const std::function<bool(Token)>& waits);
+  // Zero if no request waits that there is credit for.
+  Token lend_to_next(const LoanOf& loan_of);
+  Duration end_wait(const Loan& loan) const;
+  void prune(const LoanOf& loan_of);
 
   const Env& env_;
-  std::vector<Account> accounts_;
-  std::vector<ShardId> freed_;  // They may have credit for a request that waits.
+  Clients& clients_;
+  boost::unordered_flat_map<std::pair<TenantId, ShardId>, std::unique_ptr<Credit>> credits_;
+  size_t prune_at_ = kKeptCredits;
+  std::vector<Credit*> latest_;  // By shard, the one that was used last.
+  std::vector<Credit*> freed_;   // They may have room for a request that waits.
   size_t waiting_ = 0;
   size_t tokens_ = 0;
 };

@@ -57,7 +57,8 @@ void HeldLists::fetch(List& list) {
                       .after = list.counted,
                       .min_through = list.fenced_tail,
                       .id = Bytes(list.prefix),
-                      .lists_held = true};
+                      .lists_held = true,
+                      .tenant = list.caller.tenant};
   slots_.set_timer(list,
                    std::min(context_.router.fetch(request, list.token, list.tries), list.caller.deadline));
 }

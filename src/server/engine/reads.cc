@@ -10,7 +10,7 @@ Reads::Reads(const Context& context, size_t early_answer_bytes)
       slots_(Pool::kReads, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
       early_(early_answer_bytes),
-      credits_(context.env),
+      credits_(context.env, context.clients),
       waiters_(context.feed) {}
 
 [[gnu::flatten]] void Reads::start(Address client, const wire::Read& request, bool follows) {
@@ -37,9 +37,9 @@ void Reads::name(Read& read, Bytes tag) {
   if (!context_.founded() || context_.hasher().is_forgeable()) read.text = std::make_unique<std::string>(tag);
 }
 
-void Reads::check(Token append, Bytes tag, Bytes id, Time deadline) {
+void Reads::check(Token append, Bytes tag, Bytes id, const Caller& caller) {
   Read& read = slots_.acquire();
-  read.caller = {.deadline = deadline};
+  read.caller = {.tenant = caller.tenant, .deadline = caller.deadline};
   read.query = {.limit = 1, .backward = true};
   name(read, tag);
   read.append = append;
@@ -101,11 +101,13 @@ void Reads::fetch(Read& read) {
   // A relay merges a hot tag's fetches over a whole fence round, so each costs the shard next to nothing.
   constexpr size_t kUsuallyMerged = 64;
   const bool merged = read.hot && context_.router.relay() != Address();
-  const size_t cost = Credits::kRequestCost / (merged ? kUsuallyMerged : 1);
+  const size_t cost = kRequestCost / (merged ? kUsuallyMerged : 1);
   // Work that is under way comes first, so only a first fetch waits for credit.
   if (read.tries.count == 0 &&
-      !credits_.borrow(read.shard, read.loan, cost, read.caller.client, read.token)) {
-    return set_timer(read, kNever);
+      !credits_.borrow(read.shard, read.loan, cost,
+                       {read.caller.tenant, read.caller.client, read.token, read.append == 0})) {
+    return read.loan.state == Loan::State::kWaiting ? set_timer(read, kNever)
+                                                    : refuse(read, too_busy(read.shard));
   }
   if (read.stage == Stage::kFencing && is_fenced(read) && !pin(read)) return;
   const Query& query = read.query;
@@ -115,6 +117,7 @@ void Reads::fetch(Read& read) {
   const bool large = read.caller.large_page || read.append != 0;
   wire::Fetch& request = request_;
   request.shard = read.shard;
+  request.tenant = read.caller.tenant;
   request.tag = read.tag;
   request.after = query.after;
   request.upto = query.upto.value_or(SeqNum::max());
@@ -131,7 +134,7 @@ void Reads::fetch(Read& read) {
   }
   // The read that it has joined asks again for both, so it does so itself only in case that one has ended.
   ++merged_;
-  credits_.cancel(read.shard, read.loan);
+  credits_.cancel(read.loan);
   set_timer(read, retry_at + context_.env.tuning.longest_timeout);
 }
 
@@ -153,7 +156,7 @@ void Reads::on_reply(const wire::FetchReply& reply) {
   if (read == nullptr || read->tries.count == 0) return;
   silent_.note_reply(read->shard, reply);
   // A fetch in line for the disk gives its credit back too, or reads from memory would wait behind it.
-  credits_.repay(read->shard, read->loan, reply.route.congested);
+  credits_.repay(read->loan, reply.route.congested);
   if (!context_.router.on_reply(reply, read->tries)) return;
   context_.env.trace.request("fetched", context_.env.self, read->token, context_.env.now);
   if (read->stage == Stage::kFencing) {
@@ -255,7 +258,7 @@ void Reads::fetch_large_page(Read& read) {
 void Reads::fetch_afresh(Read& read) {
   slots_.rename(read);
   read.compacted = context_.state().erasures().compacted();
-  credits_.cancel(read.shard, read.loan);
+  credits_.cancel(read.loan);
   read.stage = Stage::kFetching;
   read.tries = {};
   fetch(read);
@@ -288,7 +291,7 @@ void Reads::refuse(Read& read, const Refusal& refusal) {
 
 void Reads::close(Read& read) {
   if (read.stage == Stage::kSleeping) stop_sleeping(read);
-  credits_.cancel(read.shard, read.loan);
+  credits_.cancel(read.loan);
   read.id.reset();
   read.text.reset();
   slots_.release(read);

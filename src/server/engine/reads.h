@@ -34,8 +34,8 @@ class Reads {
 
   // `follows` makes it a wire::Follow.
   void start(Address client, const wire::Read& request, bool follows = false);
-  // The outcome appears in checks(), unless the deadline comes first.
-  void check(Token append, Bytes tag, Bytes id, Time deadline);
+  // The outcome appears in checks(), unless the caller's deadline comes first.
+  void check(Token append, Bytes tag, Bytes id, const Caller& caller);
   std::vector<Check>& checks() { return checks_; }
 
   // Takes a bundle of replies, and passes on those that are for other kinds of request.

@@ -129,7 +129,7 @@ bool Router::may_hedge(Tries& tries) {
   if (!stranded && tries.sent_at >= left_relay_at_) {
     const bool in_line =
         tries.answer == Tries::Answer::kQueued && env_.now - tries.sent_at < env_.tuning.longest_timeout;
-    if (in_line || !peers_.may_repeat(tries.sent_at)) return false;
+    if (in_line || !peers_.may_repeat(tries.tenant, tries.sent_at)) return false;
   }
   ++hedges_;
   ++tries.timeouts;

@@ -15,6 +15,7 @@ namespace metalog::engine {
 struct Tries {
   Address replica{};  // The latest one's.
   Time sent_at;
+  TenantId tenant{};
   ShardId shard = 0;
   uint16_t count = 0;
   uint16_t timeouts = 0;
@@ -87,7 +88,7 @@ class Router {
       request.route = {env_.self, {}, token};
       return env_.now + env_.tuning.longest_timeout;
     }
-    if (tries.count++ == 0) peers_.earn();
+    if (tries.count++ == 0) peers_.earn(tries.tenant = request.tenant);
     tries.shard = request.shard;
     tries.sent_at = env_.now;
     tries.answer = Tries::Answer::kNone;

@@ -56,7 +56,7 @@ bool ScanStreams::meets_silence(const Selection& selection, SeqNum low) const {
 
 // Only a restore or an erasure changes ordered records, so otherwise it doesn't matter whose page came
 // before.
-Token ScanStreams::acquire(Token scan, Address client, const Selection& selection, SeqNum from) {
+Token ScanStreams::acquire(Token scan, const Caller& caller, const Selection& selection, SeqNum from) {
   const IncarnationId incarnation = context_.state().incarnations().current();
   const uint64_t erasures = context_.state().erasures().count();
   const auto idle = std::ranges::find_if(idle_, [&](Token token) {
@@ -67,7 +67,8 @@ Token ScanStreams::acquire(Token scan, Address client, const Selection& selectio
     Entry& entry = entries_.acquire();
     entry = {.token = entry.token,
              .scan = scan,
-             .client = client,
+             .client = caller.client,
+             .tenant = caller.tenant,
              .incarnation = incarnation,
              .erasures = erasures};
     entry.stream.emplace(selection, from, context_.state().shard_count(), item_bytes_);
@@ -77,7 +78,8 @@ Token ScanStreams::acquire(Token scan, Address client, const Selection& selectio
   idle_.erase(idle);
   entries_.set_timer(entry, kNever);
   entry.scan = scan;
-  entry.client = client;
+  entry.client = caller.client;
+  entry.tenant = caller.tenant;
   continued_ += std::exchange(entry.continued, true) ? 0 : 1;
   return entry.token;
 }
@@ -137,14 +139,15 @@ void ScanStreams::begin_fetch(Way& way, Token stream, ShardId shard) {
   Part& part = way.parts.acquire();
   part = {part.token, stream, shard, context_.state().erasures().compacted()};
   // Otherwise a flood of scans would queue at the shards, and each would get a part of its answers in time.
-  const size_t cost = Credits::kRequestCost + at(stream).read_bytes_for(shard);
-  if (&way == &bulk_ || credits_.borrow(shard, part.loan, cost, entry_at(stream).client, part.token))
+  const size_t cost = kRequestCost + at(stream).read_bytes_for(shard);
+  const Entry& entry = entry_at(stream);
+  if (&way == &bulk_ || credits_.borrow(shard, part.loan, cost, {entry.tenant, entry.client, part.token}))
     return send(way, part);
   way.parts.set_timer(part, context_.env.now + kIdleLife);
 }
 
 void ScanStreams::end_fetch(Way& way, Part& part) {
-  credits_.cancel(part.shard, part.loan);
+  credits_.cancel(part.loan);
   way.parts.release(part);
 }
 
@@ -155,6 +158,7 @@ void ScanStreams::send(Way& way, Part& part) {
     bulk_silent_since_ = std::min(bulk_silent_since_, context_.env.now);
   }
   wire::Fetch request = at(part.stream).fetch_for(part.shard);
+  request.tenant = entry_at(part.stream).tenant;
   way.parts.set_timer(part, way.router.fetch(request, part.token, part.tries));
 }
 
@@ -165,7 +169,7 @@ void ScanStreams::on_reply(const wire::FetchReply& reply) {
   Part* part = way.parts.find(reply.route.token);
   if (part == nullptr || part->loan.state == Loan::State::kWaiting) return;
   silent_.note_reply(part->shard, reply);
-  credits_.repay(part->shard, part->loan, reply.route.congested);
+  credits_.repay(part->loan, reply.route.congested);
   Entry* entry = entries_.find(part->stream);
   if (entry == nullptr) return end_fetch(way, *part);
   if (!way.router.on_reply(reply, part->tries)) return;

@@ -19,7 +19,7 @@ class ScanStreams {
   bool meets_silence(const Selection& selection, SeqNum low) const;
   // The stream that an earlier page left at this position, or else a new one. It is the scan's until
   // `release`.
-  Token acquire(Token scan, Address client, const Selection& selection, SeqNum from);
+  Token acquire(Token scan, const Caller& caller, const Selection& selection, SeqNum from);
   ScanStream& at(Token stream) { return *entry_at(stream).stream; }
   void release(Token stream, bool may_continue);
   // Asks for what the stream lacks. One that is being paged through reads ahead, by at most `most_span`. True
@@ -36,7 +36,8 @@ class ScanStreams {
   struct Entry {
     Token token = 0;
     Token scan = 0;    // Zero between pages.
-    Address client{};  // The latest scan's.
+    Address client{};  // These two are the latest scan's.
+    TenantId tenant{};
     IncarnationId incarnation{};
     uint64_t erasures = 0;  // How many there were when it began.
     bool continued = false;
@@ -84,7 +85,7 @@ class ScanStreams {
   Router bulk_router_;
   Way bulk_;
   Way usual_;
-  Credits credits_{context_.env};  // For the usual way. Permits bound the other.
+  Credits credits_{context_.env, context_.clients};  // For the usual way. Permits bound the other.
   SilentShards silent_{context_.env};
   Time bulk_silent_since_ = kNever;  // The first bulk fetch after the last answer to any.
 

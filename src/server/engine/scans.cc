@@ -64,7 +64,7 @@ void Scans::begin(Scan& scan) {
   }
   scan.stream_bytes = streams_.bytes_for(scan.selection, low);
   if (!context_.clients.reserve(scan.caller, scan.stream_bytes)) return refuse(scan, too_busy());
-  scan.stream = streams_.acquire(scan.token, scan.caller.client, scan.selection, from);
+  scan.stream = streams_.acquire(scan.token, scan.caller, scan.selection, from);
   const Time now = context_.env.now;
   scan.answer_by = scan.selection.takes_all()
                        ? kNever

@@ -88,13 +88,15 @@ Service::Admission Api::authenticate(const Request& request, bool loopback) {
   const uint64_t changes = security_->changes();
   if (std::exchange(security_changes_, changes) != changes || known_tokens_.size() == kMaxKnownTokens)
     known_tokens_.clear();
-  if (const auto known = known_tokens_.find(token);
-      known == known_tokens_.end() || known->second.expired(now_ms)) {
+  auto known = known_tokens_.find(token);
+  if (known == known_tokens_.end() || known->second.rights.expired(now_ms)) {
     Result<Rights> rights = check_token(security_->secrets(), token, now_ms);
     if (!rights) return failure(ErrorCode::kUnauthenticated, rights.failure().message);
-    known_tokens_[token] = {.expires_ms = rights->expires_ms};
+    known = known_tokens_
+                .insert_or_assign(token, KnownToken{{.expires_ms = rights->expires_ms}, tenant_of(token)})
+                .first;
   }
-  return TenantId{std::hash<std::string>()(token)};
+  return known->second.tenant;
 }
 
 }  // namespace metalog::http

@@ -21,6 +21,11 @@ class Api {
   std::optional<size_t> affinity_of(const Request& request) const;
 
  private:
+  struct KnownToken {
+    Rights rights;  // Only its expiry.
+    TenantId tenant{};
+  };
+
   const Route* route_of(const Request& request) const;
   Response refuse_unrouted(const Request& request) const;
   Service::Admission authenticate(const Request& request, bool loopback);
@@ -30,7 +35,7 @@ class Api {
   const Security* const security_;
   Routes routes_;
   // Checking a signature costs a tenth of a request, so good tokens are kept, with only their expiry.
-  std::unordered_map<std::string, Rights> known_tokens_;
+  std::unordered_map<std::string, KnownToken> known_tokens_;
   uint64_t security_changes_ = 0;
 };
 

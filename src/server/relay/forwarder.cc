@@ -17,7 +17,7 @@ void Forwarder::put_off(Address asker, const Request& repeat) {
 template <class Request>
 void Forwarder::pass_request(Request request) {
   wire::Route& route = request.route;
-  route.congested = env_.is_congested();
+  route.congested = env_.marks(request.tenant, route.engine, kRequestCost);
   const bool direct = role_of(route.partner) != Role::kRelay || route.partner == env_.self;
   const Address next = direct ? route.replica : route.partner;
   if (direct) route.partner = {};
@@ -61,7 +61,7 @@ void Forwarder::on_requests(Address from, const Message& message) {
     const auto pass_on = [&](auto request) {
       if (request.route.partner != from || role_of(request.route.replica) != Role::kStorage) return;
       if (!large_.admit(request.route.replica, request)) return put_off(from, request);
-      request.route.congested |= env_.is_congested();
+      request.route.congested |= env_.marks(request.tenant, request.route.engine, kRequestCost);
       ++passed_for_relays_;
       env_.send(request.route.replica, request);
     };

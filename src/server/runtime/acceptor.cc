@@ -13,6 +13,8 @@ namespace metalog {
 namespace {
 
 constexpr Duration kVisitTimeout = 10s;
+// Clients try another engine after twice this.
+constexpr Duration kLongWaitForHandshake = 500ms;
 constexpr uint64_t kMaxVisitors = 16'384;
 // They have shown no token, and HTTP's callers and the node's own files have no way to make them give way.
 constexpr uint64_t kFilesForEachVisitor = 4;
@@ -20,7 +22,7 @@ constexpr uint64_t kFilesForEachVisitor = 4;
 constexpr size_t kMaxTlsVisitors = 4096;
 // A tenant may have this many connections for each place that is still free.
 constexpr uint64_t kConnectionsForAFreePlace = 16;
-constexpr int kLeastConnectionsToGiveWay = 4;
+constexpr int kLeastConnectionsToGiveWay = 3;
 constexpr size_t kMaxHelloBytes = 2 * kMaxTokenBytes;
 constexpr uint64_t kReservedFiles = 512;
 
@@ -71,7 +73,8 @@ void Acceptor::run() {
     for (size_t i = 0; i < listeners_.size(); ++i) {
       if (!is_readable(listeners_[i].get())) seen_empty_at_[i] = began;
     }
-    const auto events = space_.poller.wait(std::min(oldest, listen_again_at_));
+    const auto events =
+        space_.poller.wait(awaiting_handshake_.empty() ? std::min(oldest, listen_again_at_) : began);
     const Time now = monotonic_now();
     for (const epoll_event& event : events) {
       const uint64_t key = event.data.u64;
@@ -80,6 +83,7 @@ void Acceptor::run() {
       if (found != visitors_.end() && !attend(found->second, key)) forget(key);
     }
     while (!visitors_.empty() && visitors_.begin()->second.deadline <= now) forget(visitors_.begin()->first);
+    if (!awaiting_handshake_.empty()) begin_next_handshake(now);
     while (tls_visitors_.size() > kMaxTlsVisitors) forget(*tls_visitors_.begin());
     if (now >= listen_again_at_) set_listening(true);
   }
@@ -117,13 +121,36 @@ void Acceptor::accept_from(size_t listener, Time now) {
 
 void Acceptor::forget(uint64_t key) {
   visitors_.erase(key);
+  awaiting_handshake_.erase(key);
   tls_visitors_.erase(key);
+}
+
+// Only one begins in each turn, so those that have begun are finished first. When a crowd has come at once,
+// the oldest are about to give up, and the work for them would be lost. So the newest go first then.
+void Acceptor::begin_next_handshake(Time now) {
+  const uint64_t oldest = *awaiting_handshake_.begin();
+  const bool crowded = now > visitors_.at(oldest).deadline - kVisitTimeout + kLongWaitForHandshake;
+  const uint64_t key = crowded ? *awaiting_handshake_.rbegin() : oldest;
+  awaiting_handshake_.erase(key);
+  if (!begin_handshake(visitors_.at(key), key)) forget(key);
+}
+
+bool Acceptor::begin_handshake(Visitor& visitor, uint64_t key) {
+  visitor.connection->secure(options_.security->tls.accept());
+  tls_visitors_.insert(key);
+  return attend(visitor, key);
 }
 
 bool Acceptor::attend(Visitor& visitor, uint64_t key) {
   Connection& connection = *visitor.connection;
-  if (!visitor.sniffed && !sniff(visitor, key)) return false;
-  if (!visitor.sniffed) return connection.watch(space_, key).ok();
+  if (awaiting_handshake_.contains(key)) return false;  // It has hung up.
+  if (visitor.speaks == Visitor::Speaks::kUnknown && !sniff(visitor)) return false;
+  if (visitor.speaks == Visitor::Speaks::kUnknown) return connection.watch(space_, key).ok();
+  if (visitor.speaks == Visitor::Speaks::kTls && connection.tls() == nullptr) {
+    awaiting_handshake_.insert(key);
+    connection.unwatch(space_);
+    return space_.poller.watch(connection.socket().get(), key, EPOLLRDHUP).ok();
+  }
   std::optional<std::pair<uint8_t, std::string>> first;
   Status status = connection.receive(space_, kMaxHelloBytes, [&](const Message& message) {
     if (!visitor.refused) first.emplace(message.type, message.body);
@@ -149,24 +176,20 @@ bool Acceptor::attend(Visitor& visitor, uint64_t key) {
 }
 
 // TLS begins 16 03 0x. Read as a message's size, that is far more than any hello has.
-bool Acceptor::sniff(Visitor& visitor, uint64_t key) {
+bool Acceptor::sniff(Visitor& visitor) {
   std::array<char, 3> start{};
   const int socket = visitor.connection->socket().get();
   const ssize_t count = recv(socket, start.data(), start.size(), MSG_PEEK);
   if (count < 0) return errno == EAGAIN;
   if (count == 0) return false;
   // Peeked bytes stay readable, so waiting for more would spin. A start that fits TLS so far counts as TLS.
-  visitor.sniffed = true;
+  visitor.speaks = Visitor::Speaks::kPlain;
   if (start[0] != 0x16 || (count > 1 && start[1] != 0x03) || (count > 2 && start[2] == 0)) return true;
   if (options_.security == nullptr) {
     warn(text(far_end(visitor.connection->socket()).host, " wants TLS, but this node has no secret"));
     return false;
   }
-  // In a crowd, answering those who have given up would make the next ones give up too.
-  pollfd hung_up{.fd = socket, .events = POLLRDHUP};
-  if (poll(&hung_up, 1, 0) > 0) return false;
-  visitor.connection->secure(options_.security->tls.accept());
-  tls_visitors_.insert(key);
+  visitor.speaks = Visitor::Speaks::kTls;
   return true;
 }
 
@@ -207,7 +230,7 @@ bool Acceptor::admit_client(Visitor& visitor, const Message& message) {
     return refuse_client(visitor, kInvalid, "this node isn't an engine, and serves no clients");
   }
   if (is_password(hello->token, options_.dispatchers_password))
-    return let_in(visitor, nullptr, kDispatcherTenant);
+    return let_in(visitor, nullptr, std::make_shared<TenantId>(kDispatcherTenant));
   std::shared_ptr<const Grant> grant;
   if (options_.security != nullptr) {
     if (visitor.connection->tls() == nullptr && !stays_on_machine(socket)) {
@@ -218,48 +241,58 @@ bool Acceptor::admit_client(Visitor& visitor, const Message& message) {
     if (!granted) return refuse_client(visitor, kUnauthenticated, granted.failure().message);
     grant = share_grant(hello->token, std::move(*granted));
   }
+  std::shared_ptr<const TenantId> tenant = share_tenant(grant ? grant->tenant : TenantId());
   const uint64_t places = free_places(socket);
   if (places == 0) {
-    if (grant.use_count() == 1) make_room();
+    if (grant && tenant.use_count() == 1) make_room();
     return refuse_client(visitor, kOverloaded,
                          text("the engine has as many clients as its limit of open files (",
                               raise_file_limit(), ") or engine.memory allows"));
   }
-  if (grant && !leaves_enough(grant.use_count() - 1, places - 1, all_places(), kConnectionsForAFreePlace)) {
-    return refuse_client(visitor, kOverloaded, "this token has its share of the engine's connections");
+  if (grant && !leaves_enough(tenant.use_count() - 1, places - 1, all_places(), kConnectionsForAFreePlace)) {
+    return refuse_client(visitor, kOverloaded,
+                         "this token's tenant has its share of the engine's connections");
   }
-  const TenantId tenant = grant ? grant->tenant : TenantId();
-  return let_in(visitor, std::move(grant), tenant);
+  return let_in(visitor, std::move(grant), std::move(tenant));
 }
 
-bool Acceptor::let_in(Visitor& visitor, std::shared_ptr<const Grant> grant, TenantId tenant) {
+bool Acceptor::let_in(Visitor& visitor, std::shared_ptr<const Grant> grant,
+                      std::shared_ptr<const TenantId> tenant) {
   tune_for_client(visitor.connection->socket());
   visitor.connection->unwatch(space_);
-  options_.on_client({std::move(visitor.connection), std::move(grant), visitor.arrived_after, tenant});
+  options_.on_client(
+      {std::move(visitor.connection), std::move(grant), visitor.arrived_after, std::move(tenant)});
   return false;
 }
 
 std::shared_ptr<const Grant> Acceptor::share_grant(Bytes token, Rights rights) {
   if (grants_.size() >= prune_grants_at_) {
-    std::erase_if(grants_, [](const auto& entry) { return entry.second.expired(); });
+    const auto is_unused = [](const auto& entry) { return entry.second.expired(); };
+    std::erase_if(grants_, is_unused);
+    std::erase_if(tenants_, is_unused);
     prune_grants_at_ = 2 * grants_.size() + 64;
   }
   auto& [spelling, known] = *grants_.try_emplace(normal_form(token)).first;
   std::shared_ptr<const Grant> grant = known.lock();
   if (!grant) {
     known = grant = std::make_shared<const Grant>(
-        Grant{*options_.security, TenantId{++tenants_}, spelling, std::move(rights)});
+        Grant{*options_.security, tenant_of(token), spelling, std::move(rights)});
   }
   return grant;
+}
+
+std::shared_ptr<const TenantId> Acceptor::share_tenant(TenantId id) {
+  std::shared_ptr<const TenantId> tenant = tenants_[id].lock();
+  if (!tenant) tenants_[id] = tenant = std::make_shared<const TenantId>(id);
+  return tenant;
 }
 
 // Enough tenants fill an engine though each keeps to its share. So the largest gives way to one that has no
 // connection at all, whose next try finds the place free.
 void Acceptor::make_room() const {
   const auto connections_of = [](const auto& entry) { return entry.second.use_count(); };
-  const auto largest = std::ranges::max_element(grants_, {}, connections_of);
-  if (connections_of(*largest) < kLeastConnectionsToGiveWay) return;
-  if (const auto grant = largest->second.lock()) options_.on_crowded(grant->tenant);
+  const auto largest = std::ranges::max_element(tenants_, {}, connections_of);
+  if (connections_of(*largest) >= kLeastConnectionsToGiveWay) options_.on_crowded(largest->first);
 }
 
 // A new descriptor is the lowest that is free, so its number says how many are in use. Those of visitors

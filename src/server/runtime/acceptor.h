@@ -34,9 +34,9 @@ struct Grant {
 
 struct ClientArrival {
   std::unique_ptr<Connection> connection;
-  std::shared_ptr<const Grant> grant;  // Null if it needs no token. Keep it as long as the connection.
-  Time arrived_after{};                // When its listener was last seen empty.
-  TenantId tenant{};
+  std::shared_ptr<const Grant> grant;      // Null if it needs no token.
+  Time arrived_after{};                    // When its listener was last seen empty.
+  std::shared_ptr<const TenantId> tenant;  // Keep it as long as the connection, since the copies are counted.
 };
 
 struct AcceptorOptions {
@@ -71,24 +71,27 @@ class Acceptor {
     std::unique_ptr<Connection> connection;
     Time deadline;
     Time arrived_after;
-    bool sniffed = false;  // It is known whether it speaks TLS.
+    enum class Speaks : uint8_t { kUnknown, kPlain, kTls } speaks{};
     bool refused = false;  // Closing at once could destroy the answer, so it gets to hang up first.
   };
 
   void run();
   void set_listening(bool listening);
   void accept_from(size_t listener, Time now);
+  void begin_next_handshake(Time now);
   // These return false once the acceptor is done with the visitor.
   bool attend(Visitor& visitor, uint64_t key);
-  bool sniff(Visitor& visitor, uint64_t key);
+  bool sniff(Visitor& visitor);
+  bool begin_handshake(Visitor& visitor, uint64_t key);
   bool admit_peer(Visitor& visitor, const Message& hello);
   bool admit_client(Visitor& visitor, const Message& hello);
-  bool let_in(Visitor& visitor, std::shared_ptr<const Grant> grant, TenantId tenant);
+  bool let_in(Visitor& visitor, std::shared_ptr<const Grant> grant, std::shared_ptr<const TenantId> tenant);
   bool refuse_peer(Visitor& visitor, const std::string& reason);
   bool refuse_client(Visitor& visitor, wire::ErrorCode code, const std::string& reason);
   template <class T>
   bool dismiss(Visitor& visitor, const T& answer);
   std::shared_ptr<const Grant> share_grant(Bytes token, Rights rights);
+  std::shared_ptr<const TenantId> share_tenant(TenantId id);
   void make_room() const;
   uint64_t all_places() const { return std::min(client_files_, options_.max_clients); }
   uint64_t free_places(const Fd& newest) const;
@@ -101,10 +104,11 @@ class Acceptor {
   Workspace space_;
   Mailbox<Order> orders_;
   std::map<uint64_t, Visitor> visitors_;  // By order of arrival, so also by deadline.
-  std::set<uint64_t> tls_visitors_;
+  std::set<uint64_t> awaiting_handshake_;
+  std::set<uint64_t> tls_visitors_;                           // Their handshakes have begun.
   std::map<std::string, std::weak_ptr<const Grant>> grants_;  // By token.
+  std::map<TenantId, std::weak_ptr<const TenantId>> tenants_;
   size_t prune_grants_at_ = 0;
-  uint64_t tenants_ = 0;
   std::vector<Time> seen_empty_at_;  // By listener.
   uint64_t next_key_;
   Time listen_again_at_ = kNever;

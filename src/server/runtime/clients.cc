@@ -14,6 +14,14 @@ constexpr size_t kReadBytes = 256 * kKiB;
 // The same for tiny requests: a read takes about this many, judging by the sizes in the last one.
 constexpr size_t kReadRequests = 1024;
 constexpr size_t kLeastReadBytes = 32 * kKiB;
+// One tenant's reads in a turn end past any of these, since a request takes several turns, and long ones
+// delay all. Each turn hears again of every socket that is left, so the more there are, the more are read.
+constexpr size_t kTurnReads = 256;
+constexpr size_t kTurnRequests = 4 * kReadRequests;
+constexpr size_t kTurnBytes = 4 * kMiB;
+// Its clients then share this much in each round. One that waited long for an answer would connect anew.
+constexpr size_t kRoundBytes = 4 * kMiB;
+constexpr size_t kReadBytesInACrowd = 4 * kKiB;
 // Past this, a client's requests stay in its socket until it has taken its answers.
 constexpr size_t kMaxBacklogBytes = 4 * kMiB;
 // Closing a connection at once would leave the outcome of a request that is on its way unknown.
@@ -30,31 +38,53 @@ bool is_request(const Message& message) { return message.type > wire::Welcome::k
 
 void Clients::on_arrival(ClientArrival arrival, Actor& actor) {
   const Address address = make_address(Role::kClient, ++arrivals_);
-  Tenant& tenant = tenants_[arrival.tenant];
-  tenant.id = arrival.tenant;
+  Bearers& bearers = bearers_[arrival.grant.get()];
   if (arrival.grant) {
     security_ = &arrival.grant->security;
-    tenant.grant = arrival.grant;
-    tenant.unlimited = tenant.grant->rights == Rights::all();
+    bearers.grant = std::move(arrival.grant);
+    bearers.unlimited = bearers.grant->rights == Rights::all();
     // The secret may have changed since the acceptor looked.
-    check(tenant, actor);
+    check(bearers, actor);
   }
+  bearers.clients.insert(address);
+  Tenant& tenant = tenants_[*arrival.tenant];
   tenant.clients.insert(address);
-  Client& client = clients_[address] = {std::move(arrival.connection), std::move(arrival.grant), &tenant};
+  Client& client =
+      clients_[address] = {std::move(arrival.connection), std::move(arrival.tenant), &bearers, &tenant};
   client.seen_empty_at = arrival.arrived_after;
   env_.send(address, wire::Welcome{.cluster = env_.cluster});
   // Requests may have come in with the hello.
-  receive(address, client, actor);
+  receive(address, client, actor, kReadBytesInACrowd);
 }
 
-void Clients::on_event(const epoll_event& event, Actor& actor) {
+void Clients::on_event(const epoll_event& event) {
   const Address address{event.data.u64};
   const auto found = clients_.find(address);
   if (found == clients_.end()) return;
   Client& client = found->second;
   const Status flushed = (event.events & EPOLLOUT) != 0 ? client.connection->flush(space_) : Status();
   if (!flushed || event.events == EPOLLOUT) return settle(address, client, flushed);
-  receive(address, client, actor);
+  if (client.in_line_after) return;
+  client.in_line_after = seen_empty_at_;
+  lines_[*client.tenant_id].clients.push_back(address);
+}
+
+void Clients::read_sockets(Actor& actor) {
+  std::erase_if(lines_, [](const auto& entry) { return entry.second.clients.empty(); });
+  for (auto& [tenant, line] : lines_) {
+    const uint64_t last_request = requests_ + kTurnRequests;
+    const size_t least_left =
+        line.clients.size() - std::min(line.clients.size(), kTurnReads + line.left_over / 8);
+    const uint64_t last_byte = space_.received_bytes + kTurnBytes;
+    const size_t most_bytes = std::max(kRoundBytes / (1 + line.left_over), kReadBytesInACrowd);
+    for (; line.clients.size() > least_left && requests_ < last_request && space_.received_bytes < last_byte;
+         line.clients.pop_front()) {
+      const auto found = clients_.find(line.clients.front());
+      if (found != clients_.end()) receive(found->first, found->second, actor, most_bytes);
+    }
+    line.left_over = line.clients.size();
+    space_.input_left |= line.left_over > 0;
+  }
 }
 
 void Clients::look_at_inboxes(Actor& actor) {
@@ -75,7 +105,7 @@ bool Clients::look_at(Watched& watched, Actor& actor) {
   if (found == clients_.end()) return false;
   if (!inbox.close_untouched()) {
     CHECK(found->second.watched);  // So the list doesn't grow under the caller.
-    receive(watched.client, found->second, actor, Source::kInbox);
+    receive(watched.client, found->second, actor, 0);
     found = clients_.find(watched.client);
   }
   return found != clients_.end() && (found->second.watched = inbox.is_open());
@@ -97,23 +127,27 @@ void Clients::answer(Address from, Client& client, const wire::AskInbox& ask) {
   if (!client.connection->grant_inbox(space_, message.view())) env_.send(from, done);
 }
 
-void Clients::receive(Address from, Client& client, Actor& actor, Source source) {
-  env_.arrived_after = client.seen_empty_at.value_or(seen_empty_at_);
+Time Clients::last_seen_empty(const Client& client) const {
+  return client.seen_empty_at.value_or(client.in_line_after.value_or(seen_empty_at_));
+}
+
+void Clients::receive(Address from, Client& client, Actor& actor, size_t most_bytes) {
+  env_.arrived_after = last_seen_empty(client);
+  if (most_bytes > 0) client.in_line_after.reset();
   client.heard_at = env_.now;
-  const Tenant& tenant = *client.tenant;
+  const Bearers& bearers = *client.bearers;
   bool sound = true;
   const uint64_t requests_before = requests_;
   size_t request_bytes = 0;
-  const size_t limit_bytes = source == Source::kInbox ? 0
-                                                      : std::clamp(kReadRequests * client.usual_request_bytes,
-                                                                   kLeastReadBytes, kReadBytes);
+  const size_t limit_bytes = std::min(
+      most_bytes, std::clamp(kReadRequests * client.usual_request_bytes, kLeastReadBytes, kReadBytes));
   const Status status = client.connection->receive(space_, limit_bytes, [&](const Message& request) {
     sound = is_request(request);
     if (!sound) return false;
     ++requests_;
     env_.frames.count_message();
     request_bytes += request.body.size();
-    const bool permitted = tenant.unlimited && tenant.lapse.empty();
+    const bool permitted = bearers.unlimited && bearers.lapse.empty();
     const bool is_for_actor = request.type != wire::AskProgress::kType &&
                               request.type != wire::AskInbox::kType &&
                               request.type != wire::FunctionKeys::kType;
@@ -128,7 +162,7 @@ void Clients::receive(Address from, Client& client, Actor& actor, Source source)
   }
   // A few requests say little about the next ones.
   client.usual_request_bytes = count < kReadRequests / 4 ? kReadBytes : request_bytes / count;
-  inbox_requests_ += source == Source::kInbox ? count : 0;
+  inbox_requests_ += most_bytes == 0 ? count : 0;
   if (busy_ && client.connection->inbox()) open_inbox(from, client);
   settle(from, client, sound ? status : Failure{"a message isn't a request", EBADMSG});
 }
@@ -139,30 +173,30 @@ void Clients::examine(Address from, Client& client, const Message& request, Acto
     env_.send(from, wire::Done{.request = ask->request});
   } else if (const auto ask_inbox = request.as<wire::AskInbox>()) {
     answer(from, client, *ask_inbox);
-  } else if (permits(from, *client.tenant, request)) {
-    request.type == wire::FunctionKeys::kType ? give_keys(from, *client.tenant, request, actor)
+  } else if (permits(from, *client.bearers, request)) {
+    request.type == wire::FunctionKeys::kType ? give_keys(from, *client.bearers, request, actor)
                                               : actor.receive(from, request);
   }
 }
 
 // An actor knows no secret, but it does refuse what is malformed.
-void Clients::give_keys(Address from, const Tenant& tenant, const Message& message, Actor& actor) {
+void Clients::give_keys(Address from, const Bearers& bearers, const Message& message, Actor& actor) {
   const auto asked = wire::request_for_keys(message);
   if (!asked) return actor.receive(from, message);
   const auto& [request, voucher] = *asked;
   std::string keys;
   if (voucher.empty() || is_voucher_for(security_, env_.cluster, request.prefix, voucher)) {
     for (const Key& key :
-         function_keys(security_, env_.cluster, request.prefix, tenant.grant ? tenant.grant->token : ""))
+         function_keys(security_, env_.cluster, request.prefix, bearers.grant ? bearers.grant->token : ""))
       keys.append(key.begin(), key.end());
   }
   env_.send(from, wire::Done{request.request, keys});
 }
 
-bool Clients::permits(Address from, const Tenant& tenant, const Message& request) {
-  const bool lapsed = !tenant.lapse.empty();
-  if (tenant.unlimited && !lapsed) return true;
-  const std::optional<std::string> reason = lapsed ? tenant.lapse : refusal(tenant.grant->rights, request);
+bool Clients::permits(Address from, const Bearers& bearers, const Message& request) {
+  const bool lapsed = !bearers.lapse.empty();
+  if (bearers.unlimited && !lapsed) return true;
+  const std::optional<std::string> reason = lapsed ? bearers.lapse : refusal(bearers.grant->rights, request);
   if (!reason) return true;
   ++denied_;
   // Every request begins with its number.
@@ -176,43 +210,43 @@ bool Clients::permits(Address from, const Tenant& tenant, const Message& request
 void Clients::review_tokens(Actor& actor) {
   if (security_ != nullptr && security_->changes() != security_changes_) {
     security_changes_ = security_->changes();
-    for (auto& [id, tenant] : tenants_) {
-      if (tenant.grant) check(tenant, actor);
+    for (auto& [grant, bearers] : bearers_) {
+      if (bearers.grant) check(bearers, actor);
     }
   }
   while (!reviews_.empty() && reviews_.begin()->first <= env_.wall_clock_ms()) {
-    Tenant& tenant = tenants_.at(reviews_.begin()->second);
-    if (tenant.lapse.empty()) {
-      check(tenant, actor);
+    Bearers& bearers = bearers_.at(reviews_.begin()->second);
+    if (bearers.lapse.empty()) {
+      check(bearers, actor);
       continue;
     }
-    const Failure lapse{tenant.lapse, EACCES};
-    // The tenant goes with its last client.
-    for (const Address address : std::vector(tenant.clients.begin(), tenant.clients.end())) {
+    const Failure lapse{bearers.lapse, EACCES};
+    // The entry goes with its last client.
+    for (const Address address : std::vector(bearers.clients.begin(), bearers.clients.end())) {
       settle(address, clients_.at(address), lapse);
     }
   }
 }
 
-void Clients::check(Tenant& tenant, Actor& actor) {
+void Clients::check(Bearers& bearers, Actor& actor) {
   const Secrets secrets = security_->secrets();
   const uint64_t now_ms = env_.wall_clock_ms();
-  const Result<Rights> rights = check_token(secrets, tenant.grant->token, now_ms);
+  const Result<Rights> rights = check_token(secrets, bearers.grant->token, now_ms);
   if (rights) {
-    tenant.lapse.clear();
-    tenant.outlasts_change =
-        secrets == secrets.newest() || check_token(secrets.newest(), tenant.grant->token, now_ms);
-    return set_review(tenant, rights->expires_ms);
+    bearers.lapse.clear();
+    bearers.outlasts_change =
+        secrets == secrets.newest() || check_token(secrets.newest(), bearers.grant->token, now_ms);
+    return set_review(bearers, rights->expires_ms);
   }
-  if (!tenant.lapse.empty()) return;
-  tenant.lapse = rights.failure().message;
-  set_review(tenant, now_ms + kKeptAfterLapse.count());
-  for (const Address address : tenant.clients) actor.revoke(address, tenant.lapse);
+  if (!bearers.lapse.empty()) return;
+  bearers.lapse = rights.failure().message;
+  set_review(bearers, now_ms + kKeptAfterLapse.count());
+  for (const Address address : bearers.clients) actor.revoke(address, bearers.lapse);
 }
 
-void Clients::set_review(Tenant& tenant, uint64_t at_ms) {
-  reviews_.erase({std::exchange(tenant.review_at_ms, at_ms), tenant.id});
-  if (at_ms != 0) reviews_.emplace(at_ms, tenant.id);
+void Clients::set_review(Bearers& bearers, uint64_t at_ms) {
+  reviews_.erase({std::exchange(bearers.review_at_ms, at_ms), bearers.grant.get()});
+  if (at_ms != 0) reviews_.emplace(at_ms, bearers.grant.get());
 }
 
 Time Clients::next_review() const {
@@ -233,7 +267,7 @@ void Clients::settle(Address address, Client& client, Status status) {
   const bool reading = connection.backlog_bytes() <= kMaxBacklogBytes;
   if (status) status = connection.watch(space_, static_cast<uint64_t>(address), reading);
   if (!reading) {
-    client.seen_empty_at = client.seen_empty_at.value_or(seen_empty_at_);
+    client.seen_empty_at = last_seen_empty(client);
   } else if (client.seen_empty_at && connection.unread_bytes() == 0 &&
              !is_readable(connection.socket().get())) {
     client.seen_empty_at.reset();
@@ -245,12 +279,16 @@ void Clients::settle(Address address, Client& client, Status status) {
   if (status) return;
   env_.log(Severity::kDebug, text("lost the client ", address, ": ", status.failure().message));
   lost_.push_back(address);
-  clients_.erase(address);
+  Bearers& bearers = *client.bearers;
+  bearers.clients.erase(address);
+  if (bearers.clients.empty()) {
+    set_review(bearers, 0);
+    bearers_.erase(bearers.grant.get());
+  }
   tenant.clients.erase(address);
-  if (!tenant.clients.empty()) return;
-  CHECK(tenant.held_bytes == 0);
-  set_review(tenant, 0);
-  tenants_.erase(TenantId{tenant.id});
+  CHECK(!tenant.clients.empty() || tenant.held_bytes == 0);
+  if (tenant.clients.empty()) tenants_.erase(*client.tenant_id);
+  clients_.erase(address);
 }
 
 void Clients::shed() {
@@ -286,17 +324,19 @@ void Clients::close_one_of(TenantId tenant) {
 
 TenantId Clients::tenant_of(Address client) const {
   const auto found = clients_.find(client);
-  return found == clients_.end() ? TenantId() : found->second.tenant->id;
+  return found == clients_.end() ? TenantId() : *found->second.tenant_id;
 }
 
 Bytes Clients::token_of(Address client) const {
-  const std::shared_ptr<const Grant>& grant = clients_.at(client).grant;
+  const std::shared_ptr<const Grant>& grant = clients_.at(client).bearers->grant;
   return grant ? Bytes(grant->token) : Bytes();
 }
 
 bool Clients::may_read(Address client, Bytes tag) const {
   const auto found = clients_.find(client);
-  return found != clients_.end() && (!found->second.grant || found->second.grant->rights.may_read(tag));
+  if (found == clients_.end()) return false;
+  const Bearers& bearers = *found->second.bearers;
+  return !bearers.grant || bearers.grant->rights.may_read(tag);
 }
 
 size_t Clients::backlog_bytes(Address client) const {
@@ -307,7 +347,8 @@ size_t Clients::backlog_bytes(Address client) const {
 void Clients::describe(Health& health) const {
   health.gauge("client_connections", "Clients that are connected.", clients_.size());
   size_t outdated = 0;
-  for (const auto& [id, tenant] : tenants_) outdated += tenant.outlasts_change ? 0 : tenant.clients.size();
+  for (const auto& [grant, bearers] : bearers_)
+    outdated += bearers.outlasts_change ? 0 : bearers.clients.size();
   health.gauge("client_connections_with_old_tokens",
                "Clients whose token isn't signed with the newest secret.", outdated);
   health.gauge("client_buffered_bytes", "Answers not yet taken, and requests not yet whole.", held_bytes_);

@@ -3,6 +3,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
 #include <map>
 #include <set>
 
@@ -19,7 +20,9 @@ class Clients {
 
   void on_arrival(ClientArrival arrival, Actor& actor);
   // The poller's key is the client's address.
-  void on_event(const epoll_event& event, Actor& actor);
+  void on_event(const epoll_event& event);
+  // Takes requests from the sockets that have some. Each tenant gets a bounded part of a turn.
+  void read_sockets(Actor& actor);
   // Takes the requests in open inboxes. Call it in every turn, and don't wait for events while any are open.
   void look_at_inboxes(Actor& actor);
   bool has_open_inboxes() const { return !watched_.empty(); }
@@ -45,25 +48,31 @@ class Clients {
   void describe(Health& health) const;
 
  private:
-  struct Tenant {
-    TenantId id{};
+  // The clients that have shown one token.
+  struct Bearers {
     std::shared_ptr<const Grant> grant;  // Null if it needs no token.
     boost::unordered_flat_set<Address> clients;
     bool unlimited = true;        // It has every right.
     bool outlasts_change = true;  // Its token is signed with the newest secret.
     std::string lapse;            // Why its token no longer holds. Empty while it does.
     uint64_t review_at_ms = 0;    // Unix time. Zero is never.
+  };
+
+  struct Tenant {
+    boost::unordered_flat_set<Address> clients;
     size_t held_bytes = 0;
   };
 
   struct Client {
     std::unique_ptr<Connection> connection;
-    std::shared_ptr<const Grant> grant;  // The acceptor counts the copies.
+    std::shared_ptr<const TenantId> tenant_id;  // The acceptor counts the copies.
+    Bearers* bearers = nullptr;
     Tenant* tenant = nullptr;
     size_t held_bytes = 0;
     size_t usual_request_bytes = 0;
     Time next_progress = kNever;        // Unless the client has asked for it.
     std::optional<Time> seen_empty_at;  // Set while requests may be left in its socket.
+    std::optional<Time> in_line_after;  // The same, while it waits to be read.
     Time heard_at{};
     bool watched = false;
   };
@@ -74,20 +83,26 @@ class Clients {
     uint32_t empty_looks = 0;
   };
 
-  enum class Source { kInbox, kInboxAndSocket };
+  // Clients that wait to be read. Some may have gone.
+  struct Line {
+    std::deque<Address> clients;
+    size_t left_over = 0;  // By the last turn.
+  };
 
-  void receive(Address from, Client& client, Actor& actor, Source source = Source::kInboxAndSocket);
+  Time last_seen_empty(const Client& client) const;
+  // With a limit of zero it reads only the inbox.
+  void receive(Address from, Client& client, Actor& actor, size_t most_bytes);
   void answer(Address from, Client& client, const wire::AskInbox& ask);
   void open_inbox(Address address, Client& client);
   // Returns whether to look again.
   bool look_at(Watched& watched, Actor& actor);
   // Answers what is for the driver, and passes on the rest if the client's rights allow it.
   void examine(Address from, Client& client, const Message& request, Actor& actor);
-  void give_keys(Address from, const Tenant& tenant, const Message& message, Actor& actor);
+  void give_keys(Address from, const Bearers& bearers, const Message& message, Actor& actor);
   // Otherwise it has answered the request with an error.
-  bool permits(Address from, const Tenant& tenant, const Message& request);
-  void check(Tenant& tenant, Actor& actor);
-  void set_review(Tenant& tenant, uint64_t at_ms);
+  bool permits(Address from, const Bearers& bearers, const Message& request);
+  void check(Bearers& bearers, Actor& actor);
+  void set_review(Bearers& bearers, uint64_t at_ms);
   // Watches the connection, or if anything failed, closes it.
   void settle(Address address, Client& client, Status status);
 
@@ -97,8 +112,10 @@ class Clients {
   boost::unordered_flat_map<Address, Client> clients_;
   std::vector<Watched> watched_;  // Every open inbox, and some that have been closed since the last look.
   bool busy_ = false;
-  std::map<TenantId, Tenant> tenants_;  // Each has a client.
-  std::set<std::pair<uint64_t, TenantId>> reviews_;
+  std::map<const Grant*, Bearers> bearers_;  // Each of these two has a client.
+  std::map<TenantId, Tenant> tenants_;
+  std::map<TenantId, Line> lines_;
+  std::set<std::pair<uint64_t, const Grant*>> reviews_;
   const Security* security_ = nullptr;
   uint64_t security_changes_ = 0;
   Time seen_empty_at_{};  // Of all other sockets. It dates their requests.

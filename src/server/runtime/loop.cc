@@ -144,11 +144,12 @@ class Loop::Boot final : public Env {
     for (const epoll_event& event : events) {
       if (event.data.u64 == kWakeKey) continue;
       if (role_of(Address{event.data.u64}) == Role::kClient) {
-        clients_.on_event(event, *actor_);
+        clients_.on_event(event);
       } else {
         peers_.on_event(event, *actor_);
       }
     }
+    clients_.read_sockets(*actor_);
     clients_.look_at_inboxes(*actor_);
     for (Letter& letter : loop_.mailbox_.take()) {
       std::visit([this](auto& content) { read(std::move(content)); }, letter);

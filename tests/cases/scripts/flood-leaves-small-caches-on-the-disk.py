@@ -16,7 +16,7 @@ os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
 c = Local(scratch() + "/c", "--cores", 4, "--set", "storage.cache=1MiB", "--set", "storage.recent=16MiB")
 flood = [] if CONTROL else ["--burst-rate", 1_700_000, "--burst-at", 4, "--burst-seconds", 10]
 flags = ["--threads", 1, "--trim", 0, "--rate", 50_000, "--max-functions", 300_000, "--seconds", 58, *flood]
-load = Background(lambda: c.run("bench", *flags, timeout=200))
+load = Background(lambda: c.run("bench", "--timeout", 70, *flags, timeout=200))
 time.sleep(45)
 with metalog.Client([n["address"] for n in nodes_of(c.file) if n["role"] == "engine"], timeout=2) as client:
     errors = [refused(lambda page=page: client.read(after=page * 2000, limit=2000)) for page in range(5)]

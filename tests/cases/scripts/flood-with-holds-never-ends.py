@@ -20,7 +20,7 @@ def bench(*flags):
 
 peak = bench("--functions", 4000, "--warmup", 3, "--seconds", 4)["steps_per_s"]
 flood = [] if CONTROL else ["--burst-rate", 3 * peak, "--burst-at", 4, "--burst-seconds", 15]
-result = bench("--rate", peak / 2, "--warmup", 10, "--seconds", 85, "--window", 1, *flood)
+result = bench("--rate", peak / 2, "--warmup", 10, "--seconds", 85, "--window", 1, "--timeout", 100, *flood)
 late_ms = sorted(window["append_ms"]["p99"] for window in result["windows"][-7:])[3]
 verdict(
     late_ms < 2000, f"a minute after the flood, the appends' p99 is {late_ms:.0f} ms; the peak is {peak:.0f}"

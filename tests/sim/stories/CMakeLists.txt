@@ -1,1 +1,1 @@
-metalog_test(sim_stories metalog_simrun LONG "Seeds/Strain.*")
+metalog_test(sim_stories metalog_simrun metalog_client LONG "Seeds/Strain.*")

@@ -7,11 +7,22 @@ namespace {
 // The parameter says whether relays use gateways.
 class ColdFlood : public Story, public testing::WithParamInterface<bool> {
  protected:
+  static constexpr size_t kTags = 1500;
+
   ColdFlood()
       : Story({.shards = 1,
                .relays = GetParam() ? 3U : 0U,
                .log = {.segment_bytes = kMiB, .recent_bytes = 64 * kKiB},
-               .tuning = {.gateways_from_relays = 3}}) {}
+               .tuning = {.gateways_from_relays = 3}}) {
+    for (size_t i = 0; i < kTags; ++i) append(text("old", i), "only", {.data = std::string(4 * kKiB, 'd')});
+    append_many(tag, 40, 64 * kKiB);
+    cluster.run_for(1s);
+    for (const Node* follower : cluster.followers(0)) {
+      cluster.drop({.types = {wire::Fetch::kType}, .to = follower->loops});
+    }
+    DiskOptions& disk = cluster.primary(0).disk().options;
+    disk.min_latency = disk.max_latency = 300ms;
+  }
 
   // As the real client does, it gives each attempt a short while, and then goes to the other engine.
   void replay(size_t number, size_t attempt = 0) {
@@ -28,16 +39,6 @@ class ColdFlood : public Story, public testing::WithParamInterface<bool> {
 };
 
 TEST_P(ColdFlood, IsServedOldestFirstThoughClientsRetryElsewhere) {
-  constexpr size_t kTags = 1500;
-  for (size_t i = 0; i < kTags; ++i) append(text("old", i), "only", {.data = std::string(4 * kKiB, 'd')});
-  append_many(tag, 40, 64 * kKiB);
-  cluster.run_for(1s);
-  for (const Node* follower : cluster.followers(0)) {
-    cluster.drop({.types = {wire::Fetch::kType}, .to = follower->loops});
-  }
-  DiskOptions& disk = cluster.primary(0).disk().options;
-  disk.min_latency = disk.max_latency = 300ms;
-
   for (size_t i = 0; i < kTags; ++i) {
     replay(i);
     cluster.run_for(1ms);
@@ -51,6 +52,16 @@ TEST_P(ColdFlood, IsServedOldestFirstThoughClientsRetryElsewhere) {
     most_passing = std::max(most_passing, rank - std::min(rank, finished[rank]));
   }
   EXPECT_LE(most_passing, 256);
+}
+
+TEST_P(ColdFlood, AnotherTenantsReadPassesIt) {
+  Client neighbour(cluster.world(), cluster.evidence(), cluster.state(), engine(0).host());
+  engine(0).host().tenants[neighbour.address()] = TenantId{1};
+  for (size_t i = 0; i + 1 < kTags; ++i, cluster.run_for(100us)) replay(i);
+  EXPECT_EQ(neighbour.call(Read{.tag = text("old", kTags - 1)}, 60s).records.size(), 1);
+  EXPECT_LE(finished.size(), kTags / 3);
+  cluster.run_until(
+      "the replays", [&] { return finished.size() + 1 == kTags; }, 120s);
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutGateways, ColdFlood, testing::Bool());

@@ -34,7 +34,8 @@ void Load::insist(Client& client, const Request& request, const std::function<vo
 
 void Load::start(size_t steps) {
   for (size_t i = 0; i < steps; ++i) {
-    Client& client = cluster_.engine(started_ % cluster_.options().engines);
+    Client& client = clients.empty() ? cluster_.engine(started_ % cluster_.options().engines)
+                                     : *clients[started_ % clients.size()];
     const Append append = shape(started_++);
     const auto end = [this, began = cluster_.world().now()] {
       finished_.emplace_back(began, cluster_.world().now() - began);

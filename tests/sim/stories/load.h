@@ -34,6 +34,7 @@ class Load {
   std::function<Append(size_t step)> shape = [](size_t step) {
     return append_of(text("step/", step), "only");
   };
+  std::vector<Client*> clients;  // In place of the cluster's own.
 
  private:
   void insist(Client& client, const Request& request, const std::function<void()>& then);

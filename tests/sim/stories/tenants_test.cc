@@ -136,6 +136,8 @@ class RoomyTenants : public Tenants {
 };
 
 TEST_F(RoomyTenants, TakeTurnsAtAShardHoweverManyConnectionsTheyHave) {
+  for (Host* host : cluster.hosts(Role::kStorage))
+    host->options.cost_by_type[wire::ShardAppend::kType] = 100us;
   const size_t filter = cluster.hold({.types = {wire::ShardAppend::kType}});
   std::vector<Pending> crowd;
   for (int i = 0; i < 50; ++i) {
@@ -147,6 +149,7 @@ TEST_F(RoomyTenants, TakeTurnsAtAShardHoweverManyConnectionsTheyHave) {
   for (int j = 0; j < 100; ++j) last = engine(0).start(append_of(tag, text(j)), 60s);
   cluster.run_for(2ms);
   network().remove_filter(filter);
+  network().release_held();
   EXPECT_TRUE(engine(0).await(last).ok());
   EXPECT_LT(std::ranges::count_if(crowd, [](const Pending& call) { return call->arrived; }), 500);
   for (const Pending& call : crowd) engine(0).await(call);

@@ -32,6 +32,7 @@ class Operation:
         "last_error",
         "may_apply",
         "number",
+        "queued_at",
         "request",
         "sent_at",
         "sent_at_real",
@@ -46,6 +47,7 @@ class Operation:
         self.waiter = waiter
         self.deadline = deadline
         self.wait_until = 0.0  # In real time, unlike the others.
+        self.queued_at = 0.0
         self.failures = 0
         self.last_error: MetalogError | None = None
         # Of its latest attempt:

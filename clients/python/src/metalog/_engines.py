@@ -25,6 +25,14 @@ class Engine:
         self.failures = 0  # Since it last served a call that needs storage.
         self.rest_until = 0.0
         self.served_at = -math.inf
+        self.crowded_at = -math.inf
+
+    def is_dialling(self) -> bool:
+        connection = self.connection
+        return bool(connection and not connection.welcomed and not connection.transport.is_looking_up())
+
+    def has_rested(self, now: float) -> bool:
+        return self.suspect and now >= self.rest_until and not (self.connection and self.connection.on_trial)
 
     def note_served(self, now: float) -> None:
         self.served_at = now
@@ -45,13 +53,16 @@ class Engine:
 
 
 def choose(engines: list[Engine], first: int, now: float, try_out: Callable[[Engine], None]) -> Engine | None:
-    """The first trusted engine from `first` on, or else a connected one. Tries suspects that have rested."""
+    """The first trusted engine from `first` on, or else a connected one. Tries suspects that have rested.
+
+    It dials one at a time, or after a restart of all engines every client would shake hands with each.
+    """
     suspects = []
     for step in range(len(engines)):
         engine = engines[(first + step) % len(engines)]
         if not engine.suspect:
             return engine
-        if now >= engine.rest_until and not (engine.connection and engine.connection.on_trial):
+        if engine.has_rested(now) and (engine.connection or not any(map(Engine.is_dialling, engines))):
             try_out(engine)
         if engine.connection:
             suspects.append((not engine.connection.welcomed, step, engine))

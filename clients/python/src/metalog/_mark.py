@@ -6,7 +6,7 @@ from . import _wire
 
 _RESUME = Struct("<IBQIQQ")
 _LIFE = Struct("<9xQQ")
-_TELL_TRIM_POINTS = 1
+_TELL_TRIM_POINTS, _TELL_CROWDED = 1, 2
 
 
 class Mark:
@@ -18,7 +18,11 @@ class Mark:
     def resume(self) -> bytes:
         """The message that follows a connection's hello."""
         return _RESUME.pack(
-            _RESUME.size - _wire.U32.size, _wire.RESUME, 0, _TELL_TRIM_POINTS, *self._life_and_seq
+            _RESUME.size - _wire.U32.size,
+            _wire.RESUME,
+            0,
+            _TELL_TRIM_POINTS | _TELL_CROWDED,
+            *self._life_and_seq,
         )
 
     @property

@@ -15,6 +15,7 @@ from ._clock import Clock
 from ._connection import PING, TRIAL, Connection, Operation, Transport, Waiter
 from ._engines import Engine, backoff, choose
 from ._interruption import raise_if_interruption
+from ._overload import Backlog, RetryBudget
 from ._settings import Settings
 from ._window import Window
 from .errors import MetalogError, error_for
@@ -39,7 +40,9 @@ class Session:
         self._fails_over = settings.retry and len(self._engines) > 1
         self._last_number = TRIAL
         self._resting: list[tuple[float, int, int, Operation]] = []  # Time, number, next engine.
-        self._queued: deque[Operation] = deque()
+        self._queued = Backlog()
+        self._refused: deque[Operation] = deque()  # They have rested, and wait for the budget.
+        self._budget = RetryBudget()
         self._window = Window(window)  # Blocking reads don't count, since they may take any time.
         self._first_deadline = math.inf
         self._dates = settings.dates
@@ -77,6 +80,7 @@ class Session:
             operation.wait_until = self.clock.real + request.wait
             self._attempt(operation, 0)
         elif self._queued or not self.has_place():
+            operation.queued_at = self.clock.now
             self._queued.append(operation)
         else:
             self._admit(operation)
@@ -94,7 +98,9 @@ class Session:
 
     def flush(self) -> None:
         while self._queued and self.has_place():
-            self._admit(self._queued.popleft())
+            self._admit(self._queued.take_next(self.clock.now))
+        if self._refused:
+            self._repeat_refused()
         for engine in self._engines:
             if engine.connection:
                 engine.connection.flush()
@@ -151,6 +157,8 @@ class Session:
             _, _, first, operation = heapq.heappop(self._resting)
             if self.clock.now >= operation.deadline:
                 self._time_out(operation, "")
+            elif operation.last_error and operation.last_error.code == "overloaded":
+                self._refused.append(operation)
             else:
                 self._attempt(operation, first)
         for connection in self._connections():
@@ -167,6 +175,13 @@ class Session:
 
     def _connections(self) -> list[Connection]:
         return [engine.connection for engine in self._engines if engine.connection]
+
+    def _repeat_refused(self) -> None:
+        while self._refused and (self._refused[0].waiter.done() or self._budget.take(self.clock.now)):
+            operation = self._refused.popleft()
+            self._attempt(operation, self._next_engine(operation))
+        if self._refused:
+            self._ring_by(self._budget.next_time())
 
     def _admit(self, operation: Operation) -> None:
         self._window.enter(operation, self.clock.now)
@@ -245,6 +260,9 @@ class Session:
 
     def _on_answer(self, connection: Connection, message: bytes) -> None:
         kind = message[0]
+        if kind == _wire.CROWDED:
+            self._on_crowded(self._engines[connection.index], _wire.queued_seconds_of(message))
+            return
         if kind == _wire.PROGRESS:
             self._window.note_transfer(self.clock.now)
             return
@@ -272,9 +290,21 @@ class Session:
             if operation.request.needs_quorum and connection.trimmed_before:
                 self._dates.renew(connection.trimmed_before, self.clock.real)
             self._window.note_answer(operation, self.clock.now)
+            self._budget.on_answer(operation.failures > 0)
             self._succeed(operation, result)
         elif number == TRIAL:
             self._end_trial(connection, None)
+
+    def _on_crowded(self, engine: Engine, queued: float) -> None:
+        """Without a queue it is only short of memory, as it also is when it has been cut off."""
+        if queued:
+            engine.crowded_at = engine.served_at = self.clock.now
+        self._window.note_crowded(queued, self.clock.now)
+
+    def _next_engine(self, operation: Operation) -> int:
+        """An engine that is crowded works, and in a crowd a new connection adds work."""
+        index = operation.connection.index if operation.connection else 0
+        return index + (self._engines[index].crowded_at <= operation.sent_at)
 
     def _on_refusal(self, connection: Connection, number: int, error: MetalogError) -> None:
         engine = self._engines[connection.index]
@@ -304,6 +334,9 @@ class Session:
     def _drop(self, connection: Connection, error: MetalogError, maybe_applied: bool) -> None:
         if connection.closed:
             return
+        for engine in self._engines[connection.index + 1 : connection.index + 2]:
+            if not connection.welcomed and engine.has_rested(self.clock.now):
+                self._try_out(engine)  # So the dials go through the list without a pause.
         connection.closed = True
         connection.transport.close()
         self._engines[connection.index].connection = None
@@ -323,7 +356,7 @@ class Session:
             # Its caller still waits, so the hold that overtook it is no later than the call.
             self._attempt(operation, connection.index)
         elif error.retry and self._settings.retry:
-            self._rest(operation, error, connection.index + 1)
+            self._rest(operation, error, self._next_engine(operation))
         else:
             self._fail(operation, error)
 
@@ -356,6 +389,8 @@ class Session:
 
     def _rest(self, operation: Operation, error: MetalogError, next_engine: int) -> None:
         pause = backoff(0.005 if error.code == "unavailable" else 0.02, operation.failures)
+        if error.code == "overloaded":
+            pause += max(self._window.limit.crowded_until - self.clock.now, 0)
         until = min(self.clock.now + pause, operation.deadline)
         operation.failures += 1
         operation.last_error = error
@@ -411,13 +446,15 @@ class Session:
             self._rest(operation, error, connection.index + 1)
 
     def _expire(self) -> None:
-        queued, self._queued = self._queued, deque()
-        for operation in queued:
-            if self.clock.now >= operation.deadline:
-                self._time_out(operation, "it was queued behind other operations")
-            else:
-                self._queued.append(operation)
-        unsent = [*self._queued, *(entry[-1] for entry in self._resting)]
+        for line in self._queued, self._refused:
+            waiting = list(line)
+            line.clear()
+            for operation in waiting:
+                if self.clock.now >= operation.deadline:
+                    self._time_out(operation, "it was queued behind other operations")
+                else:
+                    line.append(operation)
+        unsent = [*self._queued, *self._refused, *(entry[-1] for entry in self._resting)]
         first = min((operation.deadline for operation in unsent), default=math.inf)
         for connection in self._connections():
             for number, operation in list(connection.operations.items()):

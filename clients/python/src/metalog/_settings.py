@@ -136,6 +136,8 @@ def _load_trust(ca_file: str | os.PathLike[str] | None) -> ssl.SSLContext:
         raise invalid("a tls:// endpoint needs the cluster's CA file")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # Some systems would prefer P-384, which costs an engine twenty times as much.
+    context.set_ecdh_curve("prime256v1")
     try:
         context.load_verify_locations(ca_file)
     except OSError as error:

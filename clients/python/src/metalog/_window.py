@@ -8,6 +8,7 @@ import math
 from collections import OrderedDict
 
 from ._connection import Operation
+from ._overload import Limit
 
 # An operation is stuck if one that was sent this much later has been answered, or none for this long.
 _STUCK_SECONDS = 0.25
@@ -15,18 +16,19 @@ _STUCK_SECONDS = 0.25
 
 class Window:
     def __init__(self, size: int) -> None:
-        self._size = size
+        self.limit = Limit(size)
+        self._peak = 0  # Since the last word of a queue.
         self._entered_at: OrderedDict[Operation, float] = OrderedDict()
         self._moved_at = -math.inf
         self._overtaken_at = -math.inf
 
     def has_place(self, now: float) -> bool:
-        if len(self._entered_at) < self._size:
+        if len(self._entered_at) < self.limit.value:
             return True
         reference = now if now >= self._moved_at + _STUCK_SECONDS else self._overtaken_at
         while self._entered_at and self._oldest() + _STUCK_SECONDS <= reference:
             self._entered_at.popitem(last=False)
-        return len(self._entered_at) < self._size
+        return len(self._entered_at) < self.limit.value
 
     def opens_by(self) -> float:
         """When a full window has a place again, if nothing happens until then."""
@@ -34,6 +36,7 @@ class Window:
 
     def enter(self, operation: Operation, now: float) -> None:
         self._entered_at[operation] = now
+        self._peak = max(self._peak, len(self._entered_at))
 
     def leave(self, operation: Operation) -> None:
         self._entered_at.pop(operation, None)
@@ -41,6 +44,12 @@ class Window:
     def note_answer(self, operation: Operation, now: float) -> None:
         self._moved_at = now
         self._overtaken_at = max(self._overtaken_at, operation.sent_at)
+        if self.limit.value < self.limit.most:
+            self.limit.on_answer(operation.sent_at, now)
+
+    def note_crowded(self, queued: float, now: float) -> None:
+        self.limit.on_crowded(queued, self._peak, now)
+        self._moved_at, self._peak = now, len(self._entered_at)
 
     def note_transfer(self, now: float) -> None:
         """A long request or answer is crossing a slow link, and the others only wait behind it."""

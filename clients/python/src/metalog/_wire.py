@@ -9,7 +9,7 @@ from .errors import MetalogError, error_for
 from .values import Appended, ContinuedRecord, HeldPage, HeldTag, Page, Record
 
 HELLO, WELCOME, READ, PAGE, TRIM, ADMIN, DONE, ERROR = 1, 2, 5, 6, 7, 8, 9, 10
-ASK_PROGRESS, PROGRESS = 11, 12
+ASK_PROGRESS, PROGRESS, CROWDED = 11, 12, 26
 RESUME, LIFE = 14, 15
 DATED_APPEND, DATED_APPENDED = 16, 17
 RELEASE, LIST_HELD = 19, 20
@@ -25,6 +25,7 @@ MAX_MESSAGE_BYTES = 16 << 20
 MALFORMED = (struct.error, ValueError, IndexError)
 
 U32 = Struct("<I")
+_CROWDED = Struct("<9xH")
 ANSWER_HEAD = Struct("<BQ")  # Type, request number.
 REQUEST_HEAD = Struct("<IBQI")  # Size, type, request number, timeout.
 REQUEST_HEAD_BYTES = REQUEST_HEAD.size - U32.size  # What its size field counts.
@@ -72,6 +73,10 @@ def cluster_of(welcome: bytes) -> int:
     if kind != WELCOME:
         raise ValueError("not a greeting")
     return int(cluster)
+
+
+def queued_seconds_of(message: bytes) -> float:
+    return float(_CROWDED.unpack_from(message)[0] / 1000)
 
 
 def error_of(message: bytes) -> MetalogError:

@@ -1,10 +1,12 @@
-// The order in which a loop's fetches get to use its disk: first come, first served, over all its shards.
+// The order in which a loop's fetches get to use its disk, over all its shards. Tenants take turns, and
+// each one's fetches go first come, first served.
 #pragma once
 
 #include <array>
 #include <deque>
 
-#include "common/base/check.h"
+#include "common/base/round_robin.h"
+#include "common/wire/tenant.h"
 #include "server/storage/log/log.h"
 
 namespace metalog::storage {
@@ -14,11 +16,12 @@ class DiskLine {
   // A long read would wait out the whole line for each of its pages, so its later ones have their own lane.
   enum Lane : uint8_t { kFirstPages, kLaterPages, kLanes };
 
+  struct Place {};
+
   struct Member {
     virtual ~Member() = default;
-    // Its oldest place in the lane has come up. False if it can do no more in this turn, and then the place
-    // stays.
-    virtual bool take_turn(Lane lane) = 0;
+    // One of its places has come up. False if it can do no more in this turn, and then the place stays.
+    virtual bool take_turn(Place& place) = 0;
   };
 
   explicit DiskLine(const Log& log) : log_(log) {}
@@ -29,12 +32,20 @@ class DiskLine {
   bool is_idle() const { return is_open() && log_.loading_blocks() <= kBusyBlocks; }
   // The same, for a page that may keep the disk to itself for long.
   bool is_unused() const { return is_open() && loading_ == 0; }
-  bool is_full(Lane lane) const { return lanes_[lane].size() >= kMaxPlaces; }
-  size_t size() const { return lanes_[kFirstPages].size() + lanes_[kLaterPages].size(); }
+  // A tenant may have no more places than it leaves free, so there is always room for a newcomer.
+  bool is_full(Lane lane, TenantId tenant) const {
+    const auto* own = lanes_[lane].find(tenant);
+    return sizes_[lane] + (own == nullptr ? 0 : own->size()) >= 2 * kMaxPlaces;
+  }
+  size_t size() const { return sizes_[kFirstPages] + sizes_[kLaterPages]; }
 
-  void join(Member& member, Lane lane) { lanes_[lane].push_back(&member); }
+  void join(Member& member, Place& place, Lane lane, TenantId tenant) {
+    lanes_[lane][tenant].push_back({&member, &place});
+    ++sizes_[lane];
+  }
   void leave(const Member& member) {
-    for (auto& lane : lanes_) std::erase(lane, &member);
+    for (const Lane lane : {kFirstPages, kLaterPages})
+      sizes_[lane] -= lanes_[lane].erase_if([&](const Entry& entry) { return entry.member == &member; });
   }
   void begin_load() { ++loading_; }
   void end_loads(size_t count) {
@@ -47,8 +58,11 @@ class DiskLine {
     while (size() > 0 && has_room()) {
       const bool later_is_due = first_pages_in_a_row_ >= kFirstPagesPerLater || lanes_[kFirstPages].empty();
       const Lane lane = later_is_due && !lanes_[kLaterPages].empty() ? kLaterPages : kFirstPages;
-      if (!lanes_[lane].front()->take_turn(lane)) return false;
-      lanes_[lane].pop_front();
+      const auto take_turn = [](TenantId /*tenant*/, const std::deque<Entry>& entries) {
+        return entries.front().member->take_turn(*entries.front().place);
+      };
+      if (!lanes_[lane].serve(take_turn)) return false;
+      --sizes_[lane];
       first_pages_in_a_row_ = lane == kFirstPages ? first_pages_in_a_row_ + 1 : 0;
     }
     return true;
@@ -61,13 +75,19 @@ class DiskLine {
   static constexpr size_t kBusyBlocks = 128;
   // Most tags are short, so this gives each lane about half of the disk.
   static constexpr size_t kFirstPagesPerLater = 32;
-  // Some seconds of work. A longer line would serve only those who have given up.
+  // For one tenant, some seconds of work. A longer line would serve only those who have given up.
   static constexpr size_t kMaxPlaces = 8192;
+
+  struct Entry {
+    Member* member = nullptr;
+    Place* place = nullptr;
+  };
 
   bool has_room() const { return loading_ < kMaxLoading && log_.loading_blocks() < kMaxLoadingBlocks; }
 
   const Log& log_;
-  std::array<std::deque<Member*>, kLanes> lanes_;
+  std::array<RoundRobin<TenantId, std::deque<Entry>>, kLanes> lanes_;
+  std::array<size_t, kLanes> sizes_{};
   size_t first_pages_in_a_row_ = 0;
   size_t loading_ = 0;
 };

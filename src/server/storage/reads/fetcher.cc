@@ -55,7 +55,7 @@ void Fetcher::add(Address from, const wire::Fetch& fetch) {
   Request& request = fresh_.emplace_back(from, fetch, context_.env.now);
   if (!fetch.id.empty()) request.id = fetch.id;
   request.fetch.id = {};
-  request.fetch.route.congested |= context_.env.is_congested();
+  request.fetch.route.congested |= context_.env.marks(fetch.tenant, fetch.route.engine, kRequestCost);
   request.fetch.limit = std::min(fetch.limit, wire::kMaxPageRecords);
   request.fetch.limit_bytes = std::min(fetch.limit_bytes, kMaxAnswerBytes);
 }
@@ -137,6 +137,9 @@ wire::FetchReply Fetcher::reply_to(const Request& request, const Coverage& cover
 
 void Fetcher::send(const Request& request, const wire::FetchReply& reply) {
   context_.env.trace.request("replica", reply.route.engine, reply.route.token, context_.env.now);
+  // The request was counted when it came, but a large answer is most of its work.
+  if (reply.items.size() > kRequestCost)
+    context_.env.marks(request.fetch.tenant, reply.route.engine, reply.items.size());
   context_.env.send(request.from, reply);
 }
 
@@ -183,11 +186,12 @@ void Fetcher::resume_held(bool advanced) {
 }
 
 void Fetcher::wait_for_disk(Request& request, bool may_load) {
-  const Question question{request.fetch.tag, request.fetch.after, request.fetch.backward};
+  const TenantId tenant = request.fetch.tenant;
+  const Question question{request.fetch.tag, request.fetch.after, request.fetch.backward, tenant};
   auto place = places_.find(question);
   const auto lane =
       std::ranges::count(long_reads_, request.fetch.tag) > 0 ? DiskLine::kLaterPages : DiskLine::kFirstPages;
-  const bool may_queue = is_primary() && !context_.disk_line.is_full(lane);
+  const bool may_queue = is_primary() && !context_.disk_line.is_full(lane, tenant);
   if (context_.reads_hang || placed_requests_ >= kMaxRequests ||
       (place == places_.end() && !may_load && !may_queue)) {
     if (place != places_.end()) place->second.asked_at = context_.env.now;
@@ -198,8 +202,8 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
     if (may_load) {
       begin_loading(place);
     } else {
-      queued_[lane].push_back(place);
-      context_.disk_line.join(*this, lane);
+      place->second.question = question;
+      context_.disk_line.join(*this, place->second, lane, tenant);
     }
   }
   place->second.asked_at = context_.env.now;
@@ -224,11 +228,10 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
   }
 }
 
-bool Fetcher::take_turn(DiskLine::Lane lane) {
+bool Fetcher::take_turn(DiskLine::Place& queued) {
   if (turn_bytes_ >= kMaxTurnBytes) return false;
-  CHECK(!queued_[lane].empty());  // It has as many places in the line as it has queued.
-  const auto place = queued_[lane].front();
-  queued_[lane].pop_front();
+  const auto place = places_.find(static_cast<Place&>(queued).question);
+  CHECK(place != places_.end());
   if (!resume(place, true)) begin_loading(place);
   return true;
 }

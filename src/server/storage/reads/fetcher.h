@@ -48,10 +48,11 @@ class Fetcher final : private DiskLine::Member {
     size_t looks = 0;            // That ended in a wait for the log.
   };
 
-  // The fetches that read a tag from one point on share a place at the disk. So a read keeps its place when
-  // it is sent again, also by a client that has gone on to another engine.
-  using Question = std::tuple<TagKey, SeqNum, bool>;  // With whether it goes backward.
-  struct Place {
+  // A tenant's fetches that read a tag from one point on share a place at the disk. So a read keeps its place
+  // when it is sent again, also by a client that has gone on to another engine.
+  using Question = std::tuple<TagKey, SeqNum, bool, TenantId>;  // With whether it goes backward.
+  struct Place : DiskLine::Place {
+    Question question;
     std::vector<Request> requests;
     Time asked_at;
   };
@@ -69,7 +70,7 @@ class Fetcher final : private DiskLine::Member {
   void wait_for_cut(Request& request);
   void resume_held(bool advanced);
   void wait_for_disk(Request& request, bool may_load);
-  bool take_turn(DiskLine::Lane lane) override;
+  bool take_turn(DiskLine::Place& queued) override;
   void note_long_read(const TagKey& tag);
   void begin_loading(Places::iterator place);
   // Removes the place if nobody is left waiting in it, and says so.
@@ -86,7 +87,6 @@ class Fetcher final : private DiskLine::Member {
   std::vector<Request> waiting_;  // For a cut.
   Duration cut_patience_{};       // As of the last turn that had a fetch.
   Places places_;
-  std::array<std::deque<Places::iterator>, DiskLine::kLanes> queued_;
   std::deque<TagKey> long_reads_;  // The latest tags whose page from the disk was not their last.
   std::vector<Places::iterator> loading_;
   size_t placed_requests_ = 0;

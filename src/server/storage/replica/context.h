@@ -82,6 +82,10 @@ struct Context {
     return Way::kDirect;
   }
 
+  void note_peers_work(size_t cost) const {
+    if (env.is_congested()) env.load_shares.charge_peer(cost, env.now);
+  }
+
   // Asks for a turn no later than `time`. It holds for one turn.
   void wake_at(Time time) { next_turn = std::min(next_turn, time); }
   // Whether `time` has come. If not, asks for a turn then.

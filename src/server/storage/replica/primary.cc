@@ -19,19 +19,31 @@ bool is_answer_to_link(AppendStatus status) {
          status == AppendStatus::kForeignKey;
 }
 
+size_t cost_of(const Proposal& proposal) {
+  size_t cost = 0;
+  for (const RecordView& record : proposal.records) {
+    cost += kRequestCost + record.bytes.size();
+    record.for_each_also([&](Bytes /*tag*/) { cost += kRequestCost + record.bytes.size(); });
+  }
+  return cost;
+}
+
 }  // namespace
 
 void Primary::on_append(Address from, const wire::ShardAppend& request) {
   const Conditions conditions{
       request.since, request.forgotten_before, request.ordered, request.if_last, request.hold, request.upto};
-  arrivals_.push_back({{from, request.route}, conditions, request.records.size()});
+  arrivals_.push_back({{from, request.route}, conditions, request.records.size(), request.tenant});
   arrived_bytes_.append(request.records);
 }
 
 size_t Primary::announce(size_t limit) {
   CHECK(announced_ == 0);
+  if (next_arrival_ == arrivals_.size()) return 0;
+  Env& env = context_.env;
+  const bool congested = env.is_congested() || writer_.congested();
   for (; announced_ < limit && next_arrival_ < arrivals_.size(); ++next_arrival_) {
-    const Arrival& arrival = arrivals_[next_arrival_];
+    Arrival& arrival = arrivals_[next_arrival_];
     const Bytes records = arrived_bytes_.view().substr(next_byte_, arrival.size_bytes);
     next_byte_ += arrival.size_bytes;
     Proposal& proposal = announced_ < proposals_.size() ? proposals_[announced_] : proposals_.emplace_back();
@@ -39,6 +51,9 @@ size_t Primary::announce(size_t limit) {
     const uint32_t id = id_hash(context_.env.cluster, proposal.records.front().id);
     context_.index.prefetch(replica_log_.shard(), proposal.tag, id);
     replica_log_.holds().file().prefetch_id(proposal.tag, id);
+    wire::Route& route = arrival.asker.route;
+    if (congested && env.load_shares.charge(arrival.tenant, route.engine, cost_of(proposal), env.now))
+      route.congested = true;
     arrivals_[announced_++] = arrival;
   }
   return announced_;
@@ -111,7 +126,6 @@ ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold,
 
 void Primary::reply(const Asker& asker, ShardAppendReply answer) {
   answer.route = asker.route;
-  answer.route.congested |= context_.env.is_congested() || writer_.congested();
   context_.env.trace.request("primary", asker.route.engine, asker.route.token, context_.env.now);
   context_.env.send(asker.via, answer);
 }

@@ -49,6 +49,7 @@ class Primary {
     Asker asker;
     Conditions conditions;
     size_t size_bytes = 0;
+    TenantId tenant{};
   };
 
   struct PendingAppend {

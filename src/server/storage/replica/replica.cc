@@ -130,9 +130,11 @@ void Replica::receive(Address from, const Message& message) {
     return;
   }
   if (const auto replicate = message.as<Replicate>()) {
+    context_.note_peers_work(message.body.size() / 2);
     if (!parts.primary && !erasures.outdates(replicate->erasures))
       parts.puller.on_replicate(replicate->batch);
   } else if (const auto link = message.as<AddLink>()) {
+    context_.note_peers_work(kRequestCost + message.body.size());
     if (parts.primary) return parts.primary->on_link(from, *link);
     const Attempt& attempt = link->header.attempt;
     context_.send(from, attempt.home, link->way,

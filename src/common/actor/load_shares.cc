@@ -1,0 +1,65 @@
+#include "common/actor/load_shares.h"
+
+namespace metalog {
+namespace {
+
+constexpr Duration kHalfLife = 50ms;
+// Under an even load, peers bring at most this many times the work of a loop's own senders.
+constexpr uint64_t kMostPeersWork = 3;
+// It keeps the squares far from overflowing.
+constexpr size_t kUnitBytes = 64;
+
+}  // namespace
+
+template <class Key, class Detail>
+auto LoadShares::Tally<Key, Detail>::add(Key key, uint64_t work) -> Part& {
+  Part& part = parts[key];
+  sum += work;
+  sum_of_squares += (2 * part.work + work) * work;
+  part.work += work;
+  return part;
+}
+
+// The yardstick is the mean weighted by work. Many small parts don't lower that, as they would the plain
+// mean, and among many equal ones chance doesn't raise it, as it would the largest.
+template <class Key, class Detail>
+bool LoadShares::Tally<Key, Detail>::is_heavy(const Part& part) const {
+  return 4 * part.work * sum >= 3 * sum_of_squares;
+}
+
+template <class Key, class Detail>
+void LoadShares::Tally<Key, Detail>::halve() {
+  sum = sum_of_squares = 0;
+  for (auto& [key, part] : parts) {
+    part.work /= 2;
+    sum += part.work;
+    sum_of_squares += part.work * part.work;
+  }
+  erase_if(parts, [](const auto& entry) { return entry.second.work == 0; });
+}
+
+// A calm stretch of any length halves the counts only once. A flood that is being held back congests in
+// bursts, and is still known at the start of each.
+void LoadShares::age(Time now) {
+  if (now < halve_at_) return;
+  halve_at_ = now + kHalfLife;
+  peers_work_ /= 2;
+  tenants_.halve();
+  for (auto& [id, part] : tenants_.parts) part.detail.halve();
+}
+
+void LoadShares::charge_peer(size_t cost, Time now) {
+  age(now);
+  peers_work_ += cost / kUnitBytes;
+}
+
+bool LoadShares::charge(TenantId tenant, Address sender, size_t cost, Time now) {
+  age(now);
+  const uint64_t work = 1 + cost / kUnitBytes;
+  auto& of_tenant = tenants_.add(tenant, work);
+  const auto& of_sender = of_tenant.detail.add(sender, work);
+  return kMostPeersWork * tenants_.sum >= peers_work_ && tenants_.is_heavy(of_tenant) &&
+         of_tenant.detail.is_heavy(of_sender);
+}
+
+}  // namespace metalog

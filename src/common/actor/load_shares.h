@@ -1,0 +1,49 @@
+// Whose work congests a loop. Only their requests are marked, so only they slow down: the tenants with the
+// most work, and of each one's engines those with the most. Work is counted only during congestion, so a calm
+// loop pays nothing for this.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <variant>
+
+#include "common/base/types.h"
+#include "common/wire/address.h"
+#include "common/wire/tenant.h"
+
+namespace metalog {
+
+// Costs are in bytes. A request, a further record and a link each cost as much as so many.
+inline constexpr size_t kRequestCost = 768;
+
+class LoadShares {
+ public:
+  // True if the sender has more than its fair share.
+  bool charge(TenantId tenant, Address sender, size_t cost, Time now);
+  // A flood may reach a storage loop only as copies and links. Its own senders must not be blamed for that.
+  void charge_peer(size_t cost, Time now);
+
+ private:
+  template <class Key, class Detail>
+  struct Tally {
+    struct Part {
+      uint64_t work = 0;
+      Detail detail;
+    };
+
+    Part& add(Key key, uint64_t work);
+    bool is_heavy(const Part& part) const;
+    void halve();
+
+    boost::unordered_flat_map<Key, Part> parts;
+    uint64_t sum = 0;
+    uint64_t sum_of_squares = 0;
+  };
+
+  void age(Time now);
+
+  Tally<TenantId, Tally<Address, std::monostate>> tenants_;
+  uint64_t peers_work_ = 0;
+  Time halve_at_;
+};
+
+}  // namespace metalog

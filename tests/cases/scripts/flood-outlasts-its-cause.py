@@ -1,0 +1,32 @@
+"""70 clients with the default timeout offer 70% of the peak, three times the peak for 30 s, and 70% again.
+The servers have one core. Right: in the flood 80% of the peak ends, and from 5 s after it nine steps in
+ten end within a second. The control has no flood.
+"""
+
+from statistics import mean
+
+from kit.case import CONTROL, finish
+from kit.strain import Strained, rates, series
+
+c = Strained({"retention.age": "40s"}, server_cores=1)
+peak = c.peak("--retention 40")
+burst = f"--burst-rate {(0.9 if CONTROL else 3) * peak} --burst-at 5 --burst-seconds 30"
+flags = f"--rate {0.7 * peak} {burst} --seconds 60 --window 1 --retention 40"
+report = c.bench(f"{flags} --connections 70 --max-functions {int(30 * peak)} --threads {len(c.load_cores)}")
+print("steps:", *rates(report))
+print("median step, ms:", *series(report, "step_ms", "p50"))
+print("p99, ms:", *series(report, "step_ms", "p99"))
+
+
+def surely_timely(steps):
+    return steps["count"] * (0.99 if steps["p99"] <= 1000 else 0.5 if steps["p50"] <= 1000 else 0)
+
+
+timely = mean(surely_timely(window["step_ms"]) for window in report["windows"][40:]) / (0.7 * peak)
+goodput = mean(rates(report)[6:35]) / peak
+finish(
+    [
+        ("the flood", goodput >= 0.8, f"{goodput:.0%} of the peak of {peak:.0f} ended"),
+        ("afterwards", timely >= 0.9, f"at least {timely:.0%} of the steps ended within a second"),
+    ]
+)
