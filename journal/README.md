@@ -23,6 +23,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [who-can-reach-whom](who-can-reach-whom.md): Finding a node that is up but can't be connected to.
 - [whole-fences](whole-fences.md): Serving through a relay that reaches only the leader, and finding the one quick relay.
 - [forgetting-epochs](forgetting-epochs.md): Keeping the metalog's table of epochs bounded.
+- [failure-domains](failure-domains.md): Why an absent domain's replicas aren't rebuilt in the others.
 - [folders-names-and-lives](folders-names-and-lives.md): Detecting a swapped folder, a name in use twice, and a restored history.
 - [consent-of-all](consent-of-all.md): Why one or two sequencers wait for every storage node, and how an operator excuses one.
 
@@ -39,6 +40,8 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [ordered-only-answers](ordered-only-answers.md): Why replicas answer with ordered records only.
 - [cold-reads](cold-reads.md): Serving a flood of reads from disk after a power cut.
 - [pacing-a-catch-up](pacing-a-catch-up.md): Rebuilding a replica under load, at a pace that its peers can spare.
+- [destroying-nothing](destroying-nothing.md): Every place where a node deletes data of its own accord, and the one rule for them.
+- [refilling-a-full-loop](refilling-a-full-loop.md): Getting room back from segments that shards share.
 - [large-records-and-pages](large-records-and-pages.md): Reading large records within a page's limits.
 - [whole-log-scans](whole-log-scans.md): Merging the shards into one scan.
 - [hot-tag-backlog](hot-tag-backlog.md): Keeping a backlog on one tag cheap.

@@ -17,7 +17,7 @@ count neither as free nor as stored, and `take` puts them into those large files
 
 **Previous release.** a4a6fed stays full too (1 of 1), and keeps its copies.
 
-**Fix.** The fresh start is undone, so a full replica keeps its copies. The node still stays full: that is [the older bug](lagging-full-replica-with-holds-frees-nothing.md), which is open.
+**Fix.** The fresh start is undone, so a full replica keeps its copies. The node still stayed full: that is [the older bug](lagging-full-replica-with-holds-frees-nothing.md), which was fixed later.
 The older bug is the milder one. It shows more often, but leaves three copies of every record that had three, and a further trim or a larger disk ends it.
 
 **Tried in vain**, on paper.

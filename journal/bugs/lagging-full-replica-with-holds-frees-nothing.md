@@ -1,4 +1,4 @@
-# A full replica that lags frees nothing if its shard has holds (open)
+# A full replica that lags frees nothing if its shard has holds
 
 **Found by.** a model that read the journal for faults left open.
 
@@ -8,7 +8,7 @@ under-replicated. Without holds it caught up. With three such disks, all filling
 **Cause.** The entries that it lacks may hold a tag whose older records lie in the trimmed part. So it can't free that part before it has caught up, and has no room to catch up in. It starts again from its peers' base only
 once that has passed all it has.
 
-**Fix.** None: it is open. A later trim past its last record ends it, as does a larger disk or a spare node. Nothing is lost, and `status --check` fails meanwhile.
+**Fix.** The whole loop [empties its folder and refills](../refilling-a-full-loop.md), if its shards would then fit.
 
 **Tried in vain.** Commit e72ddb72 let a replica that had been stuck for 5 s drop its copy and take a peer's, once f+1 peers were past its end. That usually passed the case, but
 [could leave the node full and without its copies](fresh-start-is-pinned-by-a-shard-that-stays.md), so it was undone.
@@ -19,6 +19,6 @@ And starting afresh only if the kept log has fewer entries than its own: shards 
 Two lesser delays of the same kind were only read, and each ends with its cause. On a tight disk, a shard that waits for a dead shard's link holds up its loop's other shards until that shard is back. And a rewrite of a held
 file holds up that shard's next pass until it is done.
 
-**Cost.** None, since the code is as it was.
+**Cost.** A copy of the loop's kept log.
 
-**Test.** The case of this name, which is expected to fail. The story `FullLaggard` shows that the replica keeps its copy, and that a further trim frees it.
+**Test.** The case of this name, and the stories `FullLaggard`.

@@ -2,6 +2,7 @@
 
 #include "sim/random_run/audit.h"
 #include "sim/random_run/faults.h"
+#include "sim/random_run/full_laggard.h"
 #include "sim/random_run/mislaid_files.h"
 #include "sim/random_run/operator.h"
 
@@ -145,6 +146,8 @@ RunResult run_seed(const RunOptions& options) {
     report_halts(cluster);
     admin.finish();
     if (random.chance(0.2) && faults.damage().corrupt_loops().empty()) mislay_files(cluster, random);
+    if (random.chance(0.05) && faults.damage().corrupt_loops().empty())
+      refill_a_full_laggard(cluster, random);
     demand_progress(cluster, workload, faults.damage(), random);
   }
 

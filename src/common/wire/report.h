@@ -73,6 +73,13 @@ struct Report {
   bool disk_hangs = false;
   MetaIndex anchored;           // The newest entry that its disk says it has seen.
   IncarnationId incarnation{};  // Of `applied`. A restore gives epochs out again.
+  bool would_fit = false;       // Its disk is full, and a refill would leave room.
+};
+
+// From the leader to such a loop: it is its turn. The loop still checks for itself that its copies are spare.
+struct Refill {
+  static constexpr uint8_t kType = 106;
+  BootId boot{};
 };
 
 inline constexpr Duration kReportInterval = 40ms;

@@ -150,6 +150,7 @@ void Leader::do_chores() {
   if (const entry::LinksClosed closed = progress_.closed_links(); !closed.shards.empty())
     raft_.propose(closed);
   if (clock_.now() >= moves_at_) move_replicas();
+  refiller_.poll();
   // No command could bring its new address, since no engine finds it.
   if (const auto moved = moved_self(env_, options_, raft_.tip());
       moved && !progress_.attendance().has_engine())

@@ -5,6 +5,7 @@
 #include "server/sequencer/admin.h"
 #include "server/sequencer/declarations.h"
 #include "server/sequencer/outage.h"
+#include "server/sequencer/refiller.h"
 #include "server/sequencer/seekers.h"
 #include "server/sequencer/trimmer.h"
 
@@ -57,6 +58,7 @@ class Leader {
   Declarations declarations_;
   Timekeeper timekeeper_;
   Trimmer trimmer_;
+  Refiller refiller_{env_, clock_, raft_.tip(), progress_};
   Admin admin_;
 
   wire::Report report_;  // These two are kept for their memory.

@@ -61,6 +61,7 @@ void Progress::on_report(const wire::Report& report, Address relay) {
   if (relay != Address()) std::tie(loop.relayed_at, loop.relay) = std::tie(loop.heard, relay);
   loop.leaving |= report.leaving;
   loop.disk_full = report.disk_full;
+  loop.would_fit = report.would_fit;
   loop.anchored = std::max(loop.anchored, report.anchored);
   loop.disk_hangs = report.disk_hangs;
   if (!report.disk_full) loop.had_room_at = loop.heard;

@@ -23,6 +23,7 @@ struct LoopProgress {
   bool disconnected = false;  // Since its last report.
   bool leaving = false;
   bool disk_full = false;
+  bool would_fit = false;
   bool disk_hangs = false;
   MetaIndex anchored;
   Time had_room_at{};  // Or when this leader first heard of it.

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kReadInterval = 250ms;
 // That is also longer than a running peer takes to notice that it misses a file too.
 constexpr int kReadsOfALastingFault = 40;
+constexpr Duration kLongestWaitOfAFullLoop = 10s;
 constexpr uint64_t kStepBytes = kMiB;
 
 // Returns the file's size.
@@ -35,6 +36,7 @@ bool Standstill::is_cause(const Failure& failure) {
 }
 
 Standstill::Cause Standstill::cause_of(const Failure& failure) {
+  if (failure.error_number == ENOSPC) return Cause::kFull;
   CHECK(is_cause(failure));
   if (failure.error_number == EBADMSG) return Cause::kDamaged;
   return failure.error_number == ENOENT ? Cause::kMissing : Cause::kUnreadable;
@@ -46,23 +48,29 @@ Standstill::Standstill(Env& env, const Feed& feed, Failure failure, AtStake at_s
       cause_(cause_of(failure_)),
       at_stake_(at_stake),
       check_(env, feed),
-      reads_left_(cause_ == Cause::kDamaged ? 0 : kReadsOfALastingFault),
-      read_at_(reads_left_ == 0 ? kNever : env.now) {
-  env_.note_damage();
+      reads_left_(cause_ == Cause::kDamaged || cause_ == Cause::kFull ? 0 : kReadsOfALastingFault),
+      read_at_(reads_left_ == 0 ? kNever : env.now),
+      resume_at_(cause_ == Cause::kFull ? env.now + kLongestWaitOfAFullLoop : kNever) {
+  if (cause_ != Cause::kFull) env_.note_damage();
   env_.log(Severity::kWarning, problem());
 }
 
 Time Standstill::poll() {
   if (reads_left_ == 0 && at_stake_ == AtStake::kNone) give_up();
   if (giving_up_) return kNever;
+  if (env_.now >= resume_at_) {
+    env_.reboot("its shards have too few copies elsewhere, so it keeps its own");
+    return kNever;
+  }
   if (env_.now >= read_at_) read_again();
-  return reads_left_ == 0 ? std::min(read_at_, check_.poll()) : read_at_;
+  return reads_left_ == 0 ? std::min({read_at_, resume_at_, check_.poll()}) : read_at_;
 }
 
 void Standstill::on_reply(const wire::AdminReply& reply) {
   const std::optional<SpareCheck::Answer> answer = check_.answer_in(reply);
   if (reads_left_ > 0 || !answer) return;
-  const CopyState copy = cause_ == Cause::kUnreadable ? CopyState::kSound : CopyState::kFailed;
+  const CopyState copy =
+      cause_ == Cause::kUnreadable || cause_ == Cause::kFull ? CopyState::kSound : CopyState::kFailed;
   for (ShardId shard = 0; shard < answer->shard_count(); ++shard) {
     if ((at_stake_ == AtStake::kAll || answer->places_here(shard)) && !answer->is_spare(shard, copy)) return;
   }
@@ -92,7 +100,7 @@ void Standstill::on_read(const Result<uint64_t>& size_bytes) {
 
 // Without the anchor, nothing says which history the other files are of, so they go with it.
 Permit Standstill::permit() const {
-  return failure_.file == Anchor::kFile ? Permit::kEmptyFolder : Permit::kCutLog;
+  return cause_ == Cause::kFull || failure_.file == Anchor::kFile ? Permit::kEmptyFolder : Permit::kCutLog;
 }
 
 void Standstill::give_up() {

@@ -20,6 +20,7 @@ class Standstill {
   // Whether the failure says anything against the loop's files.
   static bool is_cause(const Failure& failure);
 
+  // `failure` is such a cause, or else ENOSPC, for a full loop that is to refill.
   Standstill(Env& env, const Feed& feed, Failure failure, AtStake at_stake);
 
   void on_reply(const wire::AdminReply& reply);
@@ -28,7 +29,7 @@ class Standstill {
   std::string problem() const;
 
  private:
-  enum class Cause : uint8_t { kUnreadable, kMissing, kDamaged };
+  enum class Cause : uint8_t { kUnreadable, kMissing, kDamaged, kFull };
 
   static Cause cause_of(const Failure& failure);
   Permit permit() const;
@@ -44,6 +45,7 @@ class Standstill {
   int reads_left_;                      // That must fail before the trouble counts as lasting.
   Time read_at_;                        // It is kNever during a read, and if no read can help.
   std::optional<uint64_t> size_bytes_;  // Of a missing file that has come back.
+  const Time resume_at_;                // Only a full loop can serve again as it is.
   bool giving_up_ = false;
 };
 

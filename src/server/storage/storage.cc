@@ -1,5 +1,7 @@
 #include "server/storage/storage.h"
 
+#include <cerrno>
+
 #include "common/actor/folder_owner.h"
 #include "server/routing/gateways.h"
 #include "server/routing/grid.h"
@@ -12,6 +14,7 @@
 #include "server/storage/reads/fetcher.h"
 #include "server/storage/scheduler.h"
 #include "server/storage/trim/footprint.h"
+#include "server/storage/trim/refill_estimate.h"
 #include "server/storage/unopened.h"
 
 namespace metalog {
@@ -76,6 +79,7 @@ class Storage final : public Actor, private Feed::Listener {
       if (Replica* replica = find_for(*ask)) replica->on_ask_boundary(from, *ask);
       return;
     }
+    if (const auto refill = message.as<wire::Refill>()) return on_refill(*refill);
     if (const auto pull = message.as<BackupPull>()) {
       if (Replica* replica = find_for(*pull)) replica->on_backup_pull(from, *pull);
       return;
@@ -195,6 +199,13 @@ class Storage final : public Actor, private Feed::Listener {
   Time stop_for(const Failure& failure, AtStake at_stake) {
     standstill_.emplace(env_, feed_, failure, at_stake);
     return poll_while_stopped();
+  }
+
+  void on_refill(const wire::Refill& refill) {
+    if (refill.boot != env_.boot || !report_.would_fit) return;
+    standstill_.emplace(env_, feed_,
+                        Failure{"the disk is full, but a new copy of its shards would fit", ENOSPC},
+                        AtStake::kPlaced);
   }
 
   void receive_while_stopped(Address from, const Message& message) {
@@ -465,6 +476,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.anchored = anchor_.seen().index;
     report_.disk_hangs = congestion_.stuck();
     report_.disk_full = log_->full();
+    if (all && registered_) report_.would_fit = refill_estimate_.would_fit();
     report_.has_replaced_data = has_replaced_data_();
     report_.stored_bytes = log_->stored_bytes();
     report_.kept = all ? std::optional(footprint_.kept()) : std::nullopt;
@@ -498,6 +510,9 @@ class Storage final : public Actor, private Feed::Listener {
   Footprint footprint_{context_, [this](ShardId shard, Offset end) {
                          return find(shard) != nullptr ? find(shard)->trimmed_from(end) : SeqNum();
                        }};
+  RefillEstimate refill_estimate_{context_, [this](ShardId shard) {
+                                    return find(shard) != nullptr ? find(shard)->peers_begin() : Offset();
+                                  }};
   std::optional<BootId> replaces_;
   bool registered_ = false;
   bool leaving_ = false;

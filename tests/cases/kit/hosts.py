@@ -18,8 +18,9 @@ def append(url, prefix, count, size=20, seconds=20):
     """
     engine, acked, end = Engine(url, timeout=4), [], time.time() + seconds
     for i in range(count):
+        data = os.urandom(size)
         while time.time() < end:
-            if engine.append(f"{prefix}{i}", f"{prefix}{i}", os.urandom(size))[0] in (200, 201):
+            if engine.append(f"{prefix}{i}", f"{prefix}{i}", data)[0] in (200, 201):
                 acked.append(f"{prefix}{i}")
                 break
             time.sleep(0.1)

@@ -195,41 +195,5 @@ TEST_F(OnlyHeldCopy, OutlastsAShiftAfterAPassWasGivenUp) {
 }
 
 // One disk fills while the others go on. The trim leaves little, but doesn't reach that disk's last record.
-struct FullLaggard : Story {
-  FullLaggard() : Story({.shards = 3, .log = {.segment_bytes = kMiB}, .index = {.table_postings = 1024}}) {
-    small.disk().options.capacity_bytes = 16 * kMiB;
-    held = append(tag, "held", {.hold = wire::HoldChange::kHold});
-    for (ShardId id = 1; id < 3; ++id) append(cluster.tag_on(id), "held", {.hold = wire::HoldChange::kHold});
-    for (size_t i = 0; i < 5000 && !is_full(); ++i) fill(1);
-    const SeqNum full_at = cluster.state().tail();
-    fill(300);
-    cluster.run_for(1s);
-    trim(full_at - 150);
-    cluster.run_for(3s);
-    EXPECT_TRUE(is_full()) << filled;
-  }
-
-  void fill(size_t records) {
-    for (size_t i = 0; i < records; ++i)
-      append(text("filler/", filled++), "only", {.data = std::string(20'000, 'd')});
-  }
-  bool is_full() const { return small.host().metric("log_full") > 0; }
-
-  const Node& small = cluster.storage(0);
-  SeqNum held;
-  size_t filled = 0;
-};
-
-TEST_F(FullLaggard, KeepsItsCopyUntilATrimPassesItsLastRecord) {
-  const double stored_bytes = small.host().metric("log_stored_bytes");
-  cluster.run_for(60s);
-  EXPECT_GE(small.host().metric("log_stored_bytes"), stored_bytes);
-  trim(cluster.state().tail() - 50);
-  cluster.run_for(40s);
-  ASSERT_FALSE(is_full());
-  EXPECT_TRUE(cluster.settle());
-  expect_on_every_replica(tag, {held});
-}
-
 }  // namespace
 }  // namespace metalog::sim

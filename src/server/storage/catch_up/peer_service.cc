@@ -29,8 +29,9 @@ bool PeerService::serve(Address from, const Pull& pull) {
   pulled.ids_lost_before = replica_log_.holds().points().ids_lost_before;
   pulled.erasures = context_.state().erasures().count();
   pulled.busy = context_.env.queue_delay.is_busy();
+  pulled.begin = context_.log.span(pull.shard).begin;
   Offset next = pull.from;
-  if (next < context_.log.span(pull.shard).begin) {
+  if (next < pulled.begin) {
     // The asker would give up its own held records for a copy that can't be finished.
     if (next < reclaimer_.base().extent.length && !replica_log_.holds().file().damaged())
       pulled.base = reclaimer_.base();

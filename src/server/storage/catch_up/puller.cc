@@ -69,6 +69,7 @@ std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pul
     const bool busy = pulled.busy || context_.env.is_congested();
     context_.pull_line.free_place(replica_log_.shard(), context_.env.now + (busy ? kBusyPeerPause : 0ms));
   }
+  peers_begins_ = {peers_begins_[1], pulled.begin};
   // A keeper that lags too has nothing more to give, however often it says so.
   if (from == keeper_ && !pulled.batches.empty()) keeper_heard_at_ = context_.env.now;
   if (pulled.base && pulled.base->extent.length > replica_log_.end().length) {
@@ -143,6 +144,7 @@ bool Puller::behind() {
 
 void Puller::rest() {
   source_ = {};
+  peers_begins_ = {};
   asked_.reset();
   ask_at_ = {};
   failures_ = 0;

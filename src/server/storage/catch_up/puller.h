@@ -30,6 +30,8 @@ class Puller {
   // If so, it needs a poll in every turn.
   bool is_in_line() const { return in_line_; }
 
+  // Where a new copy of the log would begin, by the last two answers. Zero unless this one lags.
+  Offset peers_begin() const { return std::ranges::min(peers_begins_); }
   // The first batch that awaits repair.
   std::optional<Offset> damage() const;
 
@@ -49,6 +51,7 @@ class Puller {
   Reclaimer& reclaimer_;
   Claim announced_;  // The longest log that a primary has shown.
   Offset seen_end_;
+  std::array<Offset, 2> peers_begins_;
   Time stalled_at_ = kNever;
   Address source_{};
   Address keeper_{};

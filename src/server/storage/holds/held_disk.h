@@ -43,6 +43,7 @@ class HeldDisk {
   void track(const std::shared_ptr<const HeldFileState>& file);
   // A replica's estimate of the held bytes that are still in its log. It counts while it is alive.
   void track_uncopied(const std::shared_ptr<const uint64_t>& bytes);
+  uint64_t uncopied_bytes() const;
   // The bytes aren't checked, and stay until the next `poll`.
   Lookup read(const HeldFileInfo& file, Location location, Bytes& bytes);
   const PendingReads& pending_reads() const { return reads_; }
@@ -87,7 +88,6 @@ class HeldDisk {
   void start_removal(uint64_t number);
   void start_load(const Range& range);
   void drop_loads();
-  uint64_t uncopied_bytes() const;
   Time measure();
 
   Env& env_;

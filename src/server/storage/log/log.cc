@@ -205,10 +205,12 @@ class SegmentedLog final : public Log {
   size_t loading_blocks() const override { return cache_.loading_blocks(); }
   const PendingReads& pending_reads() const override { return shared_.pending_reads; }
   bool full() const override { return space_.full(writer_.unsynced_bytes()); }
+  uint64_t room_bytes() const override { return space_.room_bytes(); }
   uint64_t reserve_bytes() const override { return space_.reserve_bytes(); }
   uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }
 
   std::vector<LogShare> shares() override { return shares_.live(); }
+  uint64_t measured_bytes() const override { return shares_.measured_bytes(); }
   void limit_segments(size_t size_bytes) override { space_.limit_segments(size_bytes); }
 
   Time poll() override {

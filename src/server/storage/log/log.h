@@ -47,6 +47,7 @@ struct LogShare {
   ShardId shard = 0;
   Offset first_batch_end;
   uint64_t size_bytes = 0;
+  Offset end;
 };
 
 class Log {
@@ -144,9 +145,13 @@ class Log {
   // How much room that is, unless another program takes it.
   virtual uint64_t reserve_bytes() const = 0;
   virtual uint64_t stored_bytes() const = 0;
+  // It is full when it stores this much.
+  virtual uint64_t room_bytes() const = 0;
   // Of the batches in the spans, but for the newest. The first call starts the measuring, which takes a
   // while. It takes time in proportion to their number.
   virtual std::vector<LogShare> shares() = 0;
+  // How much of what is stored that measuring has covered.
+  virtual uint64_t measured_bytes() const = 0;
   // Segments that begin from now on are no larger than this, unless one batch is.
   virtual void limit_segments(size_t size_bytes) = 0;
 

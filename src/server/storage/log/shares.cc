@@ -14,7 +14,7 @@ constexpr uint64_t kBatchOverheadBytes = 16;
 
 std::vector<LogShare> Shares::live() {
   next_block_ = next_block_.value_or(0);
-  std::erase_if(measured_, [&](const auto& entry) { return shared_.catalog.find(entry.first) == nullptr; });
+  drop_freed();
   std::vector<LogShare> live;
   for (const auto& [segment, measured] : measured_) {
     for (const LogShare& share : measured.shares) {
@@ -25,9 +25,22 @@ std::vector<LogShare> Shares::live() {
   return live;
 }
 
+uint64_t Shares::measured_bytes() const {
+  uint64_t total = 0;
+  for (const auto& [segment, measured] : measured_) {
+    if (shared_.catalog.find(segment) != nullptr) total += measured.size_bytes;
+  }
+  return total;
+}
+
+void Shares::drop_freed() {
+  std::erase_if(measured_, [&](const auto& entry) { return shared_.catalog.find(entry.first) == nullptr; });
+}
+
 // One segment in a turn, since a table may be long.
 Time Shares::poll() {
   if (!next_block_) return kNever;
+  if (measured_.size() > 2 * shared_.catalog.all().size()) drop_freed();  // Nobody may ask again.
   for (const Segment* segment = shared_.catalog.at_or_after(*next_block_); segment != nullptr;
        segment = shared_.catalog.at_or_after(segment->end_block())) {
     if (!needs_measuring(*segment)) continue;
@@ -58,6 +71,7 @@ void Shares::measure(const Segment& segment, const BatchTable& table) {
         shares.back().size_bytes + size_bytes > most_bytes)
       shares.push_back({batch.shard, batch.end()});
     shares.back().size_bytes += size_bytes;
+    shares.back().end = batch.end();
     batch_bytes += size_bytes;
   });
   // Padding, checksums and the header are spread evenly.

@@ -1,4 +1,4 @@
-// How the room of each segment is shared among the batches in it, for retention by size. The batches of a
+// How the room of each segment is shared among the batches in it. The batches of a
 // shard that has moved away keep their share, so that it isn't charged to the others.
 #pragma once
 
@@ -12,6 +12,7 @@ class Shares {
 
   // As Log::shares. From the first call on, it measures the segments.
   std::vector<LogShare> live();
+  uint64_t measured_bytes() const;
   Time poll();
 
  private:
@@ -20,6 +21,7 @@ class Shares {
     std::vector<LogShare> shares;
   };
 
+  void drop_freed();
   bool needs_measuring(const Segment& segment) const;
   void measure(const Segment& segment, const BatchTable& table);
 

@@ -44,6 +44,12 @@ uint64_t DiskSpace::reserve_bytes() const {
   return usual * shared_.options.reserve_percent / 100;
 }
 
+uint64_t DiskSpace::room_bytes() const {
+  const uint64_t all = free_bytes() + shared_.catalog.size_bytes();
+  const uint64_t room = all - std::min(all, reserve_bytes());
+  return shared_.options.capacity_bytes == 0 ? room : std::min(room, shared_.options.capacity_bytes);
+}
+
 bool DiskSpace::is_tight() const {
   return shared_.env.now < exhausted_until_ || free_bytes() < 2 * reserve_bytes();
 }

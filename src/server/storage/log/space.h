@@ -46,6 +46,7 @@ class DiskSpace {
   void on_no_space();
   bool full(uint64_t unsynced_bytes) const;
   uint64_t reserve_bytes() const;
+  uint64_t room_bytes() const;
   uint64_t bytes_per_second() const { return bytes_per_second_; }
 
   Time poll();

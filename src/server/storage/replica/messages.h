@@ -67,6 +67,7 @@ struct Pulled {
   SeqNum ids_lost_before;  // As in the sender's HoldPoints.
   uint64_t erasures = 0;   // How many the sender knows of.
   bool busy = false;       // The sender has little time to spare.
+  Offset begin;            // Of the sender's log.
   Stamp stamp{};
 };
 

@@ -117,6 +117,8 @@ std::optional<wire::ClosedLinks> Replica::closed_links() const {
 
 SeqNum Replica::trimmed_from(Offset end) const { return parts_->reclaimer.trimmed_from(end); }
 
+Offset Replica::peers_begin() const { return parts_->puller.peers_begin(); }
+
 void Replica::receive(Address from, const Message& message) {
   const Erasures& erasures = context_.state().erasures();
   if (marker_copy_) {

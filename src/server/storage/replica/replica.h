@@ -50,6 +50,8 @@ class Replica {
   std::optional<wire::ClosedLinks> closed_links() const;
   // As Reclaimer::trimmed_from.
   SeqNum trimmed_from(Offset end) const;
+  // As Puller::peers_begin.
+  Offset peers_begin() const;
 
   void receive(Address from, const Message& message);
   void on_append(Address from, const wire::ShardAppend& request);

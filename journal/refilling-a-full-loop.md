@@ -1,0 +1,29 @@
+# Refilling a full loop
+
+## The problem
+Two bugs had one cause: a loop's shards share its segments. [A new node freed nothing on full ones](bugs/new-node-does-not-relieve-full-disks.md), and
+[a full replica that lagged freed nothing after a trim](bugs/lagging-full-replica-with-holds-frees-nothing.md). Restarting single shards [had failed](bugs/fresh-start-is-pinned-by-a-shard-that-stays.md), since the others pinned the room.
+Compacting segments needs a new format, and room to work in. Emptying the folder by hand cured both cases, so the loop now does that itself.
+
+## The design
+1. A full loop estimates what a new copy would take, and reports whether that leaves a tenth of its room free.
+2. Once no replica is moving or copying, the leader tells such loops to go ahead, but never two that share a shard.
+3. The loop falls silent, and waits for [f+1 full copies](destroying-nothing.md) of each shard. Without them it serves again after ten seconds. Safety rests on this step alone.
+
+The loops could have chosen their own moments. But nodes fill together, and three replicas that stop at once would stall reads.
+
+The first design had the leader remember that a loop refills once for each trim or move. That isn't needed: after a refill the loop has no dead bytes, so its estimate says no until a further tenth has died.
+
+## The estimate
+It counts the loop's own batches from where its *peers'* logs begin. Counting from the trim point would be wrong while the peers are still passing that trim: the refill would copy the trimmed records again, and fill the disk as before.
+
+The entries that a laggard lacks are taken to be as large as its own. Asking the peers for exact sizes would make healthy loops load every segment's table. If the guess is too low, the loop ends up full and lagging again. If it is too high,
+the loop waits for a further trim, as it used to.
+
+An ordinary trim also leaves dead bytes for a moment, while some shards have passed it and others haven't. So the estimate must hold for five seconds in which nothing is freed, and a second more for each GiB.
+That is a guess at a wait which is short beside the refill.
+
+## Results
+Measured once each, on a busy machine: with three full nodes of 48 MiB, all three had emptied their folders 6 s after `member add` ended, and then held 34 MiB each. The laggard's case passes also with `--held 5 --kept 330`, which beat the earlier fix.
+
+The first case went on failing although every disk had room. Its helper retried one request ID with new random data each time, so once an early attempt had landed, no retry could succeed.

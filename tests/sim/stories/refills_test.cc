@@ -1,0 +1,133 @@
+// A full loop whose shards would fit empties its folder and refills, but only while its copies are spare.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class Refills : public Story {
+ protected:
+  using Story::Story;
+
+  Append filler() {
+    return append_of(text("filler/", filled_++), "only", {.data = std::string(20'000, 'd')});
+  }
+  void fill(size_t records) {
+    for (size_t i = 0; i < records; ++i) ASSERT_TRUE(engine(0).insist(filler()).ok());
+  }
+  static bool is_full(const Node& node) { return node.host().metric("log_full") > 0; }
+  static size_t reboots(const Node& node) { return node.host().reboot_reasons().size(); }
+
+ private:
+  size_t filled_ = 0;
+};
+
+// One node has a small disk, which fills while the others go on. Its last shard has no hold.
+struct FullLaggard : Refills {
+  FullLaggard() : Refills({.shards = 3, .log = {.segment_bytes = kMiB}, .index = {.table_postings = 1024}}) {
+    small.disk().options.capacity_bytes = 16 * kMiB;
+    held = append(tag, "held", {.hold = wire::HoldChange::kHold});
+    append(cluster.tag_on(1), "held", {.hold = wire::HoldChange::kHold});
+    for (size_t i = 0; i < 5000 && !is_full(small); ++i) fill(1);
+    full_at = cluster.state().tail();
+    fill(300);
+    last = append(other_tag, "last");
+    cluster.run_for(1s);
+  }
+
+  void expect_it_to_heal() {
+    ASSERT_TRUE(cluster.settle(40s));
+    expect_on_every_replica(tag, {held});
+    expect_on_every_replica(other_tag, {last});
+  }
+  void expect_it_to_keep_its_copy() {
+    cluster.run_for(40s);
+    EXPECT_GT(small.disk().folder().used_bytes(), 12 * kMiB);
+    EXPECT_NE(small.disk().folder().file_with("filler/0"), "");
+  }
+  void await_its_turn() {
+    bool told = false;
+    const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
+      told |= message.type == wire::Refill::kType;
+      return Treatment::kDeliver;
+    });
+    cluster.run_until("its turn", [&] { return told; });
+    network().remove_filter(filter);
+  }
+
+  const Node& small = cluster.storage(0);
+  SeqNum held;
+  SeqNum full_at;
+  SeqNum last;
+};
+
+TEST_F(FullLaggard, RefillsOnceAfterATrimThatDoesNotReachItsLastRecord) {
+  trim(full_at - 150);
+  expect_it_to_heal();
+  cluster.run_for(20s);
+  EXPECT_EQ(reboots(small), 1);
+}
+
+TEST_F(FullLaggard, KeepsItsCopyIfTheLogWouldNotFit) {
+  trim(SeqNum(200));
+  expect_it_to_keep_its_copy();
+  EXPECT_EQ(reboots(small), 0);
+  trim(last - 50);
+  expect_it_to_heal();
+}
+
+TEST_F(FullLaggard, KeepsItsCopyIfAPeerGoesDownAtItsTurn) {
+  trim(full_at - 150);
+  await_its_turn();
+  cluster.storage(1).crash();
+  const size_t filter = cluster.drop({.types = {wire::AdminRequest::kType}});
+  cluster.run_for(200ms);
+  network().remove_filter(filter);
+  expect_it_to_keep_its_copy();
+  EXPECT_THAT(small.host().reboot_reasons(), ElementsAre(HasSubstr("keeps its own")));
+  cluster.storage(1).boot();
+  expect_it_to_heal();
+}
+
+TEST_F(FullLaggard, HealsThoughItLosesPowerAgainAndAgainWhileItEmptiesItsFolder) {
+  trim(full_at - 150);
+  await_its_turn();
+  cluster.run_until("its reboot", [&] { return reboots(small) == 1; });
+  for (size_t changes = 0; changes < 60; ++changes) {
+    small.power_loss();
+    small.host().end_after_disk_changes(changes, Ending::kPowerLoss);
+    small.boot();
+    cluster.run_until("a power loss", [&] { return !small.host().up(); });
+  }
+  small.boot();
+  expect_it_to_heal();
+}
+
+struct AllFull : Refills {
+  AllFull() : Refills({.shards = 8, .log = {.segment_bytes = 128 * kKiB, .capacity_bytes = 4 * kMiB}}) {}
+};
+
+TEST_F(AllFull, ANewNodeRelievesThemOneAtATime) {
+  const std::vector<SeqNum> kept = append_many(tag, 10);
+  for (size_t refused = 0; refused < 3;) refused += engine(0).call(filler(), 1s).ok() ? 0 : 1;
+  const std::vector<Node*> old = cluster.nodes(Role::kStorage);
+  cluster.run_for(10s);
+  for (const Node* node : old) EXPECT_EQ(reboots(*node), 0);
+
+  carry_out(cluster, wire::AddCommand{cluster.add_node(Role::kStorage).member});
+  for (int i = 0; i < 1500; ++i, cluster.run_for(10ms)) {
+    for (ShardId id = 0; id < 8; ++id) {
+      const auto is_whole = [&](Host* host) {
+        return cluster.watcher().holds(*host, id, shard(id).ordered.length);
+      };
+      ASSERT_GE(std::ranges::count_if(replicas_of(id), is_whole), 2);
+    }
+  }
+  for (const Node* node : old) EXPECT_EQ(reboots(*node), 1);
+  fill(10);
+  expect_on_every_replica(tag, kept);
+}
+
+}  // namespace
+}  // namespace metalog::sim
