@@ -31,10 +31,12 @@ The engine runs no user's code, so a caller runs the reducer for the others. The
 - **A round waits briefly for the callers that the last one answered.** In the simulator, 32 consumers then do 26 times the jobs of one, and 18 times without it.
 - **When to release a key's history** was first left to chance, in proportion to the bytes written, since no engine knows what others wrote. That gave no bound, and could release a tiny key's records while a workflow's step still needed them. Now each value's ID carries the count.
 - **A cancelled `take` is withdrawn from the engine.** At first the client only forgot it, as it does a blocking read. The engine then gave it the next job.
+- **Delayed jobs have a lane of their own.** With one cursor, 4,096 reminders for tomorrow stopped the whole queue until then. Both lanes read one tag, so one ID is one job, but each item is read twice and a long delay keeps the items behind it.
+  A further tag for the delayed ones lost them at the next trim, since an append holds only its home tag. The simulator found that at its first seed.
 - **The logic is written as coroutines.** g++ 12 has known bugs with temporaries inside `co_await`, so each has a statement of its own. Clang 14 can't compile inline ones with `-fsanitize=function`.
 
 ## What is left as it is
-- A delayed job takes one of a queue's 4,096 open places, so more than that hold up the jobs behind them. A tag for each span of time would lift that.
+- Only the oldest 1,024 delayed jobs are looked at, so many long delays can hold up a short one. A tag for each span of time would lift that.
 - Aborting an offer takes the right to append to its home. The engine could use its own rights, but then a forged offer would make it write to another tenant's tag.
 - Only one token's operations are combined. Mixing tokens would show one tenant's operations to another.
 

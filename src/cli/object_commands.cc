@@ -33,7 +33,7 @@ std::string describe_states(const View& answer) {
 std::string describe_queue(const View& size) {
   if (size["depth"].count() == 0) return "no jobs\n";
   return text("jobs: ", size["depth"].count(), ", of which ", size["leased"].count(),
-              " leased; the oldest was put ", size["oldest_age_ms"].count() / 1000, " s ago\n");
+              " leased; the oldest has been due for ", size["oldest_age_ms"].count() / 1000, " s\n");
 }
 
 std::string describe_lock(const View& lock) {

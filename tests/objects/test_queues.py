@@ -1,5 +1,6 @@
 import asyncio
 import time
+import unittest.mock
 from concurrent.futures import ThreadPoolExecutor
 
 import metalog
@@ -63,11 +64,17 @@ class Queues(ObjectCase):
     def test_delayed_jobs_wait_and_let_others_pass(self):
         together(lambda n: self.queue.put(n, delay=FOR_EVER), range(40))
         self.queue.put("now")
-        self.assertEqual([job.body for job in self.queue.take()], ["now"])
+        self.assertEqual([(job.body, job.ack()) for job in self.queue.take()], [("now", None)])
         began = time.monotonic()
         self.queue.put("soon", delay=0.3)
         self.assertEqual([job.body for job in self.queue.take(9, wait=PATIENCE_S)], ["soon"])
         self.assertGreaterEqual(time.monotonic() - began, 0.29)
+        together(lambda n: self.queue.put(n, delay=FOR_EVER, id=str(n)), range(4100))
+        self.assert_refused("id_reused", self.queue.put, 0, id="0")
+        self.queue.put("still")
+        self.queue.take()[0].ack()
+        self.trim_all()
+        self.assertEqual(self.queue.size(), metalog.QueueSize(4141, 1, 4140, unittest.mock.ANY))
 
     def test_a_consumer_waits_while_the_most_jobs_are_open(self):
         item = metalog.Entry(b'{"body":0}')
@@ -107,7 +114,8 @@ class Queues(ObjectCase):
         for n in range(3):
             self.queue.put(n)
         self.queue.take()[0].retry()
-        self.assertEqual(self.queue.size().depth, 3)
+        self.queue.put("delayed", delay=0.001)
+        self.assertEqual(self.queue.size().depth, 4)
         self.client.erase(self.name + "/$items")
         self.client.append(self.name + "/$items", b'\xff"')
         self.queue.put("kept")
@@ -121,7 +129,7 @@ class Queues(ObjectCase):
         queue.take()
         self.assertRegex(
             self.cluster.run("queue", queue.name),
-            r"^jobs: 3, of which 1 leased; the oldest was put \d+ s ago",
+            r"^jobs: 3, of which 1 leased; the oldest has been due for \d+ s",
         )
         eventually("the oldest has an age", lambda: queue.size().oldest_age > 0)
         metrics = fetch(self.engines[0]["http"] + "/metrics")[1]

@@ -61,7 +61,7 @@ void add_queue_metrics(NodeHealth& health, const objects::QueueSizes& sizes, boo
       health.labelled.push_back({labels, {metric, help, Metric::Kind::kGauge, value}});
     };
     add("metalog_queue_depth", "A queue's jobs that aren't done.", static_cast<double>(size.depth));
-    add("metalog_queue_oldest_age_seconds", "How long ago the oldest of them was put.",
+    add("metalog_queue_oldest_age_seconds", "How long ago the oldest of them was first due.",
         static_cast<double>(size.oldest_age_ms(unix_time_ms())) / 1e3);
   }
 }

@@ -19,7 +19,6 @@ constexpr size_t kMostPassedOver = 10'000;
 // written them, so each value's request ID ends with the count.
 constexpr size_t kBytesForATidying = 8 * kKiB;
 constexpr size_t kRecordOverheadBytes = 100;
-constexpr Duration kTidyingGap = 250ms;
 
 }  // namespace
 

@@ -43,48 +43,71 @@ Task<Reply<QueueSize>> QueueGauge::measure() {
   const Reply<QueueValue> value = value_in<QueueValue>(*snapshot);
   if (!value) co_return value.error();
   QueueSize size;
-  uint64_t lost_upto = 0;
-  for (uint64_t after = value->open.empty() ? value->cursor : value->open.front().seq - 1;;) {
-    const client::Read read{.tag = items_, .after = after, .limit = 1};
-    const Reply<client::Page> page = co_await world_.read(read);
-    if (page && !page->empty()) size.oldest_time_ms = page->begin()->time_ms;
-    if (page) break;
-    if (!failed_with(page, ErrorCode::kTrimmed) || page.error().seq <= after + 1) co_return page.error();
-    lost_upto = after = page.error().seq - 1;
-  }
-  const Reply<uint64_t> backlog = co_await count_backlog(*value, lost_upto);
-  if (!backlog) co_return backlog.error();
-  size.depth = *backlog;
-  for (const OpenJob& job : value->open) {
-    if (job.seq <= lost_upto) continue;
-    ++size.depth;
-    size.leased += job.phase == OpenJob::Phase::kLeased ? 1 : 0;
-    size.delayed += job.phase == OpenJob::Phase::kWaiting && job.ms > world_.timers.unix_ms() ? 1 : 0;
-  }
+  Reply<Done> added = co_await add_lane(prompt_, value->prompt, size);
+  if (added) added = co_await add_lane(delayed_, value->delayed, size);
+  if (!added) co_return added.error();
   co_return size;
 }
 
-Task<Reply<uint64_t>> QueueGauge::count_backlog(const QueueValue& value, uint64_t lost_upto) {
-  // The earlier count holds only if consumers have passed its items one by one, and no erasure has taken any.
-  const client::Read probe{.tag = items_, .after = counted_from_, .limit = 1};
-  const Reply<client::Page> first = co_await world_.read(probe);
-  const uint64_t from = std::max(value.cursor, lost_upto);
-  if (!first || from >= counted_upto_ || from < counted_from_ || value.passed > passed_by_then_) {
-    counted_upto_ = from;
-    passed_by_then_ = value.passed;
+Task<Reply<Done>> QueueGauge::add_lane(Count& count, const LaneValue& value, QueueSize& size) {
+  const uint64_t unix_ms = world_.timers.unix_ms();
+  // It stops before the lane's oldest job that hasn't been erased.
+  uint64_t gone_upto = value.open.empty() ? value.cursor : value.open.front().seq - 1;
+  gone_upto = std::max(gone_upto, count.gone_upto);
+  std::optional<uint64_t> due_ms;
+  for (uint32_t limit = 1; !due_ms; limit = std::min(2 * limit, 1000U)) {
+    const client::Read read{.tag = count.lane.tag(), .after = gone_upto, .limit = limit};
+    const Reply<client::Page> page = co_await world_.read(read);
+    if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > gone_upto + 1) {
+      gone_upto = page.error().seq - 1;
+      continue;
+    }
+    if (!page) co_return page.error();
+    for (const client::Record& item : *page) {
+      if (count.lane.has(item)) due_ms = due_ms_of(item);
+      if (due_ms) break;
+      gone_upto = item.seq;
+    }
+    if (!page->more) break;
   }
-  counted_from_ = from;
+  count.gone_upto = gone_upto;
+  if (!due_ms) co_return Done();
+  if (size.oldest_time_ms == 0 || *due_ms < size.oldest_time_ms) size.oldest_time_ms = *due_ms;
+  const Reply<uint64_t> backlog = co_await count_backlog(count, value);
+  if (!backlog) co_return backlog.error();
+  size.depth += *backlog;
+  size.delayed += &count == &delayed_ ? *backlog : 0;  // No take has found them due.
+  for (const OpenJob& job : value.open) {
+    if (job.seq <= gone_upto) continue;
+    ++size.depth;
+    size.leased += job.phase == OpenJob::Phase::kLeased ? 1 : 0;
+    size.delayed += job.phase == OpenJob::Phase::kWaiting && job.ms > unix_ms ? 1 : 0;
+  }
+  co_return Done();
+}
+
+Task<Reply<uint64_t>> QueueGauge::count_backlog(Count& count, const LaneValue& value) {
+  // The earlier count holds only while its first item is there: an erasure takes items that are never passed.
+  const client::Read probe{.tag = count.lane.tag(), .after = count.from, .limit = 1};
+  const Reply<client::Page> first = co_await world_.read(probe);
+  count.from = std::max(value.cursor, count.gone_upto);
+  if (!first || count.from >= count.upto || value.passed > count.passed_by_then) {
+    count.upto = count.from;
+    count.passed_by_then = value.passed;
+  }
   for (bool more = true; more;) {
-    const client::Read read{.tag = items_, .after = counted_upto_};
+    const client::Read read{.tag = count.lane.tag(), .after = count.upto};
     const Reply<client::Page> page = co_await world_.read(read);
     if (failed_with(page, ErrorCode::kTrimmed))
       co_return Error{.retry = true, .message = "the queue lost items while they were being counted"};
     if (!page) co_return page.error();
-    for (const client::Record& item : *page) counted_upto_ = item.seq;
-    passed_by_then_ += page->size();
+    for (const client::Record& item : *page) {
+      count.upto = item.seq;
+      count.passed_by_then += count.lane.has(item) ? 1 : 0;
+    }
     more = page->more;
   }
-  co_return passed_by_then_ - value.passed;
+  co_return count.passed_by_then - value.passed;
 }
 
 }  // namespace metalog::objects

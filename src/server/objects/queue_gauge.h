@@ -13,7 +13,11 @@ class QueueGauge final : public Object {
   static constexpr size_t kMostKept = 1000;
 
   QueueGauge(World& world, const std::string& name, QueueSizes& sizes)
-      : Object(world), cell_(world, kQueueKind, name), items_(items_of(name)), sizes_(sizes) {}
+      : Object(world),
+        cell_(world, kQueueKind, name),
+        prompt_{{world, name, false}},
+        delayed_{{world, name, true}},
+        sizes_(sizes) {}
 
   // It goes on measuring for a while after this, and for as long as the queue has jobs.
   void note_use() { used_at_ = now(); }
@@ -22,18 +26,26 @@ class QueueGauge final : public Object {
   Task<Done> run() override;
 
  private:
+  struct Count {
+    Lane lane;
+    uint64_t gone_upto = 0;  // It has no job up to here.
+    // The backlog was last counted between these two.
+    uint64_t from = 0;
+    uint64_t upto = 0;
+    uint64_t passed_by_then = 0;  // What LaneValue::passed will be when the cursor is at `upto`.
+  };
+
   Task<Reply<QueueSize>> measure();
+  Task<Reply<Done>> add_lane(Count& count, const LaneValue& value, QueueSize& size);
   // Of the items after the cursor.
-  Task<Reply<uint64_t>> count_backlog(const QueueValue& value, uint64_t lost_upto);
+  Task<Reply<uint64_t>> count_backlog(Count& count, const LaneValue& value);
 
   Cell cell_;
-  const std::string items_;
+  Count prompt_;
+  Count delayed_;
   QueueSizes& sizes_;
   Time used_at_ = Time::min();
   std::vector<CallPtr> askers_;
-  uint64_t counted_upto_ = 0;
-  uint64_t passed_by_then_ = 0;  // What QueueValue::passed will be when the cursor gets there.
-  uint64_t counted_from_ = 0;
 };
 
 }  // namespace metalog::objects

@@ -12,7 +12,7 @@ struct QueueSize {
   uint64_t depth = 0;  // Jobs that aren't done, the next two included.
   uint64_t leased = 0;
   uint64_t delayed = 0;
-  uint64_t oldest_time_ms = 0;  // When the oldest was put, or zero.
+  uint64_t oldest_time_ms = 0;  // When the oldest was first due, or zero.
 
   uint64_t oldest_age_ms(uint64_t unix_ms) const {
     return oldest_time_ms == 0 ? 0 : unix_ms - std::min(unix_ms, oldest_time_ms);

@@ -9,6 +9,9 @@ namespace metalog::objects {
 
 using dispatcher::Log;
 
+// Between two releases of a busy tag.
+inline constexpr Duration kTidyingGap = 250ms;
+
 struct World {
   // These copy their requests at once. The page owns its bytes.
   Task<Reply<client::Page>> read(const client::Read& read) const;

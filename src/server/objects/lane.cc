@@ -1,0 +1,153 @@
+#include "server/objects/lane.h"
+
+#include <algorithm>
+
+#include "client/json/answers.h"
+#include "common/base/json_view.h"
+#include "common/base/text.h"
+#include "common/wire/record.h"
+
+namespace metalog::objects {
+namespace {
+
+using client::Page;
+using enum OpenJob::Phase;
+
+constexpr Bytes kDelayedStart = R"({"delay_ms":)";
+// These bound a round's memory and time.
+constexpr size_t kMostJobsInARound = 256;
+constexpr size_t kMostPassedInARound = 8192;  // A large item counts once for each KiB.
+
+}  // namespace
+
+OpenJob* LaneValue::find(uint64_t seq) {
+  const auto found = std::ranges::lower_bound(open, seq, {}, &OpenJob::seq);
+  return found != open.end() && found->seq == seq ? &*found : nullptr;
+}
+
+void LaneValue::drop(uint64_t seq) {
+  std::erase_if(open, [seq](const OpenJob& job) { return job.seq == seq; });
+}
+
+bool LaneValue::is_sound() const {
+  return std::ranges::adjacent_find(open, std::greater_equal(), &OpenJob::seq) == open.end() &&
+         (open.empty() || open.back().seq <= cursor);
+}
+
+std::string item_for(Bytes body, Milliseconds delay) {
+  if (delay == 0ms) return R"({"body":)" + std::string(body) + "}";
+  return text(kDelayedStart, delay.count(), R"(,"body":)", body, '}');
+}
+
+uint64_t due_ms_of(const client::Record& item) {
+  return item.time_ms + json::View::of(item.data)["delay_ms"].count();
+}
+
+// A dead letter has its job's ID in its data. Anyone with the right may have appended anything to the tag,
+// and that mustn't spoil other jobs' answer.
+std::string json_of_job(const client::Record& item) {
+  const json::View data = json::View::of(item.data);
+  const std::string id = data["id"].text().substr(0, kMaxIdBytes);
+  const Bytes body = data["body"].spelling();
+  return R"("id":)" + json::quoted(id.empty() ? item.id : Bytes(id)) + R"(,"body":)" +
+         (fault_in_value("", body) ? json::quoted(item.data.substr(0, kMaxValueBytes / 8))
+                                   : std::string(body));
+}
+
+Lane::Lane(World& world, const std::string& queue, bool is_delayed)
+    : world_(world),
+      is_delayed_(is_delayed),
+      tag_(items_of(queue)),
+      dead_tag_(items_of(dead_letters_of(queue))) {}
+
+bool Lane::has(const client::Record& item) const {
+  return is_delayed_ == item.data.starts_with(kDelayedStart);
+}
+
+size_t Lane::room_in(const LaneValue& value) const {
+  const size_t most = is_delayed_ ? kMaxOpenDelayedJobs : kMaxOpenJobs;
+  return most - std::min(most, value.open.size());
+}
+
+Task<Reply<Lane::Found>> Lane::fetch(LaneValue& value, OpenJob::Phase phase, size_t most) {
+  std::map<uint64_t, Task<Reply<Page>>> reads;
+  const uint64_t unix_ms = world_.timers.unix_ms();
+  for (const OpenJob& job : value.open) {
+    if (job.phase == phase && (phase == kDying || job.ms <= unix_ms) && reads.size() < most)
+      reads[job.seq] = world_.read({.tag = tag_, .after = job.seq - 1, .limit = 1});
+  }
+  Found ready;
+  for (const auto& read : reads) {
+    const Reply<Page> page = co_await read.second;
+    if (!page && !failed_with(page, ErrorCode::kTrimmed)) co_return page.error();
+    if (page && !page->empty() && page->begin()->seq == read.first) {
+      ready.items[read.first] = *page->begin();
+    } else {
+      value.drop(read.first);
+      ready.has_more = true;
+    }
+  }
+  co_return ready;
+}
+
+Task<Reply<Lane::Found>> Lane::find_ready(LaneValue& value, size_t wanted) {
+  wanted = std::min(wanted, kMostJobsInARound);
+  const Reply<Found> due_again = co_await fetch(value, kWaiting, wanted);
+  if (!due_again) co_return due_again;
+  Found ready = *due_again;
+  // A run of items that aren't ready is passed in ever longer steps.
+  size_t others = 0;
+  while (ready.items.size() < wanted && room_in(value) > 0 && others < kMostPassedInARound) {
+    const size_t limit = std::min(wanted - ready.items.size() + others, room_in(value));
+    const client::Read read{.tag = tag_, .after = value.cursor, .limit = static_cast<uint32_t>(limit)};
+    const Reply<Page> page = co_await world_.read(read);
+    if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > value.cursor + 1) {
+      value.cursor = page.error().seq - 1;
+      continue;
+    }
+    if (!page) co_return page.error();
+    for (const client::Record& item : *page) {
+      if (ready.items.size() == wanted) break;
+      value.cursor = item.seq;
+      others += 1 + item.data.size() / kKiB;
+      if (!has(item)) continue;
+      const uint64_t due_ms = is_delayed_ ? due_ms_of(item) : 0;
+      value.open.push_back({.seq = item.seq, .ms = due_ms});
+      ++value.passed;
+      if (due_ms <= world_.timers.unix_ms()) ready.items[item.seq] = item;
+    }
+    if (!page->more) break;
+  }
+  ready.has_more |= ready.items.size() == kMostJobsInARound || others >= kMostPassedInARound;
+  co_return ready;
+}
+
+Task<Reply<Done>> Lane::bury(LaneValue& value) {
+  const Reply<Found> dying = co_await fetch(value, kDying, kMostJobsInARound);
+  if (!dying) co_return dying.error();
+  std::map<uint64_t, Task<Reply<client::Appended>>> appends;
+  for (const auto& [seq, item] : dying->items) appends[seq] = append_dead_letter(item);
+  for (const auto& append : appends) {
+    const Reply<client::Appended> appended = co_await append.second;
+    if (!appended) co_return appended.error();
+    value.drop(append.first);
+  }
+  co_return Done();
+}
+
+// The job's number as the ID makes a repeat harmless. If that ID is refused, a second copy is better than
+// none.
+Task<Reply<client::Appended>> Lane::append_dead_letter(const client::Record& item) {
+  const std::string data = "{" + json_of_job(item) + "}";
+  std::string id = std::to_string(item.seq);
+  client::Batch::Entry entry{data, id};
+  const client::Batch batch{.tag = dead_tag_, .entries = {&entry, 1}, .hold = client::Hold::kHold};
+  Reply<client::Appended> appended = co_await world_.append(batch);
+  if (failed_with(appended, ErrorCode::kTrimmed) || failed_with(appended, ErrorCode::kIdReused)) {
+    entry.id = id += text('/', world_.timers.random.next());
+    appended = co_await world_.append(batch);
+  }
+  co_return appended;
+}
+
+}  // namespace metalog::objects

@@ -1,0 +1,78 @@
+// A queue's jobs in the order in which they were put. A queue has two lanes, so that no number of jobs that
+// were put with a delay can hold up the others.
+#pragma once
+
+#include "server/objects/limits.h"
+#include "server/objects/world.h"
+
+namespace metalog::objects {
+
+// Every job is a record with this home tag, which is called an item.
+inline std::string items_of(Bytes queue) { return std::string(queue) + "/$items"; }
+// It is a queue too.
+inline std::string dead_letters_of(Bytes queue) { return std::string(queue).append(kDeadLettersEnding); }
+
+// An item that the cursor has passed, and that isn't done.
+struct OpenJob {
+  enum class Phase : uint8_t { kWaiting, kLeased, kDying };
+
+  uint64_t seq = 0;
+  Phase phase{};
+  uint32_t deliveries = 0;
+  bool is_last_delivery = false;
+  uint32_t renewals = 0;
+  uint64_t ms = 0;  // The Unix time that it waits for, or the length of its lease.
+};
+
+struct LaneValue {
+  OpenJob* find(uint64_t seq);
+  void drop(uint64_t seq);
+  bool is_sound() const;
+  // It needs no earlier item.
+  uint64_t first_needed() const { return open.empty() ? cursor + 1 : open.front().seq; }
+
+  uint64_t cursor = 0;        // Every item of the lane up to here is open or done.
+  uint64_t passed = 0;        // How many those are.
+  std::vector<OpenJob> open;  // In the order of their numbers.
+};
+
+// The data of an item's record.
+std::string item_for(Bytes body, Milliseconds delay);
+uint64_t due_ms_of(const client::Record& item);
+// The members "id" and "body".
+std::string json_of_job(const client::Record& item);
+
+class Lane {
+ public:
+  // Items by their numbers.
+  struct Found {
+    std::map<uint64_t, client::Record> items;
+    bool has_more = false;  // It was cut short by the limits of a round.
+  };
+
+  Lane(World& world, const std::string& queue, bool is_delayed);
+  Lane(const Lane&) = delete;
+  Lane& operator=(const Lane&) = delete;
+
+  const std::string& tag() const { return tag_; }
+  // Both lanes read the same tag, and each passes over the other's items.
+  bool has(const client::Record& item) const;
+  size_t room_in(const LaneValue& value) const;
+
+  // Opens jobs until `wanted` can be delivered now.
+  Task<Reply<Found>> find_ready(LaneValue& value, size_t wanted);
+  // Moves the dying jobs to the dead letters.
+  Task<Reply<Done>> bury(LaneValue& value);
+
+ private:
+  // Reads the items of the jobs that are due in that phase. Jobs whose items were erased are dropped.
+  Task<Reply<Found>> fetch(LaneValue& value, OpenJob::Phase phase, size_t most);
+  Task<Reply<client::Appended>> append_dead_letter(const client::Record& item);
+
+  World& world_;
+  const bool is_delayed_;
+  const std::string tag_;
+  const std::string dead_tag_;
+};
+
+}  // namespace metalog::objects
