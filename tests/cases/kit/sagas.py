@@ -38,18 +38,18 @@ async def saga(context, order):
             for plan in words[0]:
                 await follow(*plan)
         else:
-            await overlap(context, follow, pay, do, *words)
+            await overlap(order, context, follow, pay, do, *words)
     try:
         await follow(*order["plan"])
     finally:
         await context.step("close", lambda key: book("close", key))
 """
 ASYNCIO = """
-async def overlap(own, follow, pay, do, part):
+async def overlap(order, context, follow, pay, do, part):
     if do == "late":
         payment = asyncio.create_task(pay(part))
         try:
-            await own.sleep(part, 0.01, cancellable=True)
+            await context.sleep(part, 0.01, cancellable=True)
         finally:
             payment.cancel()
         raise workflow.TerminalError("late")
@@ -57,7 +57,11 @@ async def overlap(own, follow, pay, do, part):
     async def job(plan):
         async with limit:
             await follow(*plan)
-    await asyncio.gather(*map(job, part))
+    if not order["has_groups"]:
+        return await asyncio.gather(*map(job, part))
+    async with asyncio.TaskGroup() as group:
+        for plan in part:
+            group.create_task(job(plan))
 """
 TS = """
 async function saga(context, order) {

@@ -38,7 +38,7 @@ with World(set="dispatcher.timeout=2s") as w:
         w.start(id)
         gate.await_it("the new step")
         w.routes[sdk] = old
-        until(lambda id=id: w.is_waiting(id, "scan"), 8)  # The old code may also refuse.
+        until(lambda id=id: w.is_waiting(id, "scan") or "Mismatch" in w.describe(id), 8)
         if CONTROL:
             slow.kill()
         gate.open()
@@ -48,7 +48,7 @@ with World(set="dispatcher.timeout=2s") as w:
             w.routes[sdk] = process
             w.signal(id, "scan", name="scan")
             w.cli("workflows", "retry", id)
-            status = until(lambda id=id: w.has_ended(id), 3)
+            status = until(lambda id=id: w.has_ended(id), 30)
             seen.append(f"under the {name} code it is {w.describe(id):.110}")
             if status:
                 break

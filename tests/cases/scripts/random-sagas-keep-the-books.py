@@ -22,10 +22,11 @@ draw, counts, problems = random.Random(option("--seed", 1)), Counter(), []
 
 class Order:
     def __init__(self, number, has_restore):
-        self.overlaps = number % BATCH % 3 > 0
-        self.id, self.name = f"any/saga/{self.overlaps}/{number % BATCH}", f"order{number}"
-        self.plan = draw_plan(draw, self.overlaps)
+        sdks = ["py+aio+ts", "aio+ts", "aio+ts", "aio"][number % BATCH % 4]
+        self.id, self.name = f"any/saga/{sdks}/{number % BATCH}", f"order{number}"
+        self.plan = draw_plan(draw, overlaps="py" not in sdks)
         self.input = {"name": self.name, "plan": self.plan, "is_lossy": draw.random() < 0.5}
+        self.input["has_groups"] = sdks == "aio"
         # A renamed step repeats an effect whose answer or claim was lost, as the guide says.
         self.input["may_rename"] = not (self.input["is_lossy"] or has_restore)
         self.events = [name for do, name, *_ in leaves_of(self.plan) if do == "wait"]
@@ -73,7 +74,7 @@ class Platform(World):
         self.pool[sdk, version] = self.serve(sdk, source_of(sdk, version), prefix="any")
 
     def route(self, id, headers, body):
-        fitting = [it for (sdk, _), it in self.pool.items() if sdk != "py" or "False" in id]
+        fitting = [it for (sdk, _), it in self.pool.items() if sdk in id]
         if random.random() < 0.15:
             counts["twins"] += 1
             threading.Thread(target=self.timed, args=(random.choice(fitting), headers, body)).start()
