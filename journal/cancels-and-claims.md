@@ -29,12 +29,23 @@ A run appends a claim before it calls a step. That ends the second guess, and le
 | The outcome is given early, and shares an append with the next claim | 8 | 2,135 |
 | Each claim has its own append (chosen) | 12 | 14% fewer than that |
 
-These are measured medians of four short runs by turns, on three cores of a busy machine.
+These are measured medians of four short runs by turns, on three cores of a busy machine, with TypeScript. The finished SDK was measured likewise, three times, on four cores of a much busier one, with the same servers for both:
 
-The early outcome is in the commit "Stop only what a workflow allows, and claim each call of a step". No call or signal could follow from an outcome that was never recorded. But a step that had returned could be called again.
+| SDK | workflows a second | the function's CPU, µs |
+| --- | --- | --- |
+| 0.3.0 | 963, 1,049, 1,018 | 1,007, 945, 949 |
+| with claims | 1,304, 1,306, 1,363 | 744, 720, 723 |
+
+That is 1.3 times the rate, and regaining the 37% would take 1.6. The profile is flat: appends take 17%, garbage 12%, promise hooks about 10% and making claims 7%.
+
+The early outcome is in the commit be37352f. No call or signal could follow from an outcome that was never recorded. But a step that had returned could be called again.
 If the code after a step kills its process, as a parser that runs out of memory would, the step's email is sent in every run, for ever. The property tests had to be loosened for it, too. So it was taken out.
 
 Two other ways to save the append were only reasoned. A claim that is sent while the function already runs protects nothing if that run is cut off. A claim for the step that came next in earlier workflows can't be told from a rename when the prediction is wrong.
+
+Random sagas found that two versions of the code could each claim a step that the other lacks, after which both halt. The loser of a conflict had appended again without a condition, as it must under a stream of signals.
+Now it checks its code first. We guessed that this was needed only if the conflict was with a claim. One saga in about 2,000 lost first to a signal, so a claim now keeps its condition for three more tries.
+After that, 5,000 sagas kept their books through 397 killed processes, 1,496 doubled calls and 10 restores (measured). The 583 that a restore cut short were only checked for repeated effects, since an undo can't follow a charge whose record is lost.
 
 ## Attempts
 `attempts` counted only exceptions, so a step that killed its process was called for ever. Now each call of such a step has its own claim, and the claims are the count.
@@ -50,3 +61,15 @@ as [the bug's story](bugs/reused-id-repeats-step-keys.md) shows, so it says so w
 ## Errors in minified code
 `instanceof` on a replayed error compared class names, which a minifier gives to other classes in the next build. A `name` field survives, but shows only on an instance, so the SDK constructs each class once.
 Always going by `name` would join classes that share one, and a registry would break every program. So a class goes by `name` only if its own has up to three characters, and fails the run if it then has none.
+
+## Many children
+Each child's start read the history for itself, so 4,000 children read 1.8 GB. Concurrent reads are now shared, a child's result is looked up by its record, and a run with a long history waits for news about as long as a replay would take.
+These are single measured runs on a busy machine:
+
+| children | read | seconds | memory |
+| --- | --- | --- | --- |
+| 4,000, TypeScript | 4 MB | 5 | 152 MB |
+| 30,000, TypeScript | 28 MB | 20 | 595 MB, or 329 with Node's heap limited to 250 |
+| 30,000, asyncio | 36 MB | 64, of which 40 are CPU time | 371 MB |
+
+Starting only 512 at a time saved 6% of the memory, and wasn't kept.
