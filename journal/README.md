@@ -54,6 +54,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [dead-shards](dead-shards.md): Freeing space while a shard is down.
 - [strays-and-trims](strays-and-trims.md): The first rule that kept refusals true through a trim, since replaced by dates.
 - [dating-appends](dating-appends.md): Stopping a delayed append from landing twice after a trim.
+- [window-of-request-ids](window-of-request-ids.md): Keeping an ID taken for a while after its record, in place of freeing it at an exact instant.
 - [late-calls](late-calls.md): The same for erasures, trims, releases and workflows' calls, and erasing in bulk.
 - [holds](holds.md): Keeping a tag past the retention.
 - [releasing-held-records](releasing-held-records.md): Faults where a release meets a late attempt, forgetting or a full disk.

@@ -56,6 +56,8 @@ void add_check_command(CLI::App& app) {
                    "But their tags met no hold, trim or erasure before");
   command.add_option("--clock-error", arguments->options.clock_error,
                      "How far each recorder's clock may be off, in the history's unit (usually nanoseconds)");
+  command.add_option("--id-window", arguments->options.id_window,
+                     "The cluster's retention.ids, in that unit. No request ID may be used again sooner");
   on_run(command, [arguments] { return check_files(*arguments); });
 }
 

@@ -65,6 +65,12 @@ class Checker {
     if (op.verb == Verb::kAppend && op.answer == Answer::kUnknown) ++verdict_.unknown_appends;
   }
 
+  bool is_within_window(uint64_t earlier, const KnownRecord& record) const {
+    return record.not_after != kNoBound &&
+           !log_.may_be_gone(record.tag, earlier,
+                             record.not_after - std::min(record.not_after, options_.id_window));
+  }
+
   void check_records() {
     const KnownRecord* last_read = nullptr;
     for (const KnownRecord& record : log_.records()) {
@@ -73,6 +79,9 @@ class Checker {
                             log_.may_be_gone(record.tag, earlier, record.not_after))) {
         findings_.add(Promise::kExactlyOnce, {log_.place_of(earlier), record.place}, "records ", earlier,
                       " and ", record.seq, " have the same home tag and request ID");
+      } else if (earlier != 0 && is_within_window(earlier, record)) {
+        findings_.add(Promise::kExactlyOnce, {log_.place_of(earlier), record.place}, "record ", record.seq,
+                      " has the request ID of record ", earlier, ", whose window wasn't over");
       }
       if (record.read_at == LinePosition{}) continue;
       if (last_read != nullptr && record.time_ms < last_read->time_ms) {

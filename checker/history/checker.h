@@ -58,6 +58,7 @@ struct CheckOptions {
   bool partial = false;      // As if a source had a `partial` line.
   bool no_past = false;      // Even so, none of its tags was held, trimmed or erased before it began.
   uint64_t clock_error = 0;  // On top of what the sources state.
+  uint64_t id_window = 0;    // The cluster's `retention.ids`, in the unit of the sources' times.
 };
 
 // Fails if a source is malformed.

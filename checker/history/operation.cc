@@ -156,6 +156,8 @@ class Parser {
       op_.backward = true;
     } else if (field == "forget") {
       op_.forget = true;
+    } else if (field == "later") {
+      op_.forgets_later = true;
     } else if (op_.verb == Verb::kAppend && field == "hold") {
       op_.hold = HoldKind::kHold;
     } else if (op_.verb == Verb::kAppend && field == "hold_if_new") {

@@ -83,6 +83,7 @@ struct Operation {
   bool batches = false;
   bool backward = false;
   bool forget = false;
+  bool forgets_later = false;  // The trim was done before its forgetting.
   HoldKind hold{};
 
   Answer answer = Answer::kUnknown;

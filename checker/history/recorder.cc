@@ -74,8 +74,10 @@ void Recorder::add(const Call& call, const wire::Scan& request, const wire::Erro
   put_error(answer);
 }
 
-void Recorder::add(const Call& call, const wire::Trim& request, const wire::Done& /*answer*/) {
+void Recorder::add(const Call& call, const wire::Trim& request, const wire::Done& answer) {
   put_request(call, request);
+  if (const auto completion = decode<wire::Completion>(answer.result); completion && !completion->done)
+    text_ += " later";
   text_ += " -> done\n";
 }
 

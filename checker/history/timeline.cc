@@ -29,6 +29,7 @@ void TrimHistory::add(const Operation& trim) {
     done_.add({trim.end, trim.before, trim.place});
   }
   trims_.push_back(bounds);
+  if (trim.forgets_later) bounds.done = kNoBound;
   if (trim.forget) forgettings_.push_back(bounds);
 }
 

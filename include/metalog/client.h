@@ -33,6 +33,8 @@ class Client {
   Reply<uint64_t> tail();
   // The value is empty.
   Reply<std::string> trim(const Trim& trim);
+  // Returns only once the tags are forgotten too, however long that takes.
+  Reply<std::string> trim_and_wait(const Trim& trim);
   // The value is empty.
   Reply<std::string> release(const Release& release);
   Reply<HeldPage> held(const ListHeld& list);

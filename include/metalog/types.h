@@ -210,7 +210,7 @@ struct Read {
 
 struct Trim {
   uint64_t before = 0;
-  bool forget = false;  // Makes wholly trimmed tags new again.
+  bool forget = false;  // Makes wholly trimmed tags new again, once `retention.ids` has passed.
   std::optional<Milliseconds> timeout;
   // The tail, which the call first reads if it is missing. `before` may be at most one more.
   std::optional<uint64_t> upto{};

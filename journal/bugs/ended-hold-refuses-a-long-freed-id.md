@@ -17,3 +17,5 @@
 **Cost.** None (reasoned).
 
 **Test.** `AnEndedHold.LosesIdsOnlyToTheReleaseThatEndedIt`, and the case of this name, which failed before the fix.
+
+**Later.** With [the window of request IDs](../window-of-request-ids.md) such an ID may be refused, so this fix and its case are gone.

@@ -1,4 +1,4 @@
-# The next trim frees no ID that is given up after a release (open)
+# The next trim frees no ID that is given up after a release
 
 **Found by** a model that checked [a fix of releases](release-refuses-an-id-that-was-given-up-before.md) with random steps in the simulator, and then repeated this on real processes.
 
@@ -12,7 +12,7 @@ So they stay refused until a trim passes that date.
 
 **Previous release.** a4a6fed refuses the ID in either order (1 of 1).
 
-**Fix.** None was run. On paper, the release's `Taking` could begin at its hold's give-ups, as a releasing record's does. But the index keeps one `Taking` for a date, and doesn't say whose it is.
+**Fix.** With [the window of request IDs](../window-of-request-ids.md), this refusal is the promised answer. On paper, the release's `Taking` could begin at its hold's give-ups, as a releasing record's does. But the index keeps one `Taking` for a date, and doesn't say whose it is.
 If it stood for a give-up's too, a repeat would land. Filing the two apart changes a format.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name now demands the refusal, and that the ID is free once its tag is forgotten.

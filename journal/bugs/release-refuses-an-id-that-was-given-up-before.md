@@ -44,3 +44,5 @@ The fix stays: the old answer told a new append, however short its delay, that i
 
 **Test.** The case of this name, and `AReleasingRecord.*` in `tests/sim/stories/released_ids_test.cc`, each with and without a pass. Those named `TakesNoId...` fail without the fix, three of them only with the pass.
 `TakesNoIdOfAnEarlierHoldOnceItsOwnHasGivenRecordsUp` is the refusal that the first patch left in a random run. Each of the three conditions has a mutation.
+
+**Later.** With [the window of request IDs](../window-of-request-ids.md) such an ID may be refused, so this fix and its case are gone.

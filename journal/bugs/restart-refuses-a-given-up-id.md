@@ -1,4 +1,4 @@
-# After a restart, a released tag refuses an ID that a trim had freed (open)
+# After a restart, a released tag refuses an ID that a trim had freed
 
 **Found by** a model that checked a record of random calls against the promises, and then read the code behind such refusals.
 
@@ -19,7 +19,7 @@ A replica that has just started may lack the commands, so `Holds::add_events` co
 
 **Previous release.** a4a6fed refuses the ID even without the restart (1 of 1).
 
-**Fix.** One was tried and dropped: skip the file's date whenever the index has a `Taking` of the tag. The case then passed (1 of 1), but the rule is unsafe.
+**Fix.** With [the window of request IDs](../window-of-request-ids.md), this refusal is the promised answer. Before that: One was tried and dropped: skip the file's date whenever the index has a `Taking` of the tag. The case then passed (1 of 1), but the rule is unsafe.
 This counter-example is reasoned, and wasn't run:
 
 1. A call's first attempt lands, and its answer is lost. A give-up takes that record, and a pass stores the raised floor.
@@ -29,4 +29,4 @@ This counter-example is reasoned, and wasn't run:
 So having some commands doesn't show that a replica has all. It would have to store from where its own are complete, since the checkpoint's points may be a peer's.
 A rebuilt one would still need each command's date and floor in the held file. Both change a format, and neither was tried.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name now demands the refusal, and that the ID is free once its tag is forgotten.

@@ -1,4 +1,4 @@
-# A stalled repeat of a given-up record's append makes a second record (open)
+# A stalled repeat of a given-up record's append makes a second record
 
 **Found by** a model that tried to break [a fix of releases](release-refuses-an-id-that-was-given-up-before.md).
 
@@ -14,6 +14,6 @@ The call returned a new number, and not as a duplicate. A stall of under 2 s was
 
 **Previous release.** Not run.
 
-**Fix.** None was tried. Failing such calls would also fail every new call that is as late.
+**Fix.** The ID now stays taken for [the window of request IDs](../window-of-request-ids.md), and a call gets no new date after its first 10 s. Failing such calls would also fail every new call that is as late.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, and `repeat-that-outlasts-the-window-lands`.

@@ -1,4 +1,4 @@
-# A releasing record that a pass has stored refuses an ended hold's ID (open)
+# A releasing record that a pass has stored refuses an ended hold's ID
 
 **Found by** a model that checked [a fix of releases](release-refuses-an-id-that-was-given-up-before.md) with random steps in the simulator, and then repeated this on real processes. It is what that fix leaves.
 
@@ -17,7 +17,7 @@ By reading, the refusals end with the next pass.
 
 **Previous release.** No verdict: the case's releasing append doesn't run on a4a6fed.
 
-**Fix.** Trusting every end was tried, and lets a repeat land on a rebuilt replica: `ReleasedIds.AnEndThatWasUndoneFreesNoIdOnARebuiltReplica`.
+**Fix.** With [the window of request IDs](../window-of-request-ids.md), this refusal is the promised answer. Before that: Trusting every end was tried, and lets a repeat land on a rebuilt replica: `ReleasedIds.AnEndThatWasUndoneFreesNoIdOnARebuiltReplica`.
 The held file would have to keep each recent release's floor, which changes a format.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name now demands the refusal, and that the ID is free once its tag is forgotten.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `ReleasedIds.ARecordThatReleasesAnUnheldTagTakesNoId`, and the case of this name.
+
+**Later.** With [the window of request IDs](../window-of-request-ids.md) such an ID may be refused, so this fix and its case are gone.

@@ -70,7 +70,9 @@ struct ReadRecord {
 struct Answer {
   bool ok() const { return arrived && !error; }
   // Whether the same request could get another answer.
-  bool retryable() const { return !arrived || (error && (retry || maybe_applied)); }
+  bool retryable() const {
+    return !arrived || (error && (retry || (maybe_applied && error != wire::ErrorCode::kTrimmed)));
+  }
   std::vector<SeqNum> seqs() const;
 
   bool arrived = false;

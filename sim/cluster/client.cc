@@ -131,14 +131,15 @@ Answer Client::await(const Pending& pending) {
   return *pending;
 }
 
-Answer Client::insist(const Request& request) {
+Answer Client::insist(const Request& request, std::optional<wire::ErrorCode> final) {
   const Time deadline = world_.now() + 20s;
   Answer answer = call(request);
-  while (answer.retryable() && world_.now() < deadline) {
+  const auto goes_on = [&] { return answer.retryable() && (!final || answer.error != final); };
+  while (goes_on() && world_.now() < deadline) {
     world_.run_for(100ms);
     answer = call(request);
   }
-  if (answer.retryable()) evidence_.problem("no progress: ", request, " -> ", answer);
+  if (goes_on()) evidence_.problem("no progress: ", request, " -> ", answer);
   return answer;
 }
 
@@ -175,6 +176,16 @@ void Client::erase_and_wait(const wire::EraseCommand& command) {
   const Time deadline = world_.now() + 30s;
   for (Duration pause = 10ms; !erase(command) && evidence_.problems().empty(); pause += pause / 4) {
     if (world_.now() > deadline) evidence_.problem("the purge never ends: ", insist(command));
+    world_.run_for(pause);
+  }
+}
+
+void Client::forget(SeqNum before) {
+  const Time deadline = world_.now() + 5min;
+  for (Duration pause = 10ms; evidence_.problems().empty(); pause += pause / 4) {
+    const Answer answer = insist(Trim{before, true});
+    if (answer.ok() && decode<wire::Completion>(answer.text)->done) return;
+    if (!answer.ok() || world_.now() > deadline) evidence_.problem("the tags are never forgotten: ", answer);
     world_.run_for(pause);
   }
 }

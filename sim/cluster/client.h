@@ -46,7 +46,8 @@ class Client {
     return await(start(std::move(request), timeout));
   }
   // Repeats the request, for a good while, until it gets a final answer.
-  Answer insist(const Request& request);
+  // An error with the code `final` ends it too.
+  Answer insist(const Request& request, std::optional<wire::ErrorCode> final = {});
   Answer append(std::string tag, std::string id, AppendOptions options = {}) {
     return call(append_of(std::move(tag), std::move(id), std::move(options)));
   }
@@ -58,6 +59,8 @@ class Client {
   // Whether no disk has the data any more.
   bool erase(const wire::EraseCommand& command);
   void erase_and_wait(const wire::EraseCommand& command);
+  // Trims, and waits until the tags are forgotten.
+  void forget(SeqNum before);
   SeqNum tail() { return call(Read{.limit = 0}).upto; }
 
   // Closes the connection. What was in flight ends with an unknown outcome.

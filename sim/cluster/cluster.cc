@@ -78,6 +78,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                     .f = options_.f,
                                     .tag_hash_version = options_.tag_hash_version,
                                     .policy = {options_.retention, options_.rebuild_after},
+                                    .id_window = options_.id_window,
                                     .kept_epochs = options_.kept_epochs,
                                     .kept_erasures = options_.kept_erasures,
                                     .erasures_linger = options_.erasures_linger,
@@ -96,8 +97,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
         return make_engine(env, {.seeds = members,
                                  .self = member,
                                  .memory_bytes = options_.engine_memory_bytes,
-                                 .network_repeats = options_.network_repeats,
-                                 .pause_after_trim = options_.pause_after_trim});
+                                 .network_repeats = options_.network_repeats});
     }
   };
 }
@@ -227,7 +227,9 @@ void SimCluster::power_cycle_all() {
 std::string SimCluster::verdict() {
   for (Client& client : clients_) client.disconnect();
   std::string report;
-  const auto checked = history::check(evidence_.history.text());
+  const Duration id_window = evidence_.sequencers_keep_time ? options_.id_window : 0s;
+  const history::Source source{"history", evidence_.history.text()};
+  const auto checked = history::check({&source, 1}, {.id_window = static_cast<uint64_t>(id_window / 1ns)});
   if (!checked) report += text("the history is malformed: ", checked.failure().message, "\n");
   if (checked && !checked->ok()) report += history::describe(*checked);
   for (const std::string& problem : evidence_.problems()) report += problem + "\n";

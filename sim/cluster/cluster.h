@@ -28,6 +28,7 @@ struct ClusterOptions {
   bool racks = false;  // Engine N then shares a failure domain with relay N modulo the relays.
 
   Retention retention;
+  Duration id_window{};  // None, so that a trim forgets at once.
   Duration rebuild_after = 60s;
   uint32_t kept_epochs = SequencerOptions().kept_epochs;
   uint32_t kept_erasures = SequencerOptions().kept_erasures;
@@ -40,7 +41,6 @@ struct ClusterOptions {
   size_t live_bytes = 0;  // So that stories about the disk reach it.
   size_t engine_memory_bytes = 16 * kMiB;
   bool network_repeats = true;  // If not, engines rely on it, and random faults repeat no message.
-  Duration pause_after_trim{};  // None, so that calls can follow a trim before every node has heard of it.
   Tuning tuning;
 };
 

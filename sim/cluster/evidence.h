@@ -20,10 +20,11 @@ class Evidence {
   }
   const std::vector<std::string>& problems() const { return problems_; }
 
-  // The history's clock. It rises at every call, so it orders events exactly.
-  uint64_t tick() { return ++ticks_; }
+  // The history's clock, in nanoseconds. It rises at every call, so it orders events exactly.
+  uint64_t tick() { return ticks_ = std::max<uint64_t>(ticks_ + 1, world_.now().time_since_epoch() / 1ns); }
 
   history::Recorder history;
+  bool sequencers_keep_time = true;  // If not, the window of request IDs may have any length.
 
  private:
   World& world_;

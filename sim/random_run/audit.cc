@@ -229,9 +229,10 @@ class Audit {
   }
 
   // A tag gives up a record after each trim. An ID that it never had is free at once, also if it has the hash
-  // of one that it gave up. And that one is free after the next trim.
+  // of one that it gave up. The history shows whether that one stays taken for its window. It is free
+  // once the tag is forgotten.
   void give_up_ids() {
-    if (random_.chance(0.9)) return;
+    if (random_.chance(0.8)) return;
     const std::string tag = cluster_.tag_on(0, "giving up");
     const auto take = [&](const std::string& id) {
       const Answer answer = append_once(append_of(tag, id, {.hold = wire::HoldChange::kHold}));
@@ -244,8 +245,21 @@ class Audit {
       insist(Release{.tag = tag, .before = last + 1, .upto = last});
     };
     const auto [first, twin] = cluster_.ids_with_one_hash();
-    for (const std::string& id : {first, twin, std::string("third"), first}) {
+    for (const std::string& id : {first, twin, std::string("third")}) {
       if (const SeqNum seq = take(id); sound()) give_up(seq);
+    }
+    const auto fill = [&] {
+      return append_once(append_of(cluster_.tag_on(0, "audit"), text("filler", ++rounds_)));
+    };
+    for (size_t left = random_.below(8); left > 0 && sound(); --left) {
+      if (const Answer filler = fill(); filler.ok()) insist(Trim{filler.seq + 1});
+      cluster_.run_for(any_scale(random_, 1ms, 1s));
+      append_once(append_of(tag, twin));
+    }
+    if (sound()) insist(Release{.tag = tag, .upto = insist(Read{.limit = 0}).upto});
+    if (const Answer filler = fill(); sound() && filler.ok()) {
+      any_engine().forget(filler.seq + 1);
+      if (sound()) take(first);
     }
   }
 
@@ -282,11 +296,12 @@ class Audit {
     }
   }
 
-  // A new tag has nothing that a trim could have taken, so its append may be slow.
+  // A new tag has nothing that a trim could have taken, so its append may be as slow as the window is long.
   void outlast_a_forgetting() {
     const std::string filler = cluster_.tag_on(0, "audit");
     if (random_.chance(0.7)) return;
     // The cluster's own State may hear of a trim later than its caller does.
+    const Time dated_at = cluster_.world().now();
     const SeqNum date = insist(append_of(filler, "before the date")).seq + 1;
     insist(Trim{date});
     Append slow = append_of(cluster_.tag_on(0, "slow"), "first", {.if_last = SeqNum()});
@@ -295,7 +310,8 @@ class Audit {
     for (size_t i = 0; i <= cluster_.options().id_grace_records && sound(); ++i, cluster_.run_for(10ms))
       insist(append_of(filler, text("grace", i)));
     cluster_.run_for(200ms);
-    if (const Answer answer = insist(slow); sound() && !answer.ok())
+    const Answer answer = any_engine().insist(slow, wire::ErrorCode::kTrimmed);
+    if (sound() && !answer.ok() && cluster_.world().now() < dated_at + cluster_.options().id_window)
       cluster_.evidence().problem("a new tag is refused: ", slow, " -> ", answer);
   }
 

@@ -179,6 +179,7 @@ void Faults::slow_down() {
 void Faults::skew_clocks() {
   const Node& node = any_node();
   trace("clock skew", node);
+  if (node.member.role == Role::kSequencer) cluster_.evidence().sequencers_keep_time = false;
   const double rate = one_of(random_, {0.1, 0.5, 1.0, 2.0, 10.0});
   const Duration jump = random_.chance(0.5) ? any_scale(random_, 1ms, 100s) : 0s;
   const std::chrono::milliseconds wall_jump(one_of<int64_t>(random_, {-3'600'000, -50, 0, 3'600'000}));

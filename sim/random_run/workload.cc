@@ -373,7 +373,7 @@ void Workload::keep_following(const Read& read, size_t rounds) {
 // attempt had one of the IDs, or this one may have made a record.
 void Workload::check_refusal(const Append& append, const Answer& answer) {
   const auto is_new = [&](const NewRecord& record) { return attempts_[record.id] == 1; };
-  if (answer.error == wire::ErrorCode::kTrimmed && !answer.retryable() &&
+  if (answer.error == wire::ErrorCode::kTrimmed && !answer.retry && !answer.maybe_applied &&
       std::ranges::all_of(append.records, is_new))
     cluster_.evidence().problem("a new ID is refused for good: ", append, " -> ", answer);
 }

@@ -122,7 +122,10 @@ Status tail(const Arguments& arguments, Client& client) {
 
 Status trim(const Arguments& arguments, Client& client) {
   const auto done = client.trim({.before = arguments.before.value_or(0), .forget = arguments.forget});
-  return done ? Status() : failure_of(done.error());
+  if (!done) return failure_of(done.error());
+  if (!arguments.wait) return {};
+  return see_through(client, wire::TrimCommand{SeqNum(arguments.before.value_or(0)), true},
+                     "The tags are forgotten.", {.was_accepted = true});
 }
 
 Status release(const Arguments& arguments, Client& client) {
@@ -222,7 +225,9 @@ void add_record_commands(CLI::App& app) {
 
   command = add("trim", "Delete the records below a sequence number, for good", trim);
   number(command, "--before", arguments->before, "The first sequence number to keep")->required();
-  command->add_flag("--forget", arguments->forget, "Make wholly trimmed tags new again");
+  auto* forget = command->add_flag("--forget", arguments->forget,
+                                   "Make wholly trimmed tags new again, after retention.ids");
+  command->add_flag("--wait", arguments->wait, "Return only once the tags are forgotten")->needs(forget);
 
   command = add("release", "End a tag's hold, so that trims take its records", release);
   command->add_option("TAG", arguments->tag, "The held tag")->required();

@@ -50,6 +50,11 @@ Error blocked_by(std::string_view waiting_for) {
   return {.retry = true, .message = "it is waiting for " + std::string(waiting_for)};
 }
 
+bool awaits_forgetting(Bytes result) {
+  const auto completion = decode<wire::Completion>(result);
+  return completion && !completion->done;
+}
+
 Error failure_of_wait(Error error) {
   error.outcome = Outcome::kUnknown;
   error.message = "it was accepted, but the wait for its end failed: " + error.message;

@@ -33,5 +33,7 @@ std::optional<Erased> erased_of(const Message& answer, SeqNum upto);
 Error blocked_by(std::string_view waiting_for);
 // For an error that ends the wait for a command which has taken effect.
 Error failure_of_wait(Error error);
+// Whether a trim's result says that its tags have yet to be forgotten.
+bool awaits_forgetting(Bytes result);
 
 }  // namespace metalog::client

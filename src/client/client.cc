@@ -9,6 +9,8 @@
 #include "client/multiplexer.h"
 
 namespace metalog::client {
+
+constexpr Milliseconds kPause{200};  // Between the calls of a wait.
 namespace {
 
 template <class T>
@@ -112,6 +114,16 @@ Reply<uint64_t> Client::tail() {
 
 Reply<std::string> Client::trim(const Trim& trim) { return worker().start<std::string>(trim).get(); }
 
+Reply<std::string> Client::trim_and_wait(const Trim& trim) {
+  Reply<std::string> result = this->trim(trim);
+  while (result && awaits_forgetting(*result)) {
+    std::this_thread::sleep_for(kPause);
+    result = this->trim(trim);
+    if (!result) return failure_of_wait(result.error());
+  }
+  return result;
+}
+
 Reply<std::string> Client::release(const Release& release) {
   return worker().start<std::string>(release).get();
 }
@@ -121,7 +133,6 @@ Reply<HeldPage> Client::held(const ListHeld& list) { return worker().start<HeldP
 Reply<Erased> Client::erase(const Erase& erase) { return worker().start<Erased>(erase).get(); }
 
 Reply<Erased> Client::erase_and_wait(Erase erase) {
-  constexpr Milliseconds kPause{200};
   Reply<Erased> erased = this->erase(erase);
   // For an operator, who may have done what is needed just now.
   Milliseconds patience = erase.timeout.value_or(worker().timeout());

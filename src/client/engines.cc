@@ -117,7 +117,7 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
     append_message(engine.connection->output(), wire::Hello{.token = token_});
     engine.resumed_seq = mark_.seq;
     append_message(engine.connection->output(),
-                   wire::Resume{.wishes = wire::Resume::kTellTrimPoints | wire::Resume::kTellCrowded,
+                   wire::Resume{.wishes = wire::Resume::kTellTrimPoint | wire::Resume::kTellCrowded,
                                 .incarnation = IncarnationId{mark_.life},
                                 .seq = SeqNum(mark_.seq)});
   }
@@ -209,7 +209,7 @@ void Engines::on_message(size_t label, const Message& message) {
   if (const auto crowded = message.as<wire::Crowded>()) return on_crowded(engine, 1ms * crowded->queued_ms);
   if (message.type == wire::Progress::kType) return;
   if (message.type == wire::Incarnation::kType && on_incarnation(label, message)) return;
-  if (message.type == wire::TrimPoints::kType && on_trim_points(label, message)) return;
+  if (message.type == wire::NewTrimPoint::kType && on_trim_point(label, message)) return;
   uint64_t request = 0;
   Bytes body = message.body;
   if (!take(body, request) || engine.answers_owed == 0) return on_lost(label, "it sent an answer to nothing");
@@ -247,11 +247,10 @@ bool Engines::on_incarnation(size_t index, const Message& message) {
   return true;
 }
 
-bool Engines::on_trim_points(size_t index, const Message& message) {
-  auto told = message.as<wire::TrimPoints>();
-  if (!told || told->newest_first.empty()) return false;
-  engines_[index].trimmed_before = told->newest_first.front().before;
-  owner_.on_trim_points(std::move(told->newest_first));
+bool Engines::on_trim_point(size_t index, const Message& message) {
+  const auto told = message.as<wire::NewTrimPoint>();
+  if (!told) return false;
+  engines_[index].trimmed_before = told->before;
   return true;
 }
 

@@ -33,7 +33,6 @@ class Engines final : public Connection::Listener {
     // False if the answer is malformed. It must call `note_reach` before it passes the answer on.
     virtual bool on_answer(size_t engine, uint64_t request, const Message& answer) = 0;
     // There is at least one.
-    virtual void on_trim_points(std::vector<wire::AgedTrim> newest_first) = 0;
     // An engine says that the session's requests queue for so long.
     virtual void on_crowded(Duration queued) = 0;
     // Nothing that was sent to this engine will be answered. The owner must withdraw what is unsent.
@@ -124,8 +123,8 @@ class Engines final : public Connection::Listener {
   void on_greeting(size_t index, const Message& message);
   // These are false if it is malformed.
   [[gnu::noinline]] bool on_incarnation(size_t index, const Message& message);
-  [[gnu::noinline]] bool on_trim_points(size_t index, const Message& message);
   [[gnu::noinline]] void on_crowded(Engine& engine, Duration queued);
+  [[gnu::noinline]] bool on_trim_point(size_t index, const Message& message);
   size_t choose_past_suspects(size_t first, Time now);
   void start_trial(size_t index, Time now);
   void end_trial(size_t index, const Message& answer);

@@ -22,9 +22,6 @@ constexpr Duration kHorizonStep = 250ms;
 constexpr size_t kMostQueued = 16;
 constexpr size_t kCallerStateBytes = 6 * kCacheLineBytes;
 
-constexpr const char* kTooSlow =
-    "the answers are too slow to tell whether the append began before the trim that freed its ID";
-
 SeqNum reach_of(const Page& page) { return SeqNum(page.upto); }
 SeqNum reach_of(const Appended& appended) { return SeqNum(appended.seq); }
 SeqNum reach_of(const HeldPage& page) {
@@ -124,7 +121,6 @@ void Multiplexer::admit(Operation& operation) {
   operation.follows = std::exchange(is_answering_, false);
   operation.stage = Stage::kQueued;
   operation.deadline = kNever;
-  if (operation.request.needs_date) operation.began = dates_.begin(clock_now());
   queued_.push_back(&operation);
   // With few operations pending, another round of the loop would cost more than the readings that it saves.
   if (queued_.size() >= kMostQueued || under_way() <= kMostQueued) return launch_queued();
@@ -145,6 +141,7 @@ void Multiplexer::admit(Operation& operation) {
     // An abort or a fork has ended it.
     if (operation->stage != Stage::kQueued) continue;
     const Request& request = operation->request;
+    operation->began = clock_.real();
     operation->wait_until = clock_.real() + request.wait;
     operation->deadline = now + request.wait + request.timeout.value_or(options_.timeout);
     if (operation->deadline < horizon_) watch_deadline(*operation);
@@ -217,7 +214,6 @@ void Multiplexer::release(Operation& operation) {
   if (operation.request.message.capacity() > kKeptBufferBytes) operation.request.message = {};
   operation.stage = Stage::kFree;
   operation.maybe_applied = false;
-  operation.has_met_its_id = false;
   operation.since = {};
   operation.failures = 0;
   operation.last_error.reset();
@@ -238,11 +234,9 @@ void Multiplexer::attempt(Operation& operation, size_t first_engine, Time now) {
   operation.stage = Stage::kInFlight;
   operation.engine = engine;
   operation.sent_at = now;
-  operation.sent_at_real = clock_.real();
   const Request& request = operation.request;
-  if (request.needs_date && !request.needs_tail && operation.since == SeqNum() &&
-      dates_.is_fresh(clock_.real()))
-    set_date(operation, dates_.date_of(operation.began));
+  if (request.needs_date && !request.needs_tail && operation.since == SeqNum())
+    set_date(operation, dates_.date(clock_.real()));
   const Duration wait = std::max(operation.wait_until - clock_.real(), Duration::zero());
   operation.request.write_attempt(engines_->output_for_request(engine, now, operation.request.message.size()),
                                   operation.number, attempt_timeout(operation, now + wait),
@@ -256,10 +250,6 @@ void Multiplexer::set_date(Operation& operation, SeqNum since) {
     operation.tail_seen = SeqNum(mark().seq);
   }
   operation.since = since;
-}
-
-void Multiplexer::on_trim_points(std::vector<wire::AgedTrim> newest_first) {
-  dates_.hear(std::move(newest_first), clock_now());
 }
 
 // A little short of the deadline, so that the engine's own account of a failure arrives in time. If there are
@@ -353,19 +343,10 @@ void Multiplexer::on_error(Operation& operation, const Error& error) {
     return on_failed_attempt(operation, error);
   const Time now = clock_.read();
   dates_.renew(seq, clock_.real());
-  // The trim may turn out to be older than the call. If it isn't, the call begins again only if no record is
-  // known to have had its ID. A slow refusal may not tell, and then the same is sent again.
-  SeqNum date = dates_.date_of(operation.began);
-  if (date <= operation.since && error.retry && !operation.has_met_its_id) date = seq;
-  if (operation.may_advance_to(date)) {
-    set_date(operation, date);
-    attempt(operation, operation.engine, now);
-  } else if (operation.may_advance_to(dates_.date_at_best(operation.began, operation.sent_at_real))) {
-    operation.has_met_its_id |= !error.retry;
-    rest(operation, {.code = ErrorCode::kUnavailable, .retry = true, .message = kTooSlow});
-  } else {
-    on_failed_attempt(operation, error);
-  }
+  const bool is_young = operation.since == SeqNum() || clock_.real() - operation.began < Dates::kRedatingTime;
+  if (!error.retry || !is_young || !operation.may_be_dated(seq)) return on_failed_attempt(operation, error);
+  set_date(operation, seq);
+  attempt(operation, operation.engine, now);
 }
 
 bool Multiplexer::on_sequel(Operation& operation, std::optional<Page> page) {
@@ -517,8 +498,7 @@ void Multiplexer::fail(Operation& operation, Error error) {
   error.outcome = operation.in_doubt() ? Outcome::kUnknown : Outcome::kNotApplied;
   // A new call could make a second record. The engine can tell only if it has had the only attempt.
   const bool engine_knows = operation.request.is_passed && operation.failures == 0;
-  const bool may_repeat = operation.has_met_its_id || (operation.in_doubt() && !engine_knows);
-  if (error.code == ErrorCode::kTrimmed && may_repeat) error.retry = false;
+  if (error.code == ErrorCode::kTrimmed && operation.in_doubt() && !engine_knows) error.retry = false;
   const AnyCallback done = std::move(operation.done);
   release(operation);
   call_back(done, error);

@@ -79,25 +79,22 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
 
     // Whether no record that an attempt has made, or will make, lies below this date.
     bool may_be_dated(SeqNum date) const { return !in_doubt() || date <= tail_seen + 1; }
-    bool may_advance_to(SeqNum date) const { return date > since && may_be_dated(date); }
 
     // An attempt's request number has the slot in its low half. The high half counts the slot's attempts,
     // so that a late answer matches nothing.
     uint64_t number = 0;
     Stage stage = Stage::kFree;
     bool maybe_applied = false;
-    bool has_met_its_id = false;  // A refusal has shown that a trimmed record had it.
-    bool follows = false;         // It is the first call that another one's callback has made.
-    bool in_window = false;       // From its first attempt to its end, unless it is a blocking read.
+    bool follows = false;    // It is the first call that another one's callback has made.
+    bool in_window = false;  // From its first attempt to its end, unless it is a blocking read.
     uint32_t failures = 0;
     size_t engine = 0;
     Time wait_until;  // These two are in real time, unlike the others.
-    Time sent_at_real;
+    Time began;
     Time deadline;
     Time sent_at;
     SeqNum since;  // An append's date. While it is zero, attempts only ask for one, and can't take effect.
     SeqNum tail_seen;  // When it was dated. A record that it makes comes later.
-    Dates::Beginning began;
     Request request;
     AnyCallback done;
     std::unique_ptr<Error> last_error;
@@ -116,7 +113,6 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void expect(const Message& answer) override;
   bool on_answer(size_t engine, uint64_t request, const Message& answer) override;
   void on_lost(size_t engine, const Error& error) override;
-  void on_trim_points(std::vector<wire::AgedTrim> newest_first) override;
   [[gnu::noinline]] bool on_rare_answer(Operation& operation, const Message& answer);
   void on_error(Operation& operation, const Error& error);
   bool on_sequel(Operation& operation, std::optional<Page> page);  // False if the answer is no page.

@@ -9,7 +9,7 @@ from local_cluster import METALOG, LocalCluster
 
 class CommandCase(unittest.TestCase):
     def setUp(self) -> None:
-        self.cluster = LocalCluster("--engines", "2", "--shards", "4")
+        self.cluster = LocalCluster("--engines", "2", "--shards", "4", "--set", "retention.ids=1s")
         self.addCleanup(self.cluster.close)
         self.environment = {key: value for key, value in os.environ.items() if not key.startswith("METALOG_")}
         self.target = ["--dir", str(self.cluster.dir)]

@@ -79,7 +79,7 @@ class Records(CommandCase):
         self.output("trim", "--before", "5")
         self.assertIn("--after 4", self.refusal("read", "a"))
         self.assertIn("trimmed", self.refusal("latest", "b"))
-        self.output("trim", "--before", "5", "--forget")
+        self.output("trim", "--before", "5", "--forget", "--wait")
         self.assertEqual(self.output("latest", "b", "--json"), "null\n")
 
     def test_a_follower_outlasts_a_restart(self) -> None:

@@ -118,7 +118,8 @@ TEST_F(Requests, SteadySignalsKeepNeitherAStartNorAHandOverOut) {
   EXPECT_TRUE(first && *first);
   const auto second = start_once("ship/own");
   EXPECT_TRUE(second && !*second);
-  EXPECT_EQ(last_id_of("ship/own"), dispatcher::kStartId);
+  const sim::Read start{.tag = "ship/own", .limit = 1, .id = std::string(dispatcher::kStartId)};
+  EXPECT_THAT(cluster.engine(0).call(start).records, testing::SizeIs(1));  // The last signal may follow it.
   EXPECT_THAT(cluster.engine(0).held("ship/own"), testing::SizeIs(1));
 }
 

@@ -196,10 +196,12 @@ void Rig::start_child(const std::string& id, const std::string& parent, Plan pla
 
 void Rig::signal(const std::string& id) {
   insist([this, id, signal_id = text(++signals_)](const auto& done) {
-    dispatcher::signal_workflow(log(), {id}, "go", "", signal_id,
-                                [done](const Reply<client::Appended>& reply) {
-                                  done(reply || reply.error().code == client::ErrorCode::kEnded);
-                                });
+    dispatcher::signal_workflow(
+        log(), {id}, "go", "", signal_id, [done](const Reply<client::Appended>& reply) {
+          // A network that may repeat messages leaves every such refusal in doubt.
+          const bool was_sent = !reply && reply.error().message.find("appended before") != std::string::npos;
+          done(reply || was_sent || reply.error().code == client::ErrorCode::kEnded);
+        });
   });
 }
 

@@ -392,7 +392,7 @@ class Calls(FunctionCase):
         eventually("they are released", lambda: not self.do("held", "$workflows/"))
 
     def test_workflows_are_listed_though_their_notes_were_trimmed_before_any_dispatcher_ran(self):
-        self.begin(LocalCluster)
+        self.begin(LocalCluster, "--set", "retention.ids=0")
         expected = {}
         for flags in [], ["--forget"]:
             for state, note in ("running", "signal/1"), ("waiting", "workflow/suspend/1"), (None, "result"):

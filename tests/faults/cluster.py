@@ -276,7 +276,9 @@ def add_cluster_options(parser: argparse.ArgumentParser, settings: Sequence[str]
     counts = {"f": 1, "sequencers": 3, "storage": 4, "shards": 8, "engines": 3, "relays": 0, "loops": 1}
     for name, count in counts.items():
         parser.add_argument(f"--{name}", type=int, default=count, metavar="N", help="the cluster's shape")
-    parser.add_argument("--set", dest="settings", action="append", default=list(settings), help="KEY=VALUE")
+    parser.add_argument(
+        "--set", dest="settings", action="append", default=["retention.ids=3s", *settings], help="KEY=VALUE"
+    )
     parser.add_argument("--no-sandbox", action="store_true", help="run on loopback, even as root")
 
 

@@ -63,7 +63,7 @@ class OldClient:
 
 class LateRequests(unittest.TestCase):
     def setUp(self) -> None:
-        cluster = self.cluster = LocalCluster("--engines", "2")
+        cluster = self.cluster = LocalCluster("--engines", "2", "--set", "retention.ids=1s")
         self.addCleanup(cluster.close)
         self.engine, other = cluster.nodes("engine")
         self.other = Api(other["http"])
@@ -95,7 +95,10 @@ class LateRequests(unittest.TestCase):
 
     def trim_all(self) -> None:
         query = {"before": self.tail() + 1, "forget": "true"}
-        self.assertEqual(self.other.call("POST", "/v1/trim", b"", None, query)[0], 200)
+        eventually(
+            "the tags are forgotten",
+            lambda: self.other.call("POST", "/v1/trim", b"", None, query)[1]["forgotten"],
+        )
 
     @contextlib.contextmanager
     def paused_engine(self) -> Iterator[None]:
@@ -118,7 +121,7 @@ class LateRequests(unittest.TestCase):
                 self.assertIn(self.other.append(b"", f"id{index}", tag="t")[0], (200, 201))
             self.trim_all()
             tail = self.tail()
-        self.assertEqual({caller.answer() for caller in callers}, {"trimmed"})
+        self.assertEqual({caller.answer() for caller in callers}, {"unavailable", "trimmed"})
         self.assertEqual(self.tail(), tail)
 
     def test_a_paused_engine_neither_starts_nor_signals_an_ended_workflow(self) -> None:
@@ -129,7 +132,7 @@ class LateRequests(unittest.TestCase):
             self.assertEqual(self.post(f"/v1/workflows/cancel?id=w&force=true&upto={self.tail()}"), 200)
             self.trim_all()
             tail = self.tail()
-        self.assertEqual({caller.answer() for caller in callers}, {"trimmed"})
+        self.assertEqual({caller.answer() for caller in callers}, {"unavailable"})
         self.assertEqual(self.tail(), tail)
 
     def test_a_paused_engine_touches_nothing_that_came_after_the_request(self) -> None:
@@ -196,7 +199,7 @@ class LateRequests(unittest.TestCase):
                 caller.connection.request("POST", f"/v1/records?tag=t{date}", b"", {"Idempotency-Key": key})
         dated, undated = (json.load(caller.connection.getresponse()) for caller in callers)
         self.assertIs(dated["duplicate"], False)
-        self.assertEqual((undated["error"], undated["retry"]), ("trimmed", True))
+        self.assertTrue(undated.get("retry") or undated["duplicate"] is False, undated)
 
     def test_a_request_with_a_date_works_however_late_it_comes(self) -> None:
         date = self.other.append(b"old", tag="t", hold="true")[1]["seq"]

@@ -276,7 +276,7 @@ class Records(unittest.TestCase):
 
 class Trimming(unittest.TestCase):
     def test_a_trimmed_tag_is_gone_until_it_is_forgotten(self):
-        cluster = LocalCluster()
+        cluster = LocalCluster("--set", "retention.ids=0")
         self.addCleanup(cluster.close)
         api = Api(cluster.nodes("engine")[0]["http"])
         api.append(b"", tag="old")

@@ -23,5 +23,7 @@ class Retention(OperatorCase):
             self.restart(name)
 
         status = self.await_status("it is trimmed", lambda status: status["trimmed_before"] == 2)
-        self.assertEqual(status["retention"], {"age_ms": 200, "size_bytes": 0, "forget_age_ms": 0})
+        self.assertEqual(
+            status["retention"], {"age_ms": 200, "size_bytes": 0, "forget_age_ms": 0, "ids_ms": 120_000}
+        )
         self.healthy_nodes()

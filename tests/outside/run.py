@@ -99,7 +99,7 @@ def main() -> int:
     print("in", folder, flush=True)
     cluster = Cluster(options.binary.resolve(), folder / "cluster", options.seed)
     try:
-        cluster.do("up", *flags)
+        cluster.do("up", "--set", "retention.ids=0", *flags)
         failures = record(cluster, folder, options)
     finally:
         cluster.do("down")

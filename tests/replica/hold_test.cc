@@ -5,15 +5,15 @@
 namespace metalog::storage {
 namespace {
 
-TEST(AnEndedHold, LosesIdsOnlyToTheReleaseThatEndedIt) {
-  Hold hold(StoredHold{.newest = SeqNum(5), .copied_from = SeqNum(1)});
-  ASSERT_EQ(hold.state(), HoldState::kEnded);
-  for (const SeqNum release : {SeqNum(10), SeqNum(30)}) {
-    hold.on_release(release);
-    hold.on_trimmed_release(release, {});
-  }
-  EXPECT_TRUE(hold.release_took(SeqNum(5), SeqNum(10)));
-  EXPECT_FALSE(hold.release_took(SeqNum(5), SeqNum(20)));
+TEST(AHeldTag, DropsItsOlderIdsThoughItHasLostMoreSince) {
+  Hold first(StoredHold{.newest = SeqNum(1), .floor = SeqNum(1), .copied_from = SeqNum(1)});
+  first.on_give_up(SeqNum(10));
+  Hold second(first.to_store(SeqNum(8), SeqNum(100), SeqNum(50)));
+  second.on_give_up(SeqNum(20));
+  EXPECT_EQ(second.to_store(SeqNum(18), SeqNum(200), SeqNum(99)).copied_from, SeqNum(1));
+  const StoredHold due = second.to_store(SeqNum(18), SeqNum(200), SeqNum(100));
+  EXPECT_EQ(due.copied_from, SeqNum(9));
+  EXPECT_EQ(Hold(due).to_store(SeqNum(18), SeqNum(300), SeqNum(200)).copied_from, SeqNum(20));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""An append is dated by the trims that came before its call began, however late each client hears of them."""
+"""A repeat of a trimmed record is refused, and a call whose date is too old gets another."""
 
 import asyncio
 import os
@@ -15,7 +15,8 @@ from test_conformance import COMMANDS
 from test_late_calls import CommandLine, Sdk
 from watching import PATIENCE_S, eventually
 
-READ, ERROR, DATED_APPEND, TRIM_POINTS = 5, 10, 16, 23
+REDATING_S = 9
+READ, ERROR, DATED_APPEND = 5, 10, 16
 TRIMMED = 5
 
 
@@ -27,14 +28,23 @@ def is_charge(message):
     return b"charge" in message
 
 
+def is_new(client, tag):
+    try:
+        return client.latest(tag) is None
+    except metalog.Trimmed:
+        return False
+
+
 def too_old(append, trimmed_before):
     """The answer of a shard that no longer knows the trimmed IDs."""
     return struct.pack("<B8sB??QI", ERROR, append[1:9], TRIMMED, False, True, trimmed_before, 3) + b"old"
 
 
-class Dates(unittest.TestCase):
+class WithAWindow(unittest.TestCase):
+    window = "1h"
+
     def setUp(self):
-        cluster = LocalCluster("--engines", "2", "--shards", "1")
+        cluster = LocalCluster("--engines", "2", "--shards", "1", "--set", f"retention.ids={self.window}")
         self.addCleanup(cluster.close)
         self.engine, other = cluster.nodes("engine")
         self.log = self.enterContext(metalog.Client(other["address"], timeout=PATIENCE_S))
@@ -47,6 +57,8 @@ class Dates(unittest.TestCase):
             with self.subTest(caller.name):
                 check(caller, gate, caller.name)
 
+
+class Repeats(WithAWindow):
     def repeat_slowly(self, **options):
         def check(caller, gate, tag):
             first = self.log.append(tag, "charge", id="once").seq
@@ -65,46 +77,29 @@ class Dates(unittest.TestCase):
     def test_nor_does_one_that_first_reads_the_tail(self):
         self.repeat_slowly(release=True)
 
-    def test_nor_does_one_that_is_sent_again_until_the_shard_has_dropped_its_id(self):
+    def test_a_young_call_that_is_called_too_old_gets_a_new_date(self):
         def check(caller, gate, tag):
-            first, again = self.log.append(tag, "charge", id="once").seq, []
-            began = time.monotonic()
+            first, attempts = self.log.append(tag, "earlier").seq, []
+            gate.open(lambda it: is_charge(it) and not attempts and not attempts.append(it))
             call = caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once")
+            began = time.monotonic()
             gate.await_held()
             self.log.trim(first + 1)
-            time.sleep(time.monotonic() - began)  # Its refusal is now too slow to tell.
-            gate.open(lambda it: is_charge(it) and not again and not again.append(it))
-            gate.await_held()
-            gate.tell(too_old(again[0], first + 1))
-            self.assertEqual(call(), ("trimmed", "not_applied"))
-            self.assertEqual(self.log.tail(), first)
+            gate.tell(too_old(attempts[0], first + 1))
+            self.assertTrue(call() is None or time.monotonic() - began > REDATING_S)
 
-        self.for_each_client(check, is_charge)
+        self.for_each_client(check, lambda _: False)
 
-    def test_nor_does_a_built_request_that_was_refused_and_is_sent_again_then(self):
-        gate, again = Gate(self.engine["address"], is_charge), []
-        self.addCleanup(gate.close)
-        client = self.enterContext(
-            metalog.Client(gate.endpoint, timeout=PATIENCE_S, silence_limit=PATIENCE_S)
-        )
-        first = self.log.append("order", "charge", id="once").seq
-        repeat = metalog.request.append("order", "charge", id="once")
-        with ThreadPoolExecutor() as pool:
-            call = pool.submit(client.call, repeat)
-            gate.await_held()
-            self.log.trim(first + 1)
-            gate.open()
-            self.assertRaises(metalog.Trimmed, call.result)
-            gate.open(lambda it: is_charge(it) and not again and not again.append(it))
-            call = pool.submit(client.call, repeat)
-            gate.await_held()
-            gate.tell(too_old(again[0], first + 1))
-            self.assertRaises(metalog.Trimmed, call.result)
-        self.assertEqual(self.log.tail(), first)
+
+class ForgottenTags(WithAWindow):
+    window = "100ms"
+
+    def forget(self, seq):
+        self.log.trim(seq + 1, forget=True, wait=True)
 
     def test_a_new_call_that_gets_its_date_only_after_another_trim_is_a_new_append(self):
         def check(caller, gate, tag):
-            self.log.trim(self.log.append(tag, "charge", id="once").seq + 1)
+            self.forget(self.log.append(tag, "charge", id="once").seq)
             call = caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once")
             gate.await_held()
             self.log.trim(self.log.append("other", "").seq + 1)
@@ -113,26 +108,25 @@ class Dates(unittest.TestCase):
 
         self.for_each_client(check, is_request)
 
+    def test_so_is_one_right_after_another_clients_forgetting(self):
+        def check(caller, gate, tag):
+            for _ in range(3):
+                self.assertIsNone(caller.start(gate.endpoint, do="append", tag=tag, data="x", id="again")())
+                self.forget(self.log.tail())
+
+        self.for_each_client(check, lambda _: False)
+
     def test_so_is_one_whose_engine_slept_through_the_trim(self):
         def check(caller, gate, tag):
             first = self.log.append(tag, "charge", id="once").seq
             os.kill(self.engine["pid"], signal.SIGSTOP)
             try:
-                self.log.trim(first + 1)
+                self.forget(first)
                 call = caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once")
                 eventually("it asks for a date", lambda: any(map(is_request, gate.passed)))
             finally:
                 os.kill(self.engine["pid"], signal.SIGCONT)
             self.assertIsNone(call())
-
-        self.for_each_client(check, lambda _: False)
-
-    def test_so_is_one_whose_first_refusal_was_too_slow_to_tell(self):
-        def check(caller, gate, tag):
-            delays = iter([0.8, 0.8])  # Of its date, and of its refusal.
-            gate.delay_of = lambda it: next(delays, 0) if it[0] == TRIM_POINTS else 0
-            self.log.trim(self.log.append(tag, "charge", id="once").seq + 1)
-            self.assertIsNone(caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once")())
 
         self.for_each_client(check, lambda _: False)
 
@@ -147,7 +141,7 @@ class Dates(unittest.TestCase):
                     await asyncio.sleep(0.001)
                 gate.open()
                 gate.await_answers()
-                self.log.trim(first + 1)
+                self.forget(first)
                 await slow
                 return await client.append("t", "charge", id="once")
 
@@ -155,7 +149,7 @@ class Dates(unittest.TestCase):
         self.addCleanup(gate.close)
         self.assertFalse(asyncio.run(scene()).duplicate)
 
-    def test_a_client_that_has_seen_a_trim_may_use_its_ids_at_once(self):
+    def test_a_client_that_has_seen_a_forgetting_may_use_its_ids_at_once(self):
         with (
             metalog.Client(self.engine["address"], timeout=PATIENCE_S) as client,
             ThreadPoolExecutor() as pool,
@@ -163,5 +157,5 @@ class Dates(unittest.TestCase):
             for _ in range(5):
                 first = client.append("t", "charge", id="once", if_last=0).seq
                 pool.submit(self.log.trim, first + 1, forget=True)
-                while client.latest("t"):
+                while not is_new(client, "t"):
                     time.sleep(0.001)

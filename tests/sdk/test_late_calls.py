@@ -139,17 +139,8 @@ class LateCalls(unittest.TestCase):
             gate.open()
             self.assertEqual(call()[0], "trimmed")
             self.assertEqual(self.log.tail(), first)
-            self.assertIsNone(caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once")())
 
         self.for_each_client(check, lambda message: b"charge" in message)
-
-    def test_a_new_call_right_after_another_clients_trim_is_a_new_append(self):
-        def check(caller, gate, tag):
-            for _ in range(3):
-                self.assertIsNone(caller.start(self.engine, do="append", tag=tag, data="x", id="again")())
-                self.log.trim(self.log.tail() + 1)
-
-        self.for_each_client(check, lambda _: False)
 
     def test_a_built_append_keeps_its_date_and_its_doubt(self):
         built = request.append("t", b"charge")
@@ -163,6 +154,7 @@ class LateCalls(unittest.TestCase):
     def test_an_append_with_a_given_date_keeps_it(self):
         since = self.log.call(request.date())
         self.log.trim(self.log.append("t", b"", id="step").seq + 1)
+        self.log.tail()
         self.assertEqual((since, self.log.call(request.date())), (1, 2))
         with self.assertRaises(metalog.Trimmed):
             self.log.call(request.append_batch("t", [metalog.Entry(b"", "step")], since=since))

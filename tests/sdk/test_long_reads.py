@@ -18,7 +18,7 @@ LARGE = bytes(1 << 20)  # The command line's pages end only by their size.
 
 class LongReads(unittest.TestCase):
     def setUp(self):
-        cluster = LocalCluster("--engines", "1", "--shards", "1")
+        cluster = LocalCluster("--engines", "1", "--shards", "1", "--set", "retention.ids=0")
         self.addCleanup(cluster.close)
         [self.engine] = cluster.nodes("engine")
         self.log = self.enterContext(metalog.Client(self.engine["address"], timeout=PATIENCE_S))

@@ -15,6 +15,7 @@ Rig::Rig(RigOptions options)
                .f = options.f,
                .engines = options.engines,
                .policy = {options.retention, options.rebuild_after},
+               .id_window = options.id_window,
                .snapshot_every_entries = options.snapshot_every_entries,
                .file_bytes = 128 * kKiB} {
   for (size_t i = 0; i < options.sequencers; ++i)

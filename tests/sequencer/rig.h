@@ -24,6 +24,7 @@ struct RigOptions {
   std::vector<std::string> engines;  // That the sequencers' files name.
   bool scripted = false;             // No storage loop runs: the test makes their reports up.
   Retention retention;
+  Duration id_window{};
   Duration rebuild_after = 60s;
   uint64_t snapshot_every_entries = 200;
 };

@@ -46,8 +46,7 @@ class CreditsTest : public testing::Test {
 
   sim::World world{1};
   Env& env = world.add_host("engine", make_address(Role::kEngine, 1)).env();
-  Rising trim_points;
-  Clients clients{env, kMiB, trim_points};
+  Clients clients{env, kMiB};
   Credits credits{env, clients};
   Slots<Request> slots{Pool::kReads, 0};
   std::array<std::deque<std::pair<Time, Token>>, 2> under_way;

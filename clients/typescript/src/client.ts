@@ -114,9 +114,15 @@ export class Client {
   async trim(before: Seq, options: TrimOptions = {}): Promise<void> {
     const trim = request.trim(before, options.forget ?? false);
     const { upto, rest } = await this.#readTail(options);
-    if (before <= upto + 1n) return this.#call(() => trim, rest);
-    const message = `\`before\` is ${String(before)}, but the log ends at ${String(upto)}`;
-    throw new MetalogError({ code: "beyond_tail", message, seq: upto });
+    if (before > upto + 1n) {
+      const message = `\`before\` is ${String(before)}, but the log ends at ${String(upto)}`;
+      throw new MetalogError({ code: "beyond_tail", message, seq: upto });
+    }
+    let done = await this.#call(() => trim, rest);
+    while (done !== true && options.wait === true) {
+      await sleep(PURGE_PAUSE_MS);
+      done = await this.#call(() => trim, options).catch(failInDoubt);
+    }
   }
 
   /** Ends the tag's hold, or gives up its older records. */
@@ -207,7 +213,6 @@ export class Client {
   async #appendAndRelease(make: () => request.Request<Appended>, options: BatchOptions): Promise<Appended> {
     const append = make();
     if (append.type !== RELEASING_APPEND) return this.#call(() => append, options);
-    append.began = this.#session.dates.begin();
     const { upto, rest } = await this.#readTail(options);
     request.extendRelease(append, upto);
     return this.#call(() => append, rest);

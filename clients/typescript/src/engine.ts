@@ -18,10 +18,10 @@ import {
   LIFE,
   LIST_HELD,
   Malformed,
+  NEW_TRIM_POINT,
   PROGRESS,
   type Reader,
   tailOf,
-  TRIM_POINTS,
 } from "./wire.js";
 
 const PING_REQUEST = read(tailOf, undefined, { upto: 0, limit: 0 }); // Needs no other node.
@@ -34,15 +34,13 @@ export interface Operation {
   reject: (error: unknown) => void;
   /** These two are in real time, unlike the others. */
   waitUntil: number;
-  sentAtReal: number;
+  began: number;
   deadline: number;
   sentAt: number;
   /** An append's date. While it is 0, attempts only ask for one, and can't take effect. */
   since: bigint;
   /** When it was dated. A record that it makes comes later. */
   tailSeen: bigint;
-  /** A refusal has shown that a trimmed record had it. */
-  hasMetItsId: boolean;
   /** It is in the window from its first attempt on, unless it is a blocking read. */
   place: "outside" | "window" | "ended";
   failures: number;
@@ -219,7 +217,6 @@ export class Engine {
   #send(connection: Connection, number: number, operation: Operation, now: number): void {
     const { retry, endpoints, silenceLimitMs } = this.owner.settings;
     operation.sentAt = now;
-    operation.sentAtReal = this.owner.clock.real;
     let left = operation.deadline - now;
     const waitMs =
       // Rounding could otherwise make what is left a little longer than the whole.
@@ -251,8 +248,9 @@ export class Engine {
   #onAnswer(connection: Connection, answer: Reader): void {
     if (answer.type === PROGRESS) return;
     const { mark, dates, clock } = this.owner;
-    if (answer.type === TRIM_POINTS) {
-      connection.trimmedBefore = dates.hear(answer);
+    if (answer.type === NEW_TRIM_POINT) {
+      answer.skip(12);
+      connection.trimmedBefore = answer.u64();
       return;
     }
     if (answer.type === LIFE) {

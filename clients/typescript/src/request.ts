@@ -2,7 +2,6 @@
 import { randomFillSync } from "node:crypto";
 import { existsSync, openSync, readSync } from "node:fs";
 
-import type { TrimPoint } from "./dates.js";
 import { invalid, MetalogError } from "./errors.js";
 import type {
   ApiOptions,
@@ -50,8 +49,6 @@ export interface Request<T> {
   paged?: boolean;
   /** An append's date, if its caller gave one. Then it never begins again with a later one. */
   since?: bigint | undefined;
-  /** When an append's call began, and the trim point that was known then. */
-  began?: TrimPoint | undefined;
 }
 
 const out = new Writer();
@@ -174,11 +171,12 @@ function selection(prefix: string, share: unknown, batches: boolean): void {
   out.u8(batches ? 1 : 0);
 }
 
-export function trim(before: Seq, forget: boolean): Request<void> {
+/** Its result is true once the tags are forgotten too. */
+export function trim(before: Seq, forget: boolean): Request<boolean | string> {
   out.discard();
   out.u64(checkedWhole("before", before));
   out.u8(forget ? 1 : 0);
-  return { type: wire.TRIM, body: out.take(), decode: wire.doneOf, waitMs: 0, needsQuorum: true };
+  return { type: wire.TRIM, body: out.take(), decode: wire.purgeOf, waitMs: 0, needsQuorum: true };
 }
 
 /** `upto` is the tail when the call began, so that a late attempt can't end a later hold. */
@@ -315,7 +313,6 @@ function finishAppend(start: number, options: BatchOptions): Request<Appended> {
     waitMs: 0,
     needsQuorum: true,
     since,
-    began: undefined,
   };
 }
 

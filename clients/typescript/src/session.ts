@@ -1,7 +1,7 @@
 // Takes each operation through its attempts: which engine, when to retry, when to give up, and the outcome.
 import { Aborts } from "./aborts.js";
 import { Clock } from "./clock.js";
-import { Dates } from "./dates.js";
+import { Dates, REDATING_MS } from "./dates.js";
 import { backoff, Engine, type Operation, type Owner, unavailable } from "./engine.js";
 import { type Failure, MetalogError } from "./errors.js";
 import { Mark } from "./mark.js";
@@ -18,8 +18,6 @@ const QUEUED: Failure = {
   retry: true,
 };
 const FULL: Failure = { code: "overloaded", message: "the client has too much pending", retry: true };
-const TOO_SLOW =
-  "the answers are too slow to tell whether the append began before the trim that freed its ID";
 
 function inDoubt({ maybeApplied, request, since }: Operation): boolean {
   const reads = [READ, FOLLOW, SCAN, LIST_HELD, FUNCTION_KEYS].includes(request.type);
@@ -72,11 +70,8 @@ export class Session implements Owner {
     }
     const timeoutMs = checkedMs("timeoutMs", options.timeoutMs ?? settings.timeoutMs);
     const now = this.clock.read();
-    if (request === ASK_DATE) {
-      if (this.clock.real < this.dates.freshUntil) return resolve(this.dates.trimmedBefore as T);
-    } else if (isAppend(request)) {
-      request.began ??= this.dates.begin();
-    }
+    if (request === ASK_DATE && this.clock.real < this.dates.freshUntil)
+      return resolve(this.dates.trimmedBefore as T);
     const deadline = now + request.waitMs + timeoutMs;
     const operation: Operation = {
       request,
@@ -85,10 +80,9 @@ export class Session implements Owner {
       waitUntil: this.clock.real + request.waitMs,
       deadline,
       sentAt: now,
-      sentAtReal: this.clock.real,
+      began: this.clock.real,
       since: request.since ?? 0n,
       tailSeen: 0n,
-      hasMetItsId: false,
       failures: 0,
       maybeApplied: false,
       place: "outside",
@@ -130,7 +124,7 @@ export class Session implements Owner {
   dateOf(operation: Operation): bigint {
     if (operation.request === ASK_DATE) return 0n;
     if (operation.since === 0n && this.clock.real < this.dates.freshUntil)
-      this.#setDate(operation, this.dates.dateOf(operation.request.began));
+      this.#setDate(operation, this.dates.trimmedBefore);
     return operation.since;
   }
 
@@ -168,27 +162,18 @@ export class Session implements Owner {
     }
   }
 
-  /**
-   * The trim may turn out to be older than the call. If it isn't, the call begins again only if no record is
-   * known to have had its ID. A slow refusal may not tell, and then the same is sent again.
-   */
+  /** A refusal that allows a retry knows of no record with the ID, and only wants a newer date. */
   #onTrim(operation: Operation, failure: Failure, engine: number): void {
     const { seq = 0n } = failure;
     const { request, since } = operation;
     const now = this.clock.read();
     if (seq > since) this.dates.renew(seq, this.clock.real);
     if (request === ASK_DATE) return this.succeed(operation, seq);
-    let date = this.dates.dateOf(request.began);
-    if (date <= since && failure.retry && !operation.hasMetItsId) date = seq;
-    if (mayAdvanceTo(operation, date)) {
-      this.#setDate(operation, date);
-      this.#attempt(operation, engine, now);
-    } else if (mayAdvanceTo(operation, this.dates.dateAtBest(request.began, operation.sentAtReal))) {
-      operation.hasMetItsId ||= !failure.retry;
-      this.#rest(operation, unavailable(TOO_SLOW), engine + 1);
-    } else {
-      this.#fail(operation, { ...failure, retry: false });
-    }
+    if (!failure.retry || !mayAdvanceTo(operation, seq))
+      return this.#fail(operation, { ...failure, retry: false });
+    if (since > 0n && this.clock.real >= operation.began + REDATING_MS) return this.#fail(operation, failure);
+    this.#setDate(operation, seq);
+    this.#attempt(operation, engine, now);
   }
 
   #setDate(operation: Operation, date: bigint): void {

@@ -115,8 +115,10 @@ export interface Position {
 }
 
 export interface TrimOptions extends CallOptions {
-  /** Makes wholly trimmed tags new again. */
+  /** Makes wholly trimmed tags new again, once the cluster's `retention.ids` has passed. */
   forget?: boolean;
+  /** Returns only then. */
+  wait?: boolean;
 }
 
 export interface ReleaseOptions extends CallOptions {

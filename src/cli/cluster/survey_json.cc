@@ -57,10 +57,11 @@ Json json_of(const wire::ShardStatus& shard) {
           {"problem", shard.problem}, {"replica_status", details}};
 }
 
-Json json_of(const Retention& retention) {
+Json json_of(const Retention& retention, Duration id_window) {
   return {{"age_ms", retention.age / 1ms},
           {"size_bytes", retention.size_bytes},
-          {"forget_age_ms", retention.forget_age / 1ms}};
+          {"forget_age_ms", retention.forget_age / 1ms},
+          {"ids_ms", id_window / 1ms}};
 }
 
 Json json_of(const wire::Twin& twin) { return {{"node", twin.node}, {"host", twin.host}}; }
@@ -87,7 +88,9 @@ std::string format_json(const Survey& survey) {
       {"marker_bytes", known(cluster.additions.marker_bytes)},
       {"restore", cluster.supplement.restore ? Json(format_restore_id(*cluster.supplement.restore)) : Json()},
       {"f", known(cluster.f)},
-      {"retention", survey.silence.empty() ? json_of(cluster.additions.policy.retention) : Json()},
+      {"retention", survey.silence.empty()
+                        ? json_of(cluster.additions.policy.retention, cluster.supplement.id_window)
+                        : Json()},
       {"workflows", survey.workflows ? json_of(*survey.workflows) : Json()},
       {"twins", list_of(cluster.additions.twins)},
       {"crowded_shards", cluster.supplement.crowded_shards},

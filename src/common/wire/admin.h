@@ -7,7 +7,7 @@
 
 namespace metalog::wire {
 
-// Its result is empty.
+// Its result is an encoded Completion, which is done once the tags are forgotten too, if it asks for that.
 struct TrimCommand {
   SeqNum before;
   bool forget = false;
@@ -142,6 +142,7 @@ struct StatusExtras {
 
 // An answer of version 3 ends before this.
 struct StatusSupplement {
+  Duration id_window{};                  // The leader's.
   std::optional<IncarnationId> restore;  // The last that the log has gone through.
   // In order. They are under-replicated because one failure domain has too many of their replicas.
   std::vector<ShardId> crowded_shards;

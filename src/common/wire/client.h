@@ -14,12 +14,6 @@ inline constexpr uint32_t kClientMagic = 0x474f4c4d;  // "MLOG"
 inline constexpr uint16_t kClientVersion = 1;
 // For the key exchange, cheapest first. Some systems would prefer P-384, which costs twenty times as much.
 inline constexpr const char* kTlsGroups = "X25519:P-256:P-384:P-521";
-// An append first asks for a date, unless its client has learned the trim point within this time. An engine
-// waits longer before it acknowledges a trim, so a call that begins afterwards is dated by that trim at once.
-inline constexpr Duration kDateLifetime = 100ms;
-// An engine acknowledges a trim at least this long after the others have heard of it. That makes up for ages
-// which were as long on their way to a client.
-inline constexpr Duration kAllowedAgeDelay = 400ms;
 // A page ends at the first record that takes it past this.
 inline constexpr size_t kPageBytes = 4 * kMiB;
 inline constexpr uint32_t kMaxPageRecords = 100'000;
@@ -59,7 +53,7 @@ struct DatedAppend {
   static constexpr uint8_t kType = 16;
   uint64_t request = 0;
   uint32_t timeout_ms = 0;
-  // A trim point that the log had reached before the call began.
+  // The newest trim point that the client knew when the call began.
   // Zero only asks for one: the rest is ignored, and the answer is the error kTrimmed.
   SeqNum since;
   std::optional<SeqNum> if_last;
@@ -83,18 +77,15 @@ struct DatedAppended {
   SeqNum trimmed_before;  // For the client's next calls.
 };
 
-// The log was trimmed before this number at least so long ago.
-struct AgedTrim {
-  SeqNum before;
-  uint64_t age_us = 0;
-};
-
-// Tells a client which trims came before a call began. If its Resume has asked for that, this comes ahead of
-// the first answer that may show a new trim, and ahead of an append's kTrimmed. It answers no request.
-struct TrimPoints {
+// If a client's Resume has asked for it, this comes ahead of the first answer that may show a new trim. It
+// answers no request.
+struct NewTrimPoint {
   static constexpr uint8_t kType = 23;
   uint64_t request = 0;
-  std::vector<AgedTrim> newest_first;
+  uint32_t count =
+      1;  // Clients of 0.3.0 read a list of points and their ages, and date no call by a young one.
+  SeqNum before;
+  uint64_t age_us = uint64_t{1} << 50;
 };
 
 // An Append that the engine's own HTTP server passes on. The two share a clock.

@@ -40,8 +40,8 @@ struct ShardAppend {
   Address primary{};  // If the route ends at another replica, that one passes this on, and the answer back.
   ShardId shard = 0;
   Epoch epoch;  // As the engine knows it. A primary that hasn't seen this epoch yet keeps the request.
-  // The trim point at some moment before the call began. A trim can remove the record that another attempt
-  // made or was refused for, so the primary admits this only if no record from here on has had its ID.
+  // The call's date: a trim point from before its first attempt. The primary refuses this if the tag may have
+  // lost a record since then whose ID it no longer knows.
   SeqNum since;
   // How far the engine knew tags to be forgotten. A later forgetting can remove the reason why another copy
   // was refused, so `if_last=0` must hold without it too. The primary waits until it knows of both points.
@@ -73,37 +73,28 @@ enum class AppendStatus : uint8_t {
   kNotPrimary,
   kOverloaded,
   kDiskFull,
-  kTrimmed,  // A trim has taken the ID's record, or the start of the batch. `seq` is a record with an ID of
-             // it.
-  kTooOld,   // The primary no longer knows all IDs from `since` on.
+  kTrimmed,  // The ID's record has gone, or the start of the batch. `seq` is a record with an ID of it.
+  kTooOld,   // The primary no longer knows all IDs that the tag has had since the call's date.
   kTooMuchHeld,
-  kErased,      // `seq` is the erased record that had one of the IDs.
-  kEnded,       // As ErrorCode::kEnded. The claim only names the primary's epoch.
-  kLate,        // The release would touch a hold or a record past `upto`. `seq` is such a record.
-  kOvertaken,   // The same, but it would have changed nothing by coming before that hold.
-  kForeignKey,  // One of the tags has the key of another.
-  // No record from `since` on has had the ID, so no copy has made one yet. But an older one that was held
-  // may have, or the append may be meant for a workflow that has been forgotten since.
-  kHoldsLost,
+  kErased,       // `seq` is the erased record that had one of the IDs.
+  kEnded,        // As ErrorCode::kEnded. The claim only names the primary's epoch.
+  kLate,         // The release would touch a hold or a record past `upto`. `seq` is such a record.
+  kOvertaken,    // The same, but it would have changed nothing by coming before that hold.
+  kForeignKey,   // One of the tags has the key of another.
   kLinkStalled,  // The shard of a further tag orders nothing. The engine sends the append again later.
   kNoResult,     // A plain record has the ID of a workflow's result, and would end that workflow.
-  // As kTooOld or kHoldsLost, but the IDs went before their grace was over. So the call may be a timely
-  // repeat, and must not begin again.
-  kIdsLostEarly,
 };
 
 struct ShardAppendReply {
   static constexpr uint8_t kType = 33;
   Route route;
   AppendStatus status{};
-  SeqNum seq;             // The record's, if it is ordered already. That is a fact, and needs no claim.
-  Claim claim;            // Otherwise the status holds if this gets ordered,
-  Ordinal ordinal;        // and this is the record.
-  SeqNum trimmed_before;  // With kTrimmed, kTooOld and kEnded.
-  // With kTrimmed, as in AgedTrim: the first trim that a date must have passed for the ID to be free. An
-  // engine that was paused or cut off takes that trim for younger than it is.
-  SeqNum freed_by;
-  uint64_t freed_us_ago = 0;
+  SeqNum seq;       // The record's, if it is ordered already. That is a fact, and needs no claim.
+  Claim claim;      // Otherwise the status holds if this gets ordered,
+  Ordinal ordinal;  // and this is the record.
+  // With kTrimmed, kTooOld and kEnded: how far the primary knew the log to be trimmed, and tags forgotten.
+  SeqNum trimmed_before;
+  SeqNum forgotten_before;
 };
 
 // As a fetch's `min_through`, only toward a relay: it takes a fence, and puts that here.

@@ -9,7 +9,7 @@
 namespace metalog::backup {
 namespace {
 
-constexpr uint32_t kVersion = 3;
+constexpr uint32_t kVersion = 4;
 
 struct Content {
   std::string snapshot;

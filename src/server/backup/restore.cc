@@ -174,6 +174,7 @@ class StorageRestore final : public Restore {
     const ShardManifest& copied = options_.manifest.shards[replica.shard];
     replica.holds = {copied.holds.points, held_->generation(), held_->info()};
     replica.holds.file.live_bytes = copied.holds.file.live_bytes;
+    replica.holds.points.ids_lost_before = options_.state.trims().before;  // A backup lacks the index.
     replica.outcomes = copied.outcomes;
     if (copied.base.extent.length > Offset())
       storage::finish_copied_markers(*index_, replica.shard, copied.holds.points.copied_forward,

@@ -51,7 +51,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   CHECK(append.loan.state == Loan::State::kNone && append.records.empty());
   static_cast<Progress&>(append) = {};
   new (&append.form)
-      Form{form.upto, form.dated, form.came_early, form.has_upto, form.lacks_since, form.undated};
+      Form{form.upto, form.dated, form.has_just_arrived, form.has_upto, form.lacks_since, form.undated};
   append.hold = request.hold;
   append.since = request.since;
   append.tail_at_start = state.tail();
@@ -123,7 +123,7 @@ void Appends::on_fence(Append& append) {
 void Appends::confirm_end(Append& append) {
   const Answer& answer = append.answer;
   if (answer.claim.epoch != context_.state().shard(append.shard).epoch ||
-      answer.trimmed_before < context_.state().trims().forgotten_before())
+      answer.forgotten_before < context_.state().trims().forgotten_before())
     return back_off(append);
   refuse(append,
          {ErrorCode::kEnded,
@@ -279,11 +279,7 @@ void Appends::wait_for_stalled_link(Append& append) {
 void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   const AppendStatus status = reply.status;
   if (status == AppendStatus::kTrimmed || status == AppendStatus::kTooOld ||
-      status == AppendStatus::kHoldsLost || status == AppendStatus::kIdsLostEarly ||
       status == AppendStatus::kErased) {
-    constexpr uint64_t kMaxAgeUs = 1h / 1us;
-    context_.feed.hear_of_trim(reply.freed_by,
-                               std::chrono::microseconds(std::min(reply.freed_us_ago, kMaxAgeUs)));
     // That primary may have been replaced, and the next may have given the ID to a new record.
     append.keep(reply);
     append.stage = Stage::kConfirmingTrim;
@@ -338,43 +334,49 @@ void Appends::confirm_trim(Append& append, const Check& check) {
   // An erased record keeps its ID until it is trimmed.
   if (check.has_id && !(is_erased && reply.seq >= check.kept_from)) return back_off(append);
   if (is_erased) return refuse_as_erased(append, reply.seq);
-  if (append.form.came_early) {
-    return refuse(append,
-                  {ErrorCode::kUnavailable, "the append arrived while the engine was starting; send it again",
-                   context_.state().tail(), has_other_copies(append)});
+  if (reply.status == AppendStatus::kTooOld) return refuse_as_too_old(append);
+  // A forgetting that the primary had yet to hear of may have freed the ID.
+  if (reply.forgotten_before < context_.state().trims().forgotten_before()) return back_off(append);
+  refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
+}
+
+void Appends::refuse_as_too_old(Append& append) {
+  const State& state = context_.state();
+  const SeqNum trimmed_before = append.answer.trimmed_before;
+  if (trimmed_before <= append.since) return back_off(append);  // That copy had an earlier date.
+  // A full disk has dropped IDs within their window, so with a new date a timely repeat would land.
+  const bool is_timely = append.since >= state.ids_before();
+  // Otherwise a new date is safe, unless a copy may have made a record that is trimmed.
+  const bool may_begin_again = !is_timely && !may_have_lost_record(append, trimmed_before);
+  if (may_begin_again && append.form.has_just_arrived &&
+      context_.env.now - append.caller.began < kRedatingTime) {
+    append.since = std::min(trimmed_before, state.trims().before);
+    return send(append);
   }
-  if (reply.status == AppendStatus::kTrimmed)
-    return refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
   ++met_trim_;
-  // Sent again it has a new date, which is safe unless a copy may have made a record that is trimmed.
-  const bool may_begin_again =
-      reply.status == AppendStatus::kHoldsLost || !may_have_lost_record(append, reply.trimmed_before);
-  // Replicas drop IDs at different times, so another primary may yet admit what this one refused.
-  const bool maybe_applied = has_other_copies(append);
+  // Another primary may yet admit what this one refused. And without the doubt, a refusal that allows no
+  // retry would say that the ID had been appended before.
+  const bool maybe_applied = has_other_copies(append) || is_timely;
   const std::string why =
       "so much was trimmed while the append was on its way that it can't be told from a repeat";
-  if (may_begin_again && append.form.lacks_since)
-    return refuse(append, {ErrorCode::kUnavailable, why, context_.state().tail(), maybe_applied});
-  // Without the doubt, a refusal that allows no retry would say that the ID had been appended before.
-  if (reply.status == AppendStatus::kIdsLostEarly)
-    return refuse(append, {ErrorCode::kTrimmed, why, reply.trimmed_before, true, false});
-  refuse(append, {ErrorCode::kTrimmed, why, reply.trimmed_before, maybe_applied, may_begin_again});
+  if (may_begin_again && (append.form.lacks_since || append.form.has_just_arrived))
+    return refuse(append, {ErrorCode::kUnavailable, why, state.tail(), maybe_applied});
+  refuse(append, {ErrorCode::kTrimmed, why, trimmed_before, maybe_applied, may_begin_again});
 }
 
 bool Appends::may_have_made(const Append& append, SeqNum record) const {
   return has_other_copies(append) && record > append.tail_at_start;
 }
 
-// No copy can be admitted from now on, but one may have made that record.
+// Another copy may have made that record. Or the record had gone before the call's date, and then a copy that
+// outlasts the window is admitted.
 void Appends::refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_before) {
   ++met_trim_;
-  // The engine's own date may be from before a trim that the caller has waited for. Only the caller knows.
-  const bool may_be_new = append.form.lacks_since && !may_have_made(append, record);
-  refuse(append,
-         {ErrorCode::kTrimmed,
-          text("this tag and request ID were appended before, and the log is now trimmed before ",
-               trimmed_before, may_be_new ? "; send it again only if it is meant as a new record" : ""),
-          trimmed_before, may_have_made(append, record), may_be_new});
+  refuse(append, {ErrorCode::kTrimmed,
+                  text("this tag and request ID were appended before, and the log is now trimmed before ",
+                       trimmed_before),
+                  trimmed_before,
+                  may_have_made(append, record) || (has_other_copies(append) && record < append.since)});
 }
 
 // Clients date their next appends by the error's point, so that is the log's and not the tag's.
@@ -558,10 +560,6 @@ void Appends::acknowledge_command(Append& append) {
 }
 
 void Appends::refuse(Append& append, const Refusal& refusal) {
-  // The client's ages are off by the time that they took to reach it, so it gets another sample. That has the
-  // trim which freed the ID, since the call is a new one just if it is younger than that.
-  if (refusal.code == ErrorCode::kTrimmed)
-    context_.clients.tell_trim_points(append.caller, std::max(append.answer.seq, append.since));
   context_.clients.refuse(append.caller, refusal);
   close(append);
 }

@@ -13,14 +13,19 @@ namespace metalog::engine {
 
 class Appends {
  public:
+  // An attempt without a date gets that of its arrival, which may be from a little before a trim that its
+  // caller has waited for. If that proves too old it gets a new one, unless the attempt has been on its way
+  // for so long.
+  static constexpr Duration kRedatingTime = 1s;
+
   Appends(const Context& context, Reads& reads, bool network_repeats);
 
   // How the client put it.
   struct Form {
-    SeqNum upto;              // For a release: as in wire::ShardAppend.
-    bool dated = false;       // The date is the client's own.
-    bool came_early = false;  // Before the engine had the metalog, so `since` is only the lowest there is.
-    bool has_upto = false;    // That is the client's own too.
+    SeqNum upto;                    // For a release: as in wire::ShardAppend.
+    bool dated = false;             // The date is the client's own.
+    bool has_just_arrived = false;  // And without a date.
+    bool has_upto = false;          // That is the client's own too.
     bool lacks_since =
         false;             // It came over HTTP with no date, so its caller's next attempt gets a later one.
     bool undated = false;  // It came as a wire::Append.
@@ -80,12 +85,13 @@ class Appends {
     Claim claim;
     Ordinal ordinal;
     SeqNum trimmed_before;
+    SeqNum forgotten_before;
   };
 
   struct Append : Progress {
     void keep(const wire::ShardAppendReply& reply) {
-      new (&answer) Answer{reply.status, reply.route.congested, reply.seq,
-                           reply.claim,  reply.ordinal,         reply.trimmed_before};
+      new (&answer) Answer{reply.status,         reply.route.congested, reply.seq, reply.claim, reply.ordinal,
+                           reply.trimmed_before, reply.forgotten_before};
     }
 
     Token token = 0;
@@ -132,6 +138,7 @@ class Appends {
   void refuse_as_erased(Append& append, SeqNum record);
   void on_late_release(Append& append, const wire::ShardAppendReply& reply);
   void confirm_trim(Append& append, const Check& check);
+  void refuse_as_too_old(Append& append);
   void refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_before);
   // An answer is proof only for the copy that met it. Any other may have been taken, or may still be.
   bool has_other_copies(const Append& append) const { return append.sends > 1 || network_repeats_; }

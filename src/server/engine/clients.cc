@@ -29,16 +29,11 @@ constexpr Duration kTimeToTakeAPage = 1s;
 // However little memory a loop has, it has room for the largest pages, and for one client's unread answers.
 constexpr size_t kLeastPageBytes = 2 * wire::kPageBytes;
 constexpr size_t kLeastClientBytes = kMaxUnreadBytes + kLeastPageBytes;
-// They reach back further than a call lasts, unless trims come several times a second.
-constexpr size_t kMaxToldTrimPoints = 64;
 
 }  // namespace
 
-Clients::Clients(Env& env, size_t budget_bytes, const Rising& trim_points)
-    : env_(env),
-      trim_points_(trim_points),
-      budget_bytes_(budget_bytes),
-      most_page_bytes_(std::max(budget_bytes, kMaxUnreadBytes)) {
+Clients::Clients(Env& env, size_t budget_bytes)
+    : env_(env), budget_bytes_(budget_bytes), most_page_bytes_(std::max(budget_bytes, kMaxUnreadBytes)) {
   env.outbox.limits = {.kept_bytes = std::max(budget_bytes / 2, 2 * kLeastPageBytes),
                        .client_bytes = std::max(2 * budget_bytes, kLeastClientBytes)};
 }
@@ -179,26 +174,14 @@ bool Clients::may_send(const Caller& caller, size_t page_bytes) {
 
 void Clients::on_resume(Address client, const wire::Resume& resume) {
   turn_to(client);
-  if ((resume.wishes & wire::Resume::kTellTrimPoints) != 0) latest_account_->told_trim_point = {};
+  if ((resume.wishes & wire::Resume::kTellTrimPoint) != 0) latest_account_->told_trim_point = {};
   latest_account_->follows_by_waiting = resume.wishes == 0;
   if ((resume.wishes & wire::Resume::kTellCrowded) != 0) latest_account_->period_ends = {};
 }
 
-void Clients::tell_trim_points(const Caller& caller, SeqNum with_first_above) {
-  if (caller.account->told_trim_point == SeqNum::max()) return;
-  caller.account->told_trim_point = trim_points_.newest();
-  const Time now = env_.read_clock();
-  wire::TrimPoints told;
-  const auto tell = [&](const Rising::Point& point) {
-    told.newest_first.push_back({point.value, static_cast<uint64_t>(point.age(now) / 1us)});
-  };
-  const std::deque<Rising::Point>& points = trim_points_.points();
-  for (auto point = points.rbegin(); point != points.rend() && told.newest_first.size() < kMaxToldTrimPoints;
-       ++point)
-    tell(*point);
-  const Rising::Point* wanted = trim_points_.first_above(with_first_above);
-  if (wanted != nullptr && wanted->value < told.newest_first.back().before) tell(*wanted);
-  env_.send(caller.client, told);
+void Clients::tell_trim_point(const Caller& caller) {
+  caller.account->told_trim_point = trim_point_;
+  env_.send(caller.client, wire::NewTrimPoint{.before = trim_point_});
 }
 
 void Clients::refuse(const Caller& caller, const Refusal& refusal) {

@@ -11,7 +11,6 @@
 #include "common/wire/client.h"
 #include "common/wire/watermark.h"
 #include "server/engine/request_lists.h"
-#include "server/ordering/rising.h"
 
 namespace metalog::engine {
 
@@ -95,7 +94,7 @@ struct Account : Usage {
 class Clients {
  public:
   // Answers that are on their way get a multiple of the budget too.
-  Clients(Env& env, size_t budget_bytes, const Rising& trim_points);
+  Clients(Env& env, size_t budget_bytes);
 
   // Reserves memory for a request, or else refuses it. A client that floods gets at most half of the budget,
   // and a tenant four fifths, so there is room for those that don't. Blocking reads stay for hours, so they
@@ -149,15 +148,13 @@ class Clients {
   [[nodiscard]] bool may_send(const Caller& caller, size_t page_bytes);
 
   void on_resume(Address client, const wire::Resume& resume);
-  // For an admitted request, if its client has asked for them. An answer does this itself after a new trim.
-  // It tells the newest ones, and the first above `with_first_above` however old that is.
-  [[gnu::noinline]] void tell_trim_points(const Caller& caller, SeqNum with_first_above = SeqNum::max());
+  // Clients that have asked for it are told ahead of their next answer.
+  void set_trim_point(SeqNum before) { trim_point_ = before; }
 
   // Each of these ends the request.
   template <class T>
   void answer(const Caller& caller, const T& message) {
-    if (caller.held_bytes != 0 && caller.account->told_trim_point < trim_points_.newest())
-      tell_trim_points(caller);
+    if (caller.held_bytes != 0 && caller.account->told_trim_point < trim_point_) tell_trim_point(caller);
     env_.send(caller.client, message);
     release(caller);
   }
@@ -193,6 +190,7 @@ class Clients {
   void describe(Health& health) const;
 
  private:
+  [[gnu::noinline]] void tell_trim_point(const Caller& caller);
   static constexpr size_t kRequestOverheadBytes = 768;  // A slot, with its small buffers.
   // A page this small is cheaper to send than to think about.
   static constexpr size_t kTinyPageBytes = 2 * kKiB;
@@ -212,7 +210,7 @@ class Clients {
   size_t unread_bytes(Address client) const;
 
   Env& env_;
-  const Rising& trim_points_;
+  SeqNum trim_point_;
   const size_t budget_bytes_;
   // One record can wake thousands of reads, and the driver sees their pages only when the turn ends.
   const size_t most_page_bytes_;  // In a turn.

@@ -17,9 +17,8 @@ SeqNum reach_of(const wire::Command& command) {
 
 }  // namespace
 
-Commands::Commands(const Context& context, Duration pause_after_trim)
+Commands::Commands(const Context& context)
     : context_(context),
-      pause_after_trim_(pause_after_trim),
       slots_(Pool::kCommands, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed) {}
 
@@ -83,7 +82,7 @@ void Commands::close(Command& command) {
 
 void Commands::on_reply(const wire::AdminReply& reply) {
   Command* command = slots_.find(reply.token);
-  if (command == nullptr || command->stage == Stage::kPausing) return;
+  if (command == nullptr) return;
   if (reply.error) {
     // The leader's lack of room, or an erasure's age, speaks only for the copy that met it.
     const bool maybe_applied = *reply.error == wire::ErrorCode::kUnavailable ||
@@ -91,15 +90,8 @@ void Commands::on_reply(const wire::AdminReply& reply) {
                                *reply.error == wire::ErrorCode::kConflict;
     return refuse(*command, {*reply.error, std::string(reply.result), reply.seq, maybe_applied});
   }
-  if (!std::holds_alternative<wire::TrimCommand>(command->body) || pause_after_trim_ == 0s)
-    return acknowledge(*command, reply.result);
-  set_stage(*command, Stage::kPausing);
-  slots_.set_timer(*command, std::min(context_.env.now + pause_after_trim_, command->caller.deadline));
-}
-
-void Commands::acknowledge(Command& command, Bytes result) {
-  context_.clients.answer(command.caller, wire::Done{command.caller.request, result});
-  close(command);
+  context_.clients.answer(command->caller, wire::Done{command->caller.request, reply.result});
+  close(*command);
 }
 
 void Commands::refuse(Command& command, const Refusal& refusal) {
@@ -123,7 +115,6 @@ void Commands::poll() {
   follow_members();
   fencing_.drain(slots_, [&](Command& command) { on_fence(command); });
   slots_.fire_timers(context_.env.now, [&](Command& command) {
-    if (command.stage == Stage::kPausing) return acknowledge(command, {});
     if (context_.env.now < command.caller.deadline) return send(command);
     Refusal refusal = context_.timed_out("the leading sequencer");
     refusal.maybe_applied = command.stage != Stage::kUnsent;

@@ -12,7 +12,7 @@ namespace metalog::engine {
 
 class Commands {
  public:
-  Commands(const Context& context, Duration pause_after_trim);
+  explicit Commands(const Context& context);
 
   // Call it while the request is being received, since it goes by when that arrived.
   void start(const Caller& caller, const wire::Command& command);
@@ -28,7 +28,6 @@ class Commands {
     kUnsent,
     kPaced,  // An erasure, whose first copy has yet to be answered or to time out.
     kSent,
-    kPausing,  // A trim that is done, and has yet to be acknowledged.
   };
 
   struct Command {
@@ -44,12 +43,10 @@ class Commands {
   void enqueue(Command& command);
   void send(Command& command);
   void set_stage(Command& command, Stage stage);
-  void acknowledge(Command& command, Bytes result);
   void close(Command& command);
   void refuse(Command& command, const Refusal& refusal);
 
   Context context_;
-  const Duration pause_after_trim_;
   Slots<Command> slots_;
   FenceQueue fencing_;
   std::deque<Token> unsent_erasures_;

@@ -1,7 +1,5 @@
 #include "server/engine/dates.h"
 
-#include <utility>
-
 namespace metalog::engine {
 
 Dates::Dates(const Context& context) : context_(context), slots_(Pool::kDates, 0), fencing_(context.feed) {}
@@ -9,9 +7,10 @@ Dates::Dates(const Context& context) : context_(context), slots_(Pool::kDates, 0
 // The turn's own time may be from before a pause, and so from before the entry was even made.
 bool Dates::follow_log() {
   const State& state = context_.state();
-  if (founded_at_ == kNever) founded_at_ = context_.env.read_clock();
   if (state.tail() > tails_.newest()) tails_.add(context_.env.read_clock(), state.tail());
-  return std::exchange(trimmed_before_, state.trims().before) != state.trims().before;
+  if (state.trims().before <= trim_points_.newest()) return false;
+  trim_points_.add(context_.env.read_clock(), state.trims().before);
+  return true;
 }
 
 void Dates::await_date_for_appends(const Caller& caller) { fencing_.add(add(caller, std::nullopt)); }

@@ -5,6 +5,7 @@
 #include "common/wire/date.h"
 #include "server/engine/context.h"
 #include "server/engine/fence_queue.h"
+#include "server/engine/rising.h"
 
 namespace metalog::engine {
 
@@ -14,12 +15,11 @@ class Dates {
 
   // Call it after each entry and each snapshot. True if the trim point has moved.
   bool follow_log();
-  SeqNum trim_point_at(Time time) const { return std::max(context_.feed.trim_points().at(time), SeqNum(1)); }
+  SeqNum trim_point_at(Time time) const { return std::max(trim_points_.at(time), SeqNum(1)); }
   SeqNum tail_at(Time time) const { return tails_.at(time); }
-  bool had_metalog_at(Time time) const { return founded_at_ < time; }
 
   // Answers an append that only asks for a date. That takes a fence: a date from an engine that lags would
-  // get new appends refused as repeats.
+  // get new appends refused as too old.
   void await_date_for_appends(const Caller& caller);
 
   void start(const Caller& caller, const wire::AskDate& request);
@@ -38,9 +38,8 @@ class Dates {
   void answer(Question& question);
 
   Context context_;
-  SeqNum trimmed_before_{1};
+  Rising trim_points_;
   Rising tails_;
-  Time founded_at_ = kNever;
   Slots<Question> slots_;
   FenceQueue fencing_;
 };

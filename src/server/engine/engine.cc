@@ -41,13 +41,13 @@ class Engine final : public Actor, Feed::Listener {
                .engine = options.self,
                .keeps_seq_ranges = false},
               *this),
-        clients_(env, options.memory_bytes / 4, feed_.trim_points()),
+        clients_(env, options.memory_bytes / 4),
         router_(env, feed_, env.peers),
         context_{env, feed_, clients_, router_, seq_ranges_},
         reads_(context_, options.memory_bytes / 4),
         appends_(context_, reads_, options.network_repeats),
         scans_(context_, options.memory_bytes / 8),
-        commands_(context_, options.pause_after_trim),
+        commands_(context_),
         on_trim_(options.on_trim) {}
 
   void receive(Address from, const Message& message) override {
@@ -168,6 +168,7 @@ class Engine final : public Actor, Feed::Listener {
   // A turn at once has the driver look at the sockets, so that the next requests are dated after this trim.
   void note_date() {
     if (!dates_.follow_log()) return;
+    clients_.set_trim_point(feed_.state().trims().before);
     wants_turn_ = true;
     on_trim_();
   }
@@ -263,7 +264,7 @@ class Engine final : public Actor, Feed::Listener {
     const Time arrived_after{Duration(request.arrived_after_ns)};
     const SeqNum since =
         request.since ? std::max(*request.since, SeqNum(1)) : dates_.trim_point_at(arrived_after);
-    form.came_early = !request.since && !dates_.had_metalog_at(arrived_after);
+    form.has_just_arrived = !request.since && env_.now - arrived_after < Appends::kRedatingTime;
     start(client,
           {request.request, request.timeout_ms, since, request.if_last, request.records, request.hold}, form,
           arrived_after);

@@ -18,9 +18,6 @@ struct EngineOptions {
   // Whether a message that is sent once may arrive twice. If it can't, as on TCP, a shard's refusal of an
   // append that was sent once proves that it wasn't applied.
   bool network_repeats = true;
-  // A trim is acknowledged this late, when the dates that clients had from before it have run out. The
-  // margin is for engines that hear of it later.
-  Duration pause_after_trim = wire::kAllowedAgeDelay + 100ms;
   // Requests are dated by when their sockets were last seen empty, so whoever watches those should look
   // again.
   std::function<void()> on_trim = [] {};

@@ -202,8 +202,7 @@ void Reads::judge(Read& read, const wire::FetchReply& reply) {
 
 void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt,
                    const Validity& validity, SeqNum snapshot) {
-  CHECK(snapshot >= read.query.least);               // An older snapshot could lack an acknowledged record.
-  context_.feed.hear_of_trim(reply.trimmed_before);  // The replica may be ahead of this engine.
+  CHECK(snapshot >= read.query.least);  // An older snapshot could lack an acknowledged record.
   const bool is_trimmed = reply.status == wire::FetchStatus::kTrimmed;
   if (read.append != 0) {
     checks_.push_back({read.append, is_trimmed ? reply.last_trimmed : excerpt.last, reply.id_seq != SeqNum(),

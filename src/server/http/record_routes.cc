@@ -1,6 +1,7 @@
 // The routes for the log itself.
 #include <algorithm>
 
+#include "client/answers.h"
 #include "client/json/answers.h"
 #include "common/wire/client.h"
 #include "server/http/route.h"
@@ -50,6 +51,10 @@ client::Hold take_hold(QueryString& query) {
          : release ? client::Hold::kRelease
          : if_new  ? client::Hold::kHoldIfNew
                    : client::Hold::kUnchanged;
+}
+
+Response answer_when_forgetting(const std::string& result) {
+  return {200, text(R"({"forgotten":)", std::boolalpha, !client::awaits_forgetting(result), '}')};
 }
 
 Response answer_when_done(const std::string& /*result*/) { return {200, "{}"}; }
@@ -120,7 +125,7 @@ void trim(Exchange& exchange) {
                           exchange.query.take_number("upto")};
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
-  const auto done = exchange.answer(answer_when_done);
+  const auto done = exchange.answer(trim.forget ? answer_when_forgetting : answer_when_done);
   if (trim.upto) return session->trim(trim, done);
   // A trim names its own end. Only if that was ordered just now can it lie past the tail of the call's
   // start.

@@ -127,6 +127,13 @@ struct LinksClosed {
   std::vector<wire::ClosedLinks> shards;
 };
 
+// Moves the window of request IDs on. See id_window.h for the fields, none of which may fall.
+struct WindowTick {
+  uint64_t led_ms = 0;
+  SeqNum ids_before;
+  SeqNum forget_wanted;
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
@@ -135,7 +142,7 @@ namespace metalog {
 using Entry = std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges,
                            entry::Membership, entry::Trim, entry::Reclaim, entry::TermStart,
                            entry::EpochLimit, entry::Tick, entry::Declaration, entry::NewIncarnation,
-                           entry::OldErase, entry::Erase, entry::LinksClosed>;
+                           entry::OldErase, entry::Erase, entry::LinksClosed, entry::WindowTick>;
 
 struct EntryHeader {
   uint64_t hash = 0;

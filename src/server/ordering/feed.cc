@@ -120,7 +120,6 @@ void Feed::pass_fences() {
 }
 
 void Feed::applied(Bytes entry, const Change& change) {
-  hear_of_trim(state().trims().before);
   notice_members();
   pass_fences();
   listener_.on_entry_bytes(entry);
@@ -128,7 +127,6 @@ void Feed::applied(Bytes entry, const Change& change) {
 }
 
 void Feed::jumped() {
-  hear_of_trim(state().trims().before);
   notice_members();
   pass_fences();
   listener_.on_snapshot();

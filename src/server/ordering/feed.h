@@ -12,7 +12,6 @@
 #include "server/ordering/connectivity.h"
 #include "server/ordering/fences.h"
 #include "server/ordering/hints.h"
-#include "server/ordering/rising.h"
 #include "server/ordering/state.h"
 #include "server/ordering/upstream.h"
 
@@ -53,13 +52,6 @@ class Feed : Applier::Listener {
   const State& state() const { return applier_.state(); }
   const Hints& hints() const { return hints_; }
   const Upstream& upstream() const { return upstream_; }
-  // Those that it has applied or heard of, so the newest may be ahead of the State's.
-  const Rising& trim_points() const { return trim_points_; }
-  // The trim had been committed at least so long ago.
-  void hear_of_trim(SeqNum before, Duration age = {}) {
-    if (before > trim_points_.newest() || age > Duration::zero())
-      trim_points_.add(env_.read_clock() - age, before);
-  }
   // Whether it has lately heard from a working sequencer, directly or through a relay.
   bool connected() const { return upstream_.connected(); }
   // If not, why not.
@@ -114,7 +106,6 @@ class Feed : Applier::Listener {
   Fences fences_;
   Connectivity connectivity_;
   MetaIndex members_index_;
-  Rising trim_points_;
 
   std::deque<Fence> unapplied_;  // By ticket. They wait for their entries.
   FenceTicket fenced_;

@@ -99,7 +99,9 @@ void State::stop_keeping_seq_ranges() {
 }
 
 // Nothing is trimmed before it is ordered.
-bool State::trims_are_in_order() const { return trims_.before <= tail_ + 1; }
+bool State::trims_are_in_order() const {
+  return trims_.before <= tail_ + 1 && std::max(ids_before(), id_window_.forget_wanted) <= trims_.before;
+}
 
 bool State::fits(const entry::Cut& cut) const {
   auto linked = cut.linked.begin();
@@ -217,6 +219,19 @@ bool State::take_in(const entry::Tick& tick) {
   return true;
 }
 
+bool State::take_in(const entry::WindowTick& tick) {
+  IdWindow& window = id_window_;
+  if (tick.led_ms < window.led_ms || tick.ids_before < window.ids_before ||
+      tick.forget_wanted < window.forget_wanted ||
+      std::max(tick.ids_before, tick.forget_wanted) > trims_.before)
+    return false;
+  window.led_ms = tick.led_ms;
+  window.ids_before = tick.ids_before;
+  window.forget_wanted = tick.forget_wanted;
+  window.trim_points.add({tick.led_ms, trims_.before});
+  return true;
+}
+
 bool State::take_in(const entry::Declaration& declaration) {
   std::erase_if(policies_.declarations,
                 [&](const entry::Declaration& old) { return old.boot.address == declaration.boot.address; });
@@ -281,6 +296,8 @@ bool State::take_in(const entry::Trim& trim) {
   trims_.before = before;
   trims_.index = index_ + 1;
   trims_.at = tail_;
+  // Releases up to 0.3.0 forgot tags at once.
+  id_window_.ids_before = std::max(id_window_.ids_before, trim.forget_before);
 
   std::vector<Forgetting>& events = trims_.forgettings;
   if (trim.forget_before > (events.empty() ? SeqNum(1) : events.back().before)) {

@@ -17,6 +17,7 @@
 #include "common/wire/shard.h"
 #include "server/ordering/entry.h"
 #include "server/ordering/erasures.h"
+#include "server/ordering/id_window.h"
 #include "server/ordering/incarnations.h"
 #include "server/ordering/policies.h"
 #include "server/ordering/seq_range.h"
@@ -163,6 +164,8 @@ class State {
   Tenure tenure(Address loop) const { return {boot_of(loop), index_}; }
 
   const Trims& trims() const { return trims_; }
+  const IdWindow& id_window() const { return id_window_; }
+  SeqNum ids_before() const { return id_window_.ids_before; }
   const Erasures& erasures() const { return erasures_; }
   // For an ordered record whose sequence range the shard still has.
   TrimPoint trim_point_of(ShardId id, Ordinal record) const;
@@ -187,6 +190,7 @@ class State {
   bool take_in(const entry::OldErase& erase);
   bool take_in(const entry::Erase& erase);
   bool take_in(const entry::LinksClosed& entry);
+  bool take_in(const entry::WindowTick& tick);
 
   bool trims_are_in_order() const;
   bool fits(const entry::Cut& cut) const;
@@ -214,6 +218,7 @@ class State {
   std::vector<Address> draining_;
   std::vector<entry::Boot> boots_;  // By rising address.
   Trims trims_;
+  IdWindow id_window_;
   Erasures erasures_;
   bool keeps_seq_ranges_ = true;
 

@@ -1,5 +1,6 @@
 // A snapshot is a State::Image, State::Additions, the packed erasures, a LinksImage, the version of the tags'
-// hash and each shard's length at the last trim in the common encoding, and then a u64 checksum.
+// hash, each shard's length at the last trim and the IdWindow in the common encoding, and then a u64
+// checksum.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -90,7 +91,8 @@ std::string State::snapshot() const {
                             shard.ordered, shard.epochs, pack_seq_ranges(shard.seq_ranges)});
   }
   const std::string content = encoded(image) + encoded(additions) + encoded(erasures_.packed()) +
-                              encoded(links) + encoded(tag_hash_version_) + encoded(lengths_at_trim);
+                              encoded(links) + encoded(tag_hash_version_) + encoded(lengths_at_trim) +
+                              encoded(id_window_);
   return content + encoded(hash64(content));
 }
 
@@ -112,7 +114,10 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   uint8_t tag_hash_version = kForgeableTagHash;
   if (!rest.empty() && !take(rest, tag_hash_version)) return damaged;
   std::vector<Offset> lengths_at_trim;
-  if (!rest.empty() && (!take(rest, lengths_at_trim) || !rest.empty())) return damaged;
+  if (!rest.empty() && !take(rest, lengths_at_trim)) return damaged;
+  // Snapshots of the format 5 end here.
+  IdWindow id_window{.ids_before = std::max(image->trims.forgotten_before(), SeqNum(1))};
+  if (!rest.empty() && (!take(rest, id_window) || !rest.empty())) return damaged;
 
   State state;
   if (image->index == MetaIndex(0)) return state;
@@ -142,6 +147,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   state.draining_ = std::move(image->draining);
   for (const entry::Boot& boot : image->boots) state.set_boot(boot);
   state.trims_ = std::move(image->trims);
+  state.id_window_ = std::move(id_window);
   if (!state.trims_are_in_order() || state.tail_ > SeqNum(uint64_t{1} << 63)) return damaged;
   additions->trim_points.resize(image->shards.size());
   links->shards.resize(image->shards.size());

@@ -4,7 +4,6 @@
 
 #include "server/sequencer/member_check.h"
 #include "server/sequencer/status.h"
-#include "server/sequencer/trimmer.h"
 
 namespace metalog {
 namespace {
@@ -42,11 +41,12 @@ std::vector<Pin> passed_on(std::vector<Pin> pins, const std::string& from, const
 }  // namespace
 
 Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
-             const SequencerOptions& options)
+             WindowKeeper& window_keeper, const SequencerOptions& options)
     : env_(env),
       clock_(clock),
       raft_(raft),
       progress_(progress),
+      window_keeper_(window_keeper),
       options_(options),
       eraser_(env, raft, progress, options) {}
 
@@ -106,8 +106,9 @@ Admin::Answer Admin::run(const wire::TrimCommand& command) {
             text("can't trim before ", command.before, ": the tail is ", tail)};
   }
   const entry::Trim trim{command.before, command.forget ? command.before : SeqNum()};
-  if (changes_anything(trim, raft_.tip().trims())) raft_.propose(trim);
-  return {};
+  window_keeper_.trim(trim);
+  if (trim.forget_before <= std::max(raft_.tip().trims().forgotten_before(), SeqNum(1))) return done();
+  return waiting_for("retention.ids to pass, after which the tags are forgotten");
 }
 
 Admin::Answer Admin::run(const wire::StatusCommand& command) {
@@ -116,6 +117,7 @@ Admin::Answer Admin::run(const wire::StatusCommand& command) {
   wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
   add_attendance(raft_.tip(), progress_.attendance(), status);
   status.extras = {first_shard_down(raft_.tip(), progress_), absent_engines(options_.engines, status)};
+  status.supplement.id_window = options_.id_window;
   status.supplement.restore = raft_.tip().incarnations().last_restore();
   std::string result = encoded(status);
   if (command.version <= 3) result.resize(result.size() - encoded_size(status.supplement));

@@ -6,13 +6,14 @@
 #include "server/sequencer/eraser.h"
 #include "server/sequencer/mover.h"
 #include "server/sequencer/raft/raft.h"
+#include "server/sequencer/window_keeper.h"
 
 namespace metalog {
 
 class Admin {
  public:
   Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
-        const SequencerOptions& options);
+        WindowKeeper& window_keeper, const SequencerOptions& options);
 
   void on_request(Address from, const wire::AdminRequest& request);
   void on_boundary(Address from, wire::TellBoundary told) { eraser_.on_boundary(from, std::move(told)); }
@@ -72,6 +73,7 @@ class Admin {
   const AwakeClock& clock_;
   raft::Raft& raft_;
   const Progress& progress_;
+  WindowKeeper& window_keeper_;
   const SequencerOptions& options_;
   Eraser eraser_;
   std::deque<Waiting> waiting_;

@@ -38,7 +38,8 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
       declarations_(env, raft, options.policy),
       timekeeper_(env, clock, raft),
       trimmer_(raft.tip(), progress_, timekeeper_),
-      admin_(env, clock, raft, progress_, options),
+      window_keeper_(clock, raft, options.id_window),
+      admin_(env, clock, raft, progress_, window_keeper_, options),
       in_touch_at_(clock.now()) {
   // Past this the lead hasn't just gone round: someone kept it, and may have heard those loops.
   const Duration longest_round =
@@ -138,15 +139,14 @@ void Leader::review() {
   if (raft_.tip().served_ms() || progress_.news() > 0) {
     declarations_.poll();
     keep_time();
+    window_keeper_.poll();
   }
   if (clock_.now() >= chores_at_) do_chores();
 }
 
 void Leader::do_chores() {
   chores_at_ = clock_.now() + kChoreInterval;
-  if (declarations_.up_to_date()) {
-    if (const auto trim = trimmer_.trim()) raft_.propose(*trim);
-  }
+  if (declarations_.up_to_date()) window_keeper_.trim(trimmer_.trim());
   if (const entry::LinksClosed closed = progress_.closed_links(); !closed.shards.empty())
     raft_.propose(closed);
   if (clock_.now() >= moves_at_) move_replicas();

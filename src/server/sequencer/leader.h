@@ -59,6 +59,7 @@ class Leader {
   Timekeeper timekeeper_;
   Trimmer trimmer_;
   Refiller refiller_{env_, clock_, raft_.tip(), progress_};
+  WindowKeeper window_keeper_;
   Admin admin_;
 
   wire::Report report_;  // These two are kept for their memory.

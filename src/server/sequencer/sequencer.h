@@ -22,6 +22,7 @@ struct SequencerOptions {
 
   std::vector<std::string> engines;  // The names of those in its file, which `status` expects to run.
   Policy policy;                     // This sequencer declares it. The metalog says what applies.
+  Duration id_window = 2min;         // A request ID stays taken for so long after its record has gone.
   uint32_t kept_epochs = 256;        // Of each shard, and up to twice as many. At least 2.
   // A copy of a disk that is older than so many erasures is discarded.
   uint32_t kept_erasures = 16'384;

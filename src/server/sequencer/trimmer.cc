@@ -40,17 +40,12 @@ uint64_t bytes_from(SeqNum before, const std::map<Address, Holder>& holders) {
 
 }  // namespace
 
-bool changes_anything(const entry::Trim& trim, const Trims& trims) {
-  const SeqNum forgotten = trims.forgettings.empty() ? SeqNum(1) : trims.forgettings.back().before;
-  return trim.before > trims.before || trim.forget_before > forgotten;
-}
-
-std::optional<entry::Trim> Trimmer::trim() {
+entry::Trim Trimmer::trim() {
   const Retention& retention = tip_.policy().retention;
   entry::Trim trim{.before = std::max({tip_.trims().before, before_by_size(retention.size_bytes),
                                        before_by_age(retention.age, trimmed_ms_)})};
   trim.forget_before = std::min(trim.before, before_by_age(retention.forget_age, forgot_ms_));
-  return changes_anything(trim, tip_.trims()) ? std::optional(trim) : std::nullopt;
+  return trim;
 }
 
 SeqNum Trimmer::before_by_age(Duration age, uint64_t& last_ms) const {

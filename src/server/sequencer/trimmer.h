@@ -6,16 +6,13 @@
 
 namespace metalog {
 
-// Whether the entry would trim or forget anything more.
-bool changes_anything(const entry::Trim& trim, const Trims& trims);
-
 class Trimmer {
  public:
   Trimmer(const State& tip, const Progress& progress, const Timekeeper& timekeeper)
       : tip_(tip), progress_(progress), timekeeper_(timekeeper) {}
 
-  // The entry that is due, if any.
-  std::optional<entry::Trim> trim();
+  // What is due, which may be no more than is done.
+  entry::Trim trim();
 
  private:
   // Nothing is old, except once in a while. `last_ms` is when that last was.

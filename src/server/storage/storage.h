@@ -17,8 +17,8 @@ struct StorageOptions {
   LogOptions log;
   IndexOptions index;
   size_t live_bytes = 128 * kMiB;  // For older records of tags that are still in use.
-  // The IDs of trimmed records stay in the index while the log grows by at least this much, or is idle
-  // briefly.
+  // Held records are copied forward only once the log has grown by at least this much since their trim, or
+  // has been idle briefly.
   uint64_t id_grace_records = 20'000;
   // Compares each result of a short path with the general path's. It is costly, and for the simulator.
   bool checks_short_paths = false;

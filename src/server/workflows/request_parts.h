@@ -27,10 +27,14 @@ inline std::string field(Bytes name, Bytes content) {
   return content.empty() ? "" : text(",\"", name, "\":", json::quoted(content));
 }
 
+// Whether an append's refusal says that a trimmed record had its ID.
+inline bool was_trimmed(const client::Error& error) {
+  return error.code == ErrorCode::kTrimmed && !error.retry && error.outcome == client::Outcome::kNotApplied;
+}
+
 // The workflow has ended, or a record with that request ID has been erased.
 inline bool is_too_late(const client::Error& error) {
-  return error.code == ErrorCode::kEnded ||
-         (error.code == ErrorCode::kTrimmed && !error.retry && error.outcome == client::Outcome::kNotApplied);
+  return error.code == ErrorCode::kEnded || was_trimmed(error);
 }
 
 // For the rest of a call that may have had an effect. No later error can then say that it had none.

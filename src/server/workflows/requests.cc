@@ -131,6 +131,7 @@ void signal_workflow(Log& log, const Addressee& to, Bytes event, Bytes value, By
       signal_id.empty() ? random_id(wire::kSignalPrefix) : text(wire::kSignalPrefix, signal_id);
   const std::string data = text(R"({"value":)", *checked, field("event", event), '}');
   const auto on_reply = [=, &log](const Reply<client::Appended>& reply) {
+    if (!reply && was_trimmed(reply.error())) return done(client::Appended{0, true});
     if (reply || reply.error().code != ErrorCode::kIdReused) return done(reply);
     log.read(client::Read::by_id(to.id, id), [=](const Reply<client::Page>& page) {
       const std::optional<client::Record> first = page ? page->first() : std::nullopt;

@@ -186,6 +186,7 @@ class World(Cluster):
         super().__init__(
             **{"cores": 2, "engines": engines, "shards": 4, "function": "=" + _serve(self._balance), **flags}
         )
+        self.flags += ["--set", "retention.ids=1s"]
 
     def __enter__(self):
         try:
@@ -315,5 +316,5 @@ class World(Cluster):
     def trim(self, forget=False):
         """As a retention would, later."""
         self.client.append("filler", b"")
-        self.client.trim(self.client.tail() + 1, forget=forget)
+        self.client.trim(self.client.tail() + 1, forget=forget, wait=True)
         time.sleep(0.3)

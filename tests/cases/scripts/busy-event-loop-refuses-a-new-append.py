@@ -28,7 +28,7 @@ for (let round = 0; round < 6; ++round) {
 process.exit();
 """
 
-with Cluster(engines=1) as c:
+with Cluster(engines=1, set="retention.ids=0") as c:
     address = c.nodes("engine")[0]["address"]
     saw = must_run(
         "node", "--input-type=module", "-e", NODE, TS_SDK, address, BIN, c.dir, 20 if CONTROL else 200

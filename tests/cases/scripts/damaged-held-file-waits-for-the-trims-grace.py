@@ -10,7 +10,7 @@ import time
 from kit.case import CONTROL, given, until, verdict
 from kit.disks import Disks, flip, read
 
-with Disks() as c:
+with Disks("retention.ids=0") as c:
     for i in range(5):
         last = c.put("h", f"i{i}", b"HELD%03d" % i + b"x" * 300, hold="true")
     c.run("trim", "--before", last + 1)

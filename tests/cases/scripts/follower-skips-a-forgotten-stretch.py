@@ -23,7 +23,7 @@ for await (const record of c.follow("typescript")) {
 }
 """
 
-with Cluster(engines=1) as c:
+with Cluster(engines=1, set="retention.ids=0") as c:
     at, client, seen = c.nodes("engine")[0]["address"], client_of(c), {}
     for start, code in (python, PYTHON), (typescript, TYPESCRIPT):
         tag = start.__name__

@@ -19,10 +19,11 @@ with World() as w:
     w.signal(id, "deposit", 5)
     given(until(lambda: (it := w.show(id)).state == "waiting" and it.input == 5), "there was no checkpoint")
     web = http.client.HTTPConnection(w.nodes("engine")[0]["http"].removeprefix("http://"))
+    w.trim()
     began = time.monotonic()
     web.request("GET", "/v1/tail")
     (tail := web.getresponse()).read()
-    w.trim(forget=not CONTROL)
+    w.client.trim(int(tail.headers["Metalog-Since"]), forget=not CONTROL, wait=True)
     path = f"/v1/workflows/signal?id={id}&event=deposit&since={tail.headers['Metalog-Since']}"
     web.request("POST", path, "7", {"Idempotency-Key": "second"})
     answer = web.getresponse()

@@ -12,7 +12,7 @@ from kit.local import Cluster, client_of
 
 
 def case():
-    with Cluster(shards=1) as c, client_of(c) as log:
+    with Cluster(shards=1, set="retention.ids=0") as c, client_of(c) as log:
         old = log.append("cart/7", b"old", id="old").seq
         log.trim(old + 1)
         storage = c.nodes("storage")

@@ -11,7 +11,7 @@ from kit.case import CONTROL, given, scratch, verdict
 from kit.nodes import nodes_from_up
 from metalog import Client, MetalogError
 
-c = nodes_from_up(scratch(), "--storage", 6, "--shards", 2, "--engines", 1)
+c = nodes_from_up(scratch(), "--storage", 6, "--shards", 2, "--engines", 1, "--set", "retention.ids=0")
 address = c.nodes["engine0"]["address"]
 log, shards = Client(address), c.status()["shards"]
 followers = [r["node"] for r in shards[0]["replica_status"] if r["node"] != shards[0]["primary"]]

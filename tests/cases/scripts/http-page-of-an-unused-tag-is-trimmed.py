@@ -5,7 +5,7 @@
 from kit.case import CONTROL, verdict
 from kit.local import Cluster, Engine, client_of
 
-with Cluster(shards=1, engines=1) as c, client_of(c) as log:
+with Cluster(shards=1, engines=1, set="retention.ids=0") as c, client_of(c) as log:
     first, tail = (log.append("other", b"").seq for _ in range(2))
     log.trim(tail + 1, forget=not CONTROL)
     status, page = Engine(c.urls()[0]).get(tag="unused", after=first, upto=tail)

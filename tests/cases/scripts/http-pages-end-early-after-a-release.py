@@ -8,7 +8,7 @@ from kit.local import Cluster, Engine, client_of
 
 COUNT = 10
 
-with Cluster(engines=1) as c:
+with Cluster(engines=1, set="retention.ids=0") as c:
     client, http = client_of(c), Engine(c.urls()[0])
     for n in range(COUNT):
         last = client.append("history", f"step {n}", hold=True).seq

@@ -1,6 +1,6 @@
 """A Python client reads a record by its number while the sequencers hesitate for a moment. It is then idle,
-and a trim takes that record. A second after the trim was acknowledged, it makes a new call with the
-record's ID. A new call after the trim is a new append, so it must succeed. The control leaves the read out,
+and a trim forgets its tag. A second after the trim was acknowledged, it makes a new call with the
+record's ID. A new call after that is a new append, so it must succeed. The control leaves the read out,
 and --plain the hesitation.
 """
 
@@ -15,7 +15,7 @@ from kit.local import Cluster, client_of
 PLAIN = "--plain" in sys.argv
 ROUNDS = 20 if PLAIN else 3
 
-with Cluster(engines=1) as c:
+with Cluster(engines=1, set="retention.ids=100ms") as c:
     other, sequencers, refused = client_of(c), c.nodes("sequencer"), []
     for turn in range(ROUNDS):
         with client_of(c) as client:
@@ -29,7 +29,7 @@ with Cluster(engines=1) as c:
                 client.by_seq(first)
             c.resume()
             time.sleep(0.2)
-            other.trim(first + 1)
+            other.trim(first + 1, forget=True, wait=True)
             time.sleep(1)
             try:
                 client.append(tag, "charge", id="once")

@@ -11,7 +11,7 @@ from kit.nodes import nodes_from_up
 
 
 def case():
-    c = nodes_from_up(scratch(), "--storage", 3, "--shards", 1, "--engines", 1)
+    c = nodes_from_up(scratch(), "--storage", 3, "--shards", 1, "--engines", 1, "--set", "retention.ids=0")
 
     def live_and_end(first_id):
         first = c.put("t", first_id, b"x", hold="true")

@@ -11,7 +11,7 @@ from kit.case import CONTROL, given, verdict
 from kit.local import Cluster, client_of
 from kit.proxies import Proxy
 
-with Cluster(engines=1) as c, ThreadPoolExecutor(16) as pool:
+with Cluster(engines=1, set="retention.ids=0") as c, ThreadPoolExecutor(16) as pool:
     other = client_of(c)
     first = other.append("order", "first life", id="open").seq
     other.append_batch("other", [metalog.Entry(b"")] * 100)

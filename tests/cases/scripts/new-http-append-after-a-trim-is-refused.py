@@ -1,5 +1,5 @@
-"""The manual: "A new call after the trim is a new append" (docs/promises.md). A record is appended and
-trimmed through one engine. After the trim is acknowledged, a new HTTP call with the same ID goes to another
+"""A forgotten tag takes every ID again. A record is appended, and then its tag is trimmed and
+forgotten through one engine. After the trim is acknowledged, a new HTTP call with the same ID goes to another
 engine. It must make a record, or be told to send it again. It must not get a final `trimmed`. The case
 tries 20 times at once with no fault, and 3 times with that engine paused for a moment. With --control the
 second engine answers a strong read before each new call.
@@ -20,7 +20,8 @@ def refused(tag, pause):
         c.pause(node)
         threading.Timer(0.2, c.resume).start()
     given(
-        one.call("POST", "/v1/trim", before=first["seq"] + 1, upto=first["seq"])[0] == 200, "the trim failed"
+        one.call("POST", "/v1/trim", before=first["seq"] + 1, upto=first["seq"], forget="true")[0] == 200,
+        "the trim failed",
     )
     if CONTROL:
         given(other.get("/v1/tail")[0] == 200, "the read failed")
@@ -30,7 +31,7 @@ def refused(tag, pause):
     return answer if status == 410 and not answer["retry"] else None
 
 
-with Cluster(engines=2) as c:
+with Cluster(engines=2, set="retention.ids=0") as c:
     one, other = (Engine(url, timeout=15) for url in c.urls())
     node = c.nodes("engine")[1]
     plain = list(filter(None, (refused(f"page/{n}", False) for n in range(20))))

@@ -14,7 +14,7 @@ from kit.local import Cluster, client_of
 OLD = os.environ.get("METALOG_OLD_BINARY")
 given(OLD, "METALOG_OLD_BINARY must name a build of a4a6fed")
 
-with Cluster(engines=1) as c:
+with Cluster(engines=1, set="retention.ids=0") as c:
     client, address = client_of(c), c.nodes("engine")[0]["address"]
     client.append("order", "placed")
     output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}

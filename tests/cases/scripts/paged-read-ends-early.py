@@ -11,7 +11,7 @@ from kit.local import Cluster, Engine
 
 
 def main():
-    with Cluster(engines=1) as c:
+    with Cluster(engines=1, set="retention.ids=0") as c:
         engine = c.nodes("engine")[0]
         at, http = engine["address"], Engine(engine["http"])
         client = metalog.Client(at)

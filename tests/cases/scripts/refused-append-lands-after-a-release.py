@@ -12,7 +12,7 @@ from kit.local import Cluster, client_of
 
 
 def case():
-    with Cluster(shards=1, relays=1) as c, client_of(c) as log:
+    with Cluster(shards=1, relays=1, set="retention.ids=0") as c, client_of(c) as log:
         old = log.append("lock/7", b"first owner", id="first", if_last=0, hold=True).seq
         log.trim(old + 1, forget=not CONTROL)
         time.sleep(2)  # The engine settles on the relay.

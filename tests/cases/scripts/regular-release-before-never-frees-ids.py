@@ -1,7 +1,6 @@
-"""docs/promises.md: "The ID of a record that `release` has given up isn't free until the next trim", and "A
-new call after the trim is a new append". A held tag appends a summary and gives up what is older, again and
-again, while the log is trimmed a little behind its tail, as a retention does. Dozens of trims later the
-first ID must be free. The control releases only once.
+"""A held tag appends a summary and gives up what is older, again and again, while the log is trimmed a little
+behind its tail, as a retention does. Its old IDs must not pile up, so many windows later the first one must
+be free. The control releases only once.
 """
 
 import time
@@ -11,10 +10,10 @@ from kit.local import Cluster, Engine, client_of
 
 
 def case():
-    with Cluster(shards=1) as c, client_of(c) as log:
+    with Cluster(shards=1, set="retention.ids=2s") as c, client_of(c) as log:
         first = log.append("account/7", b"", id="first", hold=True).seq
         summaries, began = [], time.monotonic()
-        while time.monotonic() - began < 50:  # Longer than every grace that the docs name.
+        while time.monotonic() - began < 50:  # Three passes come in this time.
             summaries.append(log.append("account/7", b"summary").seq)
             if len(summaries) == 1 or not CONTROL:
                 log.release("account/7", before=summaries[-1])

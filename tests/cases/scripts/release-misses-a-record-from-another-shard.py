@@ -23,7 +23,7 @@ def tag_on(c, log, shard):
 
 
 def case():
-    with Cluster(shards=2, storage=6) as c, client_of(c) as log:
+    with Cluster(shards=2, storage=6, set="retention.ids=0") as c, client_of(c) as log:
         cart, order = tag_on(c, log, 0), tag_on(c, log, 1)
         log.trim(log.tail() + 1, forget=True)
         log.trim(log.append(cart, b"", id="old", hold=True).seq + 1, forget=True)

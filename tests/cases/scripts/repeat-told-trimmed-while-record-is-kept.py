@@ -1,5 +1,5 @@
 """The repeat of a kept record is a `duplicate` with its number. A primary and an engine sleep while the
-sequencers restart. Meanwhile record 1 is trimmed, and a new call with its ID makes record 2. The two wake,
+sequencers restart. Meanwhile record 1 is forgotten, and a new call with its ID makes record 2. The two wake,
 and that engine gets a repeat. It may time out, but must not say `trimmed`. The control lets the two catch
 up before the repeat.
 """
@@ -14,7 +14,7 @@ from kit.local import Cluster, Engine
 
 
 def case():
-    with Cluster(shards=1) as c:
+    with Cluster(shards=1, set="retention.ids=0") as c:
         status = c.status()
         nodes = {n["name"]: n for n in status["nodes"]}
         sequencers = [n for n in nodes.values() if n["role"] == "sequencer"]
@@ -31,7 +31,8 @@ def case():
         )  # It misses the paused two.
         given(live.append("other", "x", b"", timeout=15)[0] == 201, "no failover")
         given(
-            live.call("POST", "/v1/trim", before=first["seq"] + 1, upto=first["seq"])[0] == 200,
+            live.call("POST", "/v1/trim", before=first["seq"] + 1, upto=first["seq"], forget="true")[0]
+            == 200,
             "the trim failed",
         )
         time.sleep(0.5)

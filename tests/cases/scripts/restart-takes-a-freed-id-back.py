@@ -1,4 +1,4 @@
-"""A tag is released, and the next trim frees its request IDs. They must stay free when the storage nodes
+"""A tag is released, and a forgetting frees its request IDs. They must stay free when the storage nodes
 restart: a new call with such an ID is a new append. The control has no restart.
 """
 
@@ -8,7 +8,7 @@ from metalog import Client, MetalogError
 
 
 def case():
-    c = nodes_from_up(scratch(), "--storage", 3, "--shards", 1, "--engines", 1)
+    c = nodes_from_up(scratch(), "--storage", 3, "--shards", 1, "--engines", 1, "--set", "retention.ids=1s")
     with Client([c.nodes["engine0"]["address"]]) as log:
         for tag in ("before", "after"):
             log.append(tag, b"first", id="open", hold=True)
@@ -16,7 +16,7 @@ def case():
         last = log.append("other", b"").seq
         log.release("before")
         log.release("after")
-        log.trim(last + 1)
+        log.trim(last + 1, forget=True, wait=True)
         given(not log.append("before", b"second", id="open").duplicate, "the trim freed no ID")
         if not CONTROL:
             c.stop(*c.named("storage"))

@@ -7,7 +7,7 @@ import metalog
 from kit.case import CONTROL, given, verdict
 from kit.local import Cluster, client_of
 
-with Cluster(engines=1) as c:
+with Cluster(engines=1, set="retention.ids=0") as c:
     client = client_of(c)
     for n in range(10):
         last = client.append("history", f"step {n}").seq

@@ -16,7 +16,7 @@ const page = client.read("order", { after: BigInt(after), waitMs: 1000 });
 console.log(JSON.stringify(await page.then((it) => it.records.map((r) => Number(r.seq)), (it) => it.code)));
 """
 
-with Cluster(engines=1) as c:
+with Cluster(engines=1, set="retention.ids=0") as c:
     client, address = client_of(c), c.nodes("engine")[0]["address"]
     client.append("order", "placed")
     position = client.read("order", wait=1).next

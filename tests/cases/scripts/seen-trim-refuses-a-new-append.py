@@ -29,7 +29,7 @@ await sleep(PAUSE * 1000);
 console.log(await c.append(TAG, "again", { id: "start", ifLast: 0 }));
 """
 
-with Cluster(engines=1) as c:
+with Cluster(engines=1, set="retention.ids=0") as c:
     at, client, seen = c.nodes("engine")[0]["address"], client_of(c), {}
     for start, code in (python, PYTHON), (typescript, TYPESCRIPT):
         refused = []

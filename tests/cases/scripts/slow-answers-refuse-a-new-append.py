@@ -37,7 +37,7 @@ def serve(listener, address):
             threading.Thread(target=carry, args=(source, sink, delay), daemon=True).start()
 
 
-with Cluster(engines=1) as c:
+with Cluster(engines=1, set="retention.ids=0") as c:
     way = socket.create_server(("127.0.0.1", 0))
     threading.Thread(target=serve, args=(way, c.nodes("engine")[0]["address"]), daemon=True).start()
     near, far = client_of(c), metalog.Client(f"127.0.0.1:{way.getsockname()[1]}")

@@ -13,7 +13,8 @@ from kit.local import Cluster, client_of, configured_engine
 from kit.proxies import Proxy
 from metalog import Client, MetalogError
 
-with Cluster(engines=1, shards=1) as c, client_of(c) as log:
+settings = ["retention.ids=2s"] if "--short-window" in sys.argv else []
+with Cluster(engines=1, shards=1, set=settings) as c, client_of(c) as log:
     first = log.append("order", "12.50", id="charge", hold=True).seq
     log.trim(first + 1)
     time.sleep(16)  # The pass for this trim is over, so the next trim gets its own.

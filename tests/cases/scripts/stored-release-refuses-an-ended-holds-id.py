@@ -1,31 +1,28 @@
-"""A hold that a trim has passed is released, and the next trim frees its ID. The tag is held again, and a
-dated HTTP call uses that ID. During it, an append releases the tag and is trimmed, and the shard copies
-forward for the first trim. No record had the ID during the call, so it must be appended. In the control the
-other append doesn't release.
+"""A hold that a trim has passed is released. The tag is held again, an append releases it and is trimmed, and
+the shard copies forward for the first trim. The first hold's ID must be refused within the window, also after
+a restart and a rebuild, and be accepted once the tag is forgotten. In the control that append doesn't
+release.
 """
 
 import time
 
-from kit.case import CONTROL, given, verdict
-from kit.local import Cluster, Engine, client_of, since_of
+from kit.case import CONTROL, verdict
+from kit.ids import judge_window, one_shard
 
-with Cluster(engines=1, shards=1) as c:
-    client, url = client_of(c), c.urls()[0]
+c, log = one_shard()
 
-    def trim():
-        client.trim(client.append("other", "").seq + 1)
 
-    client.append("order", "first", id="open", hold=True)
-    trim()
-    first_trim_at = time.monotonic()
-    client.release("order")
-    trim()
-    client.append("order", "anew", hold=True)
+def trim():
+    log.trim(log.append("other", "").seq + 1)
 
-    since = since_of(url)
-    client.append("order", "note", release=not CONTROL)
-    trim()
-    time.sleep(max(0, first_trim_at + 18 - time.monotonic()))  # One pass comes in this time, and not two.
-    status, answer = Engine(url).append("order", "open", "second", since=since)
-given(status in (200, 201) or "appended before" in str(answer), f"it came too late: {status} {answer}")
-verdict(status in (200, 201), f"{status} {answer}")
+
+log.append("order", "first", id="open", hold=True)
+trim()
+first_trim_at = time.monotonic()
+log.release("order")
+trim()
+log.append("order", "anew", hold=True)
+log.append("order", "note", release=not CONTROL)
+trim()
+time.sleep(max(0, first_trim_at + 18 - time.monotonic()))  # One pass comes in this time, and not two.
+verdict(*judge_window(c, log, "order", "open"))

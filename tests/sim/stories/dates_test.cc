@@ -8,6 +8,8 @@ using enum wire::HoldChange;
 
 class Dates : public Story {
  protected:
+  Dates() : Story({.id_window = 5s}) {}
+
   Append dated(const std::string& id) {
     Append call = append_of(tag, id);
     call.since = cluster.state().trims().before;
@@ -26,43 +28,6 @@ TEST_F(Dates, ANewIdIsTakenThoughItsTagWasReleasedAndTrimmedMeanwhile) {
   network().heal();
   const Answer answer = engine(1).await(pending);
   EXPECT_TRUE(answer.ok() && !answer.duplicate) << answer;
-}
-
-// Each replica drops a released tag's IDs by its own clock, so one that heard of the trim late still has
-// them.
-TEST_F(Dates, ARefusalForLostHeldIdsKeepsItsDoubtWhileAnotherPrimaryHasACopy) {
-  append(tag, "first", {.hold = kHold});
-  trim(append(other_tag, "filler") + 1);
-  const Append call = dated("new");
-  const Node& refusing = cluster.primary(0);
-  const Node& late = cluster.node_at(shard(0).replicas[shard(0).replicas[0] == shard(0).primary ? 1 : 0]);
-  cluster.run_for(30s);
-  ASSERT_TRUE(engine(0).insist(Release{tag}).ok());
-  const SeqNum last = append(other_tag, "last");
-  cluster.run_for(100ms);
-  network().isolate(late.loops);
-  trim(last + 1);
-  cluster.run_for(20s);
-  network().heal();
-  cluster.run_for(1s);
-  ASSERT_EQ(&cluster.primary(0), &refusing);
-
-  const size_t refusals = cluster.hold({.types = {wire::ShardAppendReply::kType}, .from = refusing.loops});
-  cluster.drop({.types = {wire::ShardAppendReply::kType}, .from = late.loops});
-  const Pending pending = engine(1).start(call, 30s);
-  cluster.run_until("the refusal", [&] { return network().held() > 0; });
-  const SeqNum tail = cluster.state().tail();
-  const size_t appends = cluster.hold({.types = {wire::ShardAppend::kType}, .to = late.loops});
-  make_primary(0, late);
-  cluster.run_for(20ms);
-  network().remove_filter(refusals);
-  network().remove_filter(appends);
-  network().release_held();
-  const Answer answer = engine(1).await(pending);
-  cluster.run_for(100ms);
-  network().heal();
-  ASSERT_EQ(cluster.state().tail(), tail + 1);
-  EXPECT_TRUE(answer.ok() || (answer.maybe_applied && answer.retry)) << answer;
 }
 
 TEST_F(Dates, TheRepeatOfAHeldRecordMayNotBeginAgain) {
@@ -120,7 +85,7 @@ TEST_F(Dates, ADeposedPrimaryDoesNotMakeAKeptRecordLookTrimmed) {
   cluster.run_for(100ms);
   const Append repeat = dated("charge");
   network().isolate({&engine(1).host(), &cluster.host_at(cluster.state().shard(0).primary)});
-  trim(append(other_tag, "filler") + 1);
+  trim(append(other_tag, "filler") + 1, true);
   const SeqNum second = engine(0).insist(dated("charge")).seq;
   ASSERT_GT(second, first);
   const Pending pending = engine(1).start(repeat, 30s);

@@ -172,7 +172,7 @@ TEST_F(Erasing, ALaterRecordWithTheSameBytesDoesNotSpareAnEarlierOne) {
     const std::string further = cluster.tag_on(shard, "further");
     append(further, "hold", {.hold = wire::HoldChange::kHold});
     const SeqNum earlier = append(home, "twin", {.data = kSecret, .also = {further}});
-    trim(earlier + 1);
+    trim(earlier + 1, true);
     const wire::EraseCommand call{home, earlier};
     append(home, "twin", {.data = kSecret, .also = {further}});
     engine(0).erase_and_wait(call);

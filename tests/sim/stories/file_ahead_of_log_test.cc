@@ -13,7 +13,8 @@ constexpr const char* kSecret = "a person's address";
 class FileAheadOfLog : public Story, public testing::WithParamInterface<bool> {
  protected:
   explicit FileAheadOfLog(uint64_t id_grace_records = 1000)
-      : Story({.shards = 1, .id_grace_records = id_grace_records}), node(*cluster.followers(0)[0]) {
+      : Story({.shards = 1, .id_window = kUsualWindow, .id_grace_records = id_grace_records}),
+        node(*cluster.followers(0)[0]) {
     append("person", "address", {.data = kSecret, .hold = kHold});
     first = append(tag, "charge", {.data = "100", .hold = kHold});
     append_many("filler", 60, 4000);

@@ -8,6 +8,7 @@ class HeldRepair : public Story {
  protected:
   explicit HeldRepair(uint64_t id_grace_records = 0)
       : Story({.shards = 1,
+               .id_window = kUsualWindow,
                .log = {.segment_bytes = 256 * kKiB},
                .index = {.table_postings = 1024},
                .id_grace_records = id_grace_records}),
@@ -25,14 +26,15 @@ class HeldRepair : public Story {
     trim_all();
     cluster.run_for(16s);
   }
-  void flip_in_held_file(Bytes bytes) {
+  void flip_in_held_file(Bytes bytes) { flip_in("held-", bytes); }
+  void flip_in(Bytes kind, Bytes bytes) {
     for (const auto& [name, inode] : node.disk().folder().files()) {
       std::string content(inode->size(), '\0');
       inode->read(0, content);
       const size_t at = content.find(bytes);
-      if (name.starts_with("held-") && at != std::string::npos) return node.disk().flip_bit(name, at);
+      if (name.starts_with(kind) && at != std::string::npos) return node.disk().flip_bit(name, at);
     }
-    ADD_FAILURE() << "no held file has " << bytes;
+    ADD_FAILURE() << "no " << kind << " file has " << bytes;
   }
   // How often the node begins to copy its peers' held file from now on.
   void count_copies() {
@@ -136,8 +138,50 @@ TEST_F(HeldRepairInAGrace, DoesNotWaitForCopiesThatThePeersHaveDropped) {
   EXPECT_TRUE(cluster.settle(7s));
 }
 
+struct LogRepairInAGrace : HeldRepairInAGrace {
+  // The peers free the node's bad block while it is down.
+  LogRepairInAGrace() {
+    hold("stays", "a held copy");
+    append_many(tag, 10, 20'000);
+    const SeqNum bad = append(tag, "bad", {.data = "a trimmed record"});
+    const std::vector<SeqNum> later = append_many(tag, 40, 20'000);
+    trim(bad - 5);  // It makes a checkpoint, so a boot doesn't read the block.
+    cluster.run_for(20s);
+    node.crash();
+    trim(later[20]);
+    cluster.run_for(16s);
+    flip_in("segment-", "a trimmed record");
+  }
+
+  void expect_a_quick_repair() {
+    node.boot();
+    ASSERT_TRUE(cluster.run_until(
+        "the damage to be found", [&] { return node.host().metric("log_bad_blocks") > 0; }, 5s));
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.settle(5s));
+    EXPECT_EQ(read_from(node, "stays").records.size(), 1);
+  }
+};
+
+TEST_F(LogRepairInAGrace, DoesNotWaitForATrimThatThePeersHavePassed) { expect_a_quick_repair(); }
+
+TEST_F(LogRepairInAGrace, KeepsTheIdsOfANewerTrim) {
+  Append delayed = append_of(other_tag, "delayed");
+  delayed.since = cluster.state().tail() + 1;
+  hold(other_tag, "a released record");
+  append(other_tag, "end", {.hold = wire::HoldChange::kRelease});
+  trim_all();
+  expect_a_quick_repair();
+  make_primary(0, node);
+  const Answer answer = engine(0).call(delayed, 1s);
+  EXPECT_TRUE(answer.ok()) << answer;
+}
+
 struct FullLog : Story {
-  FullLog() : Story({.shards = 1, .log = {.segment_bytes = 64 * kKiB, .capacity_bytes = kMiB}}) {}
+  FullLog()
+      : Story({.shards = 1,
+               .id_window = kUsualWindow,
+               .log = {.segment_bytes = 64 * kKiB, .capacity_bytes = kMiB}}) {}
 };
 
 TEST_F(FullLog, IsFreedAtOnceAndStillTakesABrieflyDelayedAppend) {

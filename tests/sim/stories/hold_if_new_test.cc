@@ -40,7 +40,7 @@ TEST_F(HoldIfNew, DoesNotHoldBehindARecordThatAForgettingOvertookToo) {
 }
 
 TEST_F(HoldIfNew, NorBehindALink) {
-  append(other_tag, "an earlier life");
+  trim(append(other_tag, "an earlier life") + 1);
   cluster.settle();
   const size_t slow_home = stall(0);
   const Pending first = start(append_of(tag, "first", {.also = {other_tag}}), 8ms);

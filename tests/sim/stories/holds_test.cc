@@ -309,13 +309,14 @@ TEST_P(HoldingAndReleasing, OnlyTheReleasedTagsSlowAppendsAreRefused) {
   const Append call = find_the_held_record();
   append(stays, "since that date");
   release_either_way();
-  lap(true);
+  trim_all();
   EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
   for (const std::string& name : {cluster.tag_on(0, "new"), stays}) {
     Append slow = append_of(name, "slow");
     slow.since = call.since;
     EXPECT_TRUE(engine(1).call(slow).ok()) << name;
   }
+  lap(true);
   for (int laps = 0; laps < 3; ++laps) {
     rebuild(cluster.storage(laps));
     EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);

@@ -6,7 +6,7 @@ namespace {
 
 class IdHashes : public Story {
  protected:
-  IdHashes() : Story({.shards = 1}) {
+  IdHashes() : Story({.shards = 1, .id_window = kUsualWindow}) {
     std::tie(used, unused) = cluster.ids_with_one_hash();
     append(tag, used);
     trim(append_many("filler", 20, 4000).back() + 1);

@@ -186,17 +186,19 @@ TEST_F(LateCalls, AReleaseGivesUpNothingOfAHoldThatBeganLater) {
   EXPECT_THAT(engine(0).read(tag, date).seqs(), ElementsAre(held, prolonged));
 }
 
-// It can only be given the date 1, and `trimmed` would tell its caller not to try again.
-TEST_F(LateCalls, AnUndatedAppendThatMeetsAStartingEngineMayBeSentAgain) {
+// At first it can only be given the date 1.
+TEST_F(LateCalls, AnUndatedAppendThatMeetsAStartingEngineIsTakenUnlessThatTakesLong) {
   append(tag, "record");
   for (int laps = 0; laps < 3; ++laps) lap();
-  restart_engine(0);
-  network().isolate({&engine(0).host()});
-  const Pending early = engine(0).start(append_of(tag, "record"));
-  cluster.run_for(100ms);
-  network().heal();
-  EXPECT_EQ(engine(0).await(early).error, ErrorCode::kUnavailable);
-  EXPECT_TRUE(engine(0).append(tag, "record").ok());
+  for (const bool takes_long : {true, false}) {
+    restart_engine(0);
+    network().isolate({&engine(0).host()});
+    const Pending early = engine(0).start(append_of(tag, "record"));
+    cluster.run_for(takes_long ? 2000ms : 100ms);
+    network().heal();
+    const Answer answer = engine(0).await(early);
+    EXPECT_TRUE(takes_long ? answer.error == ErrorCode::kUnavailable : answer.ok()) << answer;
+  }
 }
 
 // The refusal is older than the trim and the new record, as that of a replaced primary may be.
@@ -207,7 +209,7 @@ TEST_F(LateCalls, AnIdThatWasErasedIsNotRefusedOnceANewRecordHasIt) {
   const Pending retry = engine(1).start(append_of(tag, "record"));
   cluster.run_for(2ms);
   ASSERT_GT(network().held(), 0);
-  trim(erased + 1);
+  trim(erased + 1, true);
   const SeqNum again = append(tag, "record");
   network().remove_filter(slow);
   network().release_held();

@@ -1,4 +1,4 @@
-// A released record's ID stops the repeats of calls that may have found it, and no other append.
+// A released record's ID stops the repeats of calls for as long as its window lasts.
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -8,6 +8,8 @@ using enum wire::HoldChange;
 
 class ReleasedIds : public Story {
  protected:
+  ReleasedIds() : Story({.id_window = kUsualWindow}) {}
+
   void hold(const std::string& id) { append(tag, id, {.hold = kHold}); }
   void trim_all() { trim(cluster.state().tail() + 1); }
 
@@ -32,10 +34,6 @@ class ReleasedIds : public Story {
     const Answer answer = engine(0).call(repeat);
     EXPECT_TRUE(answer.error == ErrorCode::kTrimmed && !answer.retry) << answer;
   }
-  void expect_appended(const Append& call) {
-    const Answer answer = engine(0).call(call);
-    EXPECT_TRUE(answer.ok() && !answer.duplicate) << answer;
-  }
 };
 
 // The pass for the trim before goes by the newest, which has only just ended the hold.
@@ -57,21 +55,11 @@ TEST_F(ReleasedIds, IdsOutlastAPassThatComesRightAfterTheReleasingRecordsTrim) {
     const Answer answer = engine(0).call(repeat);
     EXPECT_TRUE(answer.error == ErrorCode::kTrimmed && !answer.retry) << answer;
     EXPECT_TRUE(engine(0).call(unused).ok());
-    EXPECT_TRUE(engine(0).call(dated("charge")).ok());
+    expect_refused(dated("charge"));
   }
 }
 
-TEST_F(ReleasedIds, ARecordThatReleasesAnUnheldTagTakesNoId) {
-  append(cluster.tag_on(0, "held"), "hold", {.hold = kHold});
-  append(tag, "charge");
-  trim_all();
-  const Append call = dated("charge");
-  append(tag, "last", {.hold = kRelease});
-  trim_all();
-  EXPECT_TRUE(engine(0).call(call).ok());
-}
-
-TEST_F(ReleasedIds, AnIdThatATrimHasFreedStaysFreeOnAReplicaThatHearsOfBothLate) {
+TEST_F(ReleasedIds, AnIdThatAForgettingHasFreedStaysFreeOnAReplicaThatHearsOfBothLate) {
   hold("open");
   trim_all();
   append(other_tag, "filler");
@@ -79,7 +67,7 @@ TEST_F(ReleasedIds, AnIdThatATrimHasFreedStaysFreeOnAReplicaThatHearsOfBothLate)
   const Node& away = *cluster.followers(0)[0];
   away.crash();
   EXPECT_TRUE(engine(0).insist(Release{tag, {}, cluster.state().tail()}).ok());
-  trim_all();
+  trim(cluster.state().tail() + 1, true);
   away.boot();
   cluster.settle();
   make_primary(0, away);
@@ -107,10 +95,10 @@ TEST_F(ReleasedIds, AnEndThatWasUndoneFreesNoIdOnARebuiltReplica) {
   expect_refused(repeat);
 }
 
-// With the parameter, a pass stores the release before the calls arrive, and so drops its hold's floor.
+// With the parameter, a pass leaves the released records behind before the calls arrive.
 class AReleasingRecord : public ReleasedIds, public testing::WithParamInterface<bool> {
  protected:
-  // The pass for this trim comes 15 s later. It keeps the IDs that calls of this date need.
+  // The pass for this trim comes 15 s later.
   AReleasingRecord() {
     hold("open");
     trim_all();
@@ -119,11 +107,10 @@ class AReleasingRecord : public ReleasedIds, public testing::WithParamInterface<
 
   void maybe_await_the_pass() {
     if (GetParam()) cluster.run_for(7s);
-    EXPECT_EQ(cluster.primary(0).host().metric("storage_held_file_bytes") > 0, GetParam());
   }
 };
 
-TEST_P(AReleasingRecord, TakesNoIdThatWasGivenUpBefore) {
+TEST_P(AReleasingRecord, FreesNoIdThatWasGivenUpBefore) {
   const Append early_repeat = dated("open");
   release(append(tag, "summary"));
   trim_all();
@@ -134,10 +121,10 @@ TEST_P(AReleasingRecord, TakesNoIdThatWasGivenUpBefore) {
   maybe_await_the_pass();
   expect_refused(early_repeat);
   expect_refused(repeat);
-  expect_appended(reuse);
+  expect_refused(reuse);
 }
 
-TEST_P(AReleasingRecord, TakesNoIdThatWasGivenUpWhileItAwaitedItsTrim) {
+TEST_P(AReleasingRecord, FreesNoIdThatWasGivenUpWhileItAwaitedItsTrim) {
   const Append early_repeat = dated("open");
   append(other_tag, "filler");
   const SeqNum close = append(tag, "close", {.hold = kRelease});
@@ -149,7 +136,7 @@ TEST_P(AReleasingRecord, TakesNoIdThatWasGivenUpWhileItAwaitedItsTrim) {
   maybe_await_the_pass();
   expect_refused(early_repeat);
   expect_refused(repeat);
-  expect_appended(reuse);
+  expect_refused(reuse);
 }
 
 TEST_P(AReleasingRecord, TakesItsIdsThoughALaterHoldGivesUpMore) {
@@ -163,7 +150,7 @@ TEST_P(AReleasingRecord, TakesItsIdsThoughALaterHoldGivesUpMore) {
   expect_refused(repeat);
 }
 
-TEST_P(AReleasingRecord, TakesNoIdOfAnEarlierHoldOnceItsOwnHasGivenRecordsUp) {
+TEST_P(AReleasingRecord, FreesNoIdOfAnEarlierHoldOnceItsOwnHasGivenRecordsUp) {
   release();
   append(other_tag, "filler");
   trim_all();
@@ -178,10 +165,10 @@ TEST_P(AReleasingRecord, TakesNoIdOfAnEarlierHoldOnceItsOwnHasGivenRecordsUp) {
   hold("third");
   maybe_await_the_pass();
   expect_refused(repeat);
-  expect_appended(reuse);
+  expect_refused(reuse);
 }
 
-TEST_P(AReleasingRecord, TakesNoIdOfAnEarlierHold) {
+TEST_P(AReleasingRecord, FreesNoIdOfAnEarlierHold) {
   const Append early_repeat = dated("open");
   append(tag, "end", {.hold = kRelease});
   trim_all();
@@ -194,10 +181,10 @@ TEST_P(AReleasingRecord, TakesNoIdOfAnEarlierHold) {
   maybe_await_the_pass();
   expect_refused(early_repeat);
   expect_refused(repeat);
-  expect_appended(reuse);
+  expect_refused(reuse);
 }
 
-TEST_P(AReleasingRecord, TakesNoIdIfItsHoldWasReleasedAlready) {
+TEST_P(AReleasingRecord, FreesNoIdIfItsHoldWasReleasedAlready) {
   const Append early_repeat = dated("open");
   append(tag, "step");
   release();
@@ -208,7 +195,7 @@ TEST_P(AReleasingRecord, TakesNoIdIfItsHoldWasReleasedAlready) {
   hold("anew");
   maybe_await_the_pass();
   expect_refused(early_repeat);
-  expect_appended(reuse);
+  expect_refused(reuse);
 }
 
 TEST_P(AReleasingRecord, TakesAllIdsOfAHoldThatWasProlonged) {

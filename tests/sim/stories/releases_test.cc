@@ -71,7 +71,7 @@ TEST_F(Releases, ARepeatThatBeginsWhileTheReleaseIsUnderWayMakesNoSecondRecord) 
   EXPECT_EQ(engine(1).await(repeating).error, ErrorCode::kTrimmed);
 
   append(other_tag, "filler");
-  trim_all();
+  trim_all(true);
   EXPECT_TRUE(call_now("charge").ok());
 }
 
@@ -108,23 +108,6 @@ TEST_F(Releases, SoIsOneWhoseTwinWasCopiedBeforeItWasGivenUp) {
   EXPECT_TRUE(call_now(unused).ok());
 }
 
-TEST_F(Releases, TheNextTrimFreesAGivenUpIdThoughOthersAreGivenUpSince) {
-  hold("first");
-  SeqNum summary = append(tag, "second");
-  trim(summary);
-  release(summary);
-  const SeqNum old_date = summary;
-  summary = append(tag, "third");
-  trim(summary);
-  release(summary);
-
-  Append late = append_of(tag, "first");
-  late.since = old_date;
-  EXPECT_EQ(engine(0).call(late).error, ErrorCode::kTrimmed);
-  EXPECT_EQ(call_now("second").error, ErrorCode::kTrimmed);
-  EXPECT_TRUE(call_now("first").ok());
-}
-
 TEST_F(Releases, ALaterReleaseDoesNotRefuseAnIdOfAnEarlierLife) {
   hold("open");
   append(tag, "close", {.hold = kRelease});
@@ -138,20 +121,6 @@ TEST_F(Releases, ALaterReleaseDoesNotRefuseAnIdOfAnEarlierLife) {
   const Answer answer = engine(0).call(reused);
   EXPECT_TRUE(answer.ok() || answer.retry) << answer;
   EXPECT_FALSE(engine(0).call(repeat).retry);
-}
-
-TEST_F(Releases, TheHeldFileDropsTheIdsOfATagThatKeepsGivingUp) {
-  hold("open");
-  std::vector<uint64_t> sizes;
-  for (int round = 0; round < 12; ++round) {
-    append_many(tag, 400);
-    const SeqNum summary = append(tag, text("summary ", round));
-    trim(summary);
-    release(summary);
-    cluster.run_for(17s);
-    sizes.push_back(cluster.primary(0).host().metric("storage_held_file_bytes"));
-  }
-  EXPECT_LT(sizes.back(), 6 * sizes.front());
 }
 
 TEST_F(Releases, ARebuiltReplicaRefusesAGivenUpIdToo) {

@@ -30,7 +30,10 @@ std::vector<SeqNum> Story::append_many(const std::string& to_tag, size_t count, 
   return seqs;
 }
 
-void Story::trim(SeqNum before, bool forget) { EXPECT_TRUE(engine(0).insist(Trim{before, forget}).ok()); }
+void Story::trim(SeqNum before, bool forget) {
+  if (forget) return engine(0).forget(before);
+  EXPECT_TRUE(engine(0).insist(Trim{before}).ok());
+}
 
 void Story::restart_engine(size_t index) {
   engine(index).host().crash();

@@ -15,6 +15,8 @@ using wire::ErrorCode;
 // The messages that carry a shard's entries from one replica to another.
 inline const std::vector<uint8_t> kEntries{storage::Replicate::kType, storage::Pulled::kType};
 
+inline const Duration kUsualWindow = SequencerOptions().id_window;
+
 // Repeats a change of members at engine 0 until it is done.
 void carry_out(SimCluster& cluster, const wire::Command& command);
 

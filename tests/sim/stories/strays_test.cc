@@ -8,7 +8,7 @@ namespace {
 
 class Strays : public Story {
  protected:
-  Strays() : Story({.network_repeats = false}) {}
+  explicit Strays(Duration id_window = {}) : Story({.id_window = id_window, .network_repeats = false}) {}
 
   // The attempt waits in the socket of engine 0, which is paused, while engine 1 answers the call.
   Pending abandon_at_a_paused_engine(const Append& append) {
@@ -80,6 +80,7 @@ TEST_F(Strays, AReplacedPrimaryCallsNoIdTrimmedThatANewRecordHas) {
   const std::array cuts{cluster.drop({.from = island, .to = rest}),
                         cluster.drop({.from = rest, .to = island})};
   cluster.run_until("another primary", [&] { return &cluster.primary(0) != &replaced; });
+  trim(cluster.state().trims().before, true);
   const SeqNum kept = append(tag, "charge");
 
   const Pending late = engine(1).start(call);
@@ -115,7 +116,7 @@ TEST_F(Strays, AnAcknowledgedAppendDoesNotLandAgainOnceItIsTrimmed) {
 TEST_F(Strays, APrimaryThatLagsDoesNotRefuseAnIdThatTheEngineKnowsToBeFree) {
   const SeqNum first = append(tag, "charge", {.data = "first"});
   const size_t no_news = cluster.drop({.types = {wire::Update::kType}, .to = cluster.primary(0).loops});
-  trim(first + 1);
+  trim(first + 1, true);
   cluster.run_for(2ms);
   const Pending pending = engine(0).start(append_of(tag, "charge", {.data = "other"}));
   cluster.run_for(10ms);
@@ -218,7 +219,11 @@ TEST_F(Strays, TheRetryOfAPartlyTrimmedBatchIsNotSaidToHaveOtherContent) {
   EXPECT_EQ(engine(0).call(Append{tag, {{"a"}, {"b"}, {"c", "other"}}}).error, ErrorCode::kIdReused);
 }
 
-TEST_F(Strays, TrimsWithoutAPauseKeepNoAppendOut) {
+struct StraysInAWindow : Strays {
+  StraysInAWindow() : Strays(kUsualWindow) {}
+};
+
+TEST_F(StraysInAWindow, TrimsWithoutAPauseKeepNoAppendOut) {
   append_many(tag, 1000);
   const std::string new_tag = cluster.tag_on(0, "new");
   const std::array calls{

@@ -5,6 +5,8 @@ namespace {
 
 class Trimming : public Story {
  protected:
+  explicit Trimming(Duration id_window = {}) : Story({.id_window = id_window}) {}
+
   // Returns the tag's last record, which is then deleted from every disk.
   SeqNum trim_the_tag_away(bool forget) {
     const SeqNum last = append_many(tag, 3).back();
@@ -50,7 +52,11 @@ TEST_F(Trimming, AReplicaThatNeverHadTheTrimmedIdsTakesNoLateAttempt) {
   EXPECT_EQ(engine(1).call(call).error, ErrorCode::kTrimmed);
 }
 
-TEST_F(Trimming, ASlowAppendToANewTagOutlastsAForgettingUntilItsMarkersAreGone) {
+struct TrimmingWithAWindow : Trimming {
+  TrimmingWithAWindow() : Trimming(40s) {}
+};
+
+TEST_F(TrimmingWithAWindow, ASlowAppendToANewTagIsTakenUntilAForgettingHasPassedItsDate) {
   const auto slow = [&](const std::string& name) {
     Append call = append_of(name, "first", {.if_last = SeqNum()});
     call.since = SeqNum(1);
@@ -58,16 +64,17 @@ TEST_F(Trimming, ASlowAppendToANewTagOutlastsAForgettingUntilItsMarkersAreGone) 
   };
   const std::string forgotten = cluster.tag_on(0, "forgotten");
   EXPECT_TRUE(slow(forgotten).ok());
-  trim_the_tag_away(true);
+  trim_the_tag_away(false);
+  EXPECT_TRUE(engine(0).insist(Trim{cluster.state().trims().before, true}).ok());
   cluster.run_for(5s);
   for (const char* stem : {"new", "new on rebuilt replicas"}) {
     append_many(tag, 200);  // The index is merged meanwhile.
-    EXPECT_THAT(engine(1).read(forgotten).seqs(), IsEmpty());
     EXPECT_EQ(slow(forgotten).error, ErrorCode::kTrimmed);
     EXPECT_TRUE(slow(cluster.tag_on(0, stem)).ok()) << stem;
     rebuild_every_replica();
   }
-  cluster.run_for(35s);
+  cluster.run_for(45s);
+  EXPECT_THAT(engine(1).read(forgotten).seqs(), IsEmpty());
   EXPECT_EQ(slow(forgotten).error, ErrorCode::kTrimmed);
   EXPECT_EQ(slow(cluster.tag_on(0, "too late")).error, ErrorCode::kTrimmed);
 }
@@ -202,7 +209,7 @@ TEST_F(Trimming, OnlyOneAppendIsToldThatItMadeARecord) {
   cluster.run_for(10ms);
   slow.pause();
   ASSERT_THAT(engine(0).read(tag).seqs(), ElementsAre(SeqNum(1)));
-  trim(append_many(tag, 1).back());
+  trim(append_many(other_tag, 1).back(), true);
   const SeqNum again = append(tag, "charge");
   // The metalog forgets the first record's number, and only a snapshot is left to tell the slow engine.
   for (size_t i = 0; i < 20; ++i) {

@@ -6,7 +6,7 @@ namespace {
 
 class YoungIds : public Story {
  protected:
-  explicit YoungIds(const ClusterOptions& options = {.shards = 1}) : Story(options) {}
+  explicit YoungIds(const ClusterOptions& options = {.shards = 1, .id_window = 15s}) : Story(options) {}
 
   static Append dated(const std::string& of_tag, const std::string& id, SeqNum since = SeqNum(1)) {
     Append call = append_of(of_tag, id);
@@ -67,7 +67,7 @@ TEST_F(YoungIds, AreCopiedThoughOneTagFillsSeveralPages) {
   EXPECT_TRUE(engine(0).call(dated(tag, "new")).ok());
 }
 
-TEST_F(YoungIds, LeaveARebuiltReplicaOnceTheirGraceIsOver) {
+TEST_F(YoungIds, LeaveARebuiltReplicaOnceTheirWindowIsOver) {
   append_ids(tag, 3);
   trim_and_rebuild_every_replica();
   cluster.run_for(20s);
@@ -78,7 +78,8 @@ TEST_F(YoungIds, LeaveARebuiltReplicaOnceTheirGraceIsOver) {
 // The parameter says whether the tag is released by a record.
 struct YoungIdsOnAFullDisk : YoungIds, testing::WithParamInterface<bool> {
   YoungIdsOnAFullDisk()
-      : YoungIds({.shards = 1, .log = {.segment_bytes = 64 * kKiB, .capacity_bytes = kMiB}}) {}
+      : YoungIds(
+            {.shards = 1, .id_window = 15s, .log = {.segment_bytes = 64 * kKiB, .capacity_bytes = kMiB}}) {}
 };
 
 TEST_P(YoungIdsOnAFullDisk, KeepTheRepeatOfAReleasedRecordFromBeginningAgain) {

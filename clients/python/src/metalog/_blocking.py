@@ -48,11 +48,8 @@ class BlockingDriver(Driver):
 
     def run(self, requests: Iterable[Request[Any]]) -> list[Any]:
         slots: list[_Slot] = []
-        began = self._settings.dates.begin()
         rest = iter(requests)
         while part := self._take_part(rest, has_begun=bool(slots)):
-            for request in part:
-                request.began = request.began or began
             slots += self._submit_part(part)
         self._wake()
         while self.unanswered:

@@ -35,7 +35,6 @@ class Operation:
         "queued_at",
         "request",
         "sent_at",
-        "sent_at_real",
         "size_bytes",
         "wait_until",
         "waiter",
@@ -54,7 +53,6 @@ class Operation:
         self.connection: Connection | None = None
         self.number = 0
         self.sent_at = 0.0
-        self.sent_at_real = 0.0
         self.may_apply = False  # It counts among the request's open attempts.
 
 

@@ -47,7 +47,6 @@ class LoopDriver(Driver):
     def __init__(self, settings: Settings, loop: asyncio.AbstractEventLoop) -> None:
         super().__init__(settings, _WINDOW)
         self._loop = loop
-        self._dates = settings.dates
         self._closed = False
         self._unflushed = 0
         self._watched: dict[int, int] = {}
@@ -55,7 +54,6 @@ class LoopDriver(Driver):
         self._timer_at = math.inf
 
     async def call(self, request: Request[T]) -> T:
-        request.began = request.began or self._dates.begin()
         spent = 0.0
         if request.body_at:
             began, pid = self._now(), self._pid

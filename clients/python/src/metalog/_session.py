@@ -13,6 +13,7 @@ from typing import Any
 from . import _wire, request
 from ._clock import Clock
 from ._connection import PING, TRIAL, Connection, Operation, Transport, Waiter
+from ._dates import REDATING_SECONDS
 from ._engines import Engine, backoff, choose
 from ._interruption import raise_if_interruption
 from ._overload import Backlog, RetryBudget
@@ -26,7 +27,6 @@ _DIAL_STAGGER = 0.25
 _DATE_REQUEST = request.date()
 _PING_REQUEST = request.read(upto=0, limit=0)  # Needs no other node.
 _TRIAL_REQUEST = request.tail()  # Needs the quorum.
-_TOO_SLOW = "the answers are too slow to tell whether the append began before the trim that freed its ID"
 
 
 class Session:
@@ -222,7 +222,7 @@ class Session:
 
     def _send(self, connection: Connection, operation: Operation) -> None:
         request, settings = operation.request, self._settings
-        operation.sent_at, operation.sent_at_real = self.clock.now, self.clock.real
+        operation.sent_at = self.clock.now
         body, left = request.body, operation.deadline - self.clock.now
         operation.may_apply = request.changes_log()
         if request.wait:
@@ -230,7 +230,7 @@ class Session:
             body, left = request.body_waiting(wait), left - wait
         elif request.is_append() and operation.may_apply:
             if not request.since and self.clock.real < self._dates.fresh_until:
-                self._set_date(request, self._dates.date_of(request))
+                self._set_date(request, self._dates.trimmed_before)
             if request.since:
                 body = _wire.SINCE.pack(request.since) + body
             else:
@@ -266,8 +266,8 @@ class Session:
         if kind == _wire.PROGRESS:
             self._window.note_transfer(self.clock.now)
             return
-        if kind == _wire.TRIM_POINTS:
-            connection.trimmed_before = self._dates.hear(message)
+        if kind == _wire.NEW_TRIM_POINT:
+            connection.trimmed_before = _wire.new_trim_point_of(message)
             return
         if kind == _wire.LIFE:
             if self._settings.mark.is_unjudged(connection.resumed_seq, message):
@@ -361,30 +361,25 @@ class Session:
             self._fail(operation, error)
 
     def _on_trim(self, connection: Connection, operation: Operation, error: MetalogError) -> None:
-        """The trim may turn out to be older than the call. If it isn't, the call begins again only if no
-        record is known to have had its ID. A slow refusal may not tell, and then the same is sent again."""
+        """A refusal that allows a retry knows of no record with the ID, and only wants a newer date."""
         request = operation.request
         if error.seq > request.since:
             self._dates.renew(error.seq, self.clock.real)
         if request.only_asks_date():
             self._succeed(operation, error.seq)
-            return
-        date = self._dates.date_of(request)
-        if date <= request.since and error.retry and not request.has_met_its_id:
-            date = error.seq
-        if request.may_advance_to(date):
-            self._set_date(request, date)
-            self._attempt(operation, connection.index)
-            return
-        request.has_met_its_id |= not error.retry
-        if request.may_advance_to(self._dates.date_at_best(request, operation.sent_at_real)):
-            self._rest(operation, MetalogError("unavailable", _TOO_SLOW, retry=True), connection.index + 1)
-        else:
+        elif not error.retry or not request.may_advance_to(error.seq):
             self._fail(operation, error_for(error.code, error.message, error.outcome, False, error.seq))
+        elif request.since and self.clock.real >= request.first_dated_at + REDATING_SECONDS:
+            self._fail(operation, error)
+        else:
+            self._set_date(request, error.seq)
+            self._attempt(operation, connection.index)
 
     def _set_date(self, request: Request[Any], date: int) -> None:
         if not request.open_attempts:
             request.tail_seen = self._settings.mark.seq
+        if not request.since:
+            request.first_dated_at = self.clock.real
         request.since = date
 
     def _rest(self, operation: Operation, error: MetalogError, next_engine: int) -> None:

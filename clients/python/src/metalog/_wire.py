@@ -13,7 +13,7 @@ ASK_PROGRESS, PROGRESS, CROWDED = 11, 12, 26
 RESUME, LIFE = 14, 15
 DATED_APPEND, DATED_APPENDED = 16, 17
 RELEASE, LIST_HELD = 19, 20
-RELEASING_APPEND, TRIM_POINTS = 22, 23
+RELEASING_APPEND, NEW_TRIM_POINT = 22, 23
 # What an append does to its tag's hold.
 UNCHANGED, HOLDS, RELEASES, HOLDS_IF_NEW = b"\0", b"\1", b"\2", b"\3"
 ERASE_COMMAND = b"\5"
@@ -36,6 +36,7 @@ _REACH = Struct("<9xQ")  # An append's number, or a page's snapshot.
 _HELLO = Struct("<IB4sHI")
 _WELCOME = Struct("<BHQ")
 _APPENDED = Struct("<9xQ?8x")
+_NEW_TRIM_POINT = Struct("<13xQ")
 _TRIMMED_BEFORE = Struct("<18xQ")
 _PAGE = Struct("<9xQQ?I")
 _ITEM = Struct("<QQBBBI")
@@ -97,6 +98,10 @@ def appended_of(message: bytes) -> Appended:
     if message[0] != DATED_APPENDED:
         raise ValueError("not an append's answer")
     return _new(Appended, _APPENDED.unpack(message))
+
+
+def new_trim_point_of(message: bytes) -> int:
+    return int(_NEW_TRIM_POINT.unpack_from(message)[0])
 
 
 def trimmed_before_of(appended: bytes) -> int:

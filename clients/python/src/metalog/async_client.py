@@ -133,9 +133,17 @@ class AsyncClient(Configured):
         """The last sequence number."""
         return await self.call(request.tail(timeout=timeout))
 
-    async def trim(self, before: int, *, forget: bool = False, timeout: float | None = None) -> None:
-        """Deletes the records below `before`. `forget` makes wholly trimmed tags new again."""
+    async def trim(
+        self, before: int, *, forget: bool = False, wait: bool = False, timeout: float | None = None
+    ) -> None:
+        """Deletes the records below `before`.
+
+        `forget` makes wholly trimmed tags new again, once the cluster's `retention.ids` has passed. With
+        `wait` it returns only then.
+        """
         await self.call(request.trim(before, forget=forget, timeout=timeout))
+        while forget and wait and not await self.call(request.forget(before, timeout=timeout)):
+            await asyncio.sleep(request.PURGE_PAUSE_SECONDS)
 
     async def release(
         self, tag: str, *, before: int | None = None, upto: int | None = None, timeout: float | None = None

@@ -154,9 +154,17 @@ class Client(Configured):
         """The last sequence number."""
         return self.call(request.tail(timeout=timeout))
 
-    def trim(self, before: int, *, forget: bool = False, timeout: float | None = None) -> None:
-        """Deletes the records below `before`. `forget` makes wholly trimmed tags new again."""
+    def trim(
+        self, before: int, *, forget: bool = False, wait: bool = False, timeout: float | None = None
+    ) -> None:
+        """Deletes the records below `before`.
+
+        `forget` makes wholly trimmed tags new again, once the cluster's `retention.ids` has passed. With
+        `wait` it returns only then.
+        """
         self.call(request.trim(before, forget=forget, timeout=timeout))
+        while forget and wait and not self.call(request.forget(before, timeout=timeout)):
+            time.sleep(request.PURGE_PAUSE_SECONDS)
 
     def release(
         self, tag: str, *, before: int | None = None, upto: int | None = None, timeout: float | None = None

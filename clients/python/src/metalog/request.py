@@ -47,11 +47,10 @@ class Request(Generic[T]):
     """An operation whose result is a T. This module's functions make them."""
 
     __slots__ = (
-        "began",
         "body",
         "body_at",
         "decode",
-        "has_met_its_id",
+        "first_dated_at",
         "keeps_date",
         "kind",
         "needs_quorum",
@@ -80,10 +79,9 @@ class Request(Generic[T]):
         self.body_at: Callable[[int], bytes] | None = None
         # An append's date. While it is 0, attempts only ask for one, and can't take effect.
         self.since = 0
-        self.began: tuple[int, float] | None = None  # Its first call: the trim point known then, and when.
+        self.first_dated_at = 0.0
         self.tail_seen = 0  # When it was dated. A record that it makes comes later.
         self.keeps_date = False  # Its caller gave the date, so it never begins again with a later one.
-        self.has_met_its_id = False  # A refusal has shown that a trimmed record had it.
         # Those of all its calls that may have taken effect, or may yet. Only its own refusal closes one.
         self.open_attempts = 0
 
@@ -232,8 +230,17 @@ def tail(*, timeout: float | None = None) -> Request[int]:
 
 
 def trim(before: int, *, forget: bool = False, timeout: float | None = None) -> Request[None]:
+    return _trim(_wire.done_of, before, forget, timeout)
+
+
+def forget(before: int, *, timeout: float | None = None) -> Request[bool]:
+    """A trim that forgets. The result says whether the tags are forgotten by now."""
+    return _trim(_wire.completion_of, before, True, timeout)
+
+
+def _trim(decode: Callable[[bytes], T], before: int, forget: bool, timeout: float | None) -> Request[T]:
     body = _TRIM.pack(checked_number("before", before), forget)
-    return _dated(Request(_wire.TRIM, b"", _wire.done_of, timeout), lambda _: body, None, before)
+    return _dated(Request(_wire.TRIM, b"", decode, timeout), lambda _: body, None, before)
 
 
 def release(

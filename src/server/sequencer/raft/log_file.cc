@@ -9,7 +9,7 @@ namespace metalog::raft {
 namespace {
 
 constexpr uint32_t kMagic = 0x5145534d;  // "MSEQ"
-constexpr uint32_t kVersion = 5;
+constexpr uint32_t kVersion = 6;
 constexpr uint32_t kOldestVersion = 1;  // Older ones only lack some kinds of entries, and a snapshot's end.
 constexpr size_t kMaxWritesInFlight = 4;
 constexpr int kReadAttempts = 4;

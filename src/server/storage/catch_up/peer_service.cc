@@ -26,7 +26,6 @@ void PeerService::poll() {
 bool PeerService::serve(Address from, const Pull& pull) {
   Pulled pulled{pull.shard, pull.from, replica_log_.settled().length};
   if (!replica_log_.holds().any()) pulled.unheld_before = replica_log_.holds().copied_forward();
-  pulled.ids_lost_before = replica_log_.holds().points().ids_lost_before;
   pulled.erasures = context_.state().erasures().count();
   pulled.busy = context_.env.queue_delay.is_busy();
   pulled.begin = context_.log.span(pull.shard).begin;
@@ -128,7 +127,7 @@ bool PeerService::serve(Address from, const PullMarkers& pull) {
   return lookup != Lookup::kWait;
 }
 
-// The index keeps trimmed IDs for their grace, and so must the asker's. They mostly lie in the blocks that
+// The index keeps trimmed IDs for their window, and so must the asker's. They mostly lie in the blocks that
 // the markers came from. A page that has no room for them ends early.
 Lookup PeerService::add_trimmed_ids(PulledMarkers& page, SeqNum upto) {
   page.ids_from = std::max(context_.index.reclaimed(page.shard).before, SeqNum(1));

@@ -81,9 +81,8 @@ std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pul
   if (pulled.base) reclaimer_.adopt(*pulled.base);
   // A replica that lags can't tell what is held, and on a full disk it can't catch up before it frees space.
   if (pulled.unheld_before != SeqNum() && !replica_log_.holds().any() &&
-      !replica_log_.outcomes().lacks_some() &&
-      std::max(pulled.unheld_before, pulled.ids_lost_before) <= context_.state().trims().before)
-    replica_log_.holds().skip_to(pulled.unheld_before, replica_log_.settled().length, pulled.ids_lost_before);
+      !replica_log_.outcomes().lacks_some() && pulled.unheld_before <= context_.state().trims().before)
+    replica_log_.holds().skip_to(pulled.unheld_before, replica_log_.settled().length);
 
   bool useful = false;
   // A repair restores only the bad block, so it could bring an erased record's zeros without their mark. So

@@ -54,9 +54,7 @@ bool ForwardCopier::copy_forward_to(SeqNum before) {
   settled_trim_ = std::max(settled_trim_, before);
   // Copies take room before the log gives any back, so a disk that is short of it goes in small steps.
   if (is_short_of_room(context_)) before = next_step(before);
-  // Without room, IDs get no grace. Those of the newest trim point's commands must stay all the same, since a
-  // late attempt has the date of a new call.
-  holds_.begin_copying_forward(before, settled_trim_, starved_ ? settled_trim_ : before);
+  holds_.begin_copying_forward(before, settled_trim_);
   begin_pass(Kind::kForward, {before});
   return false;
 }

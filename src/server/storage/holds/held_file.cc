@@ -21,23 +21,30 @@ struct CopyHeader {
 // A posting has room for one number, so a hold's fields stand under the sequence numbers 1, 2, 3...
 using Fields = std::array<uint64_t, sizeof(StoredHold) / sizeof(uint64_t)>;
 
-// The format 2 lacks the last of them.
+// Earlier formats lack the last of them.
+template <size_t kCount>
 struct OldHold {
-  std::array<uint64_t, std::tuple_size_v<Fields> - 1> fields{};
+  std::array<uint64_t, kCount> fields{};
 };
+constexpr size_t kFieldsOfFormat2 = 8;
+constexpr size_t kFieldsOfFormat3 = 9;
 
-StoredHold upgraded(const OldHold& old) {
+StoredHold hold_of(std::span<const Posting> postings) {
+  CHECK(postings.size() >= kFieldsOfFormat2);  // One turn adds them all, so a checkpoint has all or none.
   Fields fields{};
-  std::ranges::copy(old.fields, fields.begin());
+  std::ranges::transform(postings, fields.begin(), &Posting::time_ms);
   auto hold = std::bit_cast<StoredHold>(fields);
-  hold.began_by = hold.newest;
+  if (postings.size() == kFieldsOfFormat2) hold.began_by = hold.newest;
   return hold;
 }
+
+Fields fields_of(const StoredHold& hold) { return std::bit_cast<Fields>(hold); }
+auto fields_of(const auto& old) { return old.fields; }
 
 // On disk a u32 size of the whole chunk comes first, and a u64 checksum last.
 struct Chunk {
   TagKey tag;
-  std::variant<CopyHeader, OldHold, StoredHold> header;
+  std::variant<CopyHeader, OldHold<kFieldsOfFormat2>, OldHold<kFieldsOfFormat3>, StoredHold> header;
   Bytes content;
 };
 
@@ -111,17 +118,9 @@ Lookup HeldFile::find_hold(const TagKey& tag, StoredHold& hold, Location& chunk)
   hold = {};
   chunk = {};
   if (empty()) return Lookup::kReady;
-  Fields fields{};
-  const Lookup lookup = index_.find(roster_, tag, {.limit = fields.size()}, scratch_);
+  const Lookup lookup = index_.find(roster_, tag, {.limit = std::tuple_size_v<Fields>}, scratch_);
   if (lookup != Lookup::kReady || scratch_.empty()) return lookup;
-  if (OldHold old; scratch_.size() == old.fields.size()) {
-    std::ranges::transform(scratch_, old.fields.begin(), &Posting::time_ms);
-    hold = upgraded(old);
-  } else {
-    CHECK(scratch_.size() == fields.size());  // One turn adds them all, so a checkpoint has all or none.
-    std::ranges::transform(scratch_, fields.begin(), &Posting::time_ms);
-    hold = std::bit_cast<StoredHold>(fields);
-  }
+  hold = hold_of(scratch_);
   chunk = scratch_.front().location;
   return lookup;
 }
@@ -229,16 +228,16 @@ void HeldFile::index_chunks(Bytes chunks) {
     CHECK(take_chunk(chunks, info_->size_bytes, chunk));
     const Location location{kCopyBit + info_->size_bytes, static_cast<uint32_t>(before - chunks.size())};
     info_->size_bytes += location.size_bytes;
-    if (const auto* copy = std::get_if<CopyHeader>(&chunk.header)) {
-      index_.add(copies_, chunk.tag, {copy->seq, copy->time_ms, location, copy->id_hash});
-      continue;
-    }
-    const auto* old = std::get_if<OldHold>(&chunk.header);
-    const StoredHold hold = old != nullptr ? upgraded(*old) : std::get<StoredHold>(chunk.header);
-    SeqNum field;
-    for (const uint64_t value : std::bit_cast<Fields>(hold)) {
-      index_.add(roster_, chunk.tag, {++field, value, location});
-    }
+    const auto add = [&]<class Header>(const Header& header) {
+      if constexpr (std::is_same_v<Header, CopyHeader>) {
+        index_.add(copies_, chunk.tag, {header.seq, header.time_ms, location, header.id_hash});
+      } else {
+        SeqNum field;
+        for (const uint64_t value : fields_of(header))
+          index_.add(roster_, chunk.tag, {++field, value, location});
+      }
+    };
+    std::visit(add, chunk.header);
   }
 }
 

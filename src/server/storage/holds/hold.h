@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <vector>
 
 #include "common/base/check.h"
 #include "common/base/types.h"
@@ -32,19 +31,15 @@ struct StoredHold {
   SeqNum newest;            // The newest record that asked for a hold.
   SeqNum floor;             // Zero unless it is held or released.
   SeqNum forgotten_before;  // The tag's records below this were forgotten when the hold began.
-  SeqNum marker;            // Its newest record below `copied_from`.
-  SeqNum commanded;         // The latest date of its commands' Takings, for a replica that lacks those.
-  SeqNum copied_from;       // The file has the records from the floor on, and their IDs from here on.
+  SeqNum marker;            // Its newest record below the floor.
+  SeqNum ended_at;          // As Commands::ended_at.
+  SeqNum copied_from;       // The file has the records from the floor on, and IDs of older ones from here on.
   SeqNum copied_before;
   uint64_t bytes = 0;  // Of its chunks.
   SeqNum began_by;     // The record that set the floor.
-};
-
-// A release has taken effect: at once, or by a trim of its record. Appends dated up to `date` may be attempts
-// of calls that had found the tag's records, so those stay for their IDs.
-struct Taking {
-  SeqNum date;
-  SeqNum from;  // It took none below this.
+  SeqNum drop_below;   // Unless it is zero, the file's IDs below this go
+  SeqNum drop_at;      // once the ID point has reached this.
+  uint64_t flags = 0;
 };
 
 // A stored hold with its later events applied, as of one trim point.
@@ -65,24 +60,40 @@ class Hold {
   }
   SeqNum newest() const { return stored_.newest; }
   SeqNum began_by() const { return stored_.began_by; }
-  SeqNum commanded() const { return stored_.commanded; }
+  SeqNum ended_at() const { return stored_.ended_at; }
   SeqNum marker() const { return stored_.marker; }
   SeqNum forgotten_before() const { return stored_.forgotten_before; }
   // `forgotten_before` is right if the tag's records are known up to here.
   SeqNum assumes_through() const { return assumes_through_; }
 
-  // Whether a call with this date may have found this record, which the tag has lost to a release since.
-  bool release_took(SeqNum record, SeqNum since) const {
-    return state_ != HoldState::kUnheld && record >= taken_from(since);
-  }
+  // The held file has dropped the tag's IDs below this, though lookups may still find them.
+  SeqNum ids_from() const { return state_ == HoldState::kUnheld ? SeqNum::max() : stored_.copied_from; }
+  // The tag has lost those of its copies that are below this.
+  SeqNum lost_below() const { return keeps_records() ? stored_.floor : SeqNum::max(); }
 
-  // What the held file should say, once appends that are dated below this point need no IDs.
-  StoredHold to_store(SeqNum ids_lost_before) const {
+  // What the held file should say, now that IDs may be dropped up to the ID point `ids_before`. `lost_copy`
+  // is the newest copy that the tag has lost, or zero. All that it has lost so far may go at the ID point
+  // `due_at`.
+  StoredHold to_store(SeqNum lost_copy, SeqNum due_at, SeqNum ids_before) const {
     StoredHold next = stored_;
-    const SeqNum taken = taken_from(ids_lost_before);
-    next.copied_from = keeps_records() ? std::min(taken, next.floor) : taken;
-    if (next.copied_from == SeqNum::max() || state_ == HoldState::kUnheld) next.copied_from = {};
-    return next.state() == HoldState::kUnheld ? StoredHold{.newest = next.newest} : next;
+    const auto drop_if_due = [&] {
+      if (next.drop_at > ids_before) return;
+      next.copied_from = std::max(next.copied_from, next.drop_below);
+      next.drop_below = next.drop_at = {};
+    };
+    drop_if_due();
+    // Later losses wait their turn. If they put the drop off, a tag that keeps losing records would drop
+    // none.
+    if (next.drop_below == SeqNum() && lost_copy >= next.copied_from) {
+      next.drop_below = lost_copy + 1;
+      next.drop_at = due_at;
+      drop_if_due();
+    }
+    const bool has_ids = next.drop_below != SeqNum();
+    if (keeps_records() && !has_ids) next.copied_from = next.floor;
+    const bool stays =
+        keeps_records() || (state_ == HoldState::kEnded && (has_ids || next.ended_at >= ids_before));
+    return stays ? next : StoredHold{.newest = next.newest};
   }
 
   // Holds and releases come by rising number, and a release after a hold of the same number. Those that the
@@ -103,18 +114,9 @@ class Hold {
     return begins;
   }
   void on_release(SeqNum seq) {
-    if (state_ == HoldState::kEnded && seq >= stored_.newest) ended_by_ = std::min(ended_by_, seq);
     if (state_ != HoldState::kHeld || seq < stored_.newest) return;
     state_ = HoldState::kReleased;
     released_ = seq;
-  }
-  // Right after `on_release`, if a trim has passed its record. If the stored part reflects the release, that
-  // no longer has the floor of its hold. It is known to have taken none below `from`.
-  void on_trimmed_release(SeqNum seq, SeqNum from) {
-    if (state_ == HoldState::kEnded && seq > ended_by_) return;
-    if (state_ == HoldState::kEnded || state_ == HoldState::kHeld) takings_.push_back({seq, from});
-    if (state_ == HoldState::kReleased && released_ == seq)
-      takings_.push_back({seq, std::max(stored_.floor, from)});
   }
   // The rest come after those.
   void on_trim(SeqNum before) {
@@ -125,10 +127,7 @@ class Hold {
   void on_give_up(SeqNum before) {
     if (keeps_records()) stored_.floor = std::max(stored_.floor, before);
   }
-  void on_taking(const Taking& taking) {
-    takings_.push_back(taking);
-    stored_.commanded = std::max(stored_.commanded, taking.date);
-  }
+  void on_passed_end(SeqNum date) { stored_.ended_at = std::max(stored_.ended_at, date); }
   // One that made the tag new while the hold was on its way.
   void on_forgetting(SeqNum at, SeqNum before) {
     stored_.forgotten_before = std::max(stored_.forgotten_before, before);
@@ -136,20 +135,9 @@ class Hold {
   }
 
  private:
-  // The first record that a release may have taken from a call with this date, or SeqNum::max().
-  SeqNum taken_from(SeqNum since) const {
-    SeqNum from = SeqNum::max();
-    for (const Taking& taking : takings_) {
-      if (since <= taking.date) from = std::min(from, taking.from);
-    }
-    return std::max(from, stored_.copied_from);
-  }
-
   StoredHold stored_;
   HoldState state_ = HoldState::kUnheld;
-  std::vector<Taking> takings_;
-  SeqNum released_;                  // While it is kReleased.
-  SeqNum ended_by_ = SeqNum::max();  // If it is stored as kEnded: releases past this one have ended nothing.
+  SeqNum released_;  // While it is kReleased.
   SeqNum assumes_through_;
 };
 

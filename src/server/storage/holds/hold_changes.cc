@@ -57,8 +57,8 @@ void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range) {
     const HoldEntry& command = commands_.front().entry;
     const auto kind =
         command.change == HoldChange::kEnd ? HoldCommand::Kind::kEnd : HoldCommand::Kind::kGiveUp;
-    holds_.add_command(command.tag, {kind, command.seq, command.point}, command.known,
-                       trim_point_of(commands_.front()), commands_.front().offset);
+    holds_.add_command(command.tag, {kind, command.seq, command.point}, trim_point_of(commands_.front()),
+                       commands_.front().offset);
   }
 }
 

@@ -25,7 +25,7 @@ enum class Filing : uint8_t {
   kEnd,
   kPassedEnd,  // It stands above its value, where a later hold's end may stand too.
   kGiveUp,
-  kTaking,
+  kDate,
   kCrossing,
   kPlaceOfEnd,
 };
@@ -43,22 +43,13 @@ class Keys {
   Hash128 base_;
 };
 
-// Where the formats up to 2 filed them. Those have no takings.
+// Where the formats up to 2 filed them. Those have no dates.
 TagKey old_end_key(const TagKey& tag) { return tag; }
 TagKey old_give_up_key(const TagKey& tag) { return {~tag.high, tag.low}; }
 TagKey old_crossing_key(const TagKey& tag, SeqNum hold) { return {tag.high, tag.low ^ hold.value}; }
 
 Posting pack(const HoldCommand& command) { return {command.point, 0, {command.value.value, 1}}; }
 SeqNum unpack_value(const Posting& posting) { return SeqNum(posting.location.position); }
-
-// Of two at one date, the one that reaches further back stays.
-Posting pack(const Taking& taking) {
-  CHECK(taking.from <= taking.date);
-  return {taking.date, 0, {taking.date - taking.from, 1}};
-}
-Taking unpack_taking(const Posting& posting) {
-  return {posting.seq, posting.seq - posting.location.position};
-}
 
 Posting pack(const Forgetting& forgetting, SeqNum seq) {
   return {seq, forgetting.at.value, {forgetting.before.value, 1}};
@@ -89,8 +80,8 @@ void HoldEvents::add(const TagKey& tag, const HoldCommand& command) {
              pack(command));
 }
 
-void HoldEvents::add(const TagKey& tag, const Taking& taking) {
-  index_.add(commands_, Keys(tag).of(Filing::kTaking), pack(taking));
+void HoldEvents::add_date(const TagKey& tag, SeqNum date) {
+  index_.add(commands_, Keys(tag).of(Filing::kDate), {date, 0, {0, 1}});
 }
 
 void HoldEvents::add_passed_end(const TagKey& tag, SeqNum date, Offset offset) {
@@ -120,19 +111,22 @@ Lookup HoldEvents::find(const TagKey& tag, SeqNum from, std::vector<HoldEvent>& 
 Lookup HoldEvents::find(const TagKey& tag, SeqNum from, Commands& found) const {
   found = {};
   const Keys keys(tag);
-  Lookup lookup = append(commands_, keys.of(Filing::kTaking), from, unpack_taking, found.takings);
+  Lookup lookup = Lookup::kReady;
+  const auto newest_under = [&](const TagKey& key) {
+    const PostingRange newest{.after = all_from(from).after, .limit = 1, .backward = true};
+    lookup = std::max(lookup, index_.find(commands_, key, newest, postings_));
+    return postings_.empty() ? SeqNum() : postings_.front().seq;
+  };
   const auto append_values = [&](const TagKey& key, std::vector<SeqNum>& values) {
     lookup = std::max(lookup, append(commands_, key, from, unpack_value, values));
   };
-  const auto append_old_values = [&](const TagKey& key, std::vector<SeqNum>& values) {
-    append_values(key, values);
-    if (!postings_.empty()) found.takings.push_back({postings_.back().seq});
-  };
+  found.has_date = newest_under(keys.of(Filing::kDate)) != SeqNum();
   append_values(keys.of(Filing::kEnd), found.ends);
   append_values(keys.of(Filing::kPassedEnd), found.ends);
   append_values(keys.of(Filing::kGiveUp), found.give_ups);
-  append_old_values(old_end_key(tag), found.ends);
-  append_old_values(old_give_up_key(tag), found.give_ups);
+  append_values(old_end_key(tag), found.ends);
+  append_values(old_give_up_key(tag), found.give_ups);
+  if (!found.ends.empty()) found.ended_at = newest_under(keys.of(Filing::kPlaceOfEnd));
   std::ranges::sort(found.ends);
   std::ranges::sort(found.give_ups);
   return lookup;

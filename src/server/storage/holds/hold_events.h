@@ -37,11 +37,13 @@ struct HoldCommand {
 
 // What a tag's commands have done.
 struct Commands {
-  bool empty() const { return ends.empty() && give_ups.empty() && takings.empty(); }
+  bool empty() const { return ends.empty() && give_ups.empty() && !has_date; }
 
   std::vector<SeqNum> ends;      // Their values, rising.
   std::vector<SeqNum> give_ups;  // Likewise.
-  std::vector<Taking> takings;
+  bool has_date = false;
+  // The date of the newest end that took the tag's records at once, since a trim had passed them all.
+  SeqNum ended_at;
 };
 
 // A tag of one record, which stands for so many bytes of the log.
@@ -60,7 +62,8 @@ class HoldEvents {
 
   void add(const TagKey& tag, const HoldEvent& event);
   void add(const TagKey& tag, const HoldCommand& command);
-  void add(const TagKey& tag, const Taking& taking);
+  // Calls that are dated up to a command's date may have found the records that it took.
+  void add_date(const TagKey& tag, SeqNum date);
   void add(const Sample& sample);
   // Notes where the log has an end that took effect at once.
   void add_passed_end(const TagKey& tag, SeqNum date, Offset offset);

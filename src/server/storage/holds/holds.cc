@@ -16,43 +16,6 @@ void add_change(std::vector<HoldEvent>& changes, const HoldEvent& change, std::s
   changes.push_back(change);
 }
 
-// Follows a tag's changes and ends in order, to tell which records a releasing record can't have taken: the
-// takings of give-ups and of earlier releases cover those. It needs no stored hold, which may be a later one.
-class ReleaseReach {
- public:
-  // The changes are whole from `known_from` on.
-  ReleaseReach(std::span<const HoldEvent> changes, std::span<const SeqNum> give_ups, SeqNum known_from)
-      : ahead_(changes), give_ups_(give_ups), known_from_(known_from) {}
-
-  void on_hold(const HoldEvent& hold) {
-    if (hold.floor > released_) floor_ = hold.floor;
-    released_ = SeqNum::max();
-  }
-  // A hold that isn't among the changes may have undone an older one.
-  void on_release(SeqNum seq) {
-    if (seq >= known_from_) released_ = std::min(released_, seq);
-  }
-  // Right after `on_release`. It took none below this.
-  SeqNum taken_from(SeqNum release) {
-    return released_ < release ? release : std::min(std::max(floor_, given_up(release)), release);
-  }
-
- private:
-  // A later hold's give-ups lie above its floor, and their takings don't cover what the release took.
-  SeqNum given_up(SeqNum release) {
-    while (!ahead_.empty() && (ahead_[0].seq < release || !ahead_[0].holds())) ahead_ = ahead_.subspan(1);
-    const bool has_later_hold = !ahead_.empty() && ahead_[0].floor > release;
-    const auto end = has_later_hold ? std::ranges::upper_bound(give_ups_, ahead_[0].floor) : give_ups_.end();
-    return end == give_ups_.begin() ? SeqNum() : end[-1];
-  }
-
-  std::span<const HoldEvent> ahead_;
-  const std::span<const SeqNum> give_ups_;
-  const SeqNum known_from_;
-  SeqNum floor_;                     // Of the last hold that surely began anew.
-  SeqNum released_ = SeqNum::max();  // The first release since the last hold.
-};
-
 }  // namespace
 
 Holds::Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedHolds& saved)
@@ -83,8 +46,7 @@ void Holds::add_release(const TagKey& tag, SeqNum seq) {
 }
 
 // A command has no number. It stands at a point that no pass has reached, so the next pass finds it.
-void Holds::add_command(const TagKey& tag, HoldCommand command, SeqNum floor, SeqNum cut_point,
-                        Offset offset) {
+void Holds::add_command(const TagKey& tag, HoldCommand command, SeqNum cut_point, Offset offset) {
   // Readers see the records until its cut, and an end's until a trim passes the last of them.
   const SeqNum seen_until = command.kind == HoldCommand::Kind::kEnd ? command.value : SeqNum();
   const SeqNum date = std::max({seen_until, command.point, cut_point, copying_forward_});
@@ -93,7 +55,7 @@ void Holds::add_command(const TagKey& tag, HoldCommand command, SeqNum floor, Se
   // It may stand below its hold's record, and the pass that goes past it must store its floor.
   if (command.kind == HoldCommand::Kind::kGiveUp)
     events_.add(tag, {HoldEvent::Kind::kReminder, command.point});
-  events_.add(tag, Taking{date, std::min(floor, date)});
+  events_.add_date(tag, date);
   if (command.kind == HoldCommand::Kind::kEnd && command.value < date)
     events_.add_passed_end(tag, date, offset);
   points_.newest_command = std::max({points_.newest_command, command.point, date});
@@ -125,27 +87,14 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, C
   Lookup lookup = find_commands(tag, copied_forward());
   if (lookup == Lookup::kReady) lookup = find_changes(tag);
   if (lookup != Lookup::kReady) return lookup;
-  if (const SeqNum date = std::min(hold.commanded(), commands_lost_before_ - 1); date != SeqNum())
-    hold.on_taking({date});
-  for (const Taking& taking : commands_.takings) hold.on_taking(taking);
+  hold.on_passed_end(commands_.ended_at);
   const std::vector<SeqNum>& ends = commands_.ends;
   auto end = ends.begin();
   const HoldEvent* beginning = nullptr;
-  // A pass goes by an old trim, but a later hold's floor shows a newer one, and ends the earlier hold.
-  SeqNum passed = trimmed_before;
-  for (const HoldEvent& event : changes_) passed = std::max(passed, event.floor);
-  ReleaseReach reach(changes_, commands_.give_ups, copied_forward());
-  const auto release = [&](SeqNum seq) {
-    hold.on_release(seq);
-    reach.on_release(seq);
-  };
   for (const HoldEvent& event : changes_) {
-    for (; end != ends.end() && *end < event.seq; ++end) release(*end);
-    if (event.holds()) reach.on_hold(event);
+    for (; end != ends.end() && *end < event.seq; ++end) hold.on_release(*end);
     if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before)) beginning = &event;
-    if (event.kind != HoldEvent::Kind::kRelease) continue;
-    release(event.seq);
-    if (event.seq < passed) hold.on_trimmed_release(event.seq, reach.taken_from(event.seq));
+    if (event.kind == HoldEvent::Kind::kRelease) hold.on_release(event.seq);
   }
   for (; end != ends.end(); ++end) hold.on_release(*end);
   for (const SeqNum before : commands_.give_ups) hold.on_give_up(before);
@@ -197,11 +146,10 @@ void Holds::reclaim_commands(SeqNum before) {
   events_.reclaim_commands(before);
 }
 
-void Holds::begin_copying_forward(SeqNum before, SeqNum decided, SeqNum ids_from) {
-  CHECK(copied_forward() < before && before <= ids_from && ids_from <= decided);
+void Holds::begin_copying_forward(SeqNum before, SeqNum decided) {
+  CHECK(copied_forward() < before && before <= decided);
   copying_forward_ = std::max(copying_forward_, before);
   points_.decided = std::max(points_.decided, decided);
-  points_.ids_lost_before = std::max(points_.ids_lost_before, ids_from);
 }
 
 void Holds::end_copying_forward(SeqNum before, Offset length) {
@@ -212,10 +160,9 @@ void Holds::end_copying_forward(SeqNum before, Offset length) {
   busy_tags_.clear();
 }
 
-void Holds::skip_to(SeqNum before, Offset length, SeqNum ids_lost_before) {
+void Holds::skip_to(SeqNum before, Offset length) {
   CHECK(!any());
   if (!busy_tags_.empty()) busy_tags_.clear();
-  points_.ids_lost_before = std::max(points_.ids_lost_before, ids_lost_before);
   copying_forward_ = points_.copied_forward = std::max(points_.copied_forward, before);
   points_.copied_forward_length = std::max(points_.copied_forward_length, length);
 }

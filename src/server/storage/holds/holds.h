@@ -17,8 +17,8 @@ struct HoldPoints {
   SeqNum decided{1};             // It leaves out what this trim point has taken.
   SeqNum newest_event;
   SeqNum newest_command;
-  // An append dated below this may be an attempt of a call that found a held record whose ID is gone, if its
-  // tag has been released since that date.
+  // The replica may have dropped the IDs that were due by this ID point. Only a full disk or a restore takes
+  // it past the metalog's.
   SeqNum ids_lost_before;
 };
 
@@ -56,9 +56,9 @@ class Holds {
   void add_hold(const TagKey& tag, SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before, bool has_older,
                 std::span<const Forgetting> crossed);
   void add_release(const TagKey& tag, SeqNum seq);
-  // One without a record. Its point is the trim point that the primary knew, and `floor` what it found.
+  // One without a record. Its point is the trim point that the primary knew.
   // `cut_point` is no lower than the trim point at its cut.
-  void add_command(const TagKey& tag, HoldCommand command, SeqNum floor, SeqNum cut_point, Offset offset);
+  void add_command(const TagKey& tag, HoldCommand command, SeqNum cut_point, Offset offset);
 
   void add_sample(const Sample& sample) { events_.add(sample); }
   // Those from the copied forward point on.
@@ -79,14 +79,22 @@ class Holds {
   // Lets the index drop the commands below this point, which a pass has reached.
   void reclaim_commands(SeqNum before);
 
-  // A pass over the tags begins. Appends dated below `ids_from` need no IDs from now on.
-  void begin_copying_forward(SeqNum before, SeqNum decided, SeqNum ids_from);
+  // The ID point at which the IDs of all the records that have gone so far may be dropped.
+  SeqNum ids_due_at(SeqNum trimmed_before) const {
+    // A call that found a record has the same date as one that began after a command took it.
+    return trimmed_before + (points_.newest_command >= trimmed_before ? 1 : 0);
+  }
+  // Lets passes drop the IDs that are due by this ID point.
+  void drop_ids(SeqNum ids_before) {
+    points_.ids_lost_before = std::max(points_.ids_lost_before, ids_before);
+  }
+
+  // A pass over the tags begins.
+  void begin_copying_forward(SeqNum before, SeqNum decided);
   // The file has all that is held below `before`, as of the log's entries below `length`.
   void end_copying_forward(SeqNum before, Offset length);
   // Only while there is no hold, and none that has yet to settle can reach below `before`.
-  // If a peer vouches for that, the releases that it has passed are passed here too: `ids_lost_before` is
-  // its.
-  void skip_to(SeqNum before, Offset length, SeqNum ids_lost_before = {});
+  void skip_to(SeqNum before, Offset length);
   // An empty one, to take the place of the present one.
   std::unique_ptr<HeldFile> next_file() const;
   void replace_file(std::unique_ptr<HeldFile> next);

@@ -167,6 +167,18 @@ Lookup Pass::advance(Work& work) {
   return Lookup::kReady;
 }
 
+Lookup Pass::judge(const TagKey& tag, const StoredHold& stored, const Hold& hold, StoredHold& next) {
+  std::vector<Posting> lost;
+  if (stored.state() != HoldState::kUnheld && stored.copied_from < hold.lost_below()) {
+    const PostingRange newest{stored.copied_from - 1, hold.lost_below() - 1, 1, true};
+    if (const Lookup lookup = holds_.file().find_copies(tag, newest, lost); lookup != Lookup::kReady)
+      return lookup;
+  }
+  next = hold.to_store(lost.empty() ? SeqNum() : lost.front().seq,
+                       holds_.ids_due_at(context_.state().trims().before), holds_.points().ids_lost_before);
+  return Lookup::kReady;
+}
+
 Lookup Pass::plan(Work& work) {
   StoredHold stored;
   Lookup lookup = work.is_stored ? holds_.file().find_hold(work.tag, stored, work.chunk) : Lookup::kReady;
@@ -182,23 +194,25 @@ Lookup Pass::plan(Work& work) {
   if (hold.assumes_through() != SeqNum() && history_.coverage(work.tag).through < hold.assumes_through())
     return Lookup::kWait;
 
-  StoredHold next = judges ? hold.to_store(holds_.points().ids_lost_before) : stored;
+  StoredHold next = stored;
+  if (judges) lookup = judge(work.tag, stored, hold, next);
+  if (lookup != Lookup::kReady) return lookup;
   if (next.state() == HoldState::kUnheld) {
     work.next = next;
     work.changed = stored.state() != HoldState::kUnheld && &output_ == &holds_.file();
     return lookup;
   }
   CHECK(next.copied_from >= stored.copied_from);  // What the file has dropped never comes back.
-  const bool gave_up = next.copied_from != stored.copied_from;
-  if (gave_up || next.copied_from >= holds_.copied_forward()) {
-    lookup = history_.newest_below(work.tag, hold, std::min(next.copied_from, goal_.before), next.marker);
+  const bool gave_up = next.copied_from != stored.copied_from || next.floor != stored.floor;
+  if (next.state() == HoldState::kHeld && (gave_up || next.floor >= holds_.copied_forward())) {
+    lookup = history_.newest_below(work.tag, hold, std::min(next.floor, goal_.before), next.marker);
     if (lookup != Lookup::kReady) return lookup;
   }
   // A pass that was given up has left copies past the copied forward point. A move leaves those out.
   const SeqNum copied_before =
       is_moving() ? std::min(stored.copied_before, goal_.before) : stored.copied_before;
   work.copy_from = std::max({next.copied_from, copied_before, holds_.copied_forward()});
-  const bool recounts = gave_up || next.floor != stored.floor || is_moving();
+  const bool recounts = gave_up || is_moving();
   work.cursor = recounts ? next.copied_from : work.copy_from;
   work.changed = next != stored || copied_before != stored.copied_before || must_move(work.chunk);
   if (recounts) next.bytes = 0;
@@ -279,7 +293,8 @@ Lookup Pass::copy_page(Work& work) {
   for (size_t i = 0; i < page.size(); ++i) {
     if (page[i].seq < work.cursor) continue;
     const bool keeps_data = work.keeps_data(page[i]);
-    uint64_t size_bytes = keeps_data ? page[i].location.size_bytes : HeldFile::kIdChunkBytes;
+    const uint64_t id_bytes = is_copy(page[i].location) ? HeldFile::kIdChunkBytes : 0;
+    uint64_t size_bytes = keeps_data ? page[i].location.size_bytes : id_bytes;
     if (must_copy(work, page[i])) {
       entry_.clear();
       Posting copy = page[i];

@@ -73,7 +73,8 @@ class Pass {
   bool is_moving() const { return goal_.move_below > 0; }
   bool must_move(Location chunk) const { return is_copy(chunk) && position_of(chunk) < goal_.move_below; }
   bool must_copy(const Work& work, const Posting& posting) const {
-    return posting.seq >= work.copy_from || must_move(posting.location);
+    // The index keeps the ID of a record that went before it was copied.
+    return (posting.seq >= work.copy_from && work.keeps_data(posting)) || must_move(posting.location);
   }
   bool must_read(const Work& work, const Posting& posting) const {
     const bool needs_id = posting.id_hash != 0 && !HeldFile::has_only_id(posting.location);
@@ -90,6 +91,7 @@ class Pass {
   bool advance_window();
   Lookup advance(Work& work);
   Lookup plan(Work& work);
+  Lookup judge(const TagKey& tag, const StoredHold& stored, const Hold& hold, StoredHold& next);
   Lookup find_page(Work& work);
   Lookup copy_page(Work& work);
   Lookup read(const Work& work, const Posting& posting, Bytes& entry);

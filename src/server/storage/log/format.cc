@@ -10,7 +10,7 @@
 namespace metalog::wal {
 namespace {
 
-constexpr uint32_t kVersion = 3;
+constexpr uint32_t kVersion = 4;
 constexpr uint32_t kOldestVersion = 1;  // The later ones only add to it.
 constexpr Bytes kFilePrefix = "segment-";
 constexpr size_t kFileDigits = 8;

@@ -112,13 +112,7 @@ Ruling Admission::rule_on_ids(const Proposal& proposal) {
     unchanged = unchanged && (!first || (earlier && earlier->status == AppendStatus::kDuplicate &&
                                          earlier->seq == first->seq + (i - first_index)));
   }
-  if (!first) {
-    const SeqNum since = proposal.conditions.since;
-    if (trimmed != SeqNum() && trimmed >= since) return refuse_as_repeat(trimmed, since);
-    if (const auto refusal = rule_on_lost_holds(proposal.tag, since, trimmed)) return *refusal;
-    if (const auto refusal = rule_on_forgotten_workflow(proposal)) return *refusal;
-    return rule_on_age(proposal.tag, since);
-  }
+  if (!first) return rule_on_window(proposal, trimmed);
   // An answer names a record that is kept, or one that has no number yet.
   CHECK(first->seq == SeqNum() ? first->claim.length <= replica_log_.end().length
                                : first->seq >= kept_from());
@@ -134,35 +128,56 @@ Ruling Admission::rule_on_ids(const Proposal& proposal) {
   return {Ruling::Kind::kAnswer, *first};
 }
 
-// Where IDs may be gone, the tag's marker still shows whether it had any record there. A record that released
-// it counts, since the call may have found any older one that was held.
-Ruling Admission::rule_on_age(const TagKey& tag, SeqNum since) {
+// An ID is taken for as long as the replica has it, which is at least for its window.
+Ruling Admission::rule_on_window(const Proposal& proposal, SeqNum trimmed) {
+  const TagKey& tag = proposal.tag;
+  const SeqNum since = proposal.conditions.since;
+  if (trimmed == SeqNum() ||
+      trimmed < std::min(context_.index.reclaimed(replica_log_.shard()).before, hold_.ids_from()))
+    return rule_on_date(tag, since);
+
+  const State& state = context_.state();
+  if (history_.coverage(tag).through < state.trims().at) return {Ruling::Kind::kWait};
+  SeqNum marker;
+  if (const Lookup lookup = history_.marker(tag, hold_, {}, marker); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  // A forgetting comes a window after its trim. Only a release can let one take records that have just gone.
+  const bool is_forgotten = marker == SeqNum() || trimmed < hold_.forgotten_before();
+  const bool is_free = is_forgotten && hold_.ended_at() < state.ids_before();
+  // A tag with a marker takes no start anyway, and its caller is better told that the workflow has ended.
+  if (is_free || (marker != SeqNum() && proposal.is_start())) return rule_on_date(tag, since);
+  return refuse_for_trim(AppendStatus::kTrimmed, trimmed);
+}
+
+// An attempt that is older than the window may repeat a record whose ID is gone. But the tag's marker still
+// shows whether it has lost any since. A record that released it counts, since that took all the older ones.
+Ruling Admission::rule_on_date(const TagKey& tag, SeqNum since) {
+  const State& state = context_.state();
+  if (since == state.trims().before) return {};
   const Trims& reclaimed = context_.index.reclaimed(replica_log_.shard());
-  const SeqNum lost_before = std::max(reclaimed.before, replica_log_.holds().points().ids_lost_before);
-  CHECK(lost_before <= context_.state().trims().before);  // No ID of a kept record is dropped.
-  if (std::min(lost_before, kept_from()) <= since) return {Ruling::Kind::kAdmit};
-  if (reclaimed.forgotten_before() > since) return refuse_for_trim(AppendStatus::kTooOld, {});
-  SeqNum lost;
-  const Lookup lookup = history_.newest_in(tag, since, lost_before, lost);
+  const SeqNum lost_before =
+      std::max({state.ids_before(), reclaimed.before, replica_log_.holds().points().ids_lost_before});
+  CHECK(lost_before <= state.trims().before);  // No ID of a kept record is dropped.
+  if (since >= lost_before) return {};
+  bool lost = false;
+  Lookup lookup = find_loss_by_command(tag, since, lost);
+  if (lookup == Lookup::kReady && !lost && since < kept_from()) {
+    SeqNum newest;
+    lookup = history_.newest_in(tag, since, lost_before, newest);
+    lost = newest != SeqNum() || reclaimed.forgotten_before() > since;
+  }
   if (lookup != Lookup::kReady) return wait_for(lookup);
-  if (lost == SeqNum()) return {Ruling::Kind::kAdmit};
-  return refuse_for_trim(
-      lost < replica_log_.graced_before() ? AppendStatus::kTooOld : AppendStatus::kIdsLostEarly, {});
+  return lost ? refuse_for_trim(AppendStatus::kTooOld, {}) : Ruling();
 }
 
 Ruling Admission::refuse_for_trim(AppendStatus status, SeqNum seq) const {
   CHECK((status == AppendStatus::kTrimmed) == (seq != SeqNum()));
+  const Trims& trims = context_.state().trims();
   return {Ruling::Kind::kAnswer,
-          {.status = status, .seq = seq, .trimmed_before = context_.state().trims().before}};
-}
-
-Ruling Admission::refuse_as_repeat(SeqNum record, SeqNum since) const {
-  Ruling ruling = refuse_for_trim(AppendStatus::kTrimmed, record);
-  if (const Rising::Point* trim = context_.feed.trim_points().first_above(std::max(record, since))) {
-    ruling.reply.freed_by = trim->value;
-    ruling.reply.freed_us_ago = trim->age(context_.env.now) / 1us;
-  }
-  return ruling;
+          {.status = status,
+           .seq = seq,
+           .trimmed_before = trims.before,
+           .forgotten_before = trims.forgotten_before()}};
 }
 
 Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,

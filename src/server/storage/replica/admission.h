@@ -27,6 +27,8 @@ struct Conditions {
 struct Proposal {
   // False if they are malformed, or not at home on this shard.
   [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes packed, const Conditions& wanted);
+  // Whether it begins a workflow that the cluster runs.
+  bool is_start() const;
 
   TagKey tag;
   Conditions conditions;
@@ -81,16 +83,14 @@ class Admission {
   // Goes by `hold_`.
   Ruling rule_on_records(const Proposal& proposal);
   Ruling rule_on_ids(const Proposal& proposal);
-  // For IDs that the index doesn't have.
-  Ruling refuse_for_lost_holds(const TagKey& tag, SeqNum since);
-  Ruling rule_on_age(const TagKey& tag, SeqNum since);
+  // For IDs that no kept record has. `trimmed` is the newest record that had one, or zero.
+  Ruling rule_on_window(const Proposal& proposal, SeqNum trimmed);
+  Ruling rule_on_date(const TagKey& tag, SeqNum since);
+  // `lost` is false if no command has taken a record from the tag since this date.
+  Lookup find_loss_by_command(const TagKey& tag, SeqNum since, bool& lost);
   Ruling refuse_for_trim(wire::AppendStatus status, SeqNum seq) const;
-  Ruling refuse_as_repeat(SeqNum record, SeqNum since) const;
   Ruling rule_on_condition(const TagKey& tag, SeqNum if_last, const Conditions& conditions);
 
-  // `trimmed_id` is the newest trimmed record that may have had one of the IDs.
-  std::optional<Ruling> rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id);
-  std::optional<Ruling> rule_on_forgotten_workflow(const Proposal& proposal);
   // For an append that may otherwise be admitted.
   Ruling rule_on_hold(const Proposal& proposal, wire::HoldChange change);
   // The same, for one that is meant for a workflow which goes on.

@@ -20,27 +20,15 @@ Ruling refuse_as_late(SeqNum last) {
 
 // A call may have been told `duplicate` for a held record that lies below its date. Once that record is gone,
 // the date alone would let a late attempt of that call in.
-std::optional<Ruling> Admission::rule_on_lost_holds(const TagKey& tag, SeqNum since, SeqNum trimmed_id) {
-  if (hold_.release_took(trimmed_id, since)) return refuse_as_repeat(trimmed_id, since);
-  const SeqNum lost_before = replica_log_.holds().points().ids_lost_before;
-  if (since >= lost_before) return std::nullopt;
-  bool commanded = false;
-  Lookup lookup = replica_log_.holds().find_command_since(tag, since, commanded);
-  if (lookup != Lookup::kReady) return wait_for(lookup);
-  if (!commanded) return std::nullopt;
-  // The command took no ID if the tag has lost no record, which a forgotten one doesn't show.
+Lookup Admission::find_loss_by_command(const TagKey& tag, SeqNum since, bool& lost) {
+  Lookup lookup = replica_log_.holds().find_command_since(tag, since, lost);
+  // The command took nothing if the tag has no trimmed record, which a forgotten one doesn't show.
   const Trims& trims = context_.state().trims();
+  if (lookup != Lookup::kReady || !lost || !trims.forgettings.empty()) return lookup;
   SeqNum trimmed;
   lookup = history_.newest_in(tag, {}, trims.before, trimmed);
-  if (lookup != Lookup::kReady) return wait_for(lookup);
-  if (trimmed == SeqNum() && trims.forgettings.empty()) return std::nullopt;
-  if (lost_before > replica_log_.graced_before()) return refuse_for_trim(AppendStatus::kIdsLostEarly, {});
-  return refuse_for_lost_holds(tag, since);
-}
-
-Ruling Admission::refuse_for_lost_holds(const TagKey& tag, SeqNum since) {
-  const Ruling by_age = rule_on_age(tag, since);
-  return by_age.kind == Ruling::Kind::kAdmit ? refuse_for_trim(AppendStatus::kHoldsLost, {}) : by_age;
+  lost = trimmed != SeqNum();
+  return lookup;
 }
 
 Lookup Admission::find_renewal(const TagKey& tag, const Conditions& conditions, bool& renewed) {
@@ -123,7 +111,7 @@ Ruling Admission::rule_on_end(const TagKey& tag, const Hold& hold, SeqNum last) 
   // The hold may come from a peer's bytes, or the disk's.
   if (last < hold.newest()) return wait_for(history_.halt_for_bare_hold());
   if (may_gain_records(tag)) return wait_for_quiet(tag);
-  return {.hold = {HoldChange::kEnd, tag, last, context_.state().trims().before, hold.floor()}};
+  return {.hold = {HoldChange::kEnd, tag, last, context_.state().trims().before}};
 }
 
 Ruling Admission::wait_for_quiet(const TagKey& tag) {
@@ -179,7 +167,7 @@ Ruling Admission::rule_on_command(const Proposal& proposal) {
   if (!hold.keeps_records() || before <= hold.floor()) return nothing;
   // A later hold that only prolongs this one keeps the floor, so there the order doesn't matter.
   if (before > upto + 1 || hold.began_by() > upto) return refuse_as_late(last);
-  return {.hold = {HoldChange::kGiveUp, tag, before, trims.before, hold.floor()}};
+  return {.hold = {HoldChange::kGiveUp, tag, before, trims.before}};
 }
 
 }  // namespace metalog::storage

@@ -13,34 +13,9 @@ bool may_be_old_result(const Conditions& conditions, Bytes data) {
 
 }  // namespace
 
-// A call that began before a workflow's input or result was trimmed may be meant for that workflow. Once the
-// tag is forgotten, it would land in the next one.
-std::optional<Ruling> Admission::rule_on_forgotten_workflow(const Proposal& proposal) {
-  const SeqNum since = proposal.conditions.since;
-  const SeqNum forgotten_before = context_.state().trims().forgotten_before();
-  if (forgotten_before <= since) return std::nullopt;
-  std::optional<wire::ShardAppendReply> kept;
-  SeqNum result;
-  Lookup lookup = find_id(proposal.tag, wire::kResultId, proposal.records[0], kept, result);
-  if (lookup != Lookup::kReady) return wait_for(lookup);
-  if (result >= since && hold_.release_took(result, since)) return refuse_for_lost_holds(proposal.tag, since);
-  // An unheld workflow can be forgotten without a result. A condition shows that by itself.
-  if (proposal.conditions.if_last) return std::nullopt;
-  SeqNum input;
-  kept.reset();
-  lookup = find_id(proposal.tag, wire::kInputId, proposal.records[0], kept, input);
-  if (lookup != Lookup::kReady) return wait_for(lookup);
-  if (kept && kept->seq == SeqNum()) return Ruling{Ruling::Kind::kWait};  // It hides the earlier ones.
-  if (input == SeqNum() || input < since || input >= forgotten_before) return std::nullopt;
-  const Trims& trims = context_.state().trims();
-  if (history_.coverage(proposal.tag).through < trims.at) return Ruling{Ruling::Kind::kWait};
-  SeqNum marker;
-  if (lookup = history_.marker(proposal.tag, hold_, {}, marker); lookup != Lookup::kReady)
-    return wait_for(lookup);
-  // A later life's records lie past the first forgetting that could have taken the input.
-  const auto first = std::ranges::upper_bound(trims.forgettings, input, {}, &Forgetting::before);
-  if (marker != SeqNum() && marker < first->before) return std::nullopt;
-  return refuse_for_lost_holds(proposal.tag, since);
+bool Proposal::is_start() const {
+  return conditions.hold == wire::HoldChange::kHold && records.size() == 2 &&
+         records[0].id == wire::kInputId && records[1].id == wire::kStartId;
 }
 
 Ruling Admission::refuse_as_ended(SeqNum result) const {
@@ -48,7 +23,7 @@ Ruling Admission::refuse_as_ended(SeqNum result) const {
           {.status = wire::AppendStatus::kEnded,
            .seq = result,
            .claim = writer_.claim(),
-           .trimmed_before = context_.state().trims().before}};
+           .forgotten_before = context_.state().trims().forgotten_before()}};
 }
 
 // A trimmed input no longer guards its ID, so a tag that has lost records takes no start.
@@ -57,9 +32,7 @@ Ruling Admission::rule_on_start(const Proposal& proposal) {
   if (records.size() == 1 && records[0].id == wire::kStartId && !proposal.conditions.if_last)
     return rule_on_signal(proposal);
   const Ruling ruling = rule_on_hold(proposal, wire::HoldChange::kHold);
-  const bool is_start =
-      records.size() == 2 && records[0].id == wire::kInputId && records[1].id == wire::kStartId;
-  if (!is_start || ruling.kind == Ruling::Kind::kWait) return ruling;
+  if (!proposal.is_start() || ruling.kind == Ruling::Kind::kWait) return ruling;
   SeqNum lost;
   if (const Lookup lookup = history_.marker(proposal.tag, hold_, {}, lost); lookup != Lookup::kReady)
     return wait_for(lookup);
@@ -130,7 +103,7 @@ Ruling Admission::rule_on_signal(const Proposal& proposal) {
   // An engine that still waits doesn't believe so old an answer, and sends another copy.
   const Trims& trims = context_.state().trims();
   Ruling outdated = refuse_as_ended({});
-  outdated.reply.trimmed_before = {};
+  outdated.reply.forgotten_before = {};
   if (const SeqNum sent_after = proposal.conditions.forgotten_before; sent_after < trims.forgotten_before()) {
     if (lookup = history_.newest_in(tag, sent_after, trims.before, trimmed); lookup != Lookup::kReady)
       return wait_for(lookup);

@@ -70,8 +70,7 @@ struct HoldEntry {
   SeqNum seq;
   // kHold: the tag's records below this were forgotten. A command: the trim point that the primary knew.
   SeqNum point;
-  // kHold: how far the newest forgetting reached that `point` takes into account. A command: the tag's floor,
-  // or zero.
+  // kHold: how far the newest forgetting reached that `point` takes into account.
   SeqNum known;
 };
 

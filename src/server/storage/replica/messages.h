@@ -63,11 +63,10 @@ struct Pulled {
   std::optional<TruncationPoint> base;  // Where the log now begins, if what was asked for is deleted.
   bool more = false;
   std::vector<Batch> batches;
-  SeqNum unheld_before;    // No hold keeps a record below this.
-  SeqNum ids_lost_before;  // As in the sender's HoldPoints.
-  uint64_t erasures = 0;   // How many the sender knows of.
-  bool busy = false;       // The sender has little time to spare.
-  Offset begin;            // Of the sender's log.
+  SeqNum unheld_before;   // No hold keeps a record below this.
+  uint64_t erasures = 0;  // How many the sender knows of.
+  bool busy = false;      // The sender has little time to spare.
+  Offset begin;           // Of the sender's log.
   Stamp stamp{};
 };
 

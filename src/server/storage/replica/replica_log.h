@@ -50,9 +50,6 @@ class ReplicaLog {
   const PendingLinked& pending_linked() const { return pending_linked_; }
   UnlistedOutcomes& outcomes() { return outcomes_; }
   const UnlistedOutcomes& outcomes() const { return outcomes_; }
-  // The IDs of trimmed records below this have had their grace. A full disk may drop released ones sooner.
-  SeqNum graced_before() const { return std::max(graced_before_, context_.index.reclaimed(shard_).before); }
-  void end_grace(SeqNum before) { graced_before_ = std::max(graced_before_, before); }
 
   Holds& holds() { return holds_; }
   const Holds& holds() const { return holds_; }
@@ -119,7 +116,6 @@ class ReplicaLog {
   SeqNum through_;
   SeqNum max_seq_;
   SeqNum deleted_through_;
-  SeqNum graced_before_;
   std::deque<PendingBatch> pending_;
   size_t pending_bytes_ = 0;
   std::deque<Unsynced> unsynced_;

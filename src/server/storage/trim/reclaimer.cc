@@ -10,10 +10,9 @@ constexpr Duration kHoldTime = 2s;
 // A backup holds up the freeing of space while the log grows by this share, or by so many bytes.
 constexpr uint64_t kBackupShare = 8;
 constexpr uint64_t kLeastBackupBytes = 128 * kMiB;
-constexpr Duration kLongestGrace = 15s;
-// Forgotten tags' markers and commands stay for so long after their trim. It is three times a call's usual
-// timeout.
-constexpr Duration kMarkerGrace = 30s;
+constexpr Duration kLongestCopyDelay = 15s;
+// A trim has freed what it can of a full disk's log by then.
+constexpr Duration kFullDiskPatience = 5s;
 
 }  // namespace
 
@@ -31,6 +30,7 @@ Reclaimer::Reclaimer(Context& context, ReplicaLog& replica_log,
 void Reclaimer::adopt(const TruncationPoint& truncation_point) {
   if (truncation_point.extent.length <= base().extent.length) return;
   if (truncation_point.extent.length > replica_log_.truncation_point().extent.length) return;
+  peers_base_ = truncation_point;
   // Its max_seq bounds all that lies before it, too.
   const auto later = std::ranges::upper_bound(truncation_points_, truncation_point.extent.length, {},
                                               [](const TruncationPoint& own) { return own.extent.length; });
@@ -75,69 +75,81 @@ void Reclaimer::poll() {
 }
 
 void Reclaimer::reclaim(const TruncationPoint& closed) {
+  const State& state = context_.state();
+  replica_log_.holds().drop_ids(must_drop_ids_early() ? state.trims().before : state.ids_before());
   forward_copier_.poll();
-  if (awaited_ || copied_ != context_.state().trims().index) copy_forward(closed);
-  for (; !in_grace_.empty() && grace_is_over(in_grace_.front()); in_grace_.pop_front()) {
-    const Trims& trims = in_grace_.front().trims;
-    aging_.push_back(
-        {.before = trims.before,
-         .until = in_grace_.front().met_full_log ? Time() : in_grace_.front().seen_at + kMarkerGrace});
-    if (!trims.forgettings.empty()) aging_.back().forgetting = trims.forgettings.back();
-    tell_index(trims);
-  }
-  if (!awaited_ && has_aged_trim()) tell_index(context_.index.reclaimed(replica_log_.shard()));
+  if (awaited_ || copied_ != state.trims().index) copy_forward(closed);
+  tell_index();
 }
 
 void Reclaimer::copy_forward(const TruncationPoint& closed) {
   const State& state = context_.state();
+  const Holds& holds = replica_log_.holds();
   // It is kept until it counts, so that frequent trims can't put it off for ever.
   if (!awaited_)
     awaited_ = {state.trims(), replica_log_.ordering().ordered.length, context_.env.now, state.tail()};
-  if (grace_is_over(*awaited_)) replica_log_.end_grace(awaited_->trims.before);
   // A damaged held file can't be mended while it keeps tags that the peers have dropped.
-  const bool is_due =
-      grace_is_over(*awaited_) || context_.log.full() || replica_log_.holds().file().damaged();
+  const bool is_due = has_waited(*awaited_) || context_.log.full() || holds.file().damaged() ||
+                      freed_by_a_peer() >= awaited_->trims.before;
   if (closed.extent.length < awaited_->ordered ||
       (is_due && !forward_copier_.copy_forward_to(awaited_->trims.before))) {
     context_.trims_awaiting_writes.insert(replica_log_.shard());
     return;
   }
   context_.trims_awaiting_writes.erase(replica_log_.shard());
-  if (!is_due) return;
-  copied_ = awaited_->trims.index;
-  awaited_->met_full_log = context_.log.full();
-  in_grace_.push_back(*std::exchange(awaited_, std::nullopt));
-}
-
-bool Reclaimer::has_aged_trim() const {
-  return !aging_.empty() && (context_.env.now >= aging_.front().until || context_.log.full());
-}
-
-// A forgotten tag looks new once its marker is gone, so from then on every append that is dated before the
-// forgetting is refused. Readers go by the metalog's forgettings, so the index can hear of them late.
-void Reclaimer::tell_index(Trims trims) {
-  const ShardId shard = replica_log_.shard();
-  trims.forgettings = context_.index.reclaimed(shard).forgettings;
-  std::optional<Aging> aged;
-  for (; has_aged_trim(); aging_.pop_front()) aged = aging_.front();
-  if (aged) replica_log_.holds().reclaim_commands(aged->before);
-  if (aged && aged->forgetting && aged->forgetting->before >= trims.forgotten_before()) {
-    const std::vector<Forgetting>& all = context_.state().trims().forgettings;
-    trims.forgettings = {all.begin(),
-                         std::ranges::lower_bound(all, aged->forgetting->before, {}, &Forgetting::before)};
-    trims.forgettings.push_back(*aged->forgetting);
+  if (!is_due) {
+    if (freed_by_a_peer() > holds.copied_forward() && replica_log_.through() >= state.trims().at)
+      forward_copier_.copy_forward_to(freed_by_a_peer());
+    return;
   }
-  context_.index.reclaim(shard, trims);
-  if (context_.state().erasures().count() > 0) context_.index.reclaim(erased_space_of(shard), trims);
-  context_.request_checkpoint();  // Merges go by the durable one.
+  copied_ = awaited_->trims.index;
+  // The pass may have left behind records that holds had kept until just now.
+  const SeqNum due_at = holds.ids_due_at(state.trims().before);
+  if (!passed_.empty() && passed_.back().due_at == due_at) passed_.pop_back();
+  passed_.push_back({std::move(awaited_->trims), due_at});
+  awaited_.reset();
 }
 
-// An append that began before a trim can be told from a repeat only while the index has the trimmed IDs, and
-// is refused afterwards. So they stay for a while, but never make the index much larger.
-bool Reclaimer::grace_is_over(const Awaited& awaited) const {
+// A bad block below a peer's base can't be repaired, and the replica is damaged until its own base is there.
+SeqNum Reclaimer::freed_by_a_peer() const {
+  return peers_base_.extent.length > base().extent.length ? peers_base_.max_seq + 1 : SeqNum();
+}
+
+// A disk that stays full though most of the window's records are trimmed would take no append for a whole
+// window.
+bool Reclaimer::must_drop_ids_early() {
+  const State& state = context_.state();
+  const SeqNum before = state.trims().before;
+  const SeqNum ids_before = std::max(state.ids_before(), replica_log_.holds().points().ids_lost_before);
+  const bool is_stuck = context_.log.full() && before > ids_before + (state.tail() + 1 - before);
+  drop_early_at_ = is_stuck ? std::min(drop_early_at_, context_.env.now + kFullDiskPatience) : kNever;
+  if (context_.env.now < drop_early_at_) return false;
+  context_.env.log(Severity::kWarning,
+                   text("the disk is full, so shard ", replica_log_.shard(),
+                        " drops the request IDs of trimmed records before retention.ids has passed"));
+  return true;
+}
+
+void Reclaimer::tell_index() {
+  Holds& holds = replica_log_.holds();
+  for (; !passed_.empty() && passed_.front().due_at <= holds.points().ids_lost_before; passed_.pop_front()) {
+    const Trims& trims = passed_.front().trims;
+    // A peer's markers may reflect a forgetting that this replica had yet to hear of.
+    if (trims.forgotten_before() < context_.index.reclaimed(replica_log_.shard()).forgotten_before())
+      continue;
+    holds.reclaim_commands(trims.before);
+    context_.index.reclaim(replica_log_.shard(), trims);
+    if (context_.state().erasures().count() > 0)
+      context_.index.reclaim(erased_space_of(replica_log_.shard()), trims);
+    context_.request_checkpoint();  // Merges go by the durable one.
+  }
+}
+
+// Most tags are released soon, and then need no copies.
+bool Reclaimer::has_waited(const Awaited& awaited) const {
   const uint64_t kept = awaited.tail + 1 - awaited.trims.before;
   return context_.state().tail() - awaited.tail >= std::max(context_.id_grace_records, kept / 4) ||
-         context_.env.now >= awaited.seen_at + kLongestGrace;
+         context_.env.now >= awaited.seen_at + kLongestCopyDelay;
 }
 
 uint64_t Reclaimer::spacing(Offset length) const {
@@ -171,7 +183,8 @@ void Reclaimer::move_base() {
   const HoldPoints& points = replica_log_.holds().points();
   SeqNum before = std::min(context_.state().trims().before, points.copied_forward);
   // An old posting has too short a hash to stand for its request ID, so its record stays while the ID counts.
-  if (context_.index.lacks_id_checks(replica_log_.shard()))
+  // A full disk can't wait for that, since the ID may count until a later trim.
+  if (context_.index.lacks_id_checks(replica_log_.shard()) && !context_.log.full())
     before = std::min(before, context_.index.reclaimed(replica_log_.shard()).before);
   auto base = truncation_points_.begin();
   // Without a trim nothing goes, not even links that were given up.

@@ -47,22 +47,21 @@ class Reclaimer {
     Trims trims;
     Offset ordered;
     Time seen_at;
-    SeqNum tail;                // When they were seen.
-    bool met_full_log = false;  // Then the markers get no further grace.
+    SeqNum tail;  // When they were seen.
   };
 
-  // A trim whose IDs the index may drop. What tells which tags they belonged to stays for longer.
-  struct Aging {
-    SeqNum before;
-    std::optional<Forgetting> forgetting;  // The newest.
-    Time until;
+  // Their part of the log may go. The index keeps its IDs until the ID point has reached `due_at`.
+  struct Passed {
+    Trims trims;
+    SeqNum due_at;
   };
 
   void reclaim(const TruncationPoint& closed);
   void copy_forward(const TruncationPoint& closed);
-  bool has_aged_trim() const;
-  void tell_index(Trims trims);
-  bool grace_is_over(const Awaited& awaited) const;
+  SeqNum freed_by_a_peer() const;
+  bool must_drop_ids_early();
+  void tell_index();
+  bool has_waited(const Awaited& awaited) const;
   uint64_t spacing(Offset length) const;
   void add_truncation_point(const TruncationPoint& truncation_point);
   bool waits_for_backup() const;
@@ -73,14 +72,15 @@ class Reclaimer {
   Offset next_length_;
   uint64_t next_logged_bytes_ = 0;
   std::vector<TruncationPoint> truncation_points_;
+  TruncationPoint peers_base_{};  // The last that was adopted.
   ForwardCopier forward_copier_;
   uint64_t settled_at_ = 0;  // The position in the loop's log of the newest settled batch,
   uint64_t spaced_at_ = 0;   // and what that was when a truncation point was last kept for good.
   uint64_t spacing_bytes_ = 0;
   std::optional<Awaited> awaited_;
-  MetaIndex copied_;              // The entry of the last trim that has left `awaited_`.
-  std::deque<Awaited> in_grace_;  // Their part of the log may go, but the index still has their IDs.
-  std::deque<Aging> aging_;
+  MetaIndex copied_;  // The entry of the last trim that has left `awaited_`.
+  std::deque<Passed> passed_;
+  Time drop_early_at_ = kNever;
   Time held_until_{};
   Offset backup_from_;
   Time backup_until_{};

@@ -190,9 +190,10 @@ async def _append_note(io: Io, workflow: str, id: str, data: bytes) -> bool:
     try:
         await io.call(request.append(workflow, data, id=id, hold="if_new"))
     except MetalogError as error:
-        if error.code != "ended":
+        was_sent_before = error.code == "trimmed" and not error.retry and error.outcome == "not_applied"
+        if error.code != "ended" and not was_sent_before:
             raise
-        return False
+        return was_sent_before
     return True
 
 

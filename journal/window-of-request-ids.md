@@ -1,0 +1,36 @@
+# A request ID stays taken for a window
+
+## The problem
+Release 0.3.0 freed a request ID at the instant at which its record went. So a server had to date each removal exactly, through restarts and rebuilds, and a client had to place its call on one side of that instant.
+An error in either direction was a bug: a repeat landed, or a free ID was refused. Five cases still failed, and several of them had come from fixes of the others.
+The machinery included the ages of trims in three clients, an assumption about the rates of clocks, half a second of waiting in every trim, and a search for what each release could have taken.
+
+With only a lower bound, remembering too much is legal. So the ID now stays taken for at least `retention.ids` after the removal. [The manual](../docs/protocol/holds.md#the-window-of-request-ids) has the rules.
+
+## Options
+A throwaway model in Python had one shard with two replicas, holds, give-ups, lagging passes, restarts, rebuilds, full disks and stray attempts. It had no links. These counts are simulated.
+
+| rules | random schedules in which a repeat landed |
+| --- | --- |
+| as built | 0 of 20,000 |
+| The window runs from the append, and not from the removal. | 2,975 of 3,000 |
+| A forgetting comes at once. | 2,776 of 3,000 |
+| A forgotten tag takes its IDs even if a release has only just let the forgetting take it. | 625 of 3,000 |
+| An old attempt is admitted if its tag has no newer trimmed record, whatever was released. | 194 of 3,000 |
+| The index drops IDs by the pass's own trim, and not by the trim point at its end. | 42 of 3,000 |
+| A release's IDs go with the trim before it. | 58 of 3,000 |
+
+These were rejected on paper:
+
+- **A release appends a hidden record.** Then no release could make a tag new at once, and one more rule would go. But programs must not meet that record, and a tag has one marker. Once the record was trimmed, `if_last` and reads would need the number before it too, in the index, the held file and the backups. One date in the stored hold does the same job.
+- **A full disk raises the metalog's ID point.** One full replica would end the window of every shard, just when all callers are retrying, and clients would take new dates and repeat. Now only that replica drops its IDs, once it has stayed full for 5 s with most of the window's records trimmed. An engine sees that the refused date is still within the window, and allows no new one.
+- **`retention.size` counts the window's IDs.** It would delete records to make room for the IDs of deleted ones, and sooner than the same setting did before. The setting has never counted the index.
+- **`retention.ids` in the declared policy**, so that the longest applies. That changes the layout of an entry, of snapshots and of `status`, for a setting that deletes no record. The leader's applies.
+- **Records' times as the window's clock.** A wall clock that jumps ahead would end the window. The leader counts its own awake time, and stops while its last tick is uncommitted.
+
+## What it costs
+The index keeps a posting of each trimmed record for the window, plus up to 15 s. On a shard that has had a release since the last trim, it keeps them until a window after the next.
+At 2 million appends a second that is 240 million postings, or 12 to 29 GB over three replicas (extrapolated).
+In return a pass no longer copies the IDs of released records out of the log, since the index has them.
+
+An ID can't be used again right after a trim, and a forgotten workflow's ID is free two minutes later than before.

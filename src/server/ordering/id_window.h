@@ -1,0 +1,18 @@
+// A request ID stays taken for a while after its record has gone. This says how far that window has got.
+// See docs/protocol/holds.md.
+#pragma once
+
+#include "server/ordering/timeline.h"
+
+namespace metalog {
+
+struct IdWindow {
+  // The *ID point*: the trim point of at least one window ago. The IDs of the records that had gone by then
+  // may be dropped, and no forgetting reaches further.
+  SeqNum ids_before{1};
+  SeqNum forget_wanted;  // Tags are to be forgotten up to here, as soon as the ID point allows.
+  uint64_t led_ms = 0;   // A clock that runs only while a sequencer leads, as of the newest tick.
+  Timeline trim_points;  // By that clock.
+};
+
+}  // namespace metalog

@@ -1,0 +1,53 @@
+#include "server/sequencer/window_keeper.h"
+
+namespace metalog {
+namespace {
+
+// A trim counts from the tick after it, and a new leader loses the time since the last one. Both only make
+// the window longer.
+constexpr int kTicksPerWindow = 64;
+constexpr Duration kShortestTickGap = 100ms;
+constexpr Duration kLongestTickGap = 10s;
+
+}  // namespace
+
+WindowKeeper::WindowKeeper(const AwakeClock& clock, raft::Raft& raft, Duration window)
+    : clock_(clock),
+      raft_(raft),
+      window_(window),
+      led_(raft.tip().id_window().led_ms * 1ms),
+      advanced_at_(clock.now()),
+      last_tick_(raft.tip().index()) {}
+
+void WindowKeeper::trim(const entry::Trim& wanted) {
+  if (wanted.before > raft_.tip().trims().before) raft_.propose(entry::Trim{wanted.before});
+  advance(wanted.forget_before);
+}
+
+void WindowKeeper::advance(SeqNum forget_wanted) {
+  const Trims& trims = raft_.tip().trims();
+  const IdWindow& ids = raft_.tip().id_window();
+  const Time now = clock_.now();
+  // Readers see a record until its trim is committed, so the window mustn't run before that.
+  if (std::exchange(is_committed_, raft_.log().commit() >= last_tick_)) led_ += now - advanced_at_;
+  advanced_at_ = now;
+  if (forget_wanted > std::max(ids.forget_wanted, SeqNum(1)) ||
+      (ids.ids_before < trims.before && led_ >= tick_at_)) {
+    tick_at_ =
+        led_ + std::min(window_, std::clamp(window_ / kTicksPerWindow, kShortestTickGap, kLongestTickGap));
+    const auto led_ms = static_cast<uint64_t>(led_ / 1ms);
+    const auto window_ms = static_cast<uint64_t>(window_ / 1ms) + 1;  // Both readings are rounded down.
+    const SeqNum aged = window_ == 0s        ? trims.before
+                        : led_ms < window_ms ? SeqNum()
+                                             : ids.trim_points.last_by(led_ms - window_ms);
+    raft_.propose(entry::WindowTick{led_ms, std::max(ids.ids_before, aged),
+                                    std::max(ids.forget_wanted, forget_wanted)});
+    last_tick_ = raft_.tip().index();
+    is_committed_ = false;
+  }
+  const SeqNum forget_before = std::min(ids.forget_wanted, ids.ids_before);
+  if (forget_before > std::max(trims.forgotten_before(), SeqNum(1)))
+    raft_.propose(entry::Trim{trims.before, forget_before});
+}
+
+}  // namespace metalog

@@ -1,0 +1,29 @@
+// Moves the ID point up, one window behind the trim point, and forgets tags once it has passed them.
+#pragma once
+
+#include "server/sequencer/raft/raft.h"
+
+namespace metalog {
+
+class WindowKeeper {
+ public:
+  WindowKeeper(const AwakeClock& clock, raft::Raft& raft, Duration window);
+
+  // Proposes the trim at once, and its forgetting when the window allows.
+  void trim(const entry::Trim& wanted);
+  void poll() { advance({}); }
+
+ private:
+  void advance(SeqNum forget_wanted);
+
+  const AwakeClock& clock_;
+  raft::Raft& raft_;
+  const Duration window_;
+  Duration led_;        // As IdWindow::led_ms.
+  Duration tick_at_{};  // By that clock.
+  Time advanced_at_;
+  MetaIndex last_tick_;
+  bool is_committed_ = false;  // That entry was, at `advanced_at_`.
+};
+
+}  // namespace metalog

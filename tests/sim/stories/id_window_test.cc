@@ -1,0 +1,175 @@
+// A request ID stays taken for a window after its record has gone, however it went.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using enum wire::HoldChange;
+
+class TheWindow : public Story {
+ protected:
+  explicit TheWindow(const LogOptions& log = ClusterOptions().log)
+      : Story({.shards = 1, .id_window = kUsualWindow, .log = log, .network_repeats = false}) {}
+
+  void trim_all(bool forget = false) { trim(append_many("filler", 1).back() + 1, forget); }
+  void release(std::optional<SeqNum> before = {}) {
+    EXPECT_TRUE(engine(0).insist(Release{tag, before, engine(0).tail()}).ok());
+  }
+  // Each trim is followed by a pass.
+  void keep_trimming_until(Time end) {
+    while (cluster.world().now() < end) {
+      trim_all();
+      cluster.run_for(std::min<Duration>(16s, end - cluster.world().now()));
+    }
+  }
+  void keep_trimming_for(Duration time) { keep_trimming_until(cluster.world().now() + time); }
+
+  Append dated(const std::string& id) {
+    Append call = append_of(tag, id);
+    call.since = cluster.state().trims().before;
+    return call;
+  }
+  void expect_taken(const std::string& id) {
+    for (const Append& repeat : {dated(id), append_of(tag, id)}) {
+      const Answer answer = engine(0).insist(repeat, ErrorCode::kTrimmed);
+      EXPECT_TRUE(answer.error == ErrorCode::kTrimmed && !answer.retry) << answer;
+    }
+  }
+  uint64_t held_file_bytes() { return cluster.primary(0).host().metric("storage_held_file_bytes"); }
+};
+
+enum class Way { kTrim, kReleasingRecord, kRelease, kGiveUp, kReleaseAfterAForgetting };
+
+// The flag says whether the held file has the record before it goes.
+class AGoneRecordsId : public TheWindow, public testing::WithParamInterface<std::tuple<Way, bool>> {
+ protected:
+  AGoneRecordsId() {
+    const auto [way, is_copied] = GetParam();
+    append(tag, "charge", {.hold = way == Way::kTrim ? kNone : kHold});
+    if (way != Way::kTrim) trim_all(way == Way::kReleaseAfterAForgetting);
+    if (is_copied && way != Way::kTrim) keep_trimming_for(kUsualWindow + 40s);
+    stray = dated("charge");
+    EXPECT_TRUE(engine(0).insist(stray).duplicate);
+    gone_after = cluster.world().now();
+    if (way == Way::kReleasingRecord) append(tag, "paid", {.hold = kRelease});
+    if (way == Way::kTrim || way == Way::kReleasingRecord) trim_all();
+    if (way == Way::kRelease || way == Way::kReleaseAfterAForgetting) release();
+    if (way == Way::kGiveUp) release(append(tag, "summary"));
+  }
+
+  Append stray;
+  Time gone_after;
+};
+
+TEST_P(AGoneRecordsId, IsTakenThroughRestartsAndRebuildsAndFreeOnceItsTagIsForgotten) {
+  expect_taken("charge");
+  keep_trimming_for(40s);
+  cluster.power_cycle_all();
+  ASSERT_TRUE(cluster.settle());
+  expect_taken("charge");
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    node->wipe();
+    node->boot();
+    ASSERT_TRUE(cluster.settle());
+  }
+  keep_trimming_until(gone_after + kUsualWindow - 100ms);
+  expect_taken("charge");
+  EXPECT_TRUE(engine(0).call(dated("new")).ok());
+
+  release();
+  trim_all(true);
+  EXPECT_EQ(engine(0).call(stray).error, ErrorCode::kTrimmed);
+  const Answer anew = engine(0).call(dated("charge"));
+  EXPECT_TRUE(anew.ok() && !anew.duplicate) << anew;
+}
+
+INSTANTIATE_TEST_SUITE_P(Ways, AGoneRecordsId,
+                         testing::Values(std::tuple(Way::kTrim, false),
+                                         std::tuple(Way::kReleasingRecord, false),
+                                         std::tuple(Way::kReleasingRecord, true),
+                                         std::tuple(Way::kRelease, false), std::tuple(Way::kRelease, true),
+                                         std::tuple(Way::kGiveUp, false), std::tuple(Way::kGiveUp, true),
+                                         std::tuple(Way::kReleaseAfterAForgetting, false)));
+
+TEST_F(TheWindow, DoesNotEndForAGivenUpRecordWhileItsCallsDateIsCurrent) {
+  append(tag, "charge", {.hold = kHold});
+  trim_all();
+  const Append stray = dated("charge");
+  release(append(tag, "summary"));
+  cluster.run_for(kUsualWindow + 40s);
+  EXPECT_EQ(engine(0).call(stray).error, ErrorCode::kTrimmed);
+}
+
+TEST_F(TheWindow, PutsAForgettingOffAndOutlastsItsLeader) {
+  append(tag, "charge");
+  const Time asked_at = cluster.world().now();
+  EXPECT_FALSE(decode<wire::Completion>(engine(0).insist(Trim{SeqNum(2), true}).text)->done);
+  for (int i = 0; i < 3; ++i) {
+    cluster.run_for(kUsualWindow / 4);
+    cluster.power_cycle_all();
+  }
+  cluster.run_for(asked_at + kUsualWindow - 100ms - cluster.world().now());
+  EXPECT_EQ(engine(0).read(tag).error, ErrorCode::kTrimmed);
+  cluster.run_for(kUsualWindow / 8);
+  EXPECT_TRUE(engine(0).append(tag, "charge", {.if_last = SeqNum()}).ok());
+}
+
+TEST_F(TheWindow, AnOlderAttemptStillFindsAKeptRecordAndLandsInATagThatLostNothing) {
+  append(tag, "charge", {.hold = kHold});
+  const Append repeat = dated("charge");
+  const Append delayed = dated("new");
+  keep_trimming_for(kUsualWindow + 40s);
+  ASSERT_GT(cluster.state().ids_before(), repeat.since);
+  EXPECT_TRUE(engine(0).call(repeat).duplicate);
+  EXPECT_TRUE(engine(0).call(delayed).ok());
+}
+
+TEST_F(TheWindow, TheHeldFileDropsTheIdsOfATagThatKeepsGivingUp) {
+  append(tag, "open", {.hold = kHold});
+  std::vector<uint64_t> sizes;
+  for (int round = 0; round < 10; ++round) {
+    append_many(tag, 600);
+    keep_trimming_for(16s);
+    release(append(tag, text("summary ", round)));
+    cluster.run_for(kUsualWindow);
+    sizes.push_back(held_file_bytes());
+  }
+  EXPECT_LT(std::ranges::max(sizes), 5 * sizes.front());
+  release();
+  keep_trimming_for(2 * kUsualWindow + 60s);
+  EXPECT_EQ(held_file_bytes(), 0);
+}
+
+struct TheWindowOnASmallDisk : TheWindow {
+  void fill_disks() {
+    for (Host* host : cluster.hosts(Role::kStorage))
+      host->disk().options.capacity_bytes = host->disk().folder().used_bytes() + 2 * kMiB;
+  }
+};
+
+// The log is trimmed as it is written, so only the window's IDs can fill the disk.
+TEST_F(TheWindowOnASmallDisk, EndsEarlyAndStillKeepsATimelyCallFromRepeating) {
+  append(tag, "charge");
+  const Append repeat = dated("charge");
+  fill_disks();
+  const Time began = cluster.world().now();
+  size_t ids = 0;
+  const auto next_batch = [&] {
+    Append batch{.tag = "filler"};
+    while (batch.records.size() < 500) batch.records.push_back({text(++ids)});
+    return batch;
+  };
+  for (Duration refused_for{}; refused_for < 3s;) {
+    const Answer answer = engine(0).call(next_batch());
+    refused_for = answer.ok() ? 0s : refused_for + 50ms;
+    if (answer.ok()) trim(answer.seq + 500);
+    cluster.run_for(50ms);
+    ASSERT_LT(cluster.world().now() - began, kUsualWindow - 30s);
+  }
+  EXPECT_TRUE(engine(0).insist(next_batch()).ok());
+  const Answer answer = engine(0).call(repeat);
+  EXPECT_TRUE(answer.error == ErrorCode::kTrimmed && !answer.retry) << answer;
+}
+
+}  // namespace
+}  // namespace metalog::sim
