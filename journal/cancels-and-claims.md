@@ -62,6 +62,23 @@ as [the bug's story](bugs/reused-id-repeats-step-keys.md) shows, so it says so w
 `instanceof` on a replayed error compared class names, which a minifier gives to other classes in the next build. A `name` field survives, but shows only on an instance, so the SDK constructs each class once.
 Always going by `name` would join classes that share one, and a registry would break every program. So a class goes by `name` only if its own has up to three characters, and fails the run if it then has none.
 
+## What a second reader found
+A model that wrote none of this wrote twelve sagas from the guide alone, and ran 1,400 of them in three forms, with cancels, declines, lost answers, crashes and hangs. One had wrong books (measured):
+with `attempts=1`, the undo overtook a charge that outlasted the timeout. No caller can prevent that, so the guide now says that an undo in doubt must void the step's key.
+
+Reading the code found more. All of these were then seen to fail, and are fixed:
+
+| what went wrong | the rule now |
+| --- | --- |
+| A charge lost its answer, its retry was refused, and nothing undid it. The mock banks gave one key one answer, and real ones may say "in use" or "sold out". | A `TerminalError` rules out the undo only if it came from the step's only call. |
+| An undo returned a `Response`, which isn't JSON, so the earlier undos never ran. | An undo's result is ignored. |
+| A cancellable step was retried, and succeeded, 2.8 s after the cancel. | A run reads on before each retry. |
+| A workflow that 0.3.0 had left in its first step got no undo. | An old history needs no sign of a run to be in doubt. So a start by the command line or HTTP, which names an old format, gets an undo in doubt if it is cancelled before its first step. |
+| A bundler's `Declined2` wasn't `Declined`, two classes called `Failure` matched each other, and a workflow could catch the error about a minified class. | The declared `name` decides in the first two, and that error ends the run. |
+
+Four surprises follow from the rules, and are only described in the guide. A Python lambda in a loop undoes the last item each time. Overlapping plain pollers keep a cancel waiting for ever.
+A race in a cancel's handler fails the run unless its loser is dropped. And a loser that wasn't dropped takes the one cancel, if the other branch is at a wait with `cancellable=False`.
+
 ## Many children
 Each child's start read the history for itself, so 4,000 children read 1.8 GB. Concurrent reads are now shared, a child's result is looked up by its record, and a run with a long history waits for news about as long as a replay would take.
 These are single measured runs on a busy machine:

@@ -26,7 +26,7 @@ async def saga(context, order):
         if do == "pay":
             await pay(words[0], attempts=words[1])
         elif do == "decline":
-            await context.step(words[0], decline, undo=lambda key, done: book("wrong undo", key))
+            await context.step(words[0], decline, undo=lambda key, done: book(f"doubt {words[0]}", key))
         elif do == "wait":
             await context.wait_for(words[0], cancellable=True)
         elif do == "label":
@@ -79,7 +79,7 @@ async function saga(context, order) {
   const follow = ([what, ...words]) => ways[what](...words);
   const ways = {
     pay: (name, attempts) => pay(name, { attempts: attempts ?? undefined }),
-    decline: (name) => context.step(name, decline, { undo: (key) => book("wrong undo", key) }),
+    decline: (name) => context.step(name, decline, { undo: (key) => book(`doubt ${name}`, key) }),
     wait: (name) => context.waitFor(name, { cancellable }),
     label: (name) => pay(name + (VERSION && context.patched(name) ? "+" : "-")),
     child: (name, plan) =>
@@ -141,11 +141,12 @@ def repeats_in(books):
     return [f"{what} twice" for what, count in Counter(books).items() if count > 1]
 
 
-def problems_with(books, plan, is_completed, is_ordered):
+def problems_with(books, claims, plan, is_completed, is_ordered):
     """Unless `is_ordered`, a call has outlasted its timeout, and its undo may have overtaken it."""
     yield from repeats_in(books)
-    if "close" not in books or "wrong undo" in books:
-        yield "it wasn't closed, or a declined step was undone"
+    doubted = {what.split()[1] for what in books if what.startswith("doubt")}
+    if "close" not in books or any(claims[f"step/{it}"] < 2 for it in doubted):
+        yield "it wasn't closed, or a step was undone whose only call was declined"
     charged, refunded, voided = (
         {what.split()[1]: at for at, what in enumerate(books) if what.startswith(kind)}
         for kind in ("charge", "refund", "void")

@@ -1,6 +1,6 @@
-"""A bundler gives error classes short names, which change from build to build. Each class also sets its own
-`name`. A deploy must not change the branch that a replay takes, and a class that sets none must stop the run.
---control: nothing is minified.
+"""A bundler gives error classes short or numbered names, which change from build to build. Each class also
+sets its own `name`. A deploy must not change the branch that a replay takes, and a class that sets none must
+stop the run. --control: nothing is minified.
 """
 
 from kit.case import CONTROL, finish, until
@@ -18,6 +18,7 @@ async function order(context, problem) {
 }
 """
 BUILDS = [("CardError", "StockError"), ("a", "b"), ("b", "c"), ("CardError", "StockError")]
+BUILDS += [("CardError2", "_StockError"), ("CardError", "StockError")]
 with World() as w:
     findings, waiting = [], []
     for n, (card, stock) in enumerate(BUILDS[:1] * 2 if CONTROL else BUILDS):

@@ -58,8 +58,10 @@ class Order:
         for id, name, plan in self.family():
             books, state = w.bank.effects(name), w.show(id).state
             counts.update([state, *(it.split()[0] for it in books)])
+            calls = (it for it in w.client.records(id) if it.id.startswith("call/"))
+            claims = Counter(json.loads(it.data)["step"] for it in calls)
             # What it did after the backup is unknown to its history, so only its keys can protect it.
-            found = problems_with(books, plan, state == "completed", id not in w.overdue)
+            found = problems_with(books, claims, plan, state == "completed", id not in w.overdue)
             if found := list(repeats_in(books) if self.has_lost_records else found):
                 problems.append(f"{name} is {state}: {found}. Plan: {plan}. Books: {books}. Log: {w.ids(id)}")
 

@@ -15,6 +15,17 @@ export function mayBeMinified(name: string): boolean {
   return name.length <= LONGEST_MINIFIED;
 }
 
+/** Whether a bundler may have made this name from the plain one, as it does if two modules use that. */
+export function isNumbered(name: string, plain: string): boolean {
+  return name.replace(/^_|[$_]?\d+$/g, "") === plain;
+}
+
+/** Whether the class declares a name, and its instances wouldn't have this one without that either. */
+export function contradicts(type: ErrorClass, name: string): boolean {
+  const inherited = instanceName(Object.getPrototypeOf(type) as ErrorClass);
+  return (declaredName(type) ?? name) !== name && inherited !== name;
+}
+
 /** The `name` of its instances, unless that is its parent's too. */
 export function declaredName(type: ErrorClass): string | undefined {
   const name = instanceName(type);

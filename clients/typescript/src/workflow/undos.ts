@@ -35,7 +35,7 @@ export class Undos {
   due(): { name: string; fn: (key: string) => unknown }[] {
     return this.#latestFirst().flatMap(({ step, undo }) => {
       const done = step.done();
-      return done ? [{ name: undoName(step.name), fn: (key: string) => undo(key, done) }] : [];
+      return done ? [{ name: undoName(step.name), fn: withDone(undo, done) }] : [];
     });
   }
 
@@ -44,4 +44,9 @@ export class Undos {
     const idOf = ({ step }: Registered): Buffer => Buffer.from(step.id);
     return [...this.#all].sort((one, other) => other.turn - one.turn || idOf(other).compare(idOf(one)));
   }
+}
+
+/** Nothing reads an undo's result, so one that isn't JSON must not hold up the others. */
+function withDone(undo: Undo, done: Done): (key: string) => Promise<void> {
+  return async (key) => void (await undo(key, done));
 }

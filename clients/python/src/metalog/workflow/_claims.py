@@ -35,8 +35,8 @@ class Claims:
     def were_made(self) -> bool:
         return any(it.run for it in self._all())
 
-    def began_before(self, seq: int) -> bool:
-        return any(it.seq < seq for it in self._all()[:1])
+    def count_before(self, seq: int) -> int:
+        return sum(it.seq < seq for it in self._all())
 
     def has_shared(self) -> bool:
         return any(self._is_shared(it) and self._is_open(it) for it in self._all()[-1:])

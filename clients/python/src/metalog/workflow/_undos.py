@@ -1,6 +1,7 @@
 """The compensations that steps have registered, which run once the workflow's function has raised."""
 
-from collections.abc import Callable
+import inspect
+from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple
 
 from ._steps import Done, Step
@@ -52,4 +53,9 @@ class Undos:
 
 
 def _with_done(undo: Undo, done: Done) -> Callable[[str], Any]:
-    return lambda key: undo(key, done)
+    """Nothing reads an undo's result, so one that isn't JSON must not hold up the others."""
+    return lambda key: _discard(result) if inspect.isawaitable(result := undo(key, done)) else None
+
+
+async def _discard(result: Awaitable[Any]) -> None:
+    await result
