@@ -49,6 +49,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [links-that-ride](links-that-ride.md): Carrying the messages for records with several tags through relays.
 
 ## Trims, holds, erasing and backups
+- [readers-and-forgetting](readers-and-forgetting.md): One rule by which no reader skips forgotten records in silence.
 - [retention](retention.md): Who decides what is deleted, and by which clock.
 - [room-for-a-trim](room-for-a-trim.md): Trimming on a disk that has no space left.
 - [dead-shards](dead-shards.md): Freeing space while a shard is down.

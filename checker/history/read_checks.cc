@@ -8,6 +8,8 @@ uint64_t nth_lowest(const Operation& page, size_t n) {
   return page.records[page.backward ? page.records.size() - 1 - n : n].seq;
 }
 
+bool must_hear_of_forgetting(const Operation& read) { return read.after > 0 && !read.key; }
+
 }  // namespace
 
 void ReadChecks::check(const Operation& op) {
@@ -95,7 +97,7 @@ void ReadChecks::check_nothing_left_out(const Operation& op, uint64_t after, uin
   if (op.key && wanted(op).first_after(left_out) <= op.seq && log_.may_be_gone(*op.tag, left_out, op.end))
     return;
   const uint64_t first_given = op.records.empty() ? kNoBound : nth_lowest(op, 0);
-  if (!log_.may_be_new(*op.tag, left_out, first_given, op.end)) report_left_out(op, left_out);
+  if (must_hear_of_forgetting(op) || !log_.may_be_new(*op.tag, left_out, first_given, op.end)) report_left_out(op, left_out);
 }
 
 void ReadChecks::report_left_out(const Operation& op, uint64_t seq) {
@@ -132,7 +134,7 @@ void ReadChecks::check_peek(const Operation& op) {
   const uint64_t last = wanted(op).last_upto(op.seq);
   if (op.more && last <= op.after && log_.holes(op.after, op.seq) == 0)
     findings_.add(Promise::kExactReads, {op.place}, "`more`, though the snapshot has no more");
-  if (!op.more && last > op.after && !log_.may_be_new(*op.tag, last, kNoBound, op.end))
+  if (!op.more && last > op.after && (must_hear_of_forgetting(op) || !log_.may_be_new(*op.tag, last, kNoBound, op.end)))
     report_left_out(op, last);
 }
 
@@ -155,6 +157,14 @@ void ReadChecks::check_trim_point(const Operation& op) {
   }
 }
 
+// Without a marker, the cluster can't tell a forgotten tag from an unused one.
+bool ReadChecks::may_be_behind_forgetting(const Operation& op, uint64_t marker) const {
+  const uint64_t position = op.backward && op.after == 0 ? op.upto.value_or(0) : op.after;
+  return op.tag && !op.key && position > 0 && position + 1 < op.seq &&
+         log_.trims().may_be_forgotten(position + 1, op.end, kNoBound) &&
+         (marker == 0 || log_.may_be_new(*op.tag, marker, kNoBound, op.end));
+}
+
 // A tag's marker is only its newest trimmed number, so any read that reaches down past that may fail.
 void ReadChecks::check_something_trimmed(const Operation& op) {
   if (op.seq == 0) return;
@@ -168,7 +178,7 @@ void ReadChecks::check_something_trimmed(const Operation& op) {
     return findings_.add(Promise::kTrim, {op.place}, "`trimmed`, though kept records answer the read");
   }
   const uint64_t marker = op.tag ? log_.with_tag(*op.tag).last_upto(last_trimmed) : last_trimmed;
-  if (log_.holes(std::max(marker, op.after), last_trimmed) > 0) return;
+  if (log_.holes(std::max(marker, op.after), last_trimmed) > 0 || may_be_behind_forgetting(op, marker)) return;
   if (marker <= op.after) {
     return findings_.add(Promise::kTrim, {op.place}, "`trimmed`, though the read's range lost nothing");
   }

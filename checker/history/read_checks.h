@@ -23,6 +23,7 @@ class ReadChecks {
   void check_peek(const Operation& op);
   bool may_be_floor(const Operation& op, uint64_t trimmed_before) const;
   void check_trim_point(const Operation& op);
+  bool may_be_behind_forgetting(const Operation& op, uint64_t marker) const;
   void check_something_trimmed(const Operation& op);
   void check_beyond_tail(const Operation& op);
 

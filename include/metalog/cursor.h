@@ -32,7 +32,6 @@ class Cursor {
   bool follows_;
   bool started_ = false;
   bool done_ = false;
-  std::optional<uint64_t> unfinished_;  // The snapshot of a tag's last page, if that had `more`.
 };
 
 }  // namespace metalog::client

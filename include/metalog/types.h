@@ -174,7 +174,7 @@ struct Share {
 // One page of the records in (after, upto].
 struct Read {
   static Read latest(std::string_view tag = {}) {
-    return {.tag = tag, .limit = 1, .backward = true, .follows = false};
+    return {.tag = tag, .limit = 1, .backward = true};
   }
   // The page is empty, and its `upto` is the last sequence number.
   static Read tail() { return {.limit = 0}; }
@@ -192,8 +192,6 @@ struct Read {
   std::string_view id{};                  // Only the record with this request ID, and `tag` as its home tag.
   std::optional<Milliseconds> timeout{};  // On top of `wait`.
   bool paged = false;  // It doesn't time out while its page is arriving, as suits a part of a long read.
-  // It goes on from a page with `more`, in that page's snapshot. So it fails if the tag has been forgotten.
-  bool continues = false;
   bool needs_id = false;  // An empty `id` is an error, and doesn't mean any record.
 
   // These are for the whole log. With a prefix or a share, a page may be empty though it has `more`.
@@ -201,9 +199,8 @@ struct Read {
   Share share{};
   bool batches = false;  // Fills in Record::batch_continues.
 
-  // It goes on from an earlier page, and so fails if its tag was forgotten with records that it has yet to
-  // get. By default that holds if it has `after` and either `upto` or `wait`, or is `backward` from `upto`.
-  std::optional<bool> follows{};
+  // A tag's read fails if a forgetting may have taken records past `after`. With this, also if that is 0.
+  bool follows = false;
 
   bool is_scan() const { return !prefix.empty() || share.index != 0 || share.count != 1 || batches; }
 };

@@ -10,4 +10,4 @@
 
 **Cost.** None: an empty page no longer takes a fence (reasoned).
 
-**Test.** `test_nor_does_a_forgotten_tag_look_complete_over_http` in `tests/sdk/test_long_reads.py`. The checker in `tests/outside` now excuses an unused tag only 30 s after a forgetting.
+**Since then.** [A simpler rule](../readers-and-forgetting.md) gives that answer on purpose, and the case `forgotten-and-unused-tags-read-alike` has replaced this one.

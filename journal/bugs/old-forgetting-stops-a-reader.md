@@ -1,4 +1,4 @@
-# An old forgetting stops a reader that has missed nothing (open)
+# An old forgetting stops a reader that has missed nothing (by design)
 
 **Found by.** the model that fixed [followers](follower-skips-a-forgotten-stretch.md), as what that fix leaves.
 
@@ -12,4 +12,4 @@
 
 **Tried in vain**, on paper. A parameter by which an HTTP pager says that it goes on would make its pages exact, but a caller who leaves it out would get a history that only looks complete. It would not help a follower, which doesn't know what it has missed.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case `forgotten-and-unused-tags-read-alike`. That answer is now [the contract](../readers-and-forgetting.md).

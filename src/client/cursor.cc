@@ -37,9 +37,7 @@ Read Cursor::read() const {
   read.tag = tag_;
   read.id = id_;
   read.prefix = prefix_;
-  read.continues = unfinished_.has_value();
-  if (!read.upto) read.upto = unfinished_;
-  if (follows_ && !read.upto) read.follows = started_ || read.after > 0;
+  read.follows = follows_ && started_;
   read.paged = !read.timeout;
   read.limit = static_cast<uint32_t>(std::min<uint64_t>(read.limit, records_left_));
   // A follower's first read doesn't wait, so that a cluster that can't be reached is reported promptly.
@@ -49,7 +47,6 @@ Read Cursor::read() const {
 
 void Cursor::advance(const Page& page) {
   started_ = true;
-  unfinished_ = page.more && !tag_.empty() ? std::optional(page.upto) : std::nullopt;
   records_left_ -= std::min<uint64_t>(page.size(), records_left_);
   if (range_.backward) {
     range_.upto = page.next;

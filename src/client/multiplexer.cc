@@ -294,8 +294,7 @@ void Multiplexer::expect(const Message& answer) {
     engines_->note_reach(engine, answer);
     return true;
   }
-  if (answer.type == wire::Page::kType && std::holds_alternative<Callback<Page>>(operation->done) &&
-      operation->request.sequel == Request::Sequel::kNone)
+  if (answer.type == wire::Page::kType && std::holds_alternative<Callback<Page>>(operation->done))
     return succeed(*operation, page_of(answer));
   if (answer.type == wire::DatedAppended::kType &&
       std::holds_alternative<Callback<Appended>>(operation->done)) {
@@ -317,7 +316,7 @@ bool Multiplexer::on_rare_answer(Operation& operation, const Message& answer) {
     if (page) on_tail(operation, page->upto);
     return page.has_value();
   }
-  if (std::holds_alternative<Callback<Page>>(operation.done)) return on_sequel(operation, page_of(answer));
+  if (std::holds_alternative<Callback<Page>>(operation.done)) return false;
   if (std::holds_alternative<Callback<Appended>>(operation.done))
     return succeed(operation, appended_of(answer));
   if (std::holds_alternative<Callback<HeldPage>>(operation.done))
@@ -347,27 +346,6 @@ void Multiplexer::on_error(Operation& operation, const Error& error) {
   if (!error.retry || !is_young || !operation.may_be_dated(seq)) return on_failed_attempt(operation, error);
   set_date(operation, seq);
   attempt(operation, operation.engine, now);
-}
-
-bool Multiplexer::on_sequel(Operation& operation, std::optional<Page> page) {
-  using enum Request::Sequel;
-  if (!page) return false;
-  const Request::Sequel sequel = operation.request.sequel;
-  if (!page->empty() && sequel != kVerifying) return succeed(operation, std::move(page));
-  if (!page->empty()) {
-    Page last;
-    last.upto = last.next = page->upto - 1;
-    return succeed(operation, std::optional(last));
-  }
-  if (sequel == kBackward) {
-    operation.request.verify_record(SeqNum(page->upto + 1));
-    attempt(operation, operation.engine, clock_.read());
-  } else {
-    fail(operation, {.code = ErrorCode::kTrimmed,
-                     .seq = page->upto + 1,
-                     .message = "the tag was forgotten while it was being read"});
-  }
-  return true;
 }
 
 void Multiplexer::note_served(const Operation& operation) {

@@ -79,7 +79,6 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   request.upto_at = 0;
   request.needs_tail = false;
   request.paged = false;
-  request.sequel = {};
   request.needs_date =
       WireMessage::kType == wire::DatedAppend::kType || WireMessage::kType == wire::ReleasingAppend::kType;
   request.is_passed = WireMessage::kType == wire::PassedAppend::kType;
@@ -163,22 +162,7 @@ void append_with_wait(Buffer& out, Bytes message, Milliseconds wait) {
   encode_at(out.data() + out.size() - message.size() + kMessageHeaderBytes, head);
 }
 
-bool follows_a_tag(const Read& read) {
-  const bool may_go_on = read.upto ? !read.continues && (read.backward || read.after > 0)
-                                   : read.wait > Milliseconds::zero() && read.after > 0;
-  return !read.tag.empty() && read.id.empty() && read.follows.value_or(may_go_on);
-}
-
 }  // namespace
-
-void Request::verify_record(SeqNum seq) {
-  const std::string body(message.view().substr(kMessageHeaderBytes));
-  wire::Read read = decode<wire::Read>(body).value();
-  read.upto = seq;
-  read.limit = 1;
-  encode_at(message.data() + kMessageHeaderBytes, read);
-  sequel = Sequel::kVerifying;
-}
 
 std::optional<Error> Request::set_upto(SeqNum tail) {
   if (tail < least_upto) {
@@ -242,15 +226,13 @@ std::optional<Error> prepare(const Batch& batch, Request& request) { return prep
     const metalog::Share share{read.share.index, read.share.count};
     if (const auto broken = broken_limit(message, read.prefix, share)) return error_of(*broken);
     fill(request, wire::Scan{message, read.prefix, share, read.batches}, read.timeout);
-  } else if (follows_a_tag(read)) {
+  } else if (read.follows && !read.tag.empty() && read.id.empty()) {
     fill(request, wire::Follow{message}, read.timeout);
   } else {
     fill(request, message, read.timeout);
   }
   request.wait = wait;
   request.paged = read.paged;
-  if (read.continues && read.upto && !read.tag.empty())
-    request.sequel = read.backward ? Request::Sequel::kBackward : Request::Sequel::kForward;
   request.needs_quorum = !read.upto;
   request.needs_storage = !read.upto && !read.tag.empty();
   return std::nullopt;

@@ -11,8 +11,6 @@ struct Request {
   // Adds one attempt to a connection's output. `since` is as in wire::DatedAppend.
   void write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_timeout, Milliseconds wait_left,
                      SeqNum since) const;
-  // Turns a backward read with `upto` into one of that record.
-  void verify_record(SeqNum seq);
   // Gives the call its tail, or says why it can't go on.
   [[nodiscard]] std::optional<Error> set_upto(SeqNum tail);
 
@@ -29,9 +27,6 @@ struct Request {
   bool needs_quorum = false;   // An engine that is cut off can't answer it.
   bool needs_storage = false;  // Nor can one that reaches only the sequencers.
   bool paged = false;
-  // A forgotten tag reads as empty. Only going backward may a page after `more` be so by itself, and then the
-  // request goes on to verify that the last record of the page before is still there.
-  enum class Sequel : uint8_t { kNone, kForward, kBackward, kVerifying } sequel{};
   bool needs_date = false;  // The message begins with a wire::DatedAppend, whose date each attempt fills in.
   bool is_passed = false;   // It is a wire::PassedAppend, which keeps its date.
 };

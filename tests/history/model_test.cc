@@ -50,6 +50,7 @@ class NaiveLog {
     if (request.backward) std::ranges::reverse(seqs);
     wire::Page page{.upto = SeqNum(upto), .next = request.backward ? request.after : SeqNum(upto)};
     page.more = seqs.size() > request.limit;
+    const bool is_full = seqs.size() >= std::max(request.limit, 1U);
     seqs.resize(std::min<size_t>(seqs.size(), request.limit));
     items_.clear();
     for (const uint64_t seq : seqs) {
@@ -57,6 +58,8 @@ class NaiveLog {
       append_item(items_, SeqNum(seq), seq / 3, records_[seq - 1]);
       if (page.more) page.next = SeqNum(request.backward ? seq - 1 : seq);
     }
+    if (is_behind_forgetting(request, upto) && !(request.backward && is_full))
+      return wire::Error{.code = ErrorCode::kTrimmed, .seq = SeqNum(before_)};
     page.items = {items_.data(), items_.size()};
     return page;
   }
@@ -65,8 +68,10 @@ class NaiveLog {
     if (request.before.value > tail() + 1)
       return wire::Error{.code = ErrorCode::kBeyondTail, .seq = SeqNum(tail())};
     before_ = std::max(before_, request.before.value);
-    if (request.forget)
+    if (request.forget) {
+      forgotten_before_ = std::max(forgotten_before_, request.before.value);
       std::erase_if(tags_, [&](const auto& tag) { return last(tag.first) < request.before.value; });
+    }
     return wire::Done{};
   }
 
@@ -82,6 +87,13 @@ class NaiveLog {
     Bytes bytes = records_[seq - 1];
     CHECK(take_record(bytes, record));
     return record;
+  }
+
+  bool is_behind_forgetting(const wire::Read& request, uint64_t upto) const {
+    const uint64_t after = request.after.value;
+    const auto tag = tags_.find(Bytes(request.tag));
+    return !request.tag.empty() && request.id.empty() && 0 < after && after < upto &&
+           after + 1 < forgotten_before_ && (tag == tags_.end() || tag->second.front() >= before_);
   }
 
   bool holds(uint64_t seq, const std::vector<RecordView>& batch) const {
@@ -106,6 +118,7 @@ class NaiveLog {
   std::vector<std::string> records_;
   std::map<std::string, std::vector<uint64_t>, std::less<>> tags_;
   uint64_t before_ = 1;
+  uint64_t forgotten_before_ = 0;
   Buffer items_;
 };
 

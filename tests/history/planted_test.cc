@@ -359,6 +359,10 @@ const Story kStories[] = {
      "append 16 17 e0 hold tag=t c,z -> ok 4\ntrim 20 21 e0 before=5 -> done\nrelease 22 23 e0 tag=t "
      "before=2 -> done\n",
      "read 30 31 e1 tag=t limit=9 -> trimmed 5", "read 30 31 e1 tag=t limit=9 -> trimmed 2"},
+    {"ReaderSkipsAForgottenRecord", Promise::kTrim, kForget, "read 30 31 e0 tag=t after=1 limit=9 -> page 3 3 end",
+     "read 30 31 e0 tag=t after=1 limit=9 -> trimmed 4"},
+    {"ForgettingStopsAReaderThatHasPassedIt", Promise::kTrim, kForget, "read 30 31 e0 tag=v after=3 limit=9 -> trimmed 4",
+     "read 30 31 e0 tag=v after=2 limit=9 -> trimmed 4"},
     {"ForgottenTagIsStillTrimmed", Promise::kTrim, kForget, "read 30 31 e0 tag=t limit=9 -> trimmed 4",
      "read 30 31 e0 tag=t limit=9 -> page 3 3 end"},
     {"ForgottenTagStillConflicts", Promise::kTrim, kForget,

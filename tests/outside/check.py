@@ -14,7 +14,6 @@ from scans import ScanChecker
 
 Breaches = Iterator[tuple[str, object]]
 
-MARKER_GRACE_S = 30  # For so long after a forgetting, the cluster knows which tags it took.
 
 
 class Checker:
@@ -133,7 +132,7 @@ class Checker:
         elif call.error == "trimmed" and self.erasures.explains_read(call):
             self.met["a read of an erased tag"] += 1
         elif call.error == "trimmed" and self.may_have_missed_forgotten(call):
-            self.met["a later page of a tag that was forgotten"] += 1
+            self.met["a reader stopped by a forgetting"] += 1
         elif call.error == "trimmed":
             yield from self.check_trimmed(call)
         elif call.error == "beyond_tail":
@@ -199,6 +198,8 @@ class Checker:
 
     def new_after(self, call: Call, seq: int) -> int | None:
         """The first of the tag's records, from this one on, after which the call may find the tag new."""
+        if call.kind == "read" and call.after and not call.prefix:
+            return None  # A reader that has a position must be told.
         for later in self.facts.between(call.tag, seq - 1, len(self.facts.digests)):
             if call.tag is None or not self.facts.forgets.may_reach(later, call):
                 break
@@ -215,23 +216,17 @@ class Checker:
                 yield "readers agree on a forget"
 
     def may_have_missed_forgotten(self, call: Call) -> bool:
-        """Nothing tells a read that goes on from an earlier page from a first one."""
-        may_go_on = call.upto is not None or (call.way == "http" and call.wait)
-        if not call.tag or call.kind not in ("read", "records") or not may_go_on:
+        """Below a forgetting, only a marker or an older hold shows that a reader has missed nothing."""
+        if not call.tag or call.kind not in ("read", "latest"):
             return False
-        facts, position = self.facts, (call.upto if call.backward else call.after) or 0
-        if call.seq <= position or not self.names_a_trim_point(call):
+        facts, backward = self.facts, call.backward or call.kind == "latest"
+        position = call.after or (call.upto if backward else 0) or 0
+        if not 0 < position < call.seq - 1 or not self.names_a_trim_point(call):
             return False
-        forgettings = [
-            trim
-            for trim in facts.trims.forgettings
-            if 0 < position < trim.before - 1 and not facts.clocks.precedes(call.ended, trim.began)
-        ]
         last = facts.last(call.tag, call.seq - 1)
-        if not forgettings or (last and not facts.may_lose(call.tag, last, call)):
-            return False
-        is_old = any(call.end - trim.start >= (1 - DRIFT) * MARKER_GRACE_S for trim in forgettings)
-        return last > position or is_old or call.tag in facts.holds
+        return facts.forgets.may_reach(position + 1, call) and (
+            not last or facts.may_be_forgotten(call.tag, last, call)
+        )
 
     def names_a_trim_point(self, call: Call) -> bool:
         """A held tag names its own."""

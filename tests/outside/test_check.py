@@ -292,15 +292,19 @@ class Trims(Case):
             with self.breach("forget makes a tag new") as story:
                 story.trimmed(tag, 4)
 
-    def test_an_http_reader_is_stopped_only_if_it_has_missed_a_forgotten_record(self) -> None:
+    def test_a_reader_below_a_forgetting_is_stopped_and_no_other(self) -> None:
         self.story.trim(4, forget=True)
-        for upto, wait in (3, 0), (None, 0.1):
-            self.story.trimmed(A, 4, way="http", after=1, upto=upto, wait=wait)
-            with self.breach("trimmed only by a trim") as story:
-                story.trimmed("unused", 4, way="http", after=1, upto=upto, wait=wait)
-            with self.breach("trimmed only by a trim") as story:
-                story.append(B)
-                story.trimmed(A, 5, way="http", after=1, upto=upto, wait=wait)
+        self.story.trimmed(A, 4, after=1)
+        self.story.trimmed("unused", 4, after=1)
+        with self.breach("a trimmed history never looks whole") as story:
+            story.read(A, [], after=1)
+        with self.breach("trimmed only by a trim") as story:
+            story.trimmed("unused", 4)
+        with self.breach("trimmed only by a trim") as story:
+            story.trimmed(A, 4, after=3)
+        with self.breach("trimmed only by a trim") as story:
+            story.append(B)
+            story.trimmed(A, 5, after=1)
 
     def test_no_other_tag_is_forgotten(self) -> None:
         self.story.append(A)

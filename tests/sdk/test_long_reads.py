@@ -68,7 +68,7 @@ class LongReads(unittest.TestCase):
 
     def test_a_tag_that_is_forgotten_between_two_pages_does_not_look_complete(self):
         def is_later_page(message):
-            return message[0] == READ and message[HAS_UPTO] and b"history" in message
+            return message[0] in (READ, FOLLOW) and (message[HAS_UPTO] or any(message[AFTER])) and b"history" in message
 
         for kind in *COMMANDS, "cli":
             self.fill("history", 6, LARGE if kind == "cli" else b"")
@@ -81,7 +81,7 @@ class LongReads(unittest.TestCase):
                 gate.open()
                 self.assertEqual(result(), "trimmed", kind)
 
-    def test_a_follower_that_has_caught_up_is_told_just_if_its_own_records_are_forgotten(self):
+    def test_a_follower_that_has_caught_up_is_told_if_a_forgetting_passes_it(self):
         def waits(message):
             return message[0] in (READ, FOLLOW) and not message[HAS_UPTO] and any(message[WAIT_MS])
 
@@ -95,7 +95,7 @@ class LongReads(unittest.TestCase):
             for gate, _ in readers:
                 gate.await_held()
             self.fill(tag, missed, b"")
-            self.log.trim(self.log.append("other", b"").seq + 1, forget=True)
+            self.log.trim(self.log.tail() + 1, forget=True)
             self.fill(tag, 1, b"")
             for gate, _ in readers:
                 gate.open()
@@ -113,7 +113,7 @@ class LongReads(unittest.TestCase):
                     {"do": "read", "client": client, "tag": tag, **page} for tag in ("history", "unused")
                 ]
                 errors = [driver.result(driver.start(call)).get("error") for call in calls]
-                self.assertEqual(errors, ["trimmed", None], kind)
+                self.assertEqual(errors, ["trimmed", "trimmed"], kind)
 
     def test_a_backward_read_may_end_with_an_empty_page(self):
         self.fill("other", 1, b"")
@@ -132,10 +132,23 @@ class LongReads(unittest.TestCase):
         self.log.append("held", b"", hold=True)
         self.fill("history", 4, b"")
         self.log.trim(7, forget=True)
-        for query in "after=4&upto=6", "upto=4&backward=true", "after=4&wait=0.01":
-            self.assertEqual([read(tag, query) for tag in ("history", "unused")], ["trimmed", 200])
-        self.assertEqual([read("history", query) for query in ("after=4", "upto=6")], [200] * 2)
+        for query in "after=4&upto=6", "upto=4&backward=true", "after=4&wait=0.01", "after=4":
+            self.assertEqual([read(tag, query) for tag in ("history", "unused")], ["trimmed"] * 2)
+        self.assertEqual([read("history", query) for query in ("after=6", "upto=6")], [200] * 2)
         self.assertEqual(read("held", "after=2&upto=6"), 200)
+
+    def test_a_quiet_tags_follower_gets_a_position_that_outlasts_a_forgetting(self):
+        self.fill("quiet", 1, b"")
+        self.fill("other", 3, b"")
+        for kind in COMMANDS:
+            driver = Driver(kind)
+            self.addCleanup(driver.close)
+            client = {"endpoints": [self.engine["address"]], "timeout": PATIENCE_S}
+            page = driver.result(driver.start({"do": "first_followed_page", "client": client, "tag": "quiet", "after": 1}))
+            self.assertEqual((page["records"], page["next"]), ([], 4), kind)
+        self.log.trim(5, forget=True, wait=True)
+        self.assertEqual(next(self.log.follow_pages("quiet", after=4)).records, [])
+        self.assertRaises(metalog.Trimmed, next, self.log.follow_pages("quiet", after=1))
 
     def test_a_follower_of_a_prefix_learns_how_far_it_has_got(self):
         """So it can go on at any engine, after a trim of the records that it has passed over."""

@@ -171,7 +171,7 @@ export class Client {
 
   /** The pages of (after, upto], all from the snapshot of the first. */
   pages(tag?: string, options: RecordsOptions = {}): AsyncGenerator<Page> {
-    return snapshotPages((range, follows) => this.#readPage(tag, range, follows), tag !== undefined, options);
+    return snapshotPages((range) => this.#readPage(tag, range), options);
   }
 
   /** The records of `pages`, one by one. */
@@ -181,14 +181,17 @@ export class Client {
 
   /** The records after `after`, and then each new one. Once it has begun, it outlasts any outage. */
   follow(tag?: string, options: FollowOptions = {}): AsyncGenerator<LogRecord> {
+    return recordsOf(this.followPages(tag, options));
+  }
+
+  /** The pages of `follow`. Each `next` is a position to save, and a quiet tag gives empty ones. */
+  followPages(tag?: string, options: FollowOptions = {}): AsyncGenerator<Page> {
     const pages = (after: Seq | undefined): AsyncGenerator<Page> =>
-      followedPages((range, follows) => this.#readPage(tag, range, follows), tag !== undefined, {
+      followedPages((range, follows) => this.#readPage(tag, range, follows), {
         ...options,
         after,
       });
-    return recordsOf(
-      options.position === undefined ? pages(options.after) : pagesFromPosition(this, tag, options, pages),
-    );
+    return options.position === undefined ? pages(options.after) : pagesFromPosition(this, tag, options, pages);
   }
 
   /** How far the follower with this saved position has got, and how far it is behind. */

@@ -147,15 +147,9 @@ export function read<T>(
   };
 }
 
-/**
- * Unless it `follows`, it takes a tag that was forgotten past its position for a new one. By default it does
- * if it may be a later page of a snapshot, or waits at a position.
- */
+/** A tag's read fails if a forgetting may have taken records past `after`. If it `follows`, also past 0. */
 export function page(tag: string | undefined, options: ReadOptions, follows?: boolean): Request<Page> {
   const request = read(wire.pageOf, tag, options);
-  const hasPosition = (options.after ?? 0) > 0;
-  follows ??=
-    options.upto === undefined ? hasPosition && request.waitMs > 0 : hasPosition || options.backward === true;
   if (follows && tag !== undefined) request.type = wire.FOLLOW;
   return request;
 }

@@ -102,7 +102,8 @@ struct PassedAppend {
 };
 
 // Reads the records in (after, upto]. The latest record is `backward` with a limit of 1, and the tail is
-// the `upto` of a read with a limit of 0.
+// the `upto` of a read with a limit of 0. A tag's reader has a position if it gives `after`, or goes backward
+// from `upto`. It then gets kTrimmed if a forgetting may have taken a record of the tag past that.
 struct Read {
   static constexpr uint8_t kType = 5;
   uint64_t request = 0;
@@ -116,10 +117,7 @@ struct Read {
   ShortBytes id;         // If not empty: only the record with this request ID and `tag` as its home tag.
 };
 
-// A Read by a caller that goes on from an earlier page, and must miss no record of its tag. It gets kTrimmed
-// if a forgetting has taken one past `after`, or going backward past `upto`, or may have and was too long ago
-// to tell. With `upto`, that holds only for an empty page, and not for what was forgotten before that
-// snapshot.
+// A Read whose `after` is a position even if it is zero, as when a follower has found the log empty.
 struct Follow {
   static constexpr uint8_t kType = 25;
   Read read;

@@ -116,7 +116,7 @@ struct Fetch {
   uint32_t limit = 0;
   uint32_t limit_bytes = 0;  // The answer ends at the first record that takes it past this.
   bool backward = false;
-  bool follows = false;  // As in wire::Follow.
+  bool follows = false;  // It goes on from a position, and must miss no forgotten record.
   ShortBytes id;         // If not empty, `id_seq` is wanted. With a limit of 0, `items` is then that record.
   uint32_t incarnation = 0;  // As an append's.
   bool lists_held = false;   // Then `tag` is a cursor, `id` a prefix, and `items` will be a HeldPage.

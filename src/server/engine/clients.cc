@@ -175,7 +175,6 @@ bool Clients::may_send(const Caller& caller, size_t page_bytes) {
 void Clients::on_resume(Address client, const wire::Resume& resume) {
   turn_to(client);
   if ((resume.wishes & wire::Resume::kTellTrimPoint) != 0) latest_account_->told_trim_point = {};
-  latest_account_->follows_by_waiting = resume.wishes == 0;
   if ((resume.wishes & wire::Resume::kTellCrowded) != 0) latest_account_->period_ends = {};
 }
 

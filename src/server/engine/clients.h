@@ -88,7 +88,6 @@ struct Account : Usage {
   Duration queued_for{};
   Time period_ends = kNever;               // It stays so unless the client wants to be told of queues.
   SeqNum told_trim_point = SeqNum::max();  // It stays so unless the client wants to be told.
-  bool follows_by_waiting = false;         // It is of a release that has no wire::Follow.
 };
 
 class Clients {

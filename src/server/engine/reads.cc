@@ -22,8 +22,9 @@ Reads::Reads(const Context& context, size_t early_answer_bytes)
   ++started_;
   name(read, request.tag);
   read.append = 0;
-  read.follows = follows || (read.caller.account->follows_by_waiting && request.wait_ms > 0 &&
-                             request.after != SeqNum() && request.id.empty());
+  const bool has_position = follows || request.after != SeqNum() || (request.backward && request.upto);
+  // Dispatchers look for their own tags' losses themselves.
+  read.follows = has_position && request.id.empty() && !wire::is_dispatchers(request.tag);
   read.has_notes = wire::is_dispatchers(request.tag) && !context_.env.may_read(client, "");
   read.peeks = request.limit == 0 && request.id.empty();
   if (!request.id.empty() || read.peeks) read.query.limit = 1;

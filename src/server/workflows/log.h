@@ -41,9 +41,7 @@ class SessionLog final : public Log {
     session_.append(in_time(batch), std::move(done));
   }
   void read(const client::Read& read, Callback<client::Page> done) override {
-    client::Read plain = in_time(read);
-    plain.follows = false;  // Its callers look for a forgetting themselves.
-    session_.read(plain, std::move(done));
+    session_.read(in_time(read), std::move(done));
   }
   void release(const client::Release& release, Callback<std::string> done) override {
     session_.release(release, done);

@@ -90,7 +90,7 @@ void NoteReader::check_remembered(uint64_t position, const Callback<bool>& done)
 
 void NoteReader::follow(OnChange on_change, Done done) {
   done_ = std::move(done);
-  log_.read({.tag = note_tag_, .after = position_, .limit = kPageRecords, .wait = kWait, .follows = false},
+  log_.read({.tag = note_tag_, .after = position_, .limit = kPageRecords, .wait = kWait},
             lifetime_.guard([this, on_change = std::move(on_change)](const Reply<client::Page>& page) {
               if (!page) return finish(page.error());
               apply(*page, on_change);

@@ -112,7 +112,7 @@ void Roster::follow() {
     for (auto& [name, pool] : pools_) pool.set_members({}, seats_);
     follow();
   };
-  context_.log.read({.tag = kRosterTag, .after = position_, .wait = kWait, .follows = false}, on_reply);
+  context_.log.read({.tag = kRosterTag, .after = position_, .wait = kWait}, on_reply);
 }
 
 void Roster::on_page(const client::Page& page) {

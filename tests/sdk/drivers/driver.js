@@ -115,6 +115,7 @@ const operations = {
   close: (client) => client.close(),
   records: (client, it) => collect(client, client.records(it.tag, it), it),
   follow: (client, it) => collect(client, client.follow(it.tag, it), it),
+  first_followed_page: async (client, it) => (await client.followPages(it.tag, it).next()).value,
   async append_many(client, { tag, count }) {
     const results = await Promise.all(Array.from({ length: count }, () => client.append(tag, "x")));
     return { distinct: new Set(results.map(({ seq }) => seq)).size };

@@ -147,6 +147,9 @@ async def perform(do, client, **arguments):
     if do in ("records", "follow", "held"):
         take, append_each = arguments.pop("take", None), arguments.pop("append_each", None)
         return await collect(client, getattr(client, do)(**native(arguments)), take, append_each)
+    if do == "first_followed_page":
+        pages = client.follow_pages(**arguments)
+        return next(pages) if BLOCKING else await anext(pages)
     if do == "append_many":
         return await append_many(client, **arguments)
     if do == "workflow":

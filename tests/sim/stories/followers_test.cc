@@ -1,4 +1,4 @@
-// A follower misses no record of its tag, though the tag is forgotten, and isn't stopped by others' losses.
+// A reader that goes on from a position misses no record of its tag, though the tag is forgotten.
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -13,19 +13,9 @@ class Followers : public Story {
   void trim_all(bool forget) { trim(cluster.state().tail() + 1, forget); }
 
   bool is_stopped(const std::string& name, SeqNum after, std::optional<SeqNum> upto = {}) {
-    ++clients_;
-    Host& client =
-        cluster.world().add_host(text("follower", clients_), make_address(Role::kClient, clients_));
-    std::optional<bool> is_trimmed;
-    client.on_receive = [&](Address, const Message& message) {
-      const auto error = message.as<wire::Error>();
-      is_trimmed = error.has_value();
-      EXPECT_TRUE(!error || error->code == ErrorCode::kTrimmed);
-    };
-    client.send(engine(0).host().address(),
-                wire::Follow{{.request = 1, .after = after, .upto = upto, .limit = 10, .tag = Bytes(name)}});
-    EXPECT_TRUE(cluster.world().run_until([&] { return is_trimmed.has_value(); }));
-    return is_trimmed.value_or(false);
+    const Answer answer = engine(0).call(Read{.tag = name, .after = after, .upto = upto, .limit = 10});
+    EXPECT_TRUE(answer.ok() || answer.error == ErrorCode::kTrimmed) << answer;
+    return !answer.ok();
   }
 
   // Has the index drop what it may.
@@ -34,20 +24,43 @@ class Followers : public Story {
     append_many(cluster.tag_on(0, "filler"), 3000);
     cluster.run_for(1s);
   }
-
- private:
-  uint64_t clients_ = 1000;
 };
 
-TEST_F(Followers, AreStoppedJustIfTheyHaveMissedARecord) {
+TEST_F(Followers, AreStoppedBelowAForgettingAndNowhereElse) {
   const SeqNum first = append(tag, "a");
-  const SeqNum last = append(tag, "b");
-  append(other_tag, "filler");
+  append(tag, "b");
+  const SeqNum tail = append(other_tag, "filler");
+  trim_all(true);
+  const SeqNum anew = append(tag, "c");
+  for (const std::string& name : {tag, cluster.tag_on(0, "unused")}) {
+    EXPECT_TRUE(is_stopped(name, first));
+    EXPECT_TRUE(is_stopped(name, first, anew));
+    EXPECT_FALSE(is_stopped(name, tail));
+    EXPECT_FALSE(is_stopped(name, {}));
+  }
+}
+
+TEST_F(Followers, SoAreReadersThatGoBackward) {
+  const SeqNum first = append(tag, "a");
+  append(tag, "b");
   trim_all(true);
   append(tag, "c");
-  EXPECT_TRUE(is_stopped(tag, first));
-  EXPECT_FALSE(is_stopped(tag, last));
-  EXPECT_FALSE(is_stopped(cluster.tag_on(0, "unused"), first));
+  const auto read = [&](SeqNum after, std::optional<SeqNum> upto, uint32_t limit) {
+    return engine(0).call(Read{.tag = tag, .after = after, .upto = upto, .limit = limit, .backward = true});
+  };
+  EXPECT_EQ(read({}, first, 10).error, ErrorCode::kTrimmed);
+  EXPECT_EQ(read(first, {}, 10).error, ErrorCode::kTrimmed);
+  EXPECT_TRUE(read(first, {}, 1).ok());
+  EXPECT_TRUE(read({}, {}, 10).ok());
+}
+
+TEST_F(Followers, OneThatWaitsThroughAForgettingGetsTheNextRecord) {
+  const SeqNum first = append(tag, "a");
+  const Pending waiting = engine(0).start(Read{.tag = tag, .after = first, .limit = 10, .wait = 600s});
+  append_many(other_tag, 3);
+  trim_all(true);
+  append(tag, "b");
+  EXPECT_TRUE(engine(0).await(waiting).ok());
 }
 
 TEST_F(Followers, AreStoppedWhenTheMarkerIsGoneUnlessTheirTagWasNotForgotten) {
@@ -64,7 +77,7 @@ TEST_F(Followers, AreStoppedWhenTheMarkerIsGoneUnlessTheirTagWasNotForgotten) {
   EXPECT_FALSE(is_stopped(tag, last));
   EXPECT_FALSE(is_stopped(held, first));
   EXPECT_FALSE(is_stopped(busy, first));
-  EXPECT_FALSE(is_stopped(tag, first, cluster.state().tail()));
+  EXPECT_TRUE(is_stopped(tag, first, cluster.state().tail()));
 }
 
 TEST_F(Followers, AreStoppedThoughAHeldRecordHasTakenTheMarkersPlace) {

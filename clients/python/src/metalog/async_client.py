@@ -189,8 +189,7 @@ class AsyncClient(Configured):
         batches: bool = False,
     ) -> AsyncIterator[Record]:
         """The records of (after, upto], all from the snapshot of the first page."""
-        return self._iterate(
-            Cursor(
+        cursor = Cursor(
                 tag,
                 after,
                 upto,
@@ -201,7 +200,7 @@ class AsyncClient(Configured):
                 share=share,
                 batches=batches,
             )
-        )
+        return self._records_of(self._pages(cursor))
 
     def follow(
         self,
@@ -218,7 +217,21 @@ class AsyncClient(Configured):
 
         With the name of a `position`, it saves how far you have got, and goes on from there next time.
         """
-        return self._iterate(
+        return self._records_of(self.follow_pages(tag, after=after, page_size=page_size, prefix=prefix, share=share, batches=batches, position=position))
+
+    def follow_pages(
+        self,
+        tag: str | None = None,
+        *,
+        after: int = 0,
+        page_size: int = 1000,
+        prefix: str = "",
+        share: tuple[int, int] = (0, 1),
+        batches: bool = False,
+        position: str | None = None,
+    ) -> AsyncIterator[Page]:
+        """The pages of `follow`. Each `next` is a position to save, and a quiet tag gives empty pages for that."""
+        return self._pages(
             Cursor(
                 tag,
                 after,
@@ -237,17 +250,23 @@ class AsyncClient(Configured):
             await self.call(request.api("GET", "/v1/positions", {"name": name}, timeout=timeout))
         )
 
-    async def _iterate(self, cursor: Cursor) -> AsyncIterator[Record]:
+    @staticmethod
+    async def _records_of(pages: AsyncIterator[Page]) -> AsyncIterator[Record]:
+        async for page in pages:
+            for record in page.records:
+                yield record
+
+    async def _pages(self, cursor: Cursor) -> AsyncIterator[Page]:
         while not cursor.done:
             try:
-                page = await self.call(cursor.next_read())
+                result = await self.call(cursor.next_read())
             except MetalogError as error:
                 if not cursor.outlasts(error):
                     raise
                 await asyncio.sleep(OUTAGE_PAUSE_SECONDS)
             else:
-                for record in cursor.advance(page):
-                    yield record
+                if (page := cursor.advance(result)) is not None:
+                    yield page
 
     def _driver(self) -> LoopDriver:
         loop = asyncio.get_running_loop()

@@ -208,8 +208,7 @@ class Client(Configured):
         batches: bool = False,
     ) -> Iterator[Record]:
         """The records of (after, upto], all from the snapshot of the first page."""
-        return self._iterate(
-            Cursor(
+        cursor = Cursor(
                 tag,
                 after,
                 upto,
@@ -220,7 +219,7 @@ class Client(Configured):
                 share=share,
                 batches=batches,
             )
-        )
+        return self._records_of(self._pages(cursor))
 
     def follow(
         self,
@@ -237,7 +236,21 @@ class Client(Configured):
 
         With the name of a `position`, it saves how far you have got, and goes on from there next time.
         """
-        return self._iterate(
+        return self._records_of(self.follow_pages(tag, after=after, page_size=page_size, prefix=prefix, share=share, batches=batches, position=position))
+
+    def follow_pages(
+        self,
+        tag: str | None = None,
+        *,
+        after: int = 0,
+        page_size: int = 1000,
+        prefix: str = "",
+        share: tuple[int, int] = (0, 1),
+        batches: bool = False,
+        position: str | None = None,
+    ) -> Iterator[Page]:
+        """The pages of `follow`. Each `next` is a position to save, and a quiet tag gives empty pages for that."""
+        return self._pages(
             Cursor(
                 tag,
                 after,
@@ -254,16 +267,22 @@ class Client(Configured):
         """How far the follower with this saved position has got, and how far it is behind."""
         return position_of(self.call(request.api("GET", "/v1/positions", {"name": name}, timeout=timeout)))
 
-    def _iterate(self, cursor: Cursor) -> Iterator[Record]:
+    @staticmethod
+    def _records_of(pages: Iterator[Page]) -> Iterator[Record]:
+        for page in pages:
+            yield from page.records
+
+    def _pages(self, cursor: Cursor) -> Iterator[Page]:
         while not cursor.done:
             try:
-                page = self.call(cursor.next_read())
+                result = self.call(cursor.next_read())
             except MetalogError as error:
                 if not cursor.outlasts(error):
                     raise
                 time.sleep(OUTAGE_PAUSE_SECONDS)
             else:
-                yield from cursor.advance(page)
+                if (page := cursor.advance(result)) is not None:
+                    yield page
 
     def _take_idle(self) -> BlockingDriver | None:
         try:

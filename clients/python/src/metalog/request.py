@@ -191,9 +191,6 @@ def read(
         if upto is not None:
             raise invalid("a read with `upto` can't wait")
         request.wait = checked_seconds("wait", wait)
-    # It may go on from an earlier page, and a plain read would take a forgotten tag for a new one.
-    if tag is not None and ((backward or after) if upto is not None else (wait and after)):
-        request.kind = _wire.FOLLOW
     if prefix != "" or share != (0, 1) or batches:
         if tag is not None:
             raise invalid("`prefix`, `share` and `batches` are for the whole log, and can't go with a tag")

@@ -39,7 +39,7 @@ bool Answerer::answer_usual(const wire::Fetch& fetch, const Glance& glance, wire
       (count > 0 && glance.postings[count - 1].seq < trimmed_before)) {
     return false;
   }
-  if (fetch.follows && fetch.after + 1 < trimmed_before) return false;
+  if (fetch.follows && fetch.after + 1 < context_.state().trims().forgotten_before()) return false;
   reply.more = fetch.backward && count == fetch.limit;
   if (history_.holds().copied_forward() > trimmed_before) return false;
   if (history_.holds().any() && !reply.more && fetch.after + 1 < trimmed_before &&
@@ -173,12 +173,12 @@ Lookup Answerer::check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply
   return lookup;
 }
 
-// A forgetting takes all of a tag, so a snapshot that still has a record has lost none.
+// A reader that goes backward to the tag's beginning has its position at the other end of the range.
 Lookup Answerer::check_forgotten(const wire::Fetch& fetch, wire::FetchReply& reply) {
-  if (fetch.after >= fetch.upto || (fetch.upto != SeqNum::max() && !postings_.empty())) return Lookup::kReady;
-  if (fetch.backward && fetch.upto == SeqNum::max()) return Lookup::kReady;
-  const SeqNum position = fetch.backward ? fetch.upto : fetch.after;
-  const Lookup lookup = history_.forgotten(fetch.tag, hold_, position, fetch.upto, reply.last_trimmed);
+  const SeqNum position = fetch.backward && fetch.after == SeqNum() ? fetch.upto : fetch.after;
+  if (fetch.after >= fetch.upto || position == SeqNum::max() || (fetch.backward && reply.more))
+    return Lookup::kReady;
+  const Lookup lookup = history_.forgotten(fetch.tag, hold_, position, reply.last_trimmed);
   if (reply.last_trimmed != SeqNum()) reply.status = wire::FetchStatus::kTrimmed;
   return lookup;
 }

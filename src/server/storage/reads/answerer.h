@@ -27,7 +27,7 @@ class Answerer {
                 wire::FetchReply& reply);
   Lookup find_page(const wire::Fetch& fetch, PostingRange range);
   Lookup answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
-  // For a wire::Follow, once its page is found.
+  // For a fetch that `follows`, once its page is found.
   Lookup check_forgotten(const wire::Fetch& fetch, wire::FetchReply& reply);
   Lookup check_trimmed(const wire::Fetch& fetch, wire::FetchReply& reply);
   SeqNum kept_from() const { return hold_.kept_from(context_.state().trims().before); }

@@ -193,29 +193,16 @@ Lookup TagHistory::marker(const TagKey& tag, const Hold& hold, SeqNum after, Seq
   return lookup;
 }
 
-Lookup TagHistory::forgotten(const TagKey& tag, const Hold& hold, SeqNum after, SeqNum snapshot,
-                             SeqNum& seq) {
+// A forgotten tag and an unused one leave the same state, so both get the same answer. But a forgetting takes all
+// of a tag, and spares a held one. So a tag has lost nothing to one since its marker, or since its hold began.
+Lookup TagHistory::forgotten(const TagKey& tag, const Hold& hold, SeqNum position, SeqNum& seq) {
   seq = {};
-  const Trims& trims = context_.state().trims();
-  const SeqNum kept_from = hold.kept_from(trims.before);
-  if (std::min(trims.forgotten_before(), kept_from) <= after + 1) return Lookup::kReady;
-  // Only a release without a record lets an old forgetting take a tag later.
-  if (snapshot != SeqNum::max() && trims.forgettings.back().at < snapshot) {
-    bool released = false;
-    const Lookup lookup = holds().find_command_since(tag, trims.forgotten_before(), released);
-    if (lookup != Lookup::kReady || !released) return lookup;
-  }
-  Lookup lookup = newest_in(tag, after + 1, kept_from, seq);
-  if (lookup != Lookup::kReady || seq != SeqNum()) return lookup;
-
-  // The index keeps a void marker for a while, unless a held record has taken its place.
-  const Trims& reclaimed = context_.index.reclaimed(replica_log_.shard());
-  const SeqNum lost_before = (kept_from < reclaimed.before ? trims : reclaimed).forgotten_before();
-  if (lost_before <= after + 1) return Lookup::kReady;
-  // A forgetting takes all of a tag, so one that still has a marker has lost nothing to one since.
-  SeqNum older;
-  lookup = marker(tag, hold, {}, older);
-  if (lookup == Lookup::kReady && older == SeqNum()) seq = std::min(lost_before, kept_from) - 1;
+  const SeqNum point = hold.keeps_records() ? std::min(hold.forgotten_before(), hold.floor())
+                                            : context_.state().trims().forgotten_before();
+  if (point <= position + 1) return Lookup::kReady;
+  SeqNum kept;
+  const Lookup lookup = marker(tag, hold, {}, kept);
+  if (lookup == Lookup::kReady && kept == SeqNum()) seq = point - 1;
   return lookup;
 }
 

@@ -54,9 +54,9 @@ class TagHistory {
 
   // The tag's newest trimmed record above `after`. Zero if there is none, or it is forgotten.
   Lookup marker(const TagKey& tag, const Hold& hold, SeqNum after, SeqNum& marker);
-  // For a tag with no marker past `after`: zero if it has lost no record there by being forgotten, at or
-  // after `snapshot` if that is given. Otherwise the newest that it has lost, or may have.
-  Lookup forgotten(const TagKey& tag, const Hold& hold, SeqNum after, SeqNum snapshot, SeqNum& seq);
+  // For a tag with no marker past `position`: the newest number there that a forgetting may have taken from
+  // it, or zero.
+  Lookup forgotten(const TagKey& tag, const Hold& hold, SeqNum position, SeqNum& seq);
   // What a condition compares with: the tag's last record, trimmed or not.
   Lookup last(const TagKey& tag, const Hold& hold, SeqNum& last);
   // The tag's newest posting in [begin, end), even if it is trimmed or forgotten. Zero if there is none.

@@ -29,7 +29,9 @@ async def may_have_checkpoint(io: Io, tag: str, after: int) -> bool:
     cursor = Cursor(tag, after, page_size=10_000)
     try:
         while not cursor.done:
-            if _checkpoint_among(cursor.advance(await io.call(cursor.next_read())), tag):
+            page = await io.call(cursor.next_read())
+            cursor.advance(page)
+            if _checkpoint_among(page.records, tag):
                 return True
     except Trimmed:
         return True
