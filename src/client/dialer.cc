@@ -38,7 +38,7 @@ struct Lookup {
 
   void run(const Endpoint& endpoint) {
     try {
-      const ForkDelay delay;
+      const ForkDelay delay(ForkDelay::Kind::kLookup);
       // A thread that has looked a name up takes the resolver's lock once more as it ends.
       std::thread([&] { resolve(endpoint); }).join();
     } catch (const std::system_error& failure) {

@@ -10,13 +10,18 @@ namespace metalog::client {
 // own code may run in the stretch.
 class ForkDelay {
  public:
-  // No wait is longer, so nothing can deadlock. A lookup that takes longer is waiting for a name server, and
-  // holds no lock meanwhile.
-  static constexpr Duration kLongest = 2s;
+  enum class Kind : uint8_t { kTls, kLookup };
 
-  ForkDelay();
+  // No wait is longer, so nothing can deadlock. The resolver gives up on silent name servers sooner.
+  static constexpr Duration kLongest = 2s;
+  static constexpr Duration kLongestLookup = 60s;
+
+  explicit ForkDelay(Kind kind = Kind::kTls);
   ForkDelay(const ForkDelay&) = delete;
   ~ForkDelay();
+
+ private:
+  const Kind kind_;
 };
 
 }  // namespace metalog::client

@@ -85,7 +85,18 @@ TEST(Fork, WaitsForAThreadThatIsInALibrary) {
               std::chrono::steady_clock::now() - start >= ForkDelay::kLongest);
 }
 
-TEST(Fork, GoesOnBesideALookupThatNeverEnds) {
+TEST(Fork, WaitsLongerForASlowLookup) {
+  std::optional<ForkDelay> delay(ForkDelay::Kind::kLookup);
+  std::atomic<bool> has_left = false;
+  const std::jthread leaver([&] {
+    std::this_thread::sleep_for(ForkDelay::kLongest + 200ms);
+    has_left = true;
+    delay.reset();
+  });
+  EXPECT_TRUE(succeeded(start_child([&] { return has_left.load(); })));
+}
+
+TEST(Fork, GoesOnBesideAHandshakeThatNeverEnds) {
   const ForkDelay delay;
   EXPECT_TRUE(succeeded(start_child([] { return true; })));
 }

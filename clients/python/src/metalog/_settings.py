@@ -8,6 +8,7 @@ from typing import NamedTuple, Self
 
 from . import _wire
 from ._dates import Dates
+from ._fork_delay import in_tls
 from ._mark import Mark
 from .errors import invalid
 from .request import checked_seconds
@@ -134,12 +135,13 @@ def _load_trust(ca_file: str | os.PathLike[str] | None) -> ssl.SSLContext:
         ca_file = ca_file.strip(_PADDING)
     if not ca_file:
         raise invalid("a tls:// endpoint needs the cluster's CA file")
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        with in_tls:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            context.load_verify_locations(ca_file)
+    except OSError as error:
+        raise invalid(f"cannot load the CA file {ca_file}: {error}") from None
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     # Some systems would prefer P-384, which costs an engine twenty times as much.
     context.set_ecdh_curve("prime256v1")
-    try:
-        context.load_verify_locations(ca_file)
-    except OSError as error:
-        raise invalid(f"cannot load the CA file {ca_file}: {error}") from None
     return context

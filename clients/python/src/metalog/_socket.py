@@ -14,6 +14,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ._connection import Connection
+from ._fork_delay import in_lookup, in_tls
 from ._interruption import raise_if_interruption
 from ._session import Session
 from ._settings import SERVER_NAME
@@ -147,7 +148,8 @@ class Socket:
         if self.connection.rotation.has_others:
             self.connection.rotation.last_host = dial.getpeername()[0]
         if tls := self.connection.endpoint.tls:
-            self._stream = tls.wrap_socket(dial, server_hostname=SERVER_NAME, do_handshake_on_connect=False)
+            with in_tls:
+                self._stream = tls.wrap_socket(dial, server_hostname=SERVER_NAME, do_handshake_on_connect=False)
         self._session.on_progress(self.connection)
 
     def _stop_dialling(self) -> None:
@@ -162,7 +164,8 @@ class Socket:
         self._awaited = select.POLLIN
         try:
             if isinstance(stream, ssl.SSLSocket):
-                stream.do_handshake()
+                with in_tls:
+                    stream.do_handshake()
         except ssl.SSLWantWriteError:
             self._awaited = select.POLLOUT
             return False
@@ -219,7 +222,8 @@ class _Lookup:
 
     def _run(self, host: str, port: int, ringer: socket.socket) -> None:
         try:
-            self._found = _resolve(host, port)
+            with in_lookup:
+                self._found = _resolve(host, port)
         except (OSError, UnicodeError) as error:
             self._found = error
         self.ended = True
