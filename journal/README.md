@@ -58,6 +58,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [window-of-request-ids](window-of-request-ids.md): Keeping an ID taken for a while after its record, in place of freeing it at an exact instant.
 - [late-calls](late-calls.md): The same for erasures, trims, releases and workflows' calls, and erasing in bulk.
 - [holds](holds.md): Keeping a tag past the retention.
+- [whose-hold](whose-hold.md): How a shard knows a workflow's tag once its input is gone.
 - [releasing-held-records](releasing-held-records.md): Faults where a release meets a late attempt, forgetting or a full disk.
 - [pairs-of-features](pairs-of-features.md): Trims, holds, erasures, backups and late calls, each read against the others.
 - [erasing](erasing.md): Removing one tag's data from every disk.

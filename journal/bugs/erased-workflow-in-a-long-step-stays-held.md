@@ -1,4 +1,4 @@
-# An erased workflow that has only made steps since its checkpoint stays held (open)
+# An erased workflow that has only made steps since its checkpoint stays held
 
 **Found by.** The model that fixed [erased-workflow-that-never-waited-stays-held](erased-workflow-that-never-waited-stays-held.md), as the limit of its fix.
 
@@ -6,8 +6,6 @@
 
 **Cause.** The census can only ask for IDs that it can guess, and the history has neither a suspension nor a recorded failure. A checkpoint's ID has its round, which has no bound.
 
-**Not fixed.** A cure needs a mark on the tombstone, which changes the formats. On paper, a note for each workflow as the dispatchers retire would miss a run that makes its checkpoint afterwards. No data is lost or shown, and `metalog release` ends it.
+**Fix.** The tag's hold remembers that it was started, and the shard tells the census so. [Whose hold it is](../whose-hold.md) has the design.
 
-**Cost.** None.
-
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, which failed before.

@@ -1,4 +1,4 @@
-# A plain `result` ends a workflow whose first round is trimmed (open)
+# A plain `result` ends a workflow whose first round is trimmed
 
 **Found by:** The model that fixed [the general case](plain-result-ends-a-workflow.md), as the limit of its fix.
 
@@ -6,8 +6,6 @@
 
 **Cause:** The shard knows a workflow's tag by its `input`.
 
-**Not fixed:** The newest checkpoint would do as evidence, but its ID has the round, so finding it takes a scan of the tag while the append waits. Refusing the ID on every held tag that has lost records would break tags that are no workflows. Neither was built.
+**Fix.** The tag's hold remembers that it is a workflow's, and the shard refuses the record by that. [Whose hold it is](../whose-hold.md) has the design.
 
-**Cost:** None, since nothing was changed.
-
-**Test:** The case of this name, which is expected to fail.
+**Test.** The case of this name, which failed before.

@@ -125,7 +125,7 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
     for (const storage::Entry& entry : before_cut) {
       if (entry.is_record()) ++next;
       if (entry.kind != storage::EntryKind::kHold) continue;
-      const auto& [change, tag, last, point, known] = entry.hold;
+      const auto& [change, tag, last, point, known, holder] = entry.hold;
       storage::Hold& hold = holds[tag];
       if (change == wire::HoldChange::kEnd) hold.on_release(last);
       if (change == wire::HoldChange::kGiveUp) given_up[tag] = std::max(given_up[tag], last);

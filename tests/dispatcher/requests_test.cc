@@ -155,23 +155,30 @@ TEST_F(Requests, APlainResultIsRefusedOnlyOnAWorkflowsTag) {
   EXPECT_TRUE(result("form", R"({"lab":"passed"})"));
 }
 
-TEST_F(Requests, AnUndatedResultEndsAWorkflowIfTheEarliestSdksMayHaveWrittenIt) {
-  Host& old_client = cluster.world().add_host("old", make_address(Role::kClient, 1000));
-  const auto is_taken = [&](Bytes data) {
-    std::optional<bool> taken;
-    old_client.on_receive = [&](Address /*from*/, const Message& answer) {
-      taken = answer.type == wire::Appended::kType;
-    };
-    Buffer records;
-    append_record(records, "ship/1", "result", {}, data);
-    old_client.send(cluster.engine(0).host().address(),
-                    wire::Append{.request = 1, .records = records.view()});
-    cluster.run_until("it is answered", [&] { return taken.has_value(); });
-    return *taken;
+TEST_F(Requests, AHoldRemembersItsWorkflowOnceTheInputIsGone) {
+  const auto takes_result = [&] {
+    return await<client::Appended>(
+        [&](WireLog& log, auto done) { log.append_one({.tag = "own/1", .data = "{}", .id = "result"}, done); });
   };
-  EXPECT_TRUE(*start_once("ship/1"));
-  EXPECT_FALSE(is_taken(R"({"lab":"passed"})"));
-  EXPECT_TRUE(is_taken(R"({"value":1})"));
+  const auto release = [&](std::optional<uint64_t> before) {
+    EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release({.tag = "own/1", .before = before}, done); }));
+  };
+  append({.tag = "own/1", .data = R"({"workflow_format":2})", .id = "input", .hold = Hold::kHold});
+  append({.tag = "own/1", .data = "", .id = "note", .hold = Hold::kHold});
+  release(cluster.state().tail().value);
+  trim_all();
+  EXPECT_FALSE(takes_result());
+  cluster.run_for(20s);
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    node->wipe();
+    node->boot();
+    ASSERT_TRUE(cluster.settle());
+  }
+  EXPECT_FALSE(takes_result());
+
+  release({});
+  append({.tag = "own/1", .data = "", .id = "anew", .hold = Hold::kHold});
+  EXPECT_TRUE(takes_result());
 }
 
 TEST_F(Requests, AStartTellsItsOwnRepeatFromAnothersStart) {

@@ -35,7 +35,6 @@ struct Route {
 
 struct ShardAppend {
   static constexpr uint8_t kType = 32;
-  static constexpr SeqNum kUndated = SeqNum::max();
   Route route;
   Address primary{};  // If the route ends at another replica, that one passes this on, and the answer back.
   ShardId shard = 0;
@@ -57,8 +56,7 @@ struct ShardAppend {
   // A command has one record that is never appended, whose data is a kGiveUp's point. It is answered with
   // kAppended and a claim.
   HoldChange hold{};
-  // For a command, or a release without a condition: the tail at some moment before it began. What came as a
-  // wire::Append can be neither, and has kUndated here.
+  // For a command, or a release without a condition: the tail at some moment before it began.
   SeqNum upto;
   TenantId tenant{};
 };

@@ -51,7 +51,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   CHECK(append.loan.state == Loan::State::kNone && append.records.empty());
   static_cast<Progress&>(append) = {};
   new (&append.form)
-      Form{form.upto, form.dated, form.has_just_arrived, form.has_upto, form.lacks_since, form.undated};
+      Form{form.upto, form.dated, form.has_just_arrived, form.has_upto, form.lacks_since};
   append.hold = request.hold;
   append.since = request.since;
   append.tail_at_start = state.tail();
@@ -207,7 +207,7 @@ void Appends::send(Append& append) {
   request.records = append.records.view();
   request.incarnation = context_.state().incarnations().current_in_short();
   request.hold = append.hold;
-  request.upto = append.form.undated ? wire::ShardAppend::kUndated : append.form.upto;
+  request.upto = append.form.upto;
   env.send(path, request);
   resent_ += append.sends > 0 ? 1 : 0;
   if (append.further_tags == 0) env.peers.asked(entrance);

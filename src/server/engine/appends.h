@@ -28,7 +28,6 @@ class Appends {
     bool has_upto = false;          // That is the client's own too.
     bool lacks_since =
         false;             // It came over HTTP with no date, so its caller's next attempt gets a later one.
-    bool undated = false;  // It came as a wire::Append.
   };
 
   void start(Address client, const wire::DatedAppend& request, Form form);

@@ -257,7 +257,7 @@ class Engine final : public Actor, Feed::Listener {
                   {},
                   request.if_last,
                   request.records},
-                 {.undated = true});
+                 {});
   }
 
   void start_passed(Address client, const wire::PassedAppend& request, Appends::Form form) {

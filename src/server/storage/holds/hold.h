@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/types.h"
+#include "server/storage/holds/holder.h"
 
 namespace metalog::storage {
 
@@ -39,7 +40,7 @@ struct StoredHold {
   SeqNum began_by;     // The record that set the floor.
   SeqNum drop_below;   // Unless it is zero, the file's IDs below this go
   SeqNum drop_at;      // once the ID point has reached this.
-  uint64_t flags = 0;
+  uint64_t holder = 0;  // A Holder.
 };
 
 // A stored hold with its later events applied, as of one trim point.
@@ -58,6 +59,7 @@ class Hold {
   SeqNum kept_from(SeqNum trimmed_before) const {
     return keeps_records() ? std::min(stored_.floor, trimmed_before) : trimmed_before;
   }
+  Holder holder() const { return keeps_records() ? static_cast<Holder>(stored_.holder) : Holder::kProgram; }
   SeqNum newest() const { return stored_.newest; }
   SeqNum began_by() const { return stored_.began_by; }
   SeqNum ended_at() const { return stored_.ended_at; }
@@ -99,10 +101,11 @@ class Hold {
   // Holds and releases come by rising number, and a release after a hold of the same number. Those that the
   // stored part reflects change nothing. A hold's points are those of the cut that ordered it. True if it
   // sets the floor.
-  bool on_hold(SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before) {
+  bool on_hold(SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before, Holder asker = Holder::kProgram) {
     if (seq <= stored_.newest) return false;
     on_trim(trimmed_before);
     const bool begins = !keeps_records();
+    stored_.holder = static_cast<uint64_t>(std::max(holder(), asker));
     if (begins) {
       stored_.began_by = seq;
       stored_.floor = trimmed_before;

@@ -66,7 +66,7 @@ void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range) {
 // how things stood at the cut.
 void HoldChanges::settle_hold(Change& change, SeqNum seq) {
   const SeqNum trimmed_before = trim_point_of(change.record);
-  const auto& [kind, tag, last, forgotten_before, known] = change.entry;
+  const auto& [kind, tag, last, forgotten_before, known, holder] = change.entry;
   std::vector<Forgetting>& crossed = change.forgettings;
   std::ranges::copy(forgettings_after(known), std::back_inserter(crossed));
   std::erase_if(crossed, [&](const Forgetting& forgetting) { return forgetting.at >= seq; });
@@ -75,7 +75,7 @@ void HoldChanges::settle_hold(Change& change, SeqNum seq) {
         return forgetting.before > change.entry.seq;
       }))
     return;
-  holds_.add_hold(tag, seq, trimmed_before, forgotten_before, if_new || last >= trimmed_before, crossed);
+  holds_.add_hold(tag, holder, seq, trimmed_before, forgotten_before, if_new || last >= trimmed_before, crossed);
 }
 
 SeqNum HoldChanges::trim_point_of(Ordinal record) const {

@@ -11,12 +11,12 @@ constexpr int kKindBits = 2;
 
 Posting pack(const HoldEvent& event) {
   const uint64_t position = event.forgotten_before.value << kKindBits | static_cast<uint64_t>(event.kind);
-  return {event.seq, event.floor.value, {position, 1}};
+  return {event.seq, event.floor.value, {position, 1 + static_cast<uint32_t>(event.holder)}};
 }
 HoldEvent unpack_event(const Posting& posting) {
   const uint64_t position = posting.location.position;
   return {static_cast<HoldEvent::Kind>(position % (1 << kKindBits)), posting.seq, SeqNum(posting.time_ms),
-          SeqNum(position >> kKindBits)};
+          SeqNum(position >> kKindBits), static_cast<Holder>(posting.location.size_bytes - 1)};
 }
 
 // The index keeps one posting for a key and a number, the one with the highest position. So what may share a

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "server/storage/holds/hold.h"
+#include "server/storage/holds/holder.h"
 #include "server/storage/holds/spaces.h"
 
 namespace metalog::storage {
@@ -24,6 +25,7 @@ struct HoldEvent {
   SeqNum seq;
   SeqNum floor;             // A hold's: the trim point at its cut,
   SeqNum forgotten_before;  // and how far its tag was forgotten.
+  Holder holder{};
 };
 
 // A change without a record.

@@ -7,11 +7,14 @@ constexpr size_t kChangesOfABusyTag = 64;
 constexpr size_t kMaxBusyTags = 1024;
 
 // Of several holds with no release between, the first may set the floor, and the last is the newest.
-void add_change(std::vector<HoldEvent>& changes, const HoldEvent& change, std::span<const SeqNum> ends) {
+void add_change(std::vector<HoldEvent>& changes, HoldEvent change, std::span<const SeqNum> ends) {
   if (change.kind == HoldEvent::Kind::kReminder) return;
   if (changes.size() >= 2 && change.holds() && changes.back().holds() && changes.end()[-2].holds()) {
     const auto end = std::ranges::lower_bound(ends, changes.end()[-2].seq);
-    if (end == ends.end() || *end >= change.seq) changes.pop_back();
+    if (end == ends.end() || *end >= change.seq) {
+      change.holder = std::max(change.holder, changes.back().holder);
+      changes.pop_back();
+    }
   }
   changes.push_back(change);
 }
@@ -31,11 +34,11 @@ Holds::Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedH
   next_file();  // The checkpoint may have postings of one that was never finished.
 }
 
-void Holds::add_hold(const TagKey& tag, SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before,
+void Holds::add_hold(const TagKey& tag, Holder holder, SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before,
                      bool has_older, std::span<const Forgetting> crossed) {
   using enum HoldEvent::Kind;
   if (has_older) events_.add(tag, {kReminder, trimmed_before});
-  events_.add(tag, {crossed.empty() ? kHold : kCrossedHold, seq, trimmed_before, forgotten_before});
+  events_.add(tag, {crossed.empty() ? kHold : kCrossedHold, seq, trimmed_before, forgotten_before, holder});
   events_.add_crossed(tag, seq, crossed);
   points_.newest_event = std::max(points_.newest_event, seq);
 }
@@ -93,7 +96,7 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, C
   const HoldEvent* beginning = nullptr;
   for (const HoldEvent& event : changes_) {
     for (; end != ends.end() && *end < event.seq; ++end) hold.on_release(*end);
-    if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before)) beginning = &event;
+    if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before, event.holder)) beginning = &event;
     if (event.kind == HoldEvent::Kind::kRelease) hold.on_release(event.seq);
   }
   for (; end != ends.end(); ++end) hold.on_release(*end);

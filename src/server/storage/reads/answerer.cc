@@ -1,5 +1,6 @@
 #include "server/storage/reads/answerer.h"
 
+#include "common/wire/workflow.h"
 #include "server/storage/holds/held_list.h"
 
 namespace metalog::storage {
@@ -158,6 +159,12 @@ Lookup Answerer::answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::Fetc
   if (lookup != Lookup::kReady) return lookup;
   if (found) reply.id_seq = found->posting.seq;
   if (fetch.limit > 0) return Lookup::kReady;
+  // An erasure leaves no data that shows a started workflow, so its oldest record stands in for a lost start.
+  if (!found && fetch.id == wire::kStartId && hold_.holder() == Holder::kStartedWorkflow) {
+    const Lookup erased = history_.erased_beginning(fetch.tag, std::max(kept_from(), fetch.after + 1), reply.last_trimmed);
+    if (reply.last_trimmed != SeqNum()) reply.status = wire::FetchStatus::kTrimmed;
+    if (erased != Lookup::kReady || reply.last_trimmed != SeqNum()) return erased;
+  }
   // A trimmed record's ID is gone with it, so any of them might have been this one.
   if (!found || reply.id_seq > snapshot) return check_trimmed(fetch, reply);
   if (reply.id_seq > fetch.after && fits(found->posting, fetch, reply)) {

@@ -217,8 +217,8 @@ Lookup TagHistory::newest_in(const TagKey& tag, SeqNum begin, SeqNum end, SeqNum
   return find_one(tag, {std::max(begin, SeqNum(1)) - 1, end - 1, 1, true}, seq);
 }
 
-Lookup TagHistory::begins_erased(const TagKey& tag, SeqNum from, bool& erased) {
-  erased = false;
+Lookup TagHistory::erased_beginning(const TagKey& tag, SeqNum from, SeqNum& seq) {
+  seq = {};
   const Erasures& erasures = context_.state().erasures();
   const uint64_t newest = erasures.newest_of(tag);
   // Of the compacted erasures, only the records' marks tell.
@@ -228,8 +228,9 @@ Lookup TagHistory::begins_erased(const TagKey& tag, SeqNum from, bool& erased) {
   if (lookup != Lookup::kReady || scratch_.empty()) return lookup;
   Entry entry;
   lookup = read(scratch_.front().location, entry);
-  erased = lookup == Lookup::kReady && context_.key_of(entry.record.tag) == tag &&
-           context_.is_erased(entry, scratch_.front().seq);
+  if (lookup == Lookup::kReady && context_.key_of(entry.record.tag) == tag &&
+           context_.is_erased(entry, scratch_.front().seq))
+    seq = scratch_.front().seq;
   return lookup;
 }
 

@@ -61,8 +61,8 @@ class TagHistory {
   Lookup last(const TagKey& tag, const Hold& hold, SeqNum& last);
   // The tag's newest posting in [begin, end), even if it is trimmed or forgotten. Zero if there is none.
   Lookup newest_in(const TagKey& tag, SeqNum begin, SeqNum end, SeqNum& seq);
-  // Whether the tag's oldest record from `from` on is its own, and erased.
-  Lookup begins_erased(const TagKey& tag, SeqNum from, bool& erased);
+  // The tag's oldest record from `from` on, if that is its own and erased. Otherwise zero.
+  Lookup erased_beginning(const TagKey& tag, SeqNum from, SeqNum& seq);
   // From the log, or from the held file.
   Lookup read(Location location, Bytes& entry);
   Lookup read(Location location, Entry& entry);

@@ -29,6 +29,7 @@ struct Proposal {
   [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes packed, const Conditions& wanted);
   // Whether it begins a workflow that the cluster runs.
   bool is_start() const;
+  Holder holder() const;
 
   TagKey tag;
   Conditions conditions;

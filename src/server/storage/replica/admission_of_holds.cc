@@ -89,7 +89,7 @@ Ruling Admission::rule_on_hold(const Proposal& proposal, HoldChange change) {
       return {Ruling::Kind::kAnswer, {.status = AppendStatus::kTooMuchHeld}};
   }
   return {.hold = {HoldChange::kHold, tag, may_gain_records(tag) ? SeqNum::max() : last, forgotten,
-                   known_forgetting}};
+                   known_forgetting, proposal.holder()}};
 }
 
 // A condition names the tag's newest record, so no hold can be younger than the call.

@@ -3,15 +3,11 @@
 #include "server/storage/replica/admission.h"
 
 namespace metalog::storage {
-namespace {
 
-// The SDKs of 0.2.0 and before release no hold. They also date no append, which all later clients do.
-bool may_be_old_result(const Conditions& conditions, Bytes data) {
-  return conditions.upto == wire::ShardAppend::kUndated &&
-         (data == "{}" || data.starts_with(R"({"value":)") || data.starts_with(R"({"error":)"));
+Holder Proposal::holder() const {
+  if (records.back().id == wire::kStartId) return Holder::kStartedWorkflow;
+  return std::ranges::any_of(records, wire::begins_a_round) ? Holder::kWorkflow : Holder::kProgram;
 }
-
-}  // namespace
 
 bool Proposal::is_start() const {
   return conditions.hold == wire::HoldChange::kHold && records.size() == 2 &&
@@ -51,29 +47,22 @@ Ruling Admission::rule_on_hand_over(const Proposal& proposal) {
   return input || lost != SeqNum() ? ruling : refuse_as_ended({});
 }
 
-// Other tags may use the IDs `input` and `result` as they like.
+// A workflow's own result releases its tag. Other tags may use the IDs `input` and `result` as they like.
 std::optional<Ruling> Admission::rule_on_plain_result(const Proposal& proposal) {
-  const auto is_plain_result = [&](const RecordView& record) {
-    return record.id == wire::kResultId && !may_be_old_result(proposal.conditions, record.data);
-  };
   if (proposal.conditions.hold == wire::HoldChange::kRelease ||
-      std::ranges::none_of(proposal.records, is_plain_result))
+      std::ranges::count(proposal.records, wire::kResultId, &RecordView::id) == 0)
     return std::nullopt;
-  // The hold may keep records that trims have passed.
+  const Ruling refusal{Ruling::Kind::kAnswer, {.status = wire::AppendStatus::kNoResult}};
   Hold hold;
-  Lookup lookup = history_.hold_at_trim(proposal.tag, hold);
+  if (const Lookup lookup = history_.hold(proposal.tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
+  if (hold.holder() != Holder::kProgram) return refusal;
+  // A workflow may go without a hold, or have an old one that names no holder.
   std::optional<Identified> input;
-  const auto is_workflows = [](const Entry& entry) {
-    return entry.record.id == wire::kInputId &&
-           entry.record.data.find(R"("workflow_format":)") != Bytes::npos;
-  };
-  if (lookup == Lookup::kReady) {
-    lookup = history_.identify(proposal.tag, id_hash(context_.env.cluster, wire::kInputId),
-                               hold.kept_from(context_.state().trims().before), is_workflows, input);
-  }
+  const Lookup lookup = history_.identify(
+      proposal.tag, id_hash(context_.env.cluster, wire::kInputId), hold.kept_from(context_.state().trims().before),
+      [](const Entry& entry) { return wire::begins_a_round(entry.record); }, input);
   if (lookup != Lookup::kReady) return wait_for(lookup);
-  if (!input) return std::nullopt;
-  return Ruling{Ruling::Kind::kAnswer, {.status = wire::AppendStatus::kNoResult}};
+  return input ? std::optional(refusal) : std::nullopt;
 }
 
 Ruling Admission::rule_on_signal(const Proposal& proposal) {
@@ -94,10 +83,10 @@ Ruling Admission::rule_on_signal(const Proposal& proposal) {
     if (trimmed != SeqNum()) return refuse_as_ended({});
   }
 
-  bool erased = false;
-  if (lookup = history_.begins_erased(tag, kept_from(), erased); lookup != Lookup::kReady)
+  SeqNum erased;
+  if (lookup = history_.erased_beginning(tag, kept_from(), erased); lookup != Lookup::kReady)
     return wait_for(lookup);
-  if (erased) return refuse_as_ended({});
+  if (erased != SeqNum()) return refuse_as_ended({});
 
   // The workflow may have been forgotten since this copy was sent, and its caller told `ended` before that.
   // An engine that still waits doesn't believe so old an answer, and sends another copy.

@@ -11,6 +11,23 @@ namespace {
 constexpr uint8_t kContinues = 0x80;
 constexpr uint8_t kErased = 0x40;
 
+// A hold's change and its holder share a byte.
+constexpr int kChangeBits = 4;
+
+bool take_hold(Bytes& in, HoldEntry& hold) {
+  uint8_t both = 0;
+  if (!take(in, both)) return false;
+  hold.change = static_cast<wire::HoldChange>(both % (1 << kChangeBits));
+  hold.holder = static_cast<Holder>(both >> kChangeBits);
+  return take(in, hold.tag) && take(in, hold.seq) && take(in, hold.point) && take(in, hold.known);
+}
+
+void append_hold(Buffer& out, const HoldEntry& hold) {
+  encode(out, static_cast<uint8_t>(static_cast<int>(hold.holder) << kChangeBits | static_cast<int>(hold.change)));
+  encode(out, hold.tag);
+  for (const SeqNum number : {hold.seq, hold.point, hold.known}) encode(out, number);
+}
+
 }  // namespace
 
 bool take_entry(Bytes& in, Entry& entry) {
@@ -36,7 +53,7 @@ bool take_entry(Bytes& in, Entry& entry) {
     case EntryKind::kNumbering:
       return take(in, entry.numbering);
     case EntryKind::kHold:
-      return take(in, entry.hold);
+      return take_hold(in, entry.hold);
     case EntryKind::kForgetting:
       return take(in, entry.forgetting);
   }
@@ -79,7 +96,7 @@ void append_entry(Buffer& out, const Entry& entry) {
     case EntryKind::kNumbering:
       return encode(out, entry.numbering);
     case EntryKind::kHold:
-      return encode(out, entry.hold);
+      return append_hold(out, entry.hold);
     case EntryKind::kForgetting:
       return encode(out, entry.forgetting);
   }

@@ -10,6 +10,7 @@
 #include "server/ordering/completions.h"
 #include "server/ordering/seq_range.h"
 #include "server/ordering/trims.h"
+#include "server/storage/holds/holder.h"
 
 namespace metalog::storage {
 
@@ -72,6 +73,7 @@ struct HoldEntry {
   SeqNum point;
   // kHold: how far the newest forgetting reached that `point` takes into account.
   SeqNum known;
+  Holder holder{};  // Of a kHold.
 };
 
 // A view. Only the fields of its kind are set.
