@@ -25,6 +25,7 @@ class Auditor:
         self.first, self.second = Archive(), Archive()
         self.calls: list[Call] = []
         self.forgotten_before = 1
+        self.forgets_later = False
         self.gave_up = False
 
     def run(self) -> None:
@@ -85,12 +86,15 @@ class Auditor:
     def trim(self, before: int) -> None:
         """Most trims leave markers. Some forget too, and some forget what an earlier one trimmed."""
         style = self.random.choices(["mark", "forget", "forget older"], [8, 1, 1])[0]
-        self.insist(Call("trim", before=before, forget=style == "forget"), self.engines)
-        if style == "forget older":
-            older = self.random.randint(self.forgotten_before, before)
-            self.insist(Call("trim", before=older, forget=True), self.engines)
+        trim = Call("trim", before=before, forget=style == "forget", window_s=self.site.window_s)
+        self.insist(trim, self.engines)
         if style != "mark":
-            self.forgotten_before = self.calls[-1].before
+            oldest = before if style == "forget" else self.forgotten_before
+            self.forgotten_before = self.random.randint(oldest, before)
+        # It asks in each round until it hears that the tags are forgotten.
+        if style != "mark" or self.forgets_later:
+            self.insist(dataclasses.replace(trim, before=self.forgotten_before, forget=True), self.engines)
+            self.forgets_later = self.calls[-1].forgets_later
 
     def insist(self, request: Call, engines: list[Engine], ways: Sequence[str] = WAYS) -> None:
         deadline = now() + PATIENCE_S

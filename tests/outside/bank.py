@@ -30,6 +30,7 @@ class Site:
     seed: int
     keep_s: float
     rest_s: float
+    window_s: float
 
     def reached(self, stage: str) -> bool:
         return (self.folder / stage).exists()

@@ -45,6 +45,7 @@ class Call:
     release: bool = False
     before: int = 0  # A trim, a release or an erasure touches only the records below this.
     forget: bool = False
+    window_s: float = 0  # A trim's: for so long the request IDs stay taken.
     timeout: float = 120
     deserves: str = ""  # The error that a bad request must get. It also selects the bad token.
 
@@ -59,6 +60,7 @@ class Call:
     retry: bool = False
     seq: int = 0  # Of an append or an error.
     duplicate: bool = False
+    forgets_later: bool = False  # The trim is done, and its forgetting waits for the window.
     seen: list[int] = dataclasses.field(default_factory=list)
     marked: list[int] = dataclasses.field(default_factory=list)  # Those whose batch continues.
     erased: list[int] = dataclasses.field(default_factory=list)  # Those that are tombstones.

@@ -86,6 +86,8 @@ class Checker:
             yield "2: nothing new below"
         elif all(self.repeats.is_late_for(record.seq - index, call) for call, index in makers):
             yield "4: a late attempt makes no record"
+        elif all(self.repeats.is_within_window(record.seq - index, call) for call, index in makers):
+            yield "4: an ID stays taken for its window"
         elif not any(self.condition_holds(call, record.seq - index) for call, index in makers):
             yield "conditions"
         elif not any(self.is_stored(call, record.seq - index) for call, index in makers):
@@ -175,6 +177,8 @@ class Checker:
         if any(seq <= facts.floor(call) and not facts.may_lose(call.tag, seq, call) for seq in same_id):
             yield "4: a retry is a duplicate"
         else:
+            if self.repeats.is_within_window(len(facts.digests) + 1, call):
+                self.met["a repeat within its ID's window"] += 1
             yield from self.repeats.check_refusal(call)
 
     def check_conflict(self, call: Call) -> Iterator[str]:

@@ -50,8 +50,10 @@ class Facts:
                     self.inside_batches.update(seq - 1 for seq in self.by_id[call.tag, id])
         self.reached = Frontier(self.clocks, ((call.ended, call.position) for call in evidence.calls))
         trims = [call for call in evidence.calls if call.kind == "trim" and call.outcome != "not_applied"]
-        self.trims = Trims(self, trims)
-        self.forgets = Trims(self, [trim for trim in trims if trim.forget])
+        self.trims = Trims(self, trims, [trim for trim in trims if not trim.error])
+        forgets = [trim for trim in trims if trim.forget]
+        self.forgets = Trims(self, forgets, [it for it in forgets if not it.error and not it.forgets_later])
+        self.window_s = min((trim.window_s for trim in trims), default=0)
         self.holds = self.find_holds(evidence.calls)
 
     def find_holds(self, calls: list[Call]) -> dict[str | None, Hold]:
@@ -136,14 +138,13 @@ class Facts:
 class Trims:
     """One auditor sends them, one after another. An unanswered one may take effect at any later time."""
 
-    def __init__(self, facts: Facts, calls: list[Call]) -> None:
+    def __init__(self, facts: Facts, calls: list[Call], done: list[Call]) -> None:
         self.facts = facts
-        self.done = Frontier(facts.clocks, ((call.ended, call.before) for call in calls if not call.error))
+        self.done = Frontier(facts.clocks, ((call.ended, call.before) for call in done))
         self.rising: list[Call] = []
         for call in sorted(calls, key=lambda call: call.start):
             if not self.rising or call.before > self.rising[-1].before:
                 self.rising.append(call)
-        self.forgettings = [call for call in calls if call.forget]
         self.befores = [call.before for call in self.rising]
 
     def acknowledged(self, call: Call) -> int:

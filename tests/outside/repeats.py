@@ -1,8 +1,10 @@
 """Judges where an append meets a trim or a release: when it must be refused, and when it must not."""
 
+import dataclasses
 from collections.abc import Iterator
 
 from calls import Call
+from clocks import DRIFT
 from facts import Facts
 
 
@@ -16,6 +18,13 @@ class RepeatChecker:
     def is_late_for(self, seq: int, call: Call) -> bool:
         """Whether the call's date forbids it to make this record."""
         return any(0 < call.since <= earlier < seq for earlier in self.same_ids(call))
+
+    def is_within_window(self, seq: int, call: Call) -> bool:
+        """Whether a record below `seq` with one of its IDs was still kept a window before the call's answer."""
+        then = dataclasses.replace(call, end=call.end - (1 - DRIFT) * self.facts.window_s)
+        return call.outcome != "unknown" and any(
+            earlier < seq and not self.facts.may_lose(call.tag, earlier, then) for earlier in self.same_ids(call)
+        )
 
     def may_be_outlived(self, seq: int, call: Call) -> bool:
         """A trim may take the call's record before the answer, which then names another call's record."""
@@ -32,20 +41,18 @@ class RepeatChecker:
         if call.outcome == "not_applied" and not call.retry and not self.same_ids(call):
             yield "a new ID is not called a repeat"
         elif self.is_after_all_losses(call):
-            yield "a trim frees its IDs"
+            yield "a free ID is accepted"
 
     def is_after_all_losses(self, call: Call) -> bool:
-        """Whether it met no trim and no release, and a trim had freed its IDs before it began."""
+        """Whether it met no trim and no release, and its IDs were unused or forgotten when it began."""
         facts = self.facts
         point = facts.trims.acknowledged(call)
         if call.seq > point or 0 < call.since < point or not (trim := facts.trims.first_past(point - 1)):
             return False
-        same_ids = [seq for seq in self.same_ids(call) if seq <= facts.floor(call)]
         releases = hold.attempts(call) if (hold := facts.holds.get(call.tag)) else []
-        before_trim = [it for it in releases if facts.clocks.precedes(it.ended, trim.began)]
-        given_up = max((it.before for it in before_trim if not it.error), default=0)
-        # A later release with `before` can take only what earlier ones have left.
-        harmless = [it for it in releases if it.before and all(seq < given_up for seq in same_ids)]
-        return all(it in before_trim or it in harmless for it in releases) and all(
-            facts.has_lost(call.tag, seq, call) for seq in same_ids
-        )
+        if not (same_ids := self.same_ids(call)):
+            return all(facts.clocks.precedes(it.ended, trim.began) or it.before for it in releases)
+        # A release may make a tag new at once, and its IDs then have their window still to come.
+        # Nor is a tag new that has lost further records since its forgetting.
+        lost = facts.last(call.tag, point - 1)
+        return not releases and max(same_ids) <= lost and facts.is_forgotten(call.tag, lost, call)

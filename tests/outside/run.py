@@ -49,7 +49,7 @@ def record(cluster: Cluster, folder: Path, options: argparse.Namespace) -> int:
     """Leaves the evidence in the folder, and gives the number of the benchmark's wrong answers and errors."""
     engines = cluster.nodes("engine")
     access = Access([node["address"] for node in engines], [node["http"] for node in engines])
-    site = Site("local", folder, access, options.seed, options.keep, options.rest)
+    site = Site("local", folder, access, options.seed, options.keep, options.rest, options.window)
     clients = recorder.Recorder(site, options.processes, audits=True)
     load = [f"--{name}={getattr(options, name)}" for name in ("rate", "seconds", "seed")]
     command = cluster.command("bench", *load, *options.load.split(), f"--retention={options.keep}", "--json")
@@ -99,7 +99,7 @@ def main() -> int:
     print("in", folder, flush=True)
     cluster = Cluster(options.binary.resolve(), folder / "cluster", options.seed)
     try:
-        cluster.do("up", "--set", "retention.ids=0", *flags)
+        cluster.do("up", f"--set=retention.ids={round(options.window * 1000)}ms", *flags)
         failures = record(cluster, folder, options)
     finally:
         cluster.do("down")

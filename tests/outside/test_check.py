@@ -253,10 +253,20 @@ class Trims(Case):
         self.story.attempt(A, error="trimmed", seq=2, retry=True, since=1)
         with self.breach("a new ID is not called a repeat") as story:
             story.attempt(A, error="trimmed", seq=2, start=4.05)
-        with self.breach("a trim frees its IDs") as story:
+        with self.breach("a free ID is accepted") as story:
             story.attempt(A, error="trimmed", seq=2, outcome="unknown")
-        with self.breach("a trim frees its IDs") as story:
-            story.attempt(A, "id1", error="trimmed", seq=2)
+
+    def test_an_id_is_taken_for_its_window_and_free_once_its_tag_is_forgotten(self) -> None:
+        self.story.trim(4, forget=True, forgets_later=True, window_s=10)
+        self.story.attempt(A, "id1", error="trimmed", seq=4)
+        self.story.trimmed(A, 4)
+        with self.breach("4: an ID stays taken for its window") as story:
+            story.append(A, id="id1")
+        self.story.attempt(A, "id1", error="trimmed", seq=4, start=20, end=21)
+        self.story.trim(4, forget=True, window_s=10, start=22, end=23)
+        with self.breach("a free ID is accepted") as story:
+            story.attempt(A, "id1", error="trimmed", seq=4, start=24, end=25)
+        self.story.append(A, id="id1", start=24, end=25)
 
     def test_a_late_attempt_makes_no_record(self) -> None:
         self.story.trim(3)
@@ -348,15 +358,13 @@ class Holds(Case):
         self.story.append(A, hold=True)
         self.story.trim(5, forget=True)
 
-    def test_a_given_up_id_is_free_after_the_next_trim_whatever_is_given_up_since(self) -> None:
-        self.story.call("release", A, before=2)
-        self.story.attempt(A, "id1", error="trimmed", seq=5)
-        self.story.append(B)
-        self.story.trim(6)
-        self.story.call("release", A, before=4)
-        self.story.attempt(A, "id3", error="trimmed", seq=6)
-        with self.breach("a trim frees its IDs") as story:
-            story.attempt(A, "id1", error="trimmed", seq=6)
+    def test_a_given_up_ids_window_runs_from_the_release(self) -> None:
+        self.story.evidence.calls[-1].window_s = 10
+        self.story.call("release", A, before=2, start=100, end=101)
+        self.story.attempt(A, "id1", error="trimmed", seq=5, start=102, end=103)
+        with self.breach("4: an ID stays taken for its window") as story:
+            story.append(A, id="id1", start=108, end=109)
+        self.story.append(A, id="id1", start=110, end=111)
 
     def test_a_held_tag_keeps_its_records_ids_and_conditions(self) -> None:
         self.story.read(A, [1, 3, 4])

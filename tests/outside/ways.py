@@ -126,8 +126,10 @@ def by_sdk(client: metalog.Client, call: Call) -> list[metalog.Record]:
         client.release(tag, before=call.before or None, timeout=timeout)
     elif call.kind == "erase":
         client.call(metalog.request.erase(tag, call.before - 1, timeout=timeout))
+    elif call.forget:
+        call.forgets_later = not client.call(metalog.request.forget(call.before, timeout=timeout))
     else:
-        client.trim(call.before, forget=call.forget, timeout=timeout)
+        client.trim(call.before, timeout=timeout)
     return [record] if record else []
 
 
@@ -176,7 +178,8 @@ class Web:
             call.seq, call.duplicate = answer["seq"], answer["duplicate"]
             return []
         if call.kind == "trim":
-            ask("trim", "", before=call.before, forget=str(call.forget).lower())
+            answer = ask("trim", "", before=call.before, forget=str(call.forget).lower())
+            call.forgets_later = call.forget and not answer["forgotten"]
             return []
         if call.kind == "release":
             ask("release", "", before=call.before or None, upto=tail())
