@@ -97,7 +97,8 @@ void ReadChecks::check_nothing_left_out(const Operation& op, uint64_t after, uin
   if (op.key && wanted(op).first_after(left_out) <= op.seq && log_.may_be_gone(*op.tag, left_out, op.end))
     return;
   const uint64_t first_given = op.records.empty() ? kNoBound : nth_lowest(op, 0);
-  if (must_hear_of_forgetting(op) || !log_.may_be_new(*op.tag, left_out, first_given, op.end)) report_left_out(op, left_out);
+  if (must_hear_of_forgetting(op) || !log_.may_be_new(*op.tag, left_out, first_given, op.end))
+    report_left_out(op, left_out);
 }
 
 void ReadChecks::report_left_out(const Operation& op, uint64_t seq) {
@@ -134,7 +135,8 @@ void ReadChecks::check_peek(const Operation& op) {
   const uint64_t last = wanted(op).last_upto(op.seq);
   if (op.more && last <= op.after && log_.holes(op.after, op.seq) == 0)
     findings_.add(Promise::kExactReads, {op.place}, "`more`, though the snapshot has no more");
-  if (!op.more && last > op.after && (must_hear_of_forgetting(op) || !log_.may_be_new(*op.tag, last, kNoBound, op.end)))
+  if (!op.more && last > op.after &&
+      (must_hear_of_forgetting(op) || !log_.may_be_new(*op.tag, last, kNoBound, op.end)))
     report_left_out(op, last);
 }
 
@@ -178,7 +180,8 @@ void ReadChecks::check_something_trimmed(const Operation& op) {
     return findings_.add(Promise::kTrim, {op.place}, "`trimmed`, though kept records answer the read");
   }
   const uint64_t marker = op.tag ? log_.with_tag(*op.tag).last_upto(last_trimmed) : last_trimmed;
-  if (log_.holes(std::max(marker, op.after), last_trimmed) > 0 || may_be_behind_forgetting(op, marker)) return;
+  if (log_.holes(std::max(marker, op.after), last_trimmed) > 0 || may_be_behind_forgetting(op, marker))
+    return;
   if (marker <= op.after) {
     return findings_.add(Promise::kTrim, {op.place}, "`trimmed`, though the read's range lost nothing");
   }

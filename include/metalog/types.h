@@ -173,9 +173,7 @@ struct Share {
 
 // One page of the records in (after, upto].
 struct Read {
-  static Read latest(std::string_view tag = {}) {
-    return {.tag = tag, .limit = 1, .backward = true};
-  }
+  static Read latest(std::string_view tag = {}) { return {.tag = tag, .limit = 1, .backward = true}; }
   // The page is empty, and its `upto` is the last sequence number.
   static Read tail() { return {.limit = 0}; }
   static Read by_id(std::string_view tag, std::string_view id) {
@@ -191,7 +189,7 @@ struct Read {
   Milliseconds wait{0};                   // How long to wait for a record if there is none. Not with `upto`.
   std::string_view id{};                  // Only the record with this request ID, and `tag` as its home tag.
   std::optional<Milliseconds> timeout{};  // On top of `wait`.
-  bool paged = false;  // It doesn't time out while its page is arriving, as suits a part of a long read.
+  bool paged = false;     // It doesn't time out while its page is arriving, as suits a part of a long read.
   bool needs_id = false;  // An empty `id` is an error, and doesn't mean any record.
 
   // These are for the whole log. With a prefix or a share, a page may be empty though it has `more`.

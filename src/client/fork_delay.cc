@@ -58,7 +58,8 @@ void on_all_gates() {
   for (Gate& gate : gates) (gate.*kStep)();
 }
 
-const int kWatchError = pthread_atfork(on_all_gates<&Gate::begin_fork>, on_all_gates<&Gate::end_fork>, on_all_gates<&Gate::reset>);
+const int kWatchError = pthread_atfork(on_all_gates<&Gate::begin_fork>, on_all_gates<&Gate::end_fork>,
+                                       on_all_gates<&Gate::reset>);
 
 }  // namespace
 

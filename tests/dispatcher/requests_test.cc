@@ -157,11 +157,13 @@ TEST_F(Requests, APlainResultIsRefusedOnlyOnAWorkflowsTag) {
 
 TEST_F(Requests, AHoldRemembersItsWorkflowOnceTheInputIsGone) {
   const auto takes_result = [&] {
-    return await<client::Appended>(
-        [&](WireLog& log, auto done) { log.append_one({.tag = "own/1", .data = "{}", .id = "result"}, done); });
+    return await<client::Appended>([&](WireLog& log, auto done) {
+      log.append_one({.tag = "own/1", .data = "{}", .id = "result"}, done);
+    });
   };
   const auto release = [&](std::optional<uint64_t> before) {
-    EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release({.tag = "own/1", .before = before}, done); }));
+    EXPECT_TRUE(await<std::string>(
+        [&](WireLog& log, auto done) { log.release({.tag = "own/1", .before = before}, done); }));
   };
   append({.tag = "own/1", .data = R"({"workflow_format":2})", .id = "input", .hold = Hold::kHold});
   append({.tag = "own/1", .data = "", .id = "note", .hold = Hold::kHold});

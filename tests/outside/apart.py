@@ -24,7 +24,9 @@ def record(options: argparse.Namespace) -> bool:
         raise ValueError("give one --url for each --endpoint, in the same order")
     options.folder.mkdir(parents=True)
     access = Access(options.endpoint, options.url, options.ca, options.token, options.weak_token)
-    site = Site(options.name, options.folder, access, options.seed, options.keep, options.rest, options.window)
+    site = Site(
+        options.name, options.folder, access, options.seed, options.keep, options.rest, options.window
+    )
     clients = recorder.Recorder(site, options.processes, options.audit)
     # Beacons go on to the end, so that the final audit is ordered as sharply as the rest.
     beacons = exchange_beacons(

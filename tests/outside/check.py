@@ -15,7 +15,6 @@ from scans import ScanChecker
 Breaches = Iterator[tuple[str, object]]
 
 
-
 class Checker:
     def __init__(self, evidence: Evidence) -> None:
         self.evidence, self.facts = evidence, Facts(evidence)

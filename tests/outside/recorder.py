@@ -12,7 +12,9 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--processes", type=int, default=3, help="of tellers; each can use a core")
     parser.add_argument("--rest", type=float, default=0.002, help="seconds between a teller's tasks")
     parser.add_argument("--keep", type=float, default=15, help="records are trimmed after this many seconds")
-    parser.add_argument("--window", type=float, default=2, help="the cluster's retention.ids, in seconds, or less")
+    parser.add_argument(
+        "--window", type=float, default=2, help="the cluster's retention.ids, in seconds, or less"
+    )
 
 
 def audit(site: bank.Site) -> None:

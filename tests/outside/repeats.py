@@ -23,7 +23,8 @@ class RepeatChecker:
         """Whether a record below `seq` with one of its IDs was still kept a window before the call's answer."""
         then = dataclasses.replace(call, end=call.end - (1 - DRIFT) * self.facts.window_s)
         return call.outcome != "unknown" and any(
-            earlier < seq and not self.facts.may_lose(call.tag, earlier, then) for earlier in self.same_ids(call)
+            earlier < seq and not self.facts.may_lose(call.tag, earlier, then)
+            for earlier in self.same_ids(call)
         )
 
     def may_be_outlived(self, seq: int, call: Call) -> bool:

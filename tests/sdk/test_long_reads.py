@@ -68,7 +68,11 @@ class LongReads(unittest.TestCase):
 
     def test_a_tag_that_is_forgotten_between_two_pages_does_not_look_complete(self):
         def is_later_page(message):
-            return message[0] in (READ, FOLLOW) and (message[HAS_UPTO] or any(message[AFTER])) and b"history" in message
+            return (
+                message[0] in (READ, FOLLOW)
+                and (message[HAS_UPTO] or any(message[AFTER]))
+                and b"history" in message
+            )
 
         for kind in *COMMANDS, "cli":
             self.fill("history", 6, LARGE if kind == "cli" else b"")
@@ -144,7 +148,9 @@ class LongReads(unittest.TestCase):
             driver = Driver(kind)
             self.addCleanup(driver.close)
             client = {"endpoints": [self.engine["address"]], "timeout": PATIENCE_S}
-            page = driver.result(driver.start({"do": "first_followed_page", "client": client, "tag": "quiet", "after": 1}))
+            page = driver.result(
+                driver.start({"do": "first_followed_page", "client": client, "tag": "quiet", "after": 1})
+            )
             self.assertEqual((page["records"], page["next"]), ([], 4), kind)
         self.log.trim(5, forget=True, wait=True)
         self.assertEqual(next(self.log.follow_pages("quiet", after=4)).records, [])

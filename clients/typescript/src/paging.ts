@@ -16,10 +16,7 @@ const OUTAGE_PAUSE_MS = 100;
 /** `follows` is as in `request.page`. */
 type Read = (options: ReadOptions, follows?: boolean) => Promise<Page>;
 
-export async function* snapshotPages(
-  read: Read,
-  options: RecordsOptions,
-): AsyncGenerator<Page> {
+export async function* snapshotPages(read: Read, options: RecordsOptions): AsyncGenerator<Page> {
   const pageSize = Math.max(options.pageSize ?? 10_000, 1);
   let left = checkedWhole("limit", options.limit ?? Number.MAX_SAFE_INTEGER);
   let { after = 0, upto } = options;
@@ -36,10 +33,7 @@ export async function* snapshotPages(
   }
 }
 
-export async function* followedPages(
-  read: Read,
-  options: FollowOptions,
-): AsyncGenerator<Page> {
+export async function* followedPages(read: Read, options: FollowOptions): AsyncGenerator<Page> {
   const limit = Math.max(options.pageSize ?? 1000, 1);
   const waitMs = (options.prefix ?? "") === "" && options.share === undefined ? FOLLOW_WAIT_MS : SCAN_WAIT_MS;
   // The first read doesn't wait, so that a cluster that can't be reached is reported promptly.

@@ -50,8 +50,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   const State& state = context_.state();
   CHECK(append.loan.state == Loan::State::kNone && append.records.empty());
   static_cast<Progress&>(append) = {};
-  new (&append.form)
-      Form{form.upto, form.dated, form.has_just_arrived, form.has_upto, form.lacks_since};
+  new (&append.form) Form{form.upto, form.dated, form.has_just_arrived, form.has_upto, form.lacks_since};
   append.hold = request.hold;
   append.since = request.since;
   append.tail_at_start = state.tail();

@@ -27,7 +27,7 @@ class Appends {
     bool has_just_arrived = false;  // And without a date.
     bool has_upto = false;          // That is the client's own too.
     bool lacks_since =
-        false;             // It came over HTTP with no date, so its caller's next attempt gets a later one.
+        false;  // It came over HTTP with no date, so its caller's next attempt gets a later one.
   };
 
   void start(Address client, const wire::DatedAppend& request, Form form);

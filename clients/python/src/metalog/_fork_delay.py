@@ -18,7 +18,9 @@ class _ForkDelay:
         # By thread, until when the others wait for it.
         self._blocks: dict[int, float] = {}
         self._forks: dict[int, float] = {}
-        os.register_at_fork(before=self._before_fork, after_in_parent=self._after_fork, after_in_child=self._reset)
+        os.register_at_fork(
+            before=self._before_fork, after_in_parent=self._after_fork, after_in_child=self._reset
+        )
 
     def __enter__(self) -> None:
         while True:

@@ -149,7 +149,9 @@ class Socket:
             self.connection.rotation.last_host = dial.getpeername()[0]
         if tls := self.connection.endpoint.tls:
             with in_tls:
-                self._stream = tls.wrap_socket(dial, server_hostname=SERVER_NAME, do_handshake_on_connect=False)
+                self._stream = tls.wrap_socket(
+                    dial, server_hostname=SERVER_NAME, do_handshake_on_connect=False
+                )
         self._session.on_progress(self.connection)
 
     def _stop_dialling(self) -> None:

@@ -36,10 +36,10 @@ struct StoredHold {
   SeqNum ended_at;          // As Commands::ended_at.
   SeqNum copied_from;       // The file has the records from the floor on, and IDs of older ones from here on.
   SeqNum copied_before;
-  uint64_t bytes = 0;  // Of its chunks.
-  SeqNum began_by;     // The record that set the floor.
-  SeqNum drop_below;   // Unless it is zero, the file's IDs below this go
-  SeqNum drop_at;      // once the ID point has reached this.
+  uint64_t bytes = 0;   // Of its chunks.
+  SeqNum began_by;      // The record that set the floor.
+  SeqNum drop_below;    // Unless it is zero, the file's IDs below this go
+  SeqNum drop_at;       // once the ID point has reached this.
   uint64_t holder = 0;  // A Holder.
 };
 

@@ -75,7 +75,8 @@ void HoldChanges::settle_hold(Change& change, SeqNum seq) {
         return forgetting.before > change.entry.seq;
       }))
     return;
-  holds_.add_hold(tag, holder, seq, trimmed_before, forgotten_before, if_new || last >= trimmed_before, crossed);
+  holds_.add_hold(tag, holder, seq, trimmed_before, forgotten_before, if_new || last >= trimmed_before,
+                  crossed);
 }
 
 SeqNum HoldChanges::trim_point_of(Ordinal record) const {

@@ -34,8 +34,8 @@ Holds::Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedH
   next_file();  // The checkpoint may have postings of one that was never finished.
 }
 
-void Holds::add_hold(const TagKey& tag, Holder holder, SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before,
-                     bool has_older, std::span<const Forgetting> crossed) {
+void Holds::add_hold(const TagKey& tag, Holder holder, SeqNum seq, SeqNum trimmed_before,
+                     SeqNum forgotten_before, bool has_older, std::span<const Forgetting> crossed) {
   using enum HoldEvent::Kind;
   if (has_older) events_.add(tag, {kReminder, trimmed_before});
   events_.add(tag, {crossed.empty() ? kHold : kCrossedHold, seq, trimmed_before, forgotten_before, holder});
@@ -96,7 +96,8 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, C
   const HoldEvent* beginning = nullptr;
   for (const HoldEvent& event : changes_) {
     for (; end != ends.end() && *end < event.seq; ++end) hold.on_release(*end);
-    if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before, event.holder)) beginning = &event;
+    if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before, event.holder))
+      beginning = &event;
     if (event.kind == HoldEvent::Kind::kRelease) hold.on_release(event.seq);
   }
   for (; end != ends.end(); ++end) hold.on_release(*end);

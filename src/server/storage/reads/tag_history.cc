@@ -193,8 +193,9 @@ Lookup TagHistory::marker(const TagKey& tag, const Hold& hold, SeqNum after, Seq
   return lookup;
 }
 
-// A forgotten tag and an unused one leave the same state, so both get the same answer. But a forgetting takes all
-// of a tag, and spares a held one. So a tag has lost nothing to one since its marker, or since its hold began.
+// A forgotten tag and an unused one leave the same state, so both get the same answer. But a forgetting takes
+// all of a tag, and spares a held one. So a tag has lost nothing to one since its marker, or since its hold
+// began.
 Lookup TagHistory::forgotten(const TagKey& tag, const Hold& hold, SeqNum position, SeqNum& seq) {
   seq = {};
   const SeqNum point = hold.keeps_records() ? std::min(hold.forgotten_before(), hold.floor())
@@ -229,7 +230,7 @@ Lookup TagHistory::erased_beginning(const TagKey& tag, SeqNum from, SeqNum& seq)
   Entry entry;
   lookup = read(scratch_.front().location, entry);
   if (lookup == Lookup::kReady && context_.key_of(entry.record.tag) == tag &&
-           context_.is_erased(entry, scratch_.front().seq))
+      context_.is_erased(entry, scratch_.front().seq))
     seq = scratch_.front().seq;
   return lookup;
 }

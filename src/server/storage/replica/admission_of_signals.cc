@@ -54,12 +54,14 @@ std::optional<Ruling> Admission::rule_on_plain_result(const Proposal& proposal) 
     return std::nullopt;
   const Ruling refusal{Ruling::Kind::kAnswer, {.status = wire::AppendStatus::kNoResult}};
   Hold hold;
-  if (const Lookup lookup = history_.hold(proposal.tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
+  if (const Lookup lookup = history_.hold(proposal.tag, hold); lookup != Lookup::kReady)
+    return wait_for(lookup);
   if (hold.holder() != Holder::kProgram) return refusal;
   // A workflow may go without a hold, or have an old one that names no holder.
   std::optional<Identified> input;
   const Lookup lookup = history_.identify(
-      proposal.tag, id_hash(context_.env.cluster, wire::kInputId), hold.kept_from(context_.state().trims().before),
+      proposal.tag, id_hash(context_.env.cluster, wire::kInputId),
+      hold.kept_from(context_.state().trims().before),
       [](const Entry& entry) { return wire::begins_a_round(entry.record); }, input);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   return input ? std::optional(refusal) : std::nullopt;

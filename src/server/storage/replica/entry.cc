@@ -23,7 +23,8 @@ bool take_hold(Bytes& in, HoldEntry& hold) {
 }
 
 void append_hold(Buffer& out, const HoldEntry& hold) {
-  encode(out, static_cast<uint8_t>(static_cast<int>(hold.holder) << kChangeBits | static_cast<int>(hold.change)));
+  encode(out,
+         static_cast<uint8_t>(static_cast<int>(hold.holder) << kChangeBits | static_cast<int>(hold.change)));
   encode(out, hold.tag);
   for (const SeqNum number : {hold.seq, hold.point, hold.known}) encode(out, number);
 }
