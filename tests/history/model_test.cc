@@ -49,8 +49,8 @@ class NaiveLog {
     std::vector<uint64_t> seqs = matches(request, upto);
     if (request.backward) std::ranges::reverse(seqs);
     wire::Page page{.upto = SeqNum(upto), .next = request.backward ? request.after : SeqNum(upto)};
-    page.more = seqs.size() > request.limit;
-    const bool is_full = seqs.size() >= std::max(request.limit, 1U);
+    const bool is_behind = is_behind_forgetting(request, upto);
+    page.more = seqs.size() > request.limit || (is_behind && request.backward && !seqs.empty() && seqs.size() == request.limit);
     seqs.resize(std::min<size_t>(seqs.size(), request.limit));
     items_.clear();
     for (const uint64_t seq : seqs) {
@@ -58,7 +58,7 @@ class NaiveLog {
       append_item(items_, SeqNum(seq), seq / 3, records_[seq - 1]);
       if (page.more) page.next = SeqNum(request.backward ? seq - 1 : seq);
     }
-    if (is_behind_forgetting(request, upto) && !(request.backward && is_full))
+    if (is_behind && !(request.backward && page.more))
       return wire::Error{.code = ErrorCode::kTrimmed, .seq = SeqNum(before_)};
     page.items = {items_.data(), items_.size()};
     return page;

@@ -20,7 +20,7 @@ class RepeatChecker:
         return any(0 < call.since <= earlier < seq for earlier in self.same_ids(call))
 
     def is_within_window(self, seq: int, call: Call) -> bool:
-        """Whether a record below `seq` with one of its IDs was still kept a window before the call's answer."""
+        """Whether a record below `seq` with one of its IDs was still kept a window before the answer."""
         then = dataclasses.replace(call, end=call.end - (1 - DRIFT) * self.facts.window_s)
         return call.outcome != "unknown" and any(
             earlier < seq and not self.facts.may_lose(call.tag, earlier, then)

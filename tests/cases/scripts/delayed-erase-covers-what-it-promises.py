@@ -1,6 +1,6 @@
-"""An erase's first request is held up on its way, and the tag gets another record. The erase must cover what was
-acknowledged before it began. It must spare the new record if it was given an earlier `upto`, or if it had failed
-before that was appended.
+"""An erase's first request is held up on its way, and the tag gets another record. The erase must cover
+what was acknowledged before it began. It must spare the new record if it was given an earlier `upto`, or if
+it had failed before that was appended.
 """
 
 import time

@@ -1,6 +1,6 @@
-"""A follower that would miss a record by a forgetting fails with `trimmed`. An early release's follower begins
-with a plain read from its saved position. Here that comes after its tag got two records and was forgotten. The
-control trims without forgetting.
+"""A follower that would miss a record by a forgetting fails with `trimmed`. An early release's follower
+begins with a plain read from its saved position. Here that comes after its tag got two records and was
+forgotten. The control trims without forgetting.
 """
 
 import metalog

@@ -40,7 +40,15 @@ TEST_F(Followers, AreStoppedBelowAForgettingAndNowhereElse) {
   }
 }
 
-TEST_F(Followers, SoAreReadersThatGoBackward) {
+TEST_F(Followers, ATrimAloneStopsNoReaderOfATagThatIsHeldAfterIt) {
+  const SeqNum first = append_many(other_tag, 3).front();
+  trim_all(false);
+  append(tag, "a", {.hold = kHold});
+  trim_all(false);
+  EXPECT_FALSE(is_stopped(tag, first));
+}
+
+TEST_F(Followers, ReadersThatGoBackwardAreStoppedToo) {
   const SeqNum first = append(tag, "a");
   append(tag, "b");
   trim_all(true);

@@ -11,7 +11,7 @@ _PAUSE_SECONDS = 0.0001  # Both sides poll, since a lock could itself be inherit
 
 
 class _ForkDelay:
-    """Keeps a `with` block and a fork apart: whichever comes second waits, up to a limit that ends deadlocks."""
+    """Keeps a `with` block and a fork apart: whichever comes second waits, but never for ever."""
 
     def __init__(self, longest_seconds: float) -> None:
         self._longest_seconds = longest_seconds

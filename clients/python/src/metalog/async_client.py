@@ -230,7 +230,7 @@ class AsyncClient(Configured):
         batches: bool = False,
         position: str | None = None,
     ) -> AsyncIterator[Page]:
-        """The pages of `follow`. Each `next` is a position to save, and a quiet tag gives empty pages for that."""
+        """The pages of `follow`. Each `next` is a position to save, and a quiet tag gives empty ones."""
         return self._pages(
             Cursor(
                 tag,

@@ -249,7 +249,7 @@ class Client(Configured):
         batches: bool = False,
         position: str | None = None,
     ) -> Iterator[Page]:
-        """The pages of `follow`. Each `next` is a position to save, and a quiet tag gives empty pages for that."""
+        """The pages of `follow`. Each `next` is a position to save, and a quiet tag gives empty ones."""
         return self._pages(
             Cursor(
                 tag,

@@ -198,8 +198,8 @@ Lookup TagHistory::marker(const TagKey& tag, const Hold& hold, SeqNum after, Seq
 // began.
 Lookup TagHistory::forgotten(const TagKey& tag, const Hold& hold, SeqNum position, SeqNum& seq) {
   seq = {};
-  const SeqNum point = hold.keeps_records() ? std::min(hold.forgotten_before(), hold.floor())
-                                            : context_.state().trims().forgotten_before();
+  SeqNum point = context_.state().trims().forgotten_before();
+  if (hold.keeps_records()) point = std::min({point, hold.forgotten_before(), hold.floor()});
   if (point <= position + 1) return Lookup::kReady;
   SeqNum kept;
   const Lookup lookup = marker(tag, hold, {}, kept);
