@@ -50,7 +50,8 @@ class NaiveLog {
     if (request.backward) std::ranges::reverse(seqs);
     wire::Page page{.upto = SeqNum(upto), .next = request.backward ? request.after : SeqNum(upto)};
     const bool is_behind = is_behind_forgetting(request, upto);
-    page.more = seqs.size() > request.limit || (is_behind && request.backward && !seqs.empty() && seqs.size() == request.limit);
+    page.more = seqs.size() > request.limit ||
+                (is_behind && request.backward && !seqs.empty() && seqs.size() == request.limit);
     seqs.resize(std::min<size_t>(seqs.size(), request.limit));
     items_.clear();
     for (const uint64_t seq : seqs) {
@@ -93,7 +94,7 @@ class NaiveLog {
     const uint64_t after = request.after.value;
     const auto tag = tags_.find(Bytes(request.tag));
     return !request.tag.empty() && request.id.empty() && 0 < after && after < upto &&
-           after + 1 < forgotten_before_ && (tag == tags_.end() || tag->second.front() >= before_);
+           after + 1 < forgotten_before_ && (tag == tags_.end() || tag->second.front() > after);
   }
 
   bool holds(uint64_t seq, const std::vector<RecordView>& batch) const {

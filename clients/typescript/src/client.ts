@@ -191,7 +191,9 @@ export class Client {
         ...options,
         after,
       });
-    return options.position === undefined ? pages(options.after) : pagesFromPosition(this, tag, options, pages);
+    return options.position === undefined
+      ? pages(options.after)
+      : pagesFromPosition(this, tag, options, pages);
   }
 
   /** How far the follower with this saved position has got, and how far it is behind. */

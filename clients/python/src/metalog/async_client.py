@@ -190,16 +190,16 @@ class AsyncClient(Configured):
     ) -> AsyncIterator[Record]:
         """The records of (after, upto], all from the snapshot of the first page."""
         cursor = Cursor(
-                tag,
-                after,
-                upto,
-                limit,
-                backward,
-                page_size=page_size,
-                prefix=prefix,
-                share=share,
-                batches=batches,
-            )
+            tag,
+            after,
+            upto,
+            limit,
+            backward,
+            page_size=page_size,
+            prefix=prefix,
+            share=share,
+            batches=batches,
+        )
         return self._records_of(self._pages(cursor))
 
     def follow(
@@ -217,7 +217,17 @@ class AsyncClient(Configured):
 
         With the name of a `position`, it saves how far you have got, and goes on from there next time.
         """
-        return self._records_of(self.follow_pages(tag, after=after, page_size=page_size, prefix=prefix, share=share, batches=batches, position=position))
+        return self._records_of(
+            self.follow_pages(
+                tag,
+                after=after,
+                page_size=page_size,
+                prefix=prefix,
+                share=share,
+                batches=batches,
+                position=position,
+            )
+        )
 
     def follow_pages(
         self,
