@@ -23,7 +23,7 @@ A throwaway model in Python had one shard with two replicas, holds, give-ups, la
 These were rejected on paper:
 
 - **A release appends a hidden record.** Then no release could make a tag new at once, and one more rule would go. But programs must not meet that record, and a tag has one marker. Once the record was trimmed, `if_last` and reads would need the number before it too, in the index, the held file and the backups. One date in the stored hold does the same job.
-- **A full disk raises the metalog's ID point.** One full replica would end the window of every shard, just when all callers are retrying, and clients would take new dates and repeat. Now only that replica drops its IDs, once it has stayed full for 5 s with most of the window's records trimmed. An engine sees that the refused date is still within the window, and allows no new one.
+- **A full disk raises the metalog's ID point.** One full replica would end the window of every shard, just when all callers are retrying, and clients would take new dates and repeat. Now only that replica drops its IDs, once it has stayed full for 5 s while the window has over a quarter as many IDs as the log has records, which is the share that 0.3.0 kept. An engine sees that the refused date is still within the window, and allows no new one.
 - **`retention.size` counts the window's IDs.** It would delete records to make room for the IDs of deleted ones, and sooner than the same setting did before. The setting has never counted the index.
 - **`retention.ids` in the declared policy**, so that the longest applies. That changes the layout of an entry, of snapshots and of `status`, for a setting that deletes no record. The leader's applies.
 - **Records' times as the window's clock.** A wall clock that jumps ahead would end the window. The leader counts its own awake time, and stops while its last tick is uncommitted.
@@ -31,6 +31,7 @@ These were rejected on paper:
 ## What it costs
 The index keeps a posting of each trimmed record for the window, plus up to 15 s. On a shard that has had a release since the last trim, it keeps them until a window after the next.
 At 2 million appends a second that is 240 million postings, or 12 to 29 GB over three replicas (extrapolated).
+After `metalog bench --simple --rate 8000 --trim 1 --seconds 60`, a storage node's index took 18.8 MB, against 5.7 MB with 0.3.0, and the servers spent 163 µs of CPU on a step, against 141 (measured, once each, on a busy machine, so the second pair says little).
 In return a pass no longer copies the IDs of released records out of the log, since the index has them.
 
 An ID can't be used again right after a trim, and a forgotten workflow's ID is free two minutes later than before.

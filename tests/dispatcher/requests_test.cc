@@ -118,8 +118,10 @@ TEST_F(Requests, SteadySignalsKeepNeitherAStartNorAHandOverOut) {
   EXPECT_TRUE(first && *first);
   const auto second = start_once("ship/own");
   EXPECT_TRUE(second && !*second);
-  const sim::Read start{.tag = "ship/own", .limit = 1, .id = std::string(dispatcher::kStartId)};
-  EXPECT_THAT(cluster.engine(0).call(start).records, testing::SizeIs(1));  // The last signal may follow it.
+  const auto start = await<client::Page>([&](WireLog& log, auto done) {
+    log.read(client::Read::by_id("ship/own", dispatcher::kStartId), done);
+  });
+  EXPECT_TRUE(start && !start->empty());  // The last signal may follow it.
   EXPECT_THAT(cluster.engine(0).held("ship/own"), testing::SizeIs(1));
 }
 

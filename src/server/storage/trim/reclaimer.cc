@@ -115,13 +115,13 @@ SeqNum Reclaimer::freed_by_a_peer() const {
   return peers_base_.extent.length > base().extent.length ? peers_base_.max_seq + 1 : SeqNum();
 }
 
-// A disk that stays full though most of the window's records are trimmed would take no append for a whole
-// window.
+// A disk that the window's IDs have filled would take no append for a whole window. They can't be the cause
+// while they are few beside the kept records.
 bool Reclaimer::must_drop_ids_early() {
   const State& state = context_.state();
   const SeqNum before = state.trims().before;
   const SeqNum ids_before = std::max(state.ids_before(), replica_log_.holds().points().ids_lost_before);
-  const bool is_stuck = context_.log.full() && before > ids_before + (state.tail() + 1 - before);
+  const bool is_stuck = context_.log.full() && before > ids_before + (state.tail() + 1 - before) / 4;
   drop_early_at_ = is_stuck ? std::min(drop_early_at_, context_.env.now + kFullDiskPatience) : kNever;
   if (context_.env.now < drop_early_at_) return false;
   context_.env.log(Severity::kWarning,
