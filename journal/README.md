@@ -112,6 +112,8 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [sdks-and-workflows](sdks-and-workflows.md): The design of the SDKs and the workflow library.
 - [workflow-replay](workflow-replay.md): Replaying concurrent operations in the log's order.
 - [waking-workflows](waking-workflows.md): How the cluster learns that a workflow can go on.
+- [fair-calls](fair-calls.md): Queues that take turns, places that dispatchers share, refusals and suspects.
+- [finding-workflows](finding-workflows.md): Lists under a tenant's token, and registering functions.
 - [workflow-handlers](workflow-handlers.md): Runs that the cluster calls, and the comparison with Restate.
 - [workflow-ends-and-changes](workflow-ends-and-changes.md): Changed code, signals to ended workflows, and backlogs of signals.
 - [cancels-and-claims](cancels-and-claims.md): What a cancel stops, undos, and the record that precedes each call of a step.

@@ -27,6 +27,7 @@ int run(int argc, char** argv) {
   add_status_command(app);
   add_record_commands(app);
   add_workflow_commands(app);
+  add_function_commands(app);
   add_object_commands(app);
   add_bench_command(app);
   add_recording_command(app);

@@ -2,6 +2,8 @@
 
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
 #include <iomanip>
 
 #include "cli/streams.h"
@@ -147,9 +149,7 @@ std::string line_for(const json::View& row, bool as_json) {
 }
 
 std::string parameter(Bytes name, Bytes value) {
-  std::string out = value.empty() ? "" : text('&', name, '=');
-  for (const unsigned char byte : value) out += text('%', std::hex, byte / 16, byte % 16);
-  return out;
+  return value.empty() ? "" : text('&', name, '=', boost::urls::encode(value, boost::urls::unreserved_chars));
 }
 
 Result<std::string> report_on_workflow(client::Client& client, const std::string& id, bool as_json) {

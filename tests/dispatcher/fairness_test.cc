@@ -209,6 +209,35 @@ TEST_F(Fairness, ARetryEndsTheWaitForAnEarlierSdksLostAnswer) {
   EXPECT_TRUE(await_end("ship/1", 2s));
 }
 
+TEST_F(Fairness, FunctionsChangeAtOnceAndNoOpenCallIsRepeated) {
+  const auto change = [&](const std::vector<dispatcher::Function>& functions) {
+    options.functions = functions;
+    for (DispatcherProcess& process : dispatchers) {
+      process.take_functions();
+      cluster.run_for(50ms);
+    }
+  };
+  const dispatcher::Function ship{.prefix = "ship/", .concurrency = 1, .timeout = 60s};
+  begin(1);
+  start("ship/asleep", {.sleep = 20s});
+  ASSERT_TRUE(await_waiting(1));
+  start("ship/long", {.work = 10s});
+  cluster.run_for(1s);
+  for (const char* id : {"ship/fast/1", "ship/2", "bill/1"}) start(id);
+  cluster.run_for(1s);
+  change(
+      {ship, {.prefix = "ship/fast/", .concurrency = 1, .timeout = 1s}, {.concurrency = 1, .timeout = 1s}});
+  EXPECT_THAT(ended, testing::ElementsAre(testing::Key("bill/1"), testing::Key("ship/fast/1")));
+  change({{.prefix = "ship/", .concurrency = 4, .timeout = 1s}});
+  EXPECT_TRUE(ended.contains("ship/2"));
+  change({});
+  EXPECT_FALSE(await_end("ship/asleep", 30s));
+  EXPECT_TRUE(ended.contains("ship/long"));
+  EXPECT_EQ(calls["ship/long"].size(), 1);
+  change({ship});
+  EXPECT_TRUE(ended.contains("ship/asleep"));
+}
+
 // Dispatchers come and die, but none is taken for dead while it has calls.
 TEST(RandomPlaces, TheLimitsHoldAndAllEnd) {
   const Seeds seeds = chosen_seeds({1, 12});

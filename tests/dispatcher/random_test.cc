@@ -45,6 +45,7 @@ class RandomRun {
       if (random_.chance(0.4)) within(period, [this] { faults_.inject(); });
       if (random_.chance(0.4)) within(period, [this] { disturb(pick(random_, rig_.dispatchers)); });
       if (random_.chance(0.3)) within(period, [this, forgets] { trim(forgets); });
+      if (erases_ && rounds % 3 == 0) toggle_function();
       if (retires_ && random_.chance(0.2)) within(period, [this, forgets] { retire_all(forgets); });
       rig_.cluster.run_for(period);
     }
@@ -95,6 +96,14 @@ class RandomRun {
   void when_started(const std::string& id, const std::function<void()>& action) {
     if (rig_.started.contains(id)) return action();
     rig_.cluster.world().scheduler().after(20ms, [=, this] { when_started(id, action); });
+  }
+
+  // It takes some workflows from another function, and then gives them back.
+  void toggle_function() {
+    std::vector<dispatcher::Function>& functions = rig_.options.functions;
+    functions.size() > 2 ? functions.pop_back()
+                         : functions.push_back({.prefix = "a/1", .concurrency = 2, .timeout = 300ms});
+    for (DispatcherProcess& process : rig_.dispatchers) process.take_functions();
   }
 
   void trim(bool forget) {

@@ -60,6 +60,13 @@ void DispatcherProcess::boot() {
           host_.env().random.next()},
       options);
   host_.on_poll = [this] { return poll(); };
+  take_functions();
+}
+
+void DispatcherProcess::take_functions() {
+  if (!host_.up()) return;
+  dispatcher_->set_functions(rig_.options.functions);
+  host_.wake();
 }
 
 void DispatcherProcess::crash() {
@@ -85,13 +92,13 @@ Time DispatcherProcess::poll() {
 
 void DispatcherProcess::call(const dispatcher::Call& call,
                              std::function<void(const dispatcher::Answer&)> done) {
-  const dispatcher::Function& function = rig_.options.functions.at(call.function);
+  const dispatcher::Function& function = *call.function;
   EXPECT_TRUE(call.id.starts_with(function.prefix));
-  open_[call.number] = {call.function, std::move(done), call.is_alone};
-  EXPECT_LE(open_calls(call.function), function.concurrency);
+  open_[call.number] = {function.prefix, std::move(done), call.is_alone};
+  EXPECT_LE(open_calls(function.prefix), function.concurrency);
   if (!rig_.may_drop_callers) {
-    EXPECT_LE(rig_.open_calls(call.function), function.concurrency);
-    EXPECT_LE(rig_.open_calls(call.function, true), 1);
+    EXPECT_LE(rig_.open_calls(function.prefix), function.concurrency);
+    EXPECT_LE(rig_.open_calls(function.prefix, true), 1);
   }
   rig_.cluster.world().trace(host_.name(), "calls ", call.id, ", attempt ", call.attempt);
   rig_.serve(call, [this, boot = host_.boots(), number = call.number](dispatcher::Answer answer) {
@@ -108,9 +115,9 @@ double DispatcherProcess::metric(Bytes name) const {
   return found == health.metrics.end() ? 0 : found->value;
 }
 
-size_t DispatcherProcess::open_calls(size_t function, bool only_alone) const {
+size_t DispatcherProcess::open_calls(Bytes prefix, bool only_alone) const {
   return std::ranges::count_if(open_, [&](const auto& open) {
-    return open.second.function == function && (open.second.is_alone || !only_alone);
+    return open.second.prefix == prefix && (open.second.is_alone || !only_alone);
   });
 }
 
@@ -140,9 +147,9 @@ double Rig::total(Bytes metric) const {
   return sum;
 }
 
-size_t Rig::open_calls(size_t function, bool only_alone) const {
+size_t Rig::open_calls(Bytes prefix, bool only_alone) const {
   size_t sum = 0;
-  for (const DispatcherProcess& process : dispatchers) sum += process.open_calls(function, only_alone);
+  for (const DispatcherProcess& process : dispatchers) sum += process.open_calls(prefix, only_alone);
   return sum;
 }
 

@@ -43,15 +43,17 @@ class DispatcherProcess final : dispatcher::Caller {
   // Does nothing if it is up.
   void boot();
   void crash();
+  // After a change of the rig's.
+  void take_functions();
   // As on SIGTERM.
   void stop() { stopping_ = true; }
   Host& host() { return host_; }
   double metric(Bytes name) const;
-  size_t open_calls(size_t function, bool only_alone = false) const;
+  size_t open_calls(Bytes prefix, bool only_alone = false) const;
 
  private:
   struct Open {
-    size_t function = 0;
+    std::string prefix;
     std::function<void(const dispatcher::Answer&)> done;
     bool is_alone = false;
   };
@@ -81,7 +83,7 @@ class Rig {
   // Runs until the dispatchers that are up have all partitions between them, and each has some.
   void await_seats();
   double total(Bytes metric) const;
-  size_t open_calls(size_t function = 0, bool only_alone = false) const;
+  size_t open_calls(Bytes prefix = "ship/", bool only_alone = false) const;
 
   // These return at once, and are repeated until they are acknowledged.
   void start(const std::string& id, Plan plan = {});

@@ -226,7 +226,7 @@ TEST_F(Undispatched, AFunctionThatHangsGetsItsBoundOfCallsAndHoldsUpNoOther) {
   await_acknowledgements();
   start_many("ship/", 100);
   EXPECT_TRUE(await_ends(100, 500ms));
-  EXPECT_EQ(dispatchers[0].open_calls(1) + dispatchers[1].open_calls(1), 5);
+  EXPECT_EQ(open_calls("ship/slow/"), 5);
 }
 
 TEST_F(Dispatched, AFunctionThatIsDownGetsCallsOnlySoFast) {

@@ -1,5 +1,6 @@
-// test_managing.py's stories for TypeScript. Standard input is the function's listening socket.
+// test_managing.py's stories for TypeScript.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { createServer } from "node:http";
 import { buffer } from "node:stream/consumers";
 import { setTimeout as pause } from "node:timers/promises";
@@ -17,7 +18,7 @@ async function ship(context, plan) {
 const client = new Client(undefined, { timeoutMs: 60_000 });
 const handler = workflow.lambdaHandler(client, { "js/": ship });
 let calls = 0;
-createServer(async (request, response) => {
+const server = createServer(async (request, response) => {
   const [call, shape, signature] = [await buffer(request), calls++ % 3, request.headers["metalog-signature"]];
   const lists = { httpMethod: "POST", multiValueHeaders: { "metalog-signature": [signature] } };
   const events = [
@@ -27,7 +28,11 @@ createServer(async (request, response) => {
   ];
   const result = await handler(events[shape]);
   response.writeHead(result.statusCode, shape ? result.multiValueHeaders : result.headers).end(result.body);
-}).listen({ fd: 0 });
+}).listen(0, "127.0.0.1");
+await once(server, "listening");
+await workflow.register(client, "js/", `http://127.0.0.1:${server.address().port}`, {
+  callTimeoutMs: 90_000,
+});
 
 async function awaitRows(count, filters) {
   for (; ; await pause(10)) {
@@ -64,4 +69,10 @@ await workflow.signal(client, "js/2", "go", "on");
 await awaitRows(1, { state: "halted" });
 assert.deepEqual(await workflow.retryAll(client, "js/", { abandonClaims: true }), ["js/2"]);
 assert.equal(await workflow.result(client, "js/2"), "on");
+
+const own = async () =>
+  (await client.api("GET", "/v1/functions")).functions.find((it) => it.prefix === "js/");
+assert.equal((await own()).call_timeout, 90);
+await workflow.unregister(client, "js/");
+assert.equal(await own(), undefined);
 process.exit(0);

@@ -5,7 +5,6 @@ import itertools
 import json
 import logging
 import os
-import socket
 import subprocess
 import threading
 import unittest
@@ -62,13 +61,10 @@ class Managing(unittest.TestCase):
     def setUpClass(cls):
         logging.disable()
         server = cls.enterClassContext(ThreadingHTTPServer(("127.0.0.1", 0), Gateway))
-        cls.listener = cls.enterClassContext(socket.create_server(("127.0.0.1", 0)))
-        ports = {"py": server.server_port, "js": cls.listener.getsockname()[1]}
-        cls.cluster = ConformanceCluster(
-            False, *(f"--function={it}/=http://127.0.0.1:{ports[it]}" for it in ports)
-        )
+        cls.cluster = ConformanceCluster(False)
         cls.addClassCleanup(cls.cluster.close)
         cls.client = cls.enterClassContext(metalog.Client(cls.cluster.names["engine0"], timeout=60))
+        workflow.register(cls.client, "py/", f"http://127.0.0.1:{server.server_port}", concurrency=2)
         server.handler = workflow.lambda_handler(cls.client, {"py/": ship})
         threading.Thread(target=server.serve_forever, daemon=True).start()
         cls.addClassCleanup(server.shutdown)
@@ -128,4 +124,4 @@ class Managing(unittest.TestCase):
     def test_typescript(self):
         variables = os.environ | {"METALOG_ENDPOINT": self.cluster.names["engine0"]}
         program = Path(__file__).with_name("node_managing.js")
-        subprocess.run(["node", program], stdin=self.listener, env=variables, check=True, timeout=240)
+        subprocess.run(["node", program], env=variables, check=True, timeout=240)

@@ -93,7 +93,8 @@ struct ErasedTags {
 
   uint64_t after = 0;  // Above the request's if the metalog has compacted those, and below if it has fewer.
   std::vector<ErasedTag> tags;
-  SeqNum trimmed_before;  // A trim makes no note either.
+  SeqNum trimmed_before;         // A trim makes no note either,
+  IncarnationId last_restore{};  // nor does a restore. Zero if there was none.
 };
 
 }  // namespace metalog::wire

@@ -328,6 +328,7 @@ class Engine final : public Actor, Feed::Listener {
     const Erasures& erasures = feed_.state().erasures();
     wire::ErasedTags page{std::clamp(request.after, erasures.compacted(), erasures.count())};
     page.trimmed_before = feed_.state().trims().before;
+    page.last_restore = feed_.state().incarnations().last_restore().value_or(IncarnationId{});
     // Before the page is made, since a refusal must cost little.
     const size_t count = std::min<size_t>(erasures.count() - page.last(), kPageErasures);
     const auto caller = admit(client, request);

@@ -46,16 +46,23 @@ client::Endpoint to_look_up(client::Endpoint endpoint) {
   return endpoint;
 }
 
+struct Destination {
+  client::Endpoint endpoint;
+  std::unique_ptr<asio::ssl::context> trust;
+  std::string head;      // Of each request, up to the signature.
+  std::string body_end;  // The fields that are the same in all of them.
+};
+
 // One call at a time. Its pending operations keep it alive.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   using Done = std::function<void(const Answer&)>;
 
   // Of the name's addresses, it tries `shunned` last.
-  Connection(asio::io_context& context, const client::Endpoint& endpoint, asio::ssl::context* trust,
-             std::string shunned)
-      : socket_(context), endpoint_(endpoint), trust_(trust), shunned_(std::move(shunned)) {}
+  Connection(asio::io_context& context, std::shared_ptr<const Destination> to, std::string shunned)
+      : socket_(context), to_(std::move(to)), shunned_(std::move(shunned)) {}
 
+  bool goes_to(const Destination& to) const { return to_.get() == &to; }
   bool is_open() const { return socket_.is_open(); }
   bool was_answered() const { return parser_ && parser_->is_header_done(); }
   // The one that it last reached, or else the shunned one.
@@ -206,8 +213,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Socket socket_;
   std::optional<asio::ssl::stream<Socket&>> tls_;
-  const client::Endpoint& endpoint_;
-  asio::ssl::context* const trust_;
+  const std::shared_ptr<const Destination> to_;
+  const client::Endpoint& endpoint_ = to_->endpoint;
+  asio::ssl::context* const trust_ = to_->trust.get();
   const std::string shunned_;
   const std::shared_ptr<client::Dialer::Rotation> rotation_ = std::make_shared<client::Dialer::Rotation>();
   std::weak_ptr<client::Dialer> dialer_;
@@ -218,13 +226,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Buffer input_;
   std::optional<AnswerParser> parser_;
   Done done_;
-};
-
-struct Destination {
-  client::Endpoint endpoint;
-  std::unique_ptr<asio::ssl::context> trust;
-  std::string head;      // Of each request, up to the signature.
-  std::string body_end;  // The fields that are the same in all of them.
 };
 
 Result<Destination> destination_of(const dispatcher::Function& function) {
@@ -259,18 +260,16 @@ struct SignedCall {
   dispatcher::Call call;  // Without its ID.
   std::string id;
   CallKeys keys;
+  size_t function = 0;  // Each prefix has its own number, from zero on.
+  std::shared_ptr<const Destination> to;
 };
 
 // One thread, and its connections.
 class CallingThread {
  public:
   // `on_answer` runs on this thread.
-  CallingThread(const std::deque<Destination>& destinations,
-                std::function<void(uint64_t, const Answer&)> on_answer)
-      : destinations_(destinations),
-        idle_(destinations.size()),
-        unanswering_(destinations.size()),
-        on_answer_(std::move(on_answer)) {}
+  explicit CallingThread(std::function<void(uint64_t, const Answer&)> on_answer)
+      : on_answer_(std::move(on_answer)) {}
   CallingThread(const CallingThread&) = delete;
 
   ~CallingThread() {
@@ -302,10 +301,12 @@ class CallingThread {
 
   void begin(const SignedCall& signed_call) {
     const dispatcher::Call& call = signed_call.call;
-    Connection& connection = *(open_[call.number] = {call.function, connection_for(call)}).connection;
+    const size_t function = signed_call.function;
+    idle_.resize(std::max(idle_.size(), function + 1));
+    unanswering_.resize(idle_.size());
+    Connection& connection = *(open_[call.number] = {function, connection_for(signed_call)}).connection;
     write_request(request_, signed_call);
-    connection.exchange(request_, [this, number = call.number,
-                                   function = call.function](const Answer& answer) {
+    connection.exchange(request_, [this, number = call.number, function](const Answer& answer) {
       std::shared_ptr<Connection> used = std::move(open_.at(number).connection);
       open_.erase(number);
       std::string& unanswering = unanswering_[function];
@@ -324,41 +325,40 @@ class CallingThread {
     if (unanswering.empty() || !connection.shunned().empty()) unanswering = connection.address();
   }
 
-  std::shared_ptr<Connection> connection_for(const dispatcher::Call& call) {
-    const Destination& to = destinations_.at(call.function);
+  std::shared_ptr<Connection> connection_for(const SignedCall& signed_call) {
+    const dispatcher::Call& call = signed_call.call;
     // The other address may answer only with errors, and those look like a workflow's own. So every second
     // retry goes by the name's own order.
     const bool goes_back = call.attempt > 1 && call.attempt % 2 == 1;
-    const std::string shunned = goes_back ? "" : unanswering_[call.function];
-    auto& idle = idle_[call.function];
+    const std::string shunned = goes_back ? "" : unanswering_[signed_call.function];
+    auto& idle = idle_[signed_call.function];
     const Time now = monotonic_now();
     const auto fits = [&](Connection& connection) {
-      return connection.shunned() == shunned && connection.may_be_reused(now) && !connection.has_input();
+      return connection.goes_to(*signed_call.to) && connection.shunned() == shunned &&
+             connection.may_be_reused(now) && !connection.has_input();
     };
     while (!idle.empty() && !idle.front()->may_be_reused(now)) idle.pop_front();
     while (!idle.empty() && !fits(*idle.back())) idle.pop_back();
-    if (idle.empty()) return std::make_shared<Connection>(context_, to.endpoint, to.trust.get(), shunned);
+    if (idle.empty()) return std::make_shared<Connection>(context_, signed_call.to, shunned);
     std::shared_ptr<Connection> newest = std::move(idle.back());
     idle.pop_back();
     return newest;
   }
 
   void write_request(std::string& out, const SignedCall& signed_call) {
-    const auto& [call, id, keys] = signed_call;
-    const Destination& to = destinations_[call.function];
+    const auto& [call, id, keys, function, to] = signed_call;
     body_ = R"({"id":)";
     json::append_string(body_, id);
     body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
     body_.append(R"(,"call":)").append(std::to_string(call.number));
     body_.append(R"(,"alone":)").append(call.is_alone ? "true" : "false");
     boost::algorithm::hex_lower(keys.voucher, std::back_inserter(body_ += R"(,"voucher":")"));
-    body_.append(R"(","time":)").append(std::to_string(call.time_ms)).append(to.body_end);
-    out = to.head;
+    body_.append(R"(","time":)").append(std::to_string(call.time_ms)).append(to->body_end);
+    out = to->head;
     boost::algorithm::hex_lower(sign(keys.signing, body_), std::back_inserter(out));
     out.append("\r\nContent-Length: ").append(std::to_string(body_.size())).append("\r\n\r\n").append(body_);
   }
 
-  const std::deque<Destination>& destinations_;
   asio::io_context context_{1};
   std::vector<std::deque<std::shared_ptr<Connection>>> idle_;  // By function.
   // Each function's address at which a call last got no answer, until one succeeds without avoiding it. A
@@ -378,15 +378,14 @@ class CallingThread {
 // The kernel's work for a call is twice the dispatcher's own, so other threads do it.
 class HttpCaller final : public dispatcher::Caller {
  public:
-  HttpCaller(asio::io_context& context, std::deque<Destination> destinations,
-             std::function<const CallKeys&(size_t)> keys_of)
-      : destinations_(std::move(destinations)), keys_of_(std::move(keys_of)) {
+  HttpCaller(asio::io_context& context, std::function<const CallKeys&(const std::string&)> keys_of)
+      : context_(context), keys_of_(std::move(keys_of)) {
     const auto finish =
         lifetime_.guard([this](uint64_t number, const Answer& answer) { on_answer(number, answer); });
     const auto hand_back = [&context, finish](uint64_t number, const Answer& answer) {
       asio::post(context, [finish, number, answer] { finish(number, answer); });
     };
-    while (threads_.size() < kThreads) threads_.emplace_back(destinations_, hand_back);
+    while (threads_.size() < kThreads) threads_.emplace_back(hand_back);
   }
 
   void call(const dispatcher::Call& call, std::function<void(const Answer&)> done) override {
@@ -394,7 +393,19 @@ class HttpCaller final : public dispatcher::Caller {
     const size_t thread = loads_[0] < kFewCalls ? 0 : std::ranges::min_element(loads_) - loads_.begin();
     ++loads_.at(thread);
     open_[call.number] = {thread, std::move(done)};
-    SignedCall signed_call{call, std::string(call.id), keys_of_(call.function)};
+    Known& known = known_.try_emplace(call.function->prefix, Known{known_.size()}).first->second;
+    if (known.function != call.function) {
+      Result<Destination> to = destination_of(*call.function);
+      if (!to) {
+        return asio::post(context_,
+                          lifetime_.guard([this, number = call.number, error = to.failure().message] {
+                            on_answer(number, {.error = error});
+                          }));
+      }
+      known = {known.number, call.function, std::make_shared<Destination>(std::move(*to))};
+    }
+    SignedCall signed_call{call, std::string(call.id), keys_of_(call.function->prefix), known.number,
+                           known.to};
     signed_call.call.id = {};
     threads_[thread].call(std::move(signed_call));
   }
@@ -410,6 +421,12 @@ class HttpCaller final : public dispatcher::Caller {
     std::function<void(const Answer&)> done;
   };
 
+  struct Known {
+    size_t number = 0;
+    std::shared_ptr<const dispatcher::Function> function;
+    std::shared_ptr<const Destination> to;
+  };
+
   Open take(uint64_t number) {
     Open open = std::move(open_.at(number));
     open_.erase(number);
@@ -422,8 +439,9 @@ class HttpCaller final : public dispatcher::Caller {
     if (open_.contains(number)) take(number).done(answer);
   }
 
-  const std::deque<Destination> destinations_;
-  const std::function<const CallKeys&(size_t)> keys_of_;
+  asio::io_context& context_;
+  const std::function<const CallKeys&(const std::string&)> keys_of_;
+  std::map<std::string, Known> known_;  // By prefix.
   boost::unordered_flat_map<uint64_t, Open> open_;
   std::array<size_t, kThreads> loads_{};
   dispatcher::Lifetime lifetime_;
@@ -432,17 +450,14 @@ class HttpCaller final : public dispatcher::Caller {
 
 }  // namespace
 
-Result<std::unique_ptr<dispatcher::Caller>> make_caller(asio::io_context& context,
-                                                        const std::vector<dispatcher::Function>& functions,
-                                                        std::function<const CallKeys&(size_t)> keys_of) {
-  std::deque<Destination> destinations;
-  for (const dispatcher::Function& function : functions) {
-    Result<Destination> destination = destination_of(function);
-    if (!destination) return destination.failure();
-    destinations.push_back(std::move(*destination));
-  }
-  return std::unique_ptr<dispatcher::Caller>(
-      std::make_unique<HttpCaller>(context, std::move(destinations), std::move(keys_of)));
+Status check_callable(const dispatcher::Function& function) {
+  const Result<Destination> destination = destination_of(function);
+  return destination ? Status() : destination.failure();
+}
+
+std::unique_ptr<dispatcher::Caller> make_caller(asio::io_context& context,
+                                                std::function<const CallKeys&(const std::string&)> keys_of) {
+  return std::make_unique<HttpCaller>(context, std::move(keys_of));
 }
 
 }  // namespace metalog::http

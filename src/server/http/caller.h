@@ -7,10 +7,12 @@
 
 namespace metalog::http {
 
+// Whether its URL and its certificates can be used.
+Status check_callable(const dispatcher::Function& function);
+
 // `keys_of` gives those for a call. Use the caller from the context's one thread, where its answers
 // come too. Destroying the caller cancels its calls.
-Result<std::unique_ptr<dispatcher::Caller>> make_caller(
-    boost::asio::io_context& context, const std::vector<dispatcher::Function>& functions,
-    std::function<const CallKeys&(size_t function)> keys_of);
+std::unique_ptr<dispatcher::Caller> make_caller(
+    boost::asio::io_context& context, std::function<const CallKeys&(const std::string& prefix)> keys_of);
 
 }  // namespace metalog::http

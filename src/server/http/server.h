@@ -11,6 +11,7 @@
 #include "server/runtime/health.h"
 #include "server/runtime/passed_call.h"
 #include "server/runtime/system.h"
+#include "server/workflows/context.h"
 
 namespace metalog::http {
 
@@ -19,7 +20,8 @@ struct ServerOptions {
   const Security* security = nullptr;  // With it, the API needs tokens. It must outlive the server.
   bool https = false;                  // Only with `security`.
   std::string engine;                  // An endpoint. With it, the API is served.
-  std::string dispatchers_password;    // With it, that engine lets the dispatchers' tags be read.
+  std::string dispatchers_password;    // With it, that engine lets the dispatchers' tags be used.
+  dispatcher::Options dispatcher;
   size_t threads = 1;
   size_t memory_bytes = 256 * kMiB;  // For bodies and answers that are on their way.
   Duration patience = 120s;  // For a request to begin, for it to arrive, and for its answer to be taken.

@@ -223,7 +223,7 @@ SequencerOptions Config::sequencer_options() const {
 }
 
 dispatcher::Options Config::dispatcher_options(const NodeConfig& node) const {
-  dispatcher::Options options{.name = node.name, .functions = functions};
+  dispatcher::Options options{.name = node.name, .functions = functions, .defaults = function_defaults};
   for (dispatcher::Function& function : options.functions) {
     function.ca_file = path_to(function.ca_file);
     if (function.concurrency == 0) function.concurrency = function_defaults.concurrency;

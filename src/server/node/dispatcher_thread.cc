@@ -12,6 +12,7 @@
 #include "server/runtime/logging.h"
 #include "server/runtime/system.h"
 #include "server/workflows/dispatcher.h"
+#include "server/workflows/registry.h"
 #include "server/workflows/retirement.h"
 
 namespace metalog {
@@ -20,6 +21,9 @@ namespace {
 namespace asio = boost::asio;
 
 constexpr Duration kPatience = 1s;
+constexpr Duration kRegistryPeriod = 500ms;
+// By then the other dispatchers have seen the same registry, and beat no more.
+constexpr Duration kRetirementDelay = 3 * kRegistryPeriod;
 constexpr size_t kHandlersInATurn = 64;
 
 // The node's own engine.
@@ -51,33 +55,28 @@ class OwnEngine final : public dispatcher::Log {
   // What has been learned through it is then void.
   bool was_restored() const { return restored_; }
   // It follows changes of the secret.
-  const CallKeys& keys_for(size_t function) {
+  const CallKeys& keys_for(const std::string& prefix) {
     const Security* security = options_.security;
     const uint64_t changes = security == nullptr ? 0 : security->changes();
-    if (std::exchange(changes_, changes) != changes || keys_.empty()) {
-      keys_.clear();
-      for (const dispatcher::Function& each : options_.dispatcher.functions)
-        keys_.push_back(call_keys(security, options_.cluster, each.prefix));
-    }
-    return keys_.at(function);
+    if (std::exchange(changes_, changes) != changes) keys_.clear();
+    const auto [keys, is_new] = keys_.try_emplace(prefix);
+    if (is_new) keys->second = call_keys(security, options_.cluster, prefix);
+    return keys->second;
   }
 
  private:
   const DispatcherThread::Options& options_;
   client::Session session_;
-  std::vector<CallKeys> keys_;
+  std::map<std::string, CallKeys> keys_;
   uint64_t changes_ = 0;
   bool restored_ = false;
 };
 
 class Driver final : public DispatcherThread {
  public:
-  explicit Driver(Options options) : options_(std::move(options)) {}
-
-  Status begin() {
-    if (Status booted = boot(); !booted) return booted;
+  explicit Driver(Options options) : options_(std::move(options)) {
+    boot(!options_.dispatcher.functions.empty());
     thread_ = std::thread([this] { run(); });
-    return {};
   }
 
   ~Driver() override {
@@ -97,46 +96,76 @@ class Driver final : public DispatcherThread {
     auto future = answer->get_future();
     asio::post(context_, [this, answer] {
       Health health;
-      dispatcher_->describe(health);
+      if (dispatcher_) dispatcher_->describe(health);
       answer->set_value(std::move(health.metrics));
     });
     return future.wait_for(kPatience) == std::future_status::ready ? future.get() : std::vector<Metric>();
   }
 
  private:
-  Status boot() {
-    auto caller =
-        http::make_caller(context_, options_.dispatcher.functions,
-                          [this](size_t function) -> const CallKeys& { return log_->keys_for(function); });
-    if (!caller) return caller.failure();
+  // No callback of the old dispatcher may run, so the session is replaced too.
+  void boot(bool dispatches) {
     dispatcher_.reset();
-    caller_ = std::move(*caller);
+    caller_.reset();
     log_.emplace(context_, options_);
+    registry_.reset();
+    read_at_ = {};
+    if (!dispatches) return;
+    caller_ = http::make_caller(
+        context_, [this](const std::string& prefix) -> const CallKeys& { return log_->keys_for(prefix); });
     dispatcher_.emplace(
         dispatcher::World{*log_, *caller_, monotonic_now, unix_time_ms,
                           [this](Severity severity, const std::string& line) { report(severity, line); },
                           random_id()},
         options_.dispatcher);
-    return {};
   }
 
   void run() {
     name_this_thread("dispatcher");
     while (!stopping_) {
       if (log_->was_restored()) begin_again();
-      if (leaving_ && dispatcher_->hand_over()) std::exchange(leaving_, nullptr)->set_value();
-      set_alarm(dispatcher_->poll());
+      if (registry_) apply(*std::exchange(registry_, std::nullopt));
+      if (monotonic_now() >= read_at_) read_registry();
+      has_left_ |= leaving_ != nullptr;
+      if (leaving_ && (!dispatcher_ || dispatcher_->hand_over()))
+        std::exchange(leaving_, nullptr)->set_value();
+      set_alarm(std::min(read_at_, dispatcher_ ? dispatcher_->poll() : kNever));
       context_.run_one();
       for (size_t handlers = 1; handlers < kHandlersInATurn && context_.poll_one() > 0;) ++handlers;
     }
   }
 
   void begin_again() {
-    const Status booted = boot();
-    if (booted) return report(Severity::kInfo, "the log was restored, so the dispatcher begins again");
-    report(Severity::kError,
-           "the log was restored, and the dispatcher can't begin again: " + booted.failure().message);
-    std::this_thread::sleep_for(kPatience);
+    if (dispatcher_) report(Severity::kInfo, "the log was restored, so the dispatcher begins again");
+    boot(!options_.dispatcher.functions.empty());
+    retire_at_ = {};
+  }
+
+  void read_registry() {
+    read_at_ = kNever;
+    dispatcher::read_registry(*log_, [this](const client::Reply<dispatcher::Registry>& registry) {
+      read_at_ = monotonic_now() + kRegistryPeriod;
+      if (registry && !has_left_) registry_ = *registry;
+    });
+  }
+
+  void apply(const dispatcher::Registry& registry) {
+    const bool dispatches = !options_.dispatcher.functions.empty() || !registry.functions.empty();
+    if (dispatches != dispatcher_.has_value()) {
+      retire_at_ = monotonic_now() + kRetirementDelay;
+      return boot(dispatches);
+    }
+    if (dispatches) return dispatcher_->set_functions(functions_in_force(options_.dispatcher, registry));
+    if (monotonic_now() >= retire_at_) retire();
+  }
+
+  void retire() {
+    retire_at_ = kNever;
+    dispatcher::retire(*log_, options_.dispatcher.name, [this](const client::Reply<size_t>& released) {
+      if (released && *released > 0)
+        report(Severity::kInfo, "no function is left, so the dispatchers' tags are released");
+      if (!released && released.error().retry) retire_at_ = monotonic_now() + kPatience;
+    });
   }
 
   // Setting a timer is a system call, so one that is too early is left to ring.
@@ -161,61 +190,22 @@ class Driver final : public DispatcherThread {
   std::optional<OwnEngine> log_;
   std::unique_ptr<dispatcher::Caller> caller_;
   std::optional<dispatcher::Dispatcher> dispatcher_;
+  std::optional<dispatcher::Registry> registry_;  // It has been read, and not yet applied.
+  Time read_at_{};
+  Time retire_at_{};
   std::shared_ptr<std::promise<void>> leaving_;
+  bool has_left_ = false;
   bool stopping_ = false;
   std::thread thread_;
-};
-
-// For an engine that has no functions. Its thread ends soon.
-class Retiree final : public DispatcherThread {
- public:
-  explicit Retiree(Options options) : options_(std::move(options)) {}
-  ~Retiree() override {
-    context_.stop();
-    thread_.join();
-  }
-
-  void hand_over() override {}
-  std::vector<Metric> metrics() override { return {}; }
-
- private:
-  void run() {
-    name_this_thread("dispatcher");
-    {
-      OwnEngine log(context_, options_);
-      attempt(log);
-      while (!done_ && context_.run_one() > 0) continue;
-    }
-    context_.poll();
-  }
-
-  void attempt(OwnEngine& log) {
-    dispatcher::retire(log, options_.dispatcher.name, [this, &log](const client::Reply<size_t>& released) {
-      if (released && *released > 0)
-        log_line(Severity::kInfo, options_.dispatcher.name,
-                 "no function is left, so the dispatchers' tags are released");
-      done_ = released || !released.error().retry;
-      if (done_) return;
-      pause_.expires_after(kPatience);
-      pause_.async_wait([this, &log](const boost::system::error_code& /*cancelled*/) { attempt(log); });
-    });
-  }
-
-  const Options options_;
-  asio::io_context context_{1};
-  asio::steady_timer pause_{context_};
-  bool done_ = false;
-  std::thread thread_{[this] { run(); }};
 };
 
 }  // namespace
 
 Result<std::unique_ptr<DispatcherThread>> DispatcherThread::start(Options options) {
-  if (options.dispatcher.functions.empty())
-    return std::unique_ptr<DispatcherThread>(std::make_unique<Retiree>(std::move(options)));
-  auto driver = std::make_unique<Driver>(std::move(options));
-  if (const Status begun = driver->begin(); !begun) return begun.failure();
-  return std::unique_ptr<DispatcherThread>(std::move(driver));
+  for (const dispatcher::Function& function : options.dispatcher.functions) {
+    if (const Status callable = http::check_callable(function); !callable) return callable.failure();
+  }
+  return std::unique_ptr<DispatcherThread>(std::make_unique<Driver>(std::move(options)));
 }
 
 }  // namespace metalog

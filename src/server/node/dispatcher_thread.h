@@ -1,4 +1,5 @@
-// Runs an engine node's dispatcher, as a client of that engine. One that has no functions only retires.
+// Runs an engine node's dispatcher, as a client of that engine. It watches the registered functions, and the
+// dispatcher runs only while there is any, there or in the file.
 #pragma once
 
 #include "common/actor/actor.h"

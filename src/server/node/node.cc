@@ -221,6 +221,7 @@ class Node {
          .https = security_ && node_.http && !is_loopback(listening_for(*node_.http).host),
          .engine = serves_api() ? "unix:" + gateway_socket_ : "",
          .dispatchers_password = dispatchers_password_,
+         .dispatcher = config_.dispatcher_options(node_),
          .threads = serves_api() ? config_.http_threads : 1,
          .memory_bytes = config_.engine.memory_bytes,
          .listed_engines = std::move(engines),

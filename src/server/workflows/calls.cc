@@ -44,22 +44,61 @@ uint16_t hash_of_error(Bytes error) {
 
 }  // namespace
 
-Calls::Calls(Context& context, const Partitions& partitions, Pools& pools)
-    : context_(context), partitions_(partitions) {
-  for (const Function& function : context.options.functions)
-    routes_.push_back({Lane(function, context.options.name, pools)});
+void Calls::set_functions(const std::vector<Function>& functions) {
+  for (const Function& function : functions) {
+    const auto route =
+        std::ranges::find(routes_, function.prefix, [](const Route& it) { return it.function->prefix; });
+    if (route == routes_.end()) {
+      routes_.push_back(
+          {std::make_shared<Function>(function), Lane(function, context_.options.name, pools_)});
+    } else if (*route->function != function) {
+      route->function = std::make_shared<Function>(function);
+      route->lane.set_concurrency(function.concurrency);
+    }
+  }
+  set_seats(seats_);
+  bool has_other_prefixes = false;
+  for (Route& route : routes_) {
+    const bool is_in_force = std::ranges::count(functions, route.function->prefix, &Function::prefix) > 0;
+    has_other_prefixes |= std::exchange(route.is_in_force, is_in_force) != is_in_force;
+  }
+  if (has_other_prefixes) route_again();
+}
+
+// Queued workflows may have another function now, and those that had none may have one.
+void Calls::route_again() {
+  for (size_t function = 0; function < routes_.size(); ++function) {
+    routes_[function].lane.erase_if([&](const Lane::Queued& queued) {
+      Table& table = partitions_[queued.shard]->table();
+      const Workflow& workflow = table.at(queued.handle);
+      if (workflow.activity != Activity::kQueued) return true;
+      if (function_for(workflow.id()) == function) return false;
+      table.set_activity(queued.handle, Activity::kIdle);
+      return true;
+    });
+  }
+  for (const auto& partition : partitions_) {
+    if (!partition || !partition->is_ready()) continue;
+    Table& table = partition->table();
+    table.for_each([&](Table::Handle handle) {
+      if (table.at(handle).activity != Activity::kIdle) return;
+      table.restore_timer(handle);
+      on_change(*partition, handle);
+    });
+  }
 }
 
 void Calls::set_seats(size_t seats) {
+  seats_ = seats;
   for (Route& route : routes_) route.lane.set_seats(seats);
 }
 
 std::optional<size_t> Calls::function_for(Bytes id) const {
-  const std::vector<Function>& functions = context_.options.functions;
   std::optional<size_t> longest;
-  for (size_t i = 0; i < functions.size(); ++i) {
-    const std::string& prefix = functions[i].prefix;
-    if (id.starts_with(prefix) && (!longest || prefix.size() > functions[*longest].prefix.size()))
+  for (size_t i = 0; i < routes_.size(); ++i) {
+    const std::string& prefix = routes_[i].function->prefix;
+    if (routes_[i].is_in_force && id.starts_with(prefix) &&
+        (!longest || prefix.size() > routes_[*longest].function->prefix.size()))
       longest = i;
   }
   return longest;
@@ -88,7 +127,9 @@ void Calls::on_change(Partition& partition, Table::Handle handle, const client::
 
 // A suspension names its call. Those of earlier releases' SDKs don't, but then an operator's word will do.
 void Calls::note_end_of_run(const Workflow& workflow, const client::Record& note) {
-  auto& calls = routes_[function_for(workflow.id()).value()].open;
+  const std::optional<size_t> function = function_for(workflow.id());
+  if (!function) return;
+  auto& calls = routes_[*function].open;
   auto open = calls.end();
   if (note.id.starts_with(kSuspendPrefix)) open = calls.find(json::View::of(note.data)["call"].count());
   if (note.id.starts_with(kRetryPrefix))
@@ -126,7 +167,6 @@ void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause) {
   const bool moves_up = workflow.activity == Activity::kQueued && workflow.queue != queue &&
                         workflow.queue != Queue::kAsked && (queue == Queue::kAsked || queue == Queue::kWoken);
   const std::optional<size_t> function = function_for(workflow.id());
-  // Functions change only with a restart, after which it is met again.
   if (!function) return void(++unrouted_);
   Lane& lane = routes_[*function].lane;
   if (queue == Queue::kAsked) lane.throttle.end_pause();
@@ -137,15 +177,17 @@ void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause) {
 }
 
 void Calls::forget(ShardId shard) {
-  for (Route& route : routes_) route.lane.forget(shard);
+  for (Route& route : routes_)
+    route.lane.erase_if([&](const Lane::Queued& queued) { return queued.shard == shard; });
 }
 
 Time Calls::poll(bool may_call) {
   const Time now = context_.now();
   for (size_t function = 0; function < routes_.size(); ++function) {
-    const Duration timeout = context_.options.functions[function].timeout;
-    for (auto& open = routes_[function].open; !open.empty() && open.begin()->second.began + timeout <= now;) {
-      close(function, open.begin()->first, {.error = text("no answer within ", timeout / 1.0s, " s")});
+    for (auto& calls = routes_[function].open; !calls.empty();) {
+      const auto& [number, oldest] = *calls.begin();
+      if (now < oldest.began + oldest.timeout) break;
+      close(function, number, {.error = text("no answer within ", oldest.timeout / 1.0s, " s")});
     }
   }
   if (now >= close_at_) close_finished_calls();
@@ -159,8 +201,8 @@ Time Calls::poll(bool may_call) {
     route.lane.report_demand(now);
     next = std::min(next, route.lane.throttle.next_change(now));
     if (!route.open.empty())
-      next = std::min(
-          {next, close_at_, route.open.begin()->second.began + context_.options.functions[function].timeout});
+      next =
+          std::min({next, close_at_, route.open.begin()->second.began + route.open.begin()->second.timeout});
   }
   const uint64_t left_ms = first_due_ms_ + 1 - std::min(first_due_ms_ + 1, context_.log_time_ms());
   return std::min(next, now + std::chrono::milliseconds(std::min<uint64_t>(left_ms, kWallTimerPeriod / 1ms)));
@@ -202,11 +244,13 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
   workflow.call = static_cast<uint16_t>(number);
   Route& route = routes_[function];
   route.lane.occupy(queued.queue);
-  route.open.emplace_hint(
-      route.open.end(), number,
-      Open{{queued.shard, workflow.call, std::string(workflow.id())}, context_.now(), queued.queue});
+  route.open.emplace_hint(route.open.end(), number,
+                          Open{{queued.shard, workflow.call, std::string(workflow.id())},
+                               context_.now(),
+                               route.function->timeout,
+                               queued.queue});
   context_.caller.call(
-      {number, function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(),
+      {number, route.function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(),
        queued.queue == Queue::kSuspects},
       [this, function, number](const Answer& answer) { on_answer(function, number, answer); });
 }

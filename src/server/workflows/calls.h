@@ -15,8 +15,10 @@ using Partitions = std::vector<std::unique_ptr<Partition>>;
 
 class Calls {
  public:
-  Calls(Context& context, const Partitions& partitions, Pools& pools);
+  Calls(Context& context, const Partitions& partitions, Pools& pools)
+      : context_(context), partitions_(partitions), pools_(pools) {}
 
+  void set_functions(const std::vector<Function>& functions);
   void set_seats(size_t seats);
   void on_change(Partition& partition, Table::Handle handle, const client::Record& note = {});
   // Call it before the partition goes. Its calls go on, and their answers are ignored.
@@ -36,18 +38,22 @@ class Calls {
   struct Open {
     Target target;
     Time began;
+    Duration timeout{};
     Queue queue{};
     Time over_since = kNever;  // The log has shown that its run is over.
   };
 
-  // One function's.
+  // One prefix's. It outlasts its function, whose calls may be open.
   struct Route {
+    std::shared_ptr<const Function> function;
     Lane lane;
     std::map<uint64_t, Open> open;  // By number, and so oldest first.
     Time quiet_until{};
+    bool is_in_force = false;
   };
 
   std::optional<size_t> function_for(Bytes id) const;
+  void route_again();
   void enqueue(Partition& partition, Table::Handle handle, Queue cause);
   void note_end_of_run(const Workflow& workflow, const client::Record& note);
   void close_finished_calls();
@@ -71,7 +77,9 @@ class Calls {
 
   Context& context_;
   const Partitions& partitions_;
-  std::vector<Route> routes_;
+  Pools& pools_;
+  std::deque<Route> routes_;
+  size_t seats_ = 1;
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
   Time wall_timers_at_{};
   Time close_at_{};

@@ -20,8 +20,9 @@ struct Function {
 };
 
 struct Options {
-  std::string name;  // Its node's.
-  std::vector<Function> functions;
+  std::string name;                 // Its node's.
+  std::vector<Function> functions;  // Those of the file.
+  Function defaults;                // For registered ones.
   size_t most_seats = 16;  // Every dispatcher reads every beat, and a few carry any load that a log can.
   // A table is saved when the notes since the last time are as large as it is, and at least this,
   size_t least_unsaved_bytes = kMiB;
@@ -31,8 +32,8 @@ struct Options {
 };
 
 struct Call {
-  uint64_t number = 0;  // Its run's suspension repeats it.
-  size_t function = 0;
+  uint64_t number = 0;                       // Its run's suspension repeats it.
+  std::shared_ptr<const Function> function;  // The same for as long as the function doesn't change.
   Bytes id;
   uint32_t attempt = 0;
   uint64_t time_ms = 0;

@@ -7,8 +7,13 @@ constexpr Duration kErasuresPeriod = 500ms;
 
 }  // namespace
 
-Dispatcher::Dispatcher(World world, Options options) : context_(std::move(world), std::move(options)) {
-  ask_for_partitions();
+Dispatcher::Dispatcher(World world, Options options) : context_(std::move(world), std::move(options)) {}
+
+void Dispatcher::set_functions(const std::vector<Function>& functions) {
+  if (functions == functions_) return;
+  if (!std::exchange(functions_, functions)) ask_for_partitions();
+  calls_.set_functions(functions);
+  if (roster_) roster_->note_new_pools();
 }
 
 void Dispatcher::ask_for_partitions() {
@@ -95,6 +100,7 @@ size_t Dispatcher::count(Phase phase) const {
 
 void Dispatcher::describe(Beat& beat) const {
   beat.counts = {count(Phase::kRunning), count(Phase::kWaiting), count(Phase::kRetrying)};
+  for (const Function& function : *functions_) beat.functions.push_back(function.prefix);
   if (!roster_->seat()) return;
   Progress progress{UINT64_MAX, UINT64_MAX, Workflow::kNoTime};
   for (const auto& partition : partitions_) {

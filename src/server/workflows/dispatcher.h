@@ -14,6 +14,8 @@ class Dispatcher final : Partition::Listener {
  public:
   Dispatcher(World world, Options options);
 
+  // It calls none before the first time. Open calls go on, also those of a function that has gone.
+  void set_functions(const std::vector<Function>& functions);
   // Returns the time of the next turn, unless an answer arrives first.
   Time poll();
   // The node has been told to stop. True once the others have been told to take over.
@@ -42,6 +44,7 @@ class Dispatcher final : Partition::Listener {
   Calls calls_{context_, partitions_, pools_};
   TrimSweep sweep_{context_, partitions_};
   std::optional<Roster> roster_;
+  std::optional<std::vector<Function>> functions_;
   Leaving leaving_ = Leaving::kNo;
 };
 

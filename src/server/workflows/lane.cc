@@ -10,12 +10,14 @@ Lane::Lane(const Function& function, const std::string& own_name, Pools& pools)
       places_(pools.try_emplace("calls/" + function.prefix, own_name, concurrency_).first->second),
       suspects_place_(pools.try_emplace("alone/" + function.prefix, own_name, 1).first->second) {}
 
-// Retries may hang until their timeout, so they leave a quarter of the places to workflows that are well.
-void Lane::set_seats(size_t seats) { most_retries_ = std::max<size_t>(concurrency_ * 3 / 4 / seats, 1); }
+void Lane::set_concurrency(size_t concurrency) {
+  concurrency_ = concurrency;
+  places_.set_limit(concurrency);
+  throttle = Throttle(concurrency);
+}
 
-void Lane::forget(ShardId shard) {
-  for (FairQueue<Queued>& queue : queues_)
-    queue.erase_if([&](const Queued& queued) { return queued.shard == shard; });
+void Lane::erase_if(const std::function<bool(const Queued&)>& test) {
+  for (FairQueue<Queued>& queue : queues_) queue.erase_if(test);
 }
 
 size_t Lane::backlog() const {
@@ -30,7 +32,8 @@ size_t Lane::ready(Queue queue) const {
   const auto up_to = [&](size_t most) {
     return std::min(queued(queue), most - std::min<size_t>(most, busy(queue)));
   };
-  if (queue == Queue::kRetries) return up_to(most_retries_);
+  // Retries may hang until their timeout, so they leave a quarter of the places to workflows that are well.
+  if (queue == Queue::kRetries) return up_to(std::max<size_t>(concurrency_ * 3 / 4 / seats_, 1));
   return queue == Queue::kSuspects ? up_to(suspects_place_.room()) : queued(queue);
 }
 

@@ -21,9 +21,11 @@ class Lane {
   // It adds its own pools to `pools`.
   Lane(const Function& function, const std::string& own_name, Pools& pools);
 
-  void set_seats(size_t seats);
+  void set_seats(size_t seats) { seats_ = seats; }
+  // It also forgets the platform's refusals.
+  void set_concurrency(size_t concurrency);
   void push(uint32_t fair_key, const Queued& queued) { line(queued.queue).push(fair_key, queued); }
-  void forget(ShardId shard);
+  void erase_if(const std::function<bool(const Queued&)>& test);
   size_t backlog() const;
 
   // The queues take turns. Nothing if there is no room for any that has a workflow.
@@ -43,14 +45,14 @@ class Lane {
   // How many of the queue's workflows lack only a place.
   size_t ready(Queue queue) const;
 
-  const size_t concurrency_;
+  size_t concurrency_;
   Pool& places_;
   Pool& suspects_place_;
   std::array<FairQueue<Queued>, kQueues> queues_;
   std::array<uint32_t, kQueues>
       busy_{};  // Open calls, and failed ones that keep their place a little longer.
   size_t turn_ = 0;
-  size_t most_retries_ = 1;
+  size_t seats_ = 1;
 };
 
 }  // namespace metalog::dispatcher

@@ -11,6 +11,11 @@ constexpr Duration kTurn = 100ms;
 
 }  // namespace
 
+void Pool::set_limit(uint32_t limit) {
+  limit_ = limit;
+  compute_share();
+}
+
 void Pool::set_demand(uint32_t busy, size_t demand, Time now) {
   busy_ = busy;
   demand_ = std::min<size_t>(demand, limit_);

@@ -25,6 +25,7 @@ class Pool {
  public:
   Pool(std::string own_name, uint32_t limit) : own_name_(std::move(own_name)), limit_(limit) {}
 
+  void set_limit(uint32_t limit);
   // It may start a call while it has fewer than this.
   uint32_t room() const { return std::min(granted_, fair_share()); }
   // `demand` includes the `busy` places.
@@ -49,7 +50,7 @@ class Pool {
   uint32_t left_by_others(const auto& taken) const;
 
   const std::string own_name_;
-  const uint32_t limit_;
+  uint32_t limit_;
   // Their last claims, where `has` includes what they took.
   std::map<std::string, std::optional<Claim>> others_;
   size_t seat_ = 0;

@@ -1,6 +1,7 @@
 #include "server/workflows/retirement.h"
 
 #include "common/wire/workflow.h"
+#include "server/workflows/registry.h"
 #include "server/workflows/roster.h"
 
 namespace metalog::dispatcher {
@@ -48,7 +49,9 @@ class Retirement : public std::enable_shared_from_this<Retirement> {
 
   void list(const std::string& cursor) {
     log_.held({wire::kDispatchersPrefix, cursor}, then([this](const client::HeldPage& page) {
-                for (const client::HeldTag& held : page.tags) tags_.push_back(held.tag);
+                for (const client::HeldTag& held : page.tags) {
+                  if (held.tag != kRegistryTag) tags_.push_back(held.tag);
+                }
                 page.cursor.empty() ? release(0) : list(page.cursor);
               }));
   }

@@ -162,6 +162,7 @@ void Roster::update_pools(const Beat& beat, uint64_t seq) {
 void Roster::update_members(const Beat& beat, uint64_t seq) {
   if (std::ranges::count(beat.members, beat.name) == 0) return void(members_.erase(beat.name));
   Member& member = members_[beat.name];
+  has_new_pools_ |= beat.name != context_.options.name && beat.functions != member.last.functions;
   member.last = beat;
   member.heard = seq;
   if (!beat.is_early) member.beats.push_back(seq);
@@ -194,7 +195,7 @@ Time Roster::hurry() {
   // A newcomer takes no place until it knows everyone's claims.
   const auto self = members_.find(context_.options.name);
   const bool has_newcomer = self != members_.end() && self->second.last.members != active_;
-  if (!has_newcomer &&
+  if (!has_newcomer && !has_new_pools_ &&
       std::ranges::none_of(pools_, [](const auto& pool) { return pool.second.is_pressing(); }))
     return kNever;
   if (context_.now() < hurry_at_) return hurry_at_;
@@ -259,7 +260,7 @@ void Roster::beat(std::function<void()> done, bool is_early) {
   for (auto& [name, pool] : pools_) {
     if (const Claim claim = pool.make_claim(); claim != Claim()) beat.claims[name] = claim;
   }
-  for (const Function& function : context_.options.functions) beat.functions.push_back(function.prefix);
+  has_new_pools_ = false;
   ++beats_under_way_;
   context_.log.append_one({.tag = kRosterTag, .data = beat.data(), .id = context_.fresh_id(kBeatPrefix)},
                           [this, done = std::move(done)](const Reply<client::Appended>& appended) {

@@ -59,7 +59,7 @@ struct Overview {
 class Roster {
  public:
   // At most `seats` dispatchers work, and the others stand by in silence.
-  // `describe` fills in this dispatcher's counts and progress.
+  // `describe` fills in this dispatcher's counts, progress and functions.
   Roster(Context& context, Pools& pools, size_t seats, const std::vector<std::string>& note_tags,
          std::function<void(Beat&)> describe, std::function<void()> on_change);
 
@@ -71,6 +71,8 @@ class Roster {
   bool is_in_touch() const;
   // The metalog has at least so many.
   void note_erasures(uint64_t count) { erasures_ = std::max(erasures_, count); }
+  // Nobody takes a pool's places until all have said that they have none.
+  void note_new_pools() { has_new_pools_ = true; }
   // Beats ahead of time if a pool needs that. Returns when to call it again.
   Time hurry();
   // Lets the others take over at once.
@@ -112,6 +114,7 @@ class Roster {
   Time calm_at_{};  // When an active one was last heard, or had no need to be.
   Time check_at_{};
   Time hurry_at_{};
+  bool has_new_pools_ = false;  // Here or elsewhere, since its last beat.
   bool is_beat_due_ = false;
   size_t beats_under_way_ = 0;
   uint64_t newest_beat_ = 0;  // Of its own.

@@ -29,7 +29,7 @@ class Throttle {
  private:
   double grown(Time now) const;
 
-  const double limit_;
+  double limit_;
   double window_;
   Time refused_at_{};
   Time shrunk_at_{};

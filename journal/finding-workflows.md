@@ -1,0 +1,41 @@
+# Finding workflows
+
+In 0.3.0 a tenant's token could list nothing, failed workflows couldn't be listed at all, and finding one customer's read every unfinished history.
+
+## Unfinished workflows
+The plan was a catalog that follows the notes and keeps ordered indexes by state, label and time. A plain scan of a copy of the tables proved enough, and needs no memory for indexes.
+The copy catches up for each request and doesn't follow, so it costs nothing between requests, and a list sees every start that was acknowledged before it.
+
+These are measured with `bench/machine/wake.py --labels --engines 1 --threads 2`, with a million workflows on three cores of a machine whose load average was over 100.
+
+| list over HTTP | rows | ms |
+| --- | --- | --- |
+| an engine's first | 100 | 2,067 |
+| waiting | 100 | 57 to 82 |
+| retrying | 0 | 43 to 50 |
+| one label of 5,000 | 100 | 40 to 51 |
+| completed | 100 | 7 to 17 |
+| ended, with one label | 100 | 7 to 19 |
+
+A signal reached its function in 3.2 ms (p99 37), and beside lists without a pause in 4.5 ms (p99 43). A table took 175 bytes for each workflow with its ID, a label and a fair key.
+The scan grows with the number of unfinished workflows, so ten million would take half a second (extrapolated), and would need the indexes after all.
+
+## Ended workflows
+| option | verdict |
+| --- | --- |
+| Labels as further tags of the start | It slows each start, and a trim takes the entry of a long workflow. |
+| Batches of IDs every 100 ms | A takeover repeats entries, so every client would have to drop repeats across pages. |
+| **One record for each workflow and label, with the result's number as its request ID** | The log drops the repeats. It costs one append for a failure, and one for each label. |
+| The same for every completed workflow | Not needed. Their results are dense among the notes, so a list reads those. |
+
+Rows were first built only from whole histories. That would have hidden the workflows that matter most, since one that has outlived the retention loses its input as soon as it fails. Such a row now comes without its labels.
+
+Children inherit the fair key, but not the labels. Otherwise cancelling a customer's workflows would also cancel the children that make their refunds.
+
+## Registering functions
+Restarting the dispatcher inside its process would have been the least code, but it repeats every open call, and each repeat uses up one of a step's attempts. So routes change in place.
+
+A restore must pause registered functions, or a restored copy would call production. The first version compared the `life` of the client's mark. A test showed that this also changes when all sequencers restart,
+which paused every function after `metalog down` and `up`. It now compares the ID of the last restore.
+
+Named credentials in the file would let whoever registers a function send them to any URL. So a registered function gets only the headers of a file's function on the same server.

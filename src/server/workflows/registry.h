@@ -1,0 +1,42 @@
+// The functions that were registered while the cluster ran. One held tag's last record has them all.
+#pragma once
+
+#include "server/workflows/context.h"
+
+namespace metalog::dispatcher {
+
+inline constexpr Bytes kRegistryTag = "$workflows/functions";
+
+struct Registration {
+  bool operator==(const Registration&) const = default;
+
+  std::string url;
+  uint64_t concurrency = 0;  // Zero stands for each engine's default, here and below.
+  uint64_t timeout_ms = 0;
+  uint64_t restore = 0;  // The log's last, when it was registered.
+};
+
+struct Registry {
+  // A restored copy must not call production.
+  bool is_paused(const Registration& function) const {
+    return last_restore != 0 && function.restore != last_restore;
+  }
+
+  std::map<std::string, Registration> functions;  // By prefix.
+  uint64_t seq = 0;
+  uint64_t last_restore = 0;
+};
+
+void read_registry(Log& log, const Callback<Registry>& done);
+
+// It may run several times, and may refuse.
+using RegistryChange = std::function<std::optional<client::Error>(Registry&)>;
+// A repeat with the same request ID changes nothing.
+void change_registry(Log& log, const std::string& id, const RegistryChange& change,
+                     const Callback<Registry>& done);
+
+// The file's functions, and then the registered ones that have other prefixes and aren't paused. Secrets stay
+// out of the log, so those get the headers and the authorities of a file's function on the same server.
+std::vector<Function> functions_in_force(const Options& file, const Registry& registry);
+
+}  // namespace metalog::dispatcher

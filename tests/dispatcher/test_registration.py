@@ -1,0 +1,87 @@
+"""An admin adds, changes and removes functions while the cluster runs."""
+
+import json
+
+import test_calls
+from api import Api
+from local_cluster import LocalCluster
+from secure_cluster import SecureCluster
+from watching import eventually
+
+
+class Registration(test_calls.FunctionCase):
+    def states(self):
+        functions = json.loads(self.do("functions", "list", "--json"))["functions"]
+        return {it["prefix"]: it["state"] for it in functions}
+
+    def test_the_first_function_outlasts_trims_and_restarts_and_the_last_leaves_nothing_held(self):
+        self.begin(LocalCluster)
+        url = f"http://127.0.0.1:{self.serve(self.wait_once).port}/"
+        for id in "ship/1", "ship/2":
+            self.do("workflows", "start", id)
+            self.do("functions", "register", "ship/", url)
+            self.await_state(id, "waiting")
+            self.do("trim", "--before", str(int(self.do("tail")) + 1))
+            self.cluster.run("down")
+            self.cluster.run("up")
+            self.do("workflows", "signal", id, "customs")
+            self.await_state(id, "ended")
+            self.assertEqual(self.do("functions", "remove", "ship/"), "")
+            eventually("nothing is held", lambda: not self.do("held", "$workflows/"))
+            self.do("trim", "--before", str(int(self.do("tail")) + 1))
+
+    def test_a_restore_pauses_it(self):
+        self.begin(LocalCluster)
+        self.do("functions", "register", "", f"http://127.0.0.1:{self.serve(self.wait_once).port}/")
+        backup = str(self.cluster.dir / "backup")
+        for command in ("backup", backup), ("down",), ("restore", backup), ("up",), ("down",), ("up",):
+            self.do(*command)
+        self.assertEqual(self.states(), {"": "paused"})
+        self.do("workflows", "start", "ship/1")
+        eventually("nothing serves it", lambda: self.show("ship/1")["unserved"])
+        self.assertEqual(self.show("ship/1")["state"], "running")
+        self.do("functions", "resume")
+        self.await_state("ship/1", "waiting")
+
+    def test_only_an_admin_registers_and_the_files_headers_go_only_to_their_own_server(self):
+        own, other = self.serve(self.wait_once), self.serve(self.wait_once)
+        self.begin(SecureCluster, "--function", f"file/=http://127.0.0.1:{own.port}/file")
+        self.cluster.run("down")
+        file = self.cluster.dir / "cluster.toml"
+        file.write_text(file.read_text().replace('"file/"', '"file/"\nheaders.X-Key = "secret"'))
+        self.cluster.run("up")
+        api = Api(self.cluster.nodes("engine")[0]["http"])
+
+        def call(method, key, token=self.flags[1], path="/v1/functions", **query):
+            return api.call(
+                method, path, None, {"Authorization": f"Bearer {token}", "Idempotency-Key": key}, query
+            )[0]
+
+        url, tenant = f"http://127.0.0.1:{own.port}", self.cluster.token("--read", "*", "--append", "*")
+        self.assertEqual(call("PUT", "k", tenant, url=url), 403)
+        self.assertEqual([call(method, "k", tenant) for method in ("GET", "DELETE")], [403, 403])
+        self.assertEqual(call("POST", "k", tenant, "/v1/functions/resume"), 403)
+        for bad in (
+            {"prefix": "file/"},
+            {"prefix": "a*"},
+            {"url": "ftp://a"},
+            {"concurrency": 0},
+            {"call_timeout": 0},
+        ):
+            self.assertEqual(call("PUT", "k", **{"url": url} | bad), 400)
+        self.assertEqual(self.states(), {"file/": "configured"})
+
+        # The last is a late repeat, and must not bring the first URL back.
+        for key, prefix, port in (
+            ("1", "b/", own.port),
+            ("2", "b/", other.port),
+            ("3", "a/", own.port),
+            ("1", "b/", own.port),
+        ):
+            self.assertEqual(call("PUT", key, prefix=prefix, url=f"http://127.0.0.1:{port}/new"), 200)
+        self.assertIn(f"b/*\thttp://127.0.0.1:{other.port}/new", self.do("functions", "list"))
+        self.do("functions", "register", "c/", f"http://127.0.0.1:{other.port}/new")
+        for prefix, server, header in ("a/", own, "secret"), ("c/", other, None):
+            self.do("workflows", "start", f"{prefix}1")
+            path, headers, _ = server.calls.get(timeout=test_calls.PATIENCE_S)
+            self.assertEqual((path, headers["X-Key"]), ("/new", header))
