@@ -5,6 +5,7 @@ Trials of 0.3.0 showed five faults of the dispatcher's one queue and fixed share
 | trial | 0.3.0 | now |
 | --- | --- | --- |
 | A signal, a cancel and a timer behind 10,000 starts of 0.2 s | 31 s | 0.1 s |
+| A new workflow's wait in a storm of timers | about the whole storm | 73 ms in a storm of 300,000 that took 23 s, against 40 ms before it |
 | A signal after a call whose answer was lost | the function's timeout | 2 s |
 | 20 s of work on a platform that refuses calls | 55 s | 21.0 s (simulated) |
 | A step with three attempts that kills its process, beside 20 healthy ones | it never ends | 3 calls, and all 20 succeed |
@@ -37,9 +38,10 @@ These runs are simulated. Three dispatchers have 1,000 workflows, which need 20 
 | --- | --- | --- |
 | A refused workflow goes to the front, and its fifth refusal is a failure. | 21.4, 157, 15 | 19.8, 1,678, 182 |
 | It goes to the back. Its 16th refusal is a failure, and so is any while all are refused. | 21.0, 162, 9 | 20.4, 2,015, 12 |
-| **The same, and the window doesn't grow right after a pause.** | 21.0, 157, 2 | 20.7, 1,054, 16 |
+| The same, and the window doesn't grow right after a pause. | 21.0, 157, 2; but 12 failures in a later run | 20.7, 1,054, 16 |
+| **The same, and pauses stay at 125 ms for the first 1.5 s.** These are the worst of 12 seeds. | 21.2, 235, 0 | 19.8, 1,232, 3 |
 
-The front of the queue looked right, since it keeps the order. But the same workflow is then every probe, and is blamed for the platform.
+The front of the queue looked right, since it keeps the order. But the same workflow is then every probe, and is blamed for the platform. Plain doubling of the pause let two dispatchers shut a third out, which then took the platform for down.
 The window also doubles with each second that has no refusal, because with calls of minutes their answers alone would take an hour to open it after a deploy.
 
 ## Suspects

@@ -268,7 +268,8 @@ void Roster::beat(std::function<void()> done, bool is_early) {
                             if (appended) newest_beat_ = std::max(newest_beat_, appended->seq);
                             if (!appended) {
                               context_.note_error(appended.error());
-                              hurry_at_ = context_.now() + Context::kPause;
+                              hurry_at_ = context_.now() +
+                                          context_.random.between(Context::kPause / 2, Context::kPause);
                             }
                             done();
                           });

@@ -10,6 +10,9 @@ constexpr double kShrinkFactor = 0.85;
 // Calls may take minutes, so after an outage their answers alone would open the window too slowly.
 constexpr Duration kDoublingPeriod = 1s;
 constexpr Duration kFirstPause = 10ms;
+// Other dispatchers may have filled the platform, and one that backed off far would seldom find a gap.
+constexpr Duration kLongestEarlyPause = 125ms;
+constexpr Duration kPatience = 1500ms;
 constexpr Duration kLongestPause = 1s;
 
 }  // namespace
@@ -32,7 +35,9 @@ void Throttle::on_refusal(Time now, size_t still_open) {
   refused_at_ = now;
   if (still_open > 0) return;
   // Even one call at a time is too fast.
-  pause_ = std::clamp(2 * pause_, kFirstPause, kLongestPause);
+  shut_out_since_ = std::min(shut_out_since_, now);
+  pause_ = now - shut_out_since_ < kPatience ? std::clamp(2 * pause_, kFirstPause, kLongestEarlyPause)
+                                             : kLongestPause;
   pause_until(now + pause_);
   refused_at_ = now + pause_;
 }
@@ -46,6 +51,7 @@ void Throttle::shrink(Time began, Time now) {
 void Throttle::on_other_answer() {
   if (pause_ < kFirstPause) window_ = std::min(window_ + 1 / window_, limit_);
   pause_ /= 2;
+  shut_out_since_ = kNever;
 }
 
 }  // namespace metalog::dispatcher

@@ -15,7 +15,7 @@ class Throttle {
   // When that next grows by itself.
   Time next_change(Time now) const;
 
-  // It has refused every call for some seconds.
+  // It has refused every call for a while.
   bool is_down() const;
 
   // `still_open` leaves the refused call out.
@@ -33,6 +33,7 @@ class Throttle {
   double window_;
   Time refused_at_{};
   Time shrunk_at_{};
+  Time shut_out_since_ = kNever;
   Duration pause_{};
   Time paused_until_{};
 };
