@@ -10,15 +10,15 @@ constexpr Duration kAnchorDelay = 1100ms;
 
 using Undo = std::function<void()>;
 
-Undo set_file_aside(SimCluster& cluster, Host& host, Random& random) {
-  const std::string name = host.disk().folder().random_name(random, one_of(random, {"", "segment-"}));
+Undo set_file_aside(SimCluster& cluster, Host& host, const std::string& kind, Random& random) {
+  const std::string name = host.disk().folder().random_name(random, kind);
   if (name.empty()) return [] {};
   cluster.world().trace("FAULT", "set aside ", host.name(), " ", name);
   return [&host, file = host.disk().set_aside(name)] { host.disk().put_back(file); };
 }
 
-Undo flip_bit(SimCluster& cluster, Host& host, const Folder& anchored) {
-  const std::optional<Flip> flip = host.disk().flip_random_bit();
+Undo flip_bit(SimCluster& cluster, Host& host, const std::string& kind, const Folder& anchored) {
+  const std::optional<Flip> flip = host.disk().flip_random_bit(kind);
   if (!flip) return [] {};
   const auto undo = [flip] { flip->undo(); };
   const std::shared_ptr<Inode> old = anchored.find(flip->file);
@@ -44,14 +44,17 @@ void mislay_files(SimCluster& cluster, Random& random) {
   for (Host* host : hosts) anchored.push_back(host->disk().backup());
   if (flips > 0) cluster.run_for(kAnchorDelay);
 
-  const double restarts = one_of(random, {0.5, 1.0});
+  // One replica that is barely hurt would refill the others, and hide what they have destroyed.
+  const std::string kind = one_of(
+      random, {"", "segment-", "segment-", "segment-", "drafts", "manifest-", "index", "held-", "purged-"});
+  const double restarts = one_of(random, {0.5, 1.0, 1.0});
   std::vector<Undo> undos;
   for (size_t i = 0; i < hosts.size(); ++i) {
     Host& host = *hosts[i];
     if (random.chance(restarts)) host.end(random.chance(0.5) ? Ending::kPowerLoss : Ending::kCrash);
     for (size_t left = one_of<size_t>(random, {1, 1, 2}); left > 0; --left) {
-      undos.push_back(random.chance(flips) ? flip_bit(cluster, host, anchored[i])
-                                           : set_file_aside(cluster, host, random));
+      undos.push_back(random.chance(flips) ? flip_bit(cluster, host, kind, anchored[i])
+                                           : set_file_aside(cluster, host, kind, random));
     }
     host.boot();
   }

@@ -57,7 +57,7 @@ void Folder::make(Change change) {
 std::string Folder::random_name(Random& random, const std::string& name_part) const {
   std::vector<std::string> names;
   for (const auto& [name, inode] : visible_) {
-    if (name.find(name_part) != std::string::npos) names.push_back(name);
+    if (name.find(name_part) != std::string::npos && !inode->written_blocks().empty()) names.push_back(name);
   }
   return names.empty() ? "" : names[random.below(names.size())];
 }

@@ -42,7 +42,7 @@ class Folder {
   // The name of a file that has these bytes. Empty if none has.
   std::string file_with(Bytes bytes) const;
 
-  // Of a file whose name contains `name_part`. Empty if there is none.
+  // Of a file that isn't all zeros, and whose name contains `name_part`. Empty if there is none.
   std::string random_name(Random& random, const std::string& name_part) const;
 
   std::shared_ptr<Inode> create(const std::string& name,
