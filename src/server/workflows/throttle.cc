@@ -19,7 +19,7 @@ constexpr Duration kLongestPause = 1s;
 
 double Throttle::grown(Time now) const {
   if (window_ >= limit_) return limit_;
-  const auto doublings = std::min<int64_t>((now - refused_at_) / kDoublingPeriod, 32);
+  const auto doublings = std::clamp<int64_t>((now - refused_at_) / kDoublingPeriod, 0, 32);
   return std::min(std::ldexp(window_, static_cast<int>(doublings)), limit_);
 }
 
