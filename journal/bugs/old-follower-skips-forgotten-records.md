@@ -18,4 +18,4 @@ An old client's read that doesn't wait can't be told from a first one, and stays
 
 **Cost.** An old client's waiting read [may be stopped in vain](old-forgetting-stops-a-reader.md) long after a forgetting (reasoned).
 
-**Test.** The case of this name.
+**Since then.** [One rule for all readers](../readers-and-forgetting.md) has replaced this guard, and the case `old-follower-begins-past-forgotten-records` its test.
