@@ -1,10 +1,21 @@
 // Erasures that are ordered after a backup's cut, while it still copies.
 #include "backup/rig.h"
+#include "common/wire/erasure_pause.h"
 
 namespace metalog::sim {
 namespace {
 
 constexpr size_t kRecords = 10;
+
+// It becomes true when a backup asks for a pause.
+std::shared_ptr<const bool> watch_for_a_pause(Network& network) {
+  const auto is_asked = std::make_shared<bool>();
+  network.add_filter([is_asked](const Host& /*from*/, const Host& /*to*/, const Message& sent) {
+    *is_asked |= sent.type == wire::PauseErasures::kType;
+    return Treatment::kDeliver;
+  });
+  return is_asked;
+}
 
 class ErasingPastTheCut : public testing::Test, public Rig {
  protected:
@@ -43,6 +54,14 @@ class ErasingPastTheCut : public testing::Test, public Rig {
     SimCluster restored(same_shape());
     ASSERT_TRUE(restore(restored));
     expect_data_of(count, restored);
+  }
+
+  // As release 0.3.0 may have.
+  void list_the_erasure_in_the_manifest() {
+    backup::Manifest old = *manifest();
+    old.later_erasures = {cluster.state().erasures().at(1)};
+    old.later_erasures[0].upto = std::min(old.later_erasures[0].upto, old.state.tail());
+    put_file(backup::kManifestName, backup::encode_manifest(old));
   }
 
   Client& client = cluster.engine(0);
@@ -141,9 +160,12 @@ TEST_F(ErasingPastTheCut, LeavesTheFolderWithTheRestoredClustersNextBackup) {
 
 TEST_F(ErasingPastTheCut, ThatAnOldManifestListsIsRestoredAndSparesTheSamePlaces) {
   back_up();
+  for (int i = 0; i < 3; ++i) {
+    cluster.power_cycle_all();
+    ASSERT_TRUE(cluster.settle());
+  }
   client.erase({person, append(person, 5).back()});
-  later_erasures = {cluster.state().erasures().at(1)};
-  later_erasures[0].upto = manifest()->state.tail();
+  list_the_erasure_in_the_manifest();
   SimCluster restored(same_shape());
   ASSERT_TRUE(restore(restored));
   expect_data_of(0, restored);
@@ -151,6 +173,50 @@ TEST_F(ErasingPastTheCut, ThatAnOldManifestListsIsRestoredAndSparesTheSamePlaces
       restored.engine(0).insist(append_of(person, "back", {.data = "new address", .also = {city}})).ok());
   restored.run_until("a purge", [&] { return restored.find_on_disks("secret").empty(); });
   expect_data_of(1, restored);
+}
+
+TEST_F(ErasingPastTheCut, LeavesNothingInTheBackupOfAClusterThatWasRestoredWithoutIt) {
+  const uint64_t whole_bytes = back_up().copied_bytes;
+  SimCluster restored(same_shape());
+  ASSERT_TRUE(restore(restored));
+  ASSERT_TRUE(restored.settle());
+  client.erase({person, client.tail()});
+  list_the_erasure_in_the_manifest();
+  back_up_from(restored);
+  EXPECT_GE(back_up().copied_bytes, whole_bytes);  // Any of the folder's pieces may lack the person's data.
+  expect_restored_data_of(kRecords);
+}
+
+// It copies about 14 records a second, and 25 without its rate.
+struct ChasingErasures : ErasingPastTheCut {
+  ChasingErasures() {
+    options.erasure_pause = 500ms;
+    append(filler, 40, 1000);
+    start_backup();
+    machine->options.link.delay = 20ms;
+  }
+
+  void append_and_erase(size_t count, Duration gap) {
+    for (size_t i = 0; i < count && !outcome; ++i, cluster.run_for(gap))
+      client.erase({"stranger", append(filler, 1, 1000).back()});
+  }
+};
+
+TEST_F(ChasingErasures, EndsThoughItGainsSlowly) {
+  append_and_erase(1000, 105ms);
+  ASSERT_TRUE(outcome);
+  expect_success();
+  expect_exact_restore();
+}
+
+TEST_F(ChasingErasures, PausesThemAgainIfABurstHasWastedThePause) {
+  for (const auto is_paused = watch_for_a_pause(cluster.network()); !*is_paused && !outcome;)
+    append_and_erase(1, 50ms);
+  for (size_t i = 0; i < 5000 && !outcome; ++i, cluster.run_for(20ms))
+    client.erase({text("stranger", i), client.tail()});
+  ASSERT_TRUE(outcome);
+  expect_success();
+  expect_exact_restore();
 }
 
 // Several programs each keep appending a new address, and erasing the one before.
@@ -202,6 +268,16 @@ TEST_F(SteadyErasures, WaitForTheBackupToReachOneCut) {
   cluster.run_for(300ms);
   EXPECT_GT(cluster.state().erasures().count(), manifest()->state.erasures().count());
   EXPECT_LT(longest_erase, 2s);
+  expect_an_address_for_each();
+}
+
+TEST_F(SteadyErasures, WaitUnderTheNextLeaderToo) {
+  cluster.run_until("the pause", [is_paused = watch_for_a_pause(cluster.network())] { return *is_paused; });
+  cluster.run_for(10ms);
+  ASSERT_FALSE(outcome);
+  cluster.leader()->restart();
+  const Result<BackupSummary> summary = await_backup();
+  ASSERT_TRUE(summary) << summary.failure().message;
   expect_an_address_for_each();
 }
 

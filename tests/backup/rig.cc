@@ -66,10 +66,16 @@ BackupSummary Rig::back_up() {
 }
 
 Result<backup::Manifest> Rig::manifest() {
-  auto read =
-      backup::read_finished(Workshop(cluster, cluster.world().cluster(), folder().backup()).shelf.disk());
-  if (read) read->later_erasures = later_erasures;
-  return read;
+  return backup::read_finished(Workshop(cluster, cluster.world().cluster(), folder().backup()).shelf.disk());
+}
+
+void Rig::put_file(const std::string& name, Bytes content) {
+  World world(1, cluster.world().cluster());
+  SimDisk& disk = world.add_host("shelf", make_address(Role::kEngine, 1)).disk();
+  disk.restore(folder().backup());
+  std::ignore = disk.remove(name);
+  ASSERT_TRUE((*disk.open(name, {.create = true}))->write(0, content));
+  folder().restore(disk.backup());
 }
 
 ClusterOptions Rig::with_same_id(ClusterOptions shape) {

@@ -22,6 +22,7 @@ class Rig {
   void back_up_from(SimCluster& other);
   SimDisk& folder() { return machine->disk(); }
   Result<backup::Manifest> manifest();
+  void put_file(const std::string& name, Bytes content);
 
   // For a cluster that can be restored to. Each call gives another seed.
   ClusterOptions with_same_id(ClusterOptions shape);
@@ -43,7 +44,6 @@ class Rig {
   TrueLog truth{cluster};
   BackupOptions options{
       .speeds_up = false, .save_interval = 20ms, .chunk_bytes = 2 * kKiB, .piece_bytes = 8 * kKiB};
-  std::vector<Erasure> later_erasures;  // `manifest` lists them, as one of release 0.3.0 may.
   Host* machine = nullptr;
   std::optional<Result<BackupSummary>> outcome;
 

@@ -81,15 +81,6 @@ class Backups : public testing::Test, public Rig {
     return names;
   }
 
-  void put_file(const std::string& name, Bytes content) {
-    World world(1, cluster.world().cluster());
-    SimDisk& disk = world.add_host("shelf", make_address(Role::kEngine, 1)).disk();
-    disk.restore(folder().backup());
-    std::ignore = disk.remove(name);
-    ASSERT_TRUE((*disk.open(name, {.create = true}))->write(0, content));
-    folder().restore(disk.backup());
-  }
-
   // The last backup has 3 records, and an unfinished one has filled the folder's disk.
   void run_out_of_room() {
     append(tag, 3);

@@ -10,18 +10,17 @@ constexpr Duration kRenewalInterval = wire::kLongestErasurePause / 4;
 }  // namespace
 
 Status Chase::on_move(uint64_t gap) {
-  if (gap < std::exchange(last_gap_, gap) / 2 || env_.now < pause_until_) return {};
-  if (stage_ == Stage::kPaced && options_.speeds_up) {
-    stage_ = Stage::kUnpaced;
-  } else if (stage_ != Stage::kPausingErasures) {
-    stage_ = Stage::kPausingErasures;
-    pause_until_ = env_.now + options_.erasure_pause;
-  } else {
+  const uint64_t gap_before = std::exchange(last_gap_, gap);
+  if (options_.speeds_up && gap >= gap_before / 2 && !std::exchange(is_unpaced_, true)) return {};
+  if (gap < gap_before || env_.now < pause_until_) return {};
+  // A burst of appends may have wasted a pause, but another is worth it only from much nearer.
+  if (gap >= std::exchange(gap_at_pause_, gap) / 2) {
     return Failure{text(
         "the backup is unfinished, and the next goes on from here: erasures keep coming, and a pause of ",
         options_.erasure_pause / 1s,
         " s was too short to catch up with them. Allow a longer one with --pause-erasures SECONDS")};
   }
+  pause_until_ = env_.now + options_.erasure_pause;
   return {};
 }
 

@@ -12,20 +12,16 @@ class Chase {
 
   // The cut has to move by so many records. It fails if no measure is left.
   Status on_move(uint64_t gap);
-  bool lifts_rate() const {
-    return (options_.speeds_up && stage_ > Stage::kPaced) || env_.now < pause_until_;
-  }
+  bool lifts_rate() const { return is_unpaced_ || env_.now < pause_until_; }
   // Keeps the pause up. Returns when to call it again.
   Time poll(Address leader);
 
  private:
-  // A fixed rate is lifted only for the pause.
-  enum class Stage { kPaced, kUnpaced, kPausingErasures };
-
   Env& env_;
   const BackupOptions& options_;
-  Stage stage_ = Stage::kPaced;
+  bool is_unpaced_ = false;  // Never at a fixed rate, which is lifted only for a pause.
   uint64_t last_gap_ = UINT64_MAX;
+  uint64_t gap_at_pause_ = UINT64_MAX;
   Time pause_until_{};
   Time renew_at_{};
 };
