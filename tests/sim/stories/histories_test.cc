@@ -309,7 +309,7 @@ TEST_F(OneSequencer, TheWordOfTwoOldReplicasIsNotEnoughAndNoExcuseOverrulesTheTh
   cluster.network().heal();
   cluster.run_for(1s);
   excuse(current);
-  EXPECT_THAT(first.health().problem, HasSubstr("has seen entries of the metalog that this sequencer lacks"));
+  EXPECT_THAT(first.health().problem, HasSubstr("store2 has seen entries of the metalog"));
 }
 
 // The empty one may be a node that was removed, and so none of the f that may fail.
@@ -365,6 +365,19 @@ TEST_F(OneSequencerAndTwoReplicas, RestartsBesideAnEmptiedReplicaOnceThatIsExcus
               HasSubstr("store0 can't, since its folder is empty"));
   excuse(cluster.storage(0));
   append("later", 1);
+}
+
+// With a fan-out of 2, the cluster counts as large, and storage loops follow the metalog through relays.
+struct OneSequencerAndRelays : Histories {
+  OneSequencerAndRelays()
+      : Histories({.sequencers = 1, .storage_nodes = 6, .shards = 1, .relays = 3, .tuning = {.fan_out = 2}}) {
+  }
+};
+
+TEST_F(OneSequencerAndRelays, GetsTheConsentOfLoopsThatHaveNoReplica) {
+  cluster.sequencer(0).restart();
+  cluster.run_for(3s);
+  EXPECT_NE(cluster.leader(), nullptr);
 }
 
 struct TwoSequencers : Histories {

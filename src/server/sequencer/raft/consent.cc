@@ -41,13 +41,19 @@ bool Consent::is_refused() const {
   return std::ranges::any_of(answers_, [](const auto& item) { return item.second == Answer::kRefuses; });
 }
 
+std::string Consent::refuser() const {
+  const auto found =
+      std::ranges::find(asked_, Answer::kRefuses, [this](const Member& node) { return answer_of(node); });
+  return found == asked_.end() ? "a storage node" : "storage node " + found->name;
+}
+
 std::string Consent::obstacle() const {
   if (is_refused()) {
     const std::optional<IncarnationId> restore = tip_.lineage().restore();
     return text(
-        "a storage node has seen entries of the metalog that this sequencer lacks, so its folder is empty, "
-        "old or "
-        "restored: start any other sequencers, put back its newest folder, or finish the restore",
+        refuser(),
+        " has seen entries of the metalog that this sequencer lacks, so the sequencer's folder is empty, old "
+        "or restored: start any other sequencers, put back its newest folder, or finish the restore",
         restore ? text(" with `--join ", format_restore_id(*restore), '`') : "",
         ". Keep the storage nodes' folders");
   }

@@ -39,6 +39,7 @@ class Consent {
 
   Answer answer_of(const Member& node) const;
   const Member* first_lacking() const;
+  std::string refuser() const;
 
   Env& env_;
   const State tip_;
