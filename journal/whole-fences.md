@@ -15,6 +15,8 @@ The node keeps asking both ways until its own majority answers first, so only it
 
 Trims still timed out in the prototype, since commands went only straight to the sequencers. Now an engine sends a repeat through its relay too. The relay passes it on under a token of its own, so the leader needed no change.
 
+Two rules still took a node without a majority for one that can't read, and were deleted. Records didn't age while the engines reached only the leader, and the lead didn't pass to the one sequencer that a needed relay reached.
+
 ## Many slow relays
 A node compared its relay with a spare and with a few that rank higher. With 18 of 19 relays delayed by 2 s, some engine never found the quick one in 15 of 20 simulated runs.
 Now a node whose way takes over half a second asks the next relay for a fence five times a second, and moves to one that answers first.

@@ -59,14 +59,6 @@ bool Attendance::has_engine(const std::function<bool(const wire::Presence&)>& fi
   return false;
 }
 
-bool Attendance::has_reading_engine(const std::vector<Address>& sequencers, size_t majority) const {
-  return has_engine([&](const wire::Presence& engine) {
-    const size_t reached = std::ranges::count_if(
-        sequencers, [&](Address sequencer) { return !complains(engine.loop, sequencer); });
-    return engine.bypassed || reached >= majority;
-  });
-}
-
 size_t Attendance::complaints(Address loop) const {
   const auto found = complaints_.find(loop);
   return found == complaints_.end() ? 0 : found->second.all;

@@ -20,8 +20,6 @@ class Attendance {
 
   bool present(Address loop) const { return heard_.contains(loop); }
   bool has_engine(const std::function<bool(const wire::Presence&)>& fits = nullptr) const;
-  // The same for one that can get fences: through a relay, or from so many of these sequencers.
-  bool has_reading_engine(const std::vector<Address>& sequencers, size_t majority) const;
   // How many loops fail to connect to this one.
   size_t complaints(Address loop) const;
   bool complains(Address loop, Address about) const;

@@ -159,10 +159,8 @@ void Leader::do_chores() {
 }
 
 void Leader::keep_time() {
-  const std::vector<Address>& all = raft_.sequencers();
-  const bool serving = can_commit(raft_) &&
-                       progress_.attendance().has_reading_engine(all, raft::majority_of(all.size())) &&
-                       !first_shard_down(raft_.tip(), progress_);
+  const bool serving =
+      can_commit(raft_) && progress_.attendance().has_engine() && !first_shard_down(raft_.tip(), progress_);
   if (const auto tick = timekeeper_.advance(serving)) raft_.propose(*tick);
 }
 
@@ -244,15 +242,10 @@ std::optional<Address> Leader::sought_by_engines() const {
   for (const Address sequencer : raft_.sequencers()) {
     if (is_no_worse(sequencer) && suits_an_engine(sequencer)) return sequencer;
   }
-  // A relay that misses the leader may be those engines' only way to storage. One that any node misses, or
-  // that reaches too few sequencers for a fence, is no such way, and the heir would hand the lead back.
+  // A relay that misses the leader may be those engines' only way to storage. One that any node misses is no
+  // such way, and the heir would hand the lead back.
   const auto is_lost_relay = [&](Address loop) {
-    const auto is_sought = [&](const auto& item) {
-      return std::ranges::binary_search(item.second.loops, loop);
-    };
-    const size_t reached = std::ranges::count_if(sought_, is_sought);
-    return role_of(loop) == Role::kRelay && !attendance.present(loop) && attendance.complaints(loop) == 0 &&
-           reached >= raft::majority_of(raft_.sequencers().size());
+    return role_of(loop) == Role::kRelay && !attendance.present(loop) && attendance.complaints(loop) == 0;
   };
   for (const auto& [sequencer, sought] : sought_) {
     if (attendance.has_engine() && is_no_worse(sequencer) && std::ranges::any_of(sought.loops, is_lost_relay))

@@ -68,11 +68,16 @@ TEST_F(Ageing, GoesOnWhileOneEngineAndOneReplicaAreCutOff) {
 }
 
 TEST_F(Ageing, StopsWhileNoEngineGetsAFence) {
-  std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
-  std::erase(followers, &cluster.leader()->host());
-  put_firewall(network(), cluster.hosts(Role::kEngine), followers);
+  put_firewall(network(), cluster.hosts(Role::kEngine), cluster.hosts(Role::kSequencer));
   cluster.run_for(1s);
   expect_no_ageing_until([&] { network().heal(); });
+}
+
+TEST_F(Ageing, GoesOnWhileTheEnginesReachOnlyTheLeader) {
+  put_firewall(network(), cluster.hosts(Role::kEngine), following_sequencers(cluster));
+  for (int i = 0; i < 12; ++i, cluster.run_for(1s)) ASSERT_TRUE(engine(0).call(Read{.limit = 0}, 1s).ok());
+  EXPECT_GT(cluster.state().trims().before, SeqNum(1));
+  network().heal();
 }
 
 TEST_F(Ageing, StopsWhileSyncsFail) {
@@ -126,6 +131,11 @@ class OneRelay : public Story {
 
 TEST_F(OneRelay, ThatIsCutOffFromStorageIsPassedBy) {
   put_firewall(network(), cluster.hosts(Role::kStorage), {&relay});
+  expect_engines_to_do_without_it();
+}
+
+TEST_F(OneRelay, ThatNoSequencerHearsIsPassedBy) {
+  for (const Host* sequencer : cluster.hosts(Role::kSequencer)) network().block(relay, *sequencer);
   expect_engines_to_do_without_it();
 }
 
@@ -210,6 +220,25 @@ TEST_F(CutOffEnginesBehindARelay, GetAnotherLeaderIfTheRelayMissesTheOnlySequenc
   put_firewall(network(), cluster.hosts(Role::kRelay), leader->loops);
   cluster.run_for(10s);
   EXPECT_TRUE(engine(0).call(append_of(tag, "ship"), 10s).ok());
+  network().heal();
+}
+
+TEST_F(CutOffEnginesBehindARelay, AreLedByTheOnlySequencerThatTheRelayReaches) {
+  append(tag, "charge");
+  Host* reached = following_sequencers(cluster).back();
+  std::vector<Host*> others = cluster.hosts(Role::kSequencer);
+  std::erase(others, reached);
+  put_firewall(network(), cluster.hosts(Role::kEngine), following_sequencers(cluster));
+  put_firewall(network(), cluster.hosts(Role::kEngine), cluster.hosts(Role::kStorage));
+  cluster.run_for(5s);
+  put_firewall(network(), cluster.hosts(Role::kRelay), others);
+  cluster.run_for(10s);
+  const Term term = cluster.state().term();
+  for (int i = 0; i < 10; ++i, cluster.run_for(1s)) {
+    ASSERT_TRUE(engine(0).call(append_of(tag, text("ship", i)), 1s).ok()) << i;
+    ASSERT_TRUE(engine(1).call(Read{.tag = tag}, 1s).ok()) << i;
+  }
+  EXPECT_EQ(cluster.state().term(), term);
   network().heal();
 }
 
