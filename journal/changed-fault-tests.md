@@ -431,3 +431,18 @@ A model that didn't write it read the case that it changed, and ran it. This ver
 | test | change | verdict |
 | --- | --- | --- |
 | `restoring-a-halted-storage-nodes-host-stops-its-sequencer` | It restores only the storage node, which was its control. The control moves the folder aside, and the old steps are under `--whole-host`. | As strict as the manual's new promise in what it asks: no halt, a healthy cluster and every record, with the same limits. It leaves out two things, which both work (run): the host's other nodes keep running, and the restored node is the only copy left. But it is weaker than the old case, and shows no fix: it passes on the program that had the bug. The old steps weren't wrong. They passed before a22b052b and still fail (run), and `ctest` no longer ran them. So `restoring-a-whole-host-late-stops-its-sequencer` now does, and the bug is open. |
+
+## Restores, consent, one cut, secrets and whole fences (56586ffc, 758ba4c9 to c2cce8a8, 7b5965d3)
+A model that wrote none of them compared each test that they changed with that of 0.3.0. These verdicts are model-made.
+
+| test | change | verdict |
+| --- | --- | --- |
+| Four cases, `test_backup.py` and the stories of `SecondRestore` | A late host passes `--join`, and a sequencer that must halt is of another restore. | As strict: no verdict or limit changed. |
+| `RestartsWithoutOneReplica`, `RestartsBesideAnEmptiedReplica` | They demand no leader, an excuse, and then the old success. | The new rule demands it, and they ask more than before. |
+| The random runs' operator, and the fake storage loop | One excuses the nodes that a health check names, and the other claims an anchor. | The new rule demands both. The operator would also excuse a healthy node that is wrongly awaited, so a new story demands an unattended start with relays and loops that have no replica. |
+| `LeavesNothingInTheBackupOfAClusterThatWasRestoredWithoutIt` | Deleted, since no backup writes such a manifest. | Weaker: a folder of 0.3.0 may have one, and the rule for it was left without a test. It is back, with the manifest written by the test. |
+| `AnErasureAfterTheCutDoesNotPass...`, and the stories of `ErasingPastTheCut` | Their cuts now have the erasure. | The new rule demands it, and their oracle is stricter. The story of an old manifest has gained the later epochs that one of them had covered. |
+| The secret's tests and case | They demand a refusal, and the same keys after `--convert`. | The new rule demands it. Two inputs that were dropped without need are back. |
+| `ThatReachesOnlyTheLeaderIsPassedBy`, `OneThatReachesOnlyTheLeaderFailsItsHealthCheck` | Such nodes must now serve. | As strict. No test was left of a relay that hears the leader and gets no fence, so `ThatNoSequencerHearsIsPassedBy` joins them. |
+| `Ageing.StopsWhileNoEngineGetsAFence` | Changed by this reader: its engines now miss the leader too. | Its engines did get fences, so it demanded that a serving cluster keep old records. Its old steps now demand ageing. |
+| `MostRelaysSlow`, `lead-flaps-beside-a-relay-without-fences` | No skip, more seeds, and no failed call. | Stricter. |

@@ -53,7 +53,8 @@ TEST_F(SecretFile, OtherBytesAreRefusedAndKeepTheirKeysWhenConverted) {
   const std::string digits = Secret::generate();
   for (const std::string& content :
        {digits + "\xc3\xbc\n", digits + "\xfc\n", digits + '\0', as_windows_saves(digits + "\xfc\n", true),
-        as_windows_saves(digits, true).substr(2), "\xff\xfe\r\n" + std::string(32, '\x80')}) {
+        as_windows_saves(digits, true).substr(2), '\0' + as_windows_saves(digits, true).substr(2, 63),
+        std::string(32, '\xf1') + " \xe5\n", "\xff\xfe\r\n" + std::string(32, '\x80')}) {
     const Result<Secrets> refused = save(content);
     ASSERT_FALSE(refused);
     EXPECT_THAT(refused.failure().message, HasSubstr("must be printable ASCII"));
