@@ -445,4 +445,5 @@ A model that wrote none of them compared each test that they changed with that o
 | The secret's tests and case | They demand a refusal, and the same keys after `--convert`. | The new rule demands it. Two inputs that were dropped without need are back. |
 | `ThatReachesOnlyTheLeaderIsPassedBy`, `OneThatReachesOnlyTheLeaderFailsItsHealthCheck` | Such nodes must now serve. | As strict. No test was left of a relay that hears the leader and gets no fence, so `ThatNoSequencerHearsIsPassedBy` joins them. |
 | `Ageing.StopsWhileNoEngineGetsAFence` | Changed by this reader: its engines now miss the leader too. | Its engines did get fences, so it demanded that a serving cluster keep old records. Its old steps now demand ageing. |
+| `age-retention-deletes-while-no-engine-can-read` | Changed by this reader: the leader is cut off together with the engines. | Its old scene is no outage any more. Its verdict and times are the same. |
 | `MostRelaysSlow`, `lead-flaps-beside-a-relay-without-fences` | No skip, more seeds, and no failed call. | Stricter. |

@@ -6,8 +6,6 @@
 
 **Cause:** Any engine that the leader heard made the served time run, though a fence needs a majority.
 
-**Fix:** It takes an engine that has a serving relay, or that doesn't fail to connect to most sequencers.
-
-**Cost:** Appends may go on in that state, and the disks fill. `status` names the sequencers that can't be reached (reasoned).
+**Fix:** At first it took an engine with a serving relay or a way to most sequencers, so the disks could fill while appends went on. Now [the leader gives whole fences](../whole-fences.md), and every engine that it hears can read.
 
 **Test:** `Ageing.StopsWhileNoEngineGetsAFence` in tests/sim/stories/progress_test.cc, and the case of this name.
