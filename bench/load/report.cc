@@ -45,6 +45,7 @@ Json json_of(const Histogram& histogram) {
   return {{"count", histogram.count()},
           {"mean", rounded(histogram.mean_ms())},
           {"p50", rounded(histogram.quantile_ms(0.5))},
+          {"p90", rounded(histogram.quantile_ms(0.9))},
           {"p99", rounded(histogram.quantile_ms(0.99))},
           {"p999", rounded(histogram.quantile_ms(0.999))},
           {"max", rounded(histogram.max_ms())}};

@@ -59,7 +59,7 @@ size_t Delays::count_ahead(Address address, Duration Series::*level, std::span<c
   const Peer& peer = find(address);
   return std::ranges::count_if(others, [&](Address other_address) {
     const Peer& other = find(other_address);
-    return clearly_longer(peer.shortest.*level, other.shortest.*their_level, tuning_.tolerable_queue) ||
+    return clearly_longer(peer.shortest.*level, other.shortest.*their_level, margin_) ||
            clearly_longer(peer.longest.*level, other.longest.*their_level, kOrdinaryStall);
   });
 }

@@ -8,7 +8,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
 
-#include "common/actor/tuning.h"
 #include "common/base/awake_clock.h"
 #include "common/wire/address.h"
 
@@ -20,7 +19,8 @@ class Delays {
   static constexpr int kPeriods = 6;
   static constexpr Duration kMemory = kPeriods * kPeriod;
 
-  Delays(const AwakeClock& clock, const Tuning& tuning) : clock_(clock), tuning_(tuning) {}
+  // A shortest delay must exceed another by `margin` to count as longer.
+  Delays(const AwakeClock& clock, Duration margin) : clock_(clock), margin_(margin) {}
 
   void note(Address peer, Duration delay);
   // Call it in each turn. True if a period has ended, which alone changes the answers below.
@@ -57,7 +57,7 @@ class Delays {
   const Peer& find(Address address) const;
 
   const AwakeClock& clock_;
-  const Tuning& tuning_;
+  const Duration margin_;
   boost::unordered_flat_map<Address, Peer> peers_;
   Time period_ends_{};
 };

@@ -36,7 +36,8 @@ class LeaderWatch {
   Env& env_;
   const AwakeClock& clock_;
   raft::Raft& raft_;
-  Delays delays_{clock_, env_.tuning};
+  // An append makes about three round trips over the leader's link.
+  Delays delays_{clock_, env_.tuning.tolerable_queue / 3};
   Time busy_until_{};
   Time time_at_{};
 

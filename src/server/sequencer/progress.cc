@@ -38,7 +38,7 @@ Progress::Progress(const AwakeClock& clock, const State& tip, const Tuning& tuni
       tip_(tip),
       fan_out_(tuning.fan_out),
       unheard_{.heard = clock.now() + kNewLeaderGrace},
-      delays_(clock, tuning),
+      delays_(clock, tuning.tolerable_queue),
       shards_(tip.shard_count()) {
   for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     std::ranges::fill(shards_[id].lately_ordered, tip.shard(id).ordered.length);

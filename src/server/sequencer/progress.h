@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "common/actor/tuning.h"
 #include "server/ordering/state.h"
 #include "server/sequencer/attendance.h"
 #include "server/sequencer/delays.h"

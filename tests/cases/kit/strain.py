@@ -44,8 +44,9 @@ class Strained(SecuredCluster):
     def bench(self, *words, **more):
         return self.start_bench(*words, **more)()
 
-    def peak(self, flags):
-        return self.bench(f"--functions 6000 --threads 3 --warmup 2 --seconds 4 {flags}")["steps_per_s"]
+    def peak(self, flags, warmup=2, seconds=4):
+        closed_loop = f"--functions 6000 --threads 3 --warmup {warmup} --seconds {seconds}"
+        return self.bench(f"{closed_loop} {flags}")["steps_per_s"]
 
 
 def rates(report):

@@ -9,7 +9,8 @@ from kit.case import CONTROL, finish
 from kit.strain import Strained, rates, series
 
 c = Strained({"retention.age": "40s"}, server_cores=1)
-peak = c.peak("--retention 40")
+# A young cluster has no index to merge yet, and does more than it can keep up.
+peak = c.peak("--retention 40 --connections 70", warmup=20, seconds=10)
 burst = f"--burst-rate {(0.9 if CONTROL else 3) * peak} --burst-at 5 --burst-seconds 30"
 flags = f"--rate {0.7 * peak} {burst} --seconds 60 --window 1 --retention 40"
 report = c.bench(f"{flags} --connections 70 --max-functions {int(30 * peak)} --threads {len(c.load_cores)}")
@@ -19,7 +20,7 @@ print("p99, ms:", *series(report, "step_ms", "p99"))
 
 
 def surely_timely(steps):
-    return steps["count"] * (0.99 if steps["p99"] <= 1000 else 0.5 if steps["p50"] <= 1000 else 0)
+    return steps["count"] * max((n for n in (50, 90, 99) if steps[f"p{n}"] <= 1000), default=0) / 100
 
 
 timely = mean(surely_timely(window["step_ms"]) for window in report["windows"][40:]) / (0.7 * peak)

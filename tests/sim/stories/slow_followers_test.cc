@@ -54,5 +54,24 @@ TEST_F(SlowFollowers, OneThatFellBehindForAMomentCatchesUpFromItsStream) {
   EXPECT_LT(follower.metric("storage_pulled_bytes_total") - pulled, 10 * kRecordBytes);
 }
 
+TEST_F(SlowFollowers, OneWhoseDiskIsTooSlowPullsLittleThatItCannotWrite) {
+  follower.options.link.bytes_per_second = LinkOptions().bytes_per_second;
+  follower.disk().options.cost = 150ms;
+  write_for(2s);
+  const double taken_before = follower.metric("storage_pulled_bytes_total");
+  double sent = 0;
+  const size_t filter =
+      network().add_filter([&](const Host& /*from*/, const Host& /*to*/, const Message& message) {
+        if (message.type == storage::Pulled::kType) sent += static_cast<double>(message.body.size());
+        return Treatment::kDeliver;
+      });
+  write_for(3s);
+  network().remove_filter(filter);
+  const double taken = follower.metric("storage_pulled_bytes_total") - taken_before;
+  EXPECT_GT(taken, 0);
+  EXPECT_LT(sent, 2 * taken);
+  follower.disk().options.cost = {};
+}
+
 }  // namespace
 }  // namespace metalog::sim

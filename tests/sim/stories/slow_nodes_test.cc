@@ -66,6 +66,12 @@ TEST_P(SlowNodes, ALeaderWithASlowAndLossyNetworkLosesTheLead) {
   expect_calm_after_two_seconds();
 }
 
+TEST_P(SlowNodes, SoDoesOneThatIsOnlyAFewMillisecondsAway) {
+  cluster.leader()->host().options.link.delay = 3ms;
+  load.run_for(4s, 1);
+  expect_calm_after_two_seconds();
+}
+
 TEST_P(SlowNodes, AFollowerThatStuttersMovesNothing) {
   const uint64_t before = moves();
   stutter(cluster.sequencer(cluster.leader() == &cluster.sequencer(0) ? 1 : 0), 4s);

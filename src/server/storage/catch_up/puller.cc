@@ -146,6 +146,7 @@ void Puller::rest() {
   peers_begins_ = {};
   asked_.reset();
   ask_at_ = {};
+  paused_at_ = kNever;
   failures_ = 0;
   more_ = false;
   earned_bytes_ = 0;
@@ -169,7 +170,13 @@ void Puller::poll() {
   }
   // Damage that no peer can cure must not stop the log from growing, so the two take turns.
   if (damaged && (!lacks_end || context_.env.random.chance(0.5))) return pull(*damaged, kFirstPageBytes);
-  if (!must_pause()) return pull_page();
+  if (!must_pause()) {
+    paused_at_ = kNever;
+    return pull_page();
+  }
+  // Its own disk sets the pace. Large pages would only cost the peers more, and be dropped here.
+  paused_at_ = std::min(paused_at_, context_.env.now);
+  if (context_.env.now - paused_at_ >= kNoRoomPause) earned_bytes_ = 0;
   leave_line();
   context_.wake_at(context_.env.now + kNoRoomPause);
 }

@@ -53,6 +53,7 @@ class Puller {
   Offset seen_end_;
   std::array<Offset, 2> peers_begins_;
   Time stalled_at_ = kNever;
+  Time paused_at_ = kNever;
   Address source_{};
   Address keeper_{};
   Time keeper_heard_at_{};
