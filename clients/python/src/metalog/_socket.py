@@ -212,12 +212,16 @@ class _Lookup:
         self._found: deque[tuple[int, Any]] | Exception = deque()
         # A datagram raises no SIGPIPE if nobody listens any more.
         self.bell, ringer = socket.socketpair(type=socket.SOCK_DGRAM)
+        self._thread = threading.Thread(target=self._run, args=(host, port, ringer), daemon=True)
         try:
-            threading.Thread(target=self._run, args=(host, port, ringer), daemon=True).start()
+            self._thread.start()
         except RuntimeError:  # The process is at its limit of threads, or is exiting.
             self._run(host, port, ringer)
 
     def addresses(self) -> deque[tuple[int, Any]]:
+        # If C code forked while the thread awaited the interpreter's lock, the child would wait for it.
+        if self._thread.is_alive():
+            self._thread.join()
         if isinstance(self._found, Exception):
             raise OSError(str(self._found))
         return self._found
