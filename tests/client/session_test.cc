@@ -77,7 +77,7 @@ TEST(Session, CallsThatWereRefusedAsOverloadedEndOnceEach) {
     ++results[reply ? "ok" : name_of(reply.error().code)];
   };
   for (size_t i = 0; i < kCalls; ++i) session.append(Append{.tag = "t"}, count);
-  while (cluster.appends_at(0) < 2 * kCalls) loop.poll(10ms);
+  while (cluster.appends_at(0) < kCalls + 510) loop.poll(10ms);  // So the retry budget is used up.
   session.append(Append{.tag = "t", .timeout = 100ms}, count);
   while (results.empty()) loop.poll(1s);
   EXPECT_EQ(results.count("ok"), 0);

@@ -14,7 +14,7 @@ constexpr Duration kTimeForEachKiB = 20us;
 // A record with links gets its claim only after a cut has ordered those.
 constexpr Duration kLinkingTime = 16ms;
 constexpr int kWaysWithLinks = 3;
-constexpr int kMostSendsBesideAFlood = 16;
+constexpr int kMostSendsInOverload = 6;
 constexpr Duration kStalledLinkPause = 500ms;
 
 RecordView first_of(Bytes valid_records) {
@@ -271,8 +271,13 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
 // Its credit is its home's, and appends with links to other shards need that.
 void Appends::wait_for_stalled_link(Append& append) {
   credits_for(append).cancel(append.loan);
-  append.met_stalled_link = append.resting = true;
-  set_timer(append, context_.env.now + context_.env.random.between(kStalledLinkPause / 2, kStalledLinkPause));
+  append.met_stalled_link = true;
+  rest(append, kStalledLinkPause);
+}
+
+void Appends::rest(Append& append, Duration longest) {
+  append.resting = true;
+  set_timer(append, context_.env.now + context_.env.random.between(longest / 2, longest));
 }
 
 void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
@@ -290,8 +295,10 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   if (status == AppendStatus::kLinkStalled) return wait_for_stalled_link(append);
   const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
-    // Without a mark the overload is another tenant's, which is being slowed down.
-    if (!reply.route.congested && append.sends < kMostSendsBesideAFlood) return back_off(append);
+    // A primary's limit is mostly reached for a moment, so the append keeps its credit and waits. One with
+    // links would waste them at each try.
+    if (append.further_tags == 0 && append.sends < kMostSendsInOverload)
+      return rest(append, 1ms * (1 << append.sends));
     credits_for(append).repay(append.loan, true);
     refuse(append,
            {ErrorCode::kOverloaded, text("shard ", append.shard, " is overloaded"), {}, maybe_applied});

@@ -133,6 +133,7 @@ class Appends {
   [[gnu::noinline]] void back_off(Append& append);
   [[gnu::noinline]] void on_refusal(Append& append, const wire::ShardAppendReply& reply);
   void wait_for_stalled_link(Append& append);
+  void rest(Append& append, Duration longest);
   bool may_have_made(const Append& append, SeqNum record) const;
   void refuse_as_erased(Append& append, SeqNum record);
   void on_late_release(Append& append, const wire::ShardAppendReply& reply);
