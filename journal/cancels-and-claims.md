@@ -71,6 +71,7 @@ Reading the code found more. All of these were then seen to fail, and are fixed:
 | what went wrong | the rule now |
 | --- | --- |
 | A charge lost its answer, its retry was refused, and nothing undid it. The mock banks gave one key one answer, and real ones may say "in use" or "sold out". | A `TerminalError` rules out the undo only if it came from the step's only call. |
+| A slow twin started a cancellable child after the cancel's handler had found none to stop. | Such a start is claimed, like a step. |
 | An undo returned a `Response`, which isn't JSON, so the earlier undos never ran. | An undo's result is ignored. |
 | A cancellable step was retried, and succeeded, 2.8 s after the cancel. | A run reads on before each retry. |
 | A workflow that 0.3.0 had left in its first step got no undo. | An old history needs no sign of a run to be in doubt. So a start by the command line or HTTP, which names an old format, gets an undo in doubt if it is cancelled before its first step. |

@@ -447,3 +447,24 @@ A model that wrote none of them compared each test that they changed with that o
 | `Ageing.StopsWhileNoEngineGetsAFence` | Changed by this reader: its engines now miss the leader too. | Its engines did get fences, so it demanded that a serving cluster keep old records. Its old steps now demand ageing. |
 | `age-retention-deletes-while-no-engine-can-read` | Changed by this reader: the leader is cut off together with the engines. | Its old scene is no outage any more. Its verdict and times are the same. |
 | `MostRelaysSlow`, `lead-flaps-beside-a-relay-without-fences` | No skip, more seeds, and no failed call. | Stricter. |
+
+## Cancels without guesses, and claims (be37352f, 38829c0f, 896f6281, 7f97e7e5, d56ee9f7)
+A model that wrote none of them compared each changed case, story and property test with release 0.3.0's, and ran it. These verdicts are model-made.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The cases and stories that gain only `cancellable`, `droppable`, `asyncio.shield` or `key` | The options. | As strict: their books and limits are unchanged. |
+| `dropped-branch-fails-a-finished-workflow`, `typescript-settled-limiter-charges-after-the-cancel` | Each became the same as its control. | The first was weaker. It repeats its name again, and demands the error. The second has a new control. |
+| `dropped-branch-goes-on-after-the-result` | Its loser no longer had a `finally`. | Weaker. It has one again, and both tickets must be closed. |
+| `freed-lock-freezes-the-process` | Its loop no longer swallowed errors, so it couldn't spin. | Weaker. The old program is back, and must make its refund and fail at the loop's step. |
+| `patched-step-lands-after-old-codes-refund`, `parent-misses-an-erasure-during-the-upgrade` | Calls go back to the new code, and the command line starts the parent. | As strict. Old code must now halt there. |
+| `old-receiver-drops-a-second-lifes-signal`, and two stories of format 3's receivers | The old SDK must refuse the history. | The books are the same. The blind sender's variant showed nothing more. |
+| The story `shared_limiter` | It checked only the refunds, and TypeScript's had a mark. | Weaker. It has its old books again, and plain refunds. |
+| `test_a_wide_fan_out_reads_each_record_once` | It counted different IDs. Its 600 signals share one. | Weaker. It counts all 3,602 records again. |
+| `drivers/programs.*` | A run that met a name twice forgot what it had seen since. | Weaker, and left over from outcomes that were given early. It is taken out. |
+| `drawn_workflows.py` | No real `TaskGroup` was resumed by TypeScript. | Weaker than its reason needs. Only groups that send signals are now added to the exceptions. 60 seeds pass. |
+| `test_books_property.py` | An order that gives up may refund its other parcels, and may leave a bare charge only in a `TaskGroup`. | The rules demand the first, and the second is stricter. |
+| `test_dispatched_property.py`, `workflow_checks.py` | Only steps that were claimed before a cancel may be called after it. A crash may use up `attempts`. | The rules demand both. Calls are bounded only where the last attempt crashed, and the stories of claims count the rest. |
+| Stories of a `TaskGroup` that cancels a handler at a lock, and of branches that go on after `Abandoned` | They demand a loud error. | The rules demand it. Some of these programs did finish with 0.3.0. |
+| Tests of frames, source text, handovers, `seen` and `Metalog-Run-Ms` | Deleted. | Their code is gone. |
+| Conformance cases | Their numbers and lists include claims. | As strict. |

@@ -118,3 +118,14 @@ class Claims(Stories):
         finish = self.held(id, "ship", "charge")
         second.open()
         self.assertEqual((loser()["status"], finish()["status"]), (500, 200))
+
+    @story()
+    def test_a_slow_twin_starts_no_child_after_the_cancels_handler(self, id):
+        workflow.start(self.client, id)
+        slow, gate = self.stalled(id, "guardian", "workflow/start")
+        workflow.cancel(self.client, id)
+        self.assertEqual(self.call(id, "guardian")["calls"], ["stop the child"])
+        before = self.ids(f"{id}/child")
+        gate.open()
+        slow()
+        self.assertEqual(self.ids(f"{id}/child"), before)

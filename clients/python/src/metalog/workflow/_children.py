@@ -51,7 +51,8 @@ class Start(Step):
             self._has_record()  # A signal to the child must not take the start's tombstone for its own.
 
     def _needs_claim(self) -> bool:
-        return False
+        """Otherwise a slow twin could start the child after another run had stopped this."""
+        return bool(self.cancellable) and super()._needs_claim()
 
     def _has_record(self) -> bool:
         if self._was_erased or self._history.get(START, self._child):
