@@ -131,6 +131,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [other-paths](other-paths.md): The slowest paths outside the main job.
 - [strain-on-one-machine](strain-on-one-machine.md): Faults and floods near the peak.
 - [cost-of-correctness](cost-of-correctness.md): What the fixes of 0.3.0 cost in speed, all together.
+- [cost-of-the-new-rules](cost-of-the-new-rules.md): What the window of request IDs, claims and the new admission cost together, and the rates of shared state.
 
 ## Testing
 - [bugs-found-by-simulation](bugs-found-by-simulation.md): What the simulator found, and what it missed.
