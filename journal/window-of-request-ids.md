@@ -28,6 +28,12 @@ These were rejected on paper:
 - **`retention.ids` in the declared policy**, so that the longest applies. That changes the layout of an entry, of snapshots and of `status`, for a setting that deletes no record. The leader's applies.
 - **Records' times as the window's clock.** A wall clock that jumps ahead would end the window. The leader counts its own awake time, and stops while its last tick is uncommitted.
 
+## What the random runs found
+In one of about 11,000 seeds a repeat landed within the window. A forgetting that overtook a hold raised the hold's forgotten point even if the tag had later trimmed records, and so wasn't forgotten.
+That was harmless while the point only hid older markers, but the new rule frees the IDs below it. Now the point rises only if the tag really was forgotten. The model had no such races.
+
+A workflow's signal that was sent again after its checkpoint and trim failed with `trimmed`, where it used to be accepted and ignored. The SDKs and the HTTP API now count that refusal as a duplicate.
+
 ## What it costs
 The index keeps a posting of each trimmed record for the window, plus up to 15 s. On a shard that has had a release since the last trim, it keeps them until a window after the next.
 At 2 million appends a second that is 240 million postings, or 12 to 29 GB over three replicas (extrapolated).

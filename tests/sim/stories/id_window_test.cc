@@ -100,6 +100,23 @@ TEST_F(TheWindow, DoesNotEndForAGivenUpRecordWhileItsCallsDateIsCurrent) {
   EXPECT_EQ(engine(0).call(stray).error, ErrorCode::kTrimmed);
 }
 
+// The forgetting passes the first record, but not the last one, so the tag isn't new.
+TEST_F(TheWindow, OutlastsAForgettingThatOvertakesTheTagsNextHold) {
+  const SeqNum charge = append(tag, "charge", {.hold = kHold});
+  keep_trimming_for(kUsualWindow + 40s);
+  append(tag, "paid", {.hold = kRelease});
+  trim_all();
+  const size_t slow = cluster.hold({.types = kEntries});
+  const Pending holding = engine(0).start(append_of(tag, "anew", {.hold = kHold}));
+  cluster.run_for(2ms);
+  trim(charge + 1, true);
+  ASSERT_FALSE(holding->arrived);
+  network().remove_filter(slow);
+  network().release_held();
+  ASSERT_TRUE(engine(0).await(holding).ok());
+  expect_taken("charge");
+}
+
 TEST_F(TheWindow, PutsAForgettingOffAndOutlastsItsLeader) {
   append(tag, "charge");
   const Time asked_at = cluster.world().now();

@@ -86,7 +86,8 @@ Lookup Holds::find_commands(const TagKey& tag, SeqNum from) const {
   return Lookup::kReady;
 }
 
-Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, Crossing& crossing) const {
+Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold,
+                         std::vector<Forgetting>& crossed) const {
   Lookup lookup = find_commands(tag, copied_forward());
   if (lookup == Lookup::kReady) lookup = find_changes(tag);
   if (lookup != Lookup::kReady) return lookup;
@@ -104,8 +105,7 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, C
   for (const SeqNum before : commands_.give_ups) hold.on_give_up(before);
   hold.on_trim(trimmed_before);
   if (beginning == nullptr || beginning->kind != HoldEvent::Kind::kCrossedHold) return lookup;
-  crossing.floor = beginning->floor;
-  return events_.find_crossed(tag, beginning->seq, crossing.forgettings);
+  return events_.find_crossed(tag, beginning->seq, crossed);
 }
 
 Lookup Holds::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<ListedTag>& found) const {

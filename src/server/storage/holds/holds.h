@@ -28,13 +28,6 @@ struct SavedHolds {
   HeldFileInfo file;
 };
 
-// The forgettings that were ordered while the hold that began at `floor` was on its way. Each has made the
-// tag new, unless that had a record from `floor` on by then.
-struct Crossing {
-  SeqNum floor;
-  std::vector<Forgetting> forgettings;
-};
-
 struct ListedTag {
   TagKey tag;
   bool is_stored = false;  // The file has a hold for it, in use or not.
@@ -64,8 +57,10 @@ class Holds {
   // Those from the copied forward point on.
   Lookup samples(std::vector<Sample>& found) const { return events_.find(copied_forward(), found); }
 
-  // Brings `hold`, which is what the file has, up to date, except for what `crossing` then says.
-  Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold, Crossing& crossing) const;
+  // Brings `hold`, which is what the file has, up to date, except for the forgettings that were ordered
+  // while it was on its way. Those are put into `crossed`.
+  Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold,
+                    std::vector<Forgetting>& crossed) const;
   // Announces that `add_events` will follow shortly.
   void prefetch_events(const TagKey& tag) const { events_.prefetch(tag, copied_forward()); }
   // A page of the tags that the file has, or that have an event below `before`. Advances `cursor`, or resets

@@ -131,12 +131,12 @@ Lookup TagHistory::find_hold(const TagKey& tag, bool always, Hold& hold) {
 // Records and links of the tag may have been on their way with the hold, and only their numbers tell whether
 // a forgetting came before them.
 Lookup TagHistory::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold) {
-  Crossing crossing;
-  if (const Lookup lookup = holds().add_events(tag, trimmed_before, hold, crossing); lookup != Lookup::kReady)
+  std::vector<Forgetting> crossed;
+  if (const Lookup lookup = holds().add_events(tag, trimmed_before, hold, crossed); lookup != Lookup::kReady)
     return lookup;
-  for (const Forgetting& forgetting : crossing.forgettings) {
+  for (const Forgetting& forgetting : crossed) {
     SeqNum kept;
-    if (const Lookup lookup = newest_in(tag, crossing.floor, forgetting.at + 1, kept);
+    if (const Lookup lookup = newest_in(tag, forgetting.before, forgetting.at + 1, kept);
         lookup != Lookup::kReady)
       return lookup;
     if (kept != SeqNum()) continue;
