@@ -77,6 +77,9 @@ Reading the code found more. All of these were then seen to fail, and are fixed:
 | A workflow that 0.3.0 had left in its first step got no undo. | An old history needs no sign of a run to be in doubt. So a start by the command line or HTTP, which names an old format, gets an undo in doubt if it is cancelled before its first step. |
 | A bundler's `Declined2` wasn't `Declined`, two classes called `Failure` matched each other, and a workflow could catch the error about a minified class. | The declared `name` decides in the first two, and that error ends the run. |
 
+Of 5,000 further random sagas, one got stuck (measured). Two versions of the code had each stopped a step that the other lacks, and recorded that, so neither fitted the history.
+After a stop, appends now keep their condition as a claim does. Letting the stop itself halt other code would need an operator for a step that was never called.
+
 Four surprises follow from the rules, and are only described in the guide. A Python lambda in a loop undoes the last item each time. Overlapping plain pollers keep a cancel waiting for ever.
 A race in a cancel's handler fails the run unless its loser is dropped. And a loser that wasn't dropped takes the one cancel, if the other branch is at a wait with `cancellable=False`.
 

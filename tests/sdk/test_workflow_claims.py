@@ -129,3 +129,17 @@ class Claims(Stories):
         gate.open()
         slow()
         self.assertEqual(self.ids(f"{id}/child"), before)
+
+    @story()
+    def test_of_two_codes_that_stop_different_steps_only_one_records_that(self, id):
+        workflow.start(self.client, id)
+        workflow.cancel(self.client, id)
+        winner, stop, end = self.stalled(id, "undone", self.outcome, "result")
+        loser, gate = self.stalled(id, "counted", self.outcome)
+        stop.open()
+        end.await_run()
+        gate.open()
+        self.assertEqual(loser()["status"], 500)
+        end.open()
+        self.assertEqual(winner()["status"], 200)
+        self.assert_ends(id, "cancelled")

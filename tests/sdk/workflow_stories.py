@@ -72,6 +72,11 @@ class Stories(WithDrivers):
         self.assertTrue(workflow.start(self.client, id, input))
         return self.call(id, name, **options)
 
+    @property
+    def outcome(self):
+        """What stalls a step's record, and not its claim. Python's driver also looks at the data."""
+        return "step/" if self.kind == "node" else '"in_step"'
+
     def stalled(self, id, name, *parts, **options):
         """Begins a call, and gives the gates at which its appends wait. The first has been reached."""
         gates = [Gate(self.client) for _ in parts]
