@@ -123,12 +123,11 @@ def inspect_lot(client: metalog.Client, lot: int) -> None:
                 raise Failed(f"lot {lot} was listed as {ids}")
 
 
-def _insist(call: Callable[..., bool], *arguments: Any, **options: Any) -> None:
+def _insist(call: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
     deadline = time.monotonic() + PATIENCE_S
     while True:
         try:
-            call(*arguments, **options)
-            return
+            return call(*arguments, **options)
         except metalog.MetalogError as error:
             if time.monotonic() > deadline:
                 raise Failed(f"{call.__name__} of {arguments[1]} never succeeds: {error}") from None
@@ -145,12 +144,11 @@ def serve(cluster: Cluster, client: metalog.Client, orders: Orders) -> None:
 
 
 def await_ends(cluster: Cluster, client: metalog.Client, orders: Orders) -> None:
+    def listing(client: metalog.Client, prefix: str) -> list[object]:
+        return [*workflow.unfinished(client, prefix), *workflow.list(client, prefix)]
+
     deadline = time.monotonic() + PATIENCE_S
-    while left := [
-        *orders.unfinished(),
-        *workflow.unfinished(client, "flow/"),
-        *workflow.list(client, "flow/"),
-    ]:
+    while left := [*orders.unfinished(), *_insist(listing, client, "flow/")]:
         cluster.require_no_crash()
         if time.monotonic() > deadline:
             raise Failed(f"{len(left)} workflows were left behind, such as {left[:3]}")

@@ -1,5 +1,6 @@
 """Both SDKs label, list, retry and cancel workflows, whose functions get their calls as Lambda's events."""
 
+import asyncio
 import base64
 import itertools
 import json
@@ -64,8 +65,9 @@ class Managing(unittest.TestCase):
         cls.cluster = ConformanceCluster(False)
         cls.addClassCleanup(cls.cluster.close)
         cls.client = cls.enterClassContext(metalog.Client(cls.cluster.names["engine0"], timeout=60))
-        workflow.register(cls.client, "py/", f"http://127.0.0.1:{server.server_port}", concurrency=2)
-        server.handler = workflow.lambda_handler(cls.client, {"py/": ship})
+        cls.url = f"http://127.0.0.1:{server.server_port}"
+        workflow.register(cls.client, "py/", cls.url, concurrency=2)
+        server.handler = workflow.lambda_handler(cls.client, {"py/": ship, "async/": ship})
         threading.Thread(target=server.serve_forever, daemon=True).start()
         cls.addClassCleanup(server.shutdown)
 
@@ -120,6 +122,25 @@ class Managing(unittest.TestCase):
         self.assertIn("halts at an open claim: the step new", self.cluster.run("workflows", "show", ids[0]))
         self.cluster.run("workflows", "retry", "--state", "halted", "--abandon-claims")
         self.assertEqual([workflow.result(self.client, id, timeout=240) for id in ids], ids)
+
+    def test_asyncio(self):
+        async def story():
+            async with metalog.AsyncClient(self.cluster.names["engine1"], timeout=60) as client:
+                await workflow.start_async(client, "async/1", "wait", labels=ACME, fair_key="acme")
+                await workflow.start_async(client, "async/2", "decline")
+                (row,) = [row async for row in workflow.list_async(client, "async/", labels=ACME)]
+                self.assertEqual((row.id, row.fair_key), ("async/1", "acme"))
+                self.assertTrue(await workflow.retry_async(client, "async/2", abandon_claims=True))
+                self.assertEqual(await workflow.retry_all_async(client, "async/"), ["async/1", "async/2"])
+                self.assertEqual(await workflow.cancel_all_async(client, "async/", labels=ACME), ["async/1"])
+                await workflow.register_async(client, "async/", self.url, concurrency=3, call_timeout=90.5)
+                self.assertIn("3 at once\t90.5 s", self.cluster.run("functions", "list"))
+                self.await_rows(["async/1"], "async/", state="cancelled")
+                self.await_rows(["async/2"], "async/2", state="failed")
+                await workflow.unregister_async(client, "async/")
+                self.assertNotIn("async/", self.cluster.run("functions", "list"))
+
+        asyncio.run(story())
 
     def test_typescript(self):
         variables = os.environ | {"METALOG_ENDPOINT": self.cluster.names["engine0"]}
