@@ -31,6 +31,7 @@ class BacklogTest : public testing::Test {
     sent.pop_front();
     if (const Duration queued = now - first.at - distance; queued > 20ms) window.on_crowded(queued, now);
     times.push_back(now - first.made);
+    longest_in_flight = std::max(longest_in_flight, now - first.at);
     window.on_answer(first.at, now);
     window.leave();
     closed_loop ? call(true) : backlog.on_end_of_chain();
@@ -61,11 +62,13 @@ class BacklogTest : public testing::Test {
   bool closed_loop = false;  // Each answer brings another call.
   std::deque<Sent> sent;
   std::vector<Duration> times;
+  Duration longest_in_flight{};
   size_t waiting = 0;
 };
 
 TEST_F(BacklogTest, AFloodWaitsInTheClientAndTheEngineStaysBusy) {
   run(2s, 3 * kAnswersPerMs);
+  EXPECT_LT(longest_in_flight, 100ms);
   EXPECT_LE(sent.size(), 30 * kAnswersPerMs);
   EXPECT_GE(times.size(), 1990 * kAnswersPerMs);
 }
@@ -76,7 +79,7 @@ TEST_F(BacklogTest, NewCallsAreQuickAfterAFloodWhileItsBacklogTakesTheSpareRoom)
   run(2s, 350);
   EXPECT_GE(std::ranges::count_if(times, [](Duration time) { return time <= 15ms; }), 1990 * 350);
   EXPECT_FALSE(backlog.empty());
-  EXPECT_GE(times.size() - 2000 * 350, 2000 * (kAnswersPerMs - 350) * 9 / 10);
+  EXPECT_GE(times.size(), 2000 * 350 + 2000 * (kAnswersPerMs - 350) * 9 / 10);
 }
 
 TEST_F(BacklogTest, WhenSomeCallsMustFailMostOfTheOthersAreQuick) {
