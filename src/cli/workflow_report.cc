@@ -84,7 +84,7 @@ std::string as_text(const Summary& summary, bool is_unserved, const std::vector<
   std::string out =
       text(escaped(id), summary.phase == Phase::kEnded ? " has ended" : text(" is ", summary.state()),
            summary.was_cancelled ? ", and was cancelled\n" : "\n");
-  if (is_unserved) out += "no function serves it: none of the cluster's has a prefix of this ID\n";
+  if (is_unserved) out += "no function serves it: none has its prefix, or that one is paused\n";
   for (const auto& [name, value] : summary.traits.labels)
     out += text("label ", escaped(name), '=', escaped(value), '\n');
   if (!summary.traits.fair_key.empty()) out += text("fair key ", escaped(summary.traits.fair_key), '\n');

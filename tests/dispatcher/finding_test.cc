@@ -56,6 +56,19 @@ TEST_F(Finding, UnfinishedOnesAreFoundByStateLabelAndIdleTimeAlsoInSavedTables) 
   EXPECT_THAT(find({.labels = {{"customer", "acme"}}}), ElementsAre("ship/stuck"));
 }
 
+TEST_F(Finding, ThoseWhoseNotesWereTrimmedAreFoundBeforeDuringAndAfterADispatchersCensus) {
+  start_many("ship/", 9, {.signals = 1, .traits = acme});
+  await_acknowledgements();
+  EXPECT_THAT(find({.limit = 2}), SizeIs(9));
+  start_many("ship/later/", 3, {.signals = 1, .traits = acme});
+  await_acknowledgements();
+  trim_all();
+  EXPECT_THAT(find({.state = "running", .limit = 2}), SizeIs(12));
+  boot_all();
+  for (int i = 0; i < 30; ++i, cluster.run_for(50ms))
+    ASSERT_THAT(find({.labels = acme.labels, .limit = 5}), SizeIs(12));
+}
+
 TEST_F(Finding, EndedOnesComeNewestFirstAndOnceThoughASuccessorMeetsThemAgain) {
   begin();
   run_to_end("ship/trimmed", {.traits = acme, .result = kFailure});

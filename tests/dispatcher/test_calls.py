@@ -407,7 +407,7 @@ class Calls(FunctionCase):
     def test_an_error_is_shown_only_until_a_run_has_got_past_it(self):
         self.begin(LocalCluster)
         self.do("workflows", "start", "ship/1")
-        waiting = "ship/1 is waiting\nno function serves it: none of the cluster's has a prefix of this ID"
+        waiting = "ship/1 is waiting\nno function serves it: none has its prefix, or that one is paused"
         for note, shown in ("workflow/suspend/1", waiting), ("result", "ship/1 has ended"):
             self.do("append", "ship/1", '{"error": "no paper"}', "--id", f"workflow/failure/{note}")
             self.do("append", "ship/1", "{}", "--id", f"signal/{note}")

@@ -30,18 +30,35 @@ class Registration(test_calls.FunctionCase):
             eventually("nothing is held", lambda: not self.do("held", "$workflows/"))
             self.do("trim", "--before", str(int(self.do("tail")) + 1))
 
-    def test_a_restore_pauses_it(self):
+    def test_a_restore_pauses_it_and_no_other_function_gets_its_workflows(self):
         self.begin(LocalCluster)
-        self.do("functions", "register", "", f"http://127.0.0.1:{self.serve(self.wait_once).port}/")
+        own, other = self.serve(self.wait_once), self.serve(self.wait_once)
+        self.do("functions", "register", "ship/", f"http://127.0.0.1:{own.port}/")
         backup = str(self.cluster.dir / "backup")
         for command in ("backup", backup), ("down",), ("restore", backup), ("up",), ("down",), ("up",):
             self.do(*command)
-        self.assertEqual(self.states(), {"": "paused"})
+        self.assertEqual(self.states(), {"ship/": "paused"})
         self.do("workflows", "start", "ship/1")
+        self.do("functions", "register", "", f"http://127.0.0.1:{other.port}/")
+        self.do("workflows", "start", "bill/1")
+        self.await_state("bill/1", "waiting")
         eventually("nothing serves it", lambda: self.show("ship/1")["unserved"])
         self.assertEqual(self.show("ship/1")["state"], "running")
         self.do("functions", "resume")
         self.await_state("ship/1", "waiting")
+        self.assertNotIn("ship/1", [json.loads(body)["id"] for _, _, body in list(other.calls.queue)])
+
+    def test_workflows_are_found_though_a_trim_took_their_notes_while_there_was_no_function(self):
+        self.begin(LocalCluster)
+        for id, customer in ("ship/1", "acme"), ("ship/2", "zeta"), ("ship/3", "acme"):
+            self.do("workflows", "start", id, "--label", f"customer={customer}")
+        self.do("append", "ship/own", '{"workflow_format": 5}', "--id", "input", "--hold")
+        self.do("trim", "--before", str(int(self.do("tail")) + 1))
+        self.do("workflows", "start", "ship/4", "--label", "customer=acme")
+        self.assertEqual(list(self.listed("--long")), ["ship/1", "ship/2", "ship/3", "ship/4"])
+        self.assertEqual(list(self.listed("--limit", "2")), ["ship/1", "ship/2"])
+        self.do("workflows", "cancel", "--label", "customer=acme", "--force")
+        self.assertEqual(sorted(self.listed()), ["ship/2", "ship/own"])
 
     def test_only_an_admin_registers_and_the_files_headers_go_only_to_their_own_server(self):
         own, other = self.serve(self.wait_once), self.serve(self.wait_once)

@@ -57,8 +57,7 @@ void WorkflowFinder::check_served(const std::string& id,
         end_request(is_restored(page));
         if (!page) return done(std::nullopt);
         const auto beat = page->empty() ? std::nullopt : dispatcher::Beat::parse(*page->first());
-        done(beat &&
-             std::ranges::any_of(beat->functions, [&](Bytes prefix) { return id.starts_with(prefix); }));
+        done(beat && beat->serves(id));
       });
 }
 

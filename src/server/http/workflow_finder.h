@@ -17,7 +17,7 @@ class WorkflowFinder {
   // Finds only what the token may read.
   void search(const std::string& token, dispatcher::Query query,
               const client::Callback<dispatcher::Candidates>& done);
-  // Whether a function has a prefix of the ID. Nothing if that can't be told now.
+  // Whether a function would be called for the ID. Nothing if that can't be told now.
   void check_served(const std::string& id, const std::function<void(std::optional<bool>)>& done);
 
  private:

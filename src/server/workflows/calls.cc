@@ -45,6 +45,7 @@ uint16_t hash_of_error(Bytes error) {
 }  // namespace
 
 void Calls::set_functions(const std::vector<Function>& functions) {
+  bool has_other_prefixes = false;
   for (const Function& function : functions) {
     const auto route =
         std::ranges::find(routes_, function.prefix, [](const Route& it) { return it.function->prefix; });
@@ -52,12 +53,12 @@ void Calls::set_functions(const std::vector<Function>& functions) {
       routes_.push_back(
           {std::make_shared<Function>(function), Lane(function, context_.options.name, pools_)});
     } else if (*route->function != function) {
+      has_other_prefixes |= route->function->is_paused != function.is_paused;
       route->function = std::make_shared<Function>(function);
       route->lane.set_concurrency(function.concurrency);
     }
   }
   set_seats(seats_);
-  bool has_other_prefixes = false;
   for (Route& route : routes_) {
     const bool is_in_force = std::ranges::count(functions, route.function->prefix, &Function::prefix) > 0;
     has_other_prefixes |= std::exchange(route.is_in_force, is_in_force) != is_in_force;
@@ -101,7 +102,7 @@ std::optional<size_t> Calls::function_for(Bytes id) const {
         (!longest || prefix.size() > routes_[*longest].function->prefix.size()))
       longest = i;
   }
-  return longest;
+  return longest && routes_[*longest].function->is_paused ? std::nullopt : longest;
 }
 
 void Calls::on_change(Partition& partition, Table::Handle handle, const client::Record& note) {

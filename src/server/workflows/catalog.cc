@@ -1,6 +1,7 @@
 #include "server/workflows/catalog.h"
 
 #include "server/workflows/fan_out.h"
+#include "server/workflows/standing.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -45,24 +46,16 @@ void Catalog::scan_tables() {
   const auto load = [this](size_t index, const FanOut::Finish& loaded) {
     readers_[index].load([this, index, loaded](const Reply<bool>& reply) {
       if (!reply) return loaded(reply.error());
-      scan(readers_[index].table());
+      // After a gap, it knows no workflow's state.
+      if (!readers_[index].has_met_gap()) scan(readers_[index].table());
       loaded({});
     });
   };
   FanOut::run(readers_.size(), load, [this](const std::optional<client::Error>& error) {
-    if (error) return finish(*error);
-    std::ranges::sort_heap(lowest_);
-    Candidates page;
-    if (lowest_.size() > current_->query.limit) {
-      lowest_.pop_back();
-      page.cursor = lowest_.back();
-    }
-    for (std::string& id : lowest_) page.found.push_back({std::move(id)});
-    finish(page);
+    error || std::ranges::all_of(readers_, &NoteReader::is_whole) ? finish_page(error) : walk_held_tags();
   });
 }
 
-// It keeps one more than the limit, which shows whether there is a further page.
 void Catalog::scan(const Table& table) {
   const Query& query = current_->query;
   const std::array phases{query.wants(Phase::kRunning), query.wants(Phase::kWaiting),
@@ -73,18 +66,64 @@ void Catalog::scan(const Table& table) {
     if (!phases.at(static_cast<size_t>(workflow.phase)) || workflow.failures < least_failures ||
         workflow.active_s > query.idle_since_ms / 1000 || workflow.started > query.started_upto)
       return;
-    const Bytes id = workflow.id();
-    const bool is_full = lowest_.size() > query.limit;
-    if ((is_full && id >= lowest_.front()) || id <= query.cursor || !query.wants_id(id)) return;
-    is_full ? void(std::ranges::pop_heap(lowest_)) : void(lowest_.emplace_back());
-    lowest_.back() = id;
-    std::ranges::push_heap(lowest_);
+    if (may_be_on_page(workflow.id())) put_on_page(workflow.id());
   };
   if (query.labels.empty()) return table.for_each(consider);
   const LabelHashes wanted = hashes_of(query.labels, layout_.hasher);
   for (const auto& [handle, labels] : table.labelled()) {
     if (has_all(labels, wanted)) consider(handle);
   }
+}
+
+// Without a function nobody holds the notes, so a trim may have taken a workflow's start.
+void Catalog::walk_held_tags() {
+  walk_.emplace(log_, layout_.note_tags.size(), current_->query.prefix,
+                HeldWalk::Visitor{std::bind_front(&Catalog::check_held, this),
+                                  std::bind_front(&Catalog::finish_page, this)});
+}
+
+void Catalog::check_held(const std::string& tag) {
+  if (!may_be_on_page(tag)) return;
+  const NoteReader& reader =
+      *std::ranges::find(readers_, layout_.note_tags.at(layout_.home_of(tag)), &NoteReader::note_tag);
+  if (reader.is_whole() || (!reader.has_met_gap() && reader.table().find(tag))) return;
+  walk_->add([this, tag](const HeldWalk::Finish& checked) {
+    read_standing_of_any_tag(log_, tag, [=, this](const Reply<Standing>& standing) {
+      if (!standing) return checked(standing.error());
+      const Query& query = current_->query;
+      if (standing->state == Standing::State::kLive && standing->dispatched &&
+          query.wants(standing->phase.value_or(Phase::kRunning)) &&
+          std::ranges::includes(standing->traits.labels, query.labels) &&
+          standing->start.value_or(standing->round) <= query.started_upto && may_be_on_page(tag))
+        put_on_page(tag);
+      checked({});
+    });
+  });
+}
+
+// It keeps one more than the limit, which shows whether there is a further page.
+bool Catalog::may_be_on_page(Bytes id) const {
+  const Query& query = current_->query;
+  return (lowest_.size() <= query.limit || id < lowest_.front()) && id > query.cursor && query.wants_id(id);
+}
+
+void Catalog::put_on_page(Bytes id) {
+  lowest_.size() > current_->query.limit ? void(std::ranges::pop_heap(lowest_))
+                                         : void(lowest_.emplace_back());
+  lowest_.back() = id;
+  std::ranges::push_heap(lowest_);
+}
+
+void Catalog::finish_page(const std::optional<client::Error>& error) {
+  if (error) return finish(*error);
+  std::ranges::sort_heap(lowest_);
+  Candidates page;
+  if (lowest_.size() > current_->query.limit) {
+    lowest_.pop_back();
+    page.cursor = lowest_.back();
+  }
+  for (std::string& id : lowest_) page.found.push_back({std::move(id)});
+  finish(page);
 }
 
 void Catalog::finish(const Reply<Candidates>& reply) {

@@ -1,8 +1,10 @@
 // Finds the candidates for a listing. It has a copy of every partition's table, which it brings up to date
 // for each query and then scans. So it costs nothing between queries, and never delays a dispatcher.
+// Only while no dispatcher has saved a table does it also go through the held tags.
 #pragma once
 
 #include "server/workflows/fair_queue.h"
+#include "server/workflows/held_walk.h"
 #include "server/workflows/note_reader.h"
 #include "server/workflows/query.h"
 
@@ -29,6 +31,11 @@ class Catalog {
   void begin();
   void scan_tables();
   void scan(const Table& table);
+  void walk_held_tags();
+  void check_held(const std::string& tag);
+  bool may_be_on_page(Bytes id) const;
+  void put_on_page(Bytes id);
+  void finish_page(const std::optional<client::Error>& error);
   void finish(const Reply<Candidates>& reply);
 
   Log& log_;
@@ -38,6 +45,7 @@ class Catalog {
   std::map<uint32_t, size_t> searches_;  // By tenant.
   std::optional<Search> current_;
   std::vector<std::string> lowest_;  // A heap of the lowest IDs so far.
+  std::optional<HeldWalk> walk_;
 };
 
 }  // namespace metalog::dispatcher

@@ -17,6 +17,7 @@ struct Function {
   std::map<std::string, std::string> headers;  // For each call, such as a gateway's key.
   size_t concurrency = 0;                      // Calls at once, from all dispatchers together.
   Duration timeout{};
+  bool is_paused = false;  // Its workflows wait, even if another function has a shorter prefix of theirs.
 };
 
 struct Options {

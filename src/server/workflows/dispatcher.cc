@@ -100,7 +100,8 @@ size_t Dispatcher::count(Phase phase) const {
 
 void Dispatcher::describe(Beat& beat) const {
   beat.counts = {count(Phase::kRunning), count(Phase::kWaiting), count(Phase::kRetrying)};
-  for (const Function& function : *functions_) beat.functions.push_back(function.prefix);
+  for (const Function& function : *functions_)
+    (function.is_paused ? beat.paused : beat.functions).push_back(function.prefix);
   if (!roster_->seat()) return;
   Progress progress{UINT64_MAX, UINT64_MAX, Workflow::kNoTime};
   for (const auto& partition : partitions_) {

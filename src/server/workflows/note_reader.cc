@@ -19,7 +19,8 @@ void NoteReader::load(Done done) {
 }
 
 void NoteReader::on_found(const SavedTable& saved) {
-  if (saved.as_of > position_ && saved.last != useless_table_) {
+  // A table that may lack workflows gives way to any newly saved one, even if that has seen fewer notes.
+  if (saved.as_of > (whole_ ? position_ : saved_position_) && saved.last != useless_table_) {
     table_ = std::make_unique<Table>(hasher_);
     position_ = gap_end_ = saved_erasures_ = saved_position_ = 0;
     whole_ = false;

@@ -76,13 +76,13 @@ void change_registry(Log& log, const std::string& id, const RegistryChange& chan
 std::vector<Function> functions_in_force(const Options& file, const Registry& registry) {
   std::vector<Function> functions = file.functions;
   for (const auto& [prefix, given] : registry.functions) {
-    if (registry.is_paused(given) || std::ranges::count(file.functions, prefix, &Function::prefix) > 0)
-      continue;
+    if (std::ranges::count(file.functions, prefix, &Function::prefix) > 0) continue;
     const auto neighbour = std::ranges::find(file.functions, origin_of(given.url),
                                              [](const Function& it) { return origin_of(it.url); });
     Function& function = functions.emplace_back(neighbour == file.functions.end() ? Function() : *neighbour);
     function.prefix = prefix;
     function.url = given.url;
+    function.is_paused = registry.is_paused(given);
     function.concurrency = given.concurrency != 0 ? given.concurrency : file.defaults.concurrency;
     function.timeout =
         given.timeout_ms != 0 ? Duration(std::chrono::milliseconds(given.timeout_ms)) : file.defaults.timeout;

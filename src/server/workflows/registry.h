@@ -35,7 +35,7 @@ using RegistryChange = std::function<std::optional<client::Error>(Registry&)>;
 void change_registry(Log& log, const std::string& id, const RegistryChange& change,
                      const Callback<Registry>& done);
 
-// The file's functions, and then the registered ones that have other prefixes and aren't paused. Secrets stay
+// The file's functions, and then the registered ones that have other prefixes. Secrets stay
 // out of the log, so those get the headers and the authorities of a file's function on the same server.
 std::vector<Function> functions_in_force(const Options& file, const Registry& registry);
 

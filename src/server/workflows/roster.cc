@@ -28,7 +28,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, running, waiting, retrying)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, notes, erasures, due_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Claim, has, asks, wants, ticket)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beat, name, members, counts, progress, claims, functions,
-                                                is_early)
+                                                paused, is_early)
 
 std::optional<Beat> Beat::parse(const client::Record& record) {
   // Earlier releases let any client append here.
@@ -42,6 +42,17 @@ std::optional<Beat> Beat::parse(const client::Record& record) {
 
 std::string Beat::data() const {
   return nlohmann::json(*this).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+bool Beat::serves(Bytes id) const {
+  const auto longest_match = [id](const std::vector<std::string>& prefixes) {
+    std::optional<size_t> longest;
+    for (const std::string& prefix : prefixes) {
+      if (id.starts_with(prefix)) longest = std::max(longest, std::optional(prefix.size()));
+    }
+    return longest;
+  };
+  return longest_match(functions) > longest_match(paused);
 }
 
 std::optional<Overview> Overview::of(const client::Page& newest) {
