@@ -468,3 +468,16 @@ A model that wrote none of them compared each changed case, story and property t
 | Stories of a `TaskGroup` that cancels a handler at a lock, and of branches that go on after `Abandoned` | They demand a loud error. | The rules demand it. Some of these programs did finish with 0.3.0. |
 | Tests of frames, source text, handovers, `seen` and `Metalog-Run-Ms` | Deleted. | Their code is gone. |
 | Conformance cases | Their numbers and lists include claims. | As strict. |
+
+## Fair calls, lists and registered functions (56fff31e, ad45505a, bc9b930d)
+A model that wrote none of them compared each test that they changed with that of 0.3.0. These verdicts are model-made.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `DispatchersBeyondTheSeats...`, `DeadWhileIdle` | They make a standby with `most_seats`, not with a low concurrency. | As strict: the same seats, faults and limits. |
+| The tests of `Retry-After` and of an idle connection | They have one engine, where a second stood by. | As strict: the second took no part. |
+| The dispatchers' random run | It gains refusals, suspects, labels and a function that comes and goes. | Stricter in what it checks. Each of the four old failures of a call is now a third rarer. |
+| `await_ends` | It waits for at least so many ends, not exactly so many. | As strict: the count only rises, so the old form never caught an end too many. |
+| Five stories `ACall...`, and two of `AnswerParser` | Deleted. | The new rule demands it: they tested only the fields that claims have replaced. |
+| `test_an_error_is_shown_only_until...` | It expects a line about the missing function. | As strict. |
+| `SteadySignalsKeepNeither...` | The hand-over must exist, and need no longer be the last record. | As strict for what it is named after. |

@@ -39,3 +39,10 @@ A restore must pause registered functions, or a restored copy would call product
 which paused every function after `metalog down` and `up`. It now compares the ID of the last restore.
 
 Named credentials in the file would let whoever registers a function send them to any URL. So a registered function gets only the headers of a file's function on the same server.
+
+## What a second reader found
+A model that wrote none of this found two bugs by reading, and saw each on a real cluster before the fix.
+
+- **A paused function's workflows ran another function's code.** A restore left a registered function out of those in force, so one with a shorter prefix got its workflows. It now keeps its prefix while it is paused.
+- **Lists and bulk cancels left workflows out.** Without a function nobody holds the notes, and the engine's copy of the tables ignored a trim of them: it listed one workflow of four. Refusing the list
+  would have been simpler, but a cluster without functions is just where one wants to cancel before anything runs. So the engine goes through the held tags for as long as a partition has no saved table. Each page then costs a walk, which hasn't been timed.
