@@ -481,3 +481,13 @@ A model that wrote none of them compared each test that they changed with that o
 | Five stories `ACall...`, and two of `AnswerParser` | Deleted. | The new rule demands it: they tested only the fields that claims have replaced. |
 | `test_an_error_is_shown_only_until...` | It expects a line about the missing function. | As strict. |
 | `SteadySignalsKeepNeither...` | The hand-over must exist, and need no longer be the last record. | As strict for what it is named after. |
+
+## Shared state, queues and locks
+A model that wrote none of it compared each changed test with 0.3.0's. These verdicts are model-made.
+
+| test | change | verdict |
+| --- | --- | --- |
+| Parcelwise's audit | The reservation left the outside ledger. The parcels' boxes must be exactly 1 to N. | As strict, but for one gap: a reservation that counts twice leaves a hole in the numbers only if a later parcel, or its own label, shows it. |
+| `faults/backups.py` | The restore became a context manager. | The same reads and checks. |
+| `http/api.py` | A status may match OpenAPI's `default`. | As strict for the paths that have no default. For the others, the body must still be an error's. |
+| Three tests in `security`, and the fuzzer of HTTP | They use new constructors. | The same checks. |

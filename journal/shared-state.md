@@ -67,4 +67,13 @@ After a million updates and a trim, a key kept one record of 83 bytes.
 Spin searches 1.4 million states of three competing writers, and finds a breach when any of four rules is removed. The checker of real processes must catch 13 kinds of planted breach in each run's own calls.
 
 Two bugs were planted in the product, and the simulator's 12 usual seeds caught neither. Leaving out the fence needs an engine to freeze within one millisecond of a commit, so a story now freezes one at every step.
-Reading several keys without a common snapshot went unnoticed too, probably because an engine gives one fence to all the reads of a turn.
+Reading several keys without a common snapshot went unnoticed too, probably because an engine gives one fence to all the reads of a turn. A story now delays one key's read, and catches it.
+
+## What a second reader found
+- **Erasing a busy key's tag did nothing.** An erasure ends at the tail that it first reads, and a writer that had read the state before then copies it into a later record. Three remedies were weighed, and only the last was built.
+  The log could refuse a condition that names an erased record, but the copy usually lands before the erasure is ordered. Readers could follow a state's descent, but that hides the copy and leaves it on disk.
+  So the key is cleared by an operation of its own, and then erased up to there. That operation has an ID, or a late attempt would wipe newer state. A plain erasure can't do this for its caller, since the admin right includes no right to append.
+- **A caller could get the refusal of another's operation.** The engine took a commit with one operation to be the committer's own, which is wrong if that one had failed. The turn now says whether it was shared.
+- **A repeat whose record was erased was told `not_applied`.** The log says that of the repeat's append, but the operation did count. Its outcome is now unknown.
+- **Python kept all locks' open blocks on one stack for each thread.** A generator's block then stopped another lock's renewals, or, if another thread left it, renewed its own for ever. Each lock now keeps its own.
+- **TypeScript rounded Python's large numbers,** in states and in the operations that it ran for others, and wrote them back. It now refuses to write any number past 2^53. Reading one still rounds it.

@@ -1,5 +1,7 @@
 // append, read, latest, tail, trim, release, held and erase.
 #include <CLI/CLI.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
 #include <iostream>
 
 #include "cli/see_through.h"
@@ -7,6 +9,7 @@
 #include "cli/target.h"
 #include "cli/validators.h"
 #include "client/json/answers.h"
+#include "common/base/json_view.h"
 #include "common/wire/client.h"
 #include "common/wire/workflow.h"
 #include "server/runtime/system.h"
@@ -38,6 +41,7 @@ struct Arguments {
   bool follow = false;
   bool forget = false;
   bool wait = false;
+  bool is_key = false;
   bool json = false;
 };
 
@@ -134,8 +138,19 @@ Status release(const Arguments& arguments, Client& client) {
   return done ? Status() : failure_of(done.error());
 }
 
+// A key's writers copy its state into each new record, so it is cleared first.
+client::Reply<client::Erased> erase_key(const std::string& key, Client& client) {
+  // A token that may not erase must change nothing.
+  if (const auto allowed = client.erase({.tag = key, .upto = 0}); !allowed) return allowed.error();
+  const std::string target = "/v1/state/clear?key=" + boost::urls::encode(key, boost::urls::unreserved_chars);
+  const auto cleared = client.api({"POST", target, "", text(random_id())});
+  if (!cleared) return cleared.error();
+  return client.erase({.tag = key, .upto = json::View::of(cleared->body)["upto"].count()});
+}
+
 Status erase(const Arguments& arguments, Client& client) {
-  const auto erased = client.erase({.tag = arguments.tag, .upto = arguments.upto});
+  const auto erased = arguments.is_key ? erase_key(arguments.tag, client)
+                                       : client.erase({.tag = arguments.tag, .upto = arguments.upto});
   if (!erased) return failure_of(erased.error());
   if (!arguments.wait) return {};
   return see_through(client, wire::EraseCommand{arguments.tag, SeqNum(erased->upto)},
@@ -240,6 +255,8 @@ void add_record_commands(CLI::App& app) {
   command = add("erase", "Remove the data of a tag's records, for good", erase);
   command->add_option("TAG", arguments->tag, "Their home tag")->required();
   number(command, "--upto", arguments->upto, "Only records up to this sequence number. Default: the tail");
+  command->add_flag("--key", arguments->is_key, "The tag is a key of shared state, which may be in use")
+      ->excludes("--upto");
   command->add_flag("--wait", arguments->wait, "Return only once no storage node's disk has the data");
 }
 

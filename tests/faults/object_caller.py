@@ -86,7 +86,15 @@ class Caller:
     def erase(self) -> None:
         """The erased key is the home of a transfer, whose other keys must keep their states."""
         key = "0" + secrets.token_hex(8)
-        if self.transfer(key) and self._call("erase", lambda: [self._client.erase(f"state/{key}")]):  # type: ignore[func-returns-value]
+
+        def erase() -> bool:
+            if self._random.random() < 0.5:
+                self._state.erase(key)
+            else:
+                self._client.erase(f"state/{key}")
+            return True
+
+        if self.transfer(key) and self._call("erase", erase):
             self.read([key], "get erased")
 
     def put(self) -> None:

@@ -52,6 +52,27 @@ test("competing transactions all count, and a new version keeps older callers ou
   await assert.rejects(state.get("a"), { code: "invalid" });
 });
 
+test("another language's large number is never written back rounded", async () => {
+  const exact = '{"version":1,"state":[9007199254740993]}';
+  await client.append("node/large", exact, { id: "$state/python" });
+  const state = new State(client, "node/", (items, n) => [[...items, n], null], { initial: [] });
+  await assert.rejects(state.apply("large", 1), RangeError);
+  assert.equal(`${(await client.latest("node/large")).data}`, exact);
+});
+
+test("an erased key keeps nothing of its old state, however busy it is", async () => {
+  const state = new State(client, "node/erased/", add, { initial: 0 });
+  await state.apply("k", 1e9);
+  let isErased = false;
+  const writers = range(8).map(async () => {
+    while (!isErased) await state.apply("k", 1).catch((error) => assert.equal(error.code, "trimmed"));
+  });
+  await state.erase("k").finally(() => (isErased = true));
+  await Promise.all(writers);
+  assert.ok((await state.get("k")) < 1e9);
+  await assert.rejects(client.read("node/erased/k"), { code: "trimmed" });
+});
+
 test("a workflow's step that is repeated gets its operation's first answer", async () => {
   const state = new State(client, "node/flowing/", add, { initial: 0 });
   const calls = [];

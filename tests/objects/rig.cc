@@ -2,6 +2,37 @@
 
 namespace metalog::objects {
 
+class ObjectServer::DelayingLog final : public Log {
+ public:
+  explicit DelayingLog(ObjectServer& server) : server_(server) {}
+
+  void read(const client::Read& read, client::Callback<client::Page> done) override {
+    const auto delay = server_.read_delays.find(std::string(read.tag));
+    if (delay == server_.read_delays.end()) return server_.log().read(read, done);
+    const auto send = [&server = server_, read, done, tag = delay->first, id = std::string(read.id)] {
+      client::Read copy = read;
+      copy.tag = tag;
+      copy.id = id;
+      server.log().read(copy, done);
+    };
+    server_.cluster_.world().scheduler().after(delay->second, send);
+  }
+  void append(const client::Batch& batch, client::Callback<client::Appended> done) override {
+    server_.log().append(batch, done);
+  }
+  void release(const client::Release& release, client::Callback<std::string> done) override {
+    server_.log().release(release, done);
+  }
+  void held(const client::ListHeld& /*list*/, client::Callback<client::HeldPage> /*done*/) override {
+    FAIL();
+  }
+  void partitions(client::Callback<std::string> /*done*/) override { FAIL(); }
+  void erasures(uint64_t /*after*/, client::Callback<std::string> /*done*/) override { FAIL(); }
+
+ private:
+  ObjectServer& server_;
+};
+
 ObjectServer::ObjectServer(SimCluster& cluster, size_t index)
     : cluster_(cluster),
       engine_(cluster.engine(index % cluster.options().engines).host()),
@@ -16,11 +47,11 @@ void ObjectServer::boot() {
   if (host_.up()) return;
   host_.boot();
   log_ = std::make_shared<WireLog>(cluster_, host_, engine_);
-  objects_ = std::make_unique<Objects>(
-      ObjectsOptions{.clock = {[this] { return host_.env().now; },
-                               [this] { return host_.env().wall_clock_ms(); }, [](Time /*time*/) {}},
-                     .seed = host_.env().random.next(),
-                     .connect = [this](const std::string& /*token*/) { return log_; }});
+  objects_ = std::make_unique<Objects>(ObjectsOptions{
+      .clock = {[this] { return host_.env().now; }, [this] { return host_.env().wall_clock_ms(); },
+                [](Time /*time*/) {}},
+      .seed = host_.env().random.next(),
+      .connect = [this](const std::string& /*token*/) { return std::make_shared<DelayingLog>(*this); }});
   host_.on_poll = [this] {
     for (const std::function<void()>& arrival : std::exchange(arrivals_, {})) arrival();
     const Time next = log_->poll();

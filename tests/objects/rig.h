@@ -28,7 +28,11 @@ class ObjectServer {
   WireLog& log() { return *log_; }
   bool is_idle() const { return !objects_ || objects_->is_idle(); }
 
+  std::map<std::string, Duration> read_delays;  // By tag.
+
  private:
+  class DelayingLog;
+
   SimCluster& cluster_;
   Host& engine_;
   Host& host_;

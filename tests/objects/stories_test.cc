@@ -24,6 +24,13 @@ class ObjectStories : public testing::Test {
     });
   }
 
+  static Task<Reply<Answer>> set_both_to_one(ObjectServer& server, const std::vector<std::string>& new_keys) {
+    return server.ask([=](Objects& objects, const auto& caller) {
+      objects.commit(caller, {new_keys, 1, {0, {0, 0}}},
+                     R"({"states":[1,1],"operations":[{"id":"t","op":0,"answer":0}]})");
+    });
+  }
+
   Task<Done> consume(std::string queue, size_t& done) {
     const ObjectServer::Start take = [=](Objects& objects, const auto& caller) {
       objects.use_queue(caller, queue, Take{1, 1h, 1});
@@ -104,15 +111,26 @@ TEST_F(ObjectStories, AFrozenProcessHoldsUpAKeyForOneTurnHoweverManyCallsItHas) 
   EXPECT_LT(now(), began + 700ms);
 }
 
-TEST_F(ObjectStories, ATransactionIsAllOrNothingWhereverItsEngineFreezes) {
-  const auto commit = [](ObjectServer& server, const Commit& head, const char* body) {
-    return server.ask([=](Objects& objects, const auto& caller) { objects.commit(caller, head, body); });
+TEST_F(ObjectStories, ACallerWhoseOwnOperationFailedIsNotGivenAnothersRefusal) {
+  const auto commit = [&](const Task<Reply<Answer>>& applying, const std::string& body) {
+    const Commit head{{"key"}, 1, Turn::parse(json_in(result_of(cluster, applying))["turn"].text()).value()};
+    return result_of(cluster, first.ask([=](Objects& objects, const auto& caller) {
+      objects.commit(caller, head, body);
+    }));
   };
+  const std::array calls{apply("alone"), apply("failing"), apply("deep")};
+  EXPECT_TRUE(commit(calls[0], R"({"states":[],"operations":[]})"));
+  const std::string too_deep = text(R"({"states":[1],"operations":[{"id":"deep","op":1,"answer":)",
+                                    std::string(101, '['), std::string(101, ']'), "}]}");
+  EXPECT_TRUE(failed_with(commit(calls[1], too_deep), ErrorCode::kConflict));
+  EXPECT_TRUE(failed_with(commit(calls[2], too_deep), ErrorCode::kTooLarge));
+}
+
+TEST_F(ObjectStories, ATransactionIsAllOrNothingWhereverItsEngineFreezes) {
   std::set<std::vector<uint64_t>> outcomes;
   for (Duration delay = 0us; delay < 5ms; delay += 100us) {
     const std::vector<std::string> keys{text("home", delay.count()), text("other", delay.count())};
-    const auto committing = commit(first, {keys, 1, {0, {0, 0}}},
-                                   R"({"states":[1,1],"operations":[{"id":"t","op":0,"answer":0}]})");
+    const auto committing = set_both_to_one(first, keys);
     cluster.run_for(delay);
     first.host().pause();
     // A writer aborts any offer that it finds.
@@ -128,6 +146,39 @@ TEST_F(ObjectStories, ATransactionIsAllOrNothingWhereverItsEngineFreezes) {
     outcomes.insert(outcome);
   }
   EXPECT_THAT(outcomes, testing::ElementsAre(testing::ElementsAre(0, 0, 0), testing::ElementsAre(1, 1, 1)));
+}
+
+TEST_F(ObjectStories, AReadOfSeveralKeysIsOfOneMomentThoughOneIsSlow) {
+  const std::vector<std::string> keys{"quick", "slow"};
+  first.read_delays["slow"] = 200ms;
+  const auto reading = first.ask([&](Objects& objects, const auto& caller) { objects.get(caller, keys); });
+  cluster.run_for(50ms);
+  EXPECT_TRUE(result_of(cluster, set_both_to_one(second, keys)));
+  EXPECT_TRUE(reading.is_running());
+  std::vector<uint64_t> states;
+  json_in(result_of(cluster, reading))["states"].for_each_element(
+      [&](const json::View& key) { states.push_back(key["state"].count()); });
+  EXPECT_THAT(states, testing::ElementsAre(0, 0));
+}
+
+TEST_F(ObjectStories, JobsOutlastAForgettingThatNoConsumerWasThereFor) {
+  size_t done = 0;
+  for (size_t round = 1; round <= 3; ++round) {
+    for (const Milliseconds delay : {0ms, 10ms}) {
+      first.log().append_one({.tag = "filler"}, [](const auto& appended) { EXPECT_TRUE(appended); });
+      first.log().append_one(
+          {.tag = items_of("jobs"), .data = item_for("1", delay), .hold = client::Hold::kHold},
+          [](const auto& appended) { EXPECT_TRUE(appended); });
+    }
+    cluster.run_for(100ms);
+    first.log().trim({cluster.state().tail().value + 1, true},
+                     [](const auto& trimmed) { EXPECT_TRUE(trimmed); });
+    cluster.run_for(4min);
+    EXPECT_EQ(cluster.state().trims().forgotten_before(), cluster.state().trims().before);
+    result_of(cluster, consume("jobs", done));
+    EXPECT_EQ(done, 2 * round);
+    cluster.run_for(1min);
+  }
 }
 
 TEST_F(ObjectStories, ThirtyTwoConsumersGetOverFifteenTimesTheRateOfOne) {

@@ -3,6 +3,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
+import metalog
 from api import Api
 from object_case import FOR_EVER, ObjectCase
 from watching import eventually
@@ -28,6 +29,18 @@ class OverHttp(ObjectCase):
         states = [{"key": "a", "version": 1, "state": "a"}, {"key": "c", "version": 0, "state": None}]
         self.assertEqual(self.call("GET", "state", key=["a", "c"]), (200, {"states": states}))
         self.assertEqual(self.call("GET", "state", key="a", mark="1-1")[0], 412)
+
+    def test_a_repeated_clearing_spares_the_newer_state(self):
+        state = metalog.State(self.client, "", lambda _, value: (value, None))
+        state.apply("cleared", "old")
+        expected = 200, {"upto": self.client.latest("cleared").seq}
+        for left in None, "new":
+            self.assertEqual(self.call("POST", "state/clear", None, "once", key="cleared"), expected)
+            self.assertEqual(state.get("cleared"), left)
+            state.apply("cleared", "new", id="taken")
+        self.assertEqual(
+            self.call("POST", "state/clear", None, "taken", key="cleared")[1]["error"], "id_reused"
+        )
 
     def test_malformed_requests_change_nothing(self):
         done = {"id": "i", "op": 1, "answer": 1}

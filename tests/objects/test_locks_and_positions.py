@@ -82,6 +82,20 @@ class LocksAndPositions(ObjectCase):
         asyncio.run(main())
         self.assertTrue(self.lock.acquire(wait=0))
 
+    def test_a_block_in_a_generator_releases_its_own_lock_whoever_leaves_it(self):
+        def holding():
+            with self.lock:
+                yield
+
+        other = Lock(self.client, f"{self.name}/other", lease=FOR_EVER)
+        for leave in list, lambda block: together(list, [block]):
+            next(block := holding())
+            with other:
+                leave(block)
+                self.assertIsNone(other.acquire(wait=0))
+                self.assertIsNotNone(fence := self.lock.acquire(wait=0))
+                self.lock.release(fence)
+
     def test_a_follower_goes_on_after_the_last_page_that_it_has_handled(self):
         prefix = f"{self.name}/ship/"
         seqs = [self.client.append(f"{prefix}{n}", "").seq for n in range(7)]

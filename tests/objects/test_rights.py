@@ -36,6 +36,7 @@ class Rights(unittest.TestCase):
         writes = [
             lambda it: metalog.State(it, "", add, initial=0).apply("a/k", 1),
             lambda it: metalog.State(it, "", initial=0).transact(["b/k", "a/k"], lambda _: ([1, 1], None)),
+            lambda it: it.call(metalog.request.api("POST", "/v1/state/clear", {"key": "a/k"}, id="c")),
             lambda it: metalog.Queue(it, "a/q").put(1),
             lambda it: metalog.Queue(it, "a/q").take(),
             lambda it: metalog.Lock(it, "a/l").release(fence),
@@ -45,7 +46,8 @@ class Rights(unittest.TestCase):
             lambda it: metalog.Queue(it, "a/q").size(),
             lambda it: it.position("a/p"),
         ]
-        for client, calls in (stranger, writes + reads), (reader, writes):
+        erasures = [lambda it: metalog.State(it, "").erase("a/k")]
+        for client, calls in (stranger, writes + reads), (reader, writes), (owner, erasures):
             for call in calls:
                 self.assertRaisesRegex(metalog.MetalogError, "^forbidden", call, client)
 

@@ -1,4 +1,6 @@
 import asyncio
+import contextlib
+import functools
 import json
 import random
 from concurrent.futures import ThreadPoolExecutor
@@ -174,6 +176,41 @@ class Keys(ObjectCase):
         self.trim_all()
         self.assertEqual(self.state.get_many(["k", "released", "spared"]), [0, 0, 7])
         self.assertEqual([self.state.apply(key, 1) for key in ("k", "released", "spared")], [1, 1, 8])
+
+    def test_erasing_a_busy_key_takes_the_old_state_and_nothing_newer(self):
+        old, erased = 10**9, set()
+        erasers = {
+            "sdk": lambda key: self.state.erase(key, wait=True),
+            "command": lambda key: self.cluster.run(
+                "erase", "--key", self.prefix + key, f"--timeout={PATIENCE_S}"
+            ),
+        }
+
+        def work(key, n):
+            answers = []
+            while key not in erased:
+                with contextlib.suppress(metalog.Trimmed):  # Its answer was erased before it came.
+                    answers.append(self.states[n % 2].apply(key, 1))
+                if n == 0:
+                    try:
+                        erasers[key](key)
+                    finally:
+                        erased.add(key)
+            return [answer for answer in answers if answer < old]
+
+        for key in erasers:
+            self.state.apply(key, old)
+            newer = [it for answers in together(functools.partial(work, key), range(8)) for it in answers]
+            self.assertEqual(self.state.get(key), len(newer))
+            self.assertCountEqual(newer, range(1, len(newer) + 1))
+            self.assertRaisesRegex(metalog.Trimmed, "erased", self.client.read, self.prefix + key)
+
+    def test_a_repeat_whose_answer_was_erased_is_not_told_that_it_had_no_effect(self):
+        self.state.apply("k", 1, id="first")
+        self.state.erase("k")
+        with self.assertRaises(metalog.Trimmed) as raised:
+            self.state.apply("k", 1, id="first")
+        self.assertEqual((raised.exception.outcome, self.state.get("k")), ("unknown", 0))
 
     def test_transfers_keep_their_sum_in_every_snapshot(self):
         keys, draw = list("abcde"), random.Random(1)

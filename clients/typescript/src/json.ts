@@ -3,7 +3,10 @@ import { MetalogError } from "./errors.js";
 
 const MAX_VALUE_BYTES = 64 << 10;
 
-/** Throws for a value that JSON would silently turn into another, such as NaN or a Map. */
+/**
+ * Throws for a value that JSON would silently turn into another, such as NaN or a Map. A number past 2^53 may be
+ * another language's, and have been rounded as it was read.
+ */
 export function jsonOf(what: string, value: unknown): string {
   const text = JSON.stringify(value ?? null, (_, part: unknown) => {
     const isLost =
@@ -11,6 +14,10 @@ export function jsonOf(what: string, value: unknown): string {
         ? !Number.isFinite(part)
         : [Map, Set, Promise, Function].some((kind) => part instanceof kind);
     if (isLost) throw new TypeError(`${what} must be JSON, which can't hold ${String(part)}`);
+    if (typeof part === "number" && Math.abs(part) > Number.MAX_SAFE_INTEGER)
+      throw new RangeError(
+        `${what} has the number ${part}, which JavaScript may have rounded: keep it as a string`,
+      );
     return part;
   });
   const size = Buffer.byteLength(text);

@@ -7,7 +7,7 @@ import { hasCode, inDoubt, invalid, MetalogError } from "./errors.js";
 import { jsonOf } from "./json.js";
 import { checkedMs, checkedWhole, drawId } from "./request.js";
 import { type Operation, type Transition, Turn } from "./turn.js";
-import type { ApiOptions, CallOptions, Seq } from "./values.js";
+import type { ApiOptions, CallOptions, EraseOptions, Seq } from "./values.js";
 
 const LONGEST_PAUSE_MS = 50;
 const MAY_YET_SUCCEED =
@@ -112,6 +112,20 @@ export class State<S, Op = unknown, Answer = unknown> {
       throw new TypeError("a transaction must return an array with one state for each key, and an answer");
     };
     return (await this.#change("transact", keys, "", transition, options)) as T;
+  }
+
+  /**
+   * Sets the key back to `initial`, and erases its records so far. It also needs the admin right. Others may write
+   * the key meanwhile.
+   */
+  async erase(key: string, { wait, ...options }: Omit<EraseOptions, "upto"> = {}): Promise<void> {
+    const [tag] = this.#tags([key]) as [string];
+    await this.client.erase(tag, { ...options, upto: 0n }); // A token that may not erase must change nothing.
+    const clearing = { ...options, parameters: { key: tag }, id: drawId() };
+    const { upto } = (await this.client.api("POST", "/v1/state/clear", clearing)) as { upto: number };
+    await this.client.erase(tag, { ...options, upto, wait }).catch((error: unknown) => {
+      throw inDoubt(error);
+    });
   }
 
   async #change(

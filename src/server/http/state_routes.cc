@@ -78,12 +78,20 @@ void commit(ObjectHost& host, Exchange& exchange) {
                         {stays ? "" : commit.keys[0], stays, true});
 }
 
+void clear(ObjectHost& host, Exchange& exchange) {
+  const std::string key = exchange.query.take_needed("key");
+  const std::string id = take_needed_id(exchange);
+  host.serve(exchange, first_of({fault_in_name(key), fault_in_id(id)}),
+             [&host, key, id](Caller caller) { return host.objects().clear(std::move(caller), key, id); });
+}
+
 }  // namespace
 
 Routes state_routes(const std::shared_ptr<ObjectHost>& host) {
   return {{"GET", "/v1/state", on(host, get)},
           {"POST", "/v1/state/apply", on(host, apply_operation), Body::kTaken, "key"},
           {"POST", "/v1/state/transact", on(host, transact)},
+          {"POST", "/v1/state/clear", on(host, clear)},
           {"POST", "/v1/state/commit", on(host, commit), Body::kTaken, "key"}};
 }
 

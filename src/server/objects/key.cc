@@ -111,7 +111,8 @@ bool Key::give_turn(const KeyState& key, const Waiters& waiters) {
     size_bytes += waiter->operation.op.size();
   }
   if (holder == nullptr) return false;
-  turn_ = Turn{world_.timers.random.next() | 1, {key.last}};
+  const uint64_t drawn = (world_.timers.random.next() | 1) & ~Turn::kShared;
+  turn_ = Turn{operations.size() > 1 ? drawn | Turn::kShared : drawn, {key.last}};
   holder->call->answer(answer_with_turn(turn_->reservation, {&key, 1}, operations));
   return true;
 }
@@ -171,7 +172,7 @@ Task<Done> Key::append(const KeyState& key, const Waiters& waiters) {
     co_await gather(waiters_, answered, now() - began);
     co_return Done();
   }
-  committer->in_doubt = written.error().outcome == client::Outcome::kUnknown;
+  committer->in_doubt = leaves_doubt(written.error());
   if (has_lost_race(written.error(), key.last)) {
     ++losses_;
     world_.on_race(cell_.tag());

@@ -1,5 +1,7 @@
 #include "server/objects/objects.h"
 
+#include "server/objects/clearing.h"
+
 namespace metalog::objects {
 
 Objects::Tenant& Objects::tenant_of(const std::string& token) {
@@ -59,6 +61,12 @@ Objects::Pending Objects::apply(Caller caller, const std::string& key, Apply app
 Objects::Pending Objects::transact(Caller caller, Transact transact) {
   return start_job(std::move(caller), [&](World& world, CallPtr call) {
     return begin_transaction(world, std::move(transact), std::move(call));
+  });
+}
+
+Objects::Pending Objects::clear(Caller caller, std::string key, std::string id) {
+  return start_job(std::move(caller), [&](World& world, CallPtr call) {
+    return clear_key(world, std::move(key), std::move(id), std::move(call));
   });
 }
 

@@ -38,6 +38,7 @@ class Objects {
   Pending get(Caller caller, std::vector<std::string> keys);
   Pending apply(Caller caller, const std::string& key, Apply apply);
   Pending transact(Caller caller, Transact transact);
+  Pending clear(Caller caller, std::string key, std::string id);
   // `body` has the states and the operations, and is checked here.
   Pending commit(Caller caller, Commit commit, Bytes body);
   // Whether callers of this thread wait for that commit.

@@ -156,12 +156,16 @@ bool has_lost_race(const Error& error, uint64_t last) {
   return error.code == ErrorCode::kConflict || (error.code == ErrorCode::kIdReused && error.seq > last);
 }
 
+bool leaves_doubt(const Error& error) {
+  return error.outcome == client::Outcome::kUnknown || error.code == ErrorCode::kTrimmed;
+}
+
 Error failure_of(const Commit& commit, const Error& error, uint64_t last) {
   using enum ErrorCode;
   if (has_lost_race(error, last)) return conflict("a key has changed since the turn began");
   const bool may_be_anothers =
       error.code == kIdReused || error.code == kTrimmed || error.code == kInvalid || error.code == kTooLarge;
-  if (commit.operations.size() > 1 && may_be_anothers)
+  if ((commit.turn.reservation & Turn::kShared) != 0 && may_be_anothers)
     return conflict("one of the turn's operations is refused: " + error.message);
   return error;
 }

@@ -40,6 +40,9 @@ struct Search {
 
 // Says which states a commit was made of.
 struct Turn {
+  // The bit of a reservation which says that the turn has other callers' operations.
+  static constexpr uint64_t kShared = 2;
+
   static std::optional<Turn> parse(Bytes text);
   std::string text() const;
 
@@ -72,6 +75,9 @@ Task<Reply<Search>> search(Cell& cell, std::string id, std::optional<uint64_t> a
 
 // Whether a write with the condition `last` has failed because another got in first.
 bool has_lost_race(const Error& error, uint64_t last);
+// Whether its operations may have taken effect all the same. The log refuses an ID as `trimmed` if it has had
+// it.
+bool leaves_doubt(const Error& error);
 // What a commit's caller is told of such a write's error. After `conflict` it begins again.
 Error failure_of(const Commit& commit, const Error& error, uint64_t last);
 

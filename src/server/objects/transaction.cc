@@ -83,7 +83,7 @@ Task<Reply<uint64_t>> write_all(Cells& cells, const KeyStates& keys, const Commi
   const State state{commit.version, commit.states[home]};
   const Reply<uint64_t> written =
       co_await cells[home].write(keys[home].last, value_of(state), std::move(records));
-  if (!written) call.in_doubt = written.error().outcome == client::Outcome::kUnknown;
+  if (!written) call.in_doubt = leaves_doubt(written.error());
   co_return written;
 }
 

@@ -5,8 +5,7 @@ import contextlib
 import os
 import threading
 from collections.abc import Callable
-from contextvars import ContextVar
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import request
 from ._dialogue import Dialogue, run
@@ -15,8 +14,12 @@ from .client import Client
 from .errors import MetalogError
 
 _LONGEST_WAIT_SECONDS = 3600.0
-# The open `with` blocks of this thread or task: each one's fence, and what stops its renewals.
-_blocks: ContextVar[tuple[tuple[int, Callable[[], object]], ...]] = ContextVar("blocks", default=())
+
+
+class _Block(NamedTuple):
+    owner: object  # The thread or task that entered it.
+    fence: int
+    stop_renewing: Callable[[], object]
 
 
 class Lock:
@@ -31,6 +34,7 @@ class Lock:
         self._client = client
         self._name = name
         self._lease = request.checked_seconds("lease", lease)
+        self._blocks: list[_Block] = []  # Several are open only if a lease has ended within one.
 
     def __enter__(self) -> int:
         if isinstance(self._client, AsyncClient):
@@ -43,12 +47,12 @@ class Lock:
                 pass
 
         threading.Thread(target=keep, daemon=True).start()
-        _blocks.set((*_blocks.get(), (fence, ended.set)))
+        self._blocks.append(_Block(threading.current_thread(), fence, ended.set))
         return fence
 
     def __exit__(self, *_: object) -> None:
         with contextlib.suppress(MetalogError):  # The lease then ends by itself.
-            self.release(_leave_block())
+            self.release(self._leave_block(threading.current_thread()))
 
     async def __aenter__(self) -> int:
         if not isinstance(self._client, AsyncClient):
@@ -61,12 +65,12 @@ class Lock:
             ):
                 pass
 
-        _blocks.set((*_blocks.get(), (fence, asyncio.create_task(keep()).cancel)))
+        self._blocks.append(_Block(asyncio.current_task(), fence, asyncio.create_task(keep()).cancel))
         return fence
 
     async def __aexit__(self, *_: object) -> None:
         with contextlib.suppress(MetalogError):
-            await self.release(_leave_block())
+            await self.release(self._leave_block(asyncio.current_task()))
 
     def acquire(self, *, wait: float | None = None, timeout: float | None = None) -> Any:
         """Returns the fence, or None if others have had the lock for `wait` seconds."""
@@ -104,9 +108,10 @@ class Lock:
             return error.retry
         return True
 
-
-def _leave_block() -> int:
-    *outer, (fence, stop_renewing) = _blocks.get()
-    _blocks.set(tuple(outer))
-    stop_renewing()
-    return fence
+    def _leave_block(self, owner: object) -> int:
+        """A block in a generator may be left by another thread or task than entered it."""
+        own = (block for block in self._blocks[::-1] if block.owner is owner)
+        block = next(own, self._blocks[0])
+        self._blocks.remove(block)
+        block.stop_renewing()
+        return block.fence

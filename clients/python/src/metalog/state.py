@@ -105,6 +105,30 @@ class State:
 
         return run(self._client, self._change("transact", keys, b"", transition, id, after, timeout))
 
+    def erase(self, key: str, *, wait: bool = False, timeout: float | None = None) -> Any:
+        """Sets the key back to `initial`, and erases its records so far. It also needs the admin right.
+
+        Others may write the key meanwhile. `wait` is as in `Client.erase`.
+        """
+        (tag,) = self._tags([key])
+
+        def dialogue() -> Dialogue[None]:
+            yield request.erase(tag, 0, timeout=timeout)  # A token that may not erase must change nothing.
+            cleared = yield request.api(
+                "POST", "/v1/state/clear", {"key": tag}, id=os.urandom(16).hex(), timeout=timeout
+            )
+            erasing = request.Erasing(tag, cleared["upto"], wait, self._timeout(timeout))
+            try:
+                while not erasing.is_over((yield erasing.request)):
+                    yield request.PURGE_PAUSE_SECONDS
+            except MetalogError as error:
+                raise _in_doubt(error) from None
+
+        return run(self._client, dialogue())
+
+    def _timeout(self, given: float | None) -> float:
+        return self._client._settings.timeout if given is None else request.checked_seconds("timeout", given)
+
     def _get(
         self, keys: Sequence[str], timeout: float | None, shape: Callable[[list[Any]], Any]
     ) -> Dialogue[Any]:
@@ -123,10 +147,7 @@ class State:
     ) -> Dialogue[Any]:
         id = os.urandom(16).hex() if id is None else id
         target: dict[str, Any] = {"key": self._tags(keys), "version": self._version}
-        timeout = (
-            self._client._settings.timeout if timeout is None else request.checked_seconds("timeout", timeout)
-        )
-        deadline = time.monotonic() + timeout
+        deadline = time.monotonic() + self._timeout(timeout)
         turns, has_lost_attempt, has_lost_commit = 0, False, False
         try:
             while True:
@@ -153,7 +174,7 @@ class State:
         except MetalogError as error:
             # After a turn, another caller's turn may still have the operation.
             if has_lost_attempt or has_lost_commit or (turns and error.retry):
-                raise error_for(error.code, error.message, "unknown", error.retry, error.seq) from None
+                raise _in_doubt(error) from None
             raise
         if failure is None:
             return turn.first_answer()
@@ -200,6 +221,10 @@ def _pair(result: object) -> tuple[Any, Any]:
     if not isinstance(result, tuple) or len(result) != 2:
         raise TypeError(f"the function must return a tuple (state, answer), not {result!r:.80}")
     return result[0], result[1]
+
+
+def _in_doubt(error: MetalogError) -> MetalogError:
+    return error_for(error.code, error.message, "unknown", error.retry, error.seq)
 
 
 def _left(deadline: float) -> float:
