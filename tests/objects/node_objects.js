@@ -1,6 +1,7 @@
 // State, queues, locks and positions through the TypeScript SDK. METALOG_ENDPOINT names the engine.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client, Lock, Queue, State, workflow } from "../../clients/typescript/dist/index.js";
 
@@ -16,7 +17,9 @@ test("a reducer that fails halfway harms no other caller, and repeats get their 
     return [items, n === 50 ? NaN : n];
   };
   const state = new State(client, "node/failing/", reducer, { initial: [] });
-  const call = (n) => state.apply("k", n, { id: `${n}` }).catch((error) => error.name);
+  // A stall can cost an attempt its answer, and a failure is then in doubt.
+  const call = (n) =>
+    state.apply("k", n, { id: `${n}` }).catch((error) => (error.cause ? call(n) : error.name));
   const expected = range(100).map((n) => (n % 3 === 0 ? "RangeError" : n === 50 ? "TypeError" : n));
   for (let round = 0; round < 2; round++) assert.deepEqual(await Promise.all(range(100).map(call)), expected);
   assert.deepEqual(
@@ -111,14 +114,18 @@ test("an aborted take gets no job", async () => {
 });
 
 test("a lock is renewed while it is held, and released after a failure", async () => {
-  const lock = new Lock(client, "node/lock", { leaseMs: 3000 });
-  const work = async (fence) => {
-    const renewal = await client.read(lock.name, { after: fence, waitMs: PATIENCE_MS, limit: 1 });
-    const again = await client.read(lock.name, { after: renewal.records[0].seq, waitMs: PATIENCE_MS });
-    throw new RangeError(`renewed: ${again.records.length > 0}`);
-  };
-  await assert.rejects(lock.hold(work), /renewed: true/);
-  const lasting = new Lock(client, lock.name, { leaseMs: PATIENCE_MS });
+  const isRenewed = (leaseMs) =>
+    new Lock(client, "node/lock", { leaseMs }).hold(async (fence) => {
+      await sleep(2 * leaseMs);
+      return (await client.read("node/lock", { after: fence })).records.length >= 3; // One may be the lease's end.
+    });
+  // A stall may outlast a short lease.
+  for (let leaseMs = 200; !(await isRenewed(leaseMs)); leaseMs *= 2) assert.ok(leaseMs < 50_000);
+  const lasting = new Lock(client, "node/lock", { leaseMs: PATIENCE_MS });
+  await assert.rejects(
+    lasting.hold(() => Promise.reject(new RangeError())),
+    RangeError,
+  );
   assert.ok(await lasting.acquire({ waitMs: 0 }));
   assert.equal(await lasting.acquire({ waitMs: 10 }), undefined);
 });

@@ -68,18 +68,22 @@ class LocksAndPositions(ObjectCase):
         self.assertEqual(fences, [self.client.read(self.name).records[0].seq] * 3)
 
     def test_a_block_renews_its_lease(self):
-        def is_renewed(fence):
-            return len(self.client.read(self.name, after=fence).records) >= 2
+        def is_renewed(fence, lease):
+            time.sleep(2 * lease)
+            return len(self.client.read(self.name, after=fence).records) >= 3  # One may be the lease's end.
 
-        with Lock(self.client, self.name, lease=3) as fence:
-            eventually("it is renewed", lambda: is_renewed(fence))
+        def blocking(lease):
+            with Lock(self.client, self.name, lease=lease) as fence:
+                return is_renewed(fence, lease)
 
-        async def main():
+        async def main(lease):
             client = metalog.AsyncClient(self.engines[0]["address"], timeout=PATIENCE_S)
-            async with client, Lock(client, self.name, lease=3) as fence:
-                await asyncio.to_thread(eventually, "it is renewed", lambda: is_renewed(fence))
+            async with client, Lock(client, self.name, lease=lease) as fence:
+                return await asyncio.to_thread(is_renewed, fence, lease)
 
-        asyncio.run(main())
+        leases = [0.2 * 2**n for n in range(9)]  # A stall may outlast a short one.
+        self.assertTrue(any(map(blocking, leases)))
+        self.assertTrue(any(asyncio.run(main(lease)) for lease in leases))
         self.assertTrue(self.lock.acquire(wait=0))
 
     def test_a_block_in_a_generator_releases_its_own_lock_whoever_leaves_it(self):

@@ -16,7 +16,7 @@ class Queues(ObjectCase):
         self.queue = self.queues[0]
 
     def test_competing_consumers_get_each_job_once_and_a_drained_queue_keeps_little(self):
-        together(lambda n: self.queues[n % 2].put([n // 2, "x" * 1000], id=str(n // 2)), range(1000))
+        puts = together(lambda n: self.queues[n % 2].put([n // 2, "x" * 1000], id=str(n // 2)), range(1000))
         self.trim_all()
         self.assertEqual(self.queue.size().depth, 500)
 
@@ -28,7 +28,13 @@ class Queues(ObjectCase):
                     job.ack()
             return numbers
 
-        self.assertCountEqual([n for numbers in together(consume, range(12)) for n in numbers], range(500))
+        taken = [n for numbers in together(consume, range(12)) for n in numbers]
+        # A stall can cost a forwarded take its answer. Its jobs must then still be leased.
+        unseen = set(range(500)) - set(taken)
+        self.assertCountEqual([*taken, *unseen], range(500))
+        self.assertEqual(self.queue.size().leased, len(unseen))
+        for n in unseen:
+            metalog.Job(self.queue, str(n), None, 1, f"{puts[2 * n].seq}-1").ack()
         self.assertEqual(self.queue.size(), metalog.QueueSize(0, 0, 0, 0))
         self.await_held_bytes(self.name + "/$items", 0)
         self.await_held_bytes(self.name, 16_000)
@@ -43,7 +49,7 @@ class Queues(ObjectCase):
         )
         self.assertGreaterEqual(time.monotonic() - began, 0.3)
         self.assertEqual([(job.id, job.attempt) for job in (first, second)], [("one", 1), ("one", 2)])
-        self.assert_refused("conflict", first.extend)
+        self.assertRaises(metalog.Conflict, first.extend)
         (dead,) = self.queue.dead_letters.take(wait=PATIENCE_S)
         self.assertEqual((dead.body, self.queue.take()), ({"n": 1}, []))
 

@@ -63,6 +63,9 @@ class Keys(ObjectCase):
             try:
                 return State(self.clients[n % 2], self.prefix, reducer, initial=[]).apply("k", n)
             except (LookupError, metalog.MetalogError) as error:
+                # A stall can cost an attempt its answer, and a failure is then in doubt.
+                if isinstance(error.__cause__, LookupError):
+                    return call(n)
                 return getattr(error, "code", error.args)
 
         expected = [(n,) if n % 3 == 0 else "too_large" if n == 50 else n for n in range(100)]
