@@ -49,6 +49,8 @@ So recovery needs the window, which takes both sides.
 - **That a flood's queue is spread over the shards.** It gathered in a few of an engine's credits, with waits of 100 to 800 ms, so under an eighth of the requests waited for long. Now any wait counts toward the eighth,
   and the median step in the flood went from about 450 ms to 200.
 - **That old calls may fill the window.** They kept a queue in front of the new ones. In the C++ client they now begin with a quarter of it.
+- **That room for more than the new calls shows a flood's end.** A closed loop has such room for as long as its old calls are held back, and one run had a call wait for 77 s. Now the oldest get every eighth place,
+  and the newest go first only while that makes the backlog shrink. The tables above are from before this change.
 - **That credits by tenant are enough.** A story showed that the flood also used up the engine's one budget for repeats, and that a primary's limit refused both tenants. Budgets are by tenant now.
   A refused append waits, and keeps its credit: giving that back only sent the next one into the same refusal.
 

@@ -19,12 +19,10 @@ std::optional<uint64_t> Backlog::take_next(Time now) {
   while (!empty() && calls_.front().has_used_eighths(7, now)) calls_.pop_front();
   if (empty() || !window_.has_room()) return std::nullopt;
   if (now >= period_ends_) end_period(now);
-  if (is_draining_ && now - calls_.back().since > kPeriod && !window_.has_spare_room(now)) {
-    held_back_ = true;
+  if (is_draining_ && now - calls_.back().since > kPeriod && !window_.has_spare_room(now))
     return std::nullopt;
-  }
   const bool newest =
-      is_draining_ || (calls_.front().has_used_eighths(4, now) && newest_in_a_row_ < kMostNewestInARow);
+      (is_draining_ || calls_.front().has_used_eighths(4, now)) && newest_in_a_row_ < kMostNewestInARow;
   newest_in_a_row_ = newest ? newest_in_a_row_ + 1 : 0;
   ++taken_;
   const uint64_t number = (newest ? calls_.back() : calls_.front()).number;
@@ -32,10 +30,11 @@ std::optional<uint64_t> Backlog::take_next(Time now) {
   return number;
 }
 
-// With hardly any new calls, the old ones are all the work there is.
+// The oldest calls' share makes a backlog shrink, unless its program replaces each call that ends. With
+// hardly any new calls, the old ones are all the work there is.
 void Backlog::end_period(Time now) {
-  const bool keeps_up = std::exchange(held_back_, false) || added_ < taken_ * 7 / 8;
-  is_draining_ = keeps_up && added_ > taken_ / 8 && now - calls_.front().since > kPeriod;
+  const bool shrinks = added_ < taken_ * 15 / 16;
+  is_draining_ = shrinks && added_ > taken_ / 8 && now - calls_.front().since > kPeriod;
   added_ = taken_ = 0;
   period_ends_ = now + kPeriod;
 }

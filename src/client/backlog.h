@@ -52,7 +52,6 @@ class Backlog {
   size_t added_ = 0;  // These two count in this period.
   size_t taken_ = 0;
   Time period_ends_;
-  bool held_back_ = false;  // In this period, there has been room for more than the new calls.
   bool is_draining_ = false;
   size_t newest_in_a_row_ = 0;
   size_t passes_ = 0;

@@ -124,6 +124,18 @@ TEST_F(BacklogTest, SuchALoaderLosesNoCallAfterAnOutageOfHalfItsTimeout) {
   EXPECT_EQ(waiting, 0);
 }
 
+TEST_F(BacklogTest, NorDoesItsBacklogStarveAfterItHasShrunkForAMoment) {
+  closed_loop = true;
+  run(1ms, 600 * kAnswersPerMs);
+  run(1s, 0);
+  closed_loop = false;
+  run(100ms, 0);
+  closed_loop = true;
+  run(6s, 0);
+  EXPECT_LE(std::ranges::max(times), 1500ms);
+  EXPECT_GE(times.back(), 490ms) << "they go in order again";
+}
+
 TEST(RetryBudget, AllowsFewRepeatsWithoutAnswersAndMoreAsRepeatsSucceed) {
   RetryBudget budget;
   const auto take_all = [&](Duration at) {
