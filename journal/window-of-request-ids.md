@@ -34,6 +34,10 @@ That was harmless while the point only hid older markers, but the new rule frees
 
 A workflow's signal that was sent again after its checkpoint and trim failed with `trimmed`, where it used to be accepted and ignored. The SDKs and the HTTP API now count that refusal as a duplicate.
 
+## The upgrade
+At first an upgraded cluster's ID point began at its forgetting point, although 0.3.0 had dropped the IDs up to its trim point. For one window that looked like a restore, whose refusals are final.
+So an undated HTTP append with a new ID, which met a starting engine, got `trimmed` with no retry (measured). Now a leader ticks before a log's first trim, and trims that are older than the first tick get no window.
+
 ## What it costs
 The index keeps a posting of each trimmed record for the window, plus up to 15 s. On a shard that has had a release since the last trim, it keeps them until a window after the next.
 At 2 million appends a second that is 240 million postings, or 12 to 29 GB over three replicas (extrapolated).

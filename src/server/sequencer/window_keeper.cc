@@ -20,7 +20,11 @@ WindowKeeper::WindowKeeper(const AwakeClock& clock, raft::Raft& raft, Duration w
       last_tick_(raft.tip().index()) {}
 
 void WindowKeeper::trim(const entry::Trim& wanted) {
-  if (wanted.before > raft_.tip().trims().before) raft_.propose(entry::Trim{wanted.before});
+  const SeqNum before = raft_.tip().trims().before;
+  // Trims ahead of the first tick are those of a release that had no window, and so their IDs are gone.
+  if (std::max(before, wanted.before) > SeqNum(1) && raft_.tip().id_window().trim_points.points.empty())
+    raft_.propose(entry::WindowTick{.ids_before = before});
+  if (wanted.before > before) raft_.propose(entry::Trim{wanted.before});
   advance(wanted.forget_before);
 }
 

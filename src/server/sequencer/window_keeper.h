@@ -11,7 +11,7 @@ class WindowKeeper {
 
   // Proposes the trim at once, and its forgetting when the window allows.
   void trim(const entry::Trim& wanted);
-  void poll() { advance({}); }
+  void poll() { trim({}); }
 
  private:
   void advance(SeqNum forget_wanted);
