@@ -59,6 +59,7 @@ def main() -> None:
 
     settings: dict[str, object] = {
         "retention.age": f"{arguments.age}s",
+        "retention.ids": f"{arguments.age}s",
         "retention.forget_age": f"{2 * arguments.age}s",
     }
     with ExitStack() as stack:

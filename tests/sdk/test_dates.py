@@ -90,6 +90,23 @@ class Repeats(WithAWindow):
 
         self.for_each_client(check, lambda _: False)
 
+    def test_an_older_one_does_not_and_so_repeats_no_record_whose_id_is_gone(self):
+        first, calls = self.log.append("order", "earlier").seq, []
+
+        def begin(caller, gate, tag):
+            attempts = []
+            gate.open(lambda it: is_charge(it) and not attempts and not attempts.append(it))
+            calls.append((gate, attempts, caller.start(gate.endpoint, do="append", tag=tag, data="charge")))
+            gate.await_held()
+
+        self.for_each_client(begin, lambda _: False)
+        self.log.trim(first + 1)
+        time.sleep(REDATING_S + 1.5)
+        for gate, attempts, _ in calls:
+            gate.tell(too_old(attempts[0], first + 1))
+        self.assertEqual([call() for *_, call in calls], [("trimmed", "not_applied")] * len(calls))
+        self.assertEqual(self.log.tail(), first)
+
 
 class ForgottenTags(WithAWindow):
     window = "100ms"

@@ -16,12 +16,12 @@ NODE = """
 const { Client, workflow } = await import(process.argv[1]);
 console.log(String(await workflow.start(new Client(), "ship/ts").catch((error) => error.code)));
 """
-with small_cluster() as c:
+with small_cluster(set=["retention.ids=0"]) as c:
     engine, token_for = c.nodes("engine")[0], give_a_secret(c)
     token = token_for("--append", "ship/", *(["--read", "ship/"] if CONTROL else []))
     admin = metalog.Client(engine["address"], token=token_for("--all"))
     admin.trim(admin.append("filler", b"").seq + 1, forget="--forgotten" in sys.argv)
-    time.sleep(35 if "--forgotten" in sys.argv else 0)  # Then storage has dropped what it knew of them.
+    time.sleep(18 if "--forgotten" in sys.argv else 0)  # Then storage has dropped what it knew of them.
     client = metalog.Client(engine["address"], token=token)
     for way in ("py", "ts", "http", "cli"):
         workflow.signal(client, f"ship/{way}", "paid")
