@@ -23,7 +23,7 @@ A throwaway model in Python had one shard with two replicas, holds, give-ups, la
 These were rejected on paper:
 
 - **A release appends a hidden record.** Then no release could make a tag new at once, and one more rule would go. But programs must not meet that record, and a tag has one marker. Once the record was trimmed, `if_last` and reads would need the number before it too, in the index, the held file and the backups. One date in the stored hold does the same job.
-- **A full disk raises the metalog's ID point.** One full replica would end the window of every shard, just when all callers are retrying, and clients would take new dates and repeat. Now only that replica drops its IDs, once it has stayed full for 5 s while the window has over a quarter as many IDs as the log has records, which is the share that 0.3.0 kept. An engine sees that the refused date is still within the window, and allows no new one.
+- **A full disk raises the metalog's ID point.** One full replica would end the window of every shard, just when all callers are retrying, and clients would take new dates and repeat.
 - **`retention.size` counts the window's IDs.** It would delete records to make room for the IDs of deleted ones, and sooner than the same setting did before. The setting has never counted the index.
 - **`retention.ids` in the declared policy**, so that the longest applies. That changes the layout of an entry, of snapshots and of `status`, for a setting that deletes no record. The leader's applies.
 - **Records' times as the window's clock.** A wall clock that jumps ahead would end the window. The leader counts its own awake time, and stops while its last tick is uncommitted.
@@ -33,6 +33,10 @@ In one of about 11,000 seeds a repeat landed within the window. A forgetting tha
 That was harmless while the point only hid older markers, but the new rule frees the IDs below it. Now the point rises only if the tag really was forgotten. The model had no such races.
 
 A workflow's signal that was sent again after its checkpoint and trim failed with `trimmed`, where it used to be accepted and ignored. The SDKs and the HTTP API now count that refusal as a duplicate.
+
+## Full disks
+For a while (5a143e87) a replica dropped its IDs once it had stayed full for 5 s, if the window had over a quarter as many IDs as the log had records. That assumed that the IDs had filled the disk.
+But one full node of three dropped 40 KB of IDs from a disk of 64 MiB, its peers were later rebuilt from it, and 440 repeats landed about 45 s after their trim (measured). So no disk ends the window now, and one that IDs have filled refuses appends until the window has passed.
 
 ## The upgrade
 At first an upgraded cluster's ID point began at its forgetting point, although 0.3.0 had dropped the IDs up to its trim point. For one window that looked like a restore, whose refusals are final.

@@ -350,7 +350,7 @@ void Appends::refuse_as_too_old(Append& append) {
   const State& state = context_.state();
   const SeqNum trimmed_before = append.answer.trimmed_before;
   if (trimmed_before <= append.since) return back_off(append);  // That copy had an earlier date.
-  // A full disk has dropped IDs within their window, so with a new date a timely repeat would land.
+  // A restore has dropped IDs within their window, so with a new date a timely repeat would land.
   const bool is_timely = append.since >= state.ids_before();
   // Otherwise a new date is safe, unless a copy may have made a record that is trimmed.
   const bool may_begin_again = !is_timely && !may_have_lost_record(append, trimmed_before);

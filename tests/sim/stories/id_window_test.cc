@@ -164,8 +164,24 @@ struct TheWindowOnASmallDisk : TheWindow {
   }
 };
 
+TEST_F(TheWindowOnASmallDisk, OutlastsADiskThatStaysFullAfterTheTrim) {
+  append(tag, "charge");
+  trim_all();
+  const auto set_capacity = [&](uint64_t bytes) {
+    for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = bytes;
+  };
+  const uint64_t usual_bytes = cluster.storage(0).disk().options.capacity_bytes;
+  set_capacity(kKiB);
+  const std::string data(500'000, 'd');
+  for (int i = 0; engine(0).call(append_of("filler", text(i), {.data = data}), 1s).ok();) ++i;
+  cluster.run_for(30s);
+  set_capacity(usual_bytes);
+  ASSERT_TRUE(cluster.settle());
+  expect_taken("charge");
+}
+
 // The log is trimmed as it is written, so only the window's IDs can fill the disk.
-TEST_F(TheWindowOnASmallDisk, EndsEarlyAndStillKeepsATimelyCallFromRepeating) {
+TEST_F(TheWindowOnASmallDisk, GivesTheRoomOfItsIdsBackAtItsEnd) {
   append(tag, "charge");
   const Append repeat = dated("charge");
   fill_disks();
@@ -183,9 +199,12 @@ TEST_F(TheWindowOnASmallDisk, EndsEarlyAndStillKeepsATimelyCallFromRepeating) {
     cluster.run_for(50ms);
     ASSERT_LT(cluster.world().now() - began, kUsualWindow - 30s);
   }
+  const Time full_at = cluster.world().now();
+  cluster.run_for(20s);
+  for (const Append& call : {repeat, dated("charge")}) EXPECT_FALSE(engine(0).call(call).ok());
+  cluster.run_for(full_at + kUsualWindow - cluster.world().now());
   EXPECT_TRUE(engine(0).insist(next_batch()).ok());
-  const Answer answer = engine(0).call(repeat);
-  EXPECT_TRUE(answer.error == ErrorCode::kTrimmed && !answer.retry) << answer;
+  EXPECT_EQ(engine(0).call(repeat).error, ErrorCode::kTrimmed);
 }
 
 }  // namespace

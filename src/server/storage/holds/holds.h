@@ -17,7 +17,7 @@ struct HoldPoints {
   SeqNum decided{1};             // It leaves out what this trim point has taken.
   SeqNum newest_event;
   SeqNum newest_command;
-  // The replica may have dropped the IDs that were due by this ID point. Only a full disk or a restore takes
+  // The replica may have dropped the IDs that were due by this ID point. Only a restore takes
   // it past the metalog's.
   SeqNum ids_lost_before;
 };

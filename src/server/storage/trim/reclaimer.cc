@@ -11,8 +11,6 @@ constexpr Duration kHoldTime = 2s;
 constexpr uint64_t kBackupShare = 8;
 constexpr uint64_t kLeastBackupBytes = 128 * kMiB;
 constexpr Duration kLongestCopyDelay = 15s;
-// A trim has freed what it can of a full disk's log by then.
-constexpr Duration kFullDiskPatience = 5s;
 
 }  // namespace
 
@@ -76,7 +74,7 @@ void Reclaimer::poll() {
 
 void Reclaimer::reclaim(const TruncationPoint& closed) {
   const State& state = context_.state();
-  replica_log_.holds().drop_ids(must_drop_ids_early() ? state.trims().before : state.ids_before());
+  replica_log_.holds().drop_ids(state.ids_before());
   forward_copier_.poll();
   if (awaited_ || copied_ != state.trims().index) copy_forward(closed);
   tell_index();
@@ -113,21 +111,6 @@ void Reclaimer::copy_forward(const TruncationPoint& closed) {
 // A bad block below a peer's base can't be repaired, and the replica is damaged until its own base is there.
 SeqNum Reclaimer::freed_by_a_peer() const {
   return peers_base_.extent.length > base().extent.length ? peers_base_.max_seq + 1 : SeqNum();
-}
-
-// A disk that the window's IDs have filled would take no append for a whole window. They can't be the cause
-// while they are few beside the kept records.
-bool Reclaimer::must_drop_ids_early() {
-  const State& state = context_.state();
-  const SeqNum before = state.trims().before;
-  const SeqNum ids_before = std::max(state.ids_before(), replica_log_.holds().points().ids_lost_before);
-  const bool is_stuck = context_.log.full() && before > ids_before + (state.tail() + 1 - before) / 4;
-  drop_early_at_ = is_stuck ? std::min(drop_early_at_, context_.env.now + kFullDiskPatience) : kNever;
-  if (context_.env.now < drop_early_at_) return false;
-  context_.env.log(Severity::kWarning,
-                   text("the disk is full, so shard ", replica_log_.shard(),
-                        " drops the request IDs of trimmed records before retention.ids has passed"));
-  return true;
 }
 
 void Reclaimer::tell_index() {

@@ -59,7 +59,6 @@ class Reclaimer {
   void reclaim(const TruncationPoint& closed);
   void copy_forward(const TruncationPoint& closed);
   SeqNum freed_by_a_peer() const;
-  bool must_drop_ids_early();
   void tell_index();
   bool has_waited(const Awaited& awaited) const;
   uint64_t spacing(Offset length) const;
@@ -80,7 +79,6 @@ class Reclaimer {
   std::optional<Awaited> awaited_;
   MetaIndex copied_;  // The entry of the last trim that has left `awaited_`.
   std::deque<Passed> passed_;
-  Time drop_early_at_ = kNever;
   Time held_until_{};
   Offset backup_from_;
   Time backup_until_{};
