@@ -192,8 +192,8 @@ void Multiplexer::send_waiting(Time now) {
     Operation* operation = find(resting_.top().number, Stage::kResting);
     resting_.pop();
     if (operation == nullptr || now >= operation->deadline) continue;
-    const bool was_refused = operation->last_error->code == ErrorCode::kOverloaded;
-    was_refused ? refused_.push_back(operation->number) : repeat(*operation, now);
+    const bool needs_budget = operation->last_error->code == ErrorCode::kOverloaded && operation->in_window;
+    needs_budget ? refused_.push_back(operation->number) : repeat(*operation, now);
   }
   for (; !refused_.empty(); refused_.pop_front()) {
     Operation* operation = find(refused_.front(), Stage::kResting);

@@ -1,5 +1,6 @@
 // How often a session may repeat calls that were refused as `overloaded`. If each went by its own timer, the
 // repeats would grow with the overload. So answers earn them, and without any only a few go out.
+// Blocking reads are exempt, since one that an engine has taken may bring no answer for an hour.
 #pragma once
 
 #include <algorithm>

@@ -88,6 +88,19 @@ TEST(Session, CallsThatWereRefusedAsOverloadedEndOnceEach) {
   EXPECT_GE(results["ok"], kCalls);
 }
 
+TEST(Session, RefusedBlockingReadsLeaveTheRetryBudgetToOtherCalls) {
+  FakeCluster cluster(1);
+  cluster.set_mood(0, fake::Mood::kIsOverloaded);
+  Loop loop;
+  Session session(loop, {.endpoints = cluster.endpoints(), .timeout = 1h, .silence_limit = 1h});
+  for (int i = 0; i < 5000; ++i) session.read(Read{.tag = "t", .wait = 10min}, [](const Reply<Page>&) {});
+  bool has_ended = false;
+  // Behind the reads, the budget would allow it one repeat in 100 s.
+  session.append(Append{.tag = "t", .timeout = 60s}, [&](const Reply<Appended>&) { has_ended = true; });
+  while (!has_ended && cluster.appends_at(0) < 4) loop.poll(10ms);
+  EXPECT_FALSE(has_ended);
+}
+
 TEST(Session, HasMarkedEachAnswerBeforeItsCallback) {
   const FakeCluster cluster(1);
   Loop loop;

@@ -22,7 +22,7 @@ def message(kind, body):
 
 
 class FakeEngine:
-    """It "is crowded", or it "refuses" every read of the tag `flood`."""
+    """It "is crowded", or it "refuses" every read of the tag `flood`, or it "refuses at first"."""
 
     def __init__(self, mood):
         self._mood = mood
@@ -51,26 +51,26 @@ class FakeEngine:
                 self._notice = message(CROWDED, struct.pack("<QH", 0, 60_000))
             return b""
         self.arrivals[-1] += b"flood" in rest
-        if b"flood" in rest and self._mood == "refuses":
+        is_early = self._mood == "refuses at first" and sum(self.arrivals) <= 4 * CALLS
+        if b"flood" in rest and (self._mood == "refuses" or is_early):
             return message(ERROR, number + struct.pack("<B??QI", 9, False, True, 0, 0))
         return self._notice + message(PAGE, number + struct.pack("<QQ?I", 0, 0, False, 0))
 
 
-def python(endpoint, timeout):
+def python(endpoint, timeout, wait=0):
     async def flood():
         async with metalog.AsyncClient(endpoint, timeout=120, silence_limit=120) as client:
             await client.tail()
-            calls = (client.latest("flood", timeout=timeout) for _ in range(CALLS))
+            calls = (client.read("flood", timeout=timeout, wait=wait) for _ in range(CALLS))
             return await asyncio.gather(*calls, return_exceptions=True)
 
-    return {error.code if error else "served" for error in asyncio.run(flood())}
+    return {it.code if isinstance(it, Exception) else "served" for it in asyncio.run(flood())}
 
 
-def typescript(endpoint, timeout):
+def typescript(endpoint, timeout, wait=0):
     script = Path(__file__).with_name("node_overload.js")
-    return set(
-        subprocess.check_output(["node", script, endpoint, str(CALLS), str(timeout)], text=True).split()
-    )
+    command = ["node", script, endpoint, *map(str, (CALLS, timeout, wait))]
+    return set(subprocess.check_output(command, text=True).split())
 
 
 class Overload(unittest.TestCase):
@@ -87,3 +87,9 @@ class Overload(unittest.TestCase):
                 engine, began = FakeEngine("refuses"), time.monotonic()
                 self.assertNotIn("served", flood(engine.endpoint, 1))
                 self.assertLessEqual(sum(engine.arrivals), CALLS + 500 + 50 * (time.monotonic() - began))
+
+    def test_blocking_reads_are_repeated_without_the_budget(self):
+        """They earn nothing while they wait. By the budget, these refusals would outlast the timeout."""
+        for flood in (python, typescript):
+            with self.subTest(sdk=flood.__name__):
+                self.assertEqual(flood(FakeEngine("refuses at first").endpoint, 60, wait=1), {"served"})

@@ -231,7 +231,9 @@ export class Session implements Owner {
       this.#resting.delete(operation);
       const now = this.clock.read();
       if (now >= operation.deadline) return this.#timeOut(operation);
-      if (failure.code !== "overloaded") return this.#attempt(operation, nextEngine, now);
+      // A blocking read needs no budget, since it earns none while it waits.
+      if (failure.code !== "overloaded" || operation.request.waitMs > 0)
+        return this.#attempt(operation, nextEngine, now);
       this.#refused.push(operation);
       this.#sendWaiting(now);
     };

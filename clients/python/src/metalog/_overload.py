@@ -61,6 +61,12 @@ class Backlog(deque[Operation]):
         return self.pop() if is_late and self._turns % _TURNS_FOR_EACH_OLDEST else self.popleft()
 
 
+def needs_budget(operation: Operation) -> bool:
+    """A blocking read doesn't, since it earns nothing while it waits."""
+    error = operation.last_error
+    return error is not None and error.code == "overloaded" and not operation.request.wait
+
+
 class RetryBudget:
     """How often operations that were refused as `overloaded` may be repeated. Answers earn the repeats."""
 

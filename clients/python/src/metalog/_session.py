@@ -16,7 +16,7 @@ from ._connection import PING, TRIAL, Connection, Operation, Transport, Waiter
 from ._dates import REDATING_SECONDS
 from ._engines import Engine, backoff, choose
 from ._interruption import raise_if_interruption
-from ._overload import Backlog, RetryBudget
+from ._overload import Backlog, RetryBudget, needs_budget
 from ._settings import Settings
 from ._window import Window
 from .errors import MetalogError, error_for
@@ -157,7 +157,7 @@ class Session:
             _, _, first, operation = heapq.heappop(self._resting)
             if self.clock.now >= operation.deadline:
                 self._time_out(operation, "")
-            elif operation.last_error and operation.last_error.code == "overloaded":
+            elif needs_budget(operation):
                 self._refused.append(operation)
             else:
                 self._attempt(operation, first)
