@@ -125,6 +125,23 @@ TEST_F(LostFiles, ABadBlockInEveryOpenSegmentIsNotTakenForATornWrite) {
   expect_all_records();
 }
 
+TEST_F(LostFiles, ACopyThatBeganAtTheTrimPointKnowsThatItNeedsItsIndex) {
+  trim(cluster.state().tail() + 1);
+  cluster.run_for(17s);
+  for (Host* host : hosts) {
+    host->crash();
+    host->disk().restore(Folder());
+    host->boot();
+    ASSERT_TRUE(cluster.settle());
+  }
+  cluster.run_for(1s);
+  while_all_are_down([&] { set_aside_on_each("index.manifest"); });
+  expect_all_to_wait("no index for it");
+  while_all_are_down([&] { put_back(); });
+  ASSERT_TRUE(cluster.settle());
+  expect_on_every_replica(other_tag, {held});
+}
+
 TEST_F(LostFiles, APowerLossAtAnyPointOfGivingOneUpIsHarmless) {
   Host& host = *hosts[0];
   host.crash();

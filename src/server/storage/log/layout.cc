@@ -54,14 +54,14 @@ void Layout::truncate(ShardId shard, Offset end) {
   const auto last = std::ranges::lower_bound(stored.portions, end, {}, &Portion::end);
   CHECK(last != stored.portions.end());
   last->end = end;
-  portions_dropped_ += stored.portions.end() - (last + 1);
+  changes_ += stored.portions.end() - (last + 1);
   stored.portions.erase(last + 1, stored.portions.end());
   stored.durable = std::min(stored.durable, end);
 }
 
 void Layout::reset(ShardId shard, Offset begin) {
   ShardLayout& stored = at(shard);
-  portions_dropped_ += stored.portions.size();
+  changes_ += stored.portions.size() + (begin != stored.begin ? 1 : 0);
   stored = {.shard = shard, .begin = begin, .durable = begin};
 }
 
@@ -71,7 +71,7 @@ void Layout::release(ShardId shard, Offset begin) {
   if (begin <= old.begin) return;
   ShardLayout& stored = at(shard);
   const auto kept = std::ranges::upper_bound(stored.portions, begin, {}, &Portion::end);
-  portions_dropped_ += kept - stored.portions.begin();
+  changes_ += kept - stored.portions.begin();
   stored.portions.erase(stored.portions.begin(), kept);
   stored.begin = begin;
   stored.durable = std::max(stored.durable, begin);

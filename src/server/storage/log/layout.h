@@ -52,8 +52,9 @@ class Layout {
 
   // A copy in which each span ends at its durable offset.
   Layout durable_part() const;
-  // How many portions have gone. Each may have been the last in its segment.
-  uint64_t portions_dropped() const { return portions_dropped_; }
+  // Counts what calls for a new manifest. A portion that has gone may have been the last in its segment, and
+  // only a span's new beginning tells a boot that an empty log can't give the index again.
+  uint64_t changes() const { return changes_; }
 
  private:
   const ShardLayout* known(ShardId shard) const;
@@ -61,7 +62,7 @@ class Layout {
 
   std::vector<ShardLayout> shards_;
   ShardFinder finder_;
-  uint64_t portions_dropped_ = 0;
+  uint64_t changes_ = 0;
 };
 
 }  // namespace metalog::wal

@@ -40,7 +40,7 @@ class Maintenance {
   void scrub_closed(const Segment& segment, uint64_t first, size_t count);
   void scrub_open(const Segment& segment, uint64_t first, Bytes blocks);
 
-  uint64_t changes() const { return changes_ + shared_.layout.portions_dropped(); }
+  uint64_t changes() const { return changes_ + shared_.layout.changes(); }
   void on_saved(const std::vector<Segment>& unused, const std::vector<Patch>& patches);
   void start(std::function<Status()> job, std::function<void()> on_success);
   void start_on(const Segment& segment, std::function<Status(SegmentFile&)> job,
