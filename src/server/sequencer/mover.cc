@@ -64,6 +64,12 @@ bool Mover::is_stuck(ShardId shard, Address replica) const {
          (progress_.loop(replica).disk_full && !progress_.healthy(shard, replica));
 }
 
+Address Mover::full_laggard(ShardId shard, std::span<const Address> replicas) const {
+  const auto found = std::ranges::find_if(
+      replicas, [&](Address replica) { return progress_.live(replica) && is_stuck(shard, replica); });
+  return found == replicas.end() ? Address{} : *found;
+}
+
 bool Mover::settled(ShardId shard, const std::vector<const Member*>& open) const {
   const std::vector<Address>& replicas = tip_.shard(shard).replicas;
   const size_t stuck =
@@ -107,15 +113,18 @@ std::vector<Address> Mover::staying(ShardId shard) const {
   return replicas;
 }
 
+bool Mover::is_dispensable(ShardId shard, std::vector<Address> replicas, Address replica) const {
+  const size_t needed = std::min(count_spread(shard, replicas), wanted_count(shard));
+  std::erase(replicas, replica);
+  return count_spread(shard, replicas) >= needed;
+}
+
 std::vector<Address> Mover::going(ShardId shard) const {
   const std::vector<Address>& all = tip_.shard(shard).replicas;
   const std::vector<Address> kept = staying(shard);
-  const size_t needed = std::min(count_spread(shard, all), wanted_count(shard));
   std::vector<Address> replicas = all;
   std::erase_if(replicas, [&](Address replica) {
-    std::vector<Address> others = all;
-    std::erase(others, replica);
-    return std::ranges::count(kept, replica) > 0 || count_spread(shard, others) < needed;
+    return std::ranges::count(kept, replica) > 0 || !is_dispensable(shard, all, replica);
   });
   return replicas;
 }
@@ -142,7 +151,7 @@ std::vector<const Member*> Mover::open_nodes(Duration steady_for) const {
   return nodes;
 }
 
-Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open) const {
+Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open, Address instead_of) const {
   const std::vector<Address>& replicas = tip_.shard(shard).replicas;
   std::vector<const Member*> nodes = nodes_for(shard);
   std::erase_if(nodes, [&](const Member* node) {
@@ -151,7 +160,18 @@ Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open) c
     };
     return !std::ranges::binary_search(open, node) || std::ranges::any_of(replicas, on_it);
   });
-  return placement_.best_addition(staying(shard), nodes);
+  std::vector<Address> others = staying(shard);
+  std::erase(others, instead_of);
+  return placement_.best_addition(others, nodes);
+}
+
+Address Mover::relief_for(ShardId shard, Address laggard, const std::vector<const Member*>& open) const {
+  std::vector<Address> replicas = tip_.shard(shard).replicas;
+  if (progress_.count_healthy(shard) + 1 < replicas.size()) return {};
+  const Address replica = newcomer(shard, open, laggard);
+  if (replica == Address{} || !placement_.improves({&laggard, 1}, replica)) return {};
+  replicas.push_back(replica);
+  return is_dispensable(shard, replicas, laggard) ? replica : Address{};
 }
 
 Address Mover::replacement(ShardId shard, const std::vector<const Member*>& open) const {
@@ -168,6 +188,11 @@ std::optional<entry::ShardChange> Mover::move_for_balance(const std::vector<cons
   for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
     const std::vector<Address>& replicas = tip_.shard(shard).replicas;
     if (!uneven && !placement_.share_a_domain(replicas)) continue;
+    // It can't catch up before some of its shards have left it.
+    if (const Address laggard = full_laggard(shard, replicas); laggard != Address{}) {
+      if (const Address relief = relief_for(shard, laggard, open); relief != Address{})
+        return addition(shard, relief);
+    }
     if (progress_.count_healthy(shard) < replicas.size()) continue;
     const Address replica = newcomer(shard, open);
     if (replica != Address{} && placement_.improves(replicas, replica)) return addition(shard, replica);
@@ -181,18 +206,26 @@ entry::ShardChange Mover::addition(ShardId shard, Address replica) const {
   return change;
 }
 
+Address Mover::surplus(ShardId shard) const {
+  const std::vector<Address>& replicas = tip_.shard(shard).replicas;
+  // The last is the newcomer, which would only be added again.
+  const Address laggard = full_laggard(shard, std::span(replicas).first(replicas.size() - 1));
+  if (laggard != Address{} && is_dispensable(shard, replicas, laggard)) return laggard;
+  return placement_.best_removal(replicas, [&](Address replica) {
+    return progress_.healthy(shard, replica) && !progress_.writable(shard, replica);
+  });
+}
+
 std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& failover) const {
   const ShardState& state = tip_.shard(shard);
   if (state.replicas.size() <= wanted_count(shard)) return std::nullopt;
   const std::vector<Address> going = this->going(shard);
   const auto is_healthy = [&](Address replica) { return progress_.healthy(shard, replica); };
-  const auto is_writable = [&](Address replica) { return progress_.writable(shard, replica); };
-  const auto is_full = [&](Address replica) { return is_healthy(replica) && !is_writable(replica); };
-  const Address victim = going.empty() ? placement_.best_removal(state.replicas, is_full)
-                                       : std::ranges::min(going, {}, is_healthy);
+  const Address victim = going.empty() ? surplus(shard) : std::ranges::min(going, {}, is_healthy);
   if (progress_.count_healthy(shard, victim) < wanted_count(shard)) return std::nullopt;
   // One that is to go stays while its successor has no room.
-  if (!going.empty() && is_writable(victim) && progress_.count_writable(shard) <= wanted_count(shard))
+  if (!going.empty() && progress_.writable(shard, victim) &&
+      progress_.count_writable(shard) <= wanted_count(shard))
     return std::nullopt;
 
   entry::ShardChange change{.shard = shard, .replicas = state.replicas};

@@ -35,12 +35,20 @@ class Mover {
   std::vector<Address> staying(ShardId shard) const;
   bool settled(ShardId shard, const std::vector<const Member*>& open) const;
   bool whole(ShardId shard) const;
-  Address newcomer(ShardId shard, const std::vector<const Member*>& open) const;
+  // The one of `replicas` whose disk is too full for it to catch up. Zero if there is none.
+  Address full_laggard(ShardId shard, std::span<const Address> replicas) const;
+  // Whether the others among `replicas` are spread as well without this one.
+  bool is_dispensable(ShardId shard, std::vector<Address> replicas, Address replica) const;
+  Address newcomer(ShardId shard, const std::vector<const Member*>& open, Address instead_of = {}) const;
+  // One of `open` that has less to carry than the laggard, and can take its place. Zero if there is none.
+  Address relief_for(ShardId shard, Address laggard, const std::vector<const Member*>& open) const;
   // Zero unless the shard lacks a replica, and one of `open` can be that.
   Address replacement(ShardId shard, const std::vector<const Member*>& open) const;
   // Those that aren't staying, and whose removal would leave no domain crowded.
   std::vector<Address> going(ShardId shard) const;
   std::optional<entry::ShardChange> move_for_balance(const std::vector<const Member*>& open) const;
+  // The replica to drop from a shard that has too many, though none has to go.
+  Address surplus(ShardId shard) const;
   std::optional<entry::ShardChange> removal(ShardId shard, const Failover& failover) const;
   entry::ShardChange addition(ShardId shard, Address replica) const;
   std::vector<const Member*> open_nodes(Duration steady_for) const;

@@ -129,5 +129,48 @@ TEST_F(AllFull, ANewNodeRelievesThemOneAtATime) {
   expect_on_every_replica(tag, kept);
 }
 
+// Disks seldom fill at one instant. The first to fill lags, since the other two go on for a while.
+struct AllFullAndOneLags : Refills {
+  explicit AllFullAndOneLags(size_t domains = 0)
+      : Refills({.domains = domains, .shards = 8, .log = {.segment_bytes = 128 * kKiB}}) {
+    for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 9 * kMiB;
+    cluster.storage(0).disk().options.capacity_bytes = 8 * kMiB;
+    kept = append_many(tag, 10);
+    for (size_t refused = 0; refused < 3;) refused += engine(0).call(filler(), 1s).ok() ? 0 : 1;
+  }
+
+  void add_node() {
+    const Node& node = cluster.add_node(Role::kStorage);
+    node.disk().options.capacity_bytes = 8 * kMiB;
+    engine(0).insist(wire::AddCommand{node.member});
+  }
+  void expect_relief() {
+    const auto has_room = [&] {
+      return std::ranges::none_of(cluster.nodes(Role::kStorage), [](Node* node) { return is_full(*node); });
+    };
+    for (int seconds = 0; seconds < 30 && !has_room(); ++seconds) cluster.run_for(1s);
+    ASSERT_TRUE(has_room());
+    ASSERT_TRUE(cluster.settle());
+    fill(10);
+    expect_on_every_replica(tag, kept);
+  }
+
+  std::vector<SeqNum> kept;
+};
+
+TEST_F(AllFullAndOneLags, ANewNodeRelievesThem) {
+  add_node();
+  expect_relief();
+}
+
+struct FullDomainsAndOneLags : AllFullAndOneLags {
+  FullDomainsAndOneLags() : AllFullAndOneLags(3) {}
+};
+
+TEST_F(FullDomainsAndOneLags, ANewNodeInEachRelievesThem) {
+  for (int i = 0; i < 3; ++i) add_node();
+  expect_relief();
+}
+
 }  // namespace
 }  // namespace metalog::sim
