@@ -491,3 +491,16 @@ A model that wrote none of it compared each changed test with 0.3.0's. These ver
 | `faults/backups.py` | The restore became a context manager. | The same reads and checks. |
 | `http/api.py` | A status may match OpenAPI's `default`. | As strict for the paths that have no default. For the others, the body must still be an error's. |
 | Three tests in `security`, and the fuzzer of HTTP | They use new constructors. | The same checks. |
+
+## Lost files, failure domains and refills (cd9592db, ed61ee31, 24dac278, a7b07e3f, b20e53dd)
+A model that wrote none of them read each test that they changed. These verdicts are model-made.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `append` in `tests/cases/kit/hosts.py` | Retries of one ID send the same data. | The old one was wrong, since it reused an ID. Limits and verdicts are the same, and so are the two cases that left `expected-failures`. |
+| `FullLaggard.KeepsItsCopyUntilATrimPassesItsLastRecord` | Four stories replace it. | It demanded the opposite of the new rule. But its successors had dropped two checks: that a loop which waits stores no less, and that one which has healed isn't full. Both are back, and a trim past its last record must heal it without a refill. The scene with a hold on every shard is left to `lagging-full-replica-with-holds-frees-nothing`. |
+| The log's rig, and `AMissingFileShortensOnlyItsOwnShards` | The first boot must fail, and the rig then permits the cut. | Stricter. The permit lasts for one boot, and the old expectations stand. |
+| The index's rig | It removes the manifest and reboots, as the index used to. | As strict about finding damage. The removal is now the loop's, so only stories test it. |
+| The mutation `a-replica-is-removed-before-others-hold-the-log` | It follows the new text. | The same mutation. |
+| The random runs | New faults and shared domains shift the seeds. | They only add. |
+| `mislay_files` | It spares segments begun in the last 1.1 s, always waits that long first, and picks no file of zeros. | Weaker than its first form, which had found a real loss. That is beyond f faults, and 0.3.0 had no such test. The loss is listed, but its case has only the flipped bit, and not the missing segment. Undo this with the fix. |

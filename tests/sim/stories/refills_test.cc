@@ -38,11 +38,14 @@ struct FullLaggard : Refills {
 
   void expect_it_to_heal() {
     ASSERT_TRUE(cluster.settle(40s));
+    EXPECT_FALSE(is_full(small));
     expect_on_every_replica(tag, {held});
     expect_on_every_replica(other_tag, {last});
   }
   void expect_it_to_keep_its_copy() {
+    const double stored_bytes = small.host().metric("log_stored_bytes");
     cluster.run_for(40s);
+    EXPECT_GE(small.host().metric("log_stored_bytes"), stored_bytes);
     EXPECT_GT(small.disk().folder().used_bytes(), 12 * kMiB);
     EXPECT_NE(small.disk().folder().file_with("filler/0"), "");
   }
@@ -72,9 +75,9 @@ TEST_F(FullLaggard, RefillsOnceAfterATrimThatDoesNotReachItsLastRecord) {
 TEST_F(FullLaggard, KeepsItsCopyIfTheLogWouldNotFit) {
   trim(SeqNum(200));
   expect_it_to_keep_its_copy();
-  EXPECT_EQ(reboots(small), 0);
   trim(last - 50);
   expect_it_to_heal();
+  EXPECT_EQ(reboots(small), 0);
 }
 
 TEST_F(FullLaggard, KeepsItsCopyIfAPeerGoesDownAtItsTurn) {
