@@ -33,7 +33,12 @@ These need no count:
 - A sequencer replaces entries, or a file that it can't read, only with a leader's log.
 
 One place is left as it was. A sequencer takes a damaged chunk for the end of its log, and then counts as an old disk. If that happens to all of them at once, they elect the longest prefix, and their second checkpoint
-overwrites the rest. Storage loops whose anchors are past that prefix halt and keep their data. This was read, and not run.
+overwrites the rest. Storage loops whose anchors are past that prefix halt and keep their data. The case is `damaged-chunk-on-every-sequencer`.
+At most four writes are in flight, so four sound chunks behind a bad one prove damage. But treating that file as unreadable would take its sequencer's vote, and one flipped bit would then keep a stopped cluster from starting.
+Such a sequencer should vote as now, and keep the file under another name until the storage loops have accepted its metalog.
+
+Several rows ask whether the log is trimmed, and a second reader found a log that didn't know. A replica that was rebuilt from a wholly trimmed log had written no batch, so no manifest had its span's beginning.
+With `index.manifest` set aside on three such nodes, they deleted their runs, and putting it back didn't help (measured). A new beginning now brings the next manifest.
 
 ## Telling a loss from a torn write
 Every power loss can leave a bad block with sound ones behind it, on all nodes at once. So such a log must open without asking. Three ways to tell were weighed, and only the last was built.
@@ -54,7 +59,8 @@ misses a file waits ten seconds before it believes the leader.
 The check used to ask about every shard of the cluster. It now asks only about the loop's own, if the folder has its owner and anchor, so a dead shard elsewhere holds up no repair.
 
 ## What is left
-- A loop still cuts its whole log at a hole, on the word of one peer. If that peer has a bad block that nobody has found, and the third replica is gone too, the cut destroys the last copy of those batches. Only repair in place ends that.
+- A loop still cuts its whole log at a hole, on the word of one peer. If that peer has a bad block that nobody has found, and the third replica is gone too, the cut destroys the last copy of those batches. Only repair in place ends that. The case is `cut-at-a-hole-trusts-an-unscrubbed-peer`.
+- Only the anchor says that there were drafts, and how much was synced. With both `anchor` and `drafts` set aside on all nodes, putting them back didn't help (measured).
 - If every replica has lost a different file for good, their shards stay down, though all records exist. Nothing is destroyed, but a loop that waits serves no peer.
 - Damage to the last second's writes is cut without asking: the case `fresh-damage-passes-for-a-torn-write`. A random run also lost a segment that had begun 7 ms before a power loss, and that no file knew of yet.
   The runs now spare that second. Opening the log read-only would end both.

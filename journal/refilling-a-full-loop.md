@@ -27,3 +27,13 @@ That is a guess at a wait which is short beside the refill.
 Measured once each, on a busy machine: with three full nodes of 48 MiB, all three had emptied their folders 6 s after `member add` ended, and then held 34 MiB each. The laggard's case passes also with `--held 5 --kept 330`, which beat the earlier fix.
 
 The first case went on failing although every disk had room. Its helper retried one request ID with new random data each time, so once an early attempt had landed, no retry could succeed.
+
+## What a second reader found
+That case appends one record at a time, so its disks fill at the same record. With a hundred appends in flight, one disk filled first and lagged. Moves for balance left out every shard with an unhealthy replica,
+so `member add` returned at once, and 40 s later the new node had nothing and no shard took appends (measured, in one run of three). `rebuild_after` helped little, and after 200 s the old nodes were still full (simulated).
+
+Now a full laggard hands replicas to any node that has fewer, and is the one that goes. All four nodes have room after about 16 s (simulated). Dropping `rebuild_after` for such replicas was rejected on paper:
+the new node would take all of the laggard's shards, and be full in its turn.
+
+Refills on real processes lost no record, held record, link or marker when a peer's disk was wiped, all nodes were killed, or each sequencer was paused at that moment (one run each).
+By reading, the count of copies still rests on reports that may be late. If one loop dies right after its check, and a relay then delivers its old reports, a second loop could count it. That leaves f copies, as if a disk had died during a refill.
