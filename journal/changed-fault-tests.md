@@ -498,7 +498,7 @@ A model that wrote none of them read each test that they changed. These verdicts
 | test | change | verdict |
 | --- | --- | --- |
 | `append` in `tests/cases/kit/hosts.py` | Retries of one ID send the same data. | The old one was wrong, since it reused an ID. Limits and verdicts are the same, and so are the two cases that left `expected-failures`. |
-| `FullLaggard.KeepsItsCopyUntilATrimPassesItsLastRecord` | Four stories replace it. | It demanded the opposite of the new rule. But its successors had dropped two checks: that a loop which waits stores no less, and that one which has healed isn't full. Both are back, and a trim past its last record must heal it without a refill. The scene with a hold on every shard is left to `lagging-full-replica-with-holds-frees-nothing`. |
+| `FullLaggard.KeepsItsCopyUntilATrimPassesItsLastRecord` | Four stories replace it. | It demanded the opposite of the new rule. But its successors had dropped two checks: that a loop which waits stores no less, and that one which has healed isn't full. Both are back. The scene with a hold on every shard is left to `lagging-full-replica-with-holds-frees-nothing`. |
 | The log's rig, and `AMissingFileShortensOnlyItsOwnShards` | The first boot must fail, and the rig then permits the cut. | Stricter. The permit lasts for one boot, and the old expectations stand. |
 | The index's rig | It removes the manifest and reboots, as the index used to. | As strict about finding damage. The removal is now the loop's, so only stories test it. |
 | The mutation `a-replica-is-removed-before-others-hold-the-log` | It follows the new text. | The same mutation. |

@@ -34,6 +34,7 @@ so `member add` returned at once, and 40 s later the new node had nothing and no
 
 Now a full laggard hands replicas to any node that has fewer, and is the one that goes. All four nodes have room after about 16 s (simulated). Dropping `rebuild_after` for such replicas was rejected on paper:
 the new node would take all of the laggard's shards, and be full in its turn.
+The next real run stuck in another way: an old node freed a little, was given a replica, and filled. That unfinished move held up all others, and those held up the refills. So such a move now holds up nothing.
 
 Refills on real processes lost no record, held record, link or marker when a peer's disk was wiped, all nodes were killed, or each sequencer was paused at that moment (one run each).
 By reading, the count of copies still rests on reports that may be late. If one loop dies right after its check, and a relay then delivers its old reports, a second loop could count it. That leaves f copies, as if a disk had died during a refill.

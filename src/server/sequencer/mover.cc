@@ -28,7 +28,9 @@ entry::ShardChanges Mover::plan(const Failover& failover) {
   bool calm = true;
   for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
     if (whole(shard)) continue;
-    calm = false;
+    // A newcomer that has filled its disk may get room only through further moves.
+    const std::span<const Address> replicas = tip_.shard(shard).replicas;
+    calm &= replicas.size() > wanted_count(shard) && full_laggard(shard, replicas.last(1)) != Address{};
     if (auto change = removal(shard, failover)) {
       // Alone, since the choice of the next depends on the loads that this one leaves.
       return entry.changes.empty() ? entry::ShardChanges{{std::move(*change)}} : entry;
@@ -39,7 +41,7 @@ entry::ShardChanges Mover::plan(const Failover& failover) {
     ++copying_[with_loop(replica, 0)];
     entry.changes.push_back(addition(shard, replica));
   }
-  if (!calm) return entry;
+  if (!calm || !entry.changes.empty()) return entry;
   if (auto change = move_for_balance(open_nodes(kSteady))) entry.changes.push_back(std::move(*change));
   return entry;
 }

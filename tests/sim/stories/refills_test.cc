@@ -75,9 +75,9 @@ TEST_F(FullLaggard, RefillsOnceAfterATrimThatDoesNotReachItsLastRecord) {
 TEST_F(FullLaggard, KeepsItsCopyIfTheLogWouldNotFit) {
   trim(SeqNum(200));
   expect_it_to_keep_its_copy();
+  EXPECT_EQ(reboots(small), 0);
   trim(last - 50);
   expect_it_to_heal();
-  EXPECT_EQ(reboots(small), 0);
 }
 
 TEST_F(FullLaggard, KeepsItsCopyIfAPeerGoesDownAtItsTurn) {
@@ -142,9 +142,9 @@ struct AllFullAndOneLags : Refills {
     for (size_t refused = 0; refused < 3;) refused += engine(0).call(filler(), 1s).ok() ? 0 : 1;
   }
 
-  void add_node() {
+  void add_node(uint64_t capacity_bytes = 8 * kMiB) {
     const Node& node = cluster.add_node(Role::kStorage);
-    node.disk().options.capacity_bytes = 8 * kMiB;
+    node.disk().options.capacity_bytes = capacity_bytes;
     engine(0).insist(wire::AddCommand{node.member});
   }
   void expect_relief() {
@@ -164,6 +164,15 @@ struct AllFullAndOneLags : Refills {
 TEST_F(AllFullAndOneLags, ANewNodeRelievesThem) {
   add_node();
   expect_relief();
+}
+
+TEST_F(AllFullAndOneLags, ANewNodeThatFillsHoldsUpNoOther) {
+  add_node(kMiB);
+  cluster.run_for(3s);
+  add_node(16 * kMiB);
+  cluster.run_for(30s);
+  for (ShardId id = 0; id < 8; ++id)
+    EXPECT_TRUE(engine(0).call(append_of(cluster.tag_on(id), "after"), 1s).ok()) << id;
 }
 
 struct FullDomainsAndOneLags : AllFullAndOneLags {
