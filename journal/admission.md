@@ -76,3 +76,5 @@ Both figures are simulated.
 - Links carry no tenant, so an overloaded shard refuses everyone's.
 - The Python and TypeScript clients don't know which call follows from which answer, so they finish fewer steps in a flood (not measured).
 - A short flood leaves its backlog in order, and the SDKs' new calls wait behind it.
+- With all servers on one core, a flood can cause failovers with the new clients too: none in three runs, 6 in a fourth, and 42 and 58 while other programs shared that core. 0.3.0 had none in four runs, but its storage did a quarter of the work.
+- A closed loop far past the peak has a long tail. With `--simple` and 40,000 functions, appends had a mean of 243 ms, a p99 of 2.6 s and a maximum of 5.7 s, against 221 ms, 0.9 s and 27 s in 0.3.0 (one run each).
