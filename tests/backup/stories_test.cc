@@ -917,6 +917,8 @@ TEST_F(BackupsOfLargeHolds, OneThatCopiesAHeldFileFillsNoDisk) {
   start_backup();
   for (int second = 0; second < 12; ++second) {
     append("filler", 150, 20'000);
+    for (const Host* host : cluster.hosts(Role::kStorage))
+      ASSERT_LT(host->metric("log_stored_bytes"), 22 * kMiB) << second;
     ASSERT_TRUE(cluster.engine(0).insist(Trim{cluster.state().tail()}).ok());
     cluster.run_for(1s);
     for (const Host* host : cluster.hosts(Role::kStorage)) ASSERT_EQ(host->health().problem, "") << second;

@@ -97,7 +97,8 @@ Result<std::string> mint_token(const Secret& secret, const Rights& rights, std::
   content.append(signature.begin(), signature.end());
   std::string token = std::string(kTokenPrefix) + to_hex(content);
   if (token.size() > kMaxTokenBytes) {
-    return Failure{text("too many prefixes: the token would be longer than ", kMaxTokenBytes, " bytes")};
+    return Failure{text("too many prefixes, or too long a name: the token would be longer than ",
+                        kMaxTokenBytes, " bytes")};
   }
   return token;
 }

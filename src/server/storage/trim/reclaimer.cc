@@ -54,10 +54,14 @@ void Reclaimer::keep_for_backup(Offset from) {
   backup_until_ = context_.env.now + kHoldTime;
 }
 
-// A backup that is overtaken starts again from the new base, so it never needs to fill the disk.
+// A backup that is overtaken starts again from the new base, so it never needs to fill the disk. It gets half
+// of the free room, since a replica that is full for a moment may miss what the next trim takes from its
+// peers.
 bool Reclaimer::waits_for_backup() const {
   const Log& log = context_.log;
-  const uint64_t allowed_bytes = std::max(log.stored_bytes() / kBackupShare, kLeastBackupBytes);
+  const uint64_t free_bytes = log.room_bytes() - std::min(log.room_bytes(), log.stored_bytes());
+  const uint64_t allowed_bytes =
+      std::min(std::max(log.stored_bytes() / kBackupShare, kLeastBackupBytes), free_bytes);
   return backup_from_ < base().extent.length && !log.full() &&
          log.end_position() - base_moved_at_ < allowed_bytes && context_.env.now < backup_until_;
 }
