@@ -504,3 +504,25 @@ A model that wrote none of them read each test that they changed. These verdicts
 | The mutation `a-replica-is-removed-before-others-hold-the-log` | It follows the new text. | The same mutation. |
 | The random runs | New faults and shared domains shift the seeds. | They only add. |
 | `mislay_files` | It spares segments begun in the last 1.1 s, always waits that long first, and picks no file of zeros. | Weaker than its first form, which had found a real loss. That is beyond f faults, and 0.3.0 had no such test. The loss is listed, but its case has only the flipped bit, and not the missing segment. Undo this with the fix. |
+
+## The window of request IDs, and readers behind a forgetting (abc75b51, cac8a2cb, b3e16e8b, a9a63808, 92d0d544)
+A model that wrote none of them read the changes to their tests. These verdicts are model-made, and by reading unless they say otherwise.
+
+| test | change | verdict |
+| --- | --- | --- |
+| Stories and cases that demanded an ID right after its trim | They demand a refusal, forget the tag first, or went with their code. | The new rule demands that. The three rewritten cases are stricter, since they add a restart and a rebuild. |
+| The random runs | Three seeds in four have a window, of 50 ms to 3 s. | Stricter. Over 400 seeds the checker reported 25 early reuses if the leader kept no window, and 10 if it kept half. Three seeds failed if a release after a forgetting freed IDs at once (all run). The window's length isn't judged in a seed that skews a sequencer's clock. They had missed that a full disk ended the window. |
+| Both checkers | They allow `trimmed` behind a forgetting, and a forgetting that comes later. | The rules demand that. Both now also report a skipped forgotten record and an early reuse. The second no longer demands that a forgotten tag takes its IDs if it has had a release. |
+| `append-token-cannot-start-after-a-forgetting` | It wasn't changed. | It had become empty, since its 35 s were shorter than the window, and nothing was forgotten. It now sets no window, waits 18 s for a pass, and passes (run). |
+| `test_dates.py` | Two tests went, in which a repeat was told that it was too old. | Weaker, since nothing then tested the limit of 10 s on a new date in TypeScript or C++. A new test does so for every client, and passes (run). |
+| `OnlyTheReleasedTagsSlowAppendsAreRefused`, `outlast_a_forgetting` and `forgetting-refuses-a-live-workflows-signal` | A slow append must land only while no forgetting has passed its date. | The rule allows that, and by default a call has longer than before. |
+| `test_late_requests.py` | Undated attempts get `unavailable`, and one with a new ID may land. | As strict, since the tests of repeats still demand an unchanged tail. |
+| `SteadySignalsKeepNeitherAStartNorAHandOverOut` | The hand-over must exist, and needn't be last. | The old demand was wrong, since a signal runs beside it. |
+| The dispatcher's rig | It takes a refusal that says "appended before" for a sent signal. | The rule causes that refusal, but the excuse depends on a message's wording. |
+| The followers' stories, `test_long_reads.py` and the cases of unused tags | An unused tag now fails behind a forgetting. | The rule demands that. Reads from 0, from the point, and of held or marked tags must still work. |
+| `sdk-erase-takes-later-record` | Its successor spares a later record only after an `upto` or a failure. | The old one demanded an order between overlapping calls, which isn't promised. |
+| `AnUndatedResultEndsAWorkflowIfTheEarliestSdksMayHaveWrittenIt` | It went with its code. | This is a change of behaviour: release 0.2.0's plain result no longer ends a newer workflow. |
+| The index's model, and the test of forks | They compare the wider hash, and gain a slow lookup. | Stricter. |
+
+That reader also changed a story, and nobody else has read the change. `TheWindowOnASmallDisk` demanded that a disk which IDs had filled took appends again within 20 s.
+It now demands that no repeat lands meanwhile, and that appends resume after the window. The mutation of the engine's `is_timely` went, since that story no longer reaches it.
