@@ -133,26 +133,46 @@ TEST_F(FrugalTenants, OneRecordWakesNoMorePagesAtOnceThanTheMemoryAllows) {
 class RoomyTenants : public Tenants {
  protected:
   RoomyTenants() : Tenants(256 * kMiB) {}
+
+  // A flood and a quiet tenant append while the network holds all that up. Returns the quiet one's last.
+  Pending stall_a_shard() {
+    const size_t filter = cluster.hold({.types = {wire::ShardAppend::kType}});
+    for (int i = 0; i < 50; ++i) {
+      Client& client = connect(kFlooder);
+      for (int j = 0; j < 40; ++j) flooded.push_back(client.start(append_of(tag, text(i, '/', j)), 60s));
+    }
+    cluster.run_for(2ms);
+    Pending last;
+    for (int j = 0; j < 100; ++j) last = engine(0).start(append_of(tag, text(j)), 60s);
+    cluster.run_for(2ms);
+    network().remove_filter(filter);
+    return last;
+  }
+
+  size_t flood_that_ends_before(const Pending& last) {
+    EXPECT_TRUE(engine(0).await(last).ok());
+    const size_t count = std::ranges::count_if(flooded, [](const Pending& call) { return call->arrived; });
+    for (const Pending& call : flooded) engine(0).await(call);
+    return count;
+  }
+
+  std::vector<Pending> flooded;
 };
 
 TEST_F(RoomyTenants, TakeTurnsAtAShardHoweverManyConnectionsTheyHave) {
   for (Host* host : cluster.hosts(Role::kStorage))
     host->options.cost_by_type[wire::ShardAppend::kType] = 100us;
-  const size_t filter = cluster.hold({.types = {wire::ShardAppend::kType}});
-  std::vector<Pending> crowd;
-  for (int i = 0; i < 50; ++i) {
-    Client& client = connect(kFlooder);
-    for (int j = 0; j < 40; ++j) crowd.push_back(client.start(append_of(tag, text(i, '/', j)), 60s));
-  }
-  cluster.run_for(2ms);
-  Pending last;
-  for (int j = 0; j < 100; ++j) last = engine(0).start(append_of(tag, text(j)), 60s);
-  cluster.run_for(2ms);
-  network().remove_filter(filter);
+  const Pending last = stall_a_shard();
   network().release_held();
-  EXPECT_TRUE(engine(0).await(last).ok());
-  EXPECT_LT(std::ranges::count_if(crowd, [](const Pending& call) { return call->arrived; }), 500);
-  for (const Pending& call : crowd) engine(0).await(call);
+  EXPECT_LT(flood_that_ends_before(last), 500);
+}
+
+TEST_F(RoomyTenants, AQuietOnesLostAppendsAreRepeatedBesideAFloods) {
+  const Time began = cluster.world().now();
+  const Pending last = stall_a_shard();
+  engine(0).await(last);
+  EXPECT_LT(cluster.world().now() - began, 200ms);
+  flood_that_ends_before(last);
 }
 
 TEST_F(RoomyTenants, ACrowdsPagesFillOnlyItsTenantsShareOfATurn) {
