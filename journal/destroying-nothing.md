@@ -64,6 +64,7 @@ The check used to ask about every shard of the cluster. It now asks only about t
 - If every replica has lost a different file for good, their shards stay down, though all records exist. Nothing is destroyed, but a loop that waits serves no peer.
 - Damage to the last second's writes is cut without asking: the case `fresh-damage-passes-for-a-torn-write`. A random run also lost a segment that had begun 7 ms before a power loss, and that no file knew of yet.
   The runs now spare that second. Opening the log read-only would end both.
+  Seed 72004400 at 5a143e87 is the same loss. The only replica reported three entries as durable, stopped within a millisecond, and lost their new segment. A cut ordered them, so the shard, with 15 of its 18 entries, never got a primary again.
 
 ## Tests
 A fifth of the random runs end by setting files aside and flipping bits on most or all replicas, and undoing that up to 13 s later. The audit then demands every record. The runs also lose single files for good, within f.

@@ -16,6 +16,12 @@ An unused tag and a forgotten one [leave the same state](bugs/old-forgetting-sto
 But a forgetting now lags its trim by `retention.ids`, and a waiting read's position moves with the tail. So a follower that keeps up is never stopped.
 One that restarts from its last record's number may be, so the SDKs give a follower's pages, whose `next` is recent even for a quiet tag.
 
+## A hold that the rule didn't see
+At 5a143e87, the seeds 72006505 and 72002424 failed with "trimmed_before lies past the tag's floor". The checker was right.
+Reads use a cheap lookup that gives no hold for a tag with no record below the trim point, since such a hold changed no answer before this rule.
+So a reader was stopped though the hold reached back to its position, or was given the log's trim point in place of the tag's floor. It skipped no kept record, because the tag had none in between.
+A read from below the forgetting point now looks up the whole hold. Both seeds pass with that change alone, and the story is `Followers.AHoldCountsBeforeAnyTrimHasReachedItsRecords`.
+
 ## Other options
 All were judged on paper.
 

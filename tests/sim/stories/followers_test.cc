@@ -48,6 +48,17 @@ TEST_F(Followers, ATrimAloneStopsNoReaderOfATagThatIsHeldAfterIt) {
   EXPECT_FALSE(is_stopped(tag, first));
 }
 
+TEST_F(Followers, AHoldCountsBeforeAnyTrimHasReachedItsRecords) {
+  const SeqNum forgotten = append_many(other_tag, 2).front();
+  trim_all(true);
+  const SeqNum floor = append_many(other_tag, 3).front();
+  trim(append(tag, "c", {.hold = kHold}), true);
+  EXPECT_FALSE(is_stopped(tag, floor - 1));
+  const Answer answer = engine(0).call(Read{.tag = tag, .after = forgotten, .limit = 10});
+  EXPECT_EQ(answer.error, ErrorCode::kTrimmed);
+  EXPECT_EQ(answer.seq, floor);
+}
+
 TEST_F(Followers, ReadersThatGoBackwardAreStoppedToo) {
   const SeqNum first = append(tag, "a");
   append(tag, "b");

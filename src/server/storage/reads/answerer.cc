@@ -20,6 +20,10 @@ bool fits(const Posting& posting, const wire::Fetch& fetch, wire::FetchReply& re
   return reply.status == wire::FetchStatus::kOk;
 }
 
+bool may_be_behind_forgetting(const wire::Fetch& fetch, const Trims& trims) {
+  return fetch.follows && fetch.after + 1 < trims.forgotten_before();
+}
+
 }  // namespace
 
 Lookup Answerer::answer(const wire::Fetch& fetch, bool may_load, wire::FetchReply& reply) {
@@ -40,7 +44,7 @@ bool Answerer::answer_usual(const wire::Fetch& fetch, const Glance& glance, wire
       (count > 0 && glance.postings[count - 1].seq < trimmed_before)) {
     return false;
   }
-  if (fetch.follows && fetch.after + 1 < context_.state().trims().forgotten_before()) return false;
+  if (may_be_behind_forgetting(fetch, context_.state().trims())) return false;
   reply.more = fetch.backward && count == fetch.limit;
   if (history_.holds().copied_forward() > trimmed_before) return false;
   if (history_.holds().any() && !reply.more && fetch.after + 1 < trimmed_before &&
@@ -80,7 +84,10 @@ Lookup Answerer::answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::Fet
     }
     items_.clear();
   }
-  const Lookup lookup = history_.hold_at_trim(fetch.tag, hold_);
+  // A hold shows that a forgetting has spared the tag, even if no trim has reached its records.
+  const Lookup lookup = may_be_behind_forgetting(fetch, context_.state().trims())
+                            ? history_.hold(fetch.tag, hold_)
+                            : history_.hold_at_trim(fetch.tag, hold_);
   return lookup == Lookup::kReady ? answer_kept(fetch, snapshot, reply) : lookup;
 }
 
