@@ -53,6 +53,8 @@ So recovery needs the window, which takes both sides.
   and the newest go first only while that makes the backlog shrink. The tables above are from before this change.
 - **That credits by tenant are enough.** A story showed that the flood also used up the engine's one budget for repeats, and that a primary's limit refused both tenants. Budgets are by tenant now.
   A refused append waits, and keeps its credit: giving that back only sent the next one into the same refusal.
+- **That every refused call should pay the retry budget.** A blocking read earns nothing while it waits. Of 5,200 from one TypeScript client, an engine with 16 MiB took 2,731, and most of the rest waited for the budget though a second engine was idle.
+  Their records came 18 s late, when the wait ended. Blocking reads are now exempt, and the same records come within 1 ms (measured, one run each).
 
 ## Reconnecting
 With 5,000 TLS clients at 70% of their peak, servers on two cores and all engines killed (`reconnections-outlast-a-restart`, single runs, in which the generator was saturated too):

@@ -526,3 +526,20 @@ A model that wrote none of them read the changes to their tests. These verdicts 
 
 That reader also changed a story, and nobody else has read the change. `TheWindowOnASmallDisk` demanded that a disk which IDs had filled took appends again within 20 s.
 It now demands that no repeat lands meanwhile, and that appends resume after the window. The mutation of the engine's `is_timely` went, since that story no longer reaches it.
+
+## Admission, and the other readers' own changes (7e8b95c0, e91b51e9, eb29fde3, 24a85328, f4acf58e, 38a17392, 897246cf, ca007915, 961ee817)
+A model that wrote none of them read the changes to their tests. These verdicts are model-made, and come from reading unless they say that something was run.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `RoomyTenants.TakeTurnsAtAShard...` | Its shard has a limited speed, and its first appends are delayed and not lost. | Weaker. With the old steps, 1,779 of the flood's 2,000 appends now end before the quiet tenant's last, where the limit was 500 (run). That one takes 37 ms, so the old steps are back as a story that bounds its time. The changed story fails for 2 of 60 seeds. |
+| `backlog_test.cc` | It tests the new window and backlog with the old workloads. | As strict, now that 936b163b bounds each call's time in flight again. |
+| `CallsThatWereRefusedAsOverloadedEndOnceEach`, `ColdFlood` and two timed cases of floods | It awaits fewer repeats, a setup moved, and the cases pass a long `--timeout`. | As strict: no check changed. But `metalog bench --burst-rate` now exits with 0 after any failed call, and not only after timeouts. |
+| `Ageing.StopsWhileNoEngineGetsAFence` and its case | Their engines are really cut off. | The rule of whole fences demands it, and the old steps now demand ageing. Only the case has engines that still reach a sequencer. |
+| `random-sagas-keep-the-books` | A declined step may be undone if it has two claims. | The new rule demands it. The case doesn't require that undo, but the stories of undos do. |
+| The twins' counts of records | They leave out claims and `untaken`. | Claims demand it. Python's is stricter, since it names each record. |
+| The renewal of locks | The lease doubles until it is renewed twice. | As strict, and a stall no longer fails it. |
+| The tests of queues, and of a reducer that fails halfway | They allow for a lost answer. | Weaker, within what queues promise. Nothing bounds how many jobs are leased to nobody, and one conflict's outcome isn't checked. |
+| `a signal that is sent again after a trim counts once` | It no longer checks that the repeat became a record. | Weaker, and not repaired. Storage may now refuse the repeat, so the case can pass without the SDKs' own check for repeated signals. This reader found no other test that aims at that check. |
+| `TheWindowOnASmallDisk`, and a mutation | Appends resume after the window, and not within 20 s. | The new rule demands it, and it is stricter about repeats. The engine's `is_timely` is left without a test. |
+| `append-token-cannot-start-after-a-forgetting` | It has no window, and waits for 18 s and not 35. | Stricter, since it forgets something again. |
