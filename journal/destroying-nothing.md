@@ -60,7 +60,7 @@ The check used to ask about every shard of the cluster. It now asks only about t
 
 ## What is left
 - A loop still cuts its whole log at a hole, on the word of one peer. If that peer has a bad block that nobody has found, and the third replica is gone too, the cut destroys the last copy of those batches. Only repair in place ends that. The case is `cut-at-a-hole-trusts-an-unscrubbed-peer`.
-- Only the anchor says that there were drafts, and how much was synced. With both `anchor` and `drafts` set aside on all nodes, putting them back didn't help (measured).
+- Only the anchor says that there were drafts, and how much was synced. With both `anchor` and `drafts` set aside on all nodes, putting them back didn't help (measured). The case is `lost-anchor-and-drafts-pass-for-a-quiet-log`.
 - If every replica has lost a different file for good, their shards stay down, though all records exist. Nothing is destroyed, but a loop that waits serves no peer.
 - Damage to the last second's writes is cut without asking: the case `fresh-damage-passes-for-a-torn-write`. A random run also lost a segment that had begun 7 ms before a power loss, and that no file knew of yet.
   The runs now spare that second. Opening the log read-only would end both.

@@ -18,4 +18,6 @@ In both languages a fork now waits for a lookup to its end, where C++ gave up af
 
 **Limit:** C code that forks without running Python's hooks doesn't wait.
 
+**Still open:** One child in 16,400 still hung in `getaddrinfo` (measured), so the case is among the expected failures, though it nearly always passes. The untested guess is that the lookup's thread takes the resolver's lock once more as it exits, when no fork waits for it. A thread that never exits would end that.
+
 **Test:** The case of this name, which failed before, and `Fork.WaitsLongerForASlowLookup`.
