@@ -18,6 +18,6 @@ In both languages a fork now waits for a lookup to its end, where C++ gave up af
 
 **Limit:** C code that forks without running Python's hooks doesn't wait.
 
-**Still open:** One child in 16,400 still hung in `getaddrinfo` (measured), so the case is among the expected failures, though it nearly always passes. The untested guess is that the lookup's thread takes the resolver's lock once more as it exits, when no fork waits for it. A thread that never exits would end that.
+**What that left:** One child in 16,400 still hung in `getaddrinfo`. The lookup's thread takes the resolver's lock once more as it exits, and Python's `join` returns before that, unlike C++'s. Forks that were aimed at that moment hung 5 times in 44,800. A fork now waits until the kernel no longer lists the thread, and then none of 87,300 hung (all measured). A thread that never exits would do too, but newer Pythons warn at each fork of a process that has threads.
 
-**Test:** The case of this name, which failed before, and `Fork.WaitsLongerForASlowLookup`.
+**Test:** The case of this name, which failed before, `Fork.WaitsLongerForASlowLookup`, and `test_a_fork_waits_until_the_thread_of_a_lookup_is_gone`.

@@ -4,8 +4,11 @@ import asyncio
 import ctypes
 import os
 import signal
+import socket
+import threading
 import traceback
 import unittest
+from unittest import mock
 
 import metalog
 from conformance_cluster import ConformanceCluster
@@ -53,6 +56,24 @@ class Forks(unittest.TestCase):
         self.addCleanup(loop.close)
         self.addCleanup(lambda: loop.run_until_complete(client.close()))
         return loop, client
+
+    def test_a_fork_waits_until_the_thread_of_a_lookup_is_gone(self):
+        """The resolver cleans up under its lock after Python has finished with the thread."""
+        libc, key, threads, look_up = ctypes.CDLL(None), ctypes.c_uint(), [], socket.getaddrinfo
+        self.assertEqual(libc.pthread_key_create(ctypes.byref(key), libc.sleep), 0)
+
+        def with_a_slow_exit(*arguments, **options):
+            libc.pthread_setspecific(key, ctypes.c_void_p(1))
+            threads.append(threading.get_native_id())
+            return look_up(*arguments, **options)
+
+        self.enterContext(mock.patch("socket.getaddrinfo", with_a_slow_exit))
+        self.enterContext(mock.patch("metalog._fork_delay._LONGEST_EXIT_SECONDS", 600))
+        with metalog.Client(**self.options() | {"retry": True}) as client:
+            client.tail()
+            child = self.start_child(os.fork, lambda: None)
+            self.assertEqual({os.path.exists(f"/proc/self/task/{it}") for it in threads}, {False})
+            os.waitpid(child, 0)
 
     def test_a_blocking_client(self):
         for how, fork in FORKS.items():

@@ -8,6 +8,7 @@ import threading
 import time
 
 _PAUSE_SECONDS = 0.0001  # Both sides poll, since a lock could itself be inherited, or left held by a signal.
+_LONGEST_EXIT_SECONDS = 2
 
 
 class _ForkDelay:
@@ -18,6 +19,7 @@ class _ForkDelay:
         # By thread, until when the others wait for it.
         self._blocks: dict[int, float] = {}
         self._forks: dict[int, float] = {}
+        self._exits: dict[int, float] = {}  # By the kernel's ID.
         os.register_at_fork(
             before=self._before_fork, after_in_parent=self._after_fork, after_in_child=self._reset
         )
@@ -33,12 +35,24 @@ class _ForkDelay:
     def __exit__(self, *_: object) -> None:
         self._blocks.pop(threading.get_ident(), None)
 
+    def last_until_exit(self) -> None:
+        """Call it inside the block. Forks then wait until this thread is gone, which `join` doesn't."""
+        self._has_exits()
+        self._exits[threading.get_native_id()] = time.monotonic() + _LONGEST_EXIT_SECONDS
+
+    def _has_exits(self) -> bool:
+        """It forgets the threads that are gone."""
+        for thread, until in self._exits.copy().items():
+            if until < time.monotonic() or not os.path.exists(f"/proc/self/task/{thread}"):
+                self._exits.pop(thread, None)
+        return bool(self._exits.keys() - {threading.get_native_id()})
+
     def _announce(self, threads: dict[int, float]) -> None:
         threads[threading.get_ident()] = time.monotonic() + self._longest_seconds
 
     def _before_fork(self) -> None:
         self._announce(self._forks)
-        while _has_another(self._blocks):
+        while _has_another(self._blocks) or self._has_exits():
             time.sleep(_PAUSE_SECONDS)
             self._announce(self._forks)
 
@@ -48,6 +62,7 @@ class _ForkDelay:
     def _reset(self) -> None:
         self._blocks.clear()
         self._forks.clear()
+        self._exits.clear()
 
 
 def _has_another(threads: dict[int, float]) -> bool:

@@ -227,11 +227,13 @@ class _Lookup:
         return self._found
 
     def _run(self, host: str, port: int, ringer: socket.socket) -> None:
-        try:
-            with in_lookup:
+        with in_lookup:
+            try:
                 self._found = _resolve(host, port)
-        except (OSError, UnicodeError) as error:
-            self._found = error
+            except (OSError, UnicodeError) as error:
+                self._found = error
+            if threading.current_thread() is self._thread:
+                in_lookup.last_until_exit()  # It takes the resolver's lock once more as it ends.
         self.ended = True
         with ringer, contextlib.suppress(OSError):
             ringer.send(b"!")
