@@ -62,12 +62,16 @@ class Config(unittest.TestCase):
             "config - --data-dir",
             "config - --secret-file",
         ):
-            for url in ("s3://bucket/log", "s3:/bucket/log", "me@host:/backups"):
+            for url in ("s3://bucket/log", "s3:bucket/log", "me@host:/backups", "host01:2027"):
                 with self.subTest(words, url=url):
                     result = self.attempt(*words.split(), url)
                     self.assertNotEqual(result.returncode, 0)
                     self.assertIn("is a URL", result.stderr)
                     self.assertEqual(list(self.folder.iterdir()), [])
+
+    def test_a_time_of_day_is_no_url(self) -> None:
+        self.written("--data-dir", "data-2027-01-08T12:30:00+01:00")
+        self.assertEqual(self.attempt("ca").returncode, 0)
 
     def test_a_url_is_refused_as_a_path_in_the_file(self) -> None:
         self.written("--data-dir", "./s3://data")
