@@ -77,3 +77,19 @@ Reading several keys without a common snapshot went unnoticed too, probably beca
 - **A repeat whose record was erased was told `not_applied`.** The log says that of the repeat's append, but the operation did count. Its outcome is now unknown.
 - **Python kept all locks' open blocks on one stack for each thread.** A generator's block then stopped another lock's renewals, or, if another thread left it, renewed its own for ever. Each lock now keeps its own.
 - **TypeScript rounded Python's large numbers,** in states and in the operations that it ran for others, and wrote them back. It now refuses to write any number past 2^53. Reading one still rounds it.
+
+## Erasures that no writer can undo
+A plain erasure of a busy key still said that it had succeeded. Its offers were at risk too: with an open offer erased, its mark would have committed the next one.
+
+| option | why not |
+| --- | --- |
+| The engine clears the key for the caller, and erases further than `upto`. | A late attempt would wipe newer state, the wait for the purge would need a second number, and the admin right would become a right to append. |
+| The primary refuses if a state lies past `upto`. | It misses the copy that lands just afterwards, and storage would have to know of keys. |
+| Each state names its first ancestor, and readers check that against the erasures. | It hides the copy and leaves it on disk. |
+| **The engine reads the last record that an erasure covers, and refuses unless the key was cleared there.** | Chosen. It costs each erasure one read. That record never changes, so there is no race, and an idle key is treated like a busy one. |
+
+A release and a trim can take an open offer too, so an offer now names its mark. A tombstone has no ID, so one still passes for any mark. That matters only if a key in a frozen transaction is released and trimmed, gets a second offer
+for the same home, and that home is erased before anyone writes the key again.
+
+`context.apply` used to fail for ever once its ID's record was gone. Applying it again could count it twice, or bring erased data back, so it now ends with a `TerminalError`.
+A job whose taker had left during the append lost an attempt, and with `attempts=1` became a dead letter that nobody had seen. Engines now give such jobs back. Deliveries and attempts are counted apart, so that no receipt is ever given twice.

@@ -88,10 +88,10 @@ class Caller:
         key = "0" + secrets.token_hex(8)
 
         def erase() -> bool:
-            if self._random.random() < 0.5:
-                self._state.erase(key)
-            else:
+            try:
                 self._client.erase(f"state/{key}")
+            except metalog.MetalogError:
+                self._state.erase(key)
             return True
 
         if self.transfer(key) and self._call("erase", erase):

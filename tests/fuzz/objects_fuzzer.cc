@@ -10,7 +10,7 @@ namespace metalog::fuzz {
 using namespace objects;
 
 std::vector<std::string> seeds() {
-  const Offer offer{"home", 7, {2, R"({"a":[1.5,"\u00e9"]})"}};
+  const Offer offer{{"home", "$mark/1"}, 7, {2, R"({"a":[1.5,"\u00e9"]})"}};
   return {"5-7-9", "12-1", value_of({1, "3"}, &offer),
           R"({"states":[[1]],"operations":[{"id":"a","op":{"b":1e5},"answer":null}]})"};
 }
@@ -24,7 +24,7 @@ void run(Bytes input) {
   World world{nullptr, timers};
   const Cell cell(world, kStateKind, "key");
   for (const char* marker : {"home", "another"}) {
-    const Reply<KeyState> key = state_in(cell, {.value = std::string(input), .marked_by = {marker}});
+    const Reply<KeyState> key = state_in(cell, {.value = std::string(input), .marks = {{marker, "$mark/1"}}});
     if (key) CHECK(nlohmann::json::accept(answer_with_turn(0, {&*key, 1}, {}).body));
   }
   Commit commit{{"key"}, 1, {0, {0}}};

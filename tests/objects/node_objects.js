@@ -90,6 +90,18 @@ test("a workflow's step that is repeated gets its operation's first answer", asy
   assert.deepEqual(calls[1], calls[0]);
 });
 
+test("a workflow's step whose answer was erased ends", async () => {
+  const state = new State(client, "node/wiped/", add, { initial: 0 });
+  const apply = async (key, op, options) => {
+    await state.apply(key, op, options);
+    await state.erase(key);
+    throw new Error("the answer is lost");
+  };
+  const flow = (context) => context.apply("add", { through: () => ({ apply }) }, "k", 5);
+  await assert.rejects(workflow.run(client, "node/wiping", flow, null), workflow.TerminalError);
+  assert.equal(await state.get("k"), 0);
+});
+
 test("a job that uses up its attempts becomes a dead letter", async () => {
   const queue = new Queue(client, "node/jobs", { leaseMs: PATIENCE_MS, attempts: 2 });
   await queue.put({ n: 1 }, { id: "one" });

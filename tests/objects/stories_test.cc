@@ -1,4 +1,5 @@
 #include "objects/rig.h"
+#include "support/seeds.h"
 
 namespace metalog::objects {
 namespace {
@@ -67,7 +68,7 @@ class ObjectStories : public testing::Test {
 
   Time now() { return cluster.world().now(); }
 
-  SimCluster cluster;
+  SimCluster cluster{{.seed = chosen_seeds({1, 1}).first}};
   ObjectServer first{cluster, 0};
   ObjectServer second{cluster, 1};
 };
@@ -146,6 +147,51 @@ TEST_F(ObjectStories, ATransactionIsAllOrNothingWhereverItsEngineFreezes) {
     outcomes.insert(outcome);
   }
   EXPECT_THAT(outcomes, testing::ElementsAre(testing::ElementsAre(0, 0, 0), testing::ElementsAre(1, 1, 1)));
+}
+
+TEST_F(ObjectStories, AMarkCommitsNoOfferButItsOwn) {
+  const auto append = [&](const std::string& id, const std::string& data) {
+    second.log().append_one({.tag = "other", .data = data, .id = id},
+                            [](const auto& appended) { EXPECT_TRUE(appended); });
+    cluster.run_for(20ms);
+  };
+  const auto committing = set_both_to_one(first, {"home", "other"});
+  ASSERT_TRUE(cluster.run_until(
+      "the offer lands", [&] { return cluster.state().tail() > SeqNum(); }, 1s));
+  first.host().pause();
+  // So it is if the key loses that offer to a trim, and another transaction with the same home then makes
+  // one.
+  const Offer later{{"home", "$mark/later"}, 0, {1, "2"}};
+  append("$state/later/0", value_of(State(), &later));
+  first.host().resume();
+  EXPECT_TRUE(result_of(cluster, committing));
+  const auto reading =
+      second.ask([](Objects& objects, const auto& caller) { objects.get(caller, {"other"}); });
+  EXPECT_THAT(result_of(cluster, reading)->body, testing::HasSubstr(R"("state":null)"));
+}
+
+TEST_F(ObjectStories, AJobLosesNoAttemptWhereverItsTakerGivesUp) {
+  size_t unanswered = 0;
+  for (Duration delay = 0us; delay < 5ms; delay += 200us) {
+    const std::string queue = text("jobs", delay.count());
+    first.log().append_one({.tag = items_of(queue), .data = item_for("1", 0ms)},
+                           [](const auto& appended) { EXPECT_TRUE(appended); });
+    cluster.run_for(50ms);
+    Objects::Pending pending;
+    const ObjectServer::Start take = [&](Objects& objects, const auto& caller) {
+      pending = objects.use_queue(caller, queue, Take{1, 1h, 1});
+    };
+    const auto abandoned = first.ask(take);
+    ASSERT_TRUE(cluster.run_until(
+        "it arrives", [&] { return !pending.expired(); }, 1s));
+    cluster.run_for(delay);
+    const CallPtr call = pending.lock();
+    if (!call || call->has_ended()) continue;
+    call->withdraw();
+    ++unanswered;
+    EXPECT_THAT(result_of(cluster, first.ask(take, 1s))->body, testing::HasSubstr(R"("attempt":1,)"));
+  }
+  EXPECT_GT(unanswered, 1);
 }
 
 TEST_F(ObjectStories, AReadOfSeveralKeysIsOfOneMomentThoughOneIsSlow) {

@@ -33,7 +33,8 @@ class OverHttp(ObjectCase):
     def test_a_repeated_clearing_spares_the_newer_state(self):
         state = metalog.State(self.client, "", lambda _, value: (value, None))
         state.apply("cleared", "old")
-        expected = 200, {"upto": self.client.latest("cleared").seq}
+        expected = self.call("POST", "state/clear", None, "once", key="cleared")
+        self.assertEqual(expected, (200, {"upto": self.client.latest("cleared").seq}))
         for left in None, "new":
             self.assertEqual(self.call("POST", "state/clear", None, "once", key="cleared"), expected)
             self.assertEqual(state.get("cleared"), left)

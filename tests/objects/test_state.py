@@ -170,7 +170,9 @@ class Keys(ObjectCase):
     def test_a_key_that_is_erased_or_released_and_trimmed_begins_anew(self):
         self.state.transact(["k", "released", "spared"], lambda _: ([7, 7, 7], None))
         turn = self.post("apply", 1, id="late")
-        self.client.erase(self.prefix + "k")
+        for key in "k", "spared":
+            self.assert_refused("invalid", self.client.erase, self.prefix + key)
+        self.state.erase("k")
         self.client.release(self.prefix + "released")
         self.assertEqual(self.state.get_many(["k", "spared"]), [0, 7])
         commit = {"states": [8], "operations": [{"id": "late", "op": 1, "answer": 8}]}
@@ -179,6 +181,14 @@ class Keys(ObjectCase):
         self.trim_all()
         self.assertEqual(self.state.get_many(["k", "released", "spared"]), [0, 0, 7])
         self.assertEqual([self.state.apply(key, 1) for key in ("k", "released", "spared")], [1, 1, 8])
+
+    def test_a_late_erasure_of_a_key_whose_old_record_is_trimmed_is_refused(self):
+        self.state.apply("k", 7)
+        upto = self.client.tail()
+        self.state.apply("k", 1)
+        self.client.release(self.prefix + "k", before=upto + 1)
+        self.client.trim(upto + 1)
+        self.assert_refused("invalid", self.client.erase, self.prefix + "k", upto=upto)
 
     def test_erasing_a_busy_key_takes_the_old_state_and_nothing_newer(self):
         old, erased = 10**9, set()

@@ -47,9 +47,26 @@ class FromWorkflows(ObjectCase):
         self.assertRaises(SystemExit, self.run_with, self.crashing)
         self.client.release(f"{self.id}/k", before=self.client.latest(f"{self.id}/k").seq)
         self.trim_all()
-        self.assertRaisesRegex(metalog.Trimmed, "lost records since", self.run_with, self.state)
+        self.assertRaisesRegex(workflow.TerminalError, "whether it counted", self.run_with, self.state)
         self.id += " anew"
         self.assertEqual(self.run_with(self.state), 10)
+
+    def test_a_step_whose_answer_was_erased_ends(self):
+        self.assertRaises(SystemExit, self.run_with, self.crashing)
+        self.state.erase("k")
+
+        async def flow(context, _):
+            try:
+                return await context.apply("add", self.state, "k", 5)
+            except workflow.TerminalError as error:
+                return str(error)
+
+        async def main():
+            async with metalog.AsyncClient(self.engines[1]["address"], timeout=PATIENCE_S) as client:
+                return await workflow.run_async(client, self.id, flow, None)
+
+        self.assertIn("whether it counted", asyncio.run(main()))
+        self.assertEqual(self.state.get("k"), 0)
 
     def test_a_reducers_exception_is_never_recorded_as_the_outcome(self):
         self.assertRaisesRegex(TypeError, "must return its refusal", self.run_with, self.state, -1)

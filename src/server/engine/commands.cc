@@ -1,11 +1,22 @@
 #include "server/engine/commands.h"
 
+#include "common/wire/object_ids.h"
+
 namespace metalog::engine {
 namespace {
 
 constexpr Duration kResendInterval = 100ms;
 // A job may begin any number of erasures at once. They wait here, and not in front of the leader's reports.
 constexpr size_t kMaxPaced = 64;
+// A key's state is followed by one mark, which may be a tombstone. Other tags may have any number of those.
+constexpr uint8_t kMaxChecks = 4;
+
+// Only clearing a key, or finding it lost, leaves an empty state as its last record.
+bool shows_key_in_use(const RecordView& last) {
+  if (last.id.starts_with(kStateKind)) return !last.data.empty();
+  return std::ranges::any_of(std::array{kOperationKind, kMarkKind, kClaimKind, kFenceKind},
+                             [&](Bytes kind) { return last.id.starts_with(kind); });
+}
 
 // The last record that the command names.
 SeqNum reach_of(const wire::Command& command) {
@@ -17,8 +28,9 @@ SeqNum reach_of(const wire::Command& command) {
 
 }  // namespace
 
-Commands::Commands(const Context& context)
+Commands::Commands(const Context& context, Reads& reads)
     : context_(context),
+      reads_(reads),
       slots_(Pool::kCommands, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed) {}
 
@@ -53,11 +65,43 @@ void Commands::enqueue(Command& command) {
   unsent_erasures_.push_back(command.token);
 }
 
+void Commands::begin_erasure(Command& command) {
+  const auto& erase = std::get<wire::EraseCommand>(command.body);
+  if (erase.upto == SeqNum() || broken_tag_limit(erase.tag) ||
+      context_.state().erasures().covers(context_.hasher()(erase.tag), erase.upto))
+    return send(command);
+  set_stage(command, Stage::kChecking);
+  command.check_upto = erase.upto;
+  to_check_.push_back(command.token);
+}
+
+// A key's writers copy its state into each new record, past any `upto`. So an erasure of a key must end where
+// the key was cleared.
+void Commands::on_check(const Check& check) {
+  Command* command = slots_.find(check.append);
+  if (command == nullptr) return;
+  CHECK(command->stage == Stage::kChecking);
+  RecordView last;
+  Bytes bytes = check.record.view();
+  const bool is_kept = take_record(bytes, last);
+  if (shows_key_in_use(last)) {
+    return refuse(*command,
+                  {wire::ErrorCode::kInvalid,
+                   "the tag is a key of shared state, which its writers would copy into newer records. "
+                   "Use `metalog erase --key`, or the `erase` of a State"});
+  }
+  // A trim may have taken the state only because a writer has copied it.
+  const bool may_have_moved =
+      !is_kept && check.last < std::max(check.kept_from, SeqNum(1)) && command->check_upto;
+  if (!(is_tombstone(last) || may_have_moved) || ++command->checks == kMaxChecks) return send(*command);
+  command->check_upto = is_kept ? std::optional(check.last - 1) : std::nullopt;
+  to_check_.push_back(command->token);
+}
+
 // Only the leader answers, so there is no need to know which it is.
 void Commands::send(Command& command) {
-  const bool is_repeat = command.stage != Stage::kUnsent;
-  const bool paced =
-      command.stage == Stage::kUnsent && std::holds_alternative<wire::EraseCommand>(command.body);
+  const bool is_repeat = command.was_sent();
+  const bool paced = !is_repeat && std::holds_alternative<wire::EraseCommand>(command.body);
   set_stage(command, paced ? Stage::kPaced : Stage::kSent);
   const std::string bytes = encoded(command.body);
   wire::AdminRequest request{command.token, bytes, command.members_index};
@@ -70,8 +114,9 @@ void Commands::send(Command& command) {
 }
 
 void Commands::set_stage(Command& command, Stage stage) {
-  paced_ -= std::exchange(command.stage, stage) == Stage::kPaced ? 1 : 0;
-  paced_ += stage == Stage::kPaced ? 1 : 0;
+  paced_ -= command.is_paced() ? 1 : 0;
+  command.stage = stage;
+  paced_ += command.is_paced() ? 1 : 0;
   CHECK(paced_ <= kMaxPaced);
 }
 
@@ -101,13 +146,13 @@ void Commands::refuse(Command& command, const Refusal& refusal) {
 
 void Commands::resend() {
   slots_.for_each([&](Command& command) {
-    if (command.stage == Stage::kPaced || command.stage == Stage::kSent) send(command);
+    if (command.was_sent()) send(command);
   });
 }
 
 void Commands::abandon(Token token, const std::optional<Refusal>& refusal) {
   Command& command = slots_.in_slot_of(token);
-  context_.clients.abandon(command.caller, refusal, command.stage != Stage::kUnsent);
+  context_.clients.abandon(command.caller, refusal, command.was_sent());
   close(command);
 }
 
@@ -116,12 +161,18 @@ void Commands::poll() {
   fencing_.drain(slots_, [&](Command& command) { on_fence(command); });
   slots_.fire_timers(context_.env.now, [&](Command& command) {
     if (context_.env.now < command.caller.deadline) return send(command);
-    Refusal refusal = context_.timed_out("the leading sequencer");
-    refusal.maybe_applied = command.stage != Stage::kUnsent;
+    Refusal refusal =
+        context_.timed_out(command.stage == Stage::kChecking ? "the tag's shard" : "the leading sequencer");
+    refusal.maybe_applied = command.was_sent();
     refuse(command, refusal);
   });
   for (; !unsent_erasures_.empty() && paced_ < kMaxPaced; unsent_erasures_.pop_front()) {
-    if (Command* command = slots_.find(unsent_erasures_.front())) send(*command);
+    if (Command* command = slots_.find(unsent_erasures_.front())) begin_erasure(*command);
+  }
+  for (const Token token : std::exchange(to_check_, {})) {
+    if (const Command* command = slots_.find(token))
+      reads_.check(token, std::get<wire::EraseCommand>(command->body).tag, {}, command->caller,
+                   command->check_upto);
   }
 }
 

@@ -7,16 +7,18 @@
 #include "common/wire/admin.h"
 #include "server/engine/context.h"
 #include "server/engine/fence_queue.h"
+#include "server/engine/reads.h"
 
 namespace metalog::engine {
 
 class Commands {
  public:
-  explicit Commands(const Context& context);
+  Commands(const Context& context, Reads& reads);
 
   // Call it while the request is being received, since it goes by when that arrived.
   void start(const Caller& caller, const wire::Command& command);
   void on_reply(const wire::AdminReply& reply);
+  void on_check(const Check& check);
   // There may be a new leader.
   void resend();
   void abandon(Token token, const std::optional<Refusal>& refusal);
@@ -26,30 +28,39 @@ class Commands {
  private:
   enum class Stage : uint8_t {
     kUnsent,
-    kPaced,  // An erasure, whose first copy has yet to be answered or to time out.
+    kChecking,  // An erasure, whose tag may be a key's.
+    kPaced,     // An erasure, whose first copy has yet to be answered or to time out.
     kSent,
   };
 
   struct Command {
+    bool was_sent() const { return stage == Stage::kPaced || stage == Stage::kSent; }
+    bool is_paced() const { return stage == Stage::kChecking || stage == Stage::kPaced; }
+
     Token token = 0;
     Caller caller;
     wire::Command body;
     MetaIndex members_index;  // As in wire::AdminRequest.
     Stage stage{};
+    uint8_t checks = 0;
+    std::optional<SeqNum> check_upto{};  // Empty for the tag's newest record.
   };
 
   void follow_members();
   void on_fence(Command& command);
   void enqueue(Command& command);
+  void begin_erasure(Command& command);
   void send(Command& command);
   void set_stage(Command& command, Stage stage);
   void close(Command& command);
   void refuse(Command& command, const Refusal& refusal);
 
   Context context_;
+  Reads& reads_;
   Slots<Command> slots_;
   FenceQueue fencing_;
   std::deque<Token> unsent_erasures_;
+  std::vector<Token> to_check_;
   size_t paced_ = 0;
   MetaIndex members_index_;
   Time members_learned_at_{};

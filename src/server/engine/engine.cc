@@ -47,7 +47,7 @@ class Engine final : public Actor, Feed::Listener {
         reads_(context_, options.memory_bytes / 4),
         appends_(context_, reads_, options.network_repeats),
         scans_(context_, options.memory_bytes / 8),
-        commands_(context_),
+        commands_(context_, reads_),
         on_trim_(options.on_trim) {}
 
   void receive(Address from, const Message& message) override {
@@ -80,7 +80,8 @@ class Engine final : public Actor, Feed::Listener {
     if (router_.poll()) appends_.resend_unanswered();
     dates_.poll();
     reads_.poll();
-    for (const Check& check : reads_.checks()) appends_.on_check(check);
+    for (const Check& check : reads_.checks())
+      pool_of(check.append) == Pool::kCommands ? commands_.on_check(check) : appends_.on_check(check);
     reads_.checks().clear();
     appends_.poll();
     scans_.poll();

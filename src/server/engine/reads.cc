@@ -38,10 +38,10 @@ void Reads::name(Read& read, Bytes tag) {
   if (!context_.founded() || context_.hasher().is_forgeable()) read.text = std::make_unique<std::string>(tag);
 }
 
-void Reads::check(Token append, Bytes tag, Bytes id, const Caller& caller) {
+void Reads::check(Token append, Bytes tag, Bytes id, const Caller& caller, std::optional<SeqNum> upto) {
   Read& read = slots_.acquire();
   read.caller = {.tenant = caller.tenant, .deadline = caller.deadline};
-  read.query = {.limit = 1, .backward = true};
+  read.query = {.upto = upto, .limit = 1, .backward = true};
   name(read, tag);
   read.append = append;
   read.follows = false;
@@ -208,6 +208,10 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
   if (read.append != 0) {
     checks_.push_back({read.append, is_trimmed ? reply.last_trimmed : excerpt.last, reply.id_seq != SeqNum(),
                        reply.trimmed_before, reply.kept_from});
+    Bytes items = excerpt.items;
+    if (Item item; pool_of(read.append) == Pool::kCommands && take_item(items, item))
+      append_record(checks_.back().record, item.record.tag, item.record.id, {},
+                    item.record.data.substr(0, 1));
     return close(read);
   }
   if (is_trimmed) return refuse_as_trimmed(read, reply);

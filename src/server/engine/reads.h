@@ -19,13 +19,15 @@
 
 namespace metalog::engine {
 
-// The outcome of a strong look at a tag, on behalf of a conditional append or of a date.
+// The outcome of a strong look at a tag, on behalf of a conditional append, a date or an erasure.
 struct Check {
   Token append = 0;
   SeqNum last;  // The tag's last record, kept or trimmed.
   bool has_id = false;
   SeqNum trimmed_before;  // No record below this was searched for the ID, unless it is held.
   SeqNum kept_from;       // The tag's own trim point.
+  // Only for an erasure: the last record with a byte of its data at most, unless that record is trimmed.
+  Buffer record{};
 };
 
 class Reads {
@@ -35,7 +37,7 @@ class Reads {
   // `follows` makes it a wire::Follow.
   void start(Address client, const wire::Read& request, bool follows = false);
   // The outcome appears in checks(), unless the caller's deadline comes first.
-  void check(Token append, Bytes tag, Bytes id, const Caller& caller);
+  void check(Token append, Bytes tag, Bytes id, const Caller& caller, std::optional<SeqNum> upto = {});
   std::vector<Check>& checks() { return checks_; }
 
   // Takes a bundle of replies, and passes on those that are for other kinds of request.

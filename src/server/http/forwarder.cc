@@ -44,33 +44,38 @@ void Forwarder::note_race(const std::string& key) {
   if (raced_at_.size() < kMostKeys) raced_at_[key] = now;
 }
 
-Sessions::Held Forwarder::forward(Exchange& exchange, const std::string& key, bool is_commit,
-                                  const std::function<void()>& otherwise) {
+bool Forwarder::forward(Exchange& exchange, const std::string& key, bool is_commit,
+                        const std::function<void()>& otherwise,
+                        const std::function<void(const client::ApiAnswer&)>& on_jobs) {
   const auto raced = raced_at_.find(key);
   const Time now = monotonic_now();
   if (raced == raced_at_.end() || now > raced->second + kForwardingTime + (is_commit ? kGraceForCommits : 0s))
-    return nullptr;
+    return false;
   Peer* peer = choose(key, now);
-  if (peer == nullptr) return nullptr;
+  if (peer == nullptr) return false;
   if (!peer->sessions) connect(*peer);
-  Sessions::Held session = peer->sessions.value().for_call(exchange.token);
+  const Sessions::Held session = peer->sessions.value().for_call(exchange.token);
   const Request& request = exchange.request;
   const client::Milliseconds timeout = std::min(kPatience, exchange.timeout.value_or(kPatience));
-  session->api({"POST", target_for(request), request.body, exchange.take_id(), 0ms, timeout},
-               [peer, otherwise, waits = exchange.call.blocking, respond = exchange.respond,
-                asked = session.get()](const client::Reply<client::ApiAnswer>& answer) {
-                 using enum client::ErrorCode;
-                 if (waits && answer && answer->body == objects::kNoJobs) return otherwise();
-                 if (answer || answer.error().code == kConflict)
-                   return Exchange::answer_through(asked, respond, answer_as_given)(answer);
-                 const client::Error& error = answer.error();
-                 if (error.code == kUnavailable || error.code == kRestored) {
-                   peer->shunned_until = monotonic_now() + kForwardingTime;
-                   peer->sessions.reset();  // The secret may have changed.
-                 }
-                 error.outcome == client::Outcome::kUnknown ? respond(failure(error)) : otherwise();
-               });
-  return session;
+  session->api(
+      {"POST", target_for(request), request.body, exchange.take_id(), 0ms, timeout},
+      [this, peer, otherwise, on_jobs, waits = exchange.call.blocking, respond = exchange.respond,
+       carrier = carriers_.insert(carriers_.end(), session)](const client::Reply<client::ApiAnswer>& answer) {
+        using enum client::ErrorCode;
+        const Sessions::Held asked = std::move(*carrier);
+        carriers_.erase(carrier);
+        if (waits && answer && answer->body == objects::kNoJobs) return otherwise();
+        if (answer && answer->body.starts_with(R"({"jobs":[{)")) on_jobs(*answer);
+        if (answer || answer.error().code == kConflict)
+          return Exchange::answer_through(asked.get(), respond, answer_as_given)(answer);
+        const client::Error& error = answer.error();
+        if (error.code == kUnavailable || error.code == kRestored) {
+          peer->shunned_until = monotonic_now() + kForwardingTime;
+          peer->sessions.reset();  // The secret may have changed.
+        }
+        error.outcome == client::Outcome::kUnknown ? respond(failure(error)) : otherwise();
+      });
+  return true;
 }
 
 Forwarder::Peer* Forwarder::choose(const std::string& key, Time now) {

@@ -3,6 +3,8 @@
 // engine can serve any call.
 #pragma once
 
+#include <list>
+
 #include "server/http/route.h"
 
 namespace metalog::http {
@@ -12,11 +14,12 @@ class Forwarder {
   explicit Forwarder(const RouteContext& context);
 
   void note_race(const std::string& key);
-  // Passes the call on without its wait, and gives the session that carries it. Null if this engine is to
-  // serve it. `otherwise` runs if the other engine has failed and done nothing, or has no job for a call that
-  // waits.
-  Sessions::Held forward(Exchange& exchange, const std::string& key, bool is_commit,
-                         const std::function<void()>& otherwise);
+  // Passes the call on without its wait. False if this engine is to serve it. `otherwise` runs if the other
+  // engine has failed and done nothing, or has no job for a call that waits. `on_jobs` sees an answer that
+  // has jobs, even if its caller has gone.
+  bool forward(Exchange& exchange, const std::string& key, bool is_commit,
+               const std::function<void()>& otherwise,
+               const std::function<void(const client::ApiAnswer&)>& on_jobs);
 
  private:
   struct Peer {
@@ -33,6 +36,7 @@ class Forwarder {
   boost::asio::io_context& context_;
   const ServerOptions& options_;
   std::vector<Peer> peers_;
+  std::list<Sessions::Held> carriers_;    // One for each call that awaits its answer.
   std::map<std::string, Time> raced_at_;  // By key.
   Time next_pruning_{};
 };

@@ -72,15 +72,19 @@ void ObjectHost::serve_or_forward(Exchange& exchange, const std::optional<client
   exchange.call = {carrier, how.wait > 0s};
   const auto serve_here = [&pending = carrier->pending, start, first = caller_for(exchange, how.wait),
                            began = monotonic_now()] {
-    objects::Caller caller = first;
-    caller.timeout -= monotonic_now() - began;
-    pending = start(std::move(caller));
+    objects::Caller late = first;
+    late.timeout -= monotonic_now() - began;
+    pending = start(std::move(late));
   };
-  carrier->session =
-      forwarder_.forward(exchange, how.key, how.is_commit, [serve_here, weak = std::weak_ptr(carrier)] {
-        if (!weak.expired()) serve_here();
-      });
-  if (!carrier->session) serve_here();
+  const std::weak_ptr caller = carrier;
+  const auto otherwise = [serve_here, caller] {
+    if (!caller.expired()) serve_here();
+  };
+  const auto on_jobs = [this, caller, token = exchange.token,
+                        queue = how.key](const objects::Answer& answer) {
+    if (caller.expired()) objects_.give_back(token, queue, answer);
+  };
+  if (!forwarder_.forward(exchange, how.key, how.is_commit, otherwise, on_jobs)) serve_here();
 }
 
 void ObjectHost::wake_at(Time time) {

@@ -10,9 +10,6 @@ namespace {
 
 using client::Page;
 
-constexpr Bytes kMark = "$mark/";
-constexpr Bytes kClaim = "$claim/";
-constexpr Bytes kFence = "$fence/";
 constexpr uint32_t kLongestStep = 256;
 constexpr size_t kMostPassedOver = 10'000;
 // A release costs as much as an append, so there is one for this many bytes written. Any engine may have
@@ -43,7 +40,7 @@ Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
       const bool is_own = record.tag == tag_;
       if (snapshot.last == 0) {
         snapshot.last = record.seq;
-        snapshot.is_claimed = is_own && record.id.starts_with(kClaim);
+        snapshot.is_claimed = is_own && record.id.starts_with(kClaimKind);
       }
       if (is_own && record.id.starts_with(kind_)) {
         snapshot.seq = record.seq;
@@ -52,9 +49,9 @@ Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
         std::from_chars(count.begin(), count.end(), untidy_bytes_);
         co_return snapshot;
       }
-      if (!is_own && (record.id.starts_with(kMark) || record.id == kErasedId))
-        snapshot.marked_by.emplace_back(record.tag);
-      has_other_use |= is_own && !record.id.starts_with(kClaim) && !record.id.starts_with(kFence);
+      if (!is_own && (record.id.starts_with(kMarkKind) || record.id == kErasedId))
+        snapshot.marks.push_back({std::string(record.tag), std::string(record.id)});
+      has_other_use |= is_own && !record.id.starts_with(kClaimKind) && !record.id.starts_with(kFenceKind);
     }
     const bool is_crowded = (passed += page->size()) > kMostPassedOver;
     has_other_use |= is_crowded;
@@ -96,7 +93,7 @@ Task<Reply<Snapshot>> Cell::open(bool claims) {
       if (!changed) co_return changed.error();
       if (!*changed) co_return snapshot;
     } else if (std::exchange(claims, false)) {
-      const Reply<client::Appended> claim = co_await note(kClaim, std::nullopt);
+      const Reply<client::Appended> claim = co_await note(kClaimKind, std::nullopt);
       if (!claim) co_return claim.error();
       own_claim = claim->seq;
     } else {
@@ -129,12 +126,10 @@ Task<Reply<uint64_t>> Cell::write(uint64_t if_last, std::string value, std::vect
 }
 
 Task<Reply<Done>> Cell::fence(uint64_t if_last) {
-  const Reply<client::Appended> appended = co_await note(kFence, if_last);
+  const Reply<client::Appended> appended = co_await note(kFenceKind, if_last);
   if (!appended && !failed_with(appended, ErrorCode::kConflict)) co_return appended.error();
   co_return Done();
 }
-
-Companion Cell::mark_for(std::vector<Bytes> others) const { return {new_id(kMark), "", std::move(others)}; }
 
 // If it fails, the next one makes up for it.
 Task<Done> Cell::tidy() {

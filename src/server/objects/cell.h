@@ -5,17 +5,22 @@
 #include <algorithm>
 
 #include "common/base/buffer.h"
+#include "common/wire/object_ids.h"
 #include "server/objects/world.h"
 
 namespace metalog::objects {
 
+struct Mark {
+  std::string home;
+  std::string id;  // Or that of a tombstone.
+};
+
 struct Snapshot {
-  uint64_t tail = 0;  // Of the log.
-  uint64_t last = 0;  // The condition for a change.
-  uint64_t seq = 0;   // Of the record that has the value.
-  std::string value;  // Empty if there is none.
-  // The home tags of the marks that follow that record.
-  std::vector<std::string> marked_by;
+  uint64_t tail = 0;        // Of the log.
+  uint64_t last = 0;        // The condition for a change.
+  uint64_t seq = 0;         // Of the record that has the value.
+  std::string value;        // Empty if there is none.
+  std::vector<Mark> marks;  // Those that follow that record.
   bool is_lost = false;     // The value was erased, or released and trimmed. `last` may then be too high.
   bool is_claimed = false;  // The last record is a claim.
 };
@@ -52,8 +57,8 @@ class Cell {
   Task<Reply<uint64_t>> write(uint64_t if_last, std::string value, std::vector<Companion> companions = {});
   // Makes sure that no write with this condition lands from now on.
   Task<Reply<Done>> fence(uint64_t if_last);
-  // A record of no data, which shows in the other tags that it was appended.
-  Companion mark_for(std::vector<Bytes> others) const;
+  // A record of no data, which shows in its further tags that it was appended.
+  Companion new_mark() const { return {new_id(kMarkKind), ""}; }
 
   // Lets trims take what precedes the last write, if enough has gathered.
   Task<Done> tidy();

@@ -7,6 +7,9 @@ namespace {
 
 constexpr const char* kClearing = R"("$clear")";
 
+// `seq` is the number of the empty state, which follows the operation's record.
+Answer cleared_at(uint64_t seq) { return {200, R"({"upto":)" + std::to_string(seq) + "}"}; }
+
 Task<Reply<Answer>> try_to_clear(Cell& cell, const std::string& id, bool claims, Call& call) {
   const Reply<KeyState> key = co_await settle(cell, claims);
   if (!key) co_return key.error();
@@ -16,14 +19,14 @@ Task<Reply<Answer>> try_to_clear(Cell& cell, const std::string& id, bool claims,
   if (const std::optional<Operation>& applied = found->applied) {
     const Reply<Answer> repeated = answer_to_repeat(kClearing, *applied);
     if (!repeated) co_return repeated;
-    co_return Answer{200, applied->answer};
+    co_return cleared_at(found->upto + 1);
   }
   if (call.has_ended()) co_return conflict("its caller has been told that it wasn't applied");
 
-  const std::vector<Operation> clearing{{id, kClearing, R"({"upto":)" + std::to_string(key->last) + "}"}};
+  const std::vector<Operation> clearing{{id, kClearing, "null"}};
   call.in_doubt = true;
   const Reply<uint64_t> written = co_await cell.write(key->last, "", records_of(clearing));
-  if (written) co_return Answer{200, clearing[0].answer};
+  if (written) co_return cleared_at(*written);
   call.in_doubt = leaves_doubt(written.error());
   if (has_lost_race(written.error(), key->last)) co_return conflict("the key has changed");
   co_return written.error();

@@ -1,5 +1,5 @@
 // The first half of erasing a key. Each record has the whole state, so an erasure alone would miss the copy
-// that a concurrent writer appends.
+// that a concurrent writer appends, and engines refuse one.
 #pragma once
 
 #include "server/objects/world.h"

@@ -19,6 +19,7 @@ struct OpenJob {
   uint64_t seq = 0;
   Phase phase{};
   uint32_t deliveries = 0;
+  uint32_t attempts = 0;  // The deliveries that weren't given back.
   bool is_last_delivery = false;
   uint32_t renewals = 0;
   uint64_t ms = 0;  // The Unix time that it waits for, or the length of its lease.

@@ -61,6 +61,8 @@ class Ledger : public Object {
   virtual Task<Reply<Done>> reduce(Value& value, const Snapshot& snapshot, const Round& round) = 0;
   // Calls are still waiting after a round, so it should `watch` what could serve them.
   virtual void on_waiting(const Value& /*value*/) {}
+  // The call had ended by the time that its verdict was in the log.
+  virtual void take_back(const Answer& /*answer*/) {}
   virtual Task<Done> tidy() { return cell_.tidy(); }
 
   // Brings a round about when the tag has a record after `after`. An earlier watch, with its lower number,
@@ -113,7 +115,10 @@ class Ledger : public Object {
     if (!seq && lease_due_ != kNever) lease_due_ = seq.error().retry ? now() + 1s : kNever;
     for (const Waiter* waiter : round) {
       if (!seq) waiter->call->fail(seq.error());
-      if (seq && waiter->verdict) waiter->call->answer(waiter->verdict(*seq));
+      if (!seq || !waiter->verdict) continue;
+      Reply<Answer> answer = waiter->verdict(*seq);
+      if (answer && waiter->call->has_ended()) take_back(*answer);
+      waiter->call->answer(std::move(answer));
     }
     const size_t answered = waiters_.remove_if([](const Waiter& waiter) { return waiter.call->has_ended(); });
     co_await gather(waiters_, answered, now() - began);

@@ -103,16 +103,22 @@ void Objects::note_use_of_queue(const std::string& token, const std::string& nam
     with<QueueGauge>(token, gauge, std::mem_fn(&QueueGauge::note_use), *options_.queue_sizes);
 }
 
+void Objects::with_queue(const std::string& token, const std::string& name,
+                         const std::function<void(Queue&)>& use) {
+  const auto on_dead_letter = [this, token, name] { note_use_of_queue(token, dead_letters_of(name)); };
+  with<Queue>(token, {Kind::kQueue, name}, use, on_dead_letter);
+  note_use_of_queue(token, name);
+}
+
 Objects::Pending Objects::use_queue(Caller caller, const std::string& name,
                                     const std::variant<Take, Settle>& request) {
   const CallPtr call = call_of(caller);
-  const auto on_dead_letter = [this, token = caller.token, name] {
-    note_use_of_queue(token, dead_letters_of(name));
-  };
-  const auto use = [&](Queue& queue) { queue.add(request, call); };
-  with<Queue>(caller.token, {Kind::kQueue, name}, use, on_dead_letter);
-  note_use_of_queue(caller.token, name);
+  with_queue(caller.token, name, [&](Queue& queue) { queue.add(request, call); });
   return call;
+}
+
+void Objects::give_back(const std::string& token, const std::string& name, const Answer& answer) {
+  with_queue(token, name, [&](Queue& queue) { queue.take_back(answer); });
 }
 
 Objects::Pending Objects::measure_queue(Caller caller, const std::string& name) {

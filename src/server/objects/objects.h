@@ -49,6 +49,8 @@ class Objects {
   // Has the queue measured for the metrics. A producer only appends, so it calls this.
   void note_use_of_queue(const std::string& token, const std::string& name);
   Pending use_queue(Caller caller, const std::string& name, const std::variant<Take, Settle>& request);
+  // For another engine's answer to a `Take` whose caller has gone.
+  void give_back(const std::string& token, const std::string& name, const Answer& answer);
   Pending measure_queue(Caller caller, const std::string& name);
   Pending use_lock(Caller caller, const std::string& name, LockRequest request);
   Pending save_position(Caller caller, const std::string& name, PositionValue value);
@@ -78,6 +80,7 @@ class Objects {
   // Finds or makes the object, and runs it after `use` has had it.
   template <class T>
   void with(const std::string& token, const Name& name, const auto& use, auto&&... arguments);
+  void with_queue(const std::string& token, const std::string& name, const std::function<void(Queue&)>& use);
   Pending start_job(Caller caller, const std::function<Task<Done>(World&, CallPtr)>& job);
   Task<Done> supervise(std::string token, Name name, Task<Done> work);
 

@@ -2,10 +2,14 @@
 
 #include <charconv>
 
+#include "common/base/json_view.h"
+
 namespace metalog::objects {
 namespace {
 
 using enum OpenJob::Phase;
+
+constexpr Duration kGivingBackTimeout = 60s;
 
 void end_delivery(OpenJob& job, uint64_t due_ms) {
   job.phase = job.is_last_delivery ? kDying : kWaiting;
@@ -28,6 +32,9 @@ Reply<Answer> settle_job(QueueValue& value, const Settle& settle, uint64_t unix_
     case Settle::Action::kRetry:
       if (is_leased) end_delivery(*job, ms == 0 ? 0 : unix_ms + ms);
       break;
+    case Settle::Action::kGiveBack:
+      if (is_leased) *job = {job->seq, kWaiting, job->deliveries, job->attempts - 1};
+      break;
     case Settle::Action::kExtend:
       if (!is_leased) return conflict("the lease has ended, and the job may have gone to another consumer");
       job->ms = ms;
@@ -47,6 +54,13 @@ std::optional<Receipt> Receipt::parse(Bytes text) {
 }
 
 std::string Receipt::text() const { return std::to_string(seq) + "-" + std::to_string(delivery); }
+
+void Queue::take_back(const Answer& answer) {
+  json::View::of(answer.body)["jobs"].for_each_element([&](const json::View& job) {
+    const Settle settle{Receipt::parse(job["receipt"].text()).value_or(Receipt()), Settle::Action::kGiveBack};
+    add(settle, std::make_shared<Call>(world_.timers, 0s, kGivingBackTimeout, [](const auto& /*reply*/) {}));
+  });
+}
 
 Time Queue::observe(const QueueValue& value) {
   const Time time = now();
@@ -121,11 +135,16 @@ void Queue::deliver(QueueValue& value, Lane::Found ready, const Round& round) {
       const client::Record item = ready.items.extract(ready.items.begin()).mapped();
       OpenJob& job = *value.find(item.seq);
       const uint32_t delivery = job.deliveries + 1;
-      job = {item.seq, kLeased,
-             delivery, delivery >= take->attempts,
-             0,        static_cast<uint64_t>(take->lease.count())};
+      const uint32_t attempt = job.attempts + 1;
+      job = {item.seq,
+             kLeased,
+             delivery,
+             attempt,
+             attempt >= take->attempts,
+             0,
+             static_cast<uint64_t>(take->lease.count())};
       body += text(count == 0 ? "" : ",", R"({"receipt":")", Receipt{item.seq, delivery}.text(),
-                   R"(","attempt":)", delivery, ',', json_of_job(item), '}');
+                   R"(","attempt":)", attempt, ',', json_of_job(item), '}');
     }
     waiter->decide(Answer{200, body + "]}"});
   }

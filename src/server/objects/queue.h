@@ -36,7 +36,7 @@ struct Take {
 };
 
 struct Settle {
-  enum class Action { kAck, kRetry, kExtend };
+  enum class Action { kAck, kRetry, kExtend, kGiveBack };
 
   Receipt receipt;
   Action action{};
@@ -50,6 +50,9 @@ class Queue final : public Ledger<QueueValue, std::variant<Take, Settle>> {
         prompt_(world, name, false),
         delayed_(world, name, true),
         on_dead_letter_(std::move(on_dead_letter)) {}
+
+  // No consumer has got the answer, so its jobs go out again at once, and have lost no attempt.
+  void take_back(const Answer& answer) override;
 
  private:
   using LeaseId = std::tuple<uint64_t, uint32_t, uint32_t>;

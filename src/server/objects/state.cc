@@ -5,12 +5,11 @@
 #include "client/json/answers.h"
 #include "common/base/json_view.h"
 #include "common/base/text.h"
+#include "common/wire/record.h"
 #include "server/objects/limits.h"
 
 namespace metalog::objects {
 namespace {
-
-constexpr const char* kOperationKind = "$op/";
 
 State state_of(const json::View& object) {
   return {object["version"].count(), std::string(object["state"].spelling())};
@@ -78,8 +77,13 @@ Reply<KeyState> state_in(const Cell& cell, const Snapshot& snapshot) {
   const json::View value = json::View::of(snapshot.value);
   key.state = state_of(value);
   if (const json::View offered = value["offer"]; offered.exists()) {
-    Offer offer{offered["home"].text(), offered["home_last"].count(), state_of(offered)};
-    if (std::ranges::count(snapshot.marked_by, offer.home) > 0) {
+    Offer offer{
+        {offered["home"].text(), offered["mark"].text()}, offered["home_last"].count(), state_of(offered)};
+    // The key may have lost an earlier offer to a trim, and that one's mark may still come.
+    const auto commits = [&](const Mark& mark) {
+      return mark.home == offer.mark.home && (mark.id == offer.mark.id || mark.id == kErasedId);
+    };
+    if (std::ranges::any_of(snapshot.marks, commits)) {
       key.state = std::move(offer.state);
     } else {
       key.open_offer = std::move(offer);
@@ -91,8 +95,9 @@ Reply<KeyState> state_in(const Cell& cell, const Snapshot& snapshot) {
 
 std::string value_of(const State& state, const Offer* offer) {
   if (offer == nullptr) return "{" + members_of(state) + "}";
-  return text('{', members_of(state), R"(,"offer":{"home":)", json::quoted(offer->home), R"(,"home_last":)",
-              offer->home_last, ',', members_of(offer->state), "}}");
+  return text('{', members_of(state), R"(,"offer":{"home":)", json::quoted(offer->mark.home), R"(,"mark":)",
+              json::quoted(offer->mark.id), R"(,"home_last":)", offer->home_last, ',',
+              members_of(offer->state), "}}");
 }
 
 std::vector<Companion> records_of(const std::vector<Operation>& operations) {
@@ -100,7 +105,7 @@ std::vector<Companion> records_of(const std::vector<Operation>& operations) {
   records.reserve(operations.size() + 2);
   for (const Operation& done : operations)
     records.push_back(
-        {kOperationKind + done.id, R"({"op":)" + done.op + R"(,"answer":)" + done.answer + "}"});
+        {std::string(kOperationKind) + done.id, R"({"op":)" + done.op + R"(,"answer":)" + done.answer + "}"});
   return records;
 }
 
@@ -115,7 +120,7 @@ Task<Reply<KeyState>> settle(Cell& cell, bool claims) {
     if (*changed) continue;
     // If the commit gets in ahead of the fence, its mark breaks the condition of the write below.
     const Offer& offer = key->open_offer.value();
-    Cell home(cell.world(), kStateKind, offer.home);
+    Cell home(cell.world(), kStateKind, offer.mark.home);
     const Reply<Done> fenced = co_await home.fence(offer.home_last);
     if (!fenced) {
       Error error = fenced.error();
@@ -128,7 +133,7 @@ Task<Reply<KeyState>> settle(Cell& cell, bool claims) {
 }
 
 Task<Reply<Search>> search(Cell& cell, std::string id, std::optional<uint64_t> after, uint64_t& floor) {
-  const std::string record_id = kOperationKind + id;
+  const std::string record_id = std::string(kOperationKind) + id;
   for (uint64_t from = after.value_or(floor);;) {
     client::Read read = client::Read::by_id(cell.tag(), record_id);
     read.after = from;
@@ -141,7 +146,7 @@ Task<Reply<Search>> search(Cell& cell, std::string id, std::optional<uint64_t> a
     if (!page->empty()) {
       Operation applied = operation_of(std::move(id), json::View::of(page->begin()->data));
       if (fault_in(applied)) co_return invalid(text("record ", page->begin()->seq, " isn't an operation"));
-      co_return Search{std::move(applied), page->upto};
+      co_return Search{std::move(applied), page->begin()->seq};
     }
     if (from == after.value_or(from)) co_return Search{std::nullopt, page->upto};
     co_return Error{

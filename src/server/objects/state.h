@@ -5,16 +5,14 @@
 
 namespace metalog::objects {
 
-inline constexpr Bytes kStateKind = "$state/";
-
 struct State {
   uint64_t version = 0;  // Zero if the key has no state.
   std::string json = "null";
 };
 
-// A transaction's new state for a key other than its home. It counts once a mark of the home follows.
+// A transaction's new state for a key other than its home. It counts once its mark follows.
 struct Offer {
-  std::string home;
+  Mark mark;
   uint64_t home_last = 0;  // The condition of its commit.
   State state;
 };
@@ -35,7 +33,7 @@ struct Operation {
 // What a search for an operation's ID has found.
 struct Search {
   std::optional<Operation> applied;
-  uint64_t upto = 0;
+  uint64_t upto = 0;  // Its record's number, or how far there is none.
 };
 
 // Says which states a commit was made of.

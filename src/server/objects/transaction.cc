@@ -63,12 +63,12 @@ Task<Reply<uint64_t>> write_all(Cells& cells, const KeyStates& keys, const Commi
                                 std::map<size_t, uint64_t>& offers) {
   const size_t home = home_among(commit.keys);
   std::map<size_t, Task<Reply<uint64_t>>> offering;
-  std::vector<Bytes> others;
+  Companion mark = cells[home].new_mark();
   for (size_t i = 0; i < keys.size(); ++i) {
     if (i == home) continue;
-    const Offer offer{keys[home].key, keys[home].last, {commit.version, commit.states[i]}};
+    const Offer offer{{keys[home].key, mark.id}, keys[home].last, {commit.version, commit.states[i]}};
     offering[i] = cells[i].write(keys[i].last, value_of(keys[i].state, &offer));
-    others.emplace_back(keys[i].key);
+    mark.also.emplace_back(keys[i].key);
   }
   std::optional<Error> failure;
   for (const auto& offer : offering) {
@@ -78,7 +78,7 @@ Task<Reply<uint64_t>> write_all(Cells& cells, const KeyStates& keys, const Commi
   if (failure) co_return *failure;
   if (call.has_ended()) co_return conflict("its caller has been told that it wasn't applied");
   std::vector<Companion> records = records_of(commit.operations);
-  if (!others.empty()) records.push_back(cells[home].mark_for(std::move(others)));
+  if (!mark.also.empty()) records.push_back(std::move(mark));
   call.in_doubt = true;
   const State state{commit.version, commit.states[home]};
   const Reply<uint64_t> written =
@@ -121,7 +121,7 @@ Task<Done> begin_transaction(World& world, Transact transact, CallPtr call) {
       read_all(cells.size(), [&](size_t i) { return settle(cells[i], claims); });
   Reply<Search> found = co_await search(cells[home], transact.id, transact.after, floor);
   const Reply<KeyStates> keys = co_await reading;
-  if (keys && found && found->upto < (*keys)[home].last)
+  if (keys && found && !found->applied && found->upto < (*keys)[home].last)
     found = co_await search(cells[home], transact.id, transact.after, floor);
   const Operation operation{transact.id, operation_for(transact.keys)};
   if (!found) {

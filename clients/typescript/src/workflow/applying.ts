@@ -1,4 +1,5 @@
 // `context.apply` is a step whose key is its operation's ID.
+import { hasCode } from "../errors.js";
 import type { State } from "../state.js";
 import { TerminalError } from "./errors.js";
 import type { Recorder } from "./recorder.js";
@@ -13,9 +14,18 @@ export function applying<S, Op, Answer>(
 ): (id: string) => Promise<Answer> {
   return async (id) => {
     const after = recorder.history.claimsByStep.get(`step/${name}`)?.[0]?.seq;
+    const call = () => state.through(recorder.client).apply(key, op, { id, after });
     try {
-      return await state.through(recorder.client).apply(key, op, { id, after });
+      // One call may be refused for its own age. A second refusal is for the ID, and lasts.
+      return await call().catch((cause: unknown) => {
+        if (hasCode(cause, "trimmed")) return call();
+        throw cause;
+      });
     } catch (cause) {
+      if (hasCode(cause, "trimmed"))
+        throw new TerminalError(
+          "the key was erased or trimmed during this operation, so it is unknown whether it counted",
+        );
       // The key doesn't record a failure, so a twin's call could succeed after the step had recorded one.
       if (!(cause instanceof TerminalError)) throw cause;
       throw new TypeError("a reducer must return its refusal as the answer, and not throw it", { cause });

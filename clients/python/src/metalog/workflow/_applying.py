@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from ..errors import Trimmed
 from ..state import State
 from ._errors import TerminalError
 from ._history import History
@@ -13,22 +14,33 @@ from ._io import AsyncIo, Io
 def applying(io: Io, history: History, name: str, state: State, key: str, op: Any) -> Callable[[str], Any]:
     """The step's function. Its first claim precedes every use of the ID, so no trim can hide a repeat."""
 
-    def apply(id: str) -> Any:
+    def call(id: str) -> Any:
         claims = history.claims_by_step.get(f"step/{name}")
-        with _no_terminal_error():
-            return state.through(io.client).apply(key, op, id=id, after=claims[0].seq if claims else None)
+        return state.through(io.client).apply(key, op, id=id, after=claims[0].seq if claims else None)
+
+    # One call may be refused for its own age. A second refusal is for the ID, and lasts.
+    def apply(id: str) -> Any:
+        with _as_a_step():
+            with contextlib.suppress(Trimmed):
+                return call(id)
+            return call(id)
 
     async def apply_async(id: str) -> Any:
-        with _no_terminal_error():
-            return await apply(id)
+        with _as_a_step():
+            with contextlib.suppress(Trimmed):
+                return await call(id)
+            return await call(id)
 
     return apply_async if isinstance(io, AsyncIo) else apply
 
 
 @contextlib.contextmanager
-def _no_terminal_error() -> Iterator[None]:
-    """The key doesn't record a failure, so a twin's call could succeed after the step had recorded one."""
+def _as_a_step() -> Iterator[None]:
     try:
         yield
     except TerminalError as error:
+        # The key doesn't record a failure, so a twin's call could succeed after the step had recorded one.
         raise TypeError("a reducer must return its refusal as the answer, and not raise it") from error
+    except Trimmed as error:
+        problem = "the key was erased or trimmed during this operation, so it is unknown whether it counted"
+        raise TerminalError(problem) from error

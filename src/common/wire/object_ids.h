@@ -1,0 +1,14 @@
+// How the request IDs of a key's records begin. See docs/protocol/objects.md.
+#pragma once
+
+#include "common/base/buffer.h"
+
+namespace metalog {
+
+inline constexpr Bytes kStateKind = "$state/";
+inline constexpr Bytes kOperationKind = "$op/";
+inline constexpr Bytes kMarkKind = "$mark/";
+inline constexpr Bytes kClaimKind = "$claim/";
+inline constexpr Bytes kFenceKind = "$fence/";
+
+}  // namespace metalog
