@@ -40,6 +40,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [ordered-only-answers](ordered-only-answers.md): Why replicas answer with ordered records only.
 - [cold-reads](cold-reads.md): Serving a flood of reads from disk after a power cut.
 - [pacing-a-catch-up](pacing-a-catch-up.md): Rebuilding a replica under load, at a pace that its peers can spare.
+- [salvaging-the-metalog](salvaging-the-metalog.md): How sequencers with damaged files mend each other, and overwrite nothing.
 - [destroying-nothing](destroying-nothing.md): Every place where a node deletes data of its own accord, and the one rule for them.
 - [refilling-a-full-loop](refilling-a-full-loop.md): Getting room back from segments that shards share.
 - [large-records-and-pages](large-records-and-pages.md): Reading large records within a page's limits.

@@ -33,7 +33,7 @@ These need no count:
 - A sequencer replaces entries, or a file that it can't read, only with a leader's log.
 
 One place is left as it was. A sequencer takes a damaged chunk for the end of its log, and then counts as an old disk. If that happens to all of them at once, they elect the longest prefix, and their second checkpoint
-overwrites the rest. Storage loops whose anchors are past that prefix halt and keep their data. The case is `damaged-chunk-on-every-sequencer`.
+overwrites the rest. Storage loops whose anchors are past that prefix halt and keep their data. The case is `damaged-chunk-on-every-sequencer`, and [salvaging](salvaging-the-metalog.md) has since fixed it.
 At most four writes are in flight, so four sound chunks behind a bad one prove damage. But treating that file as unreadable would take its sequencer's vote, and one flipped bit would then keep a stopped cluster from starting.
 Such a sequencer should vote as now, and keep the file under another name until the storage loops have accepted its metalog.
 

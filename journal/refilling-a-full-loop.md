@@ -37,4 +37,6 @@ the new node would take all of the laggard's shards, and be full in its turn.
 The next real run stuck in another way: an old node freed a little, was given a replica, and filled. That unfinished move held up all others, and those held up the refills. So such a move now holds up nothing.
 
 Refills on real processes lost no record, held record, link or marker when a peer's disk was wiped, all nodes were killed, or each sequencer was paused at that moment (one run each).
-By reading, the count of copies still rests on reports that may be late. If one loop dies right after its check, and a relay then delivers its old reports, a second loop could count it. That leaves f copies, as if a disk had died during a refill.
+The count of copies at first rested on a loop's silence. Reading showed the flaw, and the story `LateReportsOfALoopThatDiedWithItsPermitLetNoSecondOneGo` confirmed it: if a loop died right after its check, its boot stayed registered, so its late reports made it healthy again, and a second loop emptied itself too.
+Now a check begins by registering a boot that has reported no shard, and counts only answers from after that entry. The metalog orders those registrations, so the second loop always sees the first as gone, even through a deposed leader, and no clock is involved.
+A new kind of entry would have done the same, but a registration already voids reports everywhere, also for the removal of replicas.

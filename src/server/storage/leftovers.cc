@@ -5,7 +5,7 @@
 namespace metalog::storage {
 
 Leftovers::Leftovers(Env& env, const Feed& feed, std::vector<ShardId> unplaced, std::vector<UnfitShard> unfit)
-    : check_(env, feed), unplaced_(std::move(unplaced)), unfit_(std::move(unfit)) {
+    : check_(env, feed, env.boot), unplaced_(std::move(unplaced)), unfit_(std::move(unfit)) {
   CHECK(!unplaced_.empty() || !unfit_.empty());
   env.log(Severity::kWarning, problem());
 }

@@ -18,8 +18,6 @@ const wire::ReplicaStatus* SpareCheck::Answer::own_replica(ShardId shard) const 
 
 bool SpareCheck::Answer::is_spare(ShardId shard, CopyState copy) const {
   if (shard >= shard_count()) return false;
-  // While the leader takes this loop for healthy, it may be telling another one so.
-  if (const wire::ReplicaStatus* own = own_replica(shard); own != nullptr && own->healthy) return false;
   const auto is_full = [](const wire::ReplicaStatus& replica) { return replica.healthy && replica.lag == 0; };
   return metalog::is_spare(copy, std::ranges::count_if(status_.shards[shard].replicas, is_full), status_.f);
 }
@@ -37,12 +35,31 @@ std::optional<SpareCheck::Answer> SpareCheck::answer_in(const wire::AdminReply& 
   return Answer(std::move(*status), member->name, loop_of(env_.self));
 }
 
-Time SpareCheck::poll() {
-  if (env_.now < ask_at_) return ask_at_;
+void SpareCheck::ask_to_register() const {
+  const State& state = feed_.state();
+  // A metalog that is not in use may have been founded by mistake, and then should stay as it is.
+  if (!feed_.connected() || !state.in_use()) return;
+  env_.send(feed_.upstream().toward_leader(), wire::Report{.replica = env_.self,
+                                                           .boot = boot_,
+                                                           .replaces = state.boot_of(env_.self),
+                                                           .applied = state.index(),
+                                                           .incarnation = state.incarnations().current()});
+}
+
+void SpareCheck::ask_for_status() const {
   const std::string command = encoded(wire::Command{wire::StatusCommand{}});
   for (const Address sequencer : feed_.upstream().sequencers()) {
     env_.send(sequencer, wire::AdminRequest{static_cast<uint64_t>(env_.boot), command});
   }
+}
+
+Time SpareCheck::poll() {
+  if (since_ == MetaIndex::max() && feed_.state().boot_of(env_.self) == boot_) {
+    since_ = feed_.state().index();
+    ask_at_ = {};
+  }
+  if (env_.now < ask_at_) return ask_at_;
+  since_ == MetaIndex::max() ? ask_to_register() : ask_for_status();
   return ask_at_ = env_.now + kAskInterval + env_.frames.timeout(feed_.upstream().leader());
 }
 

@@ -1,5 +1,9 @@
 // Asks the leader again and again whether this loop's copies are spare. A loop gives up no file and no shard
 // before that, and must send no reports meanwhile.
+//
+// First the metalog registers a boot of this loop that has reported no shard, and only later answers count.
+// So of two loops that ask, the second is never told that the first has a copy, however late any report
+// comes.
 #pragma once
 
 #include "common/wire/admin.h"
@@ -7,6 +11,9 @@
 #include "server/ordering/feed.h"
 
 namespace metalog::storage {
+
+// What a boot that may have reported shards is registered as, once it has stopped serving them.
+inline BootId retired(BootId boot) { return BootId{hash64(encoded(boot)) | 1}; }
 
 class SpareCheck {
  public:
@@ -29,17 +36,22 @@ class SpareCheck {
     uint8_t loop_;
   };
 
-  SpareCheck(Env& env, const Feed& feed) : env_(env), feed_(feed), since_(feed.state().index()) {}
+  // No shard has been reported under `boot`.
+  SpareCheck(Env& env, const Feed& feed, BootId boot) : env_(env), feed_(feed), boot_(boot) {}
 
-  // Empty unless the reply answers this boot, and is no older than the feed's State was at the start.
+  // Empty unless the reply answers this check, and is from after the registration.
   std::optional<Answer> answer_in(const wire::AdminReply& reply) const;
   // Returns when to call it again.
   Time poll();
 
  private:
+  void ask_to_register() const;
+  void ask_for_status() const;
+
   Env& env_;
   const Feed& feed_;
-  const MetaIndex since_;
+  const BootId boot_;
+  MetaIndex since_ = MetaIndex::max();  // An entry as of which that is registered.
   Time ask_at_{};
 };
 

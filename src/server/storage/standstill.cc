@@ -47,7 +47,7 @@ Standstill::Standstill(Env& env, const Feed& feed, Failure failure, AtStake at_s
       failure_(std::move(failure)),
       cause_(cause_of(failure_)),
       at_stake_(at_stake),
-      check_(env, feed),
+      check_(env, feed, retired(env.boot)),
       reads_left_(cause_ == Cause::kDamaged || cause_ == Cause::kFull ? 0 : kReadsOfALastingFault),
       read_at_(reads_left_ == 0 ? kNever : env.now),
       resume_at_(cause_ == Cause::kFull ? env.now + kLongestWaitOfAFullLoop : kNever) {

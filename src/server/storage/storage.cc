@@ -282,6 +282,7 @@ class Storage final : public Actor, private Feed::Listener {
     const State& state = feed_.state();
     const BootId named = state.boot_of(env_.self);
     if (const auto objection = anchor_.objection(state, named == env_.boot)) return env_.halt(*objection);
+    if (standstill_ && named == retired(env_.boot)) return;
     if (named != env_.boot) {
       if (registered_ || leftovers_) {
         return named == BootId{} ? env_.reboot("the metalog no longer names this boot")

@@ -37,12 +37,18 @@ def flip(file, at, checksum):
             opened.write(bytes([found[0] ^ 1]))
 
 
+def has_settled():
+    """If the bits are in different entries, the sequencers mend each other."""
+    status = c.cli("status", "--timeout", 1)[1]
+    return len(c.halted()) == 3 or "its metalog is damaged" in status or "Healthy" in status
+
+
 places = [middle_of_newest(n["dir"]) for n in c.nodes.values() if n["role"] == "sequencer"]
 for place in places:
     flip(*place)
 for _ in range(0 if CONTROL else 2):
     c.start()
-    until(lambda: len(c.halted()) == 3, 10)
+    until(has_settled, 10)
     c.stop()
 for place in places:
     flip(*place)

@@ -132,6 +132,32 @@ TEST_F(AllFull, ANewNodeRelievesThemOneAtATime) {
   expect_on_every_replica(tag, kept);
 }
 
+TEST_F(AllFull, LateReportsOfALoopThatDiedWithItsPermitLetNoSecondOneGo) {
+  for (size_t refused = 0; refused < 3;) refused += engine(0).call(filler(), 1s).ok() ? 0 : 1;
+  const std::vector<Node*> old = cluster.nodes(Role::kStorage);
+  std::map<Address, wire::Report> last_reports;
+  const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
+    if (const auto report = message.as<wire::Report>(); report && report->kept)
+      last_reports[report->replica] = *report;
+    return Treatment::kDeliver;
+  });
+  const auto has_permit = [](const Node* node) {
+    return node->disk().folder().find("may-empty-folder") != nullptr;
+  };
+  for (const Node* node : old) node->host().options.reboot_delay = 1h;
+  Node& added = cluster.add_node(Role::kStorage);
+  engine(0).insist(wire::AddCommand{added.member});
+  ASSERT_TRUE(cluster.run_until("a permit", [&] { return std::ranges::any_of(old, has_permit); }));
+  network().remove_filter(filter);
+
+  wire::Report late = last_reports.at((*std::ranges::find_if(old, has_permit))->host().address());
+  // As if the metalog had stood still since.
+  late.applied = MetaIndex::max();
+  for (int i = 0; i < 300; ++i, cluster.run_for(10ms))
+    added.host().send(cluster.leader()->host().address(), late);
+  EXPECT_EQ(std::ranges::count_if(old, has_permit), 1);
+}
+
 // Disks seldom fill at one instant. The first to fill lags, since the other two go on for a while.
 struct AllFullAndOneLags : Refills {
   explicit AllFullAndOneLags(size_t domains = 0)

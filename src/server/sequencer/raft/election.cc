@@ -57,7 +57,9 @@ void Raft::step_election() {
   if (!campaign_) return;
 
   const VoteRequest& request = campaign_->request();
-  if (request.pre || term_durable) campaign_->count(env_.self, vote_reply(request, true));
+  // Those who vote for it give up their salvage, so what it took from them must be durable first.
+  const bool is_fit = voter_ || (!log_.lacks_committed() && log_.durable() == log_.last());
+  if (request.pre ? is_fit : term_durable) campaign_->count(env_.self, vote_reply(request, true));
   const bool by_voters = campaign_->won_by_voters(env_.self, log_);
   const std::vector<entry::Boot> all = by_voters ? std::vector<entry::Boot>() : campaign_->won_by_all();
   if (by_voters || !all.empty()) {
@@ -97,10 +99,23 @@ void Raft::begin_pre_vote() {
   // Only a damaged message can have brought the last term.
   if (retired_ || log_.term() == Term::max() || std::ranges::count(sequencers_, env_.self) == 0) return;
   if (spares_its_disk()) return;
+  if (const auto sequel = log_.salvage().sequel(log_.last(), log_.hash_at(log_.last())); !sequel.empty())
+    return extend_log(sequel);
   campaign_.emplace(VoteRequest{log_.term() + 1, true, env_.boot, ++rounds_, log_.last_term(), log_.last(),
-                                log_.committed().lineage()},
+                                log_.committed().lineage(), log_.hash_at(log_.last())},
                     sequencers_);
   ask_at_ = clock_.now();
+}
+
+// By the hash chain, its log is then one that some leader had, as if that leader's message had come late.
+void Raft::extend_log(const std::vector<Bytes>& sequel) {
+  for (const Bytes entry : sequel) {
+    if (!log_.put(log_.last() + 1, entry)) return;
+    on_new_entry(entry);
+    campaign_.reset();
+    consent_.reset();
+    campaign_at_ = clock_.now();
+  }
 }
 
 void Raft::begin_vote() {
@@ -115,10 +130,14 @@ void Raft::begin_vote() {
 
 void Raft::on_vote_request(Address from, const VoteRequest& request) {
   if (spares_its_disk() || is_stranger(from, request.lineage)) return;
-  const bool up_to_date =
+  const bool no_older =
       std::tuple(request.last_term, request.last) >= std::tuple(log_.last_term(), log_.last());
+  std::vector<Bytes> sequel = log_.salvage().sequel(request.last, request.last_hash);
+  const bool up_to_date = no_older && sequel.empty() && request.last >= log_.salvage().commit();
   if (request.pre) {
-    env_.send(from, vote_reply(request, up_to_date && request.term > log_.term() && !has_leader()));
+    VoteReply reply = vote_reply(request, up_to_date && request.term > log_.term() && !has_leader());
+    reply.sequel = std::move(sequel);
+    env_.send(from, reply);
     // The asker can't win, and this one may.
     const bool undecided = !has_leader() && !campaign_ && following_;
     if (!up_to_date && undecided) campaign_at_ = std::min(campaign_at_, clock_.now() + stagger());
@@ -129,6 +148,7 @@ void Raft::on_vote_request(Address from, const VoteRequest& request) {
   if (!up_to_date || request.term < log_.term() || voted_for_.value_or(asker) != asker) {
     return env_.send(from, vote_reply(request, false));
   }
+  log_.drop_salvage();
   unsent_vote_ = request;
   if (std::exchange(voted_for_, asker) == asker) return;
   campaign_.reset();
@@ -138,6 +158,7 @@ void Raft::on_vote_request(Address from, const VoteRequest& request) {
 void Raft::on_vote_reply(Address from, const VoteReply& reply) {
   if (reply.asker != env_.boot || is_stranger(from, reply.lineage)) return;
   enter_term(reply.term);
+  if (campaign_ && campaign_->request().pre) extend_log(reply.sequel);
   if (campaign_) campaign_->count(from, reply);
 }
 

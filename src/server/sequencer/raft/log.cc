@@ -28,13 +28,26 @@ Log::Log(Env& env, LogOptions options)
       }) {}
 
 Status Log::recover() {
-  const Result<std::vector<std::string>> bodies = file_.recover();
+  const Result<LogFile::Bodies> bodies = file_.recover();
   if (!bodies) return bodies.failure();
-  for (const std::string& body : *bodies) {
-    if (!replay(body)) break;
+  bool replays = true;
+  for (const std::string& body : bodies->in_sequence) {
+    replays = replays && replay(body);
+    if (!replays) add_to_salvage(body);
   }
+  for (const std::string& body : bodies->others) add_to_salvage(body);
   durable_ = written_ = {term_, last()};
   return {};
+}
+
+void Log::add_to_salvage(Bytes bytes) {
+  const std::optional<Body> body = decode<Body>(bytes);
+  if (!body) return;
+  term_ = std::max(term_, body->term);
+  salvage_.note_commit(body->commit);
+  for (size_t i = 0; i < body->entries.size(); ++i) {
+    if (body->first + i > last()) salvage_.add(body->first + i, body->entries[i]);
+  }
 }
 
 bool Log::replay(Bytes bytes) {

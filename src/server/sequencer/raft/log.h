@@ -6,6 +6,7 @@
 
 #include "server/ordering/state.h"
 #include "server/sequencer/raft/log_file.h"
+#include "server/sequencer/raft/salvage.h"
 
 namespace metalog::raft {
 
@@ -17,10 +18,14 @@ struct LogOptions {
 class Log {
  public:
   Log(Env& env, LogOptions options);
-  // Blocking, and called first. Damage only shortens the log. See LogFile::recover.
+  // Blocking, and called first. Damage shortens the log, and the rest is its `salvage`. See LogFile::recover.
   Status recover();
   // It began empty, since a read failed. Its first write takes the place of what it couldn't read.
   bool unreadable() const { return file_.unreadable(); }
+  const Salvage& salvage() const { return salvage_; }
+  // Once another sequencer is known to have all that is committed.
+  void drop_salvage() { salvage_ = {}; }
+  bool lacks_committed() const { return last() < salvage_.commit(); }
 
   Term term() const { return term_; }
   Term durable_term() const { return durable_.term; }
@@ -68,6 +73,7 @@ class Log {
   };
 
   bool replay(Bytes body);
+  void add_to_salvage(Bytes body);
   // Empty for a cut.
   std::optional<Entry> change_at(MetaIndex index) const;
   void forget_writes_after(MetaIndex index);
@@ -81,6 +87,7 @@ class Log {
   uint64_t base_hash_ = 0;
   std::deque<std::string> entries_;
   size_t entry_bytes_ = 0;
+  Salvage salvage_;
 
   Point written_;
   std::deque<Point> in_flight_;

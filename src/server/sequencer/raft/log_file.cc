@@ -71,12 +71,26 @@ struct Content {
   bool cut_short = false;  // By a read that failed.
 };
 
-Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster) {
+void salvage(Bytes blocks, ClusterId cluster, std::vector<std::string>& bodies) {
+  while (!blocks.empty()) {
+    const std::optional<Chunk> chunk =
+        may_begin_chunk(blocks, std::nullopt) ? take_chunk(blocks) : std::nullopt;
+    if (!chunk) blocks.remove_prefix(kBlockBytes);
+    if (chunk && chunk->cluster == cluster) bodies.emplace_back(chunk->body);
+  }
+}
+
+// `others` gains the sound chunks that don't follow the file's first.
+Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster,
+                             std::vector<std::string>& others) {
   BlockMemory memory;
   Bytes rest = read_prefix(file, allocate_zeros(memory, size_bytes));
   const bool whole = rest.size() == size_bytes;
   const std::optional<Chunk> first = take_chunk(rest);
-  if (!first) return Content{.cut_short = !whole && may_begin_chunk(rest, std::nullopt)};
+  if (!first) {
+    salvage(rest, cluster, others);
+    return Content{.cut_short = !whole && may_begin_chunk(rest, std::nullopt)};
+  }
   const uint32_t readable = std::clamp(first->version, kOldestVersion, kVersion);
   const Status own = check_format({first->magic, first->version, first->cluster}, {kMagic, readable, cluster},
                                   "the metalog on this disk");
@@ -86,6 +100,7 @@ Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster)
   for (; chunk && chunk->nonce == first->nonce; chunk = take_chunk(rest))
     content.bodies.emplace_back(chunk->body);
   content.cut_short = !whole && !chunk && may_begin_chunk(rest, first->nonce);
+  salvage(rest, cluster, others);
   return content;
 }
 
@@ -106,7 +121,8 @@ Status fill_and_sync(File& file, uint64_t from, uint64_t to) {
 LogFile::LogFile(Env& env, size_t file_bytes, std::function<void()> on_durable)
     : env_(env), file_bytes_(whole_blocks(file_bytes)), on_durable_(std::move(on_durable)) {}
 
-Result<std::vector<std::string>> LogFile::recover() {
+Result<LogFile::Bodies> LogFile::recover() {
+  Bodies bodies;
   std::array<Content, 2> contents;
   for (size_t i = 0; i < files_.size(); ++i) {
     auto file = env_.disk().open(text("metalog-", i), {.create = true, .direct = true});
@@ -115,7 +131,7 @@ Result<std::vector<std::string>> LogFile::recover() {
     const Result<uint64_t> size = files_[i]->size();
     if (!size) return size.failure();
     const uint64_t usable_bytes = *size / kBlockBytes * kBlockBytes;
-    Result<Content> content = read_content(*files_[i], usable_bytes, env_.cluster);
+    Result<Content> content = read_content(*files_[i], usable_bytes, env_.cluster, bodies.others);
     if (!content) return content.failure();
     // What the last boot wrote may read back and not be durable yet.
     if (Status status = fill_and_sync(*files_[i], usable_bytes, file_bytes_); !status)
@@ -131,9 +147,11 @@ Result<std::vector<std::string>> LogFile::recover() {
     if (!contents[i].cut_short || !may_be_newest) continue;
     unreadable_ = voids_other_ = true;
     current_ = 1 - i;
-    return std::vector<std::string>();
+    return Bodies();
   }
-  return std::move(contents[current_].bodies);
+  bodies.in_sequence = std::move(contents[current_].bodies);
+  std::ranges::move(contents[1 - current_].bodies, std::back_inserter(bodies.others));
+  return bodies;
 }
 
 bool LogFile::can_write(bool checkpoint) const {

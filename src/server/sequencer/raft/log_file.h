@@ -15,10 +15,14 @@ class LogFile {
   // `on_durable` runs once for each write, in their order. A write that fails reboots the node.
   LogFile(Env& env, size_t file_bytes, std::function<void()> on_durable);
 
-  // Blocking, and called first. Returns the newest sound checkpoint and the sound chunks that follow it,
-  // all durable. Fails with EPROTO if the files are of another cluster or version.
+  // The bodies of the sound chunks, all durable.
+  struct Bodies {
+    std::vector<std::string> in_sequence;  // The newest checkpoint, and what follows it without a gap.
+    std::vector<std::string> others;       // Older ones, and those behind damage or a torn write.
+  };
+  // Blocking, and called first. Fails with EPROTO if the files are of another cluster or version.
   // Returns nothing if a read fails that may have been of the newest.
-  Result<std::vector<std::string>> recover();
+  Result<Bodies> recover();
   // That was so. The first write then goes to that file, and voids the other.
   bool unreadable() const { return unreadable_; }
 

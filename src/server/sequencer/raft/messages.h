@@ -16,6 +16,7 @@ struct VoteRequest {
   Term last_term;
   MetaIndex last;
   Lineage lineage;
+  uint64_t last_hash = 0;
 };
 
 struct VoteReply {
@@ -27,6 +28,8 @@ struct VoteReply {
   bool voter = false;
   BootId boot{};
   Lineage lineage;
+  std::vector<Bytes>
+      sequel;  // Salvaged entries that continue the asker's log, which needs them to get the vote.
 };
 
 // With no entries it is a heartbeat.

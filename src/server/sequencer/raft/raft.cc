@@ -20,6 +20,7 @@ Raft::Raft(Env& env, const AwakeClock& clock, Log& log, Setup setup)
   }
   read_members();
   miss_leader();
+  if (log_.lacks_committed()) env_.log(Severity::kWarning, obstacle());
 }
 
 bool Raft::receive(Address from, const Message& message) {
@@ -61,6 +62,12 @@ void Raft::on_seeker(Address loop) const {
 std::string Raft::obstacle() const {
   if (has_leader()) return "";
   if (spares_its_disk()) return "it can't read its metalog, and the others can't go on without it";
+  if (log_.lacks_committed()) {
+    return text(
+        "its metalog is damaged after entry ", log_.last(), " of ", log_.salvage().commit(),
+        ", and it leaves its files alone until another sequencer has that part. If none has, put back "
+        "sound files or restore the cluster from a backup");
+  }
   if (stranger_ != Address{} && clock_.now() - stranger_heard_ < kStrangerShownFor)
     return describe_stranger(stranger_);
   return consent_ ? consent_->obstacle() : "";
@@ -74,7 +81,7 @@ void Raft::step() {
 }
 
 Time Raft::flush() {
-  if (!spares_its_disk()) log_.flush();
+  if (!spares_its_disk() && !log_.lacks_committed()) log_.flush();
   if (leading()) {
     const Time next = office_->followers.send();
     if (office_->successor == Address{}) return next;
@@ -161,6 +168,7 @@ void Raft::follow_admission() {
   const BootId named = log_.committed().boot_of(env_.self);
   if (!voter_ && named == env_.boot) {
     voter_ = owes_reply_ = true;
+    log_.drop_salvage();
     env_.log(Severity::kInfo, text("admitted as a voter in term ", log_.term()));
   } else if (voter_ && named != env_.boot && named != BootId{}) {
     // An election by all may have named this boot again since.

@@ -116,6 +116,7 @@ class Raft {
   std::string take_excuse(const std::string& name);
   void begin_pre_vote();
   void begin_vote();
+  void extend_log(const std::vector<Bytes>& sequel);
   void on_vote_request(Address from, const VoteRequest& request);
   void on_vote_reply(Address from, const VoteReply& reply);
   VoteReply vote_reply(const VoteRequest& request, bool granted) const;

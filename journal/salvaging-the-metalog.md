@@ -1,0 +1,29 @@
+# Salvaging the metalog behind damage
+
+## The problem
+A sequencer's recovery stopped at the first bad chunk, and treated the result as an old disk. That is safe for a minority. With one flipped bit on each sequencer, they elected a leader
+on the longest sound prefix, and each boot's first checkpoint went over the other file. After two starts the sound entries behind the bits were gone, though every entry had had two good copies.
+Storage halted, and only a backup helped. A case that flips the bits back after two starts showed it.
+
+## Options
+None of the first three was built. They were rejected by reasoning.
+
+| option | why not |
+| --- | --- |
+| Treat damage like a failed read: no vote and no write. | Four writes may be in flight, so after a power cut a sound chunk can follow a torn one. One such sequencer would block the election by all. |
+| Keep the damaged file aside until storage accepts the metalog. | By then the sequencers have committed a new incarnation with a higher term on the short log. No rule can prefer the file that was kept, so only an operator could use it. It also needs free space at a boot. |
+| Ask for storage's consent after any damage. | Anchors lag by a second, so the last second would still be lost. And a torn write together with one dead storage node would stop the cluster. |
+| **Read the chunks behind the damage.** | Chosen. |
+
+## The rule
+Every chunk records the commit index, and a sound chunk's statement is true wherever it lies. So the highest one is a lower bound on any legitimate log. A sequencer writes nothing while its log is shorter, and votes for no shorter log.
+That has no false alarms: within the promises, some candidate has every committed entry.
+
+The chunks' entries ride on the refusal of a pre-vote, if they continue the candidate's hash chain. The candidate's log is then one that some leader had, as if a message had come late, so Raft's argument is unchanged.
+It counts its own vote only once those entries are durable, since those who vote for it go on to overwrite theirs.
+
+## What is left
+- If every sequencer's *last* chunks are damaged, no sound chunk says that they were committed, and they pass for torn writes.
+- Failed reads at different places don't mend each other. Those sequencers wait, and destroy nothing.
+
+`tests/sequencer/damage_test.cc` has the stories. All five failed before.

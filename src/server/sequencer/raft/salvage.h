@@ -1,0 +1,26 @@
+// What a sequencer's files hold beyond the log that it could recover: the sound chunks behind a damaged one.
+// They may have the last copies of committed entries, and they show how long the log must be.
+#pragma once
+
+#include <map>
+
+#include "server/ordering/entry.h"
+
+namespace metalog::raft {
+
+class Salvage {
+ public:
+  void add(MetaIndex index, Bytes entry) { entries_.emplace(index, entry); }
+  void note_commit(MetaIndex commit) { commit_ = std::max(commit_, commit); }
+
+  // A log that ends before this lacks committed entries.
+  MetaIndex commit() const { return commit_; }
+  // The entries that continue a log which ends with this index and hash, as many as suit one message.
+  std::vector<Bytes> sequel(MetaIndex last, uint64_t last_hash) const;
+
+ private:
+  MetaIndex commit_;
+  std::multimap<MetaIndex, std::string> entries_;
+};
+
+}  // namespace metalog::raft
