@@ -64,7 +64,7 @@ Always going by `name` would join classes that share one, and a registry would b
 
 ## What a second reader found
 A model that wrote none of this wrote twelve sagas from the guide alone, and ran 1,400 of them in three forms, with cancels, declines, lost answers, crashes and hangs. One had wrong books (measured):
-with `attempts=1`, the undo overtook a charge that outlasted the timeout. No caller can prevent that, so the guide now says that an undo in doubt must void the step's key.
+with `attempts=1`, the undo overtook a charge that outlasted the timeout. [Two rules](#an-undo-waits-for-its-steps-calls) now prevent most of that.
 
 Reading the code found more. All of these were then seen to fail, and are fixed:
 
@@ -74,14 +74,35 @@ Reading the code found more. All of these were then seen to fail, and are fixed:
 | A slow twin started a cancellable child after the cancel's handler had found none to stop. | Such a start is claimed, like a step. |
 | An undo returned a `Response`, which isn't JSON, so the earlier undos never ran. | An undo's result is ignored. |
 | A cancellable step was retried, and succeeded, 2.8 s after the cancel. | A run reads on before each retry. |
-| A workflow that 0.3.0 had left in its first step got no undo. | An old history needs no sign of a run to be in doubt. So a start by the command line or HTTP, which names an old format, gets an undo in doubt if it is cancelled before its first step. |
+| A workflow that 0.3.0 had left in its first step got no undo. | An old history needs no sign of a run to be in doubt. The command line and HTTP named an old format, for the sake of old functions, so an early cancel ran a needless undo. They now name the new one. |
 | A bundler's `Declined2` wasn't `Declined`, two classes called `Failure` matched each other, and a workflow could catch the error about a minified class. | The declared `name` decides in the first two, and that error ends the run. |
 
 Of 5,000 further random sagas, one got stuck (measured). Two versions of the code had each stopped a step that the other lacks, and recorded that, so neither fitted the history.
 After a stop, appends now keep their condition as a claim does. Letting the stop itself halt other code would need an operator for a step that was never called.
 
-Four surprises follow from the rules, and are only described in the guide. A Python lambda in a loop undoes the last item each time. Overlapping plain pollers keep a cancel waiting for ever.
+Three surprises follow from the rules, and are only described in the guide. A Python lambda in a loop undoes the last item each time.
 A race in a cancel's handler fails the run unless its loser is dropped. And a loser that wasn't dropped takes the one cancel, if the other branch is at a wait with `cancellable=False`.
+
+## An undo waits for its step's calls
+Only a step with `attempts` waited for its last call's timeout. A twin's `TerminalError`, or a stop, let the undo go at once. Now every claim of a step with an undo is a timer, and an undo in doubt awaits the last open one.
+A process also counts its running calls by key, and such an undo fails while there is one. A promise that never settles thus holds up the refund until another process gets the call, and `show` says why. We chose that over wrong books.
+
+- An undo whose step has a value waits for nothing. The key already makes a late call harmless, and waiting would delay refunds after every crash.
+- A late call that succeeds could run the undo again. With the same key the outside system would drop that, and with a new one it might refund twice.
+
+No SDK can know of a call that outlasts its timeout in another process. The undo must void `done.key` for that, as the case `undo-overtakes-a-charge-past-its-timeout` shows.
+
+## Polling loops and the cancel
+The interruption waits until no step is under way, and a sleep still ends meanwhile, since it may be a step's deadline. So plain polling loops could hold it up for ever.
+
+| option | verdict |
+| --- | --- |
+| Wait only for the steps that had begun at the cancel | A branch with two steps before its wait would miss the one interruption, and fail the run. |
+| Stop every sleep that begins after the cancel | A plain step that hangs would lose its deadline. |
+| Count all steps since the cancel | A wide fan-out would pass for a loop. |
+| Count along each chain of outcomes (chosen) | Only a loop makes a long chain, and the history determines it. |
+
+A chain's sleeps stop first, after 10, so overlapping loops come to rest and all get `Cancelled` together. A loop that never sleeps is left running after 100 steps, and the waits beside it are interrupted.
 
 ## Many children
 Each child's start read the history for itself, so 4,000 children read 1.8 GB. Concurrent reads are now shared, a child's result is looked up by its record, and a run with a long history waits for news about as long as a replay would take.

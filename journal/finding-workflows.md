@@ -46,3 +46,7 @@ A model that wrote none of this found two bugs by reading, and saw each on a rea
 - **A paused function's workflows ran another function's code.** A restore left a registered function out of those in force, so one with a shorter prefix got its workflows. It now keeps its prefix while it is paused.
 - **Lists and bulk cancels left workflows out.** Without a function nobody holds the notes, and the engine's copy of the tables ignored a trim of them: it listed one workflow of four. Refusing the list
   would have been simpler, but a cluster without functions is just where one wants to cancel before anything runs. So the engine goes through the held tags for as long as a partition has no saved table. Each page then costs a walk, which hasn't been timed.
+
+## A registration holds for the next start
+Engines polled the registry twice a second, so a workflow that started right after `register` could go to the function of a shorter prefix. Reading the registry for each page of notes would cost every workflow a read.
+Having `register` await each dispatcher's heartbeat would rest on a clock for one that is paused. So a change is announced among each partition's notes, where the log orders it before any later start. That costs one append for each shard.

@@ -65,7 +65,7 @@ void DispatcherProcess::boot() {
 
 void DispatcherProcess::take_functions() {
   if (!host_.up()) return;
-  dispatcher_->set_functions(rig_.options.functions);
+  dispatcher_->set_functions(rig_.options.functions, UINT64_MAX);
   host_.wake();
 }
 

@@ -48,6 +48,22 @@ class Registration(test_calls.FunctionCase):
         self.await_state("ship/1", "waiting")
         self.assertNotIn("ship/1", [json.loads(body)["id"] for _, _, body in list(other.calls.queue)])
 
+    def test_a_workflow_that_starts_right_afterwards_never_gets_a_shorter_prefixs_function(self):
+        own, other = (self.serve(lambda _: test_calls.DONE) for _ in range(2))
+        self.begin(LocalCluster, "--function", f"=http://127.0.0.1:{other.port}/")
+        self.do("workflows", "start", "bill/1")
+        other.calls.get(timeout=test_calls.PATIENCE_S)
+        ids = {f"ship{n}/1" for n in range(5)}
+        for id in ids:
+            self.do("functions", "register", id[:-1], f"http://127.0.0.1:{own.port}/")
+            self.do("workflows", "start", id)
+
+        def called(server):
+            return {json.loads(body)["id"] for _, _, body in list(server.calls.queue)}
+
+        eventually("all are called", lambda: called(own) == ids)
+        self.assertEqual(called(other), {"bill/1"})
+
     def test_workflows_are_found_though_a_trim_took_their_notes_while_there_was_no_function(self):
         self.begin(LocalCluster)
         for id, customer in ("ship/1", "acme"), ("ship/2", "zeta"), ("ship/3", "acme"):

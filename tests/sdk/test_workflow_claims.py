@@ -48,15 +48,17 @@ class Claims(Stories):
         self.assert_ends(id, result="charge")
 
     @story()
-    def test_calls_that_hang_use_up_the_attempts_and_are_undone_in_doubt(self, id):
+    def test_calls_that_hang_use_up_the_attempts_and_are_undone_once_they_end(self, id):
         workflow.start(self.client, id, 3)
         self.call(id, "counted", status=500, fails=["charge"])
         hung = [self.held(id, "counted", "charge", fields={"timeout_ms": 1}) for _ in range(2)]
-        self.assertEqual(self.call(id, "counted")["calls"], ["undo charge in doubt"])
-        self.assertIn("attempts (3): its run crashed or timed out", self.assert_ends(id, "failed").error)
-        self.assertIn(b'"step":"charge"', self.client.latest(id).data)
+        self.assertIn("still running in this process", self.call(id, "counted", status=500)["text"])
         for finish in hung:
             finish()
+        self.call(id, "counted")
+        self.assertEqual(self.books(id), ["charge", "undo charge in doubt"])
+        self.assertIn("attempts (3): its run crashed or timed out", self.assert_ends(id, "failed").error)
+        self.assertIn(b'"step":"charge"', self.client.latest(id).data)
 
     @story()
     def test_a_step_whose_calls_were_lost_waits_to_be_called_alone(self, prefix):

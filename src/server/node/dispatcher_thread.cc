@@ -125,6 +125,9 @@ class Driver final : public DispatcherThread {
     while (!stopping_) {
       if (log_->was_restored()) begin_again();
       if (registry_) apply(*std::exchange(registry_, std::nullopt));
+      const bool is_needed =
+          read_at_ != kNever && !has_left_ && dispatcher_ && dispatcher_->needs_functions();
+      if (is_needed && std::exchange(may_hurry_, false)) read_at_ = {};
       if (monotonic_now() >= read_at_) read_registry();
       has_left_ |= leaving_ != nullptr;
       if (leaving_ && (!dispatcher_ || dispatcher_->hand_over()))
@@ -145,6 +148,7 @@ class Driver final : public DispatcherThread {
     read_at_ = kNever;
     dispatcher::read_registry(*log_, [this](const client::Reply<dispatcher::Registry>& registry) {
       read_at_ = monotonic_now() + kRegistryPeriod;
+      may_hurry_ = registry.ok();
       if (registry && !has_left_) registry_ = *registry;
     });
   }
@@ -155,7 +159,8 @@ class Driver final : public DispatcherThread {
       retire_at_ = monotonic_now() + kRetirementDelay;
       return boot(dispatches);
     }
-    if (dispatches) return dispatcher_->set_functions(functions_in_force(options_.dispatcher, registry));
+    if (dispatches)
+      return dispatcher_->set_functions(functions_in_force(options_.dispatcher, registry), registry.as_of);
     if (monotonic_now() >= retire_at_) retire();
   }
 
@@ -192,6 +197,7 @@ class Driver final : public DispatcherThread {
   std::optional<dispatcher::Dispatcher> dispatcher_;
   std::optional<dispatcher::Registry> registry_;  // It has been read, and not yet applied.
   Time read_at_{};
+  bool may_hurry_ = false;  // The last read of the registry has succeeded.
   Time retire_at_{};
   std::shared_ptr<std::promise<void>> leaving_;
   bool has_left_ = false;

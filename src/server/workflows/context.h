@@ -115,6 +115,7 @@ class Context : public World {
   const Options options;
   Random random;
   uint64_t log_errors = 0;
+  uint64_t registry_needed = 0;  // No call is made by a registry from before this number.
 
  private:
   Time epoch_for(uint64_t time_ms) const { return now() - std::chrono::milliseconds(time_ms); }

@@ -9,7 +9,8 @@ constexpr Duration kErasuresPeriod = 500ms;
 
 Dispatcher::Dispatcher(World world, Options options) : context_(std::move(world), std::move(options)) {}
 
-void Dispatcher::set_functions(const std::vector<Function>& functions) {
+void Dispatcher::set_functions(const std::vector<Function>& functions, uint64_t as_of) {
+  functions_as_of_ = as_of;
   if (functions == functions_) return;
   if (!std::exchange(functions_, functions)) ask_for_partitions();
   calls_.set_functions(functions);
@@ -80,7 +81,7 @@ void Dispatcher::on_left_behind(Partition& partition) {
 Time Dispatcher::poll() {
   context_.run_timers();
   // While it is cut off, others take over, and its calls would come on top of theirs.
-  const Time next = calls_.poll(roster_ && roster_->is_in_touch());
+  const Time next = calls_.poll(roster_ && roster_->is_in_touch() && !needs_functions());
   return std::min({next, roster_ ? roster_->hurry() : kNever, context_.next_timer()});
 }
 

@@ -15,7 +15,10 @@ class Dispatcher final : Partition::Listener {
   Dispatcher(World world, Options options);
 
   // It calls none before the first time. Open calls go on, also those of a function that has gone.
-  void set_functions(const std::vector<Function>& functions);
+  // They reflect the log up to `as_of`.
+  void set_functions(const std::vector<Function>& functions, uint64_t as_of);
+  // Whether they may have changed since. If so, it calls none until it is given them again.
+  bool needs_functions() const { return functions_as_of_ < context_.registry_needed; }
   // Returns the time of the next turn, unless an answer arrives first.
   Time poll();
   // The node has been told to stop. True once the others have been told to take over.
@@ -45,6 +48,7 @@ class Dispatcher final : Partition::Listener {
   TrimSweep sweep_{context_, partitions_};
   std::optional<Roster> roster_;
   std::optional<std::vector<Function>> functions_;
+  uint64_t functions_as_of_ = 0;
   Leaving leaving_ = Leaving::kNo;
 };
 

@@ -1,6 +1,7 @@
 #include "server/workflows/note_reader.h"
 
 #include "server/workflows/notes.h"
+#include "server/workflows/registry.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -102,6 +103,7 @@ void NoteReader::follow(OnChange on_change, Done done) {
 void NoteReader::apply(const client::Page& page, const OnChange& on_change) {
   for (const client::Record& note : page) {
     CHECK(note.seq > position_);
+    if (note.tag == note_tag_ && note.id.starts_with(kChangePrefix)) last_change_ = note.seq;
     if (on_result_ && note.id == wire::kResultId) on_result_(note);
     if (const auto changed = apply_note(*table_, note_tag_, note)) on_change(*changed, note);
   }

@@ -33,6 +33,8 @@ class NoteReader {
   uint64_t position() const { return position_; }
   // How many of the metalog's the saved table reflects.
   uint64_t saved_erasures() const { return saved_erasures_; }
+  // The number of the last record that has announced a change of the registry.
+  uint64_t last_change() const { return last_change_; }
   // Of the notes so far.
   size_t read_bytes() const { return read_bytes_; }
   // Whether a saved table and the notes after it accounted for all of the log. If not, notes may have been
@@ -58,6 +60,7 @@ class NoteReader {
   uint64_t position_ = 0;
   uint64_t saved_erasures_ = 0;
   uint64_t saved_position_ = 0;
+  uint64_t last_change_ = 0;
   size_t read_bytes_ = 0;
   bool whole_ = false;
   uint64_t gap_end_ = 0;        // The notes up to here were found to be trimmed.

@@ -74,6 +74,7 @@ void Partition::take_census() {
 
 void Partition::begin() {
   ready_since_ = context_.now();
+  context_.registry_needed = std::max(context_.registry_needed, position());
   erasures_ = saved_erasures_ = reader_.saved_erasures();
   table().for_each([&](Table::Handle handle) { on_change(handle); });
   follow();
@@ -119,6 +120,7 @@ void Partition::follow() {
     on_change(handle, note);
   };
   const auto on_reply = [this, began = context_.now(), from = position()](const Reply<bool>& caught_up) {
+    context_.registry_needed = std::max(context_.registry_needed, reader_.last_change());
     was_away_ |= !caught_up || context_.now() > began + kLongestPage;
     caught_up&& was_away_ ? check_return(from, *caught_up) : on_page(caught_up);
   };

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "server/workflows/fan_out.h"
 #include "server/workflows/request_parts.h"
 
 namespace metalog::dispatcher {
@@ -9,8 +10,6 @@ namespace metalog::dispatcher {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Registration, url, concurrency, timeout_ms, restore)
 
 namespace {
-
-constexpr Bytes kChangePrefix = "functions/";
 
 // Its scheme, host and port.
 Bytes origin_of(Bytes url) { return url.substr(0, url.find_first_of("/?", url.find("//") + 2)); }
@@ -34,7 +33,8 @@ void change_after(uint64_t trimmed, Log& log, const std::string& id, const Regis
     if (!old) return done(old);
     Registry registry = *old;
     if (const auto refusal = change(registry)) return done(*refusal);
-    const auto on_reply = [=, &log](const Reply<client::Appended>& reply) {
+    const auto on_reply = [=, &log](const Reply<client::Appended>& reply) mutable {
+      if (reply) registry.as_of = std::max(registry.as_of, reply->seq);
       if (reply && !registry.functions.empty()) {
         // If this fails, the next change releases those records.
         return log.release({.tag = kRegistryTag, .before = reply->seq},
@@ -54,23 +54,47 @@ void change_after(uint64_t trimmed, Log& log, const std::string& id, const Regis
   });
 }
 
+void announce(Log& log, const Registry& registry, const Callback<Registry>& done) {
+  log.partitions([=, &log](const Reply<std::string>& reply) {
+    if (!reply) return done(reply.error());
+    std::vector<std::string> tags = decode<wire::Partitions>(*reply).value().note_tags;
+    std::erase(tags, "");
+    const auto tell = [&log, tags, id = text(kChangePrefix, registry.as_of)](size_t index,
+                                                                             const FanOut::Finish& finish) {
+      log.append_one({.tag = tags[index], .id = id}, [finish](const Reply<client::Appended>& told) {
+        finish(told ? std::nullopt : std::optional(told.error()));
+      });
+    };
+    FanOut::run(tags.size(), tell, [=](const auto& error) { error ? done(*error) : done(registry); });
+  });
+}
+
+void read_after(uint64_t tail, Log& log, const Callback<Registry>& done) {
+  log.read(client::Read::latest(kRegistryTag), [=, &log](const Reply<client::Page>& page) {
+    if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error());
+    Registry found = page && !page->empty() ? parse(*page->first()) : Registry();
+    found.as_of = tail;
+    log.erasures(UINT64_MAX, [found, done](const Reply<std::string>& reply) mutable {
+      if (!reply) return done(reply.error());
+      found.last_restore = static_cast<uint64_t>(decode<wire::ErasedTags>(*reply).value().last_restore);
+      done(found);
+    });
+  });
+}
+
 }  // namespace
 
 void read_registry(Log& log, const Callback<Registry>& done) {
-  log.read(client::Read::latest(kRegistryTag), [&log, done](const Reply<client::Page>& page) {
-    if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error());
-    const Registry found = page && !page->empty() ? parse(*page->first()) : Registry();
-    log.erasures(UINT64_MAX, [found, done](const Reply<std::string>& reply) {
-      if (!reply) return done(reply.error());
-      done(Registry{found.functions, found.seq,
-                    static_cast<uint64_t>(decode<wire::ErasedTags>(*reply).value().last_restore)});
-    });
+  log.read(client::Read::tail(), [&log, done](const Reply<client::Page>& tail) {
+    tail ? read_after(tail->upto, log, done) : done(tail.error());
   });
 }
 
 void change_registry(Log& log, const std::string& id, const RegistryChange& change,
                      const Callback<Registry>& done) {
-  change_after(0, log, id, change, done);
+  change_after(0, log, id, change, [&log, done](const Reply<Registry>& changed) {
+    changed ? announce(log, *changed, in_doubt(done)) : done(changed);
+  });
 }
 
 std::vector<Function> functions_in_force(const Options& file, const Registry& registry) {

@@ -6,6 +6,9 @@
 namespace metalog::dispatcher {
 
 inline constexpr Bytes kRegistryTag = "$workflows/functions";
+// Of a change's request ID. A change is also announced under each tag of notes, so that no dispatcher serves
+// a later note by an older registry.
+inline constexpr Bytes kChangePrefix = "functions/";
 
 struct Registration {
   bool operator==(const Registration&) const = default;
@@ -25,6 +28,7 @@ struct Registry {
   std::map<std::string, Registration> functions;  // By prefix.
   uint64_t seq = 0;
   uint64_t last_restore = 0;
+  uint64_t as_of = 0;  // It reflects the log up to here.
 };
 
 void read_registry(Log& log, const Callback<Registry>& done);

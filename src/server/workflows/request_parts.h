@@ -8,6 +8,9 @@
 
 namespace metalog::dispatcher {
 
+// It keeps out the SDKs that call steps without claims, so a run can tell that no step has been called.
+inline constexpr Bytes kStartFormatField = R"("workflow_format":5)";
+// For notes. An earlier release's SDK may still be running the workflow.
 inline constexpr Bytes kFormatField = R"("workflow_format":2)";
 
 inline client::Error invalid(std::string message) {

@@ -114,9 +114,7 @@ void start_workflow(Log& log, const Addressee& to, Bytes input, const StartOptio
   const Reply<Bytes> value = checked_value(input);
   if (!value) return done(value.error());
   const std::string traits = options.traits.fields();
-  // An SDK that would ignore the key must refuse the workflow.
-  const Bytes format = options.key.empty() ? kFormatField : R"("workflow_format":5)";
-  const Start start{.input = text(R"({"value":)", *value, ',', format, field("name", options.name),
+  const Start start{.input = text(R"({"value":)", *value, ',', kStartFormatField, field("name", options.name),
                                   field("key", options.key), traits, '}'),
                     .note = text(R"({"nonce":")", random_id(""), '"', traits, '}')};
   append_start(log, to, start, 0, done);

@@ -143,7 +143,7 @@ def _serve(answer):
 
 
 class Bank:
-    """Any outside system. A key has its effect once."""
+    """Any outside system. A key has its effect once. `fence KEY` keeps that key from having any later."""
 
     def __init__(self):
         self.calls, self._effects, self._gates, self._failures = Counter(), [], {}, Counter()
@@ -174,7 +174,9 @@ class Bank:
             if self._failures[what, id] > 0:
                 self._failures[what, id] -= 1
                 return 500, {}, b"null"
-            if key not in self._keys:
+            if what.startswith("fence "):
+                self._keys.add(what.removeprefix("fence "))
+            elif key not in self._keys:
                 self._keys.add(key)
                 self._effects.append((what, id, key))
         return 200, {}, json.dumps(what).encode()

@@ -8,9 +8,36 @@ import { type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import type { Content } from "./values.js";
 
+const MAX_CHAINED_SLEEPS = 10;
+const MAX_CHAINED_STEPS = 100;
 const MAX_LATE_STEPS = 1000;
 const MAX_REFUSED_WAITS = 100_000;
 const ADVICE = "await that branch, or say whether the operation is cancellable";
+
+/**
+ * What has led to an operation since the cancel, one outcome after another, while the interruption waited for
+ * the steps under way. A long chain is a polling loop, which would hold that up for ever.
+ */
+export class Chain {
+  static readonly EMPTY = new Chain(0, 0);
+
+  private constructor(
+    private readonly sleeps: number,
+    private readonly steps: number,
+  ) {}
+
+  after(isSleep: boolean): Chain {
+    return isSleep ? new Chain(this.sleeps + 1, this.steps) : new Chain(this.sleeps, this.steps + 1);
+  }
+
+  hasSleptEnough(): boolean {
+    return this.sleeps >= MAX_CHAINED_SLEEPS;
+  }
+
+  hasSteppedEnough(): boolean {
+    return this.steps >= MAX_CHAINED_STEPS;
+  }
+}
 
 export class Interruption {
   wasGiven = false;

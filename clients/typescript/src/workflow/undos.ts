@@ -1,5 +1,7 @@
 // The compensations that steps have registered, which run once the workflow's function has thrown.
+import { isRunning } from "./running-calls.js";
 import type { Done, Step } from "./steps.js";
+import type { Timer } from "./timer.js";
 import type { Content } from "./values.js";
 
 export type Undo<T = unknown> = (key: string, done: Done<T>) => unknown;
@@ -11,6 +13,12 @@ export function undoName(name: string): string {
 /** The workflow's result, if this undo has failed for good. */
 export function undoFailure(name: string, error: Error): Content {
   return { error: `the step '${name}' has failed: ${error.message}`, step: name };
+}
+
+export interface DueUndo {
+  name: string;
+  fn: (key: string) => unknown;
+  notBefore: Timer | undefined;
 }
 
 interface Registered {
@@ -31,11 +39,16 @@ export class Undos {
     return this.#latestFirst().flatMap(({ step }) => (step.isAbandoned ? [step] : []));
   }
 
-  /** The steps to make. Every registered step must have its record. */
-  due(): { name: string; fn: (key: string) => unknown }[] {
+  /**
+   * Every registered step must have its record. Once a call has succeeded, the step's key makes any other
+   * harmless. Otherwise the undo must not overtake one.
+   */
+  due(): DueUndo[] {
     return this.#latestFirst().flatMap(({ step, undo }) => {
       const done = step.done();
-      return done ? [{ name: undoName(step.name), fn: withDone(undo, done) }] : [];
+      if (!done) return [];
+      const notBefore = done.hasValue ? undefined : step.openCall();
+      return [{ name: undoName(step.name), fn: withDone(undo, done), notBefore }];
     });
   }
 
@@ -48,5 +61,9 @@ export class Undos {
 
 /** Nothing reads an undo's result, so one that isn't JSON must not hold up the others. */
 function withDone(undo: Undo, done: Done): (key: string) => Promise<void> {
-  return async (key) => void (await undo(key, done));
+  return async (key) => {
+    if (!done.hasValue && isRunning(done.key))
+      throw new Error("a call of the step to be undone is still running in this process");
+    await undo(key, done);
+  };
 }

@@ -22,6 +22,7 @@ class Claims:
 
     def __init__(self, recorder: Recorder, step: str, attempts: int | None) -> None:
         self.run = recorder.run
+        self.has_undo = False
         self._recorder = recorder
         self._history = recorder.history
         self._step = step
@@ -43,7 +44,7 @@ class Claims:
 
     def take(self, fields: Content) -> None:
         """Queues the next one."""
-        if self._attempts:
+        if self._attempts or self.has_undo:
             dispatch = self._recorder.dispatch
             fields = fields | timer_fields(dispatch.timeout_ms if dispatch else _OWN_RUNS_TIMEOUT_MS)
         self._put({"run": self.run} | fields)
@@ -92,6 +93,11 @@ class Claims:
         if not self._timer or self._timer.id != calls[-1].id:
             self._timer = Timer(self._recorder, calls[-1].id)
         return None if self._timer.position() else self._timer
+
+    def open_call(self, before: int, ended_runs: Sequence[object]) -> Timer | None:
+        """The timeout of the last call that may still be under way."""
+        calls = [it for it in self._counted() if it.seq < before and it.run not in ended_runs]
+        return next((Timer(self._recorder, it.id) for it in reversed(calls) if self._is_open(it)), None)
 
     def last_failure(self) -> str:
         ends = [*self._failures_of_format_4(), *(self._history.get(it.end) for it in self._counted())]

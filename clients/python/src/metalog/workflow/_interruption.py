@@ -4,14 +4,35 @@ A branch that goes on afterwards may be a handler, or a loop that nobody awaits.
 tell which, the run fails and names the operation.
 """
 
+from typing import NamedTuple
+
 from ._errors import Abandoned, Cancelled
 from ._recorder import Recorder
 from ._timer import Position, position_of
 from ._values import Content
 
+_MAX_CHAINED_SLEEPS = 10
+_MAX_CHAINED_STEPS = 100
 _MAX_LATE_STEPS = 1000
 _MAX_REFUSED_WAITS = 100_000
 _ADVICE = "await that branch, or say whether the operation is cancellable"
+
+
+class Chain(NamedTuple):
+    """What has led to an operation since the cancel, one outcome after another, while the interruption
+    waited for the steps under way. A long chain is a polling loop, which would hold that up for ever."""
+
+    sleeps: int = 0
+    steps: int = 0
+
+    def after(self, is_sleep: bool) -> "Chain":
+        return Chain(self.sleeps + is_sleep, self.steps + (not is_sleep))
+
+    def has_slept_enough(self) -> bool:
+        return self.sleeps >= _MAX_CHAINED_SLEEPS
+
+    def has_stepped_enough(self) -> bool:
+        return self.steps >= _MAX_CHAINED_STEPS
 
 
 class Interruption:

@@ -4,7 +4,9 @@ import inspect
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple
 
+from ._running_calls import is_running
 from ._steps import Done, Step
+from ._timer import Timer
 from ._values import Content
 
 Undo = Callable[[str, Done], Any]
@@ -17,6 +19,12 @@ def undo_name(name: str) -> str:
 def undo_failure(name: str, error: Exception) -> Content:
     """The workflow's result, if this undo has failed for good."""
     return {"error": f"the step '{name}' has failed: {error}", "step": name}
+
+
+class DueUndo(NamedTuple):
+    name: str
+    fn: Callable[[str], Any]
+    not_before: Timer | None
 
 
 class _Registered(NamedTuple):
@@ -39,10 +47,15 @@ class Undos:
         """Their calls may still be under way, and must end before their undos."""
         return [it.step for it in self._latest_first() if it.step.is_abandoned]
 
-    def due(self) -> list[tuple[str, Callable[[str], Any]]]:
-        """The name and function of each step to make. Every registered step must have its record."""
+    def due(self) -> list[DueUndo]:
+        """Every registered step must have its record. Once a call has succeeded, the step's key makes any
+        other harmless. Otherwise the undo must not overtake one."""
         return [
-            (undo_name(it.step.name), _with_done(it.undo, done))
+            DueUndo(
+                undo_name(it.step.name),
+                _with_done(it.undo, done),
+                None if done.has_value else it.step.open_call(),
+            )
             for it in self._latest_first()
             if (done := it.step.done())
         ]
@@ -53,8 +66,13 @@ class Undos:
 
 
 def _with_done(undo: Undo, done: Done) -> Callable[[str], Any]:
-    """Nothing reads an undo's result, so one that isn't JSON must not hold up the others."""
-    return lambda key: _discard(result) if inspect.isawaitable(result := undo(key, done)) else None
+    def call(key: str) -> Any:
+        if not done.has_value and is_running(done.key):
+            raise TimeoutError("a call of the step to be undone is still running in this process")
+        # Nothing reads an undo's result, so one that isn't JSON must not hold up the others.
+        return _discard(result) if inspect.isawaitable(result := undo(key, done)) else None
+
+    return call
 
 
 async def _discard(result: Awaitable[Any]) -> None:

@@ -1,0 +1,43 @@
+"""A charge with `attempts=1` outlasts the function's timeout, so its workflow fails. In the same process, the
+undo must wait for the charge. Another process can't know of it, so there the undo fences `done.key`, and the
+late charge must have no effect.
+"""
+
+from kit.case import finish, given, until
+from kit.workflows import World, sdks
+
+PYTHON = """
+async def refunding(context, _):
+    charge = lambda key: bank("charge", key, context.id)
+    await context.step("charge", charge, attempts=1, undo=lambda key, _: bank("refund", key, context.id))
+async def fencing(context, _):
+    charge = lambda key: bank("charge", key, context.id)
+    fence = lambda key, done: bank(f"fence {done.key}", key, context.id)
+    await context.step("charge", charge, attempts=1, undo=fence)
+"""
+TS = """
+const pay = (context, undo) =>
+  context.step("charge", (key) => bank("charge", key, context.id), { attempts: 1, undo });
+async function refunding(context) { await pay(context, (key) => bank("refund", key, context.id)); }
+async function fencing(context) {
+  await pay(context, (key, done) => bank(`fence ${done.key}`, key, context.id));
+}
+"""
+
+
+def try_with(sdk, name, expected):
+    source, id = TS if sdk == "ts" else PYTHON, f"{sdk}/{name}/1"
+    first = w.serve(sdk, source)
+    later = w.serve(sdk, source) if name == "fencing" else first
+    gate, calls = w.bank.delay("charge", id), iter([first])
+    w.route = lambda called, *call: w.forward(next(calls, later) if called == id else later, *call)
+    w.start(id)
+    given(until(lambda: w.has_ended(id) or w.show(id).step == "$undo charge", 120), w.describe(id))
+    gate.open()
+    given(until(lambda: w.has_ended(id) and w.bank.calls["charge", id], 120), w.describe(id))
+    return f"{sdk}, {name}", w.bank.effects(id) == expected, f"the books are {w.bank.effects(id)}"
+
+
+with World(set="dispatcher.timeout=1s") as w:
+    ways = {"refunding": ["charge", "refund"], "fencing": []}
+    finish([try_with(sdk, *way) for sdk in sdks("py", "aio", "ts") for way in ways.items()])
