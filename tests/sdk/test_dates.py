@@ -94,8 +94,8 @@ class Repeats(WithAWindow):
         first, calls = self.log.append("order", "earlier").seq, []
 
         def begin(caller, gate, tag):
-            attempts = []
-            gate.open(lambda it: is_charge(it) and not attempts and not attempts.append(it))
+            attempts = []  # After a stall, the command connects anew and sends its call again.
+            gate.open(lambda it: is_charge(it) and not attempts.append(it))
             calls.append((gate, attempts, caller.start(gate.endpoint, do="append", tag=tag, data="charge")))
             gate.await_held()
 
@@ -103,7 +103,8 @@ class Repeats(WithAWindow):
         self.log.trim(first + 1)
         time.sleep(REDATING_S + 1.5)
         for gate, attempts, _ in calls:
-            gate.tell(too_old(attempts[0], first + 1))
+            gate.stops = lambda _: False
+            gate.tell(too_old(attempts[-1], first + 1))
         self.assertEqual([call() for *_, call in calls], [("trimmed", "not_applied")] * len(calls))
         self.assertEqual(self.log.tail(), first)
 

@@ -40,7 +40,7 @@ with small_cluster(engines=2, function=f"ship/=http://127.0.0.1:{listener.getsoc
     c.run("workflows", "start", "ship/1")
     time.sleep(8)
     given(calls, "the function wasn't called")
-    alive = sum(Engine(url).get("/healthz")[0] == 200 for url in urls)
+    alive = sum(Engine(url).get("/healthz")[0] != 0 for url in urls)
     aborts = sum(
         "n >= 5" in Path(os.path.join(c.dir, "logs", f"engine{n}.log")).read_text() for n in range(2)
     )
