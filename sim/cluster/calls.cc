@@ -49,6 +49,7 @@ void print(std::ostream& out, const wire::Command& command) {
 
 std::vector<SeqNum> Answer::seqs() const {
   std::vector<SeqNum> all;
+  all.reserve(records.size());
   for (const ReadRecord& record : records) all.push_back(record.seq);
   return all;
 }

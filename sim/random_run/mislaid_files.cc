@@ -29,7 +29,7 @@ Undo set_file_aside(SimCluster& cluster, Host& host, const std::string& kind, co
 Undo flip_bit(SimCluster& cluster, Host& host, const std::string& kind, const Folder& anchored) {
   const std::optional<Flip> flip = host.disk().flip_random_bit(kind);
   if (!flip) return [] {};
-  const auto undo = [flip] { flip->undo(); };
+  auto undo = [flip] { flip->undo(); };
   const std::shared_ptr<Inode> old = anchored.find(flip->file);
   if (old == nullptr || !flip->is_only_change_from(*old)) {
     undo();

@@ -145,6 +145,7 @@ TEST_F(Forgeries, ATableKeepsOneOfAStartsFurtherTags) {
   boot_all();
   await_seats();
   std::vector<std::string> tags;
+  tags.reserve(kMaxAlsoTags);
   for (size_t i = 0; i < kMaxAlsoTags; ++i) tags.push_back(text(i, std::string(250, 'x')));
   for (int i = 0; i < 200; ++i)
     ASSERT_TRUE(try_append(text("a/", 100 + i), dispatcher::kStartId, {tags.begin(), tags.end()}));

@@ -131,6 +131,7 @@ class Trial {
 
   bool survives_power_loss() {
     std::vector<Offset> ends;
+    ends.reserve(kShards);
     for (ShardId shard = 0; shard < kShards; ++shard) ends.push_back(rig_.log->span(shard).end);
     rig_.host.power_loss();
     if (!rig_.boot()) return false;

@@ -265,6 +265,7 @@ TEST(Policy, OneSequencersFileMovesNoReplica) {
   Rig rig({.stores = 4, .shards = 4});
   const auto placed = [&] {
     std::vector<std::vector<Address>> replicas;
+    replicas.reserve(4);
     for (ShardId shard = 0; shard < 4; ++shard) replicas.push_back(rig.state().shard(shard).replicas);
     return replicas;
   };

@@ -131,6 +131,7 @@ bool Rig::orders_within(Duration limit) {
   constexpr Duration kSettle = 5ms;
   world.run_for(kSettle);
   std::vector<Offset> lengths;
+  lengths.reserve(state().shard_count());
   for (ShardId shard = 0; shard < state().shard_count(); ++shard)
     lengths.push_back(state().shard(shard).ordered.length);
   const auto all_advanced = [&] {

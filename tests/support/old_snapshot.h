@@ -9,6 +9,7 @@ namespace metalog {
 // too.
 inline State from_old_snapshot(const State& state, size_t more_bytes = 0) {
   std::vector<ShardLinks> links;
+  links.reserve(state.shard_count());
   for (ShardId id = 0; id < state.shard_count(); ++id) links.push_back(state.shard(id).links);
   const std::vector<Offset> lengths_at_trim(state.trims().before > SeqNum(1) ? state.shard_count() : 0);
   std::string content = state.snapshot();

@@ -24,6 +24,7 @@ TEST(Notes, TheFirstOfEachShardCostsLittleMoreThanAPlainRecord) {
   SimCluster cluster({.shards = kShards, .log = {}, .index = {}});
   ASSERT_TRUE(cluster.settle());
   std::vector<std::string> tags;
+  tags.reserve(kShards);
   for (ShardId shard = 0; shard < kShards; ++shard) tags.push_back(cluster.tag_on(shard));
   const auto append_to_each = [&](const std::string& id) {
     return allocations_of([&] {

@@ -15,6 +15,7 @@ std::string format_duration(Duration duration) {
 
 std::string format_pins(const Policy& policy) {
   std::vector<std::string> pins;
+  pins.reserve(policy.pins.size());
   for (const Pin& pin : policy.pins) pins.push_back(text(pin.shard, " on ", boost::join(pin.nodes, "+")));
   return pins.empty() ? "none" : boost::join(pins, " and ");
 }

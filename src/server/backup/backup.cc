@@ -192,6 +192,7 @@ class Backup final : public Actor, private Feed::Listener {
 
   std::vector<ShardManifest> shard_manifests() const {
     std::vector<ShardManifest> manifests;
+    manifests.reserve(shards_.size());
     for (const ShardCopy& shard : shards_) manifests.push_back(shard.manifest());
     return manifests;
   }

@@ -29,12 +29,12 @@ struct Exchange {
   // A callback that responds with the error, or with what `render` makes of the result. The session
   // outlives it.
   template <class Render>
-  auto answer(Render render) const {
+  auto answer(const Render& render) const {
     return answer_through(session, respond, render);
   }
   template <class Render>
-  static auto answer_through(const client::Session* session, const Respond& respond, Render render) {
-    return [session, respond, render](const auto& reply) {
+  static auto answer_through(const client::Session* session, const Respond& respond, const Render& render) {
+    return [session, respond, render = render](const auto& reply) {
       Response response = reply ? render(*reply) : failure(reply.error());
       response.mark = session->mark();
       respond(std::move(response));

@@ -36,7 +36,7 @@ std::optional<std::string> find_sole_sequencers_twin(const Config& config, const
   std::vector<Member> members = ask_storage_for_members(config, tls);
   std::ranges::reverse(members);  // Of two endpoints, the second is the metalog's.
   const auto known = std::ranges::find(members, node.name, &Member::name);
-  const std::string endpoint = known == members.end() ? node.address.text() : known->endpoint;
+  std::string endpoint = known == members.end() ? node.address.text() : known->endpoint;
   // Anyone may come and go as an engine, and only that name of this cluster welcomes this hello.
   const wire::PeerHello hello{.cluster = config.cluster,
                               .from = make_address(Role::kEngine, random_id()),

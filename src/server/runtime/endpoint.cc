@@ -17,7 +17,7 @@ namespace {
 
 std::optional<boost::asio::ip::address> ip_of(const std::string& host) {
   boost::system::error_code error;
-  const auto address = boost::asio::ip::make_address(host, error);
+  auto address = boost::asio::ip::make_address(host, error);
   if (error || host.find('\0') != std::string::npos) return std::nullopt;
   return address;
 }

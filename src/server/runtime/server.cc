@@ -101,6 +101,7 @@ Loop& Server::least_loaded() {
 NodeHealth Server::health(Duration timeout) {
   const Time deadline = monotonic_now() + timeout;
   std::vector<std::future<Health>> answers;
+  answers.reserve(loops_.size());
   for (const auto& loop : loops_) answers.push_back(loop->ask_health());
   NodeHealth node{.process = process_metrics()};
   for (size_t i = 0; i < answers.size(); ++i) {

@@ -30,6 +30,7 @@ class Erasing : public Story {
 
   static std::vector<std::string> ids_of(const Answer& page) {
     std::vector<std::string> ids;
+    ids.reserve(page.records.size());
     for (const ReadRecord& record : page.records) ids.push_back(record.id);
     return ids;
   }

@@ -64,6 +64,7 @@ TEST_F(Hubs, OneThatLostTheSequencersGivesNoStaleFence) {
   network().partition(hubs[0]->loops, cluster.hosts(Role::kSequencer));
   const SeqNum seq = engine_at(*hubs[1]).append(tag, "unseen").seq;
   std::vector<Pending> tails;
+  tails.reserve(kRacks);
   for (size_t i = 0; i < kRacks; ++i) tails.push_back(engine(i).start(Read{.limit = 0}));
   for (size_t i = 0; i < kRacks; ++i) EXPECT_EQ(engine(i).await(tails[i]).upto, seq);
 }
@@ -131,6 +132,7 @@ TEST_F(Hubs, NorDoesOneThatIsReportedJustAfterAHeartbeat) {
 TEST_F(Hubs, ACrashedOneSendsNoEngineOutOfAnotherRack) {
   const auto engines = [&] {
     std::vector<double> counts;
+    counts.reserve(leaves.size());
     for (const Node* relay : leaves) counts.push_back(relay->host().metric("relay_engines"));
     return counts;
   };

@@ -41,6 +41,7 @@ TEST_F(KnownFaults, OneOfManyRacingConditionsWinsEvenAcrossAFailover) {
   SeqNum last;
   for (int round = 0; round < 4; ++round) {
     std::vector<Pending> racers;
+    racers.reserve(20);
     for (size_t i = 0; i < 20; ++i) {
       racers.push_back(engine(i % 2).start(append_of(tag, text(round, "/", i), {.if_last = last})));
     }

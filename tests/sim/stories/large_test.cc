@@ -116,6 +116,7 @@ class ColdReads : public Story {
 
 TEST_F(ColdReads, AFloodIsReadAboutOnceAndDelaysNoWarmRead) {
   std::vector<Pending> reads;
+  reads.reserve(kTags);
   for (size_t i = 0; i < kTags; ++i) reads.push_back(engine(1).start(Read{.tag = text(i * 7 % kTags)}));
   cluster.run_for(200ms);
   const Time began = cluster.world().now();

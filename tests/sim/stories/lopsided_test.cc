@@ -70,6 +70,7 @@ TEST_F(Lopsided, LargeRecordsAmongSmallOnesSpanPages) {
 
 TEST_F(Lopsided, AScanOfOneBusyShardAmongQuietOnesLetsGoOfPagesThatItGuessedWrong) {
   std::vector<SeqNum> seqs;
+  seqs.reserve(8);
   for (ShardId id = 0; id < 8; ++id) seqs.push_back(append(cluster.tag_on(id), "first"));
   for (size_t i = 0; i < 400; ++i) seqs.push_back(append_many(tag, 1, (i % 7) * 32 * kKiB).front());
   for (ShardId id = 0; id < 8; ++id) seqs.push_back(append(cluster.tag_on(id), "last"));

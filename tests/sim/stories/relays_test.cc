@@ -76,6 +76,7 @@ TEST_F(Relays, OneThatLostTheSequencersGivesNoStaleFence) {
   network().partition(cluster.relay(0).loops, cluster.hosts(Role::kSequencer));
   const SeqNum seq = engine(unharmed).append(tag, "unseen").seq;
   std::vector<Pending> tails;
+  tails.reserve(6);
   for (size_t i = 0; i < 6; ++i) tails.push_back(engine(i).start(Read{.limit = 0}));
   for (size_t i = 0; i < 6; ++i) EXPECT_EQ(engine(i).await(tails[i]).upto, seq);
   EXPECT_LT(step_everywhere(), 250ms);
@@ -101,6 +102,7 @@ TEST_F(Relays, FencesAndEqualFetchesAreMerged) {
   const double rounds = total("relay_fence_rounds_total");
   for (Node* relay : cluster.nodes(Role::kRelay)) relay->pause();
   std::vector<Pending> reads;
+  reads.reserve(6);
   for (size_t i = 0; i < 6; ++i)
     reads.push_back(engine(i).start(Read{.tag = tag, .limit = 1, .backward = true}));
   cluster.run_for(500us);

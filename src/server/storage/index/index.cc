@@ -215,6 +215,7 @@ class FileIndex final : public Index {
 
   void restore_shards(const Checkpoint& checkpoint) {
     std::vector<std::shared_ptr<const Trims>> trims;
+    trims.reserve(checkpoint.trims.size());
     for (const Trims& shared : checkpoint.trims) trims.push_back(std::make_shared<Trims>(shared));
     for (const Checkpoint::Shard& stored : checkpoint.shards) {
       Shard& shard = enter(stored.id);
