@@ -1,6 +1,7 @@
 # `make demo` and `make test` work from a clean clone on Debian 12: they install what is missing and build.
 JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 60
+FUZZ_SEED ?= 0
 CONFIGURE = cmake -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 # Many tests run a cluster, so each gets two cores.
 CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 1) / 2 ))
@@ -8,6 +9,7 @@ CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 1) / 2 ))
 export CCACHE_SLOPPINESS = pch_defines,time_macros
 
 .PHONY: new-openssl fuzz deb typescript peers build demo test sanitize lint format clean packages test-packages
+.PHONY: prepare programs sanitized-programs sanitize-simulated sanitize-real
 
 build: build/build.ninja
 	ninja -C build -j$(JOBS) metalog
@@ -15,21 +17,30 @@ build: build/build.ninja
 demo: build
 	tools/demo
 
-test: build/build.ninja test-packages typescript
+programs: build/build.ninja
 	ninja -C build -j$(JOBS)
+
+sanitized-programs: build-sanitize/build.ninja
+	ninja -C build-sanitize -j$(JOBS)
+
+test: programs test-packages typescript
 	$(CTEST) --test-dir build -LE '^cases$$'
 	@# Some cases flood a cluster, so they run after the rest, and each gets three cores.
 	$(CTEST) --test-dir build -L '^cases$$' -j$$(( ($(JOBS) + 2) / 3 ))
 
 # The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
-sanitize: build-sanitize/build.ninja test-packages
-	ninja -C build-sanitize -j$(JOBS)
-	$(CTEST) --test-dir build-sanitize
+sanitize: sanitize-simulated sanitize-real
 
-# Runs each of tests/fuzz for FUZZ_SECONDS, with libFuzzer and the sanitizers.
+sanitize-simulated: sanitized-programs
+	$(CTEST) --test-dir build-sanitize -L '^simulated$$' -j$(JOBS)
+
+sanitize-real: sanitized-programs test-packages typescript
+	$(CTEST) --test-dir build-sanitize -LE '^simulated$$'
+
+# Runs each of tests/fuzz for FUZZ_SECONDS, with libFuzzer and the sanitizers. A FUZZ_SEED of 0 draws one.
 fuzz: build-sanitize/build.ninja
 	ninja -C build-sanitize -j$(JOBS) fuzzers
-	JOBS=$(JOBS) tests/fuzz/run $(FUZZ_SECONDS)
+	JOBS=$(JOBS) FUZZ_SEED=$(FUZZ_SEED) tests/fuzz/run $(FUZZ_SECONDS)
 
 # Makes build/metalog_*.deb and build/libmetalog-dev_*.deb.
 deb: build
@@ -64,8 +75,11 @@ peers: build typescript
 	bench/peers/install
 
 # Builds the TypeScript SDK, which also checks its types.
-typescript: node_modules/.package-lock.json
-	node_modules/.bin/tsc -p clients/typescript
+typescript: clients/typescript/dist/index.js
+
+# The compiler rewrites every file, and a test that ran meanwhile would load half of one, so it runs only after a change.
+clients/typescript/dist/index.js: node_modules/.package-lock.json $(shell find clients/typescript/src clients/typescript/*.json)
+	node_modules/.bin/tsc -p clients/typescript --noEmitOnError
 
 # Debian's Node is installed only where there is none.
 node_modules/.package-lock.json: package-lock.json | packages
@@ -74,6 +88,10 @@ node_modules/.package-lock.json: package-lock.json | packages
 
 clean:
 	rm -rf build build-sanitize
+
+# Installs and configures all that the checks need, after which they can run side by side.
+prepare: build/build.ninja build-sanitize/build.ninja test-packages typescript .tools/ruff .tools/openssl/lib/libssl.a
+	@tools/install-packages tools/lint-packages.txt
 
 packages:
 	@tools/install-packages tools/packages.txt

@@ -52,6 +52,7 @@ endif()
 
 # Builds the calling folder's sources as the GoogleTest program NAME_test. Further arguments are what it links,
 # and then USES_SOCKETS if it does. LONG is a filter for the tests that should start first, lest they end last.
+# Tests without sockets get the label `simulated`. They must read no real clock, since CI gives them only spare time.
 function(metalog_test name)
   cmake_parse_arguments(PARSE_ARGV 1 test USES_SOCKETS LONG "")
   find_package(GTest REQUIRED)
@@ -64,9 +65,11 @@ function(metalog_test name)
   if(test_USES_SOCKETS)
     set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR "${METALOG_NETWORK_LAUNCHER}")
     set(properties ${METALOG_NETWORK_PROPERTIES})
+  else()
+    set(properties LABELS simulated)
   endif()
   set(discovery NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
-    PROPERTIES LABELS ${name} TIMEOUT 900 ${properties})
+    PROPERTIES LABELS ${name} TIMEOUT 1800 ${properties})
   gtest_discover_tests(${name}_test TEST_FILTER "*-${test_LONG}" ${discovery})
   if(test_LONG)
     gtest_discover_tests(${name}_test TEST_FILTER ${test_LONG} ${discovery} COST 300)
@@ -75,11 +78,16 @@ endfunction()
 
 # Runs each test_FILE.py of the calling folder as the test NAME.FILE, with Debian's Python, which sees the packages
 # that apt installs. Further arguments go on its path. The files after ONLINE keep the machine's network.
+# A file after LONG is followed by a number, and runs in that many parts. If SANITIZED names files, only those run in a
+# build with sanitizers.
 function(metalog_python_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 test "" "" "ONLINE;PROPERTIES")
+  cmake_parse_arguments(PARSE_ARGV 1 test "" "" "ONLINE;LONG;SANITIZED;PROPERTIES")
   set(paths ${PROJECT_SOURCE_DIR}/tests/support ${test_UNPARSED_ARGUMENTS})
   list(JOIN paths : paths)
   file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
+  if(METALOG_SANITIZE AND test_SANITIZED)
+    set(files ${test_SANITIZED})
+  endif()
   foreach(file IN LISTS files)
     string(REGEX REPLACE "^test_(.*)\\.py$" "${name}.\\1" test ${file})
     if(file IN_LIST test_ONLINE)
@@ -89,10 +97,18 @@ function(metalog_python_test name)
       set(launcher ${METALOG_NETWORK_LAUNCHER})
       set(properties ${METALOG_NETWORK_PROPERTIES})
     endif()
-    add_test(NAME ${test} COMMAND ${launcher} /usr/bin/python3 -m unittest discover --pattern ${file}
-      WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-    set_tests_properties(${test} PROPERTIES LABELS ${name} TIMEOUT 1800 ${properties}
-      COST 100  # Costly tests start first.
-      ENVIRONMENT "METALOG_BINARY=$<TARGET_FILE:metalog>;PYTHONPATH=${paths}" ${test_PROPERTIES})
+    set(parts 1)
+    if("${test_LONG}" MATCHES "${file};([0-9]+)")
+      set(parts ${CMAKE_MATCH_1})
+    endif()
+    cmake_path(GET file STEM module)
+    foreach(part RANGE 1 ${parts})
+      string(REGEX REPLACE "\\.1-of-1$" "" title ${test}.${part}-of-${parts})
+      add_test(NAME ${title} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
+        COMMAND ${launcher} /usr/bin/python3 -m run_part ${module} ${part} ${parts})
+      set_tests_properties(${title} PROPERTIES LABELS ${name} TIMEOUT 1800 ${properties}
+        COST ${parts}00  # Costly tests start first.
+        ENVIRONMENT "METALOG_BINARY=$<TARGET_FILE:metalog>;PYTHONPATH=${paths}" ${test_PROPERTIES})
+    endforeach()
   endforeach()
 endfunction()

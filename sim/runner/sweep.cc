@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,7 +15,8 @@ namespace metalog::sim {
 namespace {
 
 constexpr size_t kMaxJobs = 1024;
-constexpr unsigned kHangSeconds = 120;
+// In time on a core, so that a busy machine doesn't make a seed seem to hang.
+constexpr itimerval kHangLimit{.it_value = {.tv_sec = 120}};
 
 // In memory that the workers share.
 struct Tally {
@@ -38,7 +40,7 @@ void work(const SweepOptions& options, Tally& tally, size_t worker) {
        taken = tally.taken++) {
     const RunOptions run{options.first + taken, options.mode};
     tally.running[worker] = run.seed;
-    alarm(kHangSeconds);
+    setitimer(ITIMER_PROF, &kHangLimit, nullptr);
     RunResult result = run_seed(run);
     if (options.twice && run_seed(run).digest != result.digest) result.failure += "a second run differed\n";
     tally.answers += result.answers;

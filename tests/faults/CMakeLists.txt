@@ -4,7 +4,7 @@ function(fault_test name script)
     COMMAND ${METALOG_NETWORK_LAUNCHER} /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script}
       --binary $<TARGET_FILE:metalog> ${ARGN})
   set_tests_properties(Faults.${name} PROPERTIES
-    LABELS faults TIMEOUT 900 PROCESSORS 3 COST 20 ${METALOG_NETWORK_PROPERTIES})
+    LABELS faults TIMEOUT 900 PROCESSORS 3 COST 150 ${METALOG_NETWORK_PROPERTIES})
 endfunction()
 
 set(short --rate 1500 --keep 3000 --longest 1.5)

@@ -1,1 +1,1 @@
-metalog_test(index metalog_index metalog_sim)
+metalog_test(index metalog_index metalog_sim LONG "IndexModel.*")

@@ -3,7 +3,7 @@ foreach(scenario paused-shard hot-tag lost-leader lost-storage partition joining
   add_test(NAME Scale.${scenario}
     COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/small_run.py ${scenario} --binary $<TARGET_FILE:metalog>)
   set_tests_properties(Scale.${scenario} PROPERTIES
-    LABELS faults TIMEOUT 600 PROCESSORS 3 COST 30 SKIP_RETURN_CODE 77)
+    LABELS faults TIMEOUT 600 PROCESSORS 3 COST 150 SKIP_RETURN_CODE 77)
 endforeach()
 
 add_test(NAME Scale.skeleton

@@ -1,1 +1,1 @@
-metalog_test(sequencer metalog_sequencer metalog_sim)
+metalog_test(sequencer metalog_sequencer metalog_sim LONG "Chaos.*:Twins.Never*")
