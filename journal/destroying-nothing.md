@@ -51,7 +51,7 @@ Every power loss can leave a bad block with sound ones behind it, on all nodes a
 
 ## Who does the destroying
 The first sketch had the waiting loop edit the manifest and the anchor. But a loop that has just stopped may still have a job that writes them. So the loop only creates an empty file, the *permit*, and its next boot
-does the work, when nothing is in flight. That also makes emptying a folder safe against a crash. Repair in place can take the same way: with the permit, `Recovery::restore_listed` would make the file anew instead of calling `Layout::lose`.
+does the work, when nothing is in flight. That also makes emptying a folder safe against a crash.
 
 A running loop didn't notice a missing file before its scrub got there, which takes days on a large disk. Its peers counted it as a full copy meanwhile. So a loop now lists its folder every one to five seconds, and one that
 misses a file waits ten seconds before it believes the leader.
@@ -59,9 +59,8 @@ misses a file waits ten seconds before it believes the leader.
 The check used to ask about every shard of the cluster. It now asks only about the loop's own, if the folder has its owner and anchor, so a dead shard elsewhere holds up no repair.
 
 ## What is left
-- A loop still cuts its whole log at a hole, on the word of one peer. If that peer has a bad block that nobody has found, and the third replica is gone too, the cut destroys the last copy of those batches. Only repair in place ends that. The case is `cut-at-a-hole-trusts-an-unscrubbed-peer`.
+- A loop cut its whole log at a hole, on the word of one peer, and replicas that had each lost another file stayed down. [Repair in place](repair-in-place.md) ended both.
 - Only the anchor says that there were drafts, and how much was synced. With both `anchor` and `drafts` set aside on all nodes, putting them back didn't help (measured). The case is `lost-anchor-and-drafts-pass-for-a-quiet-log`.
-- If every replica has lost a different file for good, their shards stay down, though all records exist. Nothing is destroyed, but a loop that waits serves no peer.
 - Damage to the last second's writes is cut without asking: the case `fresh-damage-passes-for-a-torn-write`. A random run also lost a segment that had begun 7 ms before a power loss, and that no file knew of yet.
   The runs now spare that second. Opening the log read-only would end both.
   Seed 72004400 at 5a143e87 is the same loss. The only replica reported three entries as durable, stopped within a millisecond, and lost their new segment. A cut ordered them, so the shard, with 15 of its 18 entries, never got a primary again.

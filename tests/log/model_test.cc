@@ -189,7 +189,7 @@ class Trial {
     EXPECT_EQ(rig_.log->durable_position(), rig_.log->end_position());
     EXPECT_LE(rig_.metric("log_segments"), 1);
     EXPECT_FALSE(rig_.log->full());
-    EXPECT_TRUE(rig_.log->damage().empty());
+    EXPECT_TRUE(rig_.damage().empty());
   }
 
   Rig rig_;

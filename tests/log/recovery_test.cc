@@ -17,6 +17,8 @@ std::pair<std::string, uint64_t> find_on_disk(Rig& rig, const Written& batch) {
   return {};
 }
 
+std::string table_of(const std::string& segment) { return "table" + segment.substr(segment.find('-')); }
+
 void flip(Rig& rig, const Written& batch) {
   const auto [name, offset] = find_on_disk(rig, batch);
   rig.host.disk().flip_bit(name, offset);
@@ -181,10 +183,10 @@ TEST(LogDamage, TheScrubFindsABadBlockAndTheRepairIsDurable) {
   Rig rig;
   rig.fill(300, 700, {0, 1});
   flip(rig, rig.written[50]);
-  ASSERT_TRUE(rig.world.run_until([&] { return !rig.log->damage().empty(); }, 30s));
+  ASSERT_TRUE(rig.world.run_until([&] { return !rig.damage().empty(); }, 30s));
   EXPECT_EQ(rig.read(rig.written[50]), Lookup::kDamaged);
   rig.repair();
-  EXPECT_TRUE(rig.log->damage().empty());
+  EXPECT_TRUE(rig.damage().empty());
   EXPECT_EQ(rig.read(rig.written[50]), Lookup::kReady);
   rig.world.run_for(200ms);
   rig.restart();
@@ -204,7 +206,7 @@ TEST(LogDamage, OneShardsRepairDoesNotWaitForAnothersPeers) {
   EXPECT_EQ(rig.read(batch), Lookup::kDamaged);
   rig.log->repair(batch.batch());
   EXPECT_EQ(rig.read(batch), Lookup::kReady);
-  EXPECT_FALSE(rig.log->damage().empty());
+  EXPECT_FALSE(rig.damage().empty());
 }
 
 TEST(LogDamage, ABatchThatAPatchLeftOutStaysReleased) {
@@ -234,20 +236,87 @@ TEST(LogDamage, ABlockIsReadAgainAfterTheDiskHasRecovered) {
   rig.fill(200, 1000);
   rig.host.disk().options.failing_reads = kReadAttempts;
   ASSERT_EQ(rig.read(rig.written[0]), Lookup::kDamaged);
-  ASSERT_TRUE(rig.world.run_until([&] { return !rig.log->damage().empty(); }));
+  ASSERT_TRUE(rig.world.run_until([&] { return !rig.damage().empty(); }));
   // No peer repairs it.
-  ASSERT_TRUE(rig.world.run_until([&] { return rig.log->damage().empty(); }));
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.damage().empty(); }));
   EXPECT_EQ(rig.read(rig.written[0]), Lookup::kReady);
   EXPECT_EQ(rig.metric("log_bad_blocks"), 0);
 }
 
-TEST(LogDamage, AMissingFileShortensOnlyItsOwnShards) {
+TEST(LogDamage, AMissingFileIsMendedInPlaceWheneverPowerIsLost) {
+  for (size_t changes = 0; changes < 40; ++changes) {
+    SCOPED_TRACE(changes);
+    Rig rig(1 + changes);
+    rig.fill(200, 1000, {0, 1});
+    const std::string name = find_on_disk(rig, rig.written[100]).first;
+    rig.host.disk().set_aside(name);
+    ASSERT_TRUE(rig.world.run_until([&] { return rig.log->has_damage(); }));
+    rig.host.end_after_disk_changes(changes, sim::Ending::kPowerLoss);
+    EXPECT_LE(rig.repair(), 32);
+    rig.world.run_for(500ms);
+    if (rig.host.up()) return;
+    rig.restart();
+    ASSERT_EQ(rig.log->has_wide_damage(), rig.host.disk().folder().find(name) == nullptr);
+    rig.world.run_for(100ms);
+    rig.repair();
+    ASSERT_TRUE(rig.world.run_until([&] { return !rig.log->has_wide_damage(); }));
+    rig.restart();
+    for (const Written& batch : rig.written) ASSERT_EQ(rig.read(batch), Lookup::kReady);
+  }
+  FAIL() << "the repair never ended";
+}
+
+TEST(LogDamage, AFileThatIsPutBackEndsItsRepair) {
+  Rig rig;
+  rig.fill(200, 1000);
+  const sim::AsideFile file = rig.host.disk().set_aside(find_on_disk(rig, rig.written[100]).first);
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.log->has_damage(); }));
+  const size_t first = rig.damage().front().second.value;
+  for (size_t i = first; i < first + 10; ++i) rig.log->repair(rig.written[i].batch());
+  rig.world.run_for(200ms);
+  ASSERT_EQ(rig.read(rig.written[first]), Lookup::kReady);
+  rig.host.disk().put_back(file);
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.metric("log_bad_blocks") == 0; }));
+  rig.world.run_for(2s);
+  for (const Written& batch : rig.written) ASSERT_EQ(rig.read(batch), Lookup::kReady);
+  for (const auto& [name, inode] : rig.host.disk().folder().files())
+    EXPECT_FALSE(name.starts_with("mending-"));
+}
+
+TEST(LogDamage, BatchesThatNoPeerHasHoldUpNoOthers) {
+  Rig rig(1, {.segment_bytes = 4 * kMiB, .recent_bytes = 32 * kKiB, .cache_bytes = kMiB});
+  rig.fill(120, 100 * kKiB, {0});
+  rig.fill(20, 100 * kKiB, {1});
+  rig.restart();
+  rig.world.run_for(200ms);
+  rig.host.crash();
+  for (const std::string& name : rig.segment_files()) rig.host.disk().set_aside(name);
+  rig.restart();
+  EXPECT_TRUE(rig.world.run_until([&] { return rig.log->next_damage(1, {}, 0).has_value(); }, 30s));
+}
+
+TEST(LogDamage, ALostOrDamagedCopyOfATableIsMadeAnew) {
+  for (const bool is_lost : {false, true}) {
+    Rig rig;
+    rig.fill(200, 1000);
+    const std::string name = find_on_disk(rig, rig.written[100]).first;
+    is_lost ? void(rig.host.disk().set_aside(table_of(name))) : rig.host.disk().flip_bit(table_of(name), 50);
+    rig.world.run_for(is_lost ? 2s : 12s);
+    rig.host.disk().set_aside(name);
+    rig.restart();
+    EXPECT_TRUE(rig.holds_all());
+  }
+}
+
+TEST(LogDamage, AFileThatIsLostWithItsTableShortensOnlyItsOwnShards) {
   Rig rig;
   rig.fill(200, 1000, {0});
   rig.fill(200, 1000, {1});
-  ASSERT_TRUE(rig.host.disk().remove(find_on_disk(rig, rig.written[100]).first));
+  const std::string name = find_on_disk(rig, rig.written[100]).first;
+  ASSERT_TRUE(rig.host.disk().remove(name) && rig.host.disk().remove(table_of(name)));
   EXPECT_NE(rig.read(rig.written[100]), Lookup::kReady);
   ASSERT_TRUE(rig.world.run_until([&] { return !rig.host.up(); }));
+  rig.at_boot = SyncedLog();
   EXPECT_EQ(rig.boot().failure().error_number, ENOENT);
   rig.restart(sim::Ending::kCrash);
 

@@ -112,15 +112,24 @@ Lookup Rig::read_batch(ShardId shard, Offset first, Epoch& found) {
   return result;
 }
 
+std::vector<std::pair<ShardId, Offset>> Rig::damage() const {
+  std::vector<std::pair<ShardId, Offset>> all;
+  for (const ShardId shard : log->shards()) {
+    for (auto next = log->next_damage(shard, {}, 0); next; next = log->next_damage(shard, next->first + 1, 0))
+      all.emplace_back(shard, next->first);
+  }
+  return all;
+}
+
 size_t Rig::repair() {
-  const std::vector<Damage> damage = log->damage();
-  for (const Damage& item : damage) {
+  const auto damaged = damage();
+  for (const auto& [shard, first] : damaged) {
     // The log takes only the one with the right epoch.
     for (const Written& batch : written) {
-      if (batch.shard == item.shard && batch.first == item.first) log->repair(batch.batch());
+      if (batch.shard == shard && batch.first == first) log->repair(batch.batch());
     }
   }
-  return damage.size();
+  return damaged.size();
 }
 
 testing::AssertionResult Rig::holds_all() {

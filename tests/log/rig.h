@@ -54,6 +54,8 @@ class Rig {
   // These fail the test on wrong bytes.
   Lookup read(const Written& batch, size_t skip_bytes = 0, size_t size_bytes = SIZE_MAX);
   Lookup read_batch(ShardId shard, Offset first, Epoch& found);
+  // The batches that the log lists as damaged.
+  std::vector<std::pair<ShardId, Offset>> damage() const;
   // Plays the peers. Returns how many batches they sent.
   size_t repair();
   // Whether the log has exactly the batches in `live`, after any repairs.

@@ -57,14 +57,14 @@ TEST(Scrub, GoesOnAfterARestart) {
   rig.fill(200, 4000);
   const auto [name, offset] = find_on_disk(rig, start_of(rig.written[170]));
   rig.host.disk().flip_bit(name, offset);
-  for (int boots = 0; boots < 4 && rig.log->damage().empty(); ++boots) {
+  for (int boots = 0; boots < 4 && rig.damage().empty(); ++boots) {
     rig.restart();
     rig.world.run_for(90s);
   }
-  ASSERT_FALSE(rig.log->damage().empty());
+  ASSERT_FALSE(rig.damage().empty());
   rig.restart();
   rig.world.run_for(2s);
-  EXPECT_FALSE(rig.log->damage().empty());
+  EXPECT_FALSE(rig.damage().empty());
 }
 
 }  // namespace

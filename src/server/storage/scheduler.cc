@@ -24,7 +24,7 @@ void Scheduler::assign(const std::vector<Replica*>& replicas) {
 void Scheduler::choose_awake() {
   using Event = Replica::Wait::Event;
   all_ |= std::exchange(seen_checkpoints_, context_.checkpoints_done) != context_.checkpoints_done;
-  all_ |= !context_.log.damage().empty();
+  all_ |= context_.log.has_damage();
   const uint64_t durable = context_.log.durable_position();
   awake_.clear();
   for (Slot& slot : slots_) {

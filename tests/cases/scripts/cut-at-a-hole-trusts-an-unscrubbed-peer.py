@@ -34,9 +34,12 @@ if not CONTROL:
 missing, aside = sorted(Path(c.dir, "storage0").rglob("segment-*"))[1], Path(c.dir, "aside")
 missing.rename(aside)
 c.run("up", "--timeout", 2)
-until(lambda: "goes on without" in c.log("storage0"), 20)
+given(
+    until(lambda: missing.exists() or "goes on without" in c.log("storage0"), 90),
+    "it still waits for the file",
+)
 c.must("down")
 aside.rename(missing)
 c.run("up", "--timeout", 2)
-is_whole = until(lambda: ids(c.url()) == acked, 8)
+is_whole = until(lambda: ids(c.url()) == acked, 60)
 verdict(is_whole, "every record is there" if is_whole else "the log can't be read to its end")

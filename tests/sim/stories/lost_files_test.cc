@@ -22,8 +22,13 @@ class LostFiles : public Story {
   }
 
   static std::string mark(size_t number) { return text("mark number ", number); }
+  static std::string table_of(const std::string& segment) {
+    return "table" + segment.substr(segment.find('-'));
+  }
   static std::string segment_with_own_mark(size_t node, const Folder& folder) {
-    return folder.file_with(mark(node));
+    Folder segments = folder;
+    segments.remove("drafts");
+    return segments.file_with(mark(node));
   }
 
   void set_aside_on_each(const std::function<std::string(size_t, const Folder&)>& choose) {
@@ -32,6 +37,22 @@ class LostFiles : public Story {
   }
   void set_aside_on_each(const std::string& name) {
     set_aside_on_each([&](size_t, const Folder&) { return name; });
+  }
+  // Then nothing says where its batches lay.
+  void set_aside_a_segment_and_its_table_on_each() {
+    set_aside_on_each(segment_with_own_mark);
+    set_aside_on_each([&](size_t node, const Folder&) { return table_of(aside[node].second.name); });
+  }
+  void expect_small_repairs() {
+    ASSERT_TRUE(cluster.run_until("the repairs", [&] {
+      return std::ranges::all_of(aside, [](const auto& lost) {
+        return lost.first->disk().folder().find(lost.second.name) != nullptr;
+      });
+    }));
+    for (Host* host : hosts)
+      EXPECT_LE(host->metric("storage_pulled_bytes_total"), 2 * cluster.options().log.segment_bytes);
+    cluster.power_cycle_all();
+    expect_all_records();
   }
   void put_back() {
     for (const auto& [host, file] : std::exchange(aside, {})) host->disk().put_back(file);
@@ -57,15 +78,44 @@ class LostFiles : public Story {
   std::vector<std::pair<Host*, AsideFile>> aside;
 };
 
-TEST_F(LostFiles, AnotherSegmentOnEachReplicaCostsNothingOnceTheyAreBack) {
+TEST_F(LostFiles, ReplicasThatHaveEachLostAnotherSegmentMendEachOther) {
   while_all_are_down([&] { set_aside_on_each(segment_with_own_mark); });
+  expect_small_repairs();
+}
+
+TEST_F(LostFiles, RunningReplicasDoSoWithoutARestart) {
+  set_aside_on_each(segment_with_own_mark);
+  expect_small_repairs();
+  for (Host* host : hosts) EXPECT_THAT(host->reboot_reasons(), IsEmpty());
+}
+
+struct LostFilesOfNoCheckpoint : LostFiles {
+  LostFilesOfNoCheckpoint() : LostFiles({.storage_nodes = 2, .index = {.table_postings = 4096}}) {}
+};
+
+TEST_F(LostFilesOfNoCheckpoint, AreMendedByReplicasThatAreAllStillLoading) {
+  while_all_are_down([&] { set_aside_on_each(segment_with_own_mark); });
+  expect_small_repairs();
+}
+
+TEST_F(LostFilesOfNoCheckpoint, CostNoneOfTheLaterBatchesThatAPeerHasLost) {
+  while_all_are_down([&] {
+    aside.emplace_back(hosts[0],
+                       hosts[0]->disk().set_aside(segment_with_own_mark(0, hosts[0]->disk().folder())));
+    corrupt(cluster.storage(1), mark(2));
+  });
+  expect_small_repairs();
+}
+
+TEST_F(LostFiles, AnotherSegmentOnEachReplicaCostsNothingOnceTheyAreBack) {
+  while_all_are_down([&] { set_aside_a_segment_and_its_table_on_each(); });
   expect_all_to_wait("is missing");
   put_back();
   expect_all_records();
 }
 
 TEST_F(LostFiles, OneReplicaThatIsWholeAgainRefillsTheOthers) {
-  while_all_are_down([&] { set_aside_on_each(segment_with_own_mark); });
+  while_all_are_down([&] { set_aside_a_segment_and_its_table_on_each(); });
   expect_all_to_wait("is missing");
   aside.resize(1);
   put_back();
@@ -73,7 +123,7 @@ TEST_F(LostFiles, OneReplicaThatIsWholeAgainRefillsTheOthers) {
 }
 
 TEST_F(LostFiles, ARunningPeerThatMissesOneIsNoCopy) {
-  set_aside_on_each(segment_with_own_mark);
+  set_aside_a_segment_and_its_table_on_each();
   cluster.storage(0).restart();
   cluster.run_for(2s);
   for (Host* host : hosts) EXPECT_THAT(host->health().problem, HasSubstr("is missing"));
@@ -145,7 +195,8 @@ TEST_F(LostFiles, ACopyThatBeganAtTheTrimPointKnowsThatItNeedsItsIndex) {
 TEST_F(LostFiles, APowerLossAtAnyPointOfGivingOneUpIsHarmless) {
   Host& host = *hosts[0];
   host.crash();
-  host.disk().set_aside(segment_with_own_mark(0, host.disk().folder()));
+  const std::string name = host.disk().set_aside(segment_with_own_mark(0, host.disk().folder())).name;
+  host.disk().set_aside(table_of(name));
   const Folder folder = host.disk().backup();
   for (size_t changes = 6; changes < 30 && !HasFailure(); changes += 2) {
     host.crash();

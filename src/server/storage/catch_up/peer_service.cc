@@ -28,11 +28,14 @@ bool PeerService::serve(Address from, const Pull& pull) {
   if (!replica_log_.holds().any()) pulled.unheld_before = replica_log_.holds().copied_forward();
   pulled.erasures = context_.state().erasures().count();
   pulled.busy = context_.env.queue_delay.is_busy();
-  pulled.begin = context_.log.span(pull.shard).begin;
+  // A replica that is still loading gives what its disk has. The asker judges each batch by its epoch.
+  const auto [begin, end] = context_.log.span(pull.shard);
+  pulled.begin = begin;
   Offset next = pull.from;
   if (next < pulled.begin) {
     // The asker would give up its own held records for a copy that can't be finished.
-    if (next < reclaimer_.base().extent.length && !replica_log_.holds().file().damaged())
+    if (replica_log_.end().length == end && next < reclaimer_.base().extent.length &&
+        !replica_log_.holds().file().damaged())
       pulled.base = reclaimer_.base();
     context_.send(from, pulled);
     return true;
@@ -45,7 +48,7 @@ bool PeerService::serve(Address from, const Pull& pull) {
   keep_log_for_rebuild(from, next);
   const size_t limit_bytes = std::min<size_t>(pull.limit_bytes, kMaxPullBytes);
   std::deque<std::string> redacted;
-  for (size_t size_bytes = 0; next < replica_log_.end().length && size_bytes <= limit_bytes;) {
+  for (size_t size_bytes = 0; next < end && size_bytes <= limit_bytes;) {
     Batch batch;
     uint64_t position = 0;
     const Lookup lookup = context_.log.read_batch(pull.shard, next, batch, position);
@@ -58,7 +61,7 @@ bool PeerService::serve(Address from, const Pull& pull) {
     size_bytes += batch.entries.size();
     next = batch.end();
   }
-  pulled.more = next < replica_log_.end().length;
+  pulled.more = next < end;
   if (!pulled.more) rebuilds_.erase(from);
   context_.send(from, pulled);
   return true;

@@ -36,6 +36,22 @@ Address next_peer(const Context& context, ShardId shard, Address previous) {
   return next != context.env.self ? next : replicas[(at + 2) % replicas.size()];
 }
 
+Time answer_due(const Context& context, Address peer, uint32_t failures) {
+  return context.env.now + doubled(kReadTime, failures / 2, kMaxDoublings) + context.env.frames.timeout(peer);
+}
+
+Duration pause_after(uint32_t failures) {
+  return failures == 0 ? 0ms : doubled(1ms, failures, kMaxDoublings + 2);
+}
+
+// A repair restores only the bad block, so it could bring an erased record's zeros without their mark. So
+// zeros go only to a replica that knows why, since it may pass them on.
+std::span<const Batch> usable_batches(const Context& context, const Pulled& pulled) {
+  if (pulled.erasures > context.state().erasures().count()) return {};
+  const auto is_its_own = [&](const Batch& batch) { return batch.shard == pulled.shard; };
+  return {pulled.batches.begin(), std::ranges::find_if_not(pulled.batches, is_its_own)};
+}
+
 bool Puller::must_pause() const {
   return context_.log.congested() || context_.index.congested() ||
          replica_log_.end().length > replica_log_.ordering().ordered.length + kMaxUnorderedEntries;
@@ -57,7 +73,7 @@ void Puller::on_replicate(const Batch& batch) {
     announced_ = {batch.epoch, batch.end()};
   }
   // The stream is whole, however late it is. What was pulled now would only come twice.
-  if (has_room(batch) && replica_log_.add_batch(batch, Offset()) && !damage()) return rest();
+  if (has_room(batch) && replica_log_.add_batch(batch, Offset())) return rest();
   earned_bytes_ = std::min(earned_bytes_ + kTimesTheLogsGrowth * batch.entries.size(), kMostEarnedBytes);
 }
 
@@ -85,46 +101,22 @@ std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pul
     replica_log_.holds().skip_to(pulled.unheld_before, replica_log_.settled().length);
 
   bool useful = false;
-  // A repair restores only the bad block, so it could bring an erased record's zeros without their mark. So
-  // zeros go only to a replica that knows why, since it may pass them on.
-  const bool knows_erasures = pulled.erasures <= context_.state().erasures().count();
-  for (const Batch& batch : pulled.batches) {
-    if (!knows_erasures || batch.shard != replica_log_.shard()) break;
+  for (const Batch& batch : usable_batches(context_, pulled)) {
+    if (batch.end() <= replica_log_.end().length && !awaited) continue;
     if (batch.end() > replica_log_.end().length && !has_room(batch)) break;
     context_.counters.pulled_bytes += batch.entries.size();
     earned_bytes_ -= std::min(earned_bytes_, batch.entries.size());
-    if (batch.first == damage()) {
-      repair(batch, pulled.settled);
-      useful |= batch.first != damage();
-    }
     useful |= replica_log_.add_batch(batch, pulled.settled);
   }
   if (!awaited) return std::nullopt;
   more_ = useful && pulled.more;
   failures_ = useful ? 0 : failures_ + 1;
-  ask_at_ = context_.env.now + (useful ? 0ms : doubled(1ms, failures_, kMaxDoublings + 2));
+  ask_at_ = context_.env.now + pause_after(failures_);
   if (!useful) {
     source_ = next_peer(context_, replica_log_.shard(), source_);
   } else if (!pulled.more) {
     // The last stretch must come from the primary, so that its stream goes on where the answer ends.
     source_ = replica_log_.ordering().primary;
-  }
-  return std::nullopt;
-}
-
-void Puller::repair(const Batch& batch, Offset vouched) {
-  if (batch.first < replica_log_.end().length && replica_log_.is_alive(batch, vouched) &&
-      context_.may_write_redacted(batch)) {
-    std::string redacted;
-    context_.log.repair(context_.redactor().clean(batch, redacted));
-    failures_ = 0;
-  }
-}
-
-std::optional<Offset> Puller::damage() const {
-  for (const Damage& damage : context_.log.damage()) {
-    if (damage.shard == replica_log_.shard() && damage.first >= reclaimer_.base().extent.length)
-      return damage.first;
   }
   return std::nullopt;
 }
@@ -158,9 +150,7 @@ void Puller::leave_line() {
 }
 
 void Puller::poll() {
-  const bool lacks_end = behind();
-  const std::optional<Offset> damaged = damage();
-  if (!lacks_end && !damaged) return rest();
+  if (!behind()) return rest();
   if (!context_.due(ask_at_)) return;
   if (asked_) {
     ++failures_;
@@ -168,8 +158,6 @@ void Puller::poll() {
     source_ = next_peer(context_, replica_log_.shard(), source_);
     asked_.reset();
   }
-  // Damage that no peer can cure must not stop the log from growing, so the two take turns.
-  if (damaged && (!lacks_end || context_.env.random.chance(0.5))) return pull(*damaged, kFirstPageBytes);
   if (!must_pause()) {
     paused_at_ = kNever;
     return pull_page();
@@ -186,15 +174,10 @@ void Puller::pull_page() {
   if (context_.log.full()) return pull(end, 0);
   if (!more_) return pull(end, kFirstPageBytes);
   if (earned_bytes_ >= kPageBytes) return pull(end, earned_bytes_);
-  const std::optional<Time> later =
-      context_.pull_line.take_place(replica_log_.shard(), context_.env.now, answer_due());
+  const std::optional<Time> later = context_.pull_line.take_place(replica_log_.shard(), context_.env.now,
+                                                                  answer_due(context_, source_, failures_));
   in_line_ = later.has_value();
   later ? context_.wake_at(*later) : pull(end, kPageBytes);
-}
-
-Time Puller::answer_due() const {
-  return context_.env.now + doubled(kReadTime, failures_ / 2, kMaxDoublings) +
-         context_.env.frames.timeout(source_);
 }
 
 void Puller::pull(Offset from, uint32_t limit_bytes) {
@@ -209,7 +192,7 @@ void Puller::pull(Offset from, uint32_t limit_bytes) {
     source_ = next_peer(context_, replica_log_.shard(), source_);
   context_.send(source_, Pull{replica_log_.shard(), from, limit_bytes});
   asked_ = from;
-  context_.wake_at(ask_at_ = answer_due());
+  context_.wake_at(ask_at_ = answer_due(context_, source_, failures_));
 }
 
 }  // namespace metalog::storage

@@ -1,4 +1,4 @@
-// Gets what a replica lacks from its peers: the end of the log, and batches that are damaged.
+// Gets the end of the log from a replica's peers, if it lacks that.
 //
 // One request is in flight at a time. The first is small and goes at once, since a quorum may wait for it.
 // Further pages wait in the loop's line, which moves as fast as the peers can spare. But a replica must gain
@@ -11,6 +11,11 @@ namespace metalog::storage {
 
 // The peers of a replica, to be asked in turn.
 Address next_peer(const Context& context, ShardId shard, Address previous);
+// When a Pull that is sent now counts as lost, and how long to wait after a useless answer.
+Time answer_due(const Context& context, Address peer, uint32_t failures);
+Duration pause_after(uint32_t failures);
+// Those of an answer that this loop may take.
+std::span<const Batch> usable_batches(const Context& context, const Pulled& pulled);
 
 class Puller {
  public:
@@ -32,8 +37,6 @@ class Puller {
 
   // Where a new copy of the log would begin, by the last two answers. Zero unless this one lags.
   Offset peers_begin() const { return std::ranges::min(peers_begins_); }
-  // The first batch that awaits repair.
-  std::optional<Offset> damage() const;
 
  private:
   bool must_pause() const;
@@ -42,8 +45,6 @@ class Puller {
   void rest();
   void leave_line();
   void pull_page();
-  Time answer_due() const;
-  void repair(const Batch& batch, Offset vouched);
   void pull(Offset from, uint32_t limit_bytes);
 
   Context& context_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "server/storage/log/segment_file.h"
+
 namespace metalog::wal {
 namespace {
 
@@ -153,8 +155,7 @@ void BlockCache::open_files() {
   Disk& disk = shared_.env.disk();
   disk.start_job(
       [&disk, openings] {
-        for (Opening& opening : *openings)
-          opening.file = disk.open(file_name(opening.segment.file), {.direct = true});
+        for (Opening& opening : *openings) opening.file = open_segment(disk, opening.segment.file);
       },
       [this, openings] { on_opened(*openings); });
 }

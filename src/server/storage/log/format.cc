@@ -12,7 +12,6 @@ namespace {
 
 constexpr uint32_t kVersion = 4;
 constexpr uint32_t kOldestVersion = 1;  // The later ones only add to it.
-constexpr Bytes kFilePrefix = "segment-";
 constexpr size_t kFileDigits = 8;
 // Far beyond any real log, and low enough that sums of positions can't wrap.
 constexpr SegmentId kMaxSegmentId = uint64_t{1} << 51;
@@ -32,16 +31,16 @@ bool take_batch_header(Bytes& in, StoredBatch& batch) {
 
 }  // namespace
 
-std::string file_name(FileId file) {
+std::string file_name(FileId file, Bytes prefix) {
   const std::string digits = std::to_string(file);
-  return text(kFilePrefix, std::string(kFileDigits - std::min(kFileDigits, digits.size()), '0'), digits);
+  return text(prefix, std::string(kFileDigits - std::min(kFileDigits, digits.size()), '0'), digits);
 }
 
-std::optional<FileId> parse_file_name(const std::string& name) {
-  if (!name.starts_with(kFilePrefix)) return std::nullopt;
+std::optional<FileId> parse_file_name(const std::string& name, Bytes prefix) {
+  if (!name.starts_with(prefix)) return std::nullopt;
   FileId file = 0;
-  std::from_chars(name.data() + kFilePrefix.size(), name.data() + name.size(), file);
-  if (file_name(file) != name) return std::nullopt;
+  std::from_chars(name.data() + prefix.size(), name.data() + name.size(), file);
+  if (file_name(file, prefix) != name) return std::nullopt;
   return file;
 }
 

@@ -17,8 +17,12 @@ using SegmentId = uint64_t;
 // Files keep their names when they are recycled.
 using FileId = uint64_t;
 
-std::string file_name(FileId file);
-std::optional<FileId> parse_file_name(const std::string& name);
+inline constexpr Bytes kSegmentPrefix = "segment-";
+inline constexpr Bytes kTablePrefix = "table-";
+inline constexpr Bytes kMendingPrefix = "mending-";  // It stands in for a lost file, until it is whole.
+
+std::string file_name(FileId file, Bytes prefix = kSegmentPrefix);
+std::optional<FileId> parse_file_name(const std::string& name, Bytes prefix = kSegmentPrefix);
 
 // The durable part of a segment.
 struct Segment {
@@ -44,6 +48,7 @@ struct SegmentHeader {
 enum class Magic : uint32_t {
   kSegment = 0x47534c4d,   // "MLSG"
   kManifest = 0x464d4c4d,  // "MLMF"
+  kTable = 0x42544c4d,     // "MLTB"
 };
 
 // Adds the format's version, the cluster's ID and a checksum.

@@ -26,7 +26,7 @@ class SegmentedLog final : public Log {
         writer_(shared_, space_, recovered.next_segment, std::move(recovered.drafts)),
         warm_tail_(shared_),
         cache_(shared_, shared_.options.cache_bytes - table_cache_bytes()),
-        repairs_(shared_),
+        repairs_(shared_, std::exchange(shared_.lost_at_boot, {})),
         sweeper_(shared_, space_, writer_, warm_tail_, cache_, repairs_),
         maintenance_(shared_, space_, writer_, cache_, repairs_, sweeper_, recovered.scrub_block) {}
 
@@ -188,8 +188,12 @@ class SegmentedLog final : public Log {
   uint64_t take_awaited_block() override { return std::exchange(awaited_block_, 0); }
   bool is_loading(uint64_t block) const override { return cache_.is_loading(block); }
   const std::optional<Failure>& bad_file() const override { return shared_.bad_file; }
-  const std::vector<Damage>& damage() const override { return repairs_.damage(); }
-  void repair(const Batch& batch) override { repairs_.restore(batch); }
+  bool has_damage() const override { return repairs_.has_damage(); }
+  bool has_wide_damage() const override { return repairs_.has_wide_damage(); }
+  std::optional<Damage> next_damage(ShardId shard, Offset from, size_t enough_bytes) const override {
+    return repairs_.next_damage(shard, from, enough_bytes);
+  }
+  bool repair(const Batch& batch) override { return repairs_.restore(batch); }
   void start_sweep(Redactor redactor) override { maintenance_.start_sweep(std::move(redactor)); }
   bool is_sweeping() const override { return sweeper_.is_running(); }
   uint64_t purge_mark() const override { return shared_.purge_mark; }

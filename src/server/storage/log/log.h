@@ -36,10 +36,10 @@ struct Span {
   Offset end;
 };
 
-// A batch whose bytes on this disk are bad.
+// Some of a shard's batches in a row, whose bytes on this disk are bad.
 struct Damage {
-  ShardId shard = 0;
   Offset first;
+  size_t size_bytes = 0;
 };
 
 // The room that some of a shard's batches in a row take on the disk, with their part of the padding.
@@ -58,8 +58,9 @@ class Log {
 
   // Blocks, and reads only the recent tail. Each shard keeps the batches that it holds without a gap, and
   // all of those are durable. Fails with EPROTO for another cluster's or version's files.
-  // If it has lost a part, it changes nothing and fails: with ENOENT for a missing `file`, or with EBADMSG.
-  // Only kWhateverIsLeft opens it then, which ends each span before the loss and frees what follows.
+  // A lost segment whose table has a copy only counts as damage.
+  // If it has lost another part, it changes nothing and fails: with ENOENT for a missing `file`, or with
+  // EBADMSG. Only kWhateverIsLeft opens it then, which ends each span before the loss and frees what follows.
   // After a failed write or sync the log calls Env::reboot.
   static Result<std::unique_ptr<Log>> open(Env& env, const LogOptions& options,
                                            const std::optional<SyncedLog>& expected = SyncedLog());
@@ -114,10 +115,15 @@ class Log {
 
   // Once there is such a failure, which names its file, the log does nothing more.
   virtual const std::optional<Failure>& bad_file() const = 0;
-  // What reads and the background scrub have found. An item stays until it is repaired or dropped.
-  virtual const std::vector<Damage>& damage() const = 0;
-  // Restores a damaged batch, at its old position, from a peer's copy.
-  virtual void repair(const Batch& batch) = 0;
+  // Whether it lists any damage. That is what reads and the background scrub have found, until it is repaired
+  // or dropped.
+  virtual bool has_damage() const = 0;
+  // Whether a file is lost, or there is more damage than it lists at a time. Any shard may have some then.
+  virtual bool has_wide_damage() const = 0;
+  // The first that is listed from this offset on. It ends once it has `enough_bytes`.
+  virtual std::optional<Damage> next_damage(ShardId shard, Offset from, size_t enough_bytes) const = 0;
+  // Restores a listed batch, at its old position, from a peer's copy. False if this is no copy of one.
+  virtual bool repair(const Batch& batch) = 0;
 
   // Redacts all that has been appended so far. Once it has ended, no file has what the redactor took out, not
   // even after a power loss, and no read gives it. Until then a read gives either form. One runs at a time.

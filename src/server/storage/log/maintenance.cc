@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "server/storage/log/inventory.h"
 #include "server/storage/log/manifest.h"
+#include "server/storage/log/table_copy.h"
 
 namespace metalog::wal {
 namespace {
@@ -15,9 +17,25 @@ constexpr Duration kMaxSaveGap = 5s;
 constexpr Duration kMinCountGap = 1s;
 constexpr size_t kMaxWantedTables = 64;
 constexpr Duration kRereadGap = 1s;
+constexpr uint64_t kRereadBlocks = 256;
+constexpr Duration kCopyGap = 10ms;
 constexpr size_t kScrubStepBlocks = 64;
 constexpr Duration kScrubRest = 10s;
 constexpr Duration kScrubSaveGap = 1min;
+
+// Counts those that are durable.
+Status write_all(Disk& disk, std::span<const Patch> patches, size_t& written) {
+  while (written < patches.size()) {
+    const auto is_elsewhere = [&](const Patch& patch) {
+      return patch.segment.id != patches[written].segment.id;
+    };
+    const std::span<const Patch> rest = patches.subspan(written);
+    const std::span same(rest.begin(), std::ranges::find_if(rest, is_elsewhere));
+    if (Status status = write_patches(disk, same); !status) return status;
+    written += same.size();
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -60,15 +78,15 @@ void Maintenance::drop_tables(size_t capacity_bytes) {
 
 Time Maintenance::poll() {
   if (!read_ && reading_ && *reading_) read_ = shared_.pending_reads.begin();
-  while (const auto segment = repairs_.table_needed()) {
-    const BatchTable* loaded = table(*segment);
-    if (loaded == nullptr) break;
-    repairs_.identify(*segment, *loaded);
+  Time wake = repairs_.poll();
+  const std::optional<SegmentId> damaged = repairs_.table_needed();
+  if (const BatchTable* loaded = damaged ? table(*damaged) : nullptr) {
+    repairs_.admit(*loaded);
+    wake = shared_.env.now;
   }
-  Time wake = kNever;
-  for (const auto task :
-       {&Maintenance::seal, &Maintenance::save, &Maintenance::count_files, &Maintenance::load_table,
-        &Maintenance::reread, &Maintenance::sweep, &Maintenance::scrub}) {
+  for (const auto task : {&Maintenance::seal, &Maintenance::save, &Maintenance::count_files,
+                          &Maintenance::load_table, &Maintenance::finish_mending, &Maintenance::reread,
+                          &Maintenance::sweep, &Maintenance::copy_table, &Maintenance::scrub}) {
     if (!running_) wake = std::min(wake, (this->*task)());
   }
   return wake;
@@ -86,9 +104,13 @@ void Maintenance::start(std::function<Status()> job, std::function<void()> on_su
                                  if (*status) return on_success();
                                  if (status->failure().error_number != ENOSPC)
                                    return shared_.fail(status->failure());
-                                 space_.on_no_space();
-                                 retry_at_ = shared_.env.now + kRetryDelay;
+                                 on_no_space();
                                });
+}
+
+void Maintenance::on_no_space() {
+  space_.on_no_space();
+  retry_at_ = shared_.env.now + kRetryDelay;
 }
 
 void Maintenance::start_on(const Segment& segment, std::function<Status(SegmentFile&)> job,
@@ -121,8 +143,10 @@ Time Maintenance::seal() {
   auto segment = std::make_shared<Segment>(*next);
   start_on(
       *segment,
-      [segment, table = shared_.tables.at(segment->id).table](SegmentFile& file) {
-        return file.seal(*segment, *table);
+      [segment, table = shared_.tables.at(segment->id).table, &disk = shared_.env.disk(),
+       cluster = shared_.env.cluster](SegmentFile& file) {
+        const Status status = file.seal(*segment, *table);
+        return status ? save_table_copy(disk, cluster, *segment, *table) : status;
       },
       [this, segment] {
         shared_.catalog.put(*segment);
@@ -143,13 +167,13 @@ Time Maintenance::save() {
     ++changes_;
   }
   const uint64_t changes = this->changes();
-  if (changes == saved_changes_ && repairs_.patches().empty() && shared_.replaced_files.empty() &&
+  if (changes == saved_changes_ && !repairs_.has_patches() && shared_.replaced_files.empty() &&
       is_purge_mark_durable())
     return kNever;
   // A purge that has swept all waits only for this.
   const bool ends_purge =
       sweeper_.is_finishing() ? !shared_.replaced_files.empty() : !is_purge_mark_durable();
-  const Time due = ends_purge ? retry_at_ : next_save_;
+  const Time due = ends_purge || repairs_.has_many_patches() ? retry_at_ : next_save_;
   if (shared_.env.now < due) return due;
   next_save_ = shared_.env.now + save_gap();
 
@@ -157,6 +181,7 @@ Time Maintenance::save() {
     Manifest manifest;
     std::vector<Patch> patches;
     std::vector<Segment> unused;
+    size_t patched = 0;
   };
   auto work = std::make_shared<Work>(
       Work{{shared_.durable_position, shared_.catalog.all(), shared_.layout.durable_part().shards(),
@@ -168,29 +193,33 @@ Time Maintenance::save() {
         work->unused = take_unused(work->manifest, open);
         if (Status status = save_manifest(disk, cluster, work->manifest); !status) return status;
         // Patches leave dropped batches out, so they follow the manifest that keeps those from coming back.
-        for (const Patch& patch : work->patches) {
-          auto file = SegmentFile::open(disk, patch.segment.file);
-          if (!file) return file.failure();
-          if (Status status = file->write_patch(patch); !status) return status;
-        }
-        return {};
+        const Status status = write_all(disk, work->patches, work->patched);
+        // A lost file needs room, which the unused segments may be about to give.
+        return status || status.failure().error_number != ENOSPC ? status : Status();
       },
       [this, work, changes] {
         saved_changes_ = changes;
         saved_purge_mark_ = work->manifest.purge_mark;
         // No other job ran meanwhile, so the manifest names none of them.
         for (const FileId file : std::exchange(shared_.replaced_files, {})) space_.recycle(file);
-        on_saved(work->unused, work->patches);
+        on_saved(work->unused, std::span(work->patches).first(work->patched));
+        if (work->patched < work->patches.size()) on_no_space();
       });
   return kNever;
 }
 
-void Maintenance::on_saved(const std::vector<Segment>& unused, const std::vector<Patch>& patches) {
+// The block may now be in another file than the one that the cache has open.
+void Maintenance::forget_damage(SegmentId segment, uint64_t block) {
+  cache_.close(segment);
+  cache_.forget_damage(block);
+}
+
+void Maintenance::on_saved(const std::vector<Segment>& unused, std::span<const Patch> patches) {
   for (const Patch& patch : patches) {
     repairs_.on_patched(patch.block);
-    cache_.forget_damage(patch.block);
+    forget_damage(patch.segment.id, patch.block);
     // The patch may be redacted, and a sweep changes in memory only what it changes on disk.
-    writer_.overwrite(patch.block, patch.payload);
+    writer_.overwrite(patch.block, *patch.payload);
   }
   shared_.catalog.remove(unused);
   for (const Segment& segment : unused) {
@@ -208,17 +237,64 @@ void Maintenance::on_saved(const std::vector<Segment>& unused, const std::vector
 // The scrub may not get to a missing file for days, and meanwhile a peer could count on this copy.
 Time Maintenance::count_files() {
   if (shared_.env.now < count_at_) return count_at_;
+  auto found = std::make_shared<std::optional<Inventory>>();
   start(
-      [&disk = shared_.env.disk(), segments = shared_.catalog.all()]() -> Status {
+      [&disk = shared_.env.disk(), segments = shared_.catalog.all(), found]() -> Status {
         const auto names = disk.list();
         if (!names) return {};  // That says nothing against any file.
-        for (const Segment& segment : segments) {
-          const std::string name = file_name(segment.file);
-          if (!std::ranges::binary_search(*names, name)) return missing(name);
+        const Inventory& inventory = found->emplace(take_inventory(*names, segments));
+        for (const Segment& segment : inventory.missing) {
+          if (!segment.sealed()) return missing(file_name(segment.file));
         }
-        return {};
+        return remove_strays(disk, inventory);
       },
-      [this] { count_at_ = shared_.env.now + std::max(save_gap(), kMinCountGap); });
+      [this, found] {
+        count_at_ = shared_.env.now + std::max(save_gap(), kMinCountGap);
+        if (!*found) return;
+        uncopied_tables_ = std::move((*found)->uncopied);
+        if (const std::optional<SegmentId> back = repairs_.set_lost((*found)->missing)) {
+          reread_block_ = *back;
+          next_reread_ = shared_.env.now;
+        }
+      });
+  return kNever;
+}
+
+// Those of an earlier version's segments, and those that were lost or had no room.
+Time Maintenance::copy_table() {
+  if (uncopied_tables_.empty() || space_.full(0)) return kNever;
+  if (shared_.env.now < next_copy_) return next_copy_;
+  const Segment* segment = shared_.catalog.find(uncopied_tables_.back());
+  uncopied_tables_.pop_back();
+  if (segment == nullptr) return shared_.env.now;
+  start_reading(
+      *segment,
+      [segment = *segment, cluster = shared_.env.cluster](SegmentFile& file) {
+        return file.check_tables(segment, cluster);
+      },
+      [this] { next_copy_ = shared_.env.now + kCopyGap; });
+  return kNever;
+}
+
+// The mended part may itself have been lost meanwhile, so it is read once more.
+Time Maintenance::finish_mending() {
+  const std::optional<SegmentId> id = repairs_.mended();
+  if (!id) return kNever;
+  if (shared_.env.now < retry_at_) return retry_at_;
+  const Segment segment = shared_.catalog.at(*id);
+  auto bad = std::make_shared<std::vector<uint64_t>>();
+  start_on(
+      segment,
+      [segment, bad, cluster = shared_.env.cluster](SegmentFile& file) {
+        *bad = file.bad_blocks(segment, segment.id + 1, segment.end_block() - segment.id - 1);
+        return bad->empty() ? file.finish_mending(segment, cluster) : Status();
+      },
+      [this, segment, bad] {
+        for (const uint64_t block : *bad) repairs_.report(block);
+        if (!bad->empty()) return;
+        repairs_.on_file_restored(segment.id);
+        shared_.env.log(Severity::kInfo, text(file_name(segment.file), " is whole again"));
+      });
   return kNever;
 }
 
@@ -247,20 +323,24 @@ Time Maintenance::reread() {
   next_reread_ = std::min(next_reread_, shared_.env.now + kRereadGap);
   if (shared_.env.now < next_reread_) return next_reread_;
 
-  reread_block_ = *block + 1;
-  const Segment segment = shared_.catalog.at(*block);
-  auto sound = std::make_shared<bool>();
+  const uint64_t first = *block;
+  reread_block_ = first + 1;
+  while (reread_block_ < first + kRereadBlocks && repairs_.is_bad(reread_block_)) ++reread_block_;
+  const Segment segment = shared_.catalog.at(first);
+  auto bad = std::make_shared<std::vector<uint64_t>>();
   start_on(
       segment,
-      [segment, block = *block, sound](SegmentFile& file) {
-        *sound = file.bad_blocks(segment, block, 1).empty();
+      [segment, first, end = reread_block_, bad](SegmentFile& file) {
+        *bad = file.bad_blocks(segment, first, end - first);
         return Status();
       },
-      [this, block = *block, sound] {
-        next_reread_ = *sound ? shared_.env.now : kNever;
-        if (!*sound) return;
-        repairs_.withdraw(block);
-        cache_.forget_damage(block);
+      [this, id = segment.id, first, end = reread_block_, bad] {
+        next_reread_ = bad->size() < end - first ? shared_.env.now : kNever;
+        for (uint64_t read = first; read < end; ++read) {
+          if (std::ranges::binary_search(*bad, read)) continue;
+          repairs_.withdraw(read);
+          forget_damage(id, read);
+        }
       });
   return kNever;
 }
@@ -324,18 +404,12 @@ void Maintenance::scrub_closed(const Segment& segment, uint64_t first, size_t co
       segment,
       [segment, first, count, bad, cluster = shared_.env.cluster](SegmentFile& file) {
         *bad = file.bad_blocks(segment, first, count);
-        BatchTable table;
         const bool has_table = segment.sealed() && first + count == segment.end_block();
-        return has_table ? file.load_table(segment, cluster, table) : Status();
+        return has_table ? file.check_tables(segment, cluster) : Status();
       },
       [this, bad] {
-        if (!bad->empty()) ++changes_;  // A restart must find them again.
-        for (const uint64_t block : *bad) {
-          if (repairs_.report(block)) continue;
-          // It waits here until repairs have made room.
-          scrub_block_ = block;
-          return;
-        }
+        if (!bad->empty() && !repairs_.is_bad(bad->front())) ++changes_;  // A restart must find them again.
+        for (const uint64_t block : *bad) repairs_.report(block);
       });
 }
 

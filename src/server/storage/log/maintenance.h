@@ -31,8 +31,10 @@ class Maintenance {
   Time save();
   Time count_files();
   Time load_table();
+  Time finish_mending();
   Time reread();
   Time sweep();
+  Time copy_table();
   Time scrub();
 
   Duration save_gap() const;
@@ -41,7 +43,9 @@ class Maintenance {
   void scrub_open(const Segment& segment, uint64_t first, Bytes blocks);
 
   uint64_t changes() const { return changes_ + shared_.layout.changes(); }
-  void on_saved(const std::vector<Segment>& unused, const std::vector<Patch>& patches);
+  void on_saved(const std::vector<Segment>& unused, std::span<const Patch> patches);
+  void on_no_space();
+  void forget_damage(SegmentId segment, uint64_t block);
   void start(std::function<Status()> job, std::function<void()> on_success);
   void start_on(const Segment& segment, std::function<Status(SegmentFile&)> job,
                 std::function<void()> on_success);
@@ -68,6 +72,8 @@ class Maintenance {
   std::optional<SegmentId> newest_segment_;
   Time count_at_;
   std::deque<SegmentId> wanted_tables_;
+  std::vector<SegmentId> uncopied_tables_;
+  Time next_copy_{};
   uint64_t reread_block_ = 0;
   Time next_reread_ = kNever;
   uint64_t scrub_block_;

@@ -6,6 +6,7 @@
 
 #include "server/storage/log/manifest.h"
 #include "server/storage/log/segment_file.h"
+#include "server/storage/log/table_copy.h"
 
 namespace metalog::wal {
 namespace {
@@ -124,6 +125,12 @@ class Recovery {
       if (!whole) return whole.failure();
       return *whole ? Status() : beyond_repair(segment.file);
     }
+    if (const auto table = load_table_copy(disk_, shared_.env.cluster, segment)) {
+      Segment& lost = shared_.lost_at_boot.emplace_back(segment);
+      lost.table_bytes = table->encode(segment).size();
+      shared_.catalog.put(lost);
+      return {};
+    }
     if (expected_) return missing(file_name(segment.file));
     warn(text(file_name(segment.file), " is lost: its shards fetch the rest of their logs from their peers"));
     shared_.layout.lose(segment.id);
@@ -182,6 +189,7 @@ class Recovery {
     if (!status) return status.failure();
     status = file->seal(segment, *table);
     if (status) status = file->shrink(segment);
+    if (status) status = save_table_copy(disk_, shared_.env.cluster, segment, *table);
     if (!status && status.failure().error_number != ENOSPC) return status.failure();
     if (!segment.sealed()) shared_.tables[segment.id] = {table};
     shared_.catalog.put(segment);

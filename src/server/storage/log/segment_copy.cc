@@ -1,7 +1,8 @@
 #include "server/storage/log/segment_copy.h"
 
 #include <array>
-#include <cerrno>
+
+#include "server/storage/log/inventory.h"
 
 namespace metalog::wal {
 namespace {
@@ -115,9 +116,6 @@ Status SegmentCopy::write_more(Disk& disk, SegmentFile& original, FileId target)
   return synced;
 }
 
-Status SegmentCopy::remove_unfinished(Disk& disk) {
-  const Status status = disk.remove(kUnfinishedName);
-  return status || status.failure().error_number == ENOENT ? Status() : status;
-}
+Status SegmentCopy::remove_unfinished(Disk& disk) { return remove_if_present(disk, kUnfinishedName); }
 
 }  // namespace metalog::wal

@@ -19,6 +19,10 @@ class SegmentCopy {
 
   // Redacts the batches that the table lists, and zeroes the entries of all others. No block may be bad.
   void redact(const BatchTable& table, const Log::Redactor& redactor);
+  // A patch may have been redacted, and the file as it was before must then not fit this segment's name.
+  bool needs_new_file() const {
+    return !changed_blocks_.empty() || std::ranges::count(kinds_, BlockKind::kPatch) > 0;
+  }
   // Rising.
   const std::vector<uint64_t>& changed_blocks() const { return changed_blocks_; }
   Bytes payload(uint64_t block) const { return view({block * kPayloadBytes, kPayloadBytes}); }

@@ -3,11 +3,16 @@
 #include <cerrno>
 
 #include "common/base/text.h"
+#include "server/storage/log/table_copy.h"
 
 namespace metalog::wal {
 namespace {
 
 constexpr uint64_t kStepBlocks = kMiB / kBlockBytes;
+
+bool is_absent(const Result<std::shared_ptr<File>>& file) {
+  return !file && file.failure().error_number == ENOENT;
+}
 
 }  // namespace
 
@@ -17,25 +22,56 @@ Failure beyond_repair(FileId file) {
 
 Failure missing(const std::string& file) { return {text(file, " is missing"), ENOENT, file}; }
 
-Result<SegmentFile> SegmentFile::open(Disk& disk, FileId id) {
+Result<std::shared_ptr<File>> open_segment(Disk& disk, FileId id) {
   auto file = disk.open(file_name(id), {.direct = true});
+  return is_absent(file) ? disk.open(file_name(id, kMendingPrefix), {.direct = true}) : file;
+}
+
+// The name of a lost file stays free, so that the file can be put back, and so that a boot knows of the loss.
+Status write_patches(Disk& disk, std::span<const Patch> patches) {
+  const Segment segment = patches.front().segment;
+  CHECK(segment.sealed() && patches.front().block > segment.id && patches.back().block < segment.end_block());
+  auto file = open_segment(disk, segment.file);
+  if (is_absent(file))
+    file = disk.open(file_name(segment.file, kMendingPrefix), {.create = true, .direct = true});
   if (!file) return file.failure();
-  return SegmentFile(*file);
+  const Blocks blocks(std::min(kStepBlocks, patches.size()));
+  for (size_t count = 0; !patches.empty(); patches = patches.subspan(count)) {
+    const uint64_t first = patches.front().block;
+    for (count = 0; count < std::min(blocks.count(), patches.size()) && patches[count].block == first + count;
+         ++count) {
+      patches[count].payload->copy(blocks.at(count), kPayloadBytes);
+      sign_block(blocks.at(count), segment.salt, first + count, BlockKind::kPatch);
+    }
+    if (Status status = (*file)->write(segment.file_offset(first), blocks.view(0, count)); !status)
+      return status;
+  }
+  return (*file)->sync();
+}
+
+Result<SegmentFile> SegmentFile::open(Disk& disk, FileId id) {
+  auto file = open_segment(disk, id);
+  if (is_absent(file)) return SegmentFile(disk, nullptr);
+  if (!file) return file.failure();
+  return SegmentFile(disk, *file);
 }
 
 Status SegmentFile::read_one(const Segment& segment, uint64_t block, char* into) {
-  return read_block(*file_, segment.file_offset(block), into);
+  if (file_) return read_block(*file_, segment.file_offset(block), into);
+  std::memset(into, 0, kBlockBytes);
+  return {};
 }
 
 Blocks SegmentFile::read(const Segment& segment, uint64_t first, size_t count) {
   Blocks blocks(count);
-  if (file_->read(segment.file_offset(first), blocks.span(0, count))) return blocks;
+  if (file_ && file_->read(segment.file_offset(first), blocks.span(0, count))) return blocks;
   for (size_t i = 0; i < count; ++i) std::ignore = read_one(segment, first + i, blocks.at(i));
   return blocks;
 }
 
 Result<SegmentFile::Stretch> SegmentFile::read_stretch(const Segment& segment, uint64_t first, uint64_t end,
                                                        BlockKind kind) {
+  if (!file_) return Stretch();
   if (const auto size = file_->size()) end = std::min(end, segment.id + *size / kBlockBytes);
   Stretch stretch;
   for (; first < end; first += kStepBlocks) {
@@ -60,6 +96,7 @@ Result<SegmentFile::Stretch> SegmentFile::read_stretch(const Segment& segment, u
 }
 
 Status SegmentFile::write(const Segment& segment, uint64_t first, Bytes payloads, BlockKind kind) {
+  if (!file_) return missing(file_name(segment.file));
   Blocks blocks(blocks_for(payloads.size()));
   blocks.put(0, payloads);
   blocks.pad(payloads.size());
@@ -95,6 +132,7 @@ Status SegmentFile::write_draft(const Segment& segment, const PlacedDraft& draft
 }
 
 Status SegmentFile::harden(const Segment& segment) {
+  if (!file_) return missing(file_name(segment.file));
   const size_t count = std::min(kMaxUnsyncedBlocks, segment.end_block() - segment.id);
   const uint64_t offset = segment.file_offset(segment.end_block() - count);
   const Blocks blocks(count);
@@ -111,6 +149,7 @@ Status SegmentFile::seal(Segment& segment, const BatchTable& table) {
 }
 
 Status SegmentFile::shrink(const Segment& segment) {
+  if (!file_) return missing(file_name(segment.file));
   if (const auto size = file_->size(); size && *size <= segment.size_bytes()) return file_->sync();
   if (Status status = file_->resize(segment.size_bytes()); !status) return status;
   return file_->sync();
@@ -125,23 +164,43 @@ Status SegmentFile::load_table(Segment segment, ClusterId cluster, BatchTable& t
     table = std::move(*stored);
     return {};
   }
-  if (auto found = header(cluster); !found && found.failure().error_number == EPROTO) return found.failure();
-  const auto scanned = scan(segment, first, {});
-  if (!scanned) return scanned.failure();
-  if (scanned->end() != segment.end) {
-    // A patch ends the scan too, and then only the table knows the batches.
-    return stretch ? beyond_repair(segment.file) : stretch.failure();
+  const auto found = header(cluster);
+  if (!found && found.failure().error_number == EPROTO) return found.failure();
+  // A file that can't be read at either end needs replacing, not patches.
+  if (!found && !found.failure().file.empty() && !stretch) return stretch.failure();
+  if (auto copy = load_table_copy(*disk_, cluster, segment)) {
+    table = std::move(*copy);
+  } else if (Status status = rebuild_table(segment, table); !status) {
+    return stretch ? status : stretch.failure();
   }
-  for (const StoredBatch& batch : scanned->batches) table.add(batch);
-  const Status status = seal(segment, table);
+  const Status status = file_ ? seal(segment, table) : Status();
   return status || status.failure().error_number == ENOSPC ? Status() : status;
 }
 
+Status SegmentFile::rebuild_table(const Segment& segment, BatchTable& table) {
+  if (is_absent(disk_->open(file_name(segment.file), {}))) return missing(file_name(segment.file));
+  const auto scanned = scan(segment, segment.end_block(), {});
+  if (!scanned) return scanned.failure();
+  // A patch ends the scan too, and then only the table knows the batches.
+  if (scanned->end() != segment.end) return beyond_repair(segment.file);
+  for (const StoredBatch& batch : scanned->batches) table.add(batch);
+  return {};
+}
+
+Status SegmentFile::check_tables(const Segment& segment, ClusterId cluster) {
+  BatchTable table;
+  if (Status status = load_table(segment, cluster, table); !status) return status;
+  return load_table_copy(*disk_, cluster, segment) ? Status()
+                                                   : save_table_copy(*disk_, cluster, segment, table);
+}
+
 std::vector<uint64_t> SegmentFile::bad_blocks(const Segment& segment, uint64_t first, size_t count) {
-  const Blocks blocks = read(segment, first, count);
   std::vector<uint64_t> bad;
-  for (size_t i = 0; i < count; ++i) {
-    if (!is_readable(blocks.at(i), segment.salt, first + i)) bad.push_back(first + i);
+  for (const uint64_t end = first + count; first < end; first += kStepBlocks) {
+    const Blocks blocks = read(segment, first, std::min(kStepBlocks, end - first));
+    for (size_t i = 0; i < blocks.count(); ++i) {
+      if (!is_readable(blocks.at(i), segment.salt, first + i)) bad.push_back(first + i);
+    }
   }
   return bad;
 }
@@ -149,6 +208,7 @@ std::vector<uint64_t> SegmentFile::bad_blocks(const Segment& segment, uint64_t f
 // If only the read failed, the same bytes are written, so a torn write does no harm.
 Status SegmentFile::restore_blocks(const Segment& segment, uint64_t first, Bytes blocks,
                                    std::vector<uint64_t>& rewritten) {
+  if (!file_) return missing(file_name(segment.file));
   const Blocks found = read(segment, first, blocks.size() / kBlockBytes);
   for (size_t i = 0; i < found.count(); ++i) {
     const Bytes wanted = blocks.substr(i * kBlockBytes, kBlockBytes);
@@ -161,9 +221,18 @@ Status SegmentFile::restore_blocks(const Segment& segment, uint64_t first, Bytes
   return rewritten.empty() ? Status() : file_->sync();
 }
 
-Status SegmentFile::write_patch(const Patch& patch) {
-  CHECK(patch.segment.sealed() && patch.block > patch.segment.id && patch.block < patch.segment.end_block());
-  return write(patch.segment, patch.block, patch.payload, BlockKind::kPatch);
+Status SegmentFile::finish_mending(const Segment& segment, ClusterId cluster) {
+  const std::string name = file_name(segment.file);
+  if (!is_absent(disk_->open(name, {}))) return {};
+  if (!file_) return missing(name);
+  // Only a boot without a manifest asks what a segment follows, and that can't read patches.
+  const Blocks header(1);
+  write_segment_header(header.at(0), cluster, {segment.id, segment.salt, segment.id * kPayloadBytes});
+  Status status = file_->write(0, header.view(0, 1));
+  if (status) status = check_tables(segment, cluster);
+  if (status) status = file_->sync();
+  if (status) status = disk_->rename(file_name(segment.file, kMendingPrefix), name);
+  return status ? disk_->sync_folder() : status;
 }
 
 }  // namespace metalog::wal

@@ -17,7 +17,7 @@ inline constexpr size_t kMaxUnsyncedBlocks = 8 * kMiB / kBlockBytes;
 struct Patch {
   Segment segment;
   uint64_t block = 0;
-  std::string payload;
+  std::shared_ptr<const std::string> payload;
 };
 
 struct PlacedDraft {
@@ -36,8 +36,14 @@ struct Scan {
 Failure beyond_repair(FileId file);
 Failure missing(const std::string& file);
 
+// Opens the file for direct reads and writes, or else the part of it that has been mended.
+Result<std::shared_ptr<File>> open_segment(Disk& disk, FileId id);
+// Durably. They are of one segment, and in order.
+Status write_patches(Disk& disk, std::span<const Patch> patches);
+
 class SegmentFile {
  public:
+  // A missing file reads as an empty one, and can't be written.
   static Result<SegmentFile> open(Disk& disk, FileId id);
 
   // A block that can't be read comes back as zeros, which fail its checksum.
@@ -54,15 +60,18 @@ class SegmentFile {
   Status seal(Segment& segment, const BatchTable& table);
   // Gives back the room beyond the table.
   Status shrink(const Segment& segment);
-  // A damaged table is rebuilt from the batches. Fails with EBADMSG, and names the file, if those are damaged
-  // too.
+  // A damaged table is taken from its copy, or rebuilt from the batches. If neither is possible, it fails
+  // with EBADMSG or ENOENT, and names the file.
   Status load_table(Segment segment, ClusterId cluster, BatchTable& table);
+  // Writes the table or its copy anew if it is missing or damaged. It fails as `load_table` does.
+  Status check_tables(const Segment& segment, ClusterId cluster);
   std::vector<uint64_t> bad_blocks(const Segment& segment, uint64_t first, size_t count);
   // `blocks` are as they were written, from `first` on. Writes those again that differ on the disk, and lists
   // them.
   Status restore_blocks(const Segment& segment, uint64_t first, Bytes blocks,
                         std::vector<uint64_t>& rewritten);
-  Status write_patch(const Patch& patch);
+  // Gives a lost segment whose blocks are all mended its header, its table and its name.
+  Status finish_mending(const Segment& segment, ClusterId cluster);
 
  private:
   // Sound blocks in a row.
@@ -71,12 +80,14 @@ class SegmentFile {
     std::optional<uint64_t> bad_block;  // If one ended it.
   };
 
-  explicit SegmentFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
+  SegmentFile(Disk& disk, std::shared_ptr<File> file) : disk_(&disk), file_(std::move(file)) {}
 
+  Status rebuild_table(const Segment& segment, BatchTable& table);
   Result<Stretch> read_stretch(const Segment& segment, uint64_t first, uint64_t end, BlockKind kind);
   Status write(const Segment& segment, uint64_t first, Bytes payloads, BlockKind kind);
 
-  std::shared_ptr<File> file_;
+  Disk* disk_;
+  std::shared_ptr<File> file_;  // Null if it is missing.
 };
 
 }  // namespace metalog::wal

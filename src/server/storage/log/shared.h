@@ -40,6 +40,7 @@ struct Shared {
   uint64_t durable_position = 0;  // The end of a batch.
   // Those of all unsealed and recent segments, and some others.
   std::map<SegmentId, LoadedTable> tables;
+  std::vector<Segment> lost_at_boot;  // Their files are missing, and their tables have copies.
   // Files whose segments have been written anew. They go once a manifest without them is durable.
   std::vector<FileId> replaced_files;
   uint64_t purge_mark = kNoPurgeMark;

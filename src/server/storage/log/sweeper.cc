@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "server/storage/log/inventory.h"
+
 namespace metalog::wal {
 namespace {
 
@@ -12,6 +14,12 @@ constexpr uint64_t kBusyBytesPerSecond = kMiB;
 constexpr int kRestsBesideBusyLog = 7;
 // A step that took longer has met a stall, which says nothing of its cost.
 constexpr Duration kLongestRest = 500ms;
+
+Status copy_table(Disk& disk, ClusterId cluster, Segment segment, FileId new_file) {
+  segment.file = new_file;
+  auto file = SegmentFile::open(disk, new_file);
+  return file ? file->check_tables(segment, cluster) : file.failure();
+}
 
 }  // namespace
 
@@ -89,12 +97,12 @@ Sweeper::Step Sweeper::redact() {
     BatchTable table;
     if (Status status = file->load_table(copy->segment(), cluster, table); !status) return status;
     copy->redact(table, redactor);
-    return copy->changed_blocks().empty() ? file->shrink(copy->segment()) : Status();
+    return copy->needs_new_file() ? Status() : file->shrink(copy->segment());
   };
   return {copy_->segment(), job, [this] {
             rest();
             stage_ = Stage::kWriting;
-            if (!copy_->changed_blocks().empty()) {
+            if (copy_->needs_new_file()) {
               target_ = space_.new_file_id();
               return;
             }
@@ -106,12 +114,13 @@ Sweeper::Step Sweeper::redact() {
 // The copy must not take the room that a trim needs.
 Sweeper::Step Sweeper::write() {
   const auto no_room = std::make_shared<bool>();
-  const auto job = [&disk = shared_.env.disk(), copy = copy_, target = target_,
+  const auto job = [&disk = shared_.env.disk(), copy = copy_, target = target_, cluster = shared_.env.cluster,
                     spare_bytes = space_.reserve_bytes() / 4, no_room](SegmentFile* file) {
     const auto free = disk.free_bytes();
     Status status = free && *free < copy->unwritten_bytes() + spare_bytes
                         ? Failure{"the disk has no room", ENOSPC}
                         : copy->write_more(disk, *file, target);
+    if (status && copy->unwritten_bytes() == 0) return copy_table(disk, cluster, copy->segment(), target);
     *no_room = !status && status.failure().error_number == ENOSPC;
     if (!*no_room) return status;
     copy->rewind();
@@ -136,8 +145,10 @@ void Sweeper::on_replaced() {
 }
 
 Sweeper::Step Sweeper::finish() {
-  const auto job = [&disk = shared_.env.disk()](SegmentFile* /*file*/) {
-    const Status status = SegmentCopy::remove_unfinished(disk);
+  const auto job = [&disk = shared_.env.disk(), segments = shared_.catalog.all()](SegmentFile* /*file*/) {
+    const auto names = disk.list();
+    Status status = names ? remove_strays(disk, take_inventory(*names, segments)) : names.failure();
+    if (status) status = SegmentCopy::remove_unfinished(disk);
     return status ? disk.sync_folder() : status;
   };
   return {std::nullopt, job, [this] {

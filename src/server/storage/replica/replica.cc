@@ -2,7 +2,7 @@
 
 #include "common/base/backoff.h"
 #include "common/base/memory.h"
-#include "server/storage/catch_up/peer_check.h"
+#include "server/storage/catch_up/mender.h"
 #include "server/storage/catch_up/peer_service.h"
 #include "server/storage/catch_up/puller.h"
 #include "server/storage/holds/held_estimate.h"
@@ -26,7 +26,7 @@ struct Replica::Parts {
       : replica_log(context, shard, std::move(saved.replica_log), saved.holds, saved.outcomes),
         reclaimer(context, replica_log, std::move(saved.truncation_points)),
         puller(context, replica_log, reclaimer),
-        peer_check(context, replica_log),
+        mender(context, replica_log, reclaimer),
         fetcher(context, replica_log),
         peers(context, replica_log, reclaimer),
         held_estimate(context, replica_log) {
@@ -36,7 +36,7 @@ struct Replica::Parts {
   ReplicaLog replica_log;
   Reclaimer reclaimer;
   Puller puller;
-  PeerCheck peer_check;
+  Mender mender;
   Fetcher fetcher;
   PeerService peers;
   HeldEstimate held_estimate;
@@ -90,7 +90,7 @@ wire::ShardReport Replica::report() const {
                            .epoch = epoch_,
                            .written = parts_->replica_log.end().length,
                            .damaged = parts_->replica_log.holds().file().damaged() ||
-                                      parts_->puller.damage().has_value() ||
+                                      parts_->mender.is_damaged() ||
                                       (parts_->primary && parts_->primary->stuck())};
   // Copied markers are in memory only, and the log that follows them is of no use without them.
   if (context_.checkpoints_done >= markers_checkpoint_) parts_->replica_log.report_durable(report);
@@ -127,10 +127,8 @@ void Replica::receive(Address from, const Message& message) {
       marker_copy_->on_page(from, *page);
   }
   Parts& parts = *parts_;
-  if (!loaded_) {
-    if (const auto pulled = message.as<Pulled>()) parts.peer_check.on_pulled(from, *pulled);
-    return;
-  }
+  // Every replica may be waiting for a batch that only another's disk has.
+  if (!loaded_ && (marker_copy_ || (message.type != Pull::kType && message.type != Pulled::kType))) return;
   if (const auto replicate = message.as<Replicate>()) {
     context_.note_peers_work(message.body.size() / 2);
     if (!parts.primary && !erasures.outdates(replicate->erasures))
@@ -167,6 +165,8 @@ void Replica::receive(Address from, const Message& message) {
 }
 
 void Replica::on_pulled(Address from, const Pulled& pulled) {
+  parts_->mender.on_pulled(from, pulled);
+  if (!loaded_) return;
   const std::optional<TruncationPoint> base = parts_->puller.on_pulled(from, pulled);
   if (!base || context_.env.now < copy_at_ || base->max_seq >= context_.state().trims().before ||
       base->extent.length > context_.state().shard(shard_).ordered.length ||
@@ -281,7 +281,7 @@ std::optional<Offset> Replica::vouched_length() {
   return batch.count > 0 && batch.epoch == shard.epoch_at(known) ? known : Offset();
 }
 
-// Whatever is dead or damaged goes, with all that follows it, once a peer has the rest.
+// It waits for the repair of a damaged batch. A dead one goes, with all that follows it.
 bool Replica::load() {
   ReplicaLog& replica_log = parts_->replica_log;
   const std::optional<Offset> vouched = vouched_length();
@@ -296,10 +296,11 @@ bool Replica::load() {
     uint64_t position = 0;
     const Lookup lookup = context_.log.read_batch(shard_, replica_log.end().length, batch, position);
     if (lookup == Lookup::kWait) return false;
-    const bool may_be_needed =
-        lookup == Lookup::kDamaged && (batch.count == 0 || replica_log.is_alive(batch, *vouched));
+    // If no batch begins where a live one ends, the one that has this offset is dead.
+    const bool is_damaged =
+        lookup == Lookup::kDamaged && batch.count > 0 && replica_log.is_alive(batch, *vouched);
     const CopyState copy = context_.log.last_read_failed() ? CopyState::kSound : CopyState::kFailed;
-    if (may_be_needed && !parts_->peer_check.may_cut(copy)) return false;
+    if (is_damaged && !parts_->mender.may_give_up(copy)) return false;
     if (lookup == Lookup::kDamaged || !replica_log.add_batch(batch, *vouched, position)) {
       context_.log.truncate(shard_, replica_log.end().length);
     }
@@ -348,10 +349,12 @@ void Replica::serve(Stage stage) {
 
 void Replica::end_turn(bool thorough, Wait& wait) {
   wait.event = Wait::Event::kTurn;
-  if (!is_running() || !loaded_) return;
+  if (!is_running()) return;
   Parts& parts = *parts_;
-  parts.fetcher.end_turn();
   parts.peers.poll();
+  parts.mender.poll();
+  if (!loaded_) return;
+  parts.fetcher.end_turn();
   parts.puller.poll();
   if (thorough) parts.replica_log.outcomes().drop_closed();
   if (thorough || parts.reclaimer.has_grown()) parts.held_estimate.poll();

@@ -1,0 +1,41 @@
+#include "server/storage/log/inventory.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <set>
+
+namespace metalog::wal {
+
+Inventory take_inventory(const std::vector<std::string>& names, const std::vector<Segment>& segments) {
+  const auto has = [&](FileId file, Bytes prefix) {
+    return std::ranges::binary_search(names, file_name(file, prefix));
+  };
+  Inventory inventory;
+  std::set<FileId> missing;
+  for (const Segment& segment : segments) {
+    if (segment.sealed() && !has(segment.file, kTablePrefix)) inventory.uncopied.push_back(segment.id);
+    if (has(segment.file, kSegmentPrefix)) continue;
+    inventory.missing.push_back(segment);
+    missing.insert(segment.file);
+  }
+  for (const std::string& name : names) {
+    const auto table = parse_file_name(name, kTablePrefix);
+    const auto file = table && !has(*table, kSegmentPrefix) ? table : parse_file_name(name, kMendingPrefix);
+    if (file && !missing.contains(*file)) inventory.strays.push_back(name);
+  }
+  return inventory;
+}
+
+Status remove_strays(Disk& disk, const Inventory& inventory) {
+  for (const std::string& name : inventory.strays) {
+    if (Status status = remove_if_present(disk, name); !status) return status;
+  }
+  return {};
+}
+
+Status remove_if_present(Disk& disk, const std::string& name) {
+  const Status status = disk.remove(name);
+  return status || status.failure().error_number == ENOENT ? Status() : status;
+}
+
+}  // namespace metalog::wal

@@ -1,0 +1,22 @@
+// Compares the log's folder with the segments that it should have. These calls block.
+#pragma once
+
+#include <vector>
+
+#include "common/actor/disk.h"
+#include "server/storage/log/format.h"
+
+namespace metalog::wal {
+
+struct Inventory {
+  std::vector<Segment> missing;     // In the log's order.
+  std::vector<SegmentId> uncopied;  // They are sealed, and no file has a copy of their table.
+  std::vector<std::string> strays;  // Copies of tables, and mended parts, that no segment needs.
+};
+
+// `names` is sorted.
+Inventory take_inventory(const std::vector<std::string>& names, const std::vector<Segment>& segments);
+Status remove_strays(Disk& disk, const Inventory& inventory);
+Status remove_if_present(Disk& disk, const std::string& name);
+
+}  // namespace metalog::wal
