@@ -81,6 +81,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [flooding-clients](flooding-clients.md): Keeping one client's flood from slowing the others.
 - [a-floods-backlog](a-floods-backlog.md): Letting new calls pass what a flood has left.
 - [admission](admission.md): Ending an overload with its cause, fair shares for tenants, and storms of reconnections.
+- [quotas](quotas.md): Who counts a tenant's calls and bytes, and who refuses.
 - [tenants](tenants.md): Bounding what one token can take of an engine.
 
 ## Traffic and large clusters

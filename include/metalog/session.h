@@ -71,7 +71,7 @@ class Session {
   // For dispatchers: the encoded list of the erasures after the first `after`.
   void erasures(uint64_t after, Callback<std::string> done);
   // Passes an encoded command to the leading sequencer, and gives its encoded result.
-  void admin(std::string_view command, Callback<std::string> done);
+  void admin(std::string_view command, Callback<std::string> done, std::optional<Milliseconds> timeout = {});
 
   // Sends what is queued now, not at the end of the turn: worth it before a callback's long work.
   void flush();

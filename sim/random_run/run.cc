@@ -5,6 +5,7 @@
 #include "sim/random_run/full_laggard.h"
 #include "sim/random_run/mislaid_files.h"
 #include "sim/random_run/operator.h"
+#include "sim/random_run/quota_changes.h"
 
 namespace metalog::sim {
 namespace {
@@ -135,6 +136,8 @@ RunResult run_seed(const RunOptions& options) {
   for (size_t left = one_of<size_t>(random, {0, 0, 0, 0, 0, 1, 3}); left > 0; --left) {
     cluster.world().scheduler().after(any_scale(random, 10ms, 2s), [&admin] { admin.start_change(); });
   }
+  QuotaChanges quotas(cluster, options.seed);
+  if (options.seed % 3 > 0 && options.seed / 3 % 3 == 0) quotas.begin();
   RunResult result;
   result.faults =
       work_under_faults(cluster, workload, options.mode == Mode::kCalm ? nullptr : &faults, random);
@@ -146,6 +149,7 @@ RunResult run_seed(const RunOptions& options) {
   } else if (options.mode != Mode::kGarbled) {
     report_halts(cluster);
     admin.finish();
+    quotas.lift();
     if (random.chance(0.2) && faults.damage().corrupt_loops().empty()) mislay_files(cluster, random);
     if (random.chance(0.05) && faults.damage().corrupt_loops().empty())
       refill_a_full_laggard(cluster, random);

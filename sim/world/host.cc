@@ -22,7 +22,8 @@ class Host::HostEnv final : public Env {
   TenantId tenant_of(Address client) const override {
     const auto found = host_.tenants.find(client);
     if (found != host_.tenants.end()) return found->second;
-    return TenantId{hash64(encoded(client)) % host_.options.usual_tenants};
+    const uint64_t number = hash64(encoded(client)) % host_.options.usual_tenants;
+    return number == 0 ? TenantId() : tenant_named(text(number));
   }
   size_t backlog_bytes(Address peer) const override {
     return host_.world_.network().backlog_bytes(host_, peer);

@@ -35,6 +35,7 @@ int run(int argc, char** argv) {
   add_node_commands(app);
   add_setup_commands(app);
   add_member_commands(app);
+  add_quota_commands(app);
   add_backup_command(app);
   add_restore_command(app);
   try {

@@ -309,7 +309,7 @@ std::optional<Error> prepare(const Command& command, Request& request) {
   if (command.encoded.size() > kMaxAppendBytes) {
     return too_large(text("the command has more bytes than the limit of ", kMaxAppendBytes));
   }
-  fill(request, wire::Admin{.command = command.encoded}, std::nullopt);
+  fill(request, wire::Admin{.command = command.encoded}, command.timeout);
   return std::nullopt;
 }
 

@@ -33,6 +33,7 @@ struct Request {
 
 struct Command {
   Bytes encoded;
+  std::optional<Milliseconds> timeout;
 };
 
 struct ListPartitions {};

@@ -79,8 +79,9 @@ void Session::erasures(uint64_t after, Callback<std::string> done) {
   multiplexer_->start(ListErasures{after}, std::move(done));
 }
 
-void Session::admin(std::string_view command, Callback<std::string> done) {
-  multiplexer_->start(Command{command}, std::move(done));
+void Session::admin(std::string_view command, Callback<std::string> done,
+                    std::optional<Milliseconds> timeout) {
+  multiplexer_->start(Command{command, timeout}, std::move(done));
 }
 
 void Session::flush() { multiplexer_->flush(); }

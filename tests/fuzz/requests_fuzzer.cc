@@ -43,6 +43,8 @@ std::vector<std::string> seeds() {
           appends + stream_of(wire::Trim{5, 1000, SeqNum(3), true}, read) + appends,
           appends + stream_of(wire::Resume{.incarnation = IncarnationId{1}, .seq = SeqNum(2)}, read),
           appends + admin(wire::StatusCommand{}) + admin(wire::TrimCommand{SeqNum(2)}),
+          admin(wire::QuotaCommand{wire::Quota{"a", 5, 100, {"t"}}}) +
+              admin(wire::UseReport{BootId{1}, 1, {{tenant_named("a"), 9, 1, 500}}}) + appends,
           admin(wire::AddCommand{node}) + admin(wire::DrainCommand{"store0"}) +
               admin(wire::RemoveCommand{"store9"})};
 }

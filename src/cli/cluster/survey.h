@@ -42,6 +42,8 @@ struct Survey {
 // For a person.
 std::string describe(const wire::Unreachable& unreachable);
 
+// A table. Empty if there are none.
+std::string format_quotas(const std::vector<wire::QuotaStatus>& quotas);
 std::string format_json(const Survey& survey);
 // Shards with nothing wrong are listed only if `all_shards`.
 std::string format_text(const Survey& survey, bool all_shards);

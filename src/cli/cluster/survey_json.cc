@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster/survey.h"
+#include "server/http/quota_json.h"
 #include "server/ordering/incarnations.h"
 
 namespace metalog {
@@ -94,6 +95,7 @@ std::string format_json(const Survey& survey) {
       {"workflows", survey.workflows ? json_of(*survey.workflows) : Json()},
       {"twins", list_of(cluster.additions.twins)},
       {"crowded_shards", cluster.supplement.crowded_shards},
+      {"quotas", Json::parse(http::json_of(cluster.supplement.quotas))},
       {"nodes", list_of(survey.nodes)},
       {"shards", list_of(cluster.shards)}};
   return all.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';

@@ -3,6 +3,8 @@
 
 #include "cli/cluster/survey.h"
 #include "cli/cluster/survey_policy.h"
+#include "client/json/answers.h"
+#include "server/node/quantity.h"
 #include "server/ordering/incarnations.h"
 
 namespace metalog {
@@ -80,6 +82,27 @@ std::string line_of(const dispatcher::Overview& overview) {
 
 }  // namespace
 
+std::string format_quotas(const std::vector<wire::QuotaStatus>& quotas) {
+  const auto escaped = [](Bytes name) {
+    const std::string quoted = json::quoted(name);
+    return quoted.substr(1, quoted.size() - 2);
+  };
+  const auto size = [](uint64_t bytes) {
+    return bytes < 10 * kMiB ? text(bytes / kKiB, "KiB") : text(bytes / kMiB, "MiB");
+  };
+  std::vector<Row> rows{{"TENANT", "CALLS A SECOND", "STORED", "HELD PAST TRIMS", "PREFIXES"}};
+  for (const auto& [quota, rate, stored_bytes, held_bytes] : quotas) {
+    Row prefixes;
+    for (const std::string& prefix : quota.prefixes) prefixes.push_back(escaped(prefix) + '*');
+    rows.push_back(
+        {escaped(quota.tenant), text(rate, quota.rate > 0 ? text(" of ", quota.rate) : ""),
+         size(stored_bytes) +
+             (quota.stored_bytes > 0 ? " of " + format_quantity(quota.stored_bytes, Unit::kBytes) : ""),
+         size(held_bytes), boost::join(prefixes, " ")});
+  }
+  return boost::trim_left_copy(format_table(rows));
+}
+
 std::string format_text(const Survey& survey, bool all_shards) {
   const wire::ClusterStatus& cluster = survey.cluster;
   const bool heard = survey.silence.empty();
@@ -114,7 +137,8 @@ std::string format_text(const Survey& survey, bool all_shards) {
     if (all_shards || shard.under_replicated || !shard.problem.empty())
       shards.push_back(row_of(shard, survey.is_crowded(shard.id)));
   }
-  return out + format_table(nodes) + format_table(shards);
+  const std::string quotas = format_quotas(cluster.supplement.quotas);
+  return out + format_table(nodes) + format_table(shards) + (quotas.empty() ? "" : '\n' + quotas);
 }
 
 }  // namespace metalog

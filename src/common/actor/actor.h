@@ -19,7 +19,8 @@ struct Metric {
   const char* help;
   Kind kind;
   double value;
-  double bound = 0;  // Of a bucket.
+  double bound = 0;    // Of a bucket.
+  std::string tenant;  // A label, unless it is empty.
 };
 
 struct Health {

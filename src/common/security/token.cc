@@ -132,7 +132,7 @@ TenantId tenant_of(Bytes token) {
   const std::optional<std::string> content = from_hex(token.substr(kTokenPrefix.size()));
   CHECK(content && content->size() >= sizeof(Key));
   const auto named = decode<NamedRights>(Bytes(*content).substr(0, content->size() - sizeof(Key)));
-  return TenantId{secure_hash128(named ? named->tenant : *content, 0).low >> 1};
+  return tenant_named(named ? named->tenant : *content);
 }
 
 std::string normal_form(Bytes token) {

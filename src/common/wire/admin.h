@@ -4,6 +4,7 @@
 #include "common/wire/client.h"
 #include "common/wire/member.h"
 #include "common/wire/policy.h"
+#include "common/wire/quota.h"
 
 namespace metalog::wire {
 
@@ -59,7 +60,7 @@ struct DatedChange {
 };
 
 using Command = std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand,
-                             EraseCommand, ReplaceCommand, DatedChange>;
+                             EraseCommand, ReplaceCommand, DatedChange, QuotaCommand, UseReport>;
 
 struct Completion {
   bool done = false;
@@ -146,6 +147,7 @@ struct StatusSupplement {
   std::optional<IncarnationId> restore;  // The last that the log has gone through.
   // In order. They are under-replicated because one failure domain has too many of their replicas.
   std::vector<ShardId> crowded_shards;
+  std::vector<QuotaStatus> quotas;
 };
 
 struct ClusterStatus {

@@ -33,6 +33,9 @@ struct Route {
   Address partner{};
 };
 
+// What a tenant's quota of stored bytes has left. The primary applies it, so that a repeat is still answered.
+enum class QuotaRoom : uint8_t { kSome, kReserve, kNone };
+
 struct ShardAppend {
   static constexpr uint8_t kType = 32;
   Route route;
@@ -59,6 +62,7 @@ struct ShardAppend {
   // For a command, or a release without a condition: the tail at some moment before it began.
   SeqNum upto;
   TenantId tenant{};
+  QuotaRoom room{};
 };
 
 enum class AppendStatus : uint8_t {
@@ -81,6 +85,7 @@ enum class AppendStatus : uint8_t {
   kForeignKey,   // One of the tags has the key of another.
   kLinkStalled,  // The shard of a further tag orders nothing. The engine sends the append again later.
   kNoResult,     // A plain record has the ID of a workflow's result, and would end that workflow.
+  kOverQuota,
 };
 
 struct ShardAppendReply {

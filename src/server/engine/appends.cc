@@ -23,6 +23,14 @@ RecordView first_of(Bytes valid_records) {
   return first;
 }
 
+// A record is stored once for each of its tags.
+uint64_t stored_bytes_of(Bytes valid_records) {
+  uint64_t sum = valid_records.size();
+  for (RecordView record; take_record(valid_records, record);)
+    record.for_each_also([&](Bytes /*tag*/) { sum += record.bytes.size(); });
+  return sum;
+}
+
 Refusal beyond_tail(const char* name, SeqNum number, SeqNum tail) {
   return {ErrorCode::kBeyondTail, text('`', name, "` is ", number, ", but the log ends at ", tail), tail};
 }
@@ -66,6 +74,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   }
   if (context_.founded()) append.tag = context_.hasher()(record.tag);
   append.records.append(request.records);
+  if (Meter* meter = append.caller.account->tenant->meter) begin_metering(append, *meter);
   const Buffer& upcoming = slots_.upcoming().records;
   prefetch_memory(upcoming.view().data(), std::min(upcoming.capacity(), request.records.size()));
   if (context_.founded() && !is_command(append.hold) && append.if_last <= state.tail() &&
@@ -81,6 +90,33 @@ void Appends::start(Address client, const wire::Release& request, SeqNum tail_be
   const wire::HoldChange hold = request.before ? wire::HoldChange::kGiveUp : wire::HoldChange::kEnd;
   start(client, {request.request, request.timeout_ms, SeqNum(1), std::nullopt, stand_in.view(), hold},
         {.upto = request.upto.value_or(tail_before), .has_upto = request.upto.has_value()});
+}
+
+void Appends::begin_metering(Append& append, Meter& meter) {
+  append.room = meter.room();
+  append.is_metered = !is_command(append.hold) && append.room != wire::QuotaRoom::kNone;
+  if (append.is_metered) meter.pending_bytes += stored_bytes_of(append.records.view());
+}
+
+// The quota may have been removed meanwhile, and even set again.
+void Appends::end_metering(Append& append, bool may_be_stored) {
+  Meter* meter = append.caller.account->tenant->meter;
+  if (!std::exchange(append.is_metered, false) || meter == nullptr) return;
+  const uint64_t bytes = stored_bytes_of(append.records.view());
+  meter->pending_bytes -= std::min(meter->pending_bytes, bytes);
+  if (may_be_stored) meter->unreported.appended_bytes += bytes;
+}
+
+void Appends::refuse_for_quota(Append& append) {
+  const Meter* meter = append.caller.account->tenant->meter;
+  const wire::Quota quota = meter != nullptr ? meter->quota() : wire::Quota();
+  refuse(append, {ErrorCode::kDiskFull,
+                  quota.stored_bytes == 0
+                      ? "the tenant was over a quota that has just been lifted"
+                      : text("tenant ", quota.tenant, " is over its quota of ", quota.stored_bytes,
+                             " stored bytes; release its tags and trim the log, or raise the quota"),
+                  {},
+                  has_other_copies(append)});
 }
 
 void Appends::send_command(Append& append) {
@@ -196,6 +232,7 @@ void Appends::send(Append& append) {
   context_.router.fill(request.route, entrance, append.token, append.timeouts);
   request.primary = shard.primary;
   request.tenant = append.caller.tenant;
+  request.room = append.room;
   request.shard = append.shard;
   request.epoch = shard.epoch;
   request.since = append.since;
@@ -292,6 +329,7 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   }
   if (status == AppendStatus::kLate || status == AppendStatus::kOvertaken)
     return on_late_release(append, reply);
+  if (status == AppendStatus::kOverQuota) return refuse_for_quota(append);
   if (status == AppendStatus::kLinkStalled) return wait_for_stalled_link(append);
   const bool maybe_applied = has_other_copies(append);
   if (status == AppendStatus::kOverloaded) {
@@ -527,6 +565,7 @@ void Appends::on_timer(Append& append) {
                                          : append.met_stalled_link ? "the shard of a further tag"
                                                                    : text("shard ", append.shard));
     refusal.maybe_applied = append.sends > 0;
+    end_metering(append, refusal.maybe_applied);
     return refuse(append, refusal);
   }
   context_.feed.expect_entry();  // It may have missed a new epoch.
@@ -545,6 +584,8 @@ void Appends::on_timer(Append& append) {
 
 void Appends::acknowledge(Append& append, bool duplicate) {
   duplicates_ += duplicate ? 1 : 0;
+  if (append.is_metered)
+    end_metering(append, !duplicate || (append.sends > 1 && append.answer.seq > append.tail_at_start));
   credits_for(append).repay(append.loan, append.answer.congested);
   const Caller& caller = append.caller;
   latencies_.add(context_.env.now - caller.began);
@@ -571,6 +612,7 @@ void Appends::refuse(Append& append, const Refusal& refusal) {
 }
 
 void Appends::close(Append& append) {
+  if (append.is_metered) end_metering(append, false);
   credits_for(append).cancel(append.loan);
   recycle(append.records);
   slots_.release(append);
@@ -578,6 +620,7 @@ void Appends::close(Append& append) {
 
 void Appends::abandon(Token token, const std::optional<Refusal>& refusal) {
   Append& append = slots_.in_slot_of(token);
+  end_metering(append, append.sends > 0);
   context_.clients.abandon(append.caller, refusal, append.sends > 0);
   close(append);
 }

@@ -68,6 +68,8 @@ class Appends {
     bool met_failover = false;
     bool met_stalled_link = false;
     bool resting = false;  // Its timer is a pause after an answer, and no timeout.
+    wire::QuotaRoom room{};
+    bool is_metered = false;  // Its bytes are pending in its tenant's Meter.
     uint16_t sends = 0;
     uint16_t timeouts = 0;
     ShardId shard = 0;
@@ -120,6 +122,9 @@ class Appends {
     if (append.further_tags == 0) return plain_credits_;
     return append.further_tags <= kMaxAlsoTags ? linked_credits_ : batch_credits_;
   }
+  [[gnu::noinline]] static void begin_metering(Append& append, Meter& meter);
+  [[gnu::noinline]] static void end_metering(Append& append, bool may_be_stored);
+  [[gnu::noinline]] void refuse_for_quota(Append& append);
   void on_reply(const wire::ShardAppendReply& reply);
   void on_fence(Append& append);
   void send_command(Append& append);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/fair_share.h"
+#include "server/engine/meters.h"
 
 namespace metalog::engine {
 namespace {
@@ -45,6 +46,7 @@ void Clients::turn_to(Address client) {
     const TenantId id = env_.tenant_of(client);
     account = std::make_unique<Account>(Account{.tenant = &tenants_[id]});
     account->tenant->id = id;
+    if (meters_ != nullptr) account->tenant->meter = meters_->find(id);
     ++account->tenant->clients;
   }
   latest_account_ = account.get();
@@ -71,6 +73,24 @@ void Clients::note_queued(Address client, Duration wait, bool lacks_memory) {
 bool Clients::turn_away(const Caller& caller) {
   if (!stopping_ && !caller.blocking) note_queued(caller.client, {}, true);
   refuse(caller, stopping_ ? Refusal{ErrorCode::kUnavailable, "the engine is stopping"} : too_busy());
+  return false;
+}
+
+void Clients::follow_quotas(Meters& meters) {
+  if (!meters.follow_quotas()) return;
+  meters_ = &meters;
+  for (auto& [id, tenant] : tenants_) tenant.meter = meters.find(id);
+}
+
+bool Clients::is_within_rate(const Caller& caller, size_t request_bytes) {
+  Meter& meter = *caller.account->tenant->meter;
+  if (meter.take_call(env_.now)) {
+    meter.add_transfer(request_bytes);
+    return true;
+  }
+  if (!caller.blocking) note_queued(caller.client, {}, true);
+  refuse(caller, {ErrorCode::kOverloaded, text("tenant ", meter.quota().tenant, " is over its quota of ",
+                                               meter.quota().rate, " calls a second")});
   return false;
 }
 

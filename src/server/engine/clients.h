@@ -10,11 +10,13 @@
 #include "common/actor/env.h"
 #include "common/wire/client.h"
 #include "common/wire/watermark.h"
+#include "server/engine/meter.h"
 #include "server/engine/request_lists.h"
 
 namespace metalog::engine {
 
 struct Account;
+class Meters;
 
 // Whom a request came from, and what it holds until it is answered.
 struct Caller {
@@ -71,6 +73,7 @@ struct Usage {
 
 struct Tenant : Usage {
   TenantId id{};
+  Meter* meter = nullptr;  // If it has a quota.
   size_t clients = 0;
   uint64_t turn = 0;
   size_t page_bytes = 0;              // Sent in that turn.
@@ -104,12 +107,15 @@ class Clients {
     caller.tenant = latest_account_->tenant->id;
     latest_request_at_ = env_.now;
     ++latest_account_->arrivals;
+    if (latest_account_->tenant->meter != nullptr && !is_within_rate(caller, request_bytes)) return false;
     if (env_.marks(caller.tenant, caller.client, kRequestCost + request_bytes))
       note_queued(caller.client, env_.queue_delay.get());
     return (!stopping_ && reserve(caller, request_bytes + kRequestOverheadBytes)) || turn_away(caller);
   }
   // A request of this client has waited so long for its turn, or would have.
   [[gnu::noinline]] void note_queued(Address client, Duration wait, bool lacks_memory = false);
+  // Call it whenever the metalog may have changed a quota.
+  void follow_quotas(Meters& meters);
   // From now on it admits nothing.
   void stop() { stopping_ = true; }
   bool is_stopping() const { return stopping_; }
@@ -158,6 +164,8 @@ class Clients {
     release(caller);
   }
   void answer_page(const Caller& caller, const wire::Page& page) {
+    if (page.items.size() >= wire::kBytesForEachCall && caller.account->tenant->meter != nullptr)
+      caller.account->tenant->meter->add_transfer(page.items.size());
     if (caller.large_page) {
       caller.account->tenant->receivers[caller.client] = env_.now;
       caller.account->tenant->large_page_bytes = page.items.size();
@@ -200,7 +208,8 @@ class Clients {
     change(total_);
   }
   void turn_to(Address client);
-  bool turn_away(const Caller& caller);  // Always false.
+  bool turn_away(const Caller& caller);                                               // Always false.
+  [[gnu::noinline]] bool is_within_rate(const Caller& caller, size_t request_bytes);  // Refuses it if not.
   bool is_within_share(const Caller& caller, size_t size_bytes);
   size_t bytes_on_the_way(const Caller& caller);
   bool fits_in_turn(const Caller& caller, size_t page_bytes);
@@ -209,6 +218,7 @@ class Clients {
   size_t unread_bytes(Address client) const;
 
   Env& env_;
+  Meters* meters_ = nullptr;  // Until the metalog has come.
   SeqNum trim_point_;
   const size_t budget_bytes_;
   // One record can wake thousands of reads, and the driver sees their pages only when the turn ends.

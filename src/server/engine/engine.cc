@@ -6,6 +6,7 @@
 #include "server/engine/commands.h"
 #include "server/engine/dates.h"
 #include "server/engine/held_lists.h"
+#include "server/engine/meters.h"
 #include "server/engine/reads.h"
 #include "server/engine/scans.h"
 #include "server/engine/validate.h"
@@ -64,7 +65,8 @@ class Engine final : public Actor, Feed::Listener {
         if (auto avoid = message.as<wire::AvoidGateways>()) router_.on_avoid(from, std::move(*avoid));
         return;
       case wire::AdminReply::kType:
-        if (const auto reply = message.as<wire::AdminReply>()) commands_.on_reply(*reply);
+        if (const auto reply = message.as<wire::AdminReply>(); reply && !meters_.on_reply(*reply))
+          commands_.on_reply(*reply);
         return;
       case wire::CallAnswer::kType:
       case wire::Error::kType:
@@ -87,7 +89,8 @@ class Engine final : public Actor, Feed::Listener {
     scans_.poll();
     commands_.poll();
     held_lists_.poll();
-    const Time next = feed_.poll();
+    const Time report_at = meters_.poll();
+    const Time next = std::min(feed_.poll(), report_at);
     clients_.end_turn();
     if (std::exchange(wants_turn_, false)) return env_.now;
     return std::min({next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(),
@@ -151,6 +154,7 @@ class Engine final : public Actor, Feed::Listener {
   void on_entry(const Change& change) override {
     watermarks_.follow_incarnation();
     note_date();
+    if (!change.only_cut) clients_.follow_quotas(meters_);
     seq_ranges_.on_entry(feed_.state(), change);
     appends_.on_entry(change);
     reads_.on_entry(change);
@@ -159,6 +163,7 @@ class Engine final : public Actor, Feed::Listener {
   void on_snapshot() override {
     watermarks_.follow_incarnation();
     note_date();
+    clients_.follow_quotas(meters_);
     seq_ranges_.on_snapshot(feed_.state());
     appends_.on_snapshot();
     reads_.on_snapshot();
@@ -359,6 +364,7 @@ class Engine final : public Actor, Feed::Listener {
 
   Env& env_;
   Feed feed_;
+  Meters meters_{env_, feed_};
   Clients clients_;
   Router router_;
   RecentSeqRanges seq_ranges_{env_.tuning.recent_seq_ranges};

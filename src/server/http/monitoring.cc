@@ -24,6 +24,15 @@ std::string number(double value) {
              : std::string(digits.data(), std::to_chars(digits.begin(), digits.end(), value).ptr);
 }
 
+std::string escaped_label(Bytes value) {
+  std::string out;
+  for (const char letter : value) {
+    if (letter == '\\' || letter == '"' || letter == '\n') out += '\\';
+    out += letter == '\n' ? 'n' : letter;
+  }
+  return out;
+}
+
 void add_sample(Families& families, const std::string& name, std::string labels, const Metric& metric) {
   // By Metric::Kind.
   constexpr std::array kTypes{"counter", "gauge", "histogram", "histogram", "histogram"};
@@ -32,18 +41,10 @@ void add_sample(Families& families, const std::string& name, std::string labels,
   std::string& out = families[name];
   if (out.empty())
     out = "# HELP " + name + " " + metric.help + "\n# TYPE " + name + " " + kTypes[kind] + "\n";
+  if (!metric.tenant.empty()) labels += ",tenant=\"" + escaped_label(metric.tenant) + "\"";
   if (metric.kind == Metric::Kind::kBucket) labels += ",le=\"" + number(metric.bound) + "\"";
   out +=
       name + kSuffixes[kind] + (labels.empty() ? "" : "{" + labels + "}") + " " + number(metric.value) + "\n";
-}
-
-std::string escaped_label(Bytes value) {
-  std::string out;
-  for (const char letter : value) {
-    if (letter == '\\' || letter == '"' || letter == '\n') out += '\\';
-    out += letter == '\n' ? 'n' : letter;
-  }
-  return out;
 }
 
 std::string hashed_label(Bytes value) {

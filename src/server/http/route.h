@@ -80,14 +80,12 @@ struct RouteContext {
 // only by that thread.
 Routes record_routes(const RouteContext& context);
 Routes function_routes(const RouteContext& context);
+Routes quota_routes(const RouteContext& context);
 Routes object_routes(const RouteContext& context);
 Routes workflow_routes(const RouteContext& context);
 
 inline constexpr std::array kRouteFamilies{
-    record_routes,
-    function_routes,
-    object_routes,
-    workflow_routes,
+    record_routes, function_routes, quota_routes, object_routes, workflow_routes,
 };
 
 }  // namespace metalog::http

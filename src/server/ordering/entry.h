@@ -12,6 +12,7 @@
 #include "common/wire/erasure.h"
 #include "common/wire/member.h"
 #include "common/wire/policy.h"
+#include "common/wire/quota.h"
 #include "common/wire/tag.h"
 #include "server/ordering/completions.h"
 #include "server/ordering/trims.h"
@@ -134,15 +135,33 @@ struct WindowTick {
   SeqNum forget_wanted;
 };
 
+// One that limits nothing removes the tenant's account.
+struct SetQuota {
+  wire::Quota quota;
+};
+
+struct TenantBytes {
+  TenantId tenant{};
+  uint64_t bytes = 0;
+};
+
+struct QuotaUse {
+  std::vector<TenantBytes> appended;  // Since the last such entry.
+  // What holds keep below this trim point. It takes the place of all that those tenants had appended there.
+  SeqNum held_before;
+  std::vector<TenantBytes> held;
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
 
 // An entry's kind is its place in this list, but a cut has two more.
-using Entry = std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges,
-                           entry::Membership, entry::Trim, entry::Reclaim, entry::TermStart,
-                           entry::EpochLimit, entry::Tick, entry::Declaration, entry::NewIncarnation,
-                           entry::OldErase, entry::Erase, entry::LinksClosed, entry::WindowTick>;
+using Entry =
+    std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges, entry::Membership,
+                 entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit, entry::Tick,
+                 entry::Declaration, entry::NewIncarnation, entry::OldErase, entry::Erase, entry::LinksClosed,
+                 entry::WindowTick, entry::SetQuota, entry::QuotaUse>;
 
 struct EntryHeader {
   uint64_t hash = 0;

@@ -70,7 +70,8 @@ Result<Change> State::apply(Bytes entry) {
     taken = first == std::holds_alternative<entry::Founding>(*decoded) &&
             std::visit([this](const auto& body) { return this->take_in(body); }, *decoded);
     only_cut = std::holds_alternative<entry::Erase>(*decoded) ||
-               std::holds_alternative<entry::LinksClosed>(*decoded);
+               std::holds_alternative<entry::LinksClosed>(*decoded) ||
+               std::holds_alternative<entry::QuotaUse>(*decoded);
   }
   if (!taken) return Failure{text("metalog entry ", index_ + 1, " is malformed")};
 
@@ -216,6 +217,17 @@ bool State::take_in(const entry::Tick& tick) {
   served_ms_ = tick.served_ms;
   timeline_.add({tick.served_ms, tail_});
   time_ms_ = std::max(time_ms_, tick.time_ms);
+  return true;
+}
+
+bool State::take_in(const entry::SetQuota& entry) {
+  quotas_.set(entry.quota, index_ + 1);
+  return true;
+}
+
+bool State::take_in(const entry::QuotaUse& use) {
+  if (use.held_before > trims_.before) return false;
+  quotas_.add(use, tail_);
   return true;
 }
 

@@ -20,6 +20,7 @@
 #include "server/ordering/id_window.h"
 #include "server/ordering/incarnations.h"
 #include "server/ordering/policies.h"
+#include "server/ordering/quotas.h"
 #include "server/ordering/seq_range.h"
 #include "server/ordering/timeline.h"
 #include "server/ordering/trims.h"
@@ -82,8 +83,8 @@ struct Change {
   std::span<const entry::Advance> advances;
   std::span<const LinkedRecords> linked;  // Empty unless the State keeps completions.
   SeqNum tail_before;
-  // No epoch, replica, boot, member or trim changed. Erasures and closed links count as cuts, since they
-  // come often too.
+  // No epoch, replica, boot, member or trim changed. Erasures, closed links and quotas' use count as cuts,
+  // since they come often too.
   bool only_cut = false;
 };
 
@@ -130,6 +131,7 @@ class State {
 
   const Policy& policy() const { return policies_.in_effect; }
   const Policies& policies() const { return policies_; }
+  const Quotas& quotas() const { return quotas_; }
 
   // Whether some shard has begun. Sequencers that have all lost their disks found a second metalog. Until
   // storage nodes have accepted it, a fence could pass a log that has records off as empty.
@@ -191,6 +193,8 @@ class State {
   bool take_in(const entry::Erase& erase);
   bool take_in(const entry::LinksClosed& entry);
   bool take_in(const entry::WindowTick& tick);
+  bool take_in(const entry::SetQuota& entry);
+  bool take_in(const entry::QuotaUse& use);
 
   bool trims_are_in_order() const;
   bool fits(const entry::Cut& cut) const;
@@ -209,6 +213,7 @@ class State {
   std::optional<uint64_t> served_ms_;
   Timeline timeline_;
   Policies policies_;
+  Quotas quotas_;
   uint8_t f_ = 0;
   uint8_t tag_hash_version_ = 0;
   std::vector<ShardState> shards_;

@@ -1,6 +1,6 @@
 // A snapshot is a State::Image, State::Additions, the packed erasures, a LinksImage, the version of the tags'
-// hash, each shard's length at the last trim and the IdWindow in the common encoding, and then a u64
-// checksum.
+// hash, each shard's length at the last trim, the IdWindow and the Quotas in the common encoding, and then a
+// u64 checksum.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -92,7 +92,7 @@ std::string State::snapshot() const {
   }
   const std::string content = encoded(image) + encoded(additions) + encoded(erasures_.packed()) +
                               encoded(links) + encoded(tag_hash_version_) + encoded(lengths_at_trim) +
-                              encoded(id_window_);
+                              encoded(id_window_) + encoded(quotas_);
   return content + encoded(hash64(content));
 }
 
@@ -117,7 +117,9 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   if (!rest.empty() && !take(rest, lengths_at_trim)) return damaged;
   // Snapshots of the format 5 end here.
   IdWindow id_window{.ids_before = std::max(image->trims.forgotten_before(), SeqNum(1))};
-  if (!rest.empty() && (!take(rest, id_window) || !rest.empty())) return damaged;
+  Quotas quotas;
+  if (!rest.empty() && (!take(rest, id_window) || !take(rest, quotas) || !rest.empty())) return damaged;
+  if (!std::ranges::is_sorted(quotas.accounts, {}, &QuotaAccount::tenant)) return damaged;
 
   State state;
   if (image->index == MetaIndex(0)) return state;
@@ -148,6 +150,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   for (const entry::Boot& boot : image->boots) state.set_boot(boot);
   state.trims_ = std::move(image->trims);
   state.id_window_ = std::move(id_window);
+  state.quotas_ = std::move(quotas);
   if (!state.trims_are_in_order() || state.tail_ > SeqNum(uint64_t{1} << 63)) return damaged;
   additions->trim_points.resize(image->shards.size());
   links->shards.resize(image->shards.size());

@@ -41,12 +41,13 @@ std::vector<Pin> passed_on(std::vector<Pin> pins, const std::string& from, const
 }  // namespace
 
 Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
-             WindowKeeper& window_keeper, const SequencerOptions& options)
+             WindowKeeper& window_keeper, QuotaKeeper& quota_keeper, const SequencerOptions& options)
     : env_(env),
       clock_(clock),
       raft_(raft),
       progress_(progress),
       window_keeper_(window_keeper),
+      quota_keeper_(quota_keeper),
       options_(options),
       eraser_(env, raft, progress, options) {}
 
@@ -61,6 +62,10 @@ void Admin::on_request(Address from, const wire::AdminRequest& request) {
 
 void Admin::serve(const wire::Commander& commander, const wire::EraseCommand& command) {
   eraser_.on_command(commander, command);
+}
+
+void Admin::serve(const wire::Commander& commander, const wire::UseReport& report) {
+  send(commander.engine, commander.token, {.result = encoded(quota_keeper_.on_report(report))});
 }
 
 template <class Command>
@@ -118,12 +123,28 @@ Admin::Answer Admin::run(const wire::StatusCommand& command) {
   add_attendance(raft_.tip(), progress_.attendance(), status);
   status.extras = {first_shard_down(raft_.tip(), progress_), absent_engines(options_.engines, status)};
   status.supplement.id_window = options_.id_window;
+  status.supplement.quotas = quota_keeper_.list().quotas;
   status.supplement.restore = raft_.tip().incarnations().last_restore();
   std::string result = encoded(status);
   if (command.version <= 3) result.resize(result.size() - encoded_size(status.supplement));
   if (command.version <= 2) result.resize(result.size() - encoded_size(status.extras));
   if (command.version == 1) result.resize(result.size() - encoded_size(status.additions));
   return {.result = std::move(result)};
+}
+
+Admin::Answer Admin::run(const wire::QuotaCommand& command) {
+  const Quotas& quotas = raft_.tip().quotas();
+  if (const std::optional<wire::Quota>& quota = command.quota) {
+    if (const auto flaw = flaw_of(*quota, quotas)) return refusal(*flaw);
+    const QuotaAccount* account = quotas.find(tenant_named(quota->tenant));
+    if (command.if_version.value_or(quotas.version) == quotas.version) {
+      raft_.propose(entry::SetQuota{*quota});
+    } else if (account == nullptr ? !quota->limits_nothing() : account->quota != *quota) {
+      return {.error = wire::ErrorCode::kConflict,
+              .result = text("the quotas' version is ", quotas.version, ", not ", *command.if_version)};
+    }
+  }
+  return {.result = encoded(quota_keeper_.list())};
 }
 
 Admin::Answer Admin::run(const wire::AddCommand& command) {

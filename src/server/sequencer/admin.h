@@ -5,6 +5,7 @@
 #include "common/wire/admin.h"
 #include "server/sequencer/eraser.h"
 #include "server/sequencer/mover.h"
+#include "server/sequencer/quota_keeper.h"
 #include "server/sequencer/raft/raft.h"
 #include "server/sequencer/window_keeper.h"
 
@@ -13,7 +14,7 @@ namespace metalog {
 class Admin {
  public:
   Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
-        WindowKeeper& window_keeper, const SequencerOptions& options);
+        WindowKeeper& window_keeper, QuotaKeeper& quota_keeper, const SequencerOptions& options);
 
   void on_request(Address from, const wire::AdminRequest& request);
   void on_boundary(Address from, wire::TellBoundary told) { eraser_.on_boundary(from, std::move(told)); }
@@ -43,6 +44,7 @@ class Admin {
   static Answer done() { return waiting_for(""); }
 
   void serve(const wire::Commander& commander, const wire::EraseCommand& command);
+  void serve(const wire::Commander& commander, const wire::UseReport& report);
   template <class Command>
   void serve(const wire::Commander& commander, const Command& command);
   Answer run(const wire::TrimCommand& command);
@@ -52,6 +54,7 @@ class Admin {
   Answer run(const wire::RemoveCommand& command);
   Answer run(const wire::ReplaceCommand& command);
   Answer run(const wire::DatedChange& command);
+  Answer run(const wire::QuotaCommand& command);
   std::optional<std::string> obstacle_to(const Member& newcomer) const;
   // Refuses the change if it would cost a shard one of its replicas.
   std::optional<Answer> refuse_shrinking(const entry::Membership& next, const std::vector<Pin>& pins) const;
@@ -74,6 +77,7 @@ class Admin {
   raft::Raft& raft_;
   const Progress& progress_;
   WindowKeeper& window_keeper_;
+  QuotaKeeper& quota_keeper_;
   const SequencerOptions& options_;
   Eraser eraser_;
   std::deque<Waiting> waiting_;

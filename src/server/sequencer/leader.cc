@@ -39,7 +39,7 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
       timekeeper_(env, clock, raft),
       trimmer_(raft.tip(), progress_, timekeeper_),
       window_keeper_(clock, raft, options.id_window),
-      admin_(env, clock, raft, progress_, window_keeper_, options),
+      admin_(env, clock, raft, progress_, window_keeper_, quota_keeper_, options),
       in_touch_at_(clock.now()) {
   // Past this the lead hasn't just gone round: someone kept it, and may have heard those loops.
   const Duration longest_round =
@@ -58,6 +58,8 @@ void Leader::receive(Address from, const Message& message) {
   } else if (auto told = message.as<wire::TellBoundary>();
              told && (role_of(from) == Role::kStorage || role_of(from) == Role::kRelay)) {
     admin_.on_boundary(from, std::move(*told));
+  } else if (const auto page = message.as<wire::FetchReply>()) {
+    quota_keeper_.on_page(*page);
   } else if (const auto pause = message.as<wire::PauseErasures>()) {
     admin_.pause_erasures(pause->duration);
   } else if (const auto twin = message.as<TwinSeen>(); twin && raft_.tip().member_at(twin->loop) != nullptr) {
@@ -140,6 +142,7 @@ void Leader::review() {
     declarations_.poll();
     keep_time();
     window_keeper_.poll();
+    quota_keeper_.poll();
   }
   if (clock_.now() >= chores_at_) do_chores();
 }
@@ -281,6 +284,7 @@ void Leader::describe(Health& health) const {
   health.gauge("shards_stalled", "Shards that can't take appends.",
                std::ranges::count_if(shards, [](const auto& shard) { return !shard.problem.empty(); }));
   health.counter("shard_failovers_total", "Failed primaries replaced in this term.", failover_.count());
+  quota_keeper_.describe(health);
 }
 
 }  // namespace metalog

@@ -12,7 +12,7 @@ constexpr size_t kCountedAtOnce = 4096;
 
 class Lister {
  public:
-  Lister(TagHistory& history, Bytes prefix) : history_(history), prefix_(prefix) {}
+  Lister(TagHistory& history, Bytes prefix, SeqNum upto) : history_(history), prefix_(prefix), upto_(upto) {}
 
   bool is_full() const { return held_ == kMaxHeldTags || counted_ >= kMaxCountedRecords; }
 
@@ -23,6 +23,7 @@ class Lister {
     Lookup lookup = history_.hold(tag, hold);
     if (lookup == Lookup::kReady && hold.state() != HoldState::kHeld) return lookup;
     ++held_;
+    if (lookup == Lookup::kReady && hold.floor() > upto_) return lookup;
     if (lookup == Lookup::kReady) lookup = history_.name_of(tag, hold.newest(), name);
     if (lookup != Lookup::kReady || !name.starts_with(prefix_)) return lookup;
     return measure(tag, std::max(after, hold.floor() - 1),
@@ -35,7 +36,8 @@ class Lister {
  private:
   Lookup measure(const TagKey& tag, SeqNum after, wire::HeldTag& held) {
     for (; counted_ < kMaxCountedRecords; after = postings_.back().seq) {
-      const Lookup lookup = history_.find_held(tag, {.after = after, .limit = kCountedAtOnce}, postings_);
+      const Lookup lookup =
+          history_.find_held(tag, {.after = after, .upto = upto_, .limit = kCountedAtOnce}, postings_);
       if (lookup != Lookup::kReady || postings_.empty()) return lookup;
       if (held.records == 0) {
         held.first = postings_[0].seq;
@@ -51,6 +53,7 @@ class Lister {
 
   TagHistory& history_;
   const Bytes prefix_;
+  const SeqNum upto_;  // Later records aren't counted.
   size_t held_ = 0;
   size_t counted_ = 0;
   std::vector<Posting> postings_;
@@ -63,7 +66,7 @@ Lookup list_held(const Context& context, TagHistory& history, const wire::Fetch&
   std::optional<TagKey> cursor = fetch.tag;
   std::vector<ListedTag> tags;
   Lookup lookup = history.holds().tags(context.state().tail() + 1, cursor, tags);
-  Lister lister(history, fetch.id);
+  Lister lister(history, fetch.id, fetch.upto);
   // It goes on after a lookup that must wait, so that the loads overlap.
   for (const auto& [tag, is_stored] : tags) {
     // The rest of a count gets a page of its own, so the engine's page stays bounded too.

@@ -23,7 +23,7 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const 
 }
 
 Ruling Admission::rule(const Proposal& proposal) {
-  const auto& [since, forgotten_before, ordered, if_last, change, upto] = proposal.conditions;
+  const auto& [since, forgotten_before, ordered, if_last, change, upto, room] = proposal.conditions;
   const Trims& trims = context_.state().trims();
   if (trims.before < since || trims.forgotten_before() < forgotten_before) return {Ruling::Kind::kWait};
   if (const std::optional<Ruling> ruling = rule_on_keys(proposal)) return *ruling;
@@ -61,7 +61,7 @@ std::optional<Ruling> Admission::rule_on_keys(const Proposal& proposal) {
 }
 
 Ruling Admission::rule_on_records(const Proposal& proposal) {
-  const auto& [since, forgotten_before, ordered, if_last, change, upto] = proposal.conditions;
+  const auto& [since, forgotten_before, ordered, if_last, change, upto, room] = proposal.conditions;
   const Trims& trims = context_.state().trims();
   CHECK(!proposal.records.empty() && !is_command(change));
   CHECK(since <= trims.before && forgotten_before <= trims.forgotten_before() &&
@@ -70,6 +70,8 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
   if (ruling.kind == Ruling::Kind::kAdmit && if_last)
     ruling = rule_on_condition(proposal.tag, *if_last, proposal.conditions);
   if (ruling.kind != Ruling::Kind::kAdmit) return ruling;
+  if (const auto refusal = room == wire::QuotaRoom::kSome ? std::nullopt : rule_on_quota(proposal))
+    return *refusal;
   if (const auto refusal = rule_on_plain_result(proposal)) return *refusal;
   if (change == wire::HoldChange::kNone) return ruling;
   if (change == wire::HoldChange::kHold) return rule_on_start(proposal);

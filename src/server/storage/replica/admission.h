@@ -21,6 +21,7 @@ struct Conditions {
   std::optional<SeqNum> if_last;
   wire::HoldChange hold{};
   SeqNum upto;
+  wire::QuotaRoom room{};
 };
 
 // Views of a request's records, which share a home tag.
@@ -100,6 +101,7 @@ class Admission {
   Ruling rule_on_start(const Proposal& proposal);
   Ruling rule_on_hand_over(const Proposal& proposal);
   std::optional<Ruling> rule_on_plain_result(const Proposal& proposal);
+  std::optional<Ruling> rule_on_quota(const Proposal& proposal);
   Ruling refuse_as_ended(SeqNum result) const;
   Ruling rule_on_release(const Proposal& proposal);
   Ruling rule_on_command(const Proposal& proposal);

@@ -1,0 +1,23 @@
+# Quotas are counted by engines, summed by the leader, and applied by primaries
+
+## The problem
+[Fair shares](admission.md) divide what is busy, and do nothing about what fills up. In `one-tenant-fills-the-disks`, one tenant appended until every shard refused everyone.
+
+## The choices
+Only the chosen column was built, so the rest is reasoning.
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| Who knows a record's tenant? | Only the engine that appends it. The leader files the reported bytes under the tail of that moment, and a trim drops them. | The log. That is exact, but costs every record a field and every format a version. |
+| What about held records? | The leader walks the lists of held tags, and counts what lies below the trim point by prefix. One entry drops the trimmed bytes and sets the held ones. | Dropping trimmed bytes at once: a tenant that holds everything would get its whole quota again at each trim, until the next walk. A separate limit on held bytes: two numbers to choose, and a record counts twice. |
+| Who refuses? | The primary, told by one byte of the request. | The engine. It would refuse the repeat of an append that had landed, so its caller could never learn the outcome. It also can't tell a workflow's step from a plain record. |
+| How do workflows end? | A reserve of a quarter, only for held tags, tags with an `input`, and children's starts. | Letting only the releasing append pass, since a workflow needs its remaining steps first. No bound, since any program can hold a tag. |
+| How is a rate divided? | Each engine loop has the whole rate until the tenant owes half a second of it at the leader. Then they get shares by demand, which shrink as the debt grows. | Fixed shares by demand: a tenant far below its quota would be refused whenever its load moved to another engine. Shares in the metalog: an entry for every change of load. |
+| Which error? | `overloaded` and `disk_full`, with the quota in the message. | A new code, which older clients wouldn't know. |
+
+A tenant without a quota costs one test of a pointer for each request, and two more for an append. A cluster without any sends no reports and writes no entries.
+
+## Limits
+- An engine that dies loses up to 200 ms of its counts, and so does a leader. A report whose answer a dying leader lost is counted twice.
+- A walk needs every shard. While one is down, trims give nothing back.
+- A workflow that needs more than the reserve waits for an operator, since even its cancellation is an append.

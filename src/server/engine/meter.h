@@ -1,0 +1,69 @@
+// What one loop of an engine lets a tenant with a quota do, and what the tenant has used there.
+#pragma once
+
+#include <algorithm>
+
+#include "common/wire/quota.h"
+#include "common/wire/shard.h"
+
+namespace metalog::engine {
+
+class Meter {
+ public:
+  // False if the loop's share of the rate is used up.
+  [[nodiscard]] bool take_call(Time now) {
+    const double seconds = (now - std::exchange(paid_until_, now)) / 1.0s;
+    debt_ = quota_.rate == 0 ? 0 : std::max(debt_ - rate_ * seconds, 0.0);
+    if (quota_.rate > 0 && debt_ >= rate_) {  // It may be one second ahead.
+      ++unreported.refused_calls;
+      return false;
+    }
+    charge(1);
+    return true;
+  }
+  void add_transfer(size_t size_bytes) { charge(size_bytes / wire::kBytesForEachCall); }
+  const wire::Quota& quota() const { return quota_; }
+  void set_quota(const wire::Quota& quota) {
+    quota_ = quota;
+    set_rate_share(rate_share_);
+  }
+  // The debt stays the same in seconds, so a new share gives no new burst, and takes none back.
+  void set_rate_share(uint32_t share) {
+    rate_share_ = std::clamp(share, 1U, wire::Allowance::kWholeRate);
+    const double rate = static_cast<double>(quota_.rate) * rate_share_ / wire::Allowance::kWholeRate;
+    if (rate != rate_) debt_ = rate_ == 0 ? 0 : rate * std::min(debt_ / rate_, kMostSecondsOwed);
+    rate_ = rate;
+  }
+  bool is_held_back() const { return rate_share_ < wire::Allowance::kWholeRate; }
+
+  uint64_t stored_bytes() const {
+    return known_bytes + reported_bytes + unreported.appended_bytes + pending_bytes;
+  }
+  wire::QuotaRoom room() const {
+    const uint64_t limit = quota_.stored_bytes;
+    if (limit == 0 || stored_bytes() < limit) return wire::QuotaRoom::kSome;
+    return stored_bytes() < limit + limit / 4 ? wire::QuotaRoom::kReserve : wire::QuotaRoom::kNone;
+  }
+
+  uint64_t known_bytes = 0;     // To the leader.
+  Time told_at = Time::min();   // When the leader last said so itself, ahead of the metalog.
+  uint64_t reported_bytes = 0;  // In the report that awaits its answer.
+  wire::TenantUse unreported;
+  uint64_t pending_bytes = 0;  // Of appends in flight.
+
+ private:
+  static constexpr double kMostSecondsOwed = 2;  // The leader collects the rest.
+
+  void charge(uint64_t calls) {
+    debt_ += static_cast<double>(calls);
+    unreported.calls += calls;
+  }
+
+  wire::Quota quota_;
+  uint32_t rate_share_ = wire::Allowance::kWholeRate;
+  double rate_ = 0;  // This loop's.
+  double debt_ = 0;  // In calls.
+  Time paid_until_{};
+};
+
+}  // namespace metalog::engine

@@ -1,0 +1,75 @@
+#include "server/sequencer/held_census.h"
+
+#include "common/wire/workflow.h"
+
+namespace metalog {
+namespace {
+
+constexpr Duration kPageTimeout = 200ms;
+
+}  // namespace
+
+HeldCensus::HeldCensus(Env& env, const State& state)
+    : env_(env),
+      state_(state),
+      fetch_{.route = {.engine = env.self, .token = env.random.next()},
+             .upto = state.trims().before - 1,
+             .min_through = state.tail(),
+             .lists_held = true,
+             .tenant = kDispatcherTenant} {
+  for (const QuotaAccount& account : state.quotas().accounts) {
+    counts_[account.tenant] = {account.quota.prefixes};
+    for (const std::string& prefix : account.quota.prefixes) {
+      tenants_.emplace(prefix, account.tenant);
+      prefix_sizes_.insert(prefix.size());
+    }
+  }
+  if (tenants_.empty() || fetch_.upto == SeqNum()) fetch_.shard = state.shard_count();
+}
+
+void HeldCensus::poll() {
+  if (done() || env_.now < ask_at_) return;
+  ask_at_ = env_.now + kPageTimeout;
+  const ShardState& shard = state_.shard(fetch_.shard);
+  const bool asks_primary = tries_ == 0 && shard.primary != Address();
+  fetch_.route.replica = asks_primary ? shard.primary : shard.replicas[tries_ % shard.replicas.size()];
+  fetch_.route.sent = wire::Timestamp::of(env_.now);
+  fetch_.incarnation = state_.incarnations().current_in_short();
+  env_.send(fetch_.route.replica, fetch_);
+  ++tries_;
+}
+
+void HeldCensus::on_reply(const wire::FetchReply& reply) {
+  if (done() || reply.route.token != fetch_.route.token || reply.status != wire::FetchStatus::kOk ||
+      reply.through < fetch_.min_through)
+    return;
+  const std::optional<wire::HeldPage> page = decode<wire::HeldPage>(reply.items);
+  if (!page) return;
+  for (const wire::HeldTag& held : page->tags) add(held);
+  const std::optional<TagKey> next = decode<TagKey>(page->cursor);
+  fetch_.tag = next.value_or(TagKey());
+  fetch_.after = next ? reply.cut_at.value_or(SeqNum()) : SeqNum();
+  if (!next) ++fetch_.shard;
+  ++fetch_.route.token;
+  tries_ = 0;
+  ask_at_ = {};
+}
+
+void HeldCensus::add(const wire::HeldTag& held) {
+  if (held.bytes == 0 || wire::is_dispatchers(held.tag)) return;
+  std::set<TenantId> owners;
+  for (const size_t size : prefix_sizes_) {
+    const auto [begin, end] = tenants_.equal_range(Bytes(held.tag).substr(0, size));
+    for (auto next = begin; next != end; ++next) owners.insert(next->second);
+  }
+  for (const TenantId owner : owners) counts_[owner].bytes += held.bytes;
+}
+
+std::optional<uint64_t> HeldCensus::bytes_of(const QuotaAccount& account) const {
+  CHECK(done());
+  const auto found = counts_.find(account.tenant);
+  if (found == counts_.end() || found->second.prefixes != account.quota.prefixes) return std::nullopt;
+  return found->second.bytes;
+}
+
+}  // namespace metalog

@@ -1,0 +1,110 @@
+"""An admin sets quotas on a running cluster, and every client is told which one it has met."""
+
+import json
+import os
+import subprocess
+import unittest
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import metalog
+from local_cluster import METALOG
+from metalog import workflow
+from secure_cluster import SecureCluster
+from watching import PATIENCE_S, eventually, fetch
+
+NODE_APPENDS = """
+import { Client } from "metalog";
+const client = new Client({ retry: false });
+await client.append("acme/plain", "x").catch((error) => console.log(error.message));
+await client.close();
+"""
+FULL = "tenant acme is over its quota of 1048576 stored bytes"
+
+
+class Quotas(unittest.TestCase):
+    def setUp(self):
+        self.cluster = SecureCluster("--engines", "1", "--shards", "2")
+        self.addCleanup(self.cluster.close)
+        self.admin = self.cluster.token("--all")
+        self.token = self.cluster.token("--tenant", "acme", "--read", "acme/", "--append", "acme/")
+        self.engine = self.cluster.nodes("engine")[0]
+
+    def do(self, *words):
+        return self.cluster.run(*words, "--token", self.admin, "--timeout", str(PATIENCE_S))
+
+    def client(self, **options):
+        client = metalog.Client(self.engine["address"], token=self.token, timeout=PATIENCE_S, **options)
+        return self.enterContext(client)
+
+    def http(self, method, target, token, data=None):
+        headers = {"Authorization": f"Bearer {token}"}
+        request = urllib.request.Request(self.engine["http"] + target, data, headers, method=method)
+        try:
+            with urllib.request.urlopen(request) as answer:
+                return answer.status, answer.read().decode()
+        except urllib.error.HTTPError as error:
+            return error.code, error.read().decode()
+
+    def change(self, method, query, token=None):
+        return self.http(method, f"/v1/quotas?timeout={PATIENCE_S}&{query}", token or self.admin)[0]
+
+    def output(self, *command):
+        variables = os.environ | {"METALOG_ENDPOINT": self.engine["address"], "METALOG_TOKEN": self.token}
+        done = subprocess.run(
+            command, env=variables, cwd=Path(__file__).parent, capture_output=True, text=True
+        )
+        return done.stdout + done.stderr
+
+    @staticmethod
+    def refusal(call):
+        try:
+            call()
+        except metalog.MetalogError as error:
+            return str(error)
+        return ""
+
+    def test_a_full_tenants_workflow_ends_and_a_trim_makes_room(self):
+        self.do("quota", "set", "acme", "--stored", "1MiB", "--prefix", "acme/")
+        once, patient = self.client(retry=False), self.client()
+
+        def fill(_key):
+            append = lambda: once.append("acme/plain", b"x" * 100_000)  # noqa: E731
+            eventually("it is full", lambda: FULL in self.refusal(append))
+
+        def ship(context, _input):
+            context.step("fill", fill)
+            return context.step("bill", lambda _key: "billed")
+
+        self.assertEqual(workflow.run(patient, "acme/1", ship, None), "billed")
+        attempts = {
+            "TypeScript": lambda: self.output("node", "--input-type=module", "-e", NODE_APPENDS),
+            "C++": lambda: self.output(METALOG, "append", "acme/plain", "x", "--timeout", "1"),
+            "HTTP": lambda: self.http("POST", "/v1/records?tag=acme/plain&timeout=1", self.token, b"x")[1],
+        }
+        for name, attempt in attempts.items():
+            eventually(f"{name} is refused", lambda attempt=attempt: FULL in attempt())
+
+        eventually(
+            "status shows it", lambda: self.cluster.status()["quotas"][0]["usage"]["stored_bytes"] >> 19
+        )
+        self.assertRegex(self.do("quota", "list"), r"acme +\d+ +\d+KiB of 1MiB +0KiB +acme/\*")
+        urls = [node["http"] + "/metrics" for node in self.cluster.nodes("sequencer")]
+        sample = 'metalog_tenant_stored_bytes_limit{loop="0",tenant="acme"} 1048576'
+        eventually("the metrics show it", lambda: any(sample in fetch(url)[1] for url in urls))
+        self.do("trim", "--before", str(int(self.do("tail")) + 1))
+        patient.append("acme/plain", b"x")
+
+    def test_only_an_admin_sets_a_rate_over_http(self):
+        self.assertEqual(self.change("PUT", "tenant=acme&rate=1", self.token), 403)
+        for bad in "rate=1", "tenant=a", "tenant=a&rate=0", "tenant=a&stored_bytes=9", "tenant=%ff&rate=1":
+            self.assertEqual(self.change("PUT", bad), 400, bad)
+        self.assertEqual(self.change("PUT", "tenant=acme&rate=1&if_version=0"), 200)
+        self.assertEqual(self.change("DELETE", "tenant=acme&if_version=0"), 409)
+        self.assertEqual(json.loads(self.do("quota", "list", "--json"))[0]["rate"], 1)
+        once = self.client(retry=False)
+        tails = lambda: [once.tail() for _ in range(20)]  # noqa: E731
+        eventually("it is refused", lambda: "quota of 1 calls a second" in self.refusal(tails))
+        self.assertEqual(self.do("quota", "remove", "acme"), "")
+        eventually("it is free", lambda: not self.refusal(tails))

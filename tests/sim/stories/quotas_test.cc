@@ -1,0 +1,206 @@
+// A tenant's quota holds over all engines, through trims, holds and failures, and touches nobody else.
+#include <deque>
+
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::HasSubstr;
+using testing::Le;
+using enum wire::HoldChange;
+
+constexpr size_t kRecordBytes = 1000;
+constexpr uint64_t kLimit = 100 * kRecordBytes;
+
+class TenantQuotas : public Story {
+ protected:
+  TenantQuotas() : Story({.engines = 3, .relays = 1}) {
+    for (size_t i = 0; i < 3; ++i) {
+      acme.emplace_back(cluster.world(), cluster.evidence(), cluster.state(), engine(i).host());
+      engine(i).host().tenants[acme.back().address()] = tenant_named("acme");
+    }
+  }
+
+  void set(const wire::Quota& quota) {
+    ASSERT_TRUE(engine(0).insist(wire::QuotaCommand{quota}).ok());
+    cluster.run_for(100ms);
+  }
+  void limit_bytes() { set({.tenant = "acme", .stored_bytes = kLimit, .prefixes = {"acme/"}}); }
+
+  wire::QuotaStatus usage() {
+    cluster.run_for(3s);
+    return decode<wire::QuotaList>(engine(0).insist(wire::QuotaCommand{}).text).value().quotas.at(0);
+  }
+
+  // With its tag and ID, it takes kRecordBytes.
+  Append record(const std::string& target, wire::HoldChange hold = kNone) {
+    const std::string id = text(++ids_);
+    return append_of(target, id,
+                     {.data = std::string(kRecordBytes - 7 - target.size() - id.size(), 'd'), .hold = hold});
+  }
+
+  // Appends until it is refused, and returns how many records that made.
+  size_t fill(const std::function<Append()>& next, size_t engines = 1) {
+    for (size_t count = 0; count < 1000; ++count) {
+      const Answer answer = acme[count % engines].call(next());
+      if (answer.ok()) continue;
+      EXPECT_EQ(answer.error, ErrorCode::kDiskFull);
+      EXPECT_THAT(answer.text, HasSubstr("tenant acme is over its quota of 100000 stored bytes"));
+      return count;
+    }
+    return SIZE_MAX;
+  }
+  size_t fill(const std::string& target = "acme/plain") {
+    return fill([&] { return record(target); });
+  }
+
+  // Offers so many reads a second to each engine, and returns how many each served.
+  std::vector<size_t> offer(const std::vector<size_t>& rates, Duration duration) {
+    std::vector<size_t> served(rates.size());
+    for (Duration left = duration; left > 0s; left -= 20ms) {
+      for (size_t i = 0; i < rates.size(); ++i) {
+        for (size_t j = 0; j < rates[i] / 50; ++j) {
+          acme[i].start(Read{.limit = 0}, 1s, [&served, i](const Answer& answer) {
+            if (answer.ok()) return void(++served[i]);
+            EXPECT_THAT(answer.text, HasSubstr("tenant acme is over its quota of 300 calls a second"));
+          });
+        }
+      }
+      cluster.run_for(20ms);
+    }
+    cluster.run_for(100ms);
+    return served;
+  }
+
+  std::deque<Client> acme;
+
+ private:
+  size_t ids_ = 0;
+};
+
+TEST_F(TenantQuotas, AFullTenantIsRefusedOnEveryEngineUntilATrimAndOthersAreNot) {
+  limit_bytes();
+  EXPECT_EQ(fill(), 100);
+  EXPECT_EQ(usage().stored_bytes, kLimit);
+  EXPECT_EQ(acme[1].call(record("acme/other")).error, ErrorCode::kDiskFull);
+  EXPECT_EQ(acme[1].read("acme/plain").records.size(), 100);
+  append(tag, "another tenant's");
+
+  trim(engine(0).tail() + 1);
+  EXPECT_EQ(usage().stored_bytes, 0);
+  EXPECT_EQ(fill(), 100);
+  set({"acme"});
+  EXPECT_TRUE(acme[0].call(record("acme/plain")).ok());
+}
+
+TEST_F(TenantQuotas, EnginesShareOneLimit) {
+  limit_bytes();
+  const auto slowly = [&] {
+    cluster.run_for(50ms);
+    return record("acme/plain");
+  };
+  const size_t count = fill(slowly, 3);
+  EXPECT_THAT(count, AllOf(Ge(100), Le(110)));
+  EXPECT_EQ(usage().stored_bytes, count * kRecordBytes);
+}
+
+TEST_F(TenantQuotas, RepeatsAreAnsweredAndCostNothingButFurtherTagsDo) {
+  limit_bytes();
+  const Append first = record("acme/plain");
+  const SeqNum seq = acme[0].call(first).seq;
+  EXPECT_TRUE(acme[1].call(first).duplicate);
+  EXPECT_EQ(usage().stored_bytes, kRecordBytes);
+  Append linked = record("acme/plain");
+  linked.records[0].also = {"acme/b", "acme/c"};
+  ASSERT_TRUE(acme[0].call(linked).ok());
+  EXPECT_EQ(fill(), 96);
+  EXPECT_EQ(acme[0].call(first).seq, seq);
+}
+
+TEST_F(TenantQuotas, HeldRecordsCountUntilTheyAreReleased) {
+  limit_bytes();
+  for (int i = 0; i < 600; ++i) append(text("others/", i), "held", {.hold = kHold});
+  for (int i = 0; i < 60; ++i) ASSERT_TRUE(acme[0].call(record(text("acme/", i % 2), kHold)).ok());
+  EXPECT_EQ(fill(), 40);
+  trim(engine(0).tail() + 1);
+  const wire::QuotaStatus status = usage();
+  EXPECT_THAT(status.held_bytes, AllOf(Ge(60 * kRecordBytes), Le(62 * kRecordBytes)));
+  EXPECT_EQ(status.stored_bytes, status.held_bytes);
+
+  ASSERT_TRUE(acme[0].call(record("acme/1")).ok());
+  EXPECT_EQ(usage().stored_bytes, status.held_bytes + kRecordBytes);
+  ASSERT_TRUE(acme[0].insist(Release{"acme/0"}).ok());
+  EXPECT_THAT(usage().held_bytes, AllOf(Ge(30 * kRecordBytes), Le(31 * kRecordBytes)));
+}
+
+TEST_F(TenantQuotas, OnlyWorkThatHasBegunMayUseTheReserve) {
+  const auto start = [](const std::string& id, const std::vector<std::string>& parent = {}) {
+    return Append{.tag = id, .records = {{"input", "{}"}, {"workflow/start", "{}", parent}}, .hold = kHold};
+  };
+  limit_bytes();
+  ASSERT_TRUE(acme[0].call(start("acme/begun")).ok());
+  ASSERT_TRUE(acme[0].call(start("acme/endless")).ok());
+  ASSERT_TRUE(acme[0].append("acme/unheld", "input").ok());
+  fill();
+
+  EXPECT_EQ(acme[0].call(start("acme/new")).error, ErrorCode::kDiskFull);
+  EXPECT_TRUE(acme[0].append("acme/unheld", "step/1").ok());
+  EXPECT_TRUE(acme[0].append("acme/begun", "step/1").ok());
+  EXPECT_TRUE(acme[0].call(start("acme/child", {"acme/begun"})).ok());
+  EXPECT_TRUE(acme[0].append("acme/begun", "signal/go", {.hold = kHoldIfNew}).ok());
+  EXPECT_TRUE(acme[0].insist(append_of("acme/begun", "result", {.hold = kRelease})).ok());
+  EXPECT_EQ(fill("acme/endless"), 25);
+  EXPECT_TRUE(acme[0].insist(Release{"acme/endless"}).ok());
+}
+
+TEST_F(TenantQuotas, UsageIsCountedOnceThoughAnswersAreLostAndOutlastsAPowerLoss) {
+  limit_bytes();
+  const size_t filter = cluster.drop({.types = {wire::AdminReply::kType}});
+  EXPECT_EQ(fill(), 100);
+  cluster.run_for(2s);
+  network().remove_filter(filter);
+  EXPECT_EQ(usage().stored_bytes, kLimit);
+
+  append_many(tag, 300);  // Enough for a snapshot.
+  cluster.power_cycle_all();
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_EQ(usage().stored_bytes, kLimit);
+  Client fresh(cluster.world(), cluster.evidence(), cluster.state(), engine(1).host());
+  engine(1).host().tenants[fresh.address()] = tenant_named("acme");
+  EXPECT_EQ(fresh.call(record("acme/plain")).error, ErrorCode::kDiskFull);
+}
+
+TEST_F(TenantQuotas, ARateHoldsOverAllEnginesAndComesBackWhole) {
+  set({.tenant = "acme", .rate = 300});
+  EXPECT_THAT(offer({200, 50, 0}, 2s), ElementsAre(400, 100, 0));
+  EXPECT_THAT(offer({0, 0, 250}, 2s), ElementsAre(0, 0, 500));
+  const std::vector<size_t> served = offer({600, 300, 100}, 10s);
+  EXPECT_THAT(served[0] + served[1] + served[2], AllOf(Ge(2900), Le(3600)));
+  EXPECT_GT(served[2], 200);
+  for (int i = 0; i < 1000; ++i) ASSERT_TRUE(engine(0).call(Read{.limit = 0}).ok());
+  cluster.run_for(3s);
+  EXPECT_THAT(offer({0, 0, 250}, 2s), ElementsAre(0, 0, 500));
+}
+
+TEST_F(TenantQuotas, LargeAnswersCountAgainstTheRate) {
+  append(tag, "large", {.data = std::string(10 * wire::kBytesForEachCall, 'd')});
+  set({.tenant = "acme", .rate = 50});
+  size_t served = 0;
+  while (served < 50 && acme[0].latest(tag).ok()) ++served;
+  EXPECT_THAT(served, AllOf(Ge(4), Le(6)));
+}
+
+TEST_F(TenantQuotas, ALateCommandUndoesNoLaterOne) {
+  const wire::QuotaCommand first{wire::Quota{.tenant = "acme", .rate = 1}, MetaIndex()};
+  EXPECT_TRUE(engine(0).call(first).ok());
+  EXPECT_TRUE(engine(1).call(first).ok());
+  set({.tenant = "acme", .rate = 2});
+  EXPECT_EQ(engine(1).call(first).error, ErrorCode::kConflict);
+  EXPECT_EQ(usage().quota.rate, 2);
+}
+
+}  // namespace
+}  // namespace metalog::sim
