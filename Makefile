@@ -67,7 +67,7 @@ format: .tools/ruff node_modules/.package-lock.json
 	tools/install-packages tools/lint-packages.txt
 	git ls-files -z '*.h' '*.cc' | xargs -0 clang-format -i
 	.tools/ruff/bin/ruff format .
-	git ls-files -z '*.js' '*.ts' | xargs -0 node_modules/.bin/prettier --log-level warn --write
+	git ls-files -z '*.js' '*.ts' '*.css' | xargs -0 node_modules/.bin/prettier --log-level warn --write
 
 # What the scripts in bench/peers need.
 peers: build typescript

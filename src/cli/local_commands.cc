@@ -7,6 +7,7 @@
 #include "cli/cluster/bring_up.h"
 #include "cli/function_flags.h"
 #include "cli/validators.h"
+#include "server/http/console_pages.h"
 #include "server/node/local_endpoints.h"
 
 namespace metalog::cli {
@@ -76,6 +77,10 @@ void print_summary(const UpFlags& flags, const Config& config, const Started& st
     std::cout << "  " << node.name << "  " << node.address.text() << "  " << config.http_url(node) << '\n';
   }
   if (shown > kShownEngines) std::cout << "  and " << shown - kShownEngines << " more engines\n";
+  const auto engine = std::ranges::find_if(
+      config.nodes, [](const NodeConfig& node) { return node.role == Role::kEngine && node.http; });
+  if (engine != config.nodes.end())
+    std::cout << "Its console is at " << config.http_url(*engine) << http::kConsolePath << '\n';
   for (const dispatcher::Function& function : config.functions)
     std::cout << "It calls " << function.url << " for the workflows " << function.prefix << "*\n";
 }

@@ -25,6 +25,7 @@ int run(int argc, char** argv) {
 
   add_local_commands(app);
   add_status_command(app);
+  add_console_command(app);
   add_record_commands(app);
   add_workflow_commands(app);
   add_function_commands(app);

@@ -1,1 +1,1 @@
-metalog_library(http metalog_workflows metalog_objects metalog_json metalog_runtime)
+metalog_library(http metalog_console metalog_workflows metalog_objects metalog_json metalog_runtime)

@@ -48,7 +48,8 @@ std::string header_of(const Response& response, bool old_client, bool closing) {
   const auto add = [&](const auto&... parts) { (out.append(parts), ...); };
   add(old_client ? "HTTP/1.0 " : "HTTP/1.1 ", std::to_string(response.status), " ",
       beast::http::obsolete_reason(beast::http::int_to_status(response.status)));
-  add("\r\nDate: ", date_now(), "\r\nContent-Type: ", response.content_type, "\r\nCache-Control: no-store");
+  add("\r\nDate: ", date_now(), "\r\nContent-Type: ", response.content_type, "\r\nCache-Control: no-store",
+      response.headers);
   if (!response.allow.empty()) add("\r\nAllow: ", response.allow);
   if (response.mark.life != 0) add("\r\nMetalog-Mark: ", text_of(response.mark));
   if (!response.since.empty()) add("\r\nMetalog-Since: ", response.since);

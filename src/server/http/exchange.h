@@ -27,6 +27,7 @@ struct Request {
   std::vector<std::string> idempotency_keys;
   std::string precondition;  // The name of a header such as If-Match, if it has one.
   bool from_web_page = false;
+  bool from_console = false;  // It has the header Metalog-Console.
   std::string body;
   Time arrived_after{};
 };
@@ -39,6 +40,7 @@ struct Response {
   client::Mark mark{};                   // For the header Metalog-Mark, unless its life is zero.
   std::string since;                     // For the header Metalog-Since.
   std::optional<client::Error> error{};  // For a caller of the binary protocol. Every failure has one.
+  std::string_view headers{};            // Further ones, each after a line break.
 };
 
 using Respond = std::function<void(Response)>;

@@ -70,6 +70,8 @@ void RequestParser::on_header_field(Field field, Text name, Text value, Error& e
     request_.idempotency_keys.emplace_back(value);
   } else if (beast::iequals(name, "Sec-Fetch-Site")) {
     request_.from_web_page |= !value.empty() && value != "none";
+  } else if (beast::iequals(name, "Metalog-Console")) {
+    request_.from_console = true;
   } else if (field == if_ || beast::iequals(name.substr(0, 3), "If-")) {
     request_.precondition = name;
   }

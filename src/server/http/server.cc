@@ -12,6 +12,7 @@
 
 #include "server/http/api.h"
 #include "server/http/connection.h"
+#include "server/http/console_pages.h"
 #include "server/http/monitoring.h"
 #include "server/http/web_pages.h"
 #include "server/http/wire_call.h"
@@ -129,11 +130,12 @@ class Worker final : public Service {
       auto refused = options_.security == nullptr ? refuse_web_page(request, loopback_) : std::nullopt;
       return refused ? Admission(std::move(*refused)) : Anyone();
     }
-    if (api_) return api_->admit(request, loopback_);
+    if (api_) return is_for_console_page(request) ? Anyone() : api_->admit(request, loopback_);
     return refusal(404, "not_found", "this node serves only /healthz, /metrics and /trace: ask an engine");
   }
 
   Call serve(const Request& request, const Respond& respond) override {
+    if (is_for_console_page(request)) return respond(console_page(request)), Call();
     const Render render = monitor_for(request);
     if (render == nullptr) return serve_api(request, respond);
     std::vector<Respond>& askers = askers_[render];

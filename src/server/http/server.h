@@ -7,13 +7,18 @@
 
 #include "common/base/result.h"
 #include "common/security/security.h"
+#include "common/wire/admin.h"
 #include "server/objects/queue_sizes.h"
 #include "server/runtime/health.h"
 #include "server/runtime/passed_call.h"
 #include "server/runtime/system.h"
-#include "server/workflows/context.h"
+#include "server/workflows/roster.h"
 
 namespace metalog::http {
+
+// Gives the JSON of `metalog status`.
+using StatusRenderer =
+    std::function<std::string(const wire::ClusterStatus&, std::optional<dispatcher::Overview>)>;
 
 struct ServerOptions {
   HealthSource health;
@@ -28,6 +33,7 @@ struct ServerOptions {
   // The addresses of the configuration's engines, which may include this one.
   std::vector<std::string> listed_engines{};
   std::string own_address{};
+  StatusRenderer render_status{};
   std::shared_ptr<objects::QueueSizes> queue_sizes = std::make_shared<objects::QueueSizes>();
 };
 

@@ -225,7 +225,8 @@ class Node {
          .threads = serves_api() ? config_.http_threads : 1,
          .memory_bytes = config_.engine.memory_bytes,
          .listed_engines = std::move(engines),
-         .own_address = node_.address.text()});
+         .own_address = node_.address.text(),
+         .render_status = options_.render_status});
     if (!server) return server.failure();
     http_ = std::move(*server);
     return {};

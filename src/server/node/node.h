@@ -2,6 +2,7 @@
 // stops it at once.
 #pragma once
 
+#include "server/http/server.h"
 #include "server/node/config.h"
 
 namespace metalog {
@@ -17,6 +18,7 @@ struct NodeOptions {
   // For an engine with no configuration file: nodes that it can ask which cluster this is.
   std::vector<std::string> seeds;
   bool insecure = false;  // No TLS and no tokens, wherever it listens.
+  http::StatusRenderer render_status{};
 };
 
 Status run_node(NodeOptions options);

@@ -1,0 +1,120 @@
+// The parts of the HTTP API's answers that the console uses. docs/openapi.json has the whole.
+
+interface Rights {
+  read: string[];
+  append: string[];
+  signal: string[];
+  admin: boolean;
+}
+
+interface LogRecord {
+  seq: number;
+  tag: string;
+  also: string[];
+  id: string;
+  time: number;
+  data: string;
+}
+
+interface RecordPage {
+  records: LogRecord[];
+  next: number;
+  more: boolean;
+}
+
+interface HeldTag {
+  tag: string;
+  time: number;
+  records: number;
+  bytes: number;
+}
+
+interface QueueSize {
+  depth: number;
+  leased: number;
+  delayed: number;
+  oldest_age_ms: number;
+}
+
+interface WorkflowRow {
+  id: string;
+  state: string;
+  active: number;
+  labels: Record<string, string>;
+  fair_key: string | null;
+  events: string[];
+  until: number | null;
+  error: string | null;
+  step: string | null;
+  halted: boolean;
+}
+
+interface WorkflowPage {
+  workflows: WorkflowRow[];
+  cursor: string | null;
+}
+
+interface Workflow extends WorkflowRow {
+  input: unknown;
+  result: unknown;
+  cancelled: boolean;
+  pending_steps: string[];
+  steps_after_cancel: string[];
+  untaken_count: number;
+  unserved: boolean;
+}
+
+interface WorkflowFunction {
+  prefix: string;
+  url: string;
+  concurrency: number;
+  call_timeout: number;
+  state: string;
+}
+
+interface NodeStatus {
+  name: string;
+  role: string;
+  address: string;
+  domain: string;
+  up: boolean;
+  unreachable: boolean;
+  leader: boolean;
+  learner: boolean;
+  draining: boolean;
+  disk_full: boolean;
+  safe_to_stop: boolean;
+  lag: number;
+  stored_bytes: number;
+  replicas: number;
+  primaries: number;
+}
+
+interface ShardStatus {
+  id: number;
+  primary: string | null;
+  replicas: string[];
+  records: number;
+  under_replicated: boolean;
+  problem: string;
+}
+
+interface ClusterStatus {
+  serving: boolean;
+  problems: string[];
+  tail: number;
+  trimmed_before: number;
+  held_bytes: number;
+  f: number;
+  workflows: { running: number; waiting: number; retrying: number } | null;
+  nodes: NodeStatus[];
+  shards: ShardStatus[];
+}
+
+/** A call's parameters. Empty ones are left out, and a list repeats its name. */
+type Query = Record<string, string | number | boolean | string[] | null | undefined>;
+
+interface PageProps {
+  query: Record<string, string | undefined>;
+  rights: Rights;
+}

@@ -1,0 +1,85 @@
+// What an operator can do to one workflow.
+import { Action, JsonField } from "../action.js";
+import { covers, post, tail } from "../api.js";
+import { html } from "../html.js";
+import { Field } from "../parts.js";
+import { AbandonOption, CancelFields, hasEnded } from "./workflow-parts.js";
+
+/** @typedef {{workflow: Workflow, onDone: () => void}} Props */
+
+const TOO_LATE = "The workflow had ended already.";
+
+/** @param {Props} props */
+function Retry({ workflow: { id, halted }, onDone }) {
+  const act = async (/** @type {Query} */ fields) =>
+    (await post("workflows/retry", { id, ...fields })).retried ? "Its function is being called." : TOO_LATE;
+  return html`
+    <${Action} label="Retry" title="Retry ${id}" act=${act} onDone=${onDone}>
+      <p>
+        Its function is called now, without waiting for the backoff. Steps that have a result don't run again.
+      </p>
+      ${
+        halted &&
+        html`
+          <${AbandonOption} />
+        `
+      }
+    <//>
+  `;
+}
+
+/** @param {Props} props */
+function Signal({ workflow: { id, events }, onDone }) {
+  /** @param {Record<string, string>} fields @param {string} key */
+  const act = async ({ event, value }, key) => {
+    await post("workflows/signal", { id, event }, { body: value.trim() || "null", id: key });
+    return "The signal is sent.";
+  };
+  return html`
+    <${Action} label="Send signal" title="Signal ${id}" act=${act} onDone=${onDone}>
+      <${Field} label="Event" name="event" value=${events[0]} required />
+      <${JsonField} label="Value" name="value" />
+    <//>
+  `;
+}
+
+/** @param {Props} props */
+function Cancel({ workflow: { id }, onDone }) {
+  const act = async (/** @type {Query} */ fields) =>
+    (await post("workflows/cancel", { id, ...fields, upto: await tail() })).cancelled
+      ? "The cancel is recorded."
+      : TOO_LATE;
+  return html`
+    <${Action} label="Cancel workflow" title="Cancel ${id}" look="danger" act=${act} onDone=${onDone}>
+      <p>It is woken to undo its steps and end. A cancel can't be taken back.</p>
+      <${CancelFields} />
+    <//>
+  `;
+}
+
+/** @param {Props & {rights: Rights}} props */
+export function WorkflowActions({ rights, ...props }) {
+  const { id, state } = props.workflow;
+  if (hasEnded(state)) return null;
+  const mayManage = covers(rights.append, id) && state !== "unstarted";
+  return html`
+    ${
+      mayManage &&
+      html`
+        <${Retry} ...${props} />
+      `
+    }
+    ${
+      covers([...rights.append, ...rights.signal], id) &&
+      html`
+        <${Signal} ...${props} />
+      `
+    }
+    ${
+      mayManage &&
+      html`
+        <${Cancel} ...${props} />
+      `
+    }
+  `;
+}
