@@ -1,7 +1,6 @@
 # `make demo` and `make test` work from a clean clone on Debian 12: they install what is missing and build.
 JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 60
-FUZZ_SEED ?= 0
 CONFIGURE = cmake -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 # Many tests run a cluster, so each gets two cores.
 CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 1) / 2 ))
@@ -37,10 +36,10 @@ sanitize-simulated: sanitized-programs
 sanitize-real: sanitized-programs test-packages typescript
 	$(CTEST) --test-dir build-sanitize -LE '^simulated$$'
 
-# Runs each of tests/fuzz for FUZZ_SECONDS, with libFuzzer and the sanitizers. A FUZZ_SEED of 0 draws one.
+# Runs each of tests/fuzz for FUZZ_SECONDS, with libFuzzer and the sanitizers.
 fuzz: build-sanitize/build.ninja
 	ninja -C build-sanitize -j$(JOBS) fuzzers
-	JOBS=$(JOBS) FUZZ_SEED=$(FUZZ_SEED) tests/fuzz/run $(FUZZ_SECONDS)
+	JOBS=$(JOBS) tests/fuzz/run $(FUZZ_SECONDS)
 
 # Makes build/metalog_*.deb and build/libmetalog-dev_*.deb.
 deb: build
