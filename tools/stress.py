@@ -102,10 +102,8 @@ def perform(run: Run) -> bool:
     passed = status in (0, run.properties.get("SKIP_RETURN_CODE", 0))
     if passed:
         Path(log.name).unlink()
-    print(
-        f"{'ok' if passed else f'FAILED ({log.name})'} {run.name} {time.monotonic() - began:.0f} s",
-        flush=True,
-    )
+    verdict = f"FAILED ({log.name})" if not passed else "skipped" if status else "ok"
+    print(f"{verdict} {run.name} {time.monotonic() - began:.0f} s", flush=True)
     return passed
 
 

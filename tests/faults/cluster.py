@@ -210,7 +210,10 @@ class Cluster:
         return status
 
     def leader(self) -> Node:
-        return self.named(next(node["name"] for node in self.status()["nodes"] if node.get("leader")))
+        """A stall may begin an election at any time."""
+        while not (names := [node["name"] for node in self.status()["nodes"] if node.get("leader")]):
+            self.wait_until_healthy()
+        return self.named(names[0])
 
     def require_no_crash(self) -> None:
         for node in self.nodes:

@@ -22,7 +22,9 @@ class WithCluster(unittest.TestCase):
         cluster = ConformanceCluster()
         self.addCleanup(cluster.close)
         self.endpoint = cluster.names["engine0"]
-        self.client = self.enterContext(metalog.Client(self.endpoint, retry=False))
+        self.client = self.enterContext(
+            metalog.Client(self.endpoint, retry=False, timeout=120, silence_limit=60)
+        )
 
     def test_threads_share_a_client(self):
         with ThreadPoolExecutor(8) as threads:
