@@ -119,6 +119,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [fair-calls](fair-calls.md): Queues that take turns, places that dispatchers share, refusals and suspects.
 - [finding-workflows](finding-workflows.md): Lists under a tenant's token, and registering functions.
 - [console](console.md): The web console's library, how it reaches a cluster, and why no other page can drive it.
+- [limits-schedules-and-restarts](limits-schedules-and-restarts.md): Where limited steps queue, where schedules live, and what a restart may copy.
 - [workflow-handlers](workflow-handlers.md): Runs that the cluster calls, and the comparison with Restate.
 - [workflow-ends-and-changes](workflow-ends-and-changes.md): Changed code, signals to ended workflows, and backlogs of signals.
 - [cancels-and-claims](cancels-and-claims.md): What a cancel stops, undos, and the record that precedes each call of a step.

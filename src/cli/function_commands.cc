@@ -1,4 +1,5 @@
-// `metalog functions`: list, register, remove and resume. Each prints the functions as they then are.
+// `metalog functions`, `limits` and `schedules`. Each command is a call of the API, and prints what it
+// answers.
 #include <CLI/CLI.hpp>
 
 #include "cli/streams.h"
@@ -6,68 +7,164 @@
 #include "cli/validators.h"
 #include "cli/workflow_report.h"
 #include "server/runtime/system.h"
+#include "server/workflows/cron.h"
 
 namespace metalog::cli {
 namespace {
 
 struct Arguments {
   Target target;
-  std::string prefix;
-  std::string url;
-  std::string concurrency;
-  std::string call_timeout;
+  std::map<std::string, std::string> parameters;
+  std::vector<std::string> labels;
+  std::string body;
   bool json = false;
 };
 
-Status request(const Arguments& arguments, client::Client& client, Bytes method, Bytes path) {
-  const std::string target = text(
-      path, '?', parameter("prefix", arguments.prefix), parameter("url", arguments.url),
-      parameter("concurrency", arguments.concurrency), parameter("call_timeout", arguments.call_timeout));
-  const auto answer = client.api({.method = method, .target = target, .id = text(random_id())});
-  if (!answer) return failure_of(answer.error());
-  if (arguments.json) return print(answer->body + '\n');
-  std::string out;
-  json::View::of(answer->body)["functions"].for_each_element([&](const json::View& function) {
-    append_escaped(out, function["prefix"].text());
-    append_escaped(out += "*\t", function["url"].text());
-    out += text('\t', function["concurrency"].spelling(), " at once\t", function["call_timeout"].spelling(),
-                " s\t", function["state"].text(), '\n');
-  });
-  return print(out);
+using Columns = std::vector<std::string> (*)(const json::View& row);
+
+std::vector<std::string> of_function(const json::View& function) {
+  return {function["prefix"].text() + '*', function["url"].text(),
+          text(function["concurrency"].spelling(), " at once"),
+          text(function["call_timeout"].spelling(), " s"), function["state"].text()};
+}
+
+std::vector<std::string> of_limit(const json::View& limit) {
+  const auto or_any = [&](Bytes name) {
+    return limit[name].is_null() ? "any number" : limit[name].spelling();
+  };
+  return {limit["prefix"].text() + '*', limit["name"].text(), text(or_any("concurrency"), " at once"),
+          text(or_any("per_second"), " a second")};
+}
+
+std::vector<std::string> of_schedule(const json::View& schedule) {
+  const auto next_s = static_cast<int64_t>(schedule["next"].count() / 1000);
+  return {schedule["prefix"].text(), schedule["cron"].text(), schedule["time_zone"].text(),
+          next_s == 0 ? "paused" : "next " + dispatcher::utc_text(next_s)};
+}
+
+// The commands for one collection of the API.
+class Group {
+ public:
+  Group(CLI::App& app, const char* name, const char* description, Columns columns)
+      : app_(*app.add_subcommand(name, description)->require_subcommand(1)), name_(name), columns_(columns) {}
+
+  Arguments& arguments() const { return *arguments_; }
+
+  CLI::App& add(const char* name, const char* description, Bytes method, Bytes action = "") {
+    command_ = app_.add_subcommand(name, description);
+    arguments_->target.add_options(*command_);
+    command_->add_flag("--json", arguments_->json, "Print JSON");
+    on_run(*command_, [=, *this] {
+      return arguments_->target.with_client(
+          [&](client::Client& client) { return request(client, method, action); });
+    });
+    return *command_;
+  }
+
+  // For the last command. It is the API's parameter of the same name, and is required unless it has dashes.
+  CLI::Option& add_parameter(const std::string& option, const char* description) {
+    const bool is_flag = option.starts_with("--");
+    std::string name = CLI::detail::to_lower(option.substr(is_flag ? 2 : 0));
+    std::ranges::replace(name, '-', '_');
+    CLI::Option& added = *command_->add_option(option, arguments_->parameters[name], description);
+    return *(is_flag ? added.check(not_empty()) : added.required());
+  }
+
+ private:
+  Status request(client::Client& client, Bytes method, Bytes action) const {
+    std::string target = text("/v1/", name_, action, '?');
+    for (const auto& [name, value] : arguments_->parameters) target += parameter(name, value);
+    for (const std::string& label : arguments_->labels) target += parameter("label", label);
+    for (std::string cursor;;) {
+      const auto answer = client.api({.method = method,
+                                      .target = target + parameter("cursor", cursor),
+                                      .body = arguments_->body,
+                                      .id = text(random_id())});
+      if (!answer) return failure_of(answer.error());
+      const auto content = json::View::of(answer->body);
+      cursor = content["cursor"].text();
+      Status printed = print(arguments_->json ? answer->body + '\n' : lines_for(content));
+      if (!printed || cursor.empty()) return printed;
+    }
+  }
+
+  // An answer has a list of rows, or is one.
+  std::string lines_for(const json::View& answer) const {
+    std::string out;
+    const auto add_line = [&](const json::View& row) {
+      for (const std::string& column : columns_(row)) {
+        append_escaped(out, column);
+        out += '\t';
+      }
+      out.back() = '\n';
+    };
+    answer["prefix"].exists() ? add_line(answer) : void(answer[name_].for_each_element(add_line));
+    return out;
+  }
+
+  CLI::App& app_;
+  const Bytes name_;
+  const Columns columns_;
+  const std::shared_ptr<Arguments> arguments_ = std::make_shared<Arguments>();
+  CLI::App* command_ = nullptr;
+};
+
+constexpr const char* kPrefixHelp = "Of its workflows' IDs. '' is all";
+
+void add_functions(CLI::App& app) {
+  Group group(app, "functions", "Register workflows' functions, with no restart", of_function);
+  group.add("list", "List the configured and the registered functions", "GET");
+  group.add("register", "Add a function, or replace a registered one", "PUT");
+  group.add_parameter("PREFIX", kPrefixHelp);
+  group.add_parameter("URL", "Its handler's");
+  group.add_parameter("--concurrency", "Calls at once. Default: dispatcher.concurrency");
+  group.add_parameter("--call-timeout", "In seconds. Default: dispatcher.timeout");
+  group.add("remove", "Remove a registered function. Its workflows wait for another", "DELETE");
+  group.add_parameter("PREFIX", kPrefixHelp);
+  group.add("resume", "Call the registered functions again after a restore", "POST", "/resume");
+}
+
+void add_limits(CLI::App& app) {
+  Group group(app, "limits", "Limit the concurrency and the rate of workflows' steps", of_limit);
+  group.add("list", "List the limits", "GET");
+  group.add("set", "Add a limit, or replace one", "PUT");
+  group.add_parameter("PREFIX", kPrefixHelp);
+  group.add_parameter("NAME", "That steps give it. It also holds for each NAME/KEY by itself");
+  group.add_parameter("--concurrency", "Steps at once");
+  group.add_parameter("--per-second", "Calls of steps a second");
+  group.add("remove", "Remove a limit. Its steps go on without one", "DELETE");
+  group.add_parameter("PREFIX", kPrefixHelp);
+  group.add_parameter("NAME", "That steps give it");
+}
+
+void add_schedules(CLI::App& app) {
+  Group group(app, "schedules", "Start workflows at the times of a cron expression", of_schedule);
+  constexpr const char* kNameHelp = "The schedule's name. Each workflow's ID is this and its time";
+  group.add("list", "List the schedules", "GET");
+  group.add_parameter("PREFIX", "All whose prefix begins with this").required(false);
+  CLI::App& set = group.add("set", "Add a schedule, or change one", "PUT");
+  group.add_parameter("PREFIX", kNameHelp);
+  group.add_parameter("CRON", "Such as '0 2 * * mon-fri'");
+  set.add_option("INPUT", group.arguments().body, "JSON. Default: null")->check(not_empty());
+  set.add_option("--label", group.arguments().labels, "NAME=VALUE, for its workflows")
+      ->allow_extra_args(false);
+  group.add_parameter("--time-zone", "Such as Europe/London. Default: UTC");
+  group.add_parameter("--fair-key", "For its workflows");
+  group.add_parameter("--catch-up", "Skip the times that are missed by more seconds than this");
+  group.add("pause", "Start no workflows until it is resumed", "POST", "/pause");
+  group.add_parameter("PREFIX", kNameHelp);
+  group.add("resume", "Go on with the next time from now", "POST", "/resume");
+  group.add_parameter("PREFIX", kNameHelp);
+  group.add("remove", "Remove a schedule. The workflows that it has started go on", "DELETE");
+  group.add_parameter("PREFIX", kNameHelp);
 }
 
 }  // namespace
 
 void add_function_commands(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
-  CLI::App& group = *app.add_subcommand("functions", "Register workflows' functions, with no restart");
-  group.require_subcommand(1);
-  const auto add = [&](const char* name, const char* description, Bytes method,
-                       Bytes path = "/v1/functions") {
-    CLI::App* command = group.add_subcommand(name, description);
-    arguments->target.add_options(*command);
-    command->add_flag("--json", arguments->json, "Print JSON");
-    on_run(*command, [=] {
-      return arguments->target.with_client(
-          [&](client::Client& client) { return request(*arguments, client, method, path); });
-    });
-    return command;
-  };
-  constexpr const char* kPrefixHelp = "Of its workflows' IDs. '' is all";
-
-  add("list", "List the configured and the registered functions", "GET");
-  CLI::App* command = add("register", "Add a function, or replace a registered one", "PUT");
-  command->add_option("PREFIX", arguments->prefix, kPrefixHelp)->required();
-  command->add_option("URL", arguments->url, "Its handler's")->required();
-  command
-      ->add_option("--concurrency", arguments->concurrency, "Calls at once. Default: dispatcher.concurrency")
-      ->check(not_empty());
-  command->add_option("--call-timeout", arguments->call_timeout, "In seconds. Default: dispatcher.timeout")
-      ->check(not_empty());
-  add("remove", "Remove a registered function. Its workflows wait for another", "DELETE")
-      ->add_option("PREFIX", arguments->prefix, kPrefixHelp)
-      ->required();
-  add("resume", "Call the registered functions again after a restore", "POST", "/v1/functions/resume");
+  add_functions(app);
+  add_limits(app);
+  add_schedules(app);
 }
 
 }  // namespace metalog::cli

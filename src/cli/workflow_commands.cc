@@ -1,4 +1,4 @@
-// `metalog workflows`: start, signal, cancel, retry, list and show.
+// `metalog workflows`: start, signal, cancel, retry, restart, list and show.
 #include <CLI/CLI.hpp>
 #include <iostream>
 
@@ -10,7 +10,7 @@
 #include "common/wire/workflow.h"
 #include "server/workflows/listing.h"
 #include "server/workflows/query.h"
-#include "server/workflows/requests.h"
+#include "server/workflows/restart.h"
 
 namespace metalog::cli {
 namespace {
@@ -31,6 +31,8 @@ struct Arguments {
   std::string event;
   std::string signal_id;
   std::string reason;
+  std::string from_step;
+  std::string new_id;
   std::string prefix;
   std::string state;
   uint64_t idle_seconds = 0;
@@ -181,6 +183,14 @@ Status retry(const Arguments& arguments, Connection& connection) {
   return print_verdict(arguments, retried, "retried", "it had ended before");
 }
 
+Status restart(const Arguments& arguments, Connection& connection) {
+  const auto id = connection.await<std::string>([&](auto& log, auto done) {
+    restart_workflow(log, {arguments.id}, {arguments.from_step, arguments.new_id, arguments.force}, done);
+  });
+  if (!id) return failure_of(id.error());
+  return print_outcome(arguments.json ? text(R"({"id":)", json::quoted(*id), "}\n") : *id + '\n');
+}
+
 Status list_rows(const Arguments& arguments, Connection& connection) {
   const Result<uint64_t> count = print_pages(arguments, connection, "GET", "/v1/workflows?");
   return count ? Status() : count.failure();
@@ -252,7 +262,8 @@ void add_filters(CLI::App& command, Arguments& arguments, bool only_lists) {
 
 void add_workflow_commands(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& group = *app.add_subcommand("workflows", "Start, signal, list, show, retry and cancel workflows");
+  CLI::App& group =
+      *app.add_subcommand("workflows", "Start, signal, list, show, retry, restart and cancel workflows");
   group.require_subcommand(1);
   const auto add = [&](const char* name, const char* description,
                        Status (*action)(const Arguments&, Connection&)) {
@@ -303,6 +314,14 @@ void add_workflow_commands(CLI::App& app) {
   command = add("retry", "Have a workflow's function called now, whatever its backoff", retry);
   command->add_flag("--abandon-claims", arguments->abandon_claims,
                     "Let it go on without the steps at which it halts");
+
+  command = add("restart", "Continue a failed workflow from a step, under a new ID", restart);
+  command
+      ->add_option("--from-step", arguments->from_step,
+                   "Default: the first that was undone, or else the failed one")
+      ->check(not_empty());
+  command->add_option("--new-id", arguments->new_id, "Default: ID~2")->check(not_empty());
+  command->add_flag("--force", arguments->force, "Even if an effect could be repeated");
 
   add("show", "Print a workflow's state, what it waits for, its last error and its history", nullptr);
 

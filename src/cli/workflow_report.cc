@@ -90,6 +90,8 @@ std::string as_text(const Summary& summary, bool is_unserved, const std::vector<
   if (!summary.traits.fair_key.empty()) out += text("fair key ", escaped(summary.traits.fair_key), '\n');
   for (const std::string& event : summary.events) out += text("waits for the event ", escaped(event), '\n');
   if (summary.until_ms != Workflow::kNoTime) out += text("waits until ", date_of(summary.until_ms), '\n');
+  if (!summary.limit.empty()) out += text("waits for the limit ", escaped(summary.limit), '\n');
+  if (!summary.restarted_as.empty()) out += text("was restarted as ", escaped(summary.restarted_as), '\n');
   for (const std::string& step : summary.pending_steps)
     out += text(summary.was_cancelled ? "the cancel waits for the step " : "is in the step ", escaped(step),
                 '\n');
@@ -142,6 +144,8 @@ std::string line_for(const json::View& row, bool as_json) {
   });
   row["events"].for_each_element([&](const json::View& event) { out += "\tevent " + escaped(event.text()); });
   if (row["until"].number()) out += "\tuntil " + date_of(row["until"].count());
+  if (const std::string limit = row["limit"].text(); !limit.empty()) out += "\tlimit " + escaped(limit);
+  if (const std::string id = row["restarted_as"].text(); !id.empty()) out += "\trestarted as " + escaped(id);
   if (const std::string step = row["step"].text(); !step.empty()) out += "\tstep " + escaped(step);
   if (const std::string error = row["error"].text(); !error.empty())
     out += '\t' + escaped(error.substr(0, error.find('\n')));

@@ -23,6 +23,7 @@ class RandomRun {
         faults_(rig_.cluster, random_.next(), false) {
     rig_.options.functions = {{.prefix = "a/", .concurrency = any_scale(random_, 1, 16), .timeout = 500ms},
                               {.prefix = "b/", .concurrency = any_scale(random_, 2, 16), .timeout = 100ms}};
+    rig_.limits = {{"", "port", 2}, {"a/", "customer", 1, 20}};
     rig_.may_drop_callers = true;
     rig_.options.most_seats = 1 + seed % 4;
     rig_.options.least_unsaved_bytes = any_scale(random_, 100, 10'000);
@@ -65,6 +66,7 @@ class RandomRun {
     Plan plan{random_.below(4), random_.chance(0.4) ? any_scale(random_, 1ms, 3s) : 0s};
     plan.traits = {text(ids_.size() % 3), {{"lot", text(ids_.size() % 2)}}};
     if (ids_.size() % 5 < 2) plan.result = R"({"error":"declined"})";
+    if (ids_.size() % 7 < 3) plan.limit = ids_.size() % 2 == 0 ? "port" : text("customer/", ids_.size() % 3);
     plans_[id] = plan;
     const Duration start = random_.between(0s, period);
     rig_.cluster.world().scheduler().after(start, [this, id, plan] { rig_.start(id, plan); });

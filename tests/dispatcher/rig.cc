@@ -19,23 +19,29 @@ struct Step {
   std::string data = "{}";
 };
 
-// What a run appends next. `time_ms` is what its call said of the log's time.
-Step next_step(const client::Page& history, const Plan& plan, uint64_t time_ms, uint64_t call) {
+// What a run appends next.
+Step next_step(const client::Page& history, const Plan& plan, const dispatcher::Call& call) {
   size_t signals = 0;
   std::optional<uint64_t> due_ms;
   client::Record last;
+  bool needs_place = !plan.limit.empty();
+  uint64_t suspension = 0;
   for (const client::Record& record : history) {
     const bool lost = record.id.starts_with(dispatcher::kLostPrefix) || record.id == kErasedId;
     signals += record.id.starts_with(wire::kSignalPrefix) || lost ? 1 : 0;
     if (record.id == "sleep") due_ms = record.time_ms + plan.sleep / 1ms;
+    needs_place &= record.id != "step/limited";
+    if (record.id.starts_with(dispatcher::kSuspendPrefix)) suspension = record.seq;
     last = record;
   }
   const std::string suspend = text(dispatcher::kSuspendPrefix, last.seq);
-  if (signals < plan.signals) return {suspend, text(R"({"events":["go"],"call":)", call, '}')};
+  if (signals < plan.signals) return {suspend, text(R"({"events":["go"],"call":)", call.number, '}')};
+  if (needs_place && call.places > 0 && call.admitted == suspension) return {"step/limited"};
+  if (needs_place) return {suspend, text(R"({"limit":")", plan.limit, R"(","call":)", call.number, '}')};
   if (plan.sleep == 0s || last.time_ms > due_ms.value_or(UINT64_MAX)) return {"result", plan.result};
   if (!due_ms) return {"sleep"};
-  if (time_ms > *due_ms && !last.id.starts_with("clock/")) return {text("clock/", last.seq)};
-  return {suspend, text(R"({"until":)", *due_ms, R"(,"call":)", call, '}')};
+  if (call.time_ms > *due_ms && !last.id.starts_with("clock/")) return {text("clock/", last.seq)};
+  return {suspend, text(R"({"until":)", *due_ms, R"(,"call":)", call.number, '}')};
 }
 
 }  // namespace
@@ -66,6 +72,7 @@ void DispatcherProcess::boot() {
 void DispatcherProcess::take_functions() {
   if (!host_.up()) return;
   dispatcher_->set_functions(rig_.options.functions, UINT64_MAX);
+  dispatcher_->set_limits(rig_.limits);
   host_.wake();
 }
 
@@ -95,6 +102,13 @@ void DispatcherProcess::call(const dispatcher::Call& call,
   const dispatcher::Function& function = *call.function;
   EXPECT_TRUE(call.id.starts_with(function.prefix));
   open_[call.number] = {function.prefix, std::move(done), call.is_alone};
+  if (call.places > 0) {
+    const std::string& limit = open_[call.number].limit = rig_.plan_of(std::string(call.id)).limit;
+    size_t open = 0;
+    for (const DispatcherProcess& process : rig_.dispatchers) open += process.admitted_calls(limit);
+    rig_.most_admitted[limit] = std::max(rig_.most_admitted[limit], open);
+    rig_.admissions[limit].push_back(rig_.cluster.world().now());
+  }
   EXPECT_LE(open_calls(function.prefix), function.concurrency);
   if (!rig_.may_drop_callers) {
     EXPECT_LE(rig_.open_calls(function.prefix), function.concurrency);
@@ -119,6 +133,10 @@ size_t DispatcherProcess::open_calls(Bytes prefix, bool only_alone) const {
   return std::ranges::count_if(open_, [&](const auto& open) {
     return open.second.prefix == prefix && (open.second.is_alone || !only_alone);
   });
+}
+
+size_t DispatcherProcess::admitted_calls(Bytes limit) const {
+  return std::ranges::count_if(open_, [&](const auto& open) { return open.second.limit == limit; });
 }
 
 Rig::Rig(const ClusterOptions& shape, size_t dispatcher_count) : cluster(shape) {
@@ -225,9 +243,8 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
   Fate drawn = fate(id);
   if (drawn == Fate::kRunsOnlyAlone && call.is_alone) drawn = Fate::kRuns;
   cluster.world().scheduler().after(drawn == Fate::kRuns ? plans_[id].work : 100us, [=, this] {
-    if (drawn == Fate::kRuns) run(id, call.time_ms, call.number, answer);
-    if (drawn == Fate::kRunsUnanswered)
-      run(id, call.time_ms, call.number, [](const dispatcher::Answer& /*lost*/) {});
+    if (drawn == Fate::kRuns) run(id, call, answer);
+    if (drawn == Fate::kRunsUnanswered) run(id, call, [](const dispatcher::Answer& /*lost*/) {});
     if (drawn == Fate::kRunsOnlyAlone) answer({Kind::kSuspect});
     if (drawn == Fate::kRefused) answer({Kind::kRefused, "HTTP 503"});
     if (drawn == Fate::kFails) answer({.error = error()});
@@ -237,12 +254,12 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
   });
 }
 
-void Rig::run(const std::string& id, uint64_t time_ms, uint64_t call,
+void Rig::run(const std::string& id, const dispatcher::Call& call,
               const std::function<void(dispatcher::Answer)>& answer) {
   // The simulator's shards are so small that a burst overloads them, and a client then backs off by itself.
   const auto fail = [=, this](const client::Error& cause) {
     if (cause.code != client::ErrorCode::kOverloaded) return answer({.error = cause.message});
-    cluster.world().scheduler().after(10ms, [=, this] { run(id, time_ms, call, answer); });
+    cluster.world().scheduler().after(10ms, [=, this] { run(id, call, answer); });
   };
   log().read({.tag = id, .limit = 100'000}, [=, this](const Reply<client::Page>& page) {
     if (page ? page->empty() : page.error().code == client::ErrorCode::kTrimmed) return answer({Kind::kGone});
@@ -252,7 +269,7 @@ void Rig::run(const std::string& id, uint64_t time_ms, uint64_t call,
       if (record.id == "result") return answer({Kind::kDone});
       last = record.seq;
     }
-    const Step step = next_step(*page, plans_[id], time_ms, call);
+    const Step step = next_step(*page, plans_[id], call);
     const bool ends = step.id == "result";
     // The answer to a result may be lost, and its record trimmed before anyone has read it.
     if (ends) ended.emplace(id, cluster.world().now());
@@ -264,7 +281,7 @@ void Rig::run(const std::string& id, uint64_t time_ms, uint64_t call,
                      [=, this](const Reply<client::Appended>& reply) {
                        if (reply && wire::is_note(step.id)) return answer({Kind::kDone});
                        if (reply || reply.error().code == client::ErrorCode::kConflict)
-                         return run(id, time_ms, call, answer);
+                         return run(id, call, answer);
                        fail(reply.error());
                      });
   });

@@ -12,13 +12,15 @@
 
 namespace metalog::sim {
 
-// Every workflow waits for some signals, then sleeps, and then ends. The loss of a child counts as a signal.
+// Every workflow waits for some signals, then for its limit, then sleeps, and then ends. The loss of a child
+// counts as a signal.
 struct Plan {
   size_t signals = 0;
   Duration sleep{};
   Duration work = 100us;  // Each run takes this long before it reads.
   dispatcher::Traits traits;
   std::string result = "{}";
+  std::string limit;
 };
 
 // What becomes of a call.
@@ -50,12 +52,14 @@ class DispatcherProcess final : dispatcher::Caller {
   Host& host() { return host_; }
   double metric(Bytes name) const;
   size_t open_calls(Bytes prefix, bool only_alone = false) const;
+  size_t admitted_calls(Bytes limit) const;
 
  private:
   struct Open {
     std::string prefix;
     std::function<void(const dispatcher::Answer&)> done;
     bool is_alone = false;
+    std::string limit;
   };
 
   void call(const dispatcher::Call& call, std::function<void(const dispatcher::Answer&)> done) override;
@@ -116,15 +120,20 @@ class Rig {
   bool await_end(const std::string& id, Duration limit = 10s);
   bool await_waiting(size_t count);
 
+  const Plan& plan_of(const std::string& id) { return plans_[id]; }
   WireLog& log() { return logs_[next_log_++ % logs_.size()]; }
   void serve(const dispatcher::Call& call, const std::function<void(dispatcher::Answer)>& answer);
 
   SimCluster cluster;
   dispatcher::Options options{.functions = {{.prefix = "ship/", .concurrency = 8, .timeout = 2s}}};
+  std::vector<dispatcher::Limit> limits;
   std::deque<DispatcherProcess> dispatchers;
   std::function<Fate(const std::string& id)> fate = [](const std::string& /*id*/) { return Fate::kRuns; };
   std::function<std::string()> error = [] { return "out of paper"; };
   std::map<std::string, std::vector<Time>> calls;
+  // By the limit's name: when calls with a place began, and the most that were open together.
+  std::map<std::string, std::vector<Time>> admissions;
+  std::map<std::string, size_t> most_admitted;
   std::set<std::string> started;  // As acknowledged.
   std::map<std::string, Time> ended;
   // Each call checks the limits across all dispatchers, unless one may have been dropped while it had calls.
@@ -132,7 +141,7 @@ class Rig {
 
  private:
   void insist(const std::function<void(std::function<void(bool)>)>& attempt);
-  void run(const std::string& id, uint64_t time_ms, uint64_t call,
+  void run(const std::string& id, const dispatcher::Call& call,
            const std::function<void(dispatcher::Answer)>& answer);
 
   std::deque<WireLog> logs_;  // The users' and the function's: one for each engine.

@@ -3,6 +3,7 @@
 import json
 
 import test_calls
+from api import Api
 from secure_cluster import SecureCluster, metalog
 from watching import eventually, metrics
 
@@ -41,6 +42,55 @@ class Tenants(test_calls.FunctionCase):
             sorted(listed.splitlines()),
             ["payroll/1\twaiting\tuntil 2100-01-01T00:00:00.000Z", "payroll/own\twaiting"],
         )
+
+    def caller(self, *rights):
+        api = Api(self.cluster.nodes("engine")[0]["http"])
+        headers = {"Authorization": f"Bearer {self.cluster.token(*rights)}"}
+        return lambda method, path, body=None, **query: api.call(
+            method, f"/v1/{path}", body, headers, query | {"timeout": 50}
+        )
+
+    def test_a_token_sees_and_changes_only_the_schedules_under_its_prefixes(self):
+        own, other = (self.caller("--read", it, "--append", it) for it in ("acme/", "zeta/"))
+        for call, prefix in (own, "acme/report/"), (other, "zeta/"):
+            self.assertEqual(call("PUT", "schedules", b'"secret"', prefix=prefix, cron="@yearly")[0], 200)
+        before = own("GET", "schedules")
+        self.assertEqual([it["prefix"] for it in before[1]["schedules"]], ["acme/report/"])
+        for call in other, self.caller("--read", "acme/"), self.caller("--append", "acme/"):
+            self.assertEqual(call("PUT", "schedules", prefix="acme/report/", cron="@daily")[0], 403)
+            for method, action in ("DELETE", ""), ("POST", "/pause"), ("POST", "/resume"):
+                self.assertEqual(call(method, f"schedules{action}", prefix="acme/report/")[0], 403)
+        self.assertEqual(other("GET", "schedules", prefix="acme/")[0], 403)
+        self.assertEqual(other("PUT", "schedules", prefix="zeta", cron="@daily")[0], 403)
+        for bad in {"cron": "0 0 31 4 *"}, {"time_zone": "Mars"}, {"catch_up": 0}, {"prefix": "acme/" * 41}:
+            self.assertEqual(
+                own("PUT", "schedules", **{"prefix": "acme/report/", "cron": "@daily"} | bad)[0], 400
+            )
+        for body, status in (b"{", 400), (b'"%s"' % (b"x" * 20_000), 413):
+            self.assertEqual(own("PUT", "schedules", body, prefix="acme/report/", cron="@daily")[0], status)
+        self.assertEqual(own("GET", "schedules"), before)
+        self.assertEqual(self.listed(), {})
+        self.assertEqual(own("DELETE", "schedules", prefix="acme/report/"), (200, {}))
+
+    def test_only_an_admin_sets_limits(self):
+        admin, tenant = self.caller("--admin"), self.caller("--read", "*", "--append", "*")
+        self.assertEqual(tenant("PUT", "limits", name="dhl", concurrency=1)[0], 403)
+        self.assertEqual([tenant("GET", "limits")[0], tenant("DELETE", "limits", name="dhl")[0]], [403, 403])
+        for bad in {}, {"concurrency": 0}, *({"per_second": it} for it in (0, "nan", "1e9", "fast", "5/m")):
+            self.assertEqual(admin("PUT", "limits", name="dhl", **bad)[0], 400, bad)
+        limit = {"prefix": "", "name": '"dhl"', "concurrency": None, "per_second": 0.00001}
+        self.assertEqual(admin("PUT", "limits", name='"dhl"', per_second=0.00001), (200, {"limits": [limit]}))
+
+    def test_a_restart_stays_within_the_tokens_prefixes(self):
+        self.do("append", "acme/1", "{}", "--id", "input")
+        self.do("append", "acme/1", '{"step": "step/pay", "run": "1"}', "--id", "call/0123456789abcdef/1")
+        self.do("append", "acme/1", '{"error": "no"}', "--id", "step/pay")
+        self.do("append", "acme/1", '{"error": "no", "step": "pay"}', "--id", "result")
+        own, other = (self.caller("--read", it, "--append", it) for it in ("acme/", "zeta/"))
+        for call in own, other, self.caller("--read", "acme/", "--append", "zeta/"):
+            self.assertEqual(call("POST", "workflows/restart", id="acme/1", new_id="zeta/1")[0], 403)
+        self.assertEqual(own("POST", "workflows/restart", id="acme/1"), (200, {"id": "acme/1~2"}))
+        self.assertEqual(list(self.listed()), ["acme/1~2"])
 
     def test_tokens_with_the_same_rights_differ_and_have_just_those(self):
         tokens = {self.cluster.token("--append", "a/") for _ in range(2)}

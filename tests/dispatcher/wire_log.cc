@@ -46,7 +46,10 @@ void WireLog::send(const auto& operation, client::Callback<T> done) {
 }
 
 void WireLog::append(const client::Batch& batch, client::Callback<client::Appended> done) {
-  send(batch, std::move(done));
+  // A real dispatcher shares its engine's monotonic clock.
+  client::Batch sent = batch;
+  if (sent.passed && engine_.up()) sent.passed->arrived_after += engine_.env().now - socket_.env().now;
+  send(sent, std::move(done));
 }
 void WireLog::read(const client::Read& read, client::Callback<client::Page> done) {
   send(read, std::move(done));

@@ -3,6 +3,7 @@
 
 Each call of a step's function gives a new value, and every run tells a ledger what it got. So two runs that
 disagree show, and so does a workflow that began twice, took a wrong signal, woke early or was left behind.
+Some steps have limits, some orders fail and are restarted, and a schedule must start a workflow every second.
 """
 
 import argparse
@@ -16,6 +17,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 from socketserver import ThreadingMixIn
 from typing import Any
@@ -33,6 +35,7 @@ STARTERS = 4
 REST_S = 0.1
 PAYMENTS = 3
 LOTS = 8
+TICKS = "flow/tick/"
 LONGEST_SLEEP_S = 12
 
 
@@ -54,8 +57,10 @@ class Orders:
 
     def __init__(self) -> None:
         self.started: list[int] = []
+        self._restarted: list[int] = []
         self._lock = threading.Lock()
         self._seen: dict[int, dict[str, set[Any]]] = defaultdict(lambda: defaultdict(set))
+        self.ticks: dict[int, set[str]] = defaultdict(set)
         self.counts: Counter[str] = Counter()
 
     def _note(self, number: int, what: str, value: Any) -> Any:
@@ -64,12 +69,12 @@ class Orders:
             self.counts[what] += 1
         return value
 
-    def _draw(self, context: workflow.Context, number: int, name: str) -> str:
+    def _draw(self, context: workflow.Context, number: int, name: str, limit: str | None = None) -> str:
         def call(key: str) -> str:
             self._note(number, f"key of {name}", key)
             return secrets.token_hex(8)
 
-        return str(self._note(number, name, context.step(name, call)))
+        return str(self._note(number, name, context.step(name, call, limit=limit)))
 
     def order(self, context: workflow.Context, number: int) -> None:
         self._draw(context, number, "charge")
@@ -82,9 +87,37 @@ class Orders:
         self._draw(context, number, "deliver")
 
     def label(self, context: workflow.Context, number: int) -> str:
-        label = self._draw(context, number, "label")
+        label = self._draw(context, number, "label", limit=f"carrier/{number % 3}")
         context.signal(f"flow/order/{number}", "labelled", label)
         return label
+
+    def tick(self, context: workflow.Context, _: None) -> None:
+        drawn = context.step("draw", lambda _: secrets.token_hex(8))
+        with self._lock:
+            self.ticks[int(datetime.fromisoformat(context.id.removeprefix(TICKS)).timestamp())].add(drawn)
+
+    def quote(self, context: workflow.Context, _: None) -> None:
+        """Only a cancel ends it."""
+        context.wait_for("never")
+
+    def claim(self, context: workflow.Context, number: int) -> None:
+        def pay(_: str) -> None:
+            if not context.id.endswith("~2"):
+                raise workflow.TerminalError("refused")
+
+        self._draw(context, number, "assessment")
+        context.step("pay", pay)
+        self._draw(context, number, "payout")
+
+    def restart(self, client: metalog.Client, number: int) -> None:
+        """A trim may take the failed workflow first. Otherwise its copy must get to the payout."""
+        id = f"flow/claim/{number}"
+        with contextlib.suppress(metalog.MetalogError, TimeoutError):
+            workflow.start(client, id, number)
+            with contextlib.suppress(workflow.TerminalError):
+                workflow.result(client, id, timeout=1)
+            workflow.restart(client, id, force=True)
+            self._restarted.append(number)
 
     def place(self, client: metalog.Client, number: int) -> None:
         """Each payment but the last is sent twice. After the last, the workflow may end and be forgotten."""
@@ -96,12 +129,16 @@ class Orders:
 
     def unfinished(self) -> list[int]:
         with self._lock:
-            return [number for number in self.started if not self._seen[number]["deliver"]]
+            unpaid = [number for number in self._restarted if not self._seen[number]["payout"]]
+            return unpaid + [number for number in self.started if not self._seen[number]["deliver"]]
 
-    def breaches(self) -> Iterator[str]:
-        for number in self.started:
+    def breaches(self, scheduled: range) -> Iterator[str]:
+        for second in scheduled:
+            if len(self.ticks[second]) != 1:
+                yield f"the schedule started {len(self.ticks[second])} workflows for the time {second}"
+        for number in self.started + self._restarted:
             seen = self._seen[number]
-            expected = {"child's result": seen["label"], "child's signal": seen["label"]}
+            expected = {what: seen.get("label", set()) for what in ("child's result", "child's signal")}
             expected |= {"woke early": {False}, "payments": {tuple(range(PAYMENTS))}}
             for what in list(seen):
                 if len(seen[what]) != 1 or seen[what] != expected.get(what, seen[what]):
@@ -134,13 +171,46 @@ def _insist(call: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
             time.sleep(REST_S)
 
 
-def serve(cluster: Cluster, client: metalog.Client, orders: Orders) -> None:
+def serve(cluster: Cluster, client: metalog.Client, orders: Orders) -> str:
     logging.disable()
     host = cluster.network.router(1) if cluster.sandboxed else "127.0.0.1"
     server = Server((host, 0), Quiet)
-    server.set_app(workflow.wsgi_app(client, {"flow/order/": orders.order, "flow/label/": orders.label}))
+    functions: list[Callable[..., Any]] = [
+        orders.order,
+        orders.label,
+        orders.tick,
+        orders.claim,
+        orders.quote,
+    ]
+    server.set_app(workflow.wsgi_app(client, {f"flow/{it.__name__}/": it for it in functions}))
     threading.Thread(target=server.serve_forever, daemon=True).start()
-    cluster.add_function("flow/", f"http://{host}:{server.server_port}/")
+    cluster.add_function("flow/", url := f"http://{host}:{server.server_port}/")
+    return url
+
+
+def reconfigure(client: metalog.Client, url: str, turn: int) -> None:
+    """As a deploy would. The schedule's times stay the same."""
+    with contextlib.suppress(metalog.MetalogError):
+        workflow.set_limit(client, "flow/", "carrier", concurrency=4 + turn % 3, per_second=100 + turn % 2)
+        workflow.register(client, "flow/label/", url) if turn % 2 else workflow.unregister(
+            client, "flow/label/"
+        )
+        workflow.schedule(client, TICKS, "* * * * * *", fair_key=str(turn))
+
+
+def end_schedule(client: metalog.Client) -> int:
+    """Gives a time up to which it has caught up."""
+
+    def last_time(client: metalog.Client, prefix: str) -> int:
+        return max((it.last or 0 for it in workflow.schedules(client, prefix)), default=0) // 1000
+
+    now, deadline = int(time.time()), time.monotonic() + PATIENCE_S
+    while _insist(last_time, client, TICKS) < now:
+        if time.monotonic() > deadline:
+            raise Failed("the schedule has stopped")
+        time.sleep(REST_S)
+    _insist(workflow.unschedule, client, TICKS)
+    return now
 
 
 def await_ends(cluster: Cluster, client: metalog.Client, orders: Orders) -> None:
@@ -160,7 +230,8 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
     flags = dict(zip(cluster.client.target[::2], cluster.client.target[1::2], strict=True))
     client = metalog.Client(flags["--endpoint"], token=flags.get("--token"), ca_file=flags.get("--ca"))
     orders, numbers, closed = Orders(), itertools.count(), threading.Event()
-    serve(cluster, client, orders)
+    url = serve(cluster, client, orders)
+    first_tick = _insist(workflow.schedule, client, TICKS, "* * * * * *").next // 1000
 
     def place_orders() -> None:
         while not closed.wait(REST_S):
@@ -171,10 +242,20 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
         while not closed.wait(1):
             inspect_lot(client, 0)
 
+    def operate() -> None:
+        for turn in itertools.takewhile(lambda _: not closed.wait(REST_S), itertools.count(1)):
+            reconfigure(client, url, turn)
+            orders.restart(client, -turn)
+            _insist(workflow.start, client, f"flow/quote/{turn}", labels={"quote": str(turn)})
+            _insist(workflow.cancel_all, client, "flow/", labels={"quote": str(turn)})
+
     erasing = ["--erase"] if arguments.erase else []
     load = Recorder(cluster.client, arguments.seed, arguments.rate, "--keep", str(arguments.keep), *erasing)
-    with ThreadPoolExecutor(STARTERS + 1) as pool:
-        starters = [pool.submit(place_orders) for _ in range(STARTERS)] + [pool.submit(inspect)]
+    with ThreadPoolExecutor(STARTERS + 2) as pool:
+        starters = [pool.submit(place_orders) for _ in range(STARTERS)] + [
+            pool.submit(inspect),
+            pool.submit(operate),
+        ]
         try:
             end = time.monotonic() + arguments.seconds
             while time.monotonic() < end:
@@ -188,9 +269,10 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
             load.abandon()
     log(f"{rounds.counts.total()} faults: {dict(sorted(rounds.counts.items()))}")
     check(cluster.client, partial=True)
+    scheduled = range(first_tick, end_schedule(client) + 1)
     await_ends(cluster, client, orders)
-    log(f"{len(orders.started)} orders, whose runs noted {dict(orders.counts)}")
-    if breaches := list(orders.breaches()) or ([] if orders.started else ["no order was placed"]):
+    log(f"{len(orders.started)} orders and {len(scheduled)} scheduled starts: {dict(orders.counts)}")
+    if breaches := list(orders.breaches(scheduled)) or ([] if orders.started else ["no order was placed"]):
         raise Failed("\n".join(breaches[:20]))
 
 

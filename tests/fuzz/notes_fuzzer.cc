@@ -4,8 +4,10 @@
 #include "common/wire/record.h"
 #include "common/wire/workflow.h"
 #include "fuzz.h"
-#include "server/workflows/notes.h"
+#include "server/workflows/cron.h"
+#include "server/workflows/history_copy.h"
 #include "server/workflows/saved_table.h"
+#include "server/workflows/schedule.h"
 #include "server/workflows/summary.h"
 
 namespace metalog::fuzz {
@@ -23,6 +25,7 @@ void check_counts(const Table& table) {
   table.for_each([&](Table::Handle handle) {
     CHECK(table.find(table.at(handle).id()) == handle);
     ++walked;
+    counted += is_schedule(table.at(handle).id()) ? 1 : 0;
   });
   CHECK(counted == table.size() && walked == table.size());
 }
@@ -32,6 +35,11 @@ void check_timers(Table& table) {
     const uint64_t due_ms = table.at(table.take_first_timer()).due_ms;
     CHECK(std::exchange(last_ms, due_ms) <= due_ms);
   }
+}
+
+void check_times(const Schedule& schedule) {
+  const Result<Cron> cron = Cron::parse(schedule.cron, schedule.time_zone);
+  CHECK(!cron || cron->next_after(schedule.last_s).value_or(INT64_MAX) > schedule.last_s);
 }
 
 }  // namespace
@@ -51,7 +59,13 @@ std::vector<std::string> seeds() {
   add("a", kFailurePrefix, FailedCall{"down", 3, "pay", {"called/k/1"}}.data());
   add("a", "call/k/1", R"({"step":"step/pay","run":"1"})");
   add("a", wire::kInputId, R"({"value":[1],"labels":{"a":"b"}})");
-  add("a", wire::kResultId, "1");
+  add("a", "sleep/1", R"({"ms":0,"value":1})");
+  add("a", "step/pay", R"({"error":"no","within":"step/all"})");
+  add("a", "step/$undo pay", "{}");
+  add("a", kSuspendPrefix, R"({"limit":"dhl/1","places":2})");
+  add("$workflows/schedules/a", kScheduleNotePrefix,
+      Schedule{"*/5 1-3,7 * jan mon-sun", "Europe/London", "1"}.data());
+  add("a", wire::kResultId, R"({"error":"no","step":"pay"})");
   add("b", wire::kResultId, kLostResult);
   add("c", kErasedId, "");
   add("d", kRetryPrefix, "");
@@ -68,15 +82,19 @@ void run(Bytes input) {
   Table table;
   (void)load_piece(table, take_piece(input));
   uint64_t seq = 0;
+  std::deque<client::Record> history;
   Summarizer summarizer("a");
   for (RecordView record; take_record(input, record) && !broken_limit(record);) {
-    apply_note(table, kNoteTag, {++seq, 1000, record.tag, record.id, record.data, record.also});
+    history.push_back({++seq, 1000, record.tag, record.id, record.data, record.also});
+    apply_note(table, kNoteTag, history.back());
+    if (const auto schedule = Schedule::parse(history.back())) check_times(*schedule);
     const client::Record older{UINT32_MAX - seq, 1000, record.tag, record.id, record.data};
     summarizer.take(older);
     IndexEntry::parse(older);
   }
   const std::string shown = '{' + full_fields(summarizer.summary()) + '}';
   CHECK(shown.find("\\u") != std::string::npos || nlohmann::json::accept(shown));
+  std::ignore = copy_history("a", history, "", seq % 2 == 0);
   check_counts(table);
   check_timers(table);
 }

@@ -9,6 +9,7 @@ import { Client, workflow } from "metalog";
 
 async function ship(context, plan) {
   if (plan === "begin") return new workflow.Checkpoint("wait");
+  if (plan === "limited") return context.step("label", () => context.id, { limit: "dhl" });
   if (plan !== "wait")
     return context.step("charge", () => Promise.reject(new workflow.TerminalError("declined")));
   await context.start(`${context.id}/child`, "decline");
@@ -69,6 +70,24 @@ await workflow.signal(client, "js/2", "go", "on");
 await awaitRows(1, { state: "halted" });
 assert.deepEqual(await workflow.retryAll(client, "js/", { abandonClaims: true }), ["js/2"]);
 assert.equal(await workflow.result(client, "js/2"), "on");
+
+assert.equal(await workflow.restart(client, "js/1/child", { fromStep: "charge", newId: "js/3" }), "js/3");
+assert.equal((await awaitRows(3, { state: "failed" }))[0].restartedAs, "js/3");
+
+await workflow.setLimit(client, "js/", "dhl", { concurrency: 1, perSecond: 100 });
+await assert.rejects(workflow.schedule(client, "js/s/", "@daily", null, { tz: "Asia/Tokyo" }), TypeError);
+const options = { timeZone: "Asia/Tokyo", fairKey: "acme", catchUpMs: 3_600_000, labels };
+const { next, ...made } = await workflow.schedule(client, "js/s/", "* * * * * *", "limited", options);
+const first = `js/s/${new Date(next).toISOString().replace(".000", "")}`;
+assert.equal(await workflow.result(client, first), first);
+await workflow.pauseSchedule(client, "js/s/");
+const paused = (await workflow.schedules(client, "js/").next()).value;
+delete paused.last;
+assert.deepEqual(paused, { ...options, prefix: "js/s/", cron: made.cron, input: "limited", paused: true });
+await workflow.resumeSchedule(client, "js/s/");
+await workflow.unschedule(client, "js/s/");
+assert.equal((await workflow.schedules(client, "js/").next()).done, true);
+await workflow.removeLimit(client, "js/", "dhl");
 
 const own = async () =>
   (await client.api("GET", "/v1/functions")).functions.find((it) => it.prefix === "js/");

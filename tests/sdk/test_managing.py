@@ -1,4 +1,4 @@
-"""Both SDKs label, list, retry and cancel workflows, whose functions get their calls as Lambda's events."""
+"""Both SDKs label, list, repair, limit and schedule workflows, whose functions get Lambda's events."""
 
 import asyncio
 import base64
@@ -8,6 +8,7 @@ import logging
 import os
 import subprocess
 import threading
+import time
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -27,6 +28,8 @@ def ship(context, plan):
     if plan == "wait":
         context.start(f"{context.id}/child", "decline")
         return context.wait_for("go")
+    if plan == "limited":
+        return context.step("label", lambda _: context.id, limit="carrier/dhl")
     return context.step("charge", decline)
 
 
@@ -123,6 +126,54 @@ class Managing(unittest.TestCase):
         self.cluster.run("workflows", "retry", "--state", "halted", "--abandon-claims")
         self.assertEqual([workflow.result(self.client, id, timeout=240) for id in ids], ids)
 
+    def test_a_limit_lets_workflows_wait_until_it_is_raised(self):
+        ids = [f"py/l/{n}" for n in range(3)]
+        workflow.set_limit(self.client, "py/l/", "carrier", concurrency=2, per_second=0.0001)
+        self.assertIn("py/l/*\tcarrier\t2 at once\t0.0001 a second", self.cluster.run("limits", "list"))
+        workflow.start(self.client, ids[0], "limited")
+        self.assertEqual(workflow.result(self.client, ids[0], timeout=240), ids[0])
+        for id in ids[1:]:
+            workflow.start(self.client, id, "limited")
+        rows = self.await_rows(ids[1:], "py/l/", state="waiting")
+        self.assertEqual([it.limit for it in rows], ["carrier/dhl"] * 2)
+        self.cluster.run("limits", "set", "py/l/", "carrier/dhl", "--concurrency", "1")
+        self.assertEqual([workflow.result(self.client, id, timeout=240) for id in ids], ids)
+        workflow.remove_limit(self.client, "py/l/", "carrier")
+        self.assertEqual(self.cluster.run("limits", "remove", "py/l/", "carrier/dhl"), "")
+
+    def test_a_schedule_starts_a_workflow_for_each_time(self):
+        def stored():
+            (only,) = workflow.schedules(self.client, "py/s/")
+            return only
+
+        workflow.schedule(self.client, "py/s/", "* * * * * *", "limited", time_zone="Asia/Tokyo", labels=ACME)
+        eventually("it has begun", lambda: stored().last)
+        first = stored().last
+        eventually("two more have started", lambda: stored().last >= first + 2000)
+        workflow.pause_schedule(self.client, "py/s/")
+        self.assertEqual(
+            stored()[1:9], ("* * * * * *", "Asia/Tokyo", "limited", ACME, None, None, True, None)
+        )
+        for due in range(first // 1000, stored().last // 1000 + 1):
+            id = time.strftime("py/s/%Y-%m-%dT%H:%M:%SZ", time.gmtime(due))
+            self.assertEqual(workflow.result(self.client, id, timeout=240), id)
+            self.assertEqual(workflow.show(self.client, id).labels, ACME)
+        self.assertEqual(
+            self.cluster.run("schedules", "set", "py/s/", "@yearly", "[1]").split(),
+            ["py/s/", "@yearly", "UTC", "paused"],
+        )
+        workflow.resume_schedule(self.client, "py/s/")
+        self.assertIn("-01-01T00:00:00Z", self.cluster.run("schedules", "list", "py/"))
+        workflow.unschedule(self.client, "py/s/")
+        self.assertEqual(list(workflow.schedules(self.client, "py/s/")), [])
+
+    def test_the_command_line_restarts_a_workflow(self):
+        workflow.start(self.client, "py/r/1")
+        self.await_rows(["py/r/1"], "py/r/", state="failed")
+        self.assertEqual(self.cluster.run("workflows", "restart", "py/r/1").strip(), "py/r/1~2")
+        rows = self.await_rows(["py/r/1", "py/r/1~2"], "py/r/", state="failed")
+        self.assertEqual([it.restarted_as for it in rows], ["py/r/1~2", None])
+
     def test_asyncio(self):
         async def story():
             async with metalog.AsyncClient(self.cluster.names["engine1"], timeout=60) as client:
@@ -137,6 +188,18 @@ class Managing(unittest.TestCase):
                 self.assertIn("3 at once\t90.5 s", self.cluster.run("functions", "list"))
                 self.await_rows(["async/1"], "async/", state="cancelled")
                 self.await_rows(["async/2"], "async/2", state="failed")
+                self.assertEqual(await workflow.restart_async(client, "async/2", new_id="async/3"), "async/3")
+                await workflow.set_limit_async(client, "async/", "dhl", per_second=2.5)
+                self.assertIn("2.5 a second", self.cluster.run("limits", "list"))
+                await workflow.remove_limit_async(client, "async/", "dhl")
+                prefixes = [f"async/{n}/" for n in range(100, 160)]
+                await asyncio.gather(*(workflow.schedule_async(client, it, "@yearly") for it in prefixes))
+                await workflow.unschedule_async(client, prefixes.pop())
+                for prefix in prefixes[:2]:
+                    await workflow.pause_schedule_async(client, prefix)
+                await workflow.resume_schedule_async(client, prefixes[0])
+                found = [(it.prefix, it.paused) async for it in workflow.schedules_async(client, "async/")]
+                self.assertEqual(found, [(it, it == prefixes[1]) for it in prefixes])
                 await workflow.unregister_async(client, "async/")
                 self.assertNotIn("async/", self.cluster.run("functions", "list"))
 

@@ -19,7 +19,7 @@ import * as wire from "./wire.js";
 import { Writer } from "./writer.js";
 
 export const MAX_DATA_BYTES = 1028 << 10;
-const MAX_TAG_BYTES = 255;
+export const MAX_TAG_BYTES = 255;
 const MAX_ID_BYTES = 128;
 const MAX_ALSO_TAGS = 31;
 const MAX_BATCH_RECORDS = 1000;

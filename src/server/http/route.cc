@@ -44,6 +44,19 @@ client::Session* Exchange::begin_dated(bool has_date) {
   return nullptr;
 }
 
+client::Session* Exchange::begin_as_dispatcher(const ServerOptions& options) {
+  if (!has_sound_parameters()) return nullptr;
+  const Sessions::Held held = sessions.connect(options.dispatchers_password, mark.value_or(client::Mark()));
+  call.carrier = held;
+  return session = held.get();
+}
+
+Rights Exchange::rights(const ServerOptions& options) const {
+  if (options.security == nullptr) return Rights::all();
+  const Result<Rights> checked = check_token(options.security->secrets(), token, unix_time_ms());
+  return checked ? *checked : Rights();
+}
+
 bool Exchange::has_sound_parameters() {
   std::optional<std::string> mistake = query.finish();
   if (mistake) respond(failure(ErrorCode::kInvalid, std::move(*mistake)));

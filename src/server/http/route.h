@@ -1,6 +1,7 @@
 // What a handler of the API works with. It serves HTTP callers and the clients' `Call` alike.
 #pragma once
 
+#include "common/security/token.h"
 #include "server/http/blocking_reads.h"
 #include "server/http/exchange.h"
 #include "server/http/query.h"
@@ -16,6 +17,10 @@ struct Exchange {
   client::Session* begin();
   // As `begin`, for a call that must not be made without the caller's own date.
   client::Session* begin_dated(bool has_date);
+  // As `begin`, with the dispatchers' own rights. The handler checks the caller's itself.
+  client::Session* begin_as_dispatcher(const ServerOptions& options);
+  // Nothing is allowed if the token isn't valid, and everything if the cluster has no secret.
+  Rights rights(const ServerOptions& options) const;
   // If not, it has answered.
   bool has_sound_parameters();
 

@@ -37,6 +37,8 @@ void WorkflowFinder::search(const std::string& token, dispatcher::Query query,
       return done(client::Error{.code = ErrorCode::kUnauthenticated, .message = rights.failure().message});
     query.readable = rights->read;
   }
+  for (std::string& prefix : query.readable)
+    prefix.insert(0, query.wants_schedules ? dispatcher::kSchedulesPrefix : "");
   if (std::ranges::none_of(query.readable, [&](Bytes it) {
         return it.starts_with(query.prefix) || query.prefix.starts_with(it);
       }))

@@ -11,6 +11,9 @@ namespace metalog::http {
 
 class WorkflowFinder {
  public:
+  // For the routes that search. No request has this parameter, so only one thread loads the tables.
+  static constexpr Bytes kAffinity = "catalog";
+
   explicit WorkflowFinder(const RouteContext& context)
       : sessions_(context.sessions), options_(context.options), timer_(sessions_.context()) {}
 
@@ -39,5 +42,10 @@ class WorkflowFinder {
   boost::asio::steady_timer timer_;
   std::optional<Open> open_;
 };
+
+// The labels and the fair key.
+dispatcher::Traits take_traits(QueryString& query);
+// They are among the workflows' routes.
+Routes schedule_routes(const ServerOptions& options, const std::shared_ptr<WorkflowFinder>& finder);
 
 }  // namespace metalog::http

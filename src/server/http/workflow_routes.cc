@@ -2,6 +2,7 @@
 #include "client/json/answers.h"
 #include "server/http/workflow_finder.h"
 #include "server/workflows/requests.h"
+#include "server/workflows/restart.h"
 #include "server/workflows/rows.h"
 
 namespace metalog::http {
@@ -181,10 +182,8 @@ void retry_workflow(Exchange& exchange) {
 void start_workflow(Exchange& exchange) {
   const dispatcher::Addressee to = take_addressee(exchange);
   QueryString& query = exchange.query;
-  dispatcher::StartOptions options{query.take("name").value_or(""), take_labels(query),
-                                   query.take("key").value_or("")};
-  if (const auto mistake = options.traits.set_fair_key(query.take("fair_key").value_or("")))
-    query.fail(*mistake);
+  const dispatcher::StartOptions options{query.take("name").value_or(""), take_traits(query),
+                                         query.take("key").value_or("")};
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
   const auto log = log_for(*session, exchange.timeout);
@@ -215,23 +214,46 @@ void cancel_workflow(Exchange& exchange) {
                               keeping(log, exchange.answer(answer_when_decided("cancelled", 200))));
 }
 
+void restart_workflow(Exchange& exchange) {
+  const dispatcher::Addressee failed = take_addressee(exchange);
+  QueryString& query = exchange.query;
+  const dispatcher::RestartOptions options{query.take("from_step").value_or(""),
+                                           query.take("new_id").value_or(""), query.take_flag("force")};
+  client::Session* session = exchange.begin();
+  if (session == nullptr) return;
+  const auto log = log_for(*session, exchange.timeout);
+  const auto render = [](const std::string& id) {
+    return Response{200, text(R"({"id":)", json::quoted(id), '}')};
+  };
+  dispatcher::restart_workflow(*log, failed, options, keeping(log, exchange.answer(render)));
+}
+
 }  // namespace
 
+dispatcher::Traits take_traits(QueryString& query) {
+  dispatcher::Traits traits = take_labels(query);
+  if (const auto mistake = traits.set_fair_key(query.take("fair_key").value_or(""))) query.fail(*mistake);
+  return traits;
+}
+
 Routes workflow_routes(const RouteContext& context) {
-  const auto finding = [finder = std::make_shared<WorkflowFinder>(context)](auto handle) {
+  const auto finder = std::make_shared<WorkflowFinder>(context);
+  const auto finding = [finder](auto handle) {
     return [finder, handle](Exchange& exchange) { handle(*finder, exchange); };
   };
-  // No request has this parameter, so only one thread loads the tables.
-  constexpr Bytes kOneThread = "catalog";
-  return {{"GET", "/v1/workflows", finding(list_workflows), Body::kRefused, kOneThread},
-          {"POST", "/v1/workflows/retry-all", finding(retry_all), Body::kRefused, kOneThread},
-          {"POST", "/v1/workflows/cancel-all", finding(cancel_all), Body::kRefused, kOneThread},
-          {"GET", "/v1/workflows/show", finding(show_workflow)},
-          {"GET", "/v1/workflows/result", await_result},
-          {"POST", "/v1/workflows/retry", retry_workflow},
-          {"POST", "/v1/workflows/start", start_workflow, Body::kTaken},
-          {"POST", "/v1/workflows/signal", signal_workflow, Body::kTaken},
-          {"POST", "/v1/workflows/cancel", cancel_workflow}};
+  Routes routes{
+      {"GET", "/v1/workflows", finding(list_workflows), Body::kRefused, WorkflowFinder::kAffinity},
+      {"POST", "/v1/workflows/retry-all", finding(retry_all), Body::kRefused, WorkflowFinder::kAffinity},
+      {"POST", "/v1/workflows/cancel-all", finding(cancel_all), Body::kRefused, WorkflowFinder::kAffinity},
+      {"GET", "/v1/workflows/show", finding(show_workflow)},
+      {"GET", "/v1/workflows/result", await_result},
+      {"POST", "/v1/workflows/retry", retry_workflow},
+      {"POST", "/v1/workflows/start", start_workflow, Body::kTaken},
+      {"POST", "/v1/workflows/signal", signal_workflow, Body::kTaken},
+      {"POST", "/v1/workflows/cancel", cancel_workflow},
+      {"POST", "/v1/workflows/restart", restart_workflow}};
+  std::ranges::copy(schedule_routes(context.options, finder), std::back_inserter(routes));
+  return routes;
 }
 
 }  // namespace metalog::http

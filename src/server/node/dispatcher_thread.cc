@@ -159,6 +159,7 @@ class Driver final : public DispatcherThread {
       retire_at_ = monotonic_now() + kRetirementDelay;
       return boot(dispatches);
     }
+    if (dispatches) dispatcher_->set_limits(registry.limits);
     if (dispatches)
       return dispatcher_->set_functions(functions_in_force(options_.dispatcher, registry), registry.as_of);
     if (monotonic_now() >= retire_at_) retire();

@@ -44,6 +44,18 @@ uint16_t hash_of_error(Bytes error) {
 
 }  // namespace
 
+Calls::Calls(Context& context, const Partitions& partitions, Pools& pools,
+             std::function<void(const std::string& name, Pool&)> on_new_pool)
+    : context_(context),
+      partitions_(partitions),
+      pools_(pools),
+      limits_(
+          context, partitions, pools,
+          {.has_function = [this](Bytes id) { return function_for(id).has_value(); },
+           .on_admitted =
+               [this](Limits::Waiter it) { enqueue(*partitions_[it.shard], it.handle, Queue::kAdmitted); },
+           .on_new_pool = std::move(on_new_pool)}) {}
+
 void Calls::set_functions(const std::vector<Function>& functions) {
   bool has_other_prefixes = false;
   for (const Function& function : functions) {
@@ -64,6 +76,11 @@ void Calls::set_functions(const std::vector<Function>& functions) {
     has_other_prefixes |= std::exchange(route.is_in_force, is_in_force) != is_in_force;
   }
   if (has_other_prefixes) route_again();
+}
+
+void Calls::set_limits(const std::vector<Limit>& limits) {
+  limits_.set(limits);
+  route_again();
 }
 
 // Queued workflows may have another function now, and those that had none may have one.
@@ -115,6 +132,8 @@ void Calls::on_change(Partition& partition, Table::Handle handle, const client::
     table.set_activity(handle, is_open ? Activity::kSuspended : Activity::kIdle);
   }
   if (workflow.activity == Activity::kSuspended) note_end_of_run(workflow, note);
+  if (workflow.phase == Phase::kWaiting && table.limit_wait(handle) != nullptr)
+    enqueue_if_admitted(partition, handle);
   if (workflow.phase == Phase::kRunning) {
     // An import may signal each workflow that it starts.
     const bool waits_to_start = workflow.is_new && note.id != kCancelId;
@@ -124,6 +143,10 @@ void Calls::on_change(Partition& partition, Table::Handle handle, const client::
                                               : Queue::kWoken);
   }
   first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);
+}
+
+void Calls::enqueue_if_admitted(Partition& partition, Table::Handle handle) {
+  if (limits_.admit({partition.shard(), handle})) enqueue(partition, handle, Queue::kAdmitted);
 }
 
 // A suspension names its call. Those of earlier releases' SDKs don't, but then an operator's word will do.
@@ -164,6 +187,7 @@ void Calls::close(size_t function, uint64_t number, const Answer& instead) {
 void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause) {
   Table& table = partition.table();
   Workflow& workflow = table.at(handle);
+  if (is_schedule(workflow.id())) return scheduler_.wake(workflow.id());
   const Queue queue = workflow.failures > 0 && cause != Queue::kAsked ? Queue::kRetries : cause;
   const bool moves_up = workflow.activity == Activity::kQueued && workflow.queue != queue &&
                         workflow.queue != Queue::kAsked && (queue == Queue::kAsked || queue == Queue::kWoken);
@@ -194,7 +218,7 @@ Time Calls::poll(bool may_call) {
   if (now >= close_at_) close_finished_calls();
   if (first_due_ms_ < context_.log_time_ms()) fire_timers();
   if (now >= wall_timers_at_) fire_wall_timers();
-  Time next = wall_timers_at_;
+  Time next = std::min(wall_timers_at_, limits_.poll());
   for (size_t function = 0; function < routes_.size(); ++function) {
     Route& route = routes_[function];
     route.lane.report_demand(now);
@@ -215,8 +239,12 @@ void Calls::fire_timers() {
   for (const auto& partition : partitions_) {
     if (!partition || !partition->is_ready()) continue;
     Table& table = partition->table();
-    for (size_t left = kTimersInATurn; left > 0 && table.first_due_ms() < now_ms; --left)
-      enqueue(*partition, table.take_first_timer(), Queue::kTimers);
+    for (size_t left = kTimersInATurn; left > 0 && table.first_due_ms() < now_ms; --left) {
+      const Table::Handle handle = table.take_first_timer();
+      // A retry without a place would only suspend again, which would reset its backoff.
+      const bool needs_place = table.at(handle).failures > 0 && table.limit_wait(handle) != nullptr;
+      needs_place ? enqueue_if_admitted(*partition, handle) : enqueue(*partition, handle, Queue::kTimers);
+    }
     first_due_ms_ = std::min(first_due_ms_, table.first_due_ms());
   }
 }
@@ -245,14 +273,21 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
   workflow.call = static_cast<uint16_t>(number);
   Route& route = routes_[function];
   route.lane.occupy(queued.queue);
+  const Limits::Waiter waiter{queued.shard, queued.handle};
+  const LimitWait* wait = table.limit_wait(queued.handle);
+  std::unique_ptr<Limits::Permit> permit = limits_.take_permit(waiter);
+  const uint32_t places = permit                                           ? permit->places()
+                          : wait != nullptr && !limits_.is_limited(waiter) ? wait->places
+                                                                           : 0;
   route.open.emplace_hint(route.open.end(), number,
                           Open{{queued.shard, workflow.call, std::string(workflow.id())},
                                context_.now(),
                                route.function->timeout,
-                               queued.queue});
+                               queued.queue,
+                               std::move(permit)});
   context_.caller.call(
       {number, route.function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(),
-       queued.queue == Queue::kSuspects},
+       queued.queue == Queue::kSuspects, places, places > 0 ? wait->suspension : 0},
       [this, function, number](const Answer& answer) { on_answer(function, number, answer); });
 }
 
@@ -318,11 +353,12 @@ bool Calls::excuses(Route& route, const Open& open, const Answer& answer, Workfl
   return true;
 }
 
-void Calls::requeue(Lane& lane, const Open& open, Table::Handle handle, Answer::Kind answer) {
+void Calls::requeue(Lane& lane, Open& open, Table::Handle handle, Answer::Kind answer) {
   Table& table = partitions_[open.target.shard]->table();
   Workflow& workflow = table.at(handle);
   table.set_activity(handle, Activity::kQueued);
   workflow.queue = answer == Answer::Kind::kSuspect ? Queue::kSuspects : open.queue;
+  if (open.permit) limits_.return_permit({open.target.shard, handle}, std::move(open.permit));
   // A suspect that hangs keeps the one place for a whole timeout. Those that have done so often get keys of
   // their own, so a new suspect doesn't wait for them all.
   const uint32_t key = table.fair_key(handle) + std::bit_width(uint16_t{workflow.failures});
@@ -356,6 +392,7 @@ void Calls::on_failure(const Target& target, const Answer& answer, const std::fu
   Table& table = partitions_[target.shard]->table();
   Workflow& workflow = table.at(*handle);
   table.set_activity(*handle, Activity::kIdle);
+  limits_.take_permit({target.shard, *handle});  // It would lie idle during the backoff.
   workflow.failures += workflow.failures < UINT16_MAX ? 1 : 0;
   table.set_timer(*handle, retry_at_ms(context_.log_time_ms(), workflow.failures, context_.random.next()));
   first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);
@@ -399,6 +436,9 @@ void Calls::describe(Health& health) const {
   health.counter("dispatcher_unrouted_total", "Wake-ups of workflows whose ID has no function's prefix.",
                  unrouted_);
   health.gauge("dispatcher_calls_in_flight", "Calls that await their answer.", open);
+  health.counter("dispatcher_scheduled_starts_total", "Workflows that schedules have started.",
+                 scheduler_.starts());
+  health.gauge("dispatcher_limited_workflows", "Workflows that wait for a step's limit.", limits_.waiting());
   health.gauge("dispatcher_backlog", "Workflows that wait for their function to have room.", queued);
 }
 

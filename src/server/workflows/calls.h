@@ -6,25 +6,26 @@
 
 #include "common/actor/actor.h"
 #include "server/workflows/lane.h"
-#include "server/workflows/partition.h"
+#include "server/workflows/limits.h"
+#include "server/workflows/scheduler.h"
 
 namespace metalog::dispatcher {
 
-// By shard. Null where another dispatcher has it.
-using Partitions = std::vector<std::unique_ptr<Partition>>;
-
 class Calls {
  public:
-  Calls(Context& context, const Partitions& partitions, Pools& pools)
-      : context_(context), partitions_(partitions), pools_(pools) {}
+  Calls(Context& context, const Partitions& partitions, Pools& pools,
+        std::function<void(const std::string& name, Pool&)> on_new_pool);
 
   void set_functions(const std::vector<Function>& functions);
+  void set_limits(const std::vector<Limit>& limits);
   void set_seats(size_t seats);
   void on_change(Partition& partition, Table::Handle handle, const client::Record& note = {});
   // Call it before the partition goes. Its calls go on, and their answers are ignored.
   void forget(ShardId shard);
   // Starts calls only if `may_call`. Returns when to poll again.
   Time poll(bool may_call);
+  // Whether it has work that the tables don't show.
+  bool is_busy() const { return limits_.waiting() > 0 || scheduler_.is_busy(); }
   void describe(Health& health) const;
 
  private:
@@ -40,6 +41,7 @@ class Calls {
     Time began;
     Duration timeout{};
     Queue queue{};
+    std::unique_ptr<Limits::Permit> permit;
     Time over_since = kNever;  // The log has shown that its run is over.
   };
 
@@ -55,6 +57,7 @@ class Calls {
   std::optional<size_t> function_for(Bytes id) const;
   void route_again();
   void enqueue(Partition& partition, Table::Handle handle, Queue cause);
+  void enqueue_if_admitted(Partition& partition, Table::Handle handle);
   void note_end_of_run(const Workflow& workflow, const client::Record& note);
   void close_finished_calls();
   void fire_timers();
@@ -64,7 +67,7 @@ class Calls {
   void on_answer(size_t function, uint64_t number, const Answer& answer);
   // Whether the workflow is to be called again without that counting as its failure.
   bool excuses(Route& route, const Open& open, const Answer& answer, Workflow* workflow);
-  void requeue(Lane& lane, const Open& open, Table::Handle handle, Answer::Kind answer);
+  void requeue(Lane& lane, Open& open, Table::Handle handle, Answer::Kind answer);
   // The workflow, if it is in that state of this call.
   std::optional<Table::Handle> find(const Target& target, Activity activity) const;
   // For an answer that no note bears out.
@@ -78,6 +81,8 @@ class Calls {
   Context& context_;
   const Partitions& partitions_;
   Pools& pools_;
+  Limits limits_;
+  Scheduler scheduler_{context_};
   std::deque<Route> routes_;
   size_t seats_ = 1;
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.

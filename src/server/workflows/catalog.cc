@@ -87,6 +87,7 @@ void Catalog::check_held(const std::string& tag) {
   const NoteReader& reader =
       *std::ranges::find(readers_, layout_.note_tags.at(layout_.home_of(tag)), &NoteReader::note_tag);
   if (reader.is_whole() || (!reader.has_met_gap() && reader.table().find(tag))) return;
+  if (is_schedule(tag)) return put_on_page(tag);
   walk_->add([this, tag](const HeldWalk::Finish& checked) {
     read_standing_of_any_tag(log_, tag, [=, this](const Reply<Standing>& standing) {
       if (!standing) return checked(standing.error());

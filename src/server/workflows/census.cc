@@ -38,6 +38,10 @@ const Census::Customer* Census::customer_for(Bytes tag) const {
 }
 
 void Census::check(const std::string& tag) {
+  if (is_schedule(tag)) {
+    if (const Customer* customer = customer_for(tag)) customer->on_live(tag, 0, "", {});
+    return;
+  }
   walk_->add([this, tag](const Finish& finish) {
     read_standing_of_any_tag(context_.log, tag, [=, this](const Reply<Standing>& standing) {
       if (!standing) return finish(standing.error());

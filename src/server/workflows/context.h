@@ -20,6 +20,16 @@ struct Function {
   bool is_paused = false;  // Its workflows wait, even if another function has a shorter prefix of theirs.
 };
 
+// For the steps that name it, in the workflows with its prefix.
+struct Limit {
+  bool operator==(const Limit&) const = default;
+
+  std::string prefix;
+  std::string name;
+  uint32_t concurrency = 0;  // Zero means any, here and below.
+  double per_second = 0;
+};
+
 struct Options {
   std::string name;                 // Its node's.
   std::vector<Function> functions;  // Those of the file.
@@ -39,6 +49,8 @@ struct Call {
   uint32_t attempt = 0;
   uint64_t time_ms = 0;
   bool is_alone = false;  // No other suspect of this function is being called.
+  uint32_t places = 0;    // So many steps may be called,
+  uint64_t admitted = 0;  // under the limit that the suspension with this number names.
 };
 
 struct Answer {

@@ -17,6 +17,10 @@ void Dispatcher::set_functions(const std::vector<Function>& functions, uint64_t 
   if (roster_) roster_->note_new_pools();
 }
 
+void Dispatcher::set_limits(const std::vector<Limit>& limits) {
+  if (std::exchange(limits_, limits) != limits) calls_.set_limits(limits);
+}
+
 void Dispatcher::ask_for_partitions() {
   context_.log.partitions([this](const Reply<std::string>& reply) {
     auto layout = reply ? decode<wire::Partitions>(*reply) : std::nullopt;
@@ -104,7 +108,7 @@ void Dispatcher::describe(Beat& beat) const {
   for (const Function& function : *functions_)
     (function.is_paused ? beat.paused : beat.functions).push_back(function.prefix);
   if (!roster_->seat()) return;
-  Progress progress{UINT64_MAX, UINT64_MAX, Workflow::kNoTime};
+  Progress progress{UINT64_MAX, UINT64_MAX, calls_.is_busy() ? 0 : Workflow::kNoTime};
   for (const auto& partition : partitions_) {
     if (!partition) continue;
     if (!partition->is_whole()) return;

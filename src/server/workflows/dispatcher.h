@@ -17,7 +17,8 @@ class Dispatcher final : Partition::Listener {
   // It calls none before the first time. Open calls go on, also those of a function that has gone.
   // They reflect the log up to `as_of`.
   void set_functions(const std::vector<Function>& functions, uint64_t as_of);
-  // Whether they may have changed since. If so, it calls none until it is given them again.
+  void set_limits(const std::vector<Limit>& limits);
+  // Whether either may have changed since. If so, it calls none until it is given them again.
   bool needs_functions() const { return functions_as_of_ < context_.registry_needed; }
   // Returns the time of the next turn, unless an answer arrives first.
   Time poll();
@@ -44,10 +45,12 @@ class Dispatcher final : Partition::Listener {
   Census census_{context_, layout_};
   Partitions partitions_;
   Pools pools_;
-  Calls calls_{context_, partitions_, pools_};
+  Calls calls_{context_, partitions_, pools_,
+               [this](const std::string& name, Pool& pool) { roster_->introduce(name, pool); }};
   TrimSweep sweep_{context_, partitions_};
   std::optional<Roster> roster_;
   std::optional<std::vector<Function>> functions_;
+  std::vector<Limit> limits_;
   uint64_t functions_as_of_ = 0;
   Leaving leaving_ = Leaving::kNo;
 };

@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/wire/workflow.h"
+#include "server/workflows/table.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -24,7 +25,7 @@ void HeldWalk::list(const wire::HeldPlace& place) {
       const auto next = wire::HeldPlace::of(page->cursor);
       if (!page->cursor.empty() && next && next->shard == place.shard) list(*next);
       for (const client::HeldTag& held : page->tags) {
-        if (!wire::is_dispatchers(held.tag)) visitor_.on_tag(held.tag);
+        if (!wire::is_dispatchers(held.tag) || is_schedule(held.tag)) visitor_.on_tag(held.tag);
       }
       finish({});
     });

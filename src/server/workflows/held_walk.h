@@ -20,7 +20,7 @@ class HeldWalk {
     std::function<void(const client::Error&, std::function<void()> again)> retry{};
   };
 
-  // The dispatchers' own tags are left out.
+  // The dispatchers' own tags are left out, but for schedules.
   HeldWalk(Log& log, size_t shards, std::string prefix, Visitor visitor);
 
   void add(Job job) { jobs_.push_back(std::move(job)); }

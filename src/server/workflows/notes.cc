@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kFirstBackoff = 100ms;
 constexpr Duration kLongestBackoff = 60s;
 constexpr size_t kMostClaims = 32;
+constexpr uint16_t kMostPlaces = 1000;
 constexpr size_t kMostParentBytes = 16 * kKiB;
 
 // Anyone who may append could have written a note, so a field may be missing or of any type.
@@ -44,20 +45,37 @@ Table::Handle apply_tombstone(Table& table, const client::Record& note) {
   return handle;
 }
 
+std::optional<Table::Handle> apply_schedule(Table& table, const client::Record& note) {
+  const Table::Handle handle = table.add(note.tag);
+  if (note.data.empty()) {
+    table.erase(handle);
+    return std::nullopt;
+  }
+  add_started(table, note.tag, note.seq, "");
+  table.set_phase(handle, Phase::kWaiting);
+  table.set_timer(handle, Suspension::parse(note.data).until_ms);
+  return handle;
+}
+
 }  // namespace
 
 // A call too many is harmless, so what can't be understood means "at once".
 Suspension Suspension::parse(Bytes data) {
   json::View until;
   json::View until_wall;
+  json::View limit;
+  json::View places;
   const bool sound =
       json::View::of(data).for_each_member([&](const json::View& name, const json::View& value) {
         if (name.spelling() == R"("until")") until = value;
         if (name.spelling() == R"("until_wall")") until_wall = value;
+        if (name.spelling() == R"("limit")") limit = value;
+        if (name.spelling() == R"("places")") places = value;
       });
   if (!sound) return {.until_ms = 0};
   return {until.exists() && !until.is_null() ? number_in(until, Workflow::kNoTime) : Workflow::kNoTime,
-          until_wall.number() ? number_in(until_wall, Workflow::kNoTime) : Workflow::kNoTime};
+          until_wall.number() ? number_in(until_wall, Workflow::kNoTime) : Workflow::kNoTime,
+          limit.text().substr(0, kMaxTagBytes), std::max<uint16_t>(number_in(places, kMostPlaces), 1)};
 }
 
 FailedCall FailedCall::parse(Bytes data) {
@@ -145,6 +163,7 @@ void make_lost(Table& table, Table::Handle handle) {
 
 std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const client::Record& note) {
   if (note.tag == note_tag && note.id.starts_with(kGonePrefix)) apply_gone(table, note.data);
+  if (is_schedule(note.tag) && note.id.starts_with(kScheduleNotePrefix)) return apply_schedule(table, note);
   if (note.tag == note_tag || wire::is_dispatchers(note.tag)) return std::nullopt;
   if (is_tombstone(note)) return apply_tombstone(table, note);
   if (!wire::is_note(note.id)) return std::nullopt;
@@ -172,6 +191,10 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
     const Suspension suspension = Suspension::parse(note.data);
     table.set_timer(*handle, suspension.until_ms);
     table.set_wall_timer(*handle, suspension.until_wall_ms);
+    table.set_limit_wait(*handle, std::nullopt);
+    if (!suspension.limit.empty())
+      table.set_limit_wait(*handle,
+                           {{LimitName::of(suspension.limit, table.hasher()), note.seq, suspension.places}});
     workflow.failures = 0;
     workflow.is_new = false;
   } else if (note.id.starts_with(kFailurePrefix)) {

@@ -23,7 +23,13 @@ inline constexpr Bytes kLostResult = R"({"error":"the workflow's history was era
 // A workflow whose history is gone can't end itself. This record does, and its home is the tag of notes.
 inline constexpr Bytes kGonePrefix = "gone/";
 
-// These two are no notes. A run claims each call of a step, and closes the claim if that call fails.
+// Of each record of a schedule.
+inline constexpr Bytes kScheduleNotePrefix = "workflow/schedule/";
+
+// The rest are no notes. This one follows a failed workflow's result, and names its successor.
+inline constexpr Bytes kRestartedId = "restarted";
+inline constexpr Bytes kStepPrefix = "step/";
+// A run claims each call of a step, and closes the claim if that call fails.
 inline constexpr Bytes kClaimPrefix = "call/";
 inline constexpr Bytes kClaimEndPrefix = "called/";
 
@@ -43,6 +49,8 @@ struct Suspension {
 
   uint64_t until_ms = Workflow::kNoTime;
   uint64_t until_wall_ms = Workflow::kNoTime;
+  std::string limit;    // If any steps wait for one,
+  uint16_t places = 0;  // and how many they are.
 };
 
 struct FailedCall {

@@ -84,4 +84,7 @@ class Partition {
   Lifetime lifetime_;
 };
 
+// By shard. Null where another dispatcher has it.
+using Partitions = std::vector<std::unique_ptr<Partition>>;
+
 }  // namespace metalog::dispatcher

@@ -71,6 +71,13 @@ void Pool::apply(const std::string& name, const Claim& claim, uint64_t seq) {
   compute_share();
 }
 
+void Pool::assume(const std::string& name, Claim claim, uint64_t seq) {
+  claim.has = std::max(claim.has, claim.asks);
+  others_.at(name) = claim;
+  ticket_ = std::max(ticket_, seq);
+  compute_share();
+}
+
 // Max-min fairness: it may have N places if each other one can still have N - 1, or what it has already.
 void Pool::compute_share() {
   // It keeps what it has until it has heard from everyone.
@@ -93,9 +100,8 @@ void Pool::compute_share() {
 Claim Pool::next_claim() const {
   const uint32_t wants = std::max(demand_, std::min(recent_demand_, room()));
   uint32_t asks = std::min(wants, fair_share());
-  // The places that nobody wants are spread evenly, so that most calls need no heartbeat.
   if (const uint32_t unwanted = left_by_others([](const Claim& other) { return other.wants; });
-      seats_ > 0 && unwanted > wants) {
+      idle_ == Idle::kSpread && seats_ > 0 && unwanted > wants) {
     const uint32_t free = left_by_others([](const Claim& other) { return std::max(other.has, other.wants); });
     asks = std::max(asks, std::min<uint32_t>(wants + share_of(unwanted - wants, seat_, seats_), free));
   }

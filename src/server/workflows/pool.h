@@ -23,7 +23,11 @@ struct Claim {
 
 class Pool {
  public:
-  Pool(std::string own_name, uint32_t limit) : own_name_(std::move(own_name)), limit_(limit) {}
+  // What becomes of the places that nobody wants. If they are spread, most calls need no heartbeat.
+  enum class Idle { kSpread, kFreed };
+
+  Pool(std::string own_name, uint32_t limit, Idle idle = Idle::kSpread)
+      : own_name_(std::move(own_name)), idle_(idle), limit_(limit) {}
 
   void set_limit(uint32_t limit);
   // It may start a call while it has fewer than this.
@@ -34,12 +38,17 @@ class Pool {
   // Call these for each heartbeat, in the log's order. `members` are sorted, and include the claim's writer.
   void set_members(const std::vector<std::string>& members, size_t seats);
   void apply(const std::string& name, const Claim& claim, uint64_t seq);
+  // For a pool that is made after that heartbeat, and can't know which of its places the other one has got.
+  void assume(const std::string& name, Claim claim, uint64_t seq);
 
   // For this dispatcher's next heartbeat. The places that it leaves out are given up at once.
   Claim make_claim();
   bool has_news() const { return next_claim() != claimed_; }
   // Whether a workflow is waiting for that heartbeat, here or elsewhere.
   bool is_pressing() const;
+  bool is_asking() const { return demand_ > granted_ && next_claim().asks > granted_; }
+  // Then nobody has been told of a claim, so it may go.
+  bool is_unused() const { return claimed_ == Claim() && logged_ == 0 && !has_news(); }
 
  private:
   Claim next_claim() const;
@@ -50,6 +59,7 @@ class Pool {
   uint32_t left_by_others(const auto& taken) const;
 
   const std::string own_name_;
+  const Idle idle_;
   uint32_t limit_;
   // Their last claims, where `has` includes what they took.
   std::map<std::string, std::optional<Claim>> others_;

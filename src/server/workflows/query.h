@@ -22,7 +22,7 @@ struct Query {
   }
   bool wants_halted() const { return state == "halted"; }
   bool wants_id(Bytes id) const {
-    return id.starts_with(prefix) &&
+    return id.starts_with(prefix) && is_schedule(id) == wants_schedules &&
            std::ranges::any_of(readable, [&](Bytes it) { return id.starts_with(it); });
   }
 
@@ -32,6 +32,7 @@ struct Query {
   uint64_t idle_since_ms = UINT64_MAX;
   uint64_t started_upto = UINT64_MAX;     // Only for those that haven't ended.
   std::vector<std::string> readable{""};  // The prefixes that the caller may read.
+  bool wants_schedules = false;           // Their tags, in place of workflows.
   size_t limit = 100;
   // From the page before. It is an ID, or among those that have ended a sequence number.
   std::string cursor;

@@ -8,6 +8,7 @@
 namespace metalog::dispatcher {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Registration, url, concurrency, timeout_ms, restore)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Limit, prefix, name, concurrency, per_second)
 
 namespace {
 
@@ -19,9 +20,11 @@ Registry parse(const client::Record& record) {
   Registry registry{.seq = record.seq};
   if (record.tag != kRegistryTag || !record.id.starts_with(kChangePrefix)) return registry;
   try {
-    nlohmann::json::parse(record.data).at("functions").get_to(registry.functions);
+    const auto content = nlohmann::json::parse(record.data);
+    content.at("functions").get_to(registry.functions);
+    content.at("limits").get_to(registry.limits);
   } catch (const nlohmann::json::exception&) {
-    registry.functions.clear();
+    return {.seq = record.seq};
   }
   return registry;
 }
@@ -35,7 +38,7 @@ void change_after(uint64_t trimmed, Log& log, const std::string& id, const Regis
     if (const auto refusal = change(registry)) return done(*refusal);
     const auto on_reply = [=, &log](const Reply<client::Appended>& reply) mutable {
       if (reply) registry.as_of = std::max(registry.as_of, reply->seq);
-      if (reply && !registry.functions.empty()) {
+      if (reply && !registry.is_empty()) {
         // If this fails, the next change releases those records.
         return log.release({.tag = kRegistryTag, .before = reply->seq},
                            [=](const auto& /*reply*/) { done(registry); });
@@ -45,12 +48,13 @@ void change_after(uint64_t trimmed, Log& log, const std::string& id, const Regis
       if (reply.error().code != ErrorCode::kConflict) return done(reply.error());
       change_after(reply.error().seq, log, id, change, after(reply.error(), done));
     };
-    log.append_one({.tag = kRegistryTag,
-                    .data = nlohmann::json{{"functions", registry.functions}}.dump(),
-                    .id = text(kChangePrefix, id),
-                    .if_last = registry.seq != 0 ? registry.seq : trimmed,
-                    .hold = registry.functions.empty() ? client::Hold::kRelease : client::Hold::kHold},
-                   on_reply);
+    log.append_one(
+        {.tag = kRegistryTag,
+         .data = nlohmann::json{{"functions", registry.functions}, {"limits", registry.limits}}.dump(),
+         .id = text(kChangePrefix, id),
+         .if_last = registry.seq != 0 ? registry.seq : trimmed,
+         .hold = registry.is_empty() ? client::Hold::kRelease : client::Hold::kHold},
+        on_reply);
   });
 }
 

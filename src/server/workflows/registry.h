@@ -1,4 +1,5 @@
-// The functions that were registered while the cluster ran. One held tag's last record has them all.
+// The functions and limits that were registered while the cluster ran. One held tag's last record has them
+// all.
 #pragma once
 
 #include "server/workflows/context.h"
@@ -20,12 +21,14 @@ struct Registration {
 };
 
 struct Registry {
+  bool is_empty() const { return functions.empty() && limits.empty(); }
   // A restored copy must not call production.
   bool is_paused(const Registration& function) const {
     return last_restore != 0 && function.restore != last_restore;
   }
 
   std::map<std::string, Registration> functions;  // By prefix.
+  std::vector<Limit> limits;
   uint64_t seq = 0;
   uint64_t last_restore = 0;
   uint64_t as_of = 0;  // It reflects the log up to here.

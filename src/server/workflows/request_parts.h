@@ -25,6 +25,9 @@ inline client::Error gone(const Standing& standing) {
           .message = "the workflow's history is trimmed or erased"};
 }
 
+// A run would pass over what it can't read, so it is refused here. No text at all means null.
+Reply<Bytes> checked_value(Bytes value);
+
 // A further member of an object. Nothing if the text is empty.
 inline std::string field(Bytes name, Bytes content) {
   return content.empty() ? "" : text(",\"", name, "\":", json::quoted(content));

@@ -24,20 +24,6 @@ std::string random_id(Bytes prefix) {
   return text(prefix, std::hex, random(), random(), random(), random());
 }
 
-// A run would pass over what it can't read, so it is refused here. No text at all means null.
-Reply<Bytes> checked_value(Bytes value) {
-  if (constexpr Bytes kByteOrderMark = "\xef\xbb\xbf"; value.starts_with(kByteOrderMark))
-    value.remove_prefix(kByteOrderMark.size());
-  if (value.empty()) return Bytes("null");
-  // The parser would take a zero byte for the end, and pass over a second mark.
-  const bool plain = value.find('\0') == Bytes::npos && value[0] != '\xef';
-  if (!plain || !Json::accept(value))
-    return invalid(R"(the value isn't JSON in UTF-8. Text needs its double quotes, as in '"cleared"')");
-  if (json::View::of(value).levels() > kMostLevels)
-    return invalid(text("the value has more than ", kMostLevels, " levels"));
-  return value;
-}
-
 // The parser would round a longer number, and so take two for one.
 bool has_long_number(Bytes text) {
   constexpr int kExactDigits = 18;
@@ -89,13 +75,16 @@ void adopt(Log& log, const Addressee& to, const Callback<bool>& done, bool was_o
 struct Start {
   std::string input;
   std::string note;  // Its nonce tells a repeat of this start from another's.
+  std::string witness;
 };
 
 // Signals could keep overtaking a condition, so only the first attempt has one. The shard refuses the second
 // if the tag has an input, or has lost records among which one may have been.
 void append_start(Log& log, const Addressee& to, const Start& start, std::optional<uint64_t> last,
                   const Callback<bool>& done) {
-  const std::array<client::Batch::Entry, 2> entries{{{start.input, kInputId}, {start.note, kStartId}}};
+  const Bytes witness = start.witness;
+  const std::array<client::Batch::Entry, 2> entries{
+      {{start.input, kInputId, {&witness, witness.empty() ? 0U : 1U}}, {start.note, kStartId}}};
   log.append(
       {to.id, entries, last, {}, Hold::kHold, to.passed}, [=, &log](const Reply<client::Appended>& reply) {
         if (reply) return done(true);
@@ -109,6 +98,19 @@ void append_start(Log& log, const Addressee& to, const Start& start, std::option
 
 }  // namespace
 
+Reply<Bytes> checked_value(Bytes value) {
+  if (constexpr Bytes kByteOrderMark = "\xef\xbb\xbf"; value.starts_with(kByteOrderMark))
+    value.remove_prefix(kByteOrderMark.size());
+  if (value.empty()) return Bytes("null");
+  // The parser would take a zero byte for the end, and pass over a second mark.
+  const bool plain = value.find('\0') == Bytes::npos && value[0] != '\xef';
+  if (!plain || !Json::accept(value))
+    return invalid(R"(the value isn't JSON in UTF-8. Text needs its double quotes, as in '"cleared"')");
+  if (json::View::of(value).levels() > kMostLevels)
+    return invalid(text("the value has more than ", kMostLevels, " levels"));
+  return value;
+}
+
 void start_workflow(Log& log, const Addressee& to, Bytes input, const StartOptions& options,
                     const Callback<bool>& done) {
   const Reply<Bytes> value = checked_value(input);
@@ -116,7 +118,8 @@ void start_workflow(Log& log, const Addressee& to, Bytes input, const StartOptio
   const std::string traits = options.traits.fields();
   const Start start{.input = text(R"({"value":)", *value, ',', kStartFormatField, field("name", options.name),
                                   field("key", options.key), traits, '}'),
-                    .note = text(R"({"nonce":")", random_id(""), '"', traits, '}')};
+                    .note = text(R"({"nonce":")", random_id(""), '"', traits, '}'),
+                    .witness = options.witness};
   append_start(log, to, start, 0, done);
 }
 

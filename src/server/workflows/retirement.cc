@@ -3,6 +3,7 @@
 #include "common/wire/workflow.h"
 #include "server/workflows/registry.h"
 #include "server/workflows/roster.h"
+#include "server/workflows/table.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -50,7 +51,7 @@ class Retirement : public std::enable_shared_from_this<Retirement> {
   void list(const std::string& cursor) {
     log_.held({wire::kDispatchersPrefix, cursor}, then([this](const client::HeldPage& page) {
                 for (const client::HeldTag& held : page.tags) {
-                  if (held.tag != kRegistryTag) tags_.push_back(held.tag);
+                  if (held.tag != kRegistryTag && !is_schedule(held.tag)) tags_.push_back(held.tag);
                 }
                 page.cursor.empty() ? release(0) : list(page.cursor);
               }));

@@ -133,14 +133,14 @@ void Roster::on_page(const client::Page& page) {
   stands_by ? context_.after(kStandbysPause, [this] { follow(); }) : follow();
   if (page.more) return;
   read_at_ = context_.now();
-  const std::vector<std::string> active = seated();
+  const std::vector<std::string> active = first_members(seats_);
   if (std::exchange(active_, active) != active) on_change_();
 }
 
-std::vector<std::string> Roster::seated() const {
+std::vector<std::string> Roster::first_members(size_t count) const {
   std::vector<std::string> names;
   for (const auto& [name, member] : members_) {
-    if (names.size() < seats_) names.push_back(name);
+    if (names.size() < count) names.push_back(name);
   }
   return names;
 }
@@ -159,14 +159,21 @@ void Roster::take(const client::Record& record, bool first) {
 }
 
 void Roster::update_pools(const Beat& beat, uint64_t seq) {
-  std::vector<std::string> names;
-  names.reserve(members_.size());
-  for (const auto& [name, member] : members_) names.push_back(name);
+  const std::vector<std::string> names = first_members(SIZE_MAX);
   for (auto& [name, pool] : pools_) {
     pool.set_members(names, seats_);
     const auto claim = beat.claims.find(name);
     if (members_.contains(beat.name))
       pool.apply(beat.name, claim == beat.claims.end() ? Claim() : claim->second, seq);
+  }
+}
+
+void Roster::introduce(const std::string& name, Pool& pool) const {
+  pool.set_members(first_members(SIZE_MAX), seats_);
+  for (const auto& [other, member] : members_) {
+    if (other == context_.options.name || member.last.name != other) continue;
+    const auto claim = member.last.claims.find(name);
+    pool.assume(other, claim == member.last.claims.end() ? Claim() : claim->second, member.heard);
   }
 }
 

@@ -76,6 +76,8 @@ class Roster {
   void note_erasures(uint64_t count) { erasures_ = std::max(erasures_, count); }
   // Nobody takes a pool's places until all have said that they have none.
   void note_new_pools() { has_new_pools_ = true; }
+  // For one that comes and goes with its demand, and can't wait for that.
+  void introduce(const std::string& name, Pool& pool) const;
   // Beats ahead of time if a pool needs that. Returns when to call it again.
   Time hurry();
   // Lets the others take over at once.
@@ -94,7 +96,7 @@ class Roster {
   void take(const client::Record& record, bool first);
   void update_members(const Beat& beat, uint64_t seq);
   void update_pools(const Beat& beat, uint64_t seq);
-  std::vector<std::string> seated() const;
+  std::vector<std::string> first_members(size_t count) const;
   void keep_beating();
   Beat own_beat() const;
   void beat(std::function<void()> done, bool is_early = false);

@@ -43,6 +43,7 @@ struct RowTraits {
   bool is_new = false;
   uint32_t active_s = 0;
   uint32_t fair_key = 0;
+  std::optional<LimitWait> limit;
   uint8_t labels = 0;
 };
 
@@ -86,20 +87,24 @@ void encode_traits(Buffer& piece, const Table& table, Table::Handle handle) {
   const Workflow& workflow = table.at(handle);
   const LabelHashes labels = table.labels(handle);
   const auto count = static_cast<uint8_t>(std::ranges::find(labels, 0) - labels.begin());
-  encode(piece, RowTraits{workflow.is_new, workflow.active_s, table.fair_key(handle), count});
+  const LimitWait* limit = table.limit_wait(handle);
+  encode(piece, RowTraits{workflow.is_new, workflow.active_s, table.fair_key(handle),
+                          limit != nullptr ? std::optional(*limit) : std::nullopt, count});
   for (const uint32_t label : std::span(labels).first(count)) encode(piece, label);
 }
 
 bool take_traits(Bytes& piece, Table& table, Table::Handle handle) {
   RowTraits traits;
   LabelHashes labels{};
-  if (!take(piece, traits) || traits.labels > labels.size()) return false;
+  if (!take(piece, traits) || traits.labels > labels.size() || (traits.limit && traits.limit->places == 0))
+    return false;
   for (uint32_t& label : std::span(labels).first(traits.labels)) {
     if (!take(piece, label)) return false;
   }
   table.at(handle).is_new = traits.is_new;
   table.at(handle).active_s = traits.active_s;
   table.set_fair_key(handle, traits.fair_key);
+  table.set_limit_wait(handle, traits.limit);
   table.set_labels(handle, labels);
   return true;
 }
@@ -125,7 +130,9 @@ bool load_piece(Table& table, Bytes piece) {
     RowEnd end;
     if (!take(piece, row) || row.phase >= Phase::kEnded) return false;
     if (header.start.version > 1 && !take(piece, end)) return false;
-    if (broken_tag_limit(row.id) || wire::is_dispatchers(row.id) || !are_tags(end.parents)) return false;
+    if (broken_tag_limit(row.id) || (wire::is_dispatchers(row.id) && !is_schedule(row.id)) ||
+        !are_tags(end.parents))
+      return false;
     const Table::Handle handle = table.add(row.id);
     table.set_phase(handle, row.phase);
     table.set_timer(handle, row.phase == Phase::kRunning ? Workflow::kNoTime : row.due_ms);

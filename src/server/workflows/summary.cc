@@ -7,7 +7,6 @@
 namespace metalog::dispatcher {
 namespace {
 
-constexpr Bytes kStepPrefix = "step/";
 constexpr uint32_t kFirstPageRecords = 64;
 constexpr uint32_t kPageRecords = 1024;
 
@@ -82,6 +81,8 @@ void Summarizer::take(const client::Record& record) {
   oldest_ = record.seq;
   if (record.tag != summary_.id) return;
   if (record.id == wire::kResultId) return take_result(record);
+  if (record.id == kRestartedId)
+    successor_ = json::View::of(record.data)["as"].text().substr(0, kMaxTagBytes);
   if (summary_.phase == Phase::kEnded) take_untaken(record);
   if (wire::is_note(record.id)) return take_note(record);
   if (summary_.has_begun) return;
@@ -102,7 +103,8 @@ void Summarizer::take_result(const client::Record& record) {
               .outcome = outcome_of(record.data),
               .result = std::string(result["value"].spelling()),
               .error = result["error"].text(),
-              .failed_step = result["step"].text()};
+              .failed_step = result["step"].text(),
+              .restarted_as = successor_};
   has_note_ = has_suspension_ = true;
 }
 
@@ -122,7 +124,9 @@ void Summarizer::take_note(const client::Record& note) {
   if (std::exchange(has_note_, true)) return;
   summary_.phase = phase;
   if (phase != Phase::kWaiting) return;
-  summary_.until_ms = Suspension::parse(note.data).until_ms;
+  const Suspension suspension = Suspension::parse(note.data);
+  summary_.until_ms = suspension.until_ms;
+  summary_.limit = suspension.limit;
   json::View::of(note.data)["events"].for_each_element([&](const json::View& event) {
     if (summary_.events.size() < Summary::kMostListed) summary_.events.push_back(event.text());
   });

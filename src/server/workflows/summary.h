@@ -36,6 +36,7 @@ struct Summary {
 
   std::vector<std::string> events;  // That it waits for.
   uint64_t until_ms = Workflow::kNoTime;
+  std::string limit;
 
   // Its last failed call, unless a run has got past that.
   std::optional<FailedCall> failure;
@@ -53,6 +54,7 @@ struct Summary {
   std::string result;  // As it is spelled.
   std::string error;
   std::string failed_step;
+  std::string restarted_as;
   uint64_t untaken_count = 0;
   std::deque<Signal> untaken;
 };
@@ -77,6 +79,7 @@ class Summarizer {
   Summary summary_;
   uint64_t oldest_ = UINT64_MAX;
   uint64_t needs_after_ = 0;
+  std::string successor_;
   bool has_note_ = false;
   bool has_suspension_ = false;
   std::set<std::string, std::less<>> settled_;  // Steps with an outcome or a later claim, and closed claims.

@@ -39,7 +39,8 @@ std::string row_fields(const Summary& summary) {
               R"(,"fair_key":)", text_or_null(summary.traits.fair_key), R"(,"events":)",
               list_of(summary.events, json::quoted), R"(,"until":)",
               summary.until_ms == Workflow::kNoTime ? "null" : std::to_string(summary.until_ms), ',',
-              error_fields(summary), R"(,"halted":)", std::boolalpha, summary.is_halted());
+              error_fields(summary), R"(,"halted":)", std::boolalpha, summary.is_halted(), R"(,"limit":)",
+              text_or_null(summary.limit), R"(,"restarted_as":)", text_or_null(summary.restarted_as));
 }
 
 std::string full_fields(const Summary& summary) {

@@ -11,6 +11,10 @@ Bytes name_of(Phase phase) {
   return kNames.at(static_cast<size_t>(phase));
 }
 
+LimitName LimitName::of(Bytes name, const TagHasher& hasher) {
+  return {hasher(name).high, hasher(name.substr(0, name.find('/'))).high};
+}
+
 std::optional<Table::Handle> Table::find(const TagKey& key) const {
   const auto found = by_key_.find(key);
   return found == by_key_.end() ? std::nullopt : std::optional(*found);
@@ -23,7 +27,7 @@ Table::Handle Table::add(Bytes id) {
   auto* workflow = new (&at(handle)) Workflow{.id_bytes = id.size()};
   id.copy(reinterpret_cast<char*>(workflow + 1), id.size());
   by_key_.insert(handle);
-  ++counts_.at(static_cast<size_t>(Phase::kRunning));
+  if (!is_schedule(id)) ++counts_.at(static_cast<size_t>(Phase::kRunning));
   return handle;
 }
 
@@ -52,7 +56,8 @@ void Table::erase(Handle handle) {
   set_parents(handle, {});
   fair_keys_.erase(handle);
   labels_.erase(handle);
-  --counts_.at(static_cast<size_t>(at(handle).phase));
+  limit_waits_.erase(handle);
+  if (!is_schedule(at(handle).id())) --counts_.at(static_cast<size_t>(at(handle).phase));
   used_bytes_ -= chunks_[handle / kChunkRows].row_bytes;
   free(handle);
 }
@@ -92,9 +97,20 @@ void Table::set_labels(Handle handle, const LabelHashes& hashes) {
   hashes[0] == 0 ? void(labels_.erase(handle)) : void(labels_[handle] = hashes);
 }
 
+const LimitWait* Table::limit_wait(Handle handle) const {
+  const auto found = limit_waits_.find(handle);
+  return found == limit_waits_.end() ? nullptr : &found->second;
+}
+
+void Table::set_limit_wait(Handle handle, const std::optional<LimitWait>& wait) {
+  wait ? void(limit_waits_[handle] = *wait) : void(limit_waits_.erase(handle));
+}
+
 void Table::set_phase(Handle handle, Phase phase) {
-  --counts_.at(static_cast<size_t>(at(handle).phase));
-  ++counts_.at(static_cast<size_t>(phase));
+  if (!is_schedule(at(handle).id())) {
+    --counts_.at(static_cast<size_t>(at(handle).phase));
+    ++counts_.at(static_cast<size_t>(phase));
+  }
   at(handle).phase = phase;
 }
 
@@ -166,6 +182,7 @@ size_t Table::memory_bytes() const {
          parents_.bucket_count() * sizeof(decltype(parents_)::value_type) +
          fair_keys_.bucket_count() * sizeof(decltype(fair_keys_)::value_type) +
          labels_.bucket_count() * sizeof(decltype(labels_)::value_type) +
+         limit_waits_.bucket_count() * sizeof(decltype(limit_waits_)::value_type) +
          by_key_.bucket_count() * (sizeof(Handle) + 1) + timers_.capacity() * sizeof(Handle);
 }
 

@@ -39,7 +39,8 @@ enum class Queue : uint8_t {
   kTimers,
   kStarts,
   kRetries,
-  kAsked,  // By an operator's retry.
+  kAsked,     // By an operator's retry.
+  kAdmitted,  // By a limit.
   kSuspects,
 };
 inline constexpr size_t kQueues = static_cast<size_t>(Queue::kSuspects) + 1;
@@ -74,6 +75,25 @@ struct [[gnu::packed]] Workflow {
 inline constexpr size_t kMostLabels = 8;
 using LabelHashes = std::array<uint32_t, kMostLabels>;  // Zeros follow the last.
 
+// Hashes of the name that a step gives its limit.
+struct LimitName {
+  static LimitName of(Bytes name, const TagHasher& hasher);
+
+  uint64_t whole = 0;
+  uint64_t stem = 0;  // What precedes its first slash.
+};
+
+// What a workflow's last suspension says of the limit that its next steps have.
+struct LimitWait {
+  LimitName name;
+  uint64_t suspension = 0;
+  uint16_t places = 0;
+};
+
+// A table also has each schedule, under its tag, for the sake of its timer. It is in no count.
+inline constexpr Bytes kSchedulesPrefix = "$workflows/schedules/";
+constexpr bool is_schedule(Bytes tag) { return tag.starts_with(kSchedulesPrefix); }
+
 class Table {
  public:
   // A workflow never moves. After it has ended, its handle may name another.
@@ -105,6 +125,9 @@ class Table {
   LabelHashes labels(Handle handle) const;
   void set_labels(Handle handle, const LabelHashes& hashes);
   const auto& labelled() const { return labels_; }
+  // Null if it has none, or if the handle names no workflow.
+  const LimitWait* limit_wait(Handle handle) const;
+  void set_limit_wait(Handle handle, const std::optional<LimitWait>& wait);
   // Workflow::kNoTime removes it.
   void set_timer(Handle handle, uint64_t due_ms);
   uint64_t first_due_ms() const { return timers_.empty() ? Workflow::kNoTime : at(timers_[0]).due_ms; }
@@ -171,6 +194,7 @@ class Table {
   boost::unordered_flat_map<Handle, std::string> parents_;
   boost::unordered_flat_map<Handle, uint32_t> fair_keys_;
   boost::unordered_flat_map<Handle, LabelHashes> labels_;
+  boost::unordered_flat_map<Handle, LimitWait> limit_waits_;
   std::array<size_t, 4> counts_{};
   size_t active_ = 0;
   size_t allocated_bytes_ = 0;

@@ -35,7 +35,7 @@ void TrimSweep::go_on() {
       cursor_ = *handle + 1;
       // Its input lies just before its start.
       const Workflow& workflow = partition->table().at(*handle);
-      if (workflow.phase != Phase::kLost && workflow.started <= point_)
+      if (workflow.phase != Phase::kLost && workflow.started <= point_ && !is_schedule(workflow.id()))
         return check({std::string(workflow.id()), workflow.started});
     }
     partition->swept_before = point_;

@@ -1,4 +1,4 @@
-// Finding workflows, and retrying or cancelling many. The engines do the work.
+// Finding workflows, and repairing them. The engines do the work.
 import type { Client } from "../client.js";
 import type { ApiOptions } from "../values.js";
 import { spelledLabels } from "./starting.js";
@@ -7,12 +7,16 @@ import { current, replaceIfRestored, withCurrent } from "./successors.js";
 
 const PAGE_ROWS = 200;
 
-export interface Row extends Pick<Status, "id" | "state" | "labels" | "events" | "until" | "error" | "step"> {
+export interface Row extends Pick<
+  Status,
+  "id" | "state" | "labels" | "events" | "until" | "error" | "step" | "limit"
+> {
   /** When it last did more than fail, in Unix milliseconds. */
   active: number;
   fairKey?: string;
   /** Whether its code doesn't reach a step that may have had its effect. */
   halted: boolean;
+  restartedAs?: string;
 }
 
 export interface Filters {
@@ -43,6 +47,21 @@ export function retry(client: Client, workflow: string, { abandonClaims = false 
     const parameters = { id: workflow, abandon_claims: abandonClaims };
     return ((await client.api("POST", "/v1/workflows/retry", { parameters })) as { retried: boolean })
       .retried;
+  });
+}
+
+/**
+ * Continues a failed workflow from a step, as a new one, and gives that one's ID.
+ * Without `force`, it is refused if an effect could be repeated.
+ */
+export function restart(
+  client: Client,
+  workflow: string,
+  { fromStep, newId, force }: { fromStep?: string; newId?: string; force?: boolean } = {},
+): Promise<string> {
+  return withCurrent(client, async (client) => {
+    const parameters = { id: workflow, from_step: fromStep, new_id: newId, force };
+    return ((await client.api("POST", "/v1/workflows/restart", { parameters })) as { id: string }).id;
   });
 }
 
@@ -100,8 +119,8 @@ async function* rows(client: Client, action: string, query: Query): AsyncGenerat
       parameters: { ...query, cursor },
     });
     const page = (await answer) as { workflows: Record<string, unknown>[]; cursor: string | null };
-    for (const { fair_key: fairKey, ...fields } of page.workflows) {
-      const given = Object.entries({ ...fields, fairKey }).filter(([, value]) => value !== null);
+    for (const { fair_key: fairKey, restarted_as: restartedAs, ...fields } of page.workflows) {
+      const given = Object.entries({ ...fields, fairKey, restartedAs }).filter(([, value]) => value !== null);
       yield Object.fromEntries(given) as unknown as Row;
     }
     cursor = page.cursor ?? undefined;

@@ -22,6 +22,8 @@ export interface Status {
   events: string[];
   /** When its first timer ends, in Unix milliseconds by the log's clock. */
   until?: number;
+  /** The one that it waits for. */
+  limit?: string;
   /** Why it failed, or else why its last run did, if none has succeeded since. */
   error?: string;
   /** The one that raised that error. */
@@ -94,8 +96,8 @@ function fold(history: History): Status {
     ({ error: status.error, step: status.step } = history.content(failure) as Recorded);
   if (!last?.id.startsWith(SUSPEND_PREFIX))
     return failure && failure === last ? { ...status, state: "retrying" } : status;
-  const { events = [], until } = history.content(last) as Partial<Status>;
-  return { ...status, state: "waiting", events, until };
+  const { events = [], until, limit } = history.content(last) as Partial<Status>;
+  return { ...status, state: "waiting", events, until, ...(limit && { limit }) };
 }
 
 function untakenOf(history: History, result: Entry): Partial<Status> {

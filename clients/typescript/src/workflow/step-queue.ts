@@ -39,10 +39,11 @@ export class StepQueue {
     const due: Step[] = [];
     this.#uncalled = [];
     for (const step of uncalled) {
-      const isLeft = isEnding && !step.inStep && !step.timer && !step.claims.own();
+      const isLeft =
+        isEnding && !step.inStep && !step.timer && !(step.limit && !failed) && !step.claims.own();
       if (step.failure || isLeft) this.add(step);
       else if (step.prepare()) due.push(step);
-      else (step.timer || step.isSuspect ? this.#uncalled : this.#recording).push(step);
+      else (step.timer || step.isSuspect || step.lacksPlace ? this.#uncalled : this.#recording).push(step);
     }
     if (dispatch) dispatch.hasCalledSteps ||= due.length > 0;
     return due;

@@ -1,4 +1,4 @@
-"""Finding workflows, and retrying or cancelling many. The engines do the work."""
+"""Finding workflows, and repairing them. The engines do the work."""
 
 import builtins
 from collections.abc import AsyncIterator, Iterator, Mapping
@@ -28,6 +28,9 @@ class Row(NamedTuple):
     """The one that raised that error."""
     halted: bool
     """Whether its code doesn't reach a step that may have had its effect."""
+    limit: str | None
+    """The one that it waits for."""
+    restarted_as: str | None
 
 
 def list(
@@ -68,6 +71,34 @@ def retry(client: Client, workflow: str, *, abandon_claims: bool = False) -> boo
 
 async def retry_async(client: AsyncClient, workflow: str, *, abandon_claims: bool = False) -> bool:
     return await _retry(AsyncIo(client), workflow, abandon_claims)
+
+
+def restart(
+    client: Client,
+    workflow: str,
+    *,
+    from_step: str | None = None,
+    new_id: str | None = None,
+    force: bool = False,
+) -> str:
+    """Continues a failed workflow from a step, as a new one, and returns that one's ID.
+
+    Without `force`, it is refused if an effect could be repeated.
+    """
+    return complete(
+        _restart(BlockingIo(client), id=workflow, from_step=from_step, new_id=new_id, force=force)
+    )
+
+
+async def restart_async(
+    client: AsyncClient,
+    workflow: str,
+    *,
+    from_step: str | None = None,
+    new_id: str | None = None,
+    force: bool = False,
+) -> str:
+    return await _restart(AsyncIo(client), id=workflow, from_step=from_step, new_id=new_id, force=force)
 
 
 def retry_all(
@@ -131,6 +162,10 @@ async def cancel_all_async(
 async def _retry(io: Io, workflow: str, abandon_claims: bool) -> bool:
     call = request.api("POST", "/v1/workflows/retry", {"id": workflow, "abandon_claims": abandon_claims})
     return bool((await io.call(call))["retried"])
+
+
+async def _restart(io: Io, **parameters: object) -> str:
+    return str((await io.call(request.api("POST", "/v1/workflows/restart", parameters)))["id"])
 
 
 class _Pages:

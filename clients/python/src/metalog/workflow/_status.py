@@ -37,6 +37,8 @@ class Status(NamedTuple):
     labels: Mapping[str, str] = MappingProxyType({})
     step: str | None = None
     """The one that raised the error."""
+    limit: str | None = None
+    """The one that it waits for."""
 
 
 async def status_of(io: Io, workflow: str) -> Status | None:
@@ -92,6 +94,9 @@ def _fold(history: History) -> Status:
     if notes and notes[-1].id.startswith(SUSPEND_PREFIX):
         content = notes[-1].content()
         status = status._replace(
-            state="waiting", events=content.get("events", []), until=content.get("until")
+            state="waiting",
+            events=content.get("events", []),
+            until=content.get("until"),
+            limit=content.get("limit"),
         )
     return status

@@ -35,12 +35,14 @@ class StepQueue:
         due: list[Step] = []
         self._uncalled = []
         for step in uncalled:
-            if step.failure or (is_ending and not (step.in_step or step.timer or step.claims.own())):
+            goes_on = step.in_step or step.timer or (step.limit and not failed) or step.claims.own()
+            if step.failure or (is_ending and not goes_on):
                 self._uncalled.append(step)
             elif step.prepare():
                 due.append(step)
             else:
-                (self._uncalled if step.timer or step.is_suspect else self._recording).append(step)
+                waits = step.timer or step.is_suspect or step.lacks_place
+                (self._uncalled if waits else self._recording).append(step)
         if dispatch and due:
             dispatch.has_called_steps = True
         return due

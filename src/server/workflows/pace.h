@@ -1,0 +1,42 @@
+// Spaces the starts under one rate limit, across all dispatchers. The last record of a tag says up to which
+// time of the log the starts are reserved, and a dispatcher reserves the next few with a conditional append.
+#pragma once
+
+#include "server/workflows/context.h"
+
+namespace metalog::dispatcher {
+
+class Pace {
+ public:
+  Pace(Context& context, std::string tag, double per_second)
+      : context_(context), tag_(std::move(tag)), interval_ms_(1000 / per_second) {}
+
+  // The most that it reserves at once.
+  uint32_t batch() const;
+  // Does nothing while it has starts left, or before `next_change`.
+  void reserve(size_t wanted);
+  bool is_reserving() const { return is_reserving_; }
+  // Uses up to so many of the starts that are due.
+  uint32_t take(uint32_t most);
+  bool has_due_start() const;
+  // Until then there is nothing to take or to reserve.
+  Time next_change() const;
+
+ private:
+  bool has_starts() const;
+  void read_last(uint32_t count);
+  void append(uint32_t count, double begin_ms);
+  void give_up(Duration pause);
+
+  Context& context_;
+  const std::string tag_;
+  const double interval_ms_;
+  uint32_t left_ = 0;
+  double next_start_ms_ = 0;
+  uint64_t last_ = 0;  // The tag's last record.
+  bool is_reserving_ = false;
+  Time reserve_at_{};
+  Lifetime lifetime_;
+};
+
+}  // namespace metalog::dispatcher

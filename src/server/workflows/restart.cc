@@ -1,0 +1,147 @@
+#include "server/workflows/restart.h"
+
+#include <charconv>
+
+#include "common/base/json_view.h"
+#include "server/workflows/history_copy.h"
+#include "server/workflows/request_parts.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+using Appended = Reply<client::Appended>;
+
+constexpr uint32_t kPageRecords = 1024;
+// A copy is one batch, and leaves most notes and claims out. Far longer histories needn't be read to the end.
+constexpr size_t kMostReadBytes = 16 * kMiB;
+
+std::string successor_of(Bytes id) {
+  const size_t mark = std::min(id.rfind('~'), id.size());
+  uint32_t number = 0;
+  const Bytes digits = id.substr(std::min(mark + 1, id.size()));
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
+  if (error != std::errc() || end != digits.end()) return text(id, "~2");
+  return text(id.substr(0, mark), '~', uint64_t{number} + 1);
+}
+
+// It first appends its decision to the failed workflow, so that two restarts can't both make a copy.
+class Restart : public std::enable_shared_from_this<Restart> {
+ public:
+  Restart(Log& log, Addressee failed, RestartOptions options, Callback<std::string> done)
+      : log_(log), failed_(std::move(failed)), options_(std::move(options)), done_(std::move(done)) {}
+
+  void read(std::optional<uint64_t> upto = {}, uint32_t limit = kPageRecords) {
+    log_.read({.tag = failed_.id, .upto = upto, .limit = limit, .backward = true},
+              [=, self = shared_from_this()](const Reply<client::Page>& page) {
+                if (page) return self->on_page(page->owned(), limit);
+                // A page that reaches what a checkpoint has released fails whole.
+                page.error().code == ErrorCode::kTrimmed&& limit > 1 ? self->read(upto, limit / 2)
+                                                                     : self->done_(page.error());
+              });
+  }
+
+ private:
+  void on_page(const client::Page& page, uint32_t limit) {
+    for (const client::Record& record : page) {
+      round_.push_front(record);
+      // Signals may precede the input.
+      if (record.tag == failed_.id && record.id != kInputId && begins_round(record)) return plan();
+    }
+    read_bytes_ += page.bytes().size();
+    if (read_bytes_ > kMostReadBytes) return done_(too_long_to_copy());
+    page.more ? read(page.next, limit) : plan();
+  }
+
+  void plan() {
+    const auto earlier = std::ranges::find_if(
+        round_, [&](const client::Record& it) { return it.tag == failed_.id && it.id == kRestartedId; });
+    if (earlier != round_.end()) return complete(json::View::of(earlier->data));
+    if (options_.new_id.empty()) options_.new_id = successor_of(failed_.id);
+    if (const auto broken = broken_tag_limit(options_.new_id)) return done_(invalid(broken->message));
+    if (!make_copy()) return;
+    // That record is another tag's. So it shows, with no effect, whether the ID is free and may be appended
+    // to.
+    append_copy(round_.back().seq, [self = shared_from_this()](const Appended& reply) {
+      if (!reply && reply.error().code == ErrorCode::kConflict && reply.error().seq == 0)
+        return self->decide();
+      self->on_copied(reply);
+    });
+  }
+
+  // An earlier call has decided, and may have failed before its copy.
+  void complete(const json::View& decision) {
+    const RestartOptions decided{decision["from_step"].text(), decision["as"].text(), true};
+    const auto differs = [](Bytes given, Bytes other) { return !given.empty() && given != other; };
+    if (differs(options_.new_id, decided.new_id) || differs(options_.from_step, decided.from_step) ||
+        (options_.new_id.empty() && decided.new_id != successor_of(failed_.id)))
+      return done_(invalid(text("it has been restarted already, as ", decided.new_id, " from the step '",
+                                decided.from_step, "'")));
+    options_ = decided;
+    if (make_copy()) copy();
+  }
+
+  bool make_copy() {
+    const Reply<HistoryCopy> copy = copy_history(failed_.id, round_, options_.from_step, options_.force);
+    copy ? void(copy_ = *copy) : done_(copy.error());
+    return copy.ok();
+  }
+
+  void decide() {
+    const std::string decision =
+        text(R"({"as":)", json::quoted(options_.new_id), field("from_step", copy_.from_step), '}');
+    log_.append_one({.tag = failed_.id,
+                     .data = decision,
+                     .id = kRestartedId,
+                     .if_last = round_.back().seq,
+                     .passed = failed_.passed},
+                    [self = shared_from_this()](const Appended& reply) { self->on_decided(reply); });
+  }
+
+  void on_decided(const Appended& reply) {
+    if (reply) {
+      done_ = in_doubt(done_, ". Repeat the restart to finish it");
+      return copy();
+    }
+    if (reply.error().code != ErrorCode::kIdReused && reply.error().code != ErrorCode::kConflict)
+      return done_(reply.error());
+    restart_workflow(log_, failed_, options_, after(reply.error(), done_));
+  }
+
+  void copy() {
+    append_copy(0, [self = shared_from_this()](const Appended& reply) { self->on_copied(reply); });
+  }
+
+  void append_copy(uint64_t if_last, const Callback<client::Appended>& done) {
+    std::vector<client::Batch::Entry> entries;
+    entries.reserve(copy_.records.size());
+    for (const auto& [id, data] : copy_.records) entries.push_back({data, id});
+    log_.append({options_.new_id, entries, if_last, {}, client::Hold::kHold, failed_.passed}, done);
+  }
+
+  void on_copied(const Appended& reply) {
+    if (reply) return done_(options_.new_id);
+    const ErrorCode code = reply.error().code;
+    const bool is_taken =
+        code == ErrorCode::kConflict || code == ErrorCode::kIdReused || code == ErrorCode::kEnded;
+    done_(is_taken ? invalid(text("the ID ", options_.new_id, " is in use")) : reply.error());
+  }
+
+  Log& log_;
+  const Addressee failed_;
+  RestartOptions options_;
+  Callback<std::string> done_;
+  std::deque<client::Record> round_;
+  size_t read_bytes_ = 0;
+  HistoryCopy copy_;
+};
+
+}  // namespace
+
+void restart_workflow(Log& log, const Addressee& failed, const RestartOptions& options,
+                      const Callback<std::string>& done) {
+  // No tag at all would read the whole log.
+  if (const auto broken = broken_tag_limit(failed.id)) return done(invalid(broken->message));
+  std::make_shared<Restart>(log, failed, options, done)->read();
+}
+
+}  // namespace metalog::dispatcher

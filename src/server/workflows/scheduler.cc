@@ -1,0 +1,93 @@
+#include "server/workflows/scheduler.h"
+
+#include "server/workflows/cron.h"
+#include "server/workflows/request_parts.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+constexpr size_t kAtOnce = 64;
+constexpr Duration kPauseWithoutZone = 1min;
+
+std::optional<client::Error> keep(MaybeSchedule& /*schedule*/) { return {}; }
+
+// The workflow has come and gone, or its tag is something else's.
+bool can_never_start(const client::Error& error) {
+  return error.code == ErrorCode::kInvalid || (error.code == ErrorCode::kTrimmed && !error.retry);
+}
+
+}  // namespace
+
+void Scheduler::wake(Bytes tag) {
+  const auto [entry, is_new] =
+      awake_.insert_or_assign(std::string(tag.substr(kSchedulesPrefix.size())), true);
+  if (is_new) queue_.push_back(entry->first);
+  begin_next();
+}
+
+void Scheduler::begin_next() {
+  for (; !queue_.empty() && under_way_ < kAtOnce; queue_.pop_front(), ++under_way_) read(queue_.front());
+}
+
+void Scheduler::read(const std::string& prefix) {
+  awake_.at(prefix) = false;
+  read_schedule(context_.log, prefix,
+                [this, prefix, read_at = context_.now()](const Reply<StoredSchedule>& stored) {
+                  if (!stored) return finish(prefix, Context::kPause);
+                  stored->schedule ? start_if_due(prefix, *stored->schedule, read_at) : record(prefix, keep);
+                });
+}
+
+void Scheduler::start_if_due(const std::string& prefix, const Schedule& schedule, Time read_at) {
+  const auto now_s = static_cast<int64_t>(context_.log_time_ms() / 1000);
+  const int64_t due_s = schedule.next_s;
+  if (due_s == 0 || due_s > now_s) return record(prefix, keep);
+  if (const Result<Cron> cron = Cron::parse(schedule.cron, schedule.time_zone); !cron) {
+    context_.report(Severity::kWarning, text("a schedule in ", schedule.time_zone,
+                                             " can't start its workflows: ", cron.failure().message));
+    return finish(prefix, kPauseWithoutZone);
+  }
+  const int64_t missed_s =
+      schedule.catch_up_s == 0 ? 0 : now_s - static_cast<int64_t>(schedule.catch_up_s) - 1;
+  // An edit, a pause or another dispatcher may come first.
+  const auto advance = [=](MaybeSchedule& current) -> std::optional<client::Error> {
+    if (!current) return {};
+    if (due_s > missed_s) current->last_s = std::max(current->last_s, due_s);
+    const Result<Cron> cron = Cron::parse(current->cron, current->time_zone);
+    if (cron && current->next_s == due_s)
+      current->next_s = cron->next_after(std::max({due_s, missed_s, current->edited_s})).value_or(0);
+    return {};
+  };
+  if (due_s <= std::max(missed_s, schedule.last_s)) return record(prefix, advance);
+  // The date keeps a dispatcher that has frozen from starting a workflow that has been forgotten since.
+  start_workflow(context_.log, {scheduled_id(prefix, due_s), client::Passed{read_at}}, schedule.input,
+                 {.traits = schedule.traits, .witness = text(kSchedulesPrefix, prefix)},
+                 [=, this](const Reply<bool>& started) {
+                   if (!started && !can_never_start(started.error())) return finish(prefix, Context::kPause);
+                   starts_ += started && *started ? 1 : 0;
+                   record(prefix, advance);
+                 });
+}
+
+void Scheduler::record(const std::string& prefix, const ScheduleChange& change) {
+  change_schedule(context_.log, prefix, context_.fresh_id(""), change,
+                  [this, prefix](const Reply<MaybeSchedule>& reply) {
+                    if (!reply) context_.note_error(reply.error());
+                    finish(prefix, reply ? std::nullopt : std::optional(Context::kPause));
+                  });
+}
+
+void Scheduler::finish(const std::string& prefix, std::optional<Duration> again_after) {
+  --under_way_;
+  if (again_after || awake_.at(prefix)) {
+    context_.after(again_after.value_or(0s), [this, prefix] {
+      queue_.push_back(prefix);
+      begin_next();
+    });
+  } else {
+    awake_.erase(prefix);
+  }
+  begin_next();
+}
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,128 @@
+// Steps' limits hold across all dispatchers, and leave no place idle.
+#include "dispatcher/stories.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::Each;
+using testing::Pair;
+
+class Limited : public Undispatched {
+ protected:
+  Limited() : Undispatched(3) {}
+
+  void begin(const std::vector<dispatcher::Limit>& given) {
+    options.functions[0].concurrency = 64;
+    options.least_unsaved_bytes = 1000;
+    limits = given;
+    boot_all();
+    await_seats();
+  }
+  void change(const std::vector<dispatcher::Limit>& given) {
+    limits = given;
+    for (DispatcherProcess& process : dispatchers) process.take_functions();
+  }
+  double seconds_of(const std::string& limit) {
+    return (admissions[limit].back() - admissions[limit].front()) / 1.0s;
+  }
+  size_t most_within(Duration window, const std::string& limit) {
+    const std::vector<Time>& times = admissions[limit];
+    size_t most = 0;
+    for (auto first = times.begin(); first != times.end(); ++first)
+      most = std::max<size_t>(most, std::ranges::lower_bound(times, *first + window) - first);
+    return most;
+  }
+};
+
+TEST_F(Limited, ConcurrencyHoldsAcrossDispatchersAndOthersDontWait) {
+  begin({{"ship/", "dhl", 4}});
+  start_many("ship/", 100, {.work = 200ms, .limit = "dhl"});
+  cluster.run_for(2s);
+  start("ship/free");
+  EXPECT_TRUE(await_end("ship/free", 300ms));
+  ASSERT_TRUE(await_ends(101));
+  EXPECT_EQ(most_admitted["dhl"], 4);
+  EXPECT_LT(seconds_of("dhl"), 6.5);
+  EXPECT_EQ(calls["ship/99"].size(), 2);
+}
+
+TEST_F(Limited, RatesHoldAcrossDispatchers) {
+  begin({{"ship/", "fast", 0, 100}, {"ship/", "slow", 0, 0.1}});
+  start_many("ship/fast", 500, {.limit = "fast"});
+  start_many("ship/slow", 5, {.limit = "slow"});
+  ASSERT_TRUE(await_ends(502, 20s));
+  restart_all();
+  ASSERT_TRUE(await_ends(505, 60s));
+  EXPECT_NEAR(seconds_of("fast"), 5, 0.4);
+  EXPECT_LE(most_within(1s, "fast"), 110);
+  EXPECT_EQ(most_within(9s, "slow"), 1);
+}
+
+TEST_F(Limited, EachKeyHasTheLimitToItselfAndLeavesNothingBehind) {
+  begin({{"", "customer", 1, 5}, {"", "customer/large", 3}});
+  for (int customer = 0; customer < 200; ++customer)
+    start_many(text("ship/", customer, '/'), 3, {.work = 20ms, .limit = text("customer/", customer)});
+  ASSERT_TRUE(await_ends(600));
+  EXPECT_THAT(most_admitted, Each(Pair(testing::_, 1)));
+  start_many("ship/large/", 20, {.work = 200ms, .limit = "customer/large"});
+  ASSERT_TRUE(await_ends(620));
+  EXPECT_EQ(most_admitted["customer/large"], 3);
+  cluster.run_for(10s);
+  const SeqNum tail = cluster.state().tail();
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.state().tail(), tail);
+}
+
+TEST_F(Limited, FairKeysTakeTurnsAndASignalCostsNoPlaceInTheQueue) {
+  begin({{"ship/", "dhl", 1}});
+  start_many("ship/bulk", 200, {.work = 50ms, .traits = {"bulk"}, .limit = "dhl"});
+  cluster.run_for(1s);
+  start("ship/small", {.traits = {"small"}, .limit = "dhl"});
+  for (int i = 0; i < 200 && !ended.contains("ship/small"); ++i) {
+    signal("ship/small");
+    cluster.run_for(10ms);
+  }
+  EXPECT_TRUE(ended.contains("ship/small"));
+}
+
+TEST_F(Limited, ASuccessorKnowsWhoWaitsWithoutCallingThem) {
+  begin({{"ship/", "dhl", 1, 0.2}});
+  start_many("ship/", 12, {.limit = "dhl"});
+  cluster.run_for(2s);
+  trim_all();
+  dispatchers[0].crash();
+  dispatchers[1].crash();
+  ASSERT_TRUE(await_ends(12, 80s));
+  EXPECT_THAT(calls, Each(Pair(testing::_, testing::SizeIs(2))));
+}
+
+TEST_F(Limited, AChangeAppliesToThoseThatWait) {
+  begin({{"ship/", "dhl", 0, 0.001}, {"other/", "dhl", 1}});
+  start_many("ship/", 40, {.work = 200ms, .limit = "dhl"});
+  cluster.run_for(5s);
+  EXPECT_EQ(ended.size(), 1);
+  change({{"ship/", "dhl", 2, 1000}});
+  ASSERT_TRUE(await_ends(10));
+  EXPECT_EQ(most_admitted["dhl"], 2);
+  change({{"other/", "dhl", 1}});
+  EXPECT_TRUE(await_ends(40, 1s));
+}
+
+TEST_F(Limited, WorkflowsThatFailOrEndFreeTheirPlaces) {
+  begin({{"ship/", "dhl", 1}});
+  fate = [&](const std::string& id) {
+    return id == "ship/ill" && calls[id].size() > 1 ? Fate::kFails : Fate::kRuns;
+  };
+  start("ship/ill", {.limit = "dhl"});
+  start_many("ship/", 10, {.work = 500ms, .limit = "dhl"});
+  cluster.run_for(700ms);
+  for (const char* id : {"ship/7", "ship/8"}) EXPECT_TRUE(*cancel(id, true));
+  erase("ship/9");
+  EXPECT_TRUE(await_ends(7));
+  cluster.run_for(60s);
+  EXPECT_LT(calls["ship/ill"].size(), 14) << "its backoff doesn't grow";
+  EXPECT_EQ(most_admitted["dhl"], 1);
+}
+
+}  // namespace
+}  // namespace metalog::sim

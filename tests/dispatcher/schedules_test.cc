@@ -1,0 +1,140 @@
+// A schedule starts one workflow for each of its times.
+#include "dispatcher/stories.h"
+#include "server/workflows/retirement.h"
+#include "server/workflows/schedule.h"
+
+namespace metalog::sim {
+namespace {
+
+using dispatcher::MaybeSchedule;
+
+class Schedules : public Dispatched {
+ protected:
+  int64_t now_s() { return static_cast<int64_t>(cluster.engine(0).host().env().wall_clock_ms() / 1000); }
+  MaybeSchedule change(const dispatcher::ScheduleChange& how) {
+    return *await<MaybeSchedule>(
+        [&](WireLog& log, auto done) { change_schedule(log, "ship/", text(++changes_), how, done); });
+  }
+  // Gives its first time.
+  int64_t set(const char* cron, uint64_t catch_up_s = 0) {
+    return change(*dispatcher::edit_of({.cron = cron, .time_zone = "UTC", .catch_up_s = catch_up_s}, now_s()))
+        .value()
+        .next_s;
+  }
+  void pause(bool is_paused) { change(dispatcher::pause_of(is_paused, now_s())); }
+  void run_to(int64_t time_s) {
+    while (now_s() < time_s) cluster.run_for(100ms);
+  }
+  void crash_all() {
+    for (DispatcherProcess& process : dispatchers) process.crash();
+  }
+  void expect_starts(int64_t first_s, const std::vector<int64_t>& offsets_s) {
+    std::map<std::string, size_t> expected;
+    for (const int64_t offset_s : offsets_s)
+      expected[dispatcher::scheduled_id("ship/", first_s + offset_s)] = 1;
+    std::map<std::string, size_t> called;
+    for (const auto& [id, times] : calls) called[id] = times.size();
+    EXPECT_EQ(called, expected);
+  }
+
+ private:
+  void SetUp() override {
+    open_own_tags();
+    Dispatched::SetUp();
+  }
+
+  size_t changes_ = 0;
+};
+
+TEST_F(Schedules, OutlastTrimsAndIdleDeathsAndMakeUpForAnOutage) {
+  const int64_t first_s = set("*/20 * * * * *");
+  run_to(first_s + 12);
+  trim_all(true);
+  dispatchers[0].crash();
+  run_to(first_s + 32);
+  dispatchers[0].boot();
+  dispatchers[1].crash();
+  run_to(first_s + 52);
+  expect_starts(first_s, {0, 20, 40});
+  crash_all();
+  run_to(first_s + 101);
+  boot_all();
+  run_to(first_s + 115);
+  expect_starts(first_s, {0, 20, 40, 60, 80, 100});
+  EXPECT_THAT(find({}), testing::IsEmpty());
+  EXPECT_EQ(total("dispatcher_waiting_workflows"), 0);
+}
+
+TEST_F(Schedules, AStartIsNotRepeatedThoughItsDispatcherDiedAndItWasForgotten) {
+  const int64_t first_s = set("*/20 * * * * *");
+  crash_all();
+  run_to(first_s);
+  const std::string id = dispatcher::scheduled_id("ship/", first_s);
+  EXPECT_TRUE(*await<bool>([&](WireLog& log, auto done) {
+    dispatcher::start_workflow(log, {id}, "", {.witness = "$workflows/schedules/ship/"}, done);
+  }));
+  EXPECT_TRUE(*cancel(id.c_str(), true));
+  set("*/20 * * * * *");
+  trim_all(true);
+  run_to(first_s + 15);
+  boot_all();
+  run_to(first_s + 25);
+  expect_starts(first_s, {20});
+}
+
+TEST_F(Schedules, SkipWhatTheyHaveMissedForTooLong) {
+  const int64_t first_s = set("*/20 * * * * *", 30);
+  run_to(first_s + 2);
+  crash_all();
+  run_to(first_s + 101);
+  boot_all();
+  run_to(first_s + 115);
+  expect_starts(first_s, {0, 80, 100});
+}
+
+TEST_F(Schedules, APauseSkipsItsTimesAndOutlastsAnEdit) {
+  const int64_t first_s = set("*/20 * * * * *");
+  run_to(first_s + 2);
+  pause(true);
+  EXPECT_EQ(set("*/10 * * * * *"), 0);
+  run_to(first_s + 42);
+  pause(false);
+  run_to(first_s + 62);
+  change([](MaybeSchedule& schedule) {
+    schedule.reset();
+    return std::nullopt;
+  });
+  run_to(first_s + 90);
+  expect_starts(first_s, {0, 50, 60});
+  EXPECT_THAT(list(), testing::IsEmpty());
+}
+
+TEST_F(Schedules, AnEditLosesNoTimeThatHasComeAndAddsNoneFromThePast) {
+  crash_all();
+  const int64_t first_s = set("*/20 * * * * *");
+  run_to(first_s + 12);
+  set("*/5 * * * * *");
+  boot_all();
+  run_to(first_s + 23);
+  expect_starts(first_s, {0, 15, 20});
+}
+
+TEST_F(Schedules, AreFoundAfterATimeWithoutFunctions) {
+  const int64_t first_s = set("*/20 * * * * *");
+  run_to(first_s + 2);
+  crash_all();
+  for (DispatcherProcess& process : dispatchers)
+    EXPECT_TRUE(await<size_t>(
+        [&](WireLog& log, auto done) { dispatcher::retire(log, process.host().name(), done); }));
+  trim_all(true);
+  dispatcher::Catalog catalog(log());
+  const auto page = await<dispatcher::Candidates>(
+      [&](WireLog& /*log*/, auto done) { catalog.search(0, {.wants_schedules = true}, done); });
+  EXPECT_EQ(page->found.size(), 1);
+  boot_all();
+  run_to(first_s + 45);
+  expect_starts(first_s, {0, 20, 40});
+}
+
+}  // namespace
+}  // namespace metalog::sim

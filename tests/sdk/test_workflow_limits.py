@@ -1,0 +1,46 @@
+"""A step with a limit is called only in a call that has a place for it."""
+
+import json
+
+from metalog import workflow
+from workflow_stories import CONCURRENT, Stories, story
+
+
+class Limits(Stories):
+    def wanted(self, id):
+        note = json.loads(self.client.latest(id).data)
+        return note.get("limit"), note.get("places")
+
+    def places(self, id, count=1):
+        return {"admitted": self.client.latest(id).seq, "places": count}
+
+    @story()
+    def test_a_place_is_for_one_call_under_one_limit(self, id):
+        self.assertEqual(self.begin_with(id, "two_limits")["calls"], [])
+        self.assertEqual(workflow.show(self.client, id).limit, "dhl")
+        place = self.places(id)
+        self.assertEqual(self.call(id, "two_limits", 500, fields=place, fails=["first"])["calls"], ["first"])
+        self.assertEqual(self.call(id, "two_limits", fields=place)["calls"], ["first"])
+        self.assertEqual(self.wanted(id), ("ups", 1))
+        self.assertEqual(self.call(id, "two_limits", fields=place)["calls"], [])
+        self.assertEqual(self.call(id, "two_limits", fields=self.places(id))["calls"], ["second"])
+        self.assertEqual(self.call(id, "two_limits")["calls"], ["third"])
+        self.assert_ends(id)
+
+    @story(*CONCURRENT)
+    def test_branches_share_the_places_of_a_call(self, id):
+        self.assertEqual(self.begin_with(id, "limited_branches")["calls"], ["free"])
+        for wanted, given in (3, 2), (1, 1):
+            self.assertEqual(self.wanted(id), ("dhl", wanted))
+            self.assertEqual(
+                len(self.call(id, "limited_branches", fields=self.places(id, given))["calls"]), given
+            )
+        self.assert_ends(id)
+
+    @story()
+    def test_a_cancel_needs_no_place(self, id):
+        self.begin_with(id, "two_limits")
+        self.call(id, "two_limits", fields=self.places(id))
+        workflow.cancel(self.client, id)
+        self.assertEqual(self.call(id, "two_limits")["calls"], [])
+        self.assert_ends(id, "cancelled")

@@ -1,0 +1,84 @@
+"""A failed workflow goes on from a step, as a new one, and repeats no effect."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from metalog import MetalogError, workflow
+from workflow_checks import key_of
+from workflow_stories import Stories, story
+
+
+class Restarts(Stories):
+    def assert_refused(self, reason, id, **options):
+        with self.assertRaisesRegex(MetalogError, reason):
+            workflow.restart(self.client, id, **options)
+
+    def fail_with(self, id, name, **options):
+        self.begin_with(id, name, code=0, **options)
+        self.assert_ends(id, "failed")
+
+    @story()
+    def test_the_copy_sees_what_the_failed_one_saw(self, prefix):
+        for name in "long_way", "long_way_round":
+            workflow.start(self.client, id := f"{prefix}/{name}", labels={"a": "b"})
+            self.call(id, name)
+            self.signal(id, "customs", "cleared")
+            while workflow.show(self.client, id).events != ["ready"]:
+                self.call(id, name)
+            for event in "complaint", "scan", "ready":
+                self.signal(id, event, f"a {event}")
+            self.assert_refused("only a workflow that has failed", id)
+            self.call(id, name, code=0)
+            self.assertEqual(second := workflow.restart(self.client, id), f"{id}~2")
+            self.assertEqual(self.call(second, name, code=0)["calls"], [])
+            self.assertEqual(third := workflow.restart(self.client, second), f"{id}~3")
+            self.assertEqual(self.call(third, name, code=1)["calls"], ["label"])
+            status = self.assert_ends(third, result=["cleared", "no complaint", "a scan"])
+            self.assertEqual(status.labels, {"a": "b"})
+
+    @story()
+    def test_a_step_that_was_undone_is_made_again(self, id):
+        self.fail_with(id, "undone_for_a_label")
+        self.assert_refused("'charge' was undone", id, from_step="label", force=True)
+        self.assert_refused("'check' has succeeded", id, from_step="check")
+        calls = self.call(workflow.restart(self.client, id), "undone_for_a_label", code=1)["calls"]
+        self.assertEqual(calls, ["charge", "label"])
+
+    @story()
+    def test_a_failed_undo_is_tried_again_and_nothing_else(self, id):
+        self.fail_with(id, "undo_refused")
+        self.assertEqual(
+            self.call(new := workflow.restart(self.client, id), "undo_with_a_receipt")["calls"], []
+        )
+        self.assertEqual(self.assert_ends(new, "failed").error, "lost")
+
+    @story()
+    def test_a_step_in_doubt_takes_force_and_keeps_its_key(self, id):
+        self.fail_with(id, "once_with_its_key", fails=["charge"])
+        self.assert_refused("'charge' may have had its effect", id)
+        self.call(new := workflow.restart(self.client, id, force=True), "once_with_its_key")
+        self.assert_ends(new, result=key_of(id, "step/charge"))
+
+    @story("blocking")
+    def test_a_refund_or_a_signal_that_was_sent_rules_it_out(self, id):
+        self.fail_with(id, "refunded_by_hand")
+        self.assert_refused("'refund' has succeeded", id)
+        self.assert_refused("no outcome of a step 'lable'", id, from_step="lable")
+        self.fail_with(id := f"{id}/2", "telling")
+        self.assert_refused("had signalled", id, force=True)
+        self.assert_refused("no workflow with this ID", "nobody")
+
+    @story("blocking")
+    def test_it_is_restarted_once_however_many_try(self, id):
+        self.fail_with(id, "undone_for_a_label")
+        self.client.append(f"{id}/taken", "")
+        self.assert_refused("is in use", id, new_id=f"{id}/taken")
+        ids = [f"{id}/{n}" for n in range(8)]
+        with ThreadPoolExecutor(len(ids)) as threads:
+            tries = [threads.submit(workflow.restart, self.client, id, new_id=it) for it in ids]
+        (winner,) = [it.result() for it in tries if not it.exception()]
+        self.assertEqual([it for it in ids if workflow.show(self.client, it)], [winner])
+        self.call(winner, "undone_for_a_label", code=1)
+        before = self.ids(winner)
+        self.assertEqual(workflow.restart(self.client, id, new_id=winner), winner)
+        self.assertEqual(self.ids(winner), before)
+        self.assert_refused(f"restarted already, as {winner}", id, force=True)
