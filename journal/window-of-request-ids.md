@@ -34,6 +34,16 @@ That was harmless while the point only hid older markers, but the new rule frees
 
 A workflow's signal that was sent again after its checkpoint and trim failed with `trimmed`, where it used to be accepted and ignored. The SDKs and the HTTP API now count that refusal as a duplicate.
 
+## A release after a forgetting
+At first a release let an earlier forgetting take its tag at once, as in 0.3.0, while its IDs had their window still to come. So a tag read as new and yet refused its old IDs, for ever if no further trim came.
+A random test on real processes found that. Now a forgetting spares a tag until the ID point has passed its release, so a forgotten tag takes every ID. These were rejected on paper:
+
+- **Free the IDs a window after the release, with no further trim.** A stray attempt of a call that was told `duplicate` has the same date as a new call until the trim point moves, and would land.
+- **Spare the tag until a forgetting's own point passes the release.** That needs no ID point with each forgetting. But a cluster that never forgets would keep every such hold in its held files for ever.
+- **Date the marker in the index.** Merges, rebuilds and backups would all have to carry the date.
+
+The release's date is the trim point that its primary knew, which all replicas agree on. The primary answers no append to the tag while the release is on its way, so no call with a later date has been told `duplicate`.
+
 ## Full disks
 For a while (5a143e87) a replica dropped its IDs once it had stayed full for 5 s, if the window had over a quarter as many IDs as the log had records. That assumed that the IDs had filled the disk.
 But one full node of three dropped 40 KB of IDs from a disk of 64 MiB, its peers were later rebuilt from it, and 440 repeats landed about 45 s after their trim (measured). So no disk ends the window now, and one that IDs have filled refuses appends until the window has passed.

@@ -121,8 +121,10 @@ class Facts:
         """Whether the tag had certainly become new after this record of it, when the call began."""
         if tag is None or seq >= self.forgets.acknowledged(call):
             return False
-        # A hold may have come before the forget did, and then only its end makes the tag new.
-        if (hold := self.holds.get(tag)) and (seq != hold.last or hold.may_keep(seq, call)):
+        # A hold may have come before the forget did, and then only a forget past its end makes the tag new.
+        if (hold := self.holds.get(tag)) and (
+            seq != hold.last or hold.may_keep(seq, call) or hold.may_outlast(self.forgets.acknowledged(call))
+        ):
             return False
         if (following := self.following(tag, seq)) is None:
             return True

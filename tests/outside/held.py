@@ -52,3 +52,8 @@ class Hold:
         ]
         ended = any(not it.before for it in done) and self.end < self.trims.acknowledged(call)
         return not ended and not any(seq < it.before for it in done)
+
+    def may_outlast(self, before: int) -> bool:
+        """Whether it can still have held its tag when the trim point got there."""
+        ends = [it for it in self.attempts(None) if not it.error and not it.before]
+        return all(self.trims.may_reach(before - 1, it) for it in ends)

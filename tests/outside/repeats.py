@@ -53,7 +53,6 @@ class RepeatChecker:
         releases = hold.attempts(call) if (hold := facts.holds.get(call.tag)) else []
         if not (same_ids := self.same_ids(call)):
             return all(facts.clocks.precedes(it.ended, trim.began) or it.before for it in releases)
-        # A release may make a tag new at once, and its IDs then have their window still to come.
-        # Nor is a tag new that has lost further records since its forgetting.
+        # No tag is new that has lost further records since its forgetting.
         lost = facts.last(call.tag, point - 1)
-        return not releases and max(same_ids) <= lost and facts.is_forgotten(call.tag, lost, call)
+        return max(same_ids) <= lost and facts.is_forgotten(call.tag, lost, call)

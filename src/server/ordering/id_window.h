@@ -13,6 +13,7 @@ struct IdWindow {
   SeqNum forget_wanted;  // Tags are to be forgotten up to here, as soon as the ID point allows.
   uint64_t led_ms = 0;   // A clock that runs only while a sequencer leads, as of the newest tick.
   Timeline trim_points;  // By that clock.
+  std::vector<SeqNum> at_forgettings;  // The ID point at each of Trims::forgettings.
 };
 
 }  // namespace metalog

@@ -101,7 +101,14 @@ void State::stop_keeping_seq_ranges() {
 
 // Nothing is trimmed before it is ordered.
 bool State::trims_are_in_order() const {
-  return trims_.before <= tail_ + 1 && std::max(ids_before(), id_window_.forget_wanted) <= trims_.before;
+  return trims_.before <= tail_ + 1 && std::max(ids_before(), id_window_.forget_wanted) <= trims_.before &&
+         id_window_.at_forgettings.size() == trims_.forgettings.size();
+}
+
+SeqNum State::spared_before(SeqNum released_at) const {
+  const std::vector<SeqNum>& points = id_window_.at_forgettings;
+  const auto sparing = std::ranges::upper_bound(points, released_at) - points.begin();
+  return sparing == 0 ? SeqNum() : trims_.forgettings.begin()[sparing - 1].before;
 }
 
 bool State::fits(const entry::Cut& cut) const {
@@ -312,12 +319,18 @@ bool State::take_in(const entry::Trim& trim) {
   id_window_.ids_before = std::max(id_window_.ids_before, trim.forget_before);
 
   std::vector<Forgetting>& events = trims_.forgettings;
+  std::vector<SeqNum>& id_points = id_window_.at_forgettings;
   if (trim.forget_before > (events.empty() ? SeqNum(1) : events.back().before)) {
     if (!events.empty() && events.back().at == tail_) events.pop_back();
+    id_points.resize(events.size());
     events.push_back({tail_, trim.forget_before});
+    id_points.push_back(id_window_.ids_before);
   }
-  const auto recent = std::ranges::lower_bound(events, needed_from, {}, &Forgetting::at);
-  if (recent != events.begin()) events.erase(events.begin(), std::prev(recent));
+  const auto old = std::ranges::lower_bound(events, needed_from, {}, &Forgetting::at) - events.begin();
+  if (old > 1) {
+    events.erase(events.begin(), events.begin() + (old - 1));
+    id_points.erase(id_points.begin(), id_points.begin() + (old - 1));
+  }
   return true;
 }
 

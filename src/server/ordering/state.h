@@ -168,6 +168,9 @@ class State {
   const Trims& trims() const { return trims_; }
   const IdWindow& id_window() const { return id_window_; }
   SeqNum ids_before() const { return id_window_.ids_before; }
+  // A forgetting spares a tag until the ID point has passed its release. This is how far those reach that
+  // spare one which was released at this trim point, or zero.
+  SeqNum spared_before(SeqNum released_at) const;
   const Erasures& erasures() const { return erasures_; }
   // For an ordered record whose sequence range the shard still has.
   TrimPoint trim_point_of(ShardId id, Ordinal record) const;

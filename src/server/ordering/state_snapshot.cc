@@ -117,6 +117,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   if (!rest.empty() && !take(rest, lengths_at_trim)) return damaged;
   // Snapshots of the format 5 end here.
   IdWindow id_window{.ids_before = std::max(image->trims.forgotten_before(), SeqNum(1))};
+  for (const Forgetting& old : image->trims.forgettings) id_window.at_forgettings.push_back(old.before);
   Quotas quotas;
   if (!rest.empty() && (!take(rest, id_window) || !take(rest, quotas) || !rest.empty())) return damaged;
   if (!std::ranges::is_sorted(quotas.accounts, {}, &QuotaAccount::tenant)) return damaged;

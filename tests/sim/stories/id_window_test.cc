@@ -91,6 +91,67 @@ INSTANTIATE_TEST_SUITE_P(Ways, AGoneRecordsId,
                                          std::tuple(Way::kGiveUp, false), std::tuple(Way::kGiveUp, true),
                                          std::tuple(Way::kReleaseAfterAForgetting, false)));
 
+// The flags say whether a forgetting passed the record while it was held, and whether the held file had it.
+class ALateRelease : public TheWindow, public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  ALateRelease() : charge(append(tag, "charge", {.hold = kHold})) {
+    const auto [was_passed, is_copied] = GetParam();
+    trim_all(was_passed);
+    if (is_copied) keep_trimming_for(kUsualWindow + 40s);
+    trim_all();
+    cluster.run_for(kUsualWindow + 10s);
+    release();
+    trim(cluster.state().trims().before, true);
+  }
+
+  void expect_remembered() {
+    EXPECT_EQ(engine(0).read(tag).error, ErrorCode::kTrimmed);
+    const Answer first = engine(0).append(tag, "first", {.if_last = SeqNum()});
+    EXPECT_TRUE(first.error == ErrorCode::kConflict && first.seq >= charge) << first;
+  }
+
+  SeqNum charge;
+};
+
+TEST_P(ALateRelease, LeavesItsTagRememberedUntilItsIdsAreFree) {
+  expect_remembered();
+  expect_taken("charge");
+  keep_trimming_for(2 * kUsualWindow + 60s);
+  cluster.power_cycle_all();
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    ASSERT_TRUE(cluster.settle());
+    node->wipe();
+    node->boot();
+  }
+  ASSERT_TRUE(cluster.settle());
+  expect_remembered();
+
+  trim_all(true);
+  const Answer anew = engine(0).append(tag, "charge", {.if_last = SeqNum()});
+  EXPECT_TRUE(anew.ok() && !anew.duplicate) << anew;
+  keep_trimming_for(2 * kUsualWindow + 60s);
+  EXPECT_EQ(held_file_bytes(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Ways, ALateRelease, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_F(TheWindow, OfAReleaseOutlastsAForgettingThatOvertakesTheTagsNextHold) {
+  append(tag, "charge", {.hold = kHold});
+  trim_all();
+  cluster.run_for(kUsualWindow + 10s);
+  release();
+  const size_t slow = cluster.hold({.types = kEntries});
+  const Pending holding = engine(0).start(append_of(tag, "anew", {.hold = kHold}));
+  cluster.run_for(2ms);
+  trim(cluster.state().trims().before, true);
+  ASSERT_FALSE(holding->arrived);
+  network().remove_filter(slow);
+  network().release_held();
+  ASSERT_TRUE(engine(0).await(holding).ok());
+  EXPECT_EQ(engine(0).read(tag).error, ErrorCode::kTrimmed);
+  expect_taken("charge");
+}
+
 TEST_F(TheWindow, DoesNotEndForAGivenUpRecordWhileItsCallsDateIsCurrent) {
   append(tag, "charge", {.hold = kHold});
   trim_all();

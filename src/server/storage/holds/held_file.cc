@@ -35,6 +35,7 @@ StoredHold hold_of(std::span<const Posting> postings) {
   std::ranges::transform(postings, fields.begin(), &Posting::time_ms);
   auto hold = std::bit_cast<StoredHold>(fields);
   if (postings.size() == kFieldsOfFormat2) hold.began_by = hold.newest;
+  if (postings.size() <= kFieldsOfFormat3) hold.ended_at = {};
   return hold;
 }
 

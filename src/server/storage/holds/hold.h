@@ -32,8 +32,8 @@ struct StoredHold {
   SeqNum newest;            // The newest record that asked for a hold.
   SeqNum floor;             // Zero unless it is held or released.
   SeqNum forgotten_before;  // The tag's records below this were forgotten when the hold began.
-  SeqNum marker;            // Its newest record below the floor.
-  SeqNum ended_at;          // As Commands::ended_at.
+  SeqNum marker;            // Its newest record below the floor, or its last at `ended_at`.
+  SeqNum ended_at;          // As Hold::ended_at.
   SeqNum copied_from;       // The file has the records from the floor on, and IDs of older ones from here on.
   SeqNum copied_before;
   uint64_t bytes = 0;   // Of its chunks.
@@ -62,6 +62,9 @@ class Hold {
   Holder holder() const { return keeps_records() ? static_cast<Holder>(stored_.holder) : Holder::kProgram; }
   SeqNum newest() const { return stored_.newest; }
   SeqNum began_by() const { return stored_.began_by; }
+  // The trim point at the newest release that took the tag's records at once, since trims had passed them
+  // all. Forgettings spare the tag until the ID point is past that. Zero if there is none, or it had no
+  // window.
   SeqNum ended_at() const { return stored_.ended_at; }
   SeqNum marker() const { return stored_.marker; }
   SeqNum forgotten_before() const { return stored_.forgotten_before; }
@@ -75,8 +78,8 @@ class Hold {
 
   // What the held file should say, now that IDs may be dropped up to the ID point `ids_before`. `lost_copy`
   // is the newest copy that the tag has lost, or zero. All that it has lost so far may go at the ID point
-  // `due_at`.
-  StoredHold to_store(SeqNum lost_copy, SeqNum due_at, SeqNum ids_before) const {
+  // `due_at`. `guards_marker`: without the hold, the tag would count as forgotten too early.
+  StoredHold to_store(SeqNum lost_copy, SeqNum due_at, SeqNum ids_before, bool guards_marker) const {
     StoredHold next = stored_;
     const auto drop_if_due = [&] {
       if (next.drop_at > ids_before) return;
@@ -93,8 +96,7 @@ class Hold {
     }
     const bool has_ids = next.drop_below != SeqNum();
     if (keeps_records() && !has_ids) next.copied_from = next.floor;
-    const bool stays =
-        keeps_records() || (state_ == HoldState::kEnded && (has_ids || next.ended_at >= ids_before));
+    const bool stays = keeps_records() || (state_ == HoldState::kEnded && (has_ids || guards_marker));
     return stays ? next : StoredHold{.newest = next.newest};
   }
 
@@ -130,7 +132,10 @@ class Hold {
   void on_give_up(SeqNum before) {
     if (keeps_records()) stored_.floor = std::max(stored_.floor, before);
   }
-  void on_passed_end(SeqNum date) { stored_.ended_at = std::max(stored_.ended_at, date); }
+  void on_passed_end(SeqNum trimmed_before, SeqNum last) {
+    stored_.ended_at = std::max(stored_.ended_at, trimmed_before);
+    stored_.marker = std::max(stored_.marker, last);
+  }
   // One that made the tag new while the hold was on its way.
   void on_forgetting(SeqNum at, SeqNum before) {
     stored_.forgotten_before = std::max(stored_.forgotten_before, before);

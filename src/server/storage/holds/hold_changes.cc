@@ -26,12 +26,22 @@ bool HoldChanges::add_trim_points(Bytes packed, Ordinal settled) {
   return true;
 }
 
-void HoldChanges::add_forgetting(const Forgetting& forgetting) {
-  logged_forgetting_ = forgetting.before;
+void HoldChanges::add_forgetting(const ForgettingEntry& forgetting) {
+  logged_forgetting_ = forgetting.event.before;
   for (Change& change : with_records_) {
-    if (may_hold(change.entry.change) && change.entry.known < forgetting.before)
-      change.forgettings.push_back(forgetting);
+    const HoldEntry& hold = change.entry;
+    if (may_hold(hold.change) && hold.known < forgetting.event.before &&
+        hold.ended_at < forgetting.ids_before)
+      change.forgettings.push_back(forgetting.event);
   }
+}
+
+std::vector<ForgettingEntry> HoldChanges::unlogged_forgettings() const {
+  const auto events = forgettings_after(logged_forgetting_);
+  const auto id_points = std::span(context_.state().id_window().at_forgettings).last(events.size());
+  std::vector<ForgettingEntry> entries;
+  for (size_t i = 0; i < events.size(); ++i) entries.push_back({events[i], id_points[i]});
+  return entries;
 }
 
 std::span<const Forgetting> HoldChanges::forgettings_after(SeqNum forgotten_before) const {
@@ -57,8 +67,8 @@ void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range) {
     const HoldEntry& command = commands_.front().entry;
     const auto kind =
         command.change == HoldChange::kEnd ? HoldCommand::Kind::kEnd : HoldCommand::Kind::kGiveUp;
-    holds_.add_command(command.tag, {kind, command.seq, command.point}, trim_point_of(commands_.front()),
-                       commands_.front().offset);
+    holds_.add_command(command.tag, {kind, command.seq, command.point, command.ended_at},
+                       trim_point_of(commands_.front()), commands_.front().offset);
   }
 }
 
@@ -66,9 +76,10 @@ void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range) {
 // how things stood at the cut.
 void HoldChanges::settle_hold(Change& change, SeqNum seq) {
   const SeqNum trimmed_before = trim_point_of(change.record);
-  const auto& [kind, tag, last, forgotten_before, known, holder] = change.entry;
+  const auto& [kind, tag, last, forgotten_before, known, holder, ended_at] = change.entry;
   std::vector<Forgetting>& crossed = change.forgettings;
-  std::ranges::copy(forgettings_after(known), std::back_inserter(crossed));
+  std::ranges::copy(forgettings_after(std::max(known, context_.state().spared_before(ended_at))),
+                    std::back_inserter(crossed));
   std::erase_if(crossed, [&](const Forgetting& forgetting) { return forgetting.at >= seq; });
   const bool if_new = kind == HoldChange::kHoldIfNew;
   if (if_new && std::ranges::none_of(crossed, [&](const Forgetting& forgetting) {

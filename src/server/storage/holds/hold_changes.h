@@ -18,9 +18,9 @@ class HoldChanges {
   // `at` is the log's extent before the entry. False if it is malformed.
   [[nodiscard]] bool add(const HoldEntry& entry, const Extent& at);
   [[nodiscard]] bool add_trim_points(Bytes packed, Ordinal settled);
-  void add_forgetting(const Forgetting& forgetting);
+  void add_forgetting(const ForgettingEntry& forgetting);
   // The metalog's forgettings that the log may lack.
-  std::span<const Forgetting> unlogged_forgettings() const { return forgettings_after(logged_forgetting_); }
+  std::vector<ForgettingEntry> unlogged_forgettings() const;
   // The entries from `end` on are dead.
   void truncate(Offset end);
   // A batch that ends here settles. `seq_range` numbers its records, if it has any.

@@ -48,7 +48,9 @@ TagKey old_end_key(const TagKey& tag) { return tag; }
 TagKey old_give_up_key(const TagKey& tag) { return {~tag.high, tag.low}; }
 TagKey old_crossing_key(const TagKey& tag, SeqNum hold) { return {tag.high, tag.low ^ hold.value}; }
 
-Posting pack(const HoldCommand& command) { return {command.point, 0, {command.value.value, 1}}; }
+Posting pack(const HoldCommand& command) {
+  return {command.point, command.ended_at.value, {command.value.value, 1}};
+}
 SeqNum unpack_value(const Posting& posting) { return SeqNum(posting.location.position); }
 
 Posting pack(const Forgetting& forgetting, SeqNum seq) {
@@ -111,22 +113,22 @@ Lookup HoldEvents::find(const TagKey& tag, SeqNum from, std::vector<HoldEvent>& 
 Lookup HoldEvents::find(const TagKey& tag, SeqNum from, Commands& found) const {
   found = {};
   const Keys keys(tag);
-  Lookup lookup = Lookup::kReady;
-  const auto newest_under = [&](const TagKey& key) {
-    const PostingRange newest{.after = all_from(from).after, .limit = 1, .backward = true};
-    lookup = std::max(lookup, index_.find(commands_, key, newest, postings_));
-    return postings_.empty() ? SeqNum() : postings_.front().seq;
-  };
+  const PostingRange newest{.after = all_from(from).after, .limit = 1, .backward = true};
+  Lookup lookup = index_.find(commands_, keys.of(Filing::kDate), newest, postings_);
+  found.has_date = !postings_.empty();
   const auto append_values = [&](const TagKey& key, std::vector<SeqNum>& values) {
     lookup = std::max(lookup, append(commands_, key, from, unpack_value, values));
   };
-  found.has_date = newest_under(keys.of(Filing::kDate)) != SeqNum();
   append_values(keys.of(Filing::kEnd), found.ends);
   append_values(keys.of(Filing::kPassedEnd), found.ends);
+  for (const Posting& end : postings_) {
+    if (end.time_ms == 0) continue;
+    found.ended_at = SeqNum(end.time_ms);
+    found.ended_last = unpack_value(end);
+  }
   append_values(keys.of(Filing::kGiveUp), found.give_ups);
   append_values(old_end_key(tag), found.ends);
   append_values(old_give_up_key(tag), found.give_ups);
-  if (!found.ends.empty()) found.ended_at = newest_under(keys.of(Filing::kPlaceOfEnd));
   std::ranges::sort(found.ends);
   std::ranges::sort(found.give_ups);
   return lookup;

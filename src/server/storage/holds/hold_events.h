@@ -33,8 +33,9 @@ struct HoldCommand {
   enum class Kind : uint8_t { kEnd, kGiveUp };
 
   Kind kind{};
-  SeqNum value;  // An end's is the tag's last record, and a give-up's the first to keep.
-  SeqNum point;  // Where it stands among the trims. It is at least the value.
+  SeqNum value;     // An end's is the tag's last record, and a give-up's the first to keep.
+  SeqNum point;     // Where it stands among the trims. It is at least the value.
+  SeqNum ended_at;  // As Hold::ended_at.
 };
 
 // What a tag's commands have done.
@@ -44,8 +45,8 @@ struct Commands {
   std::vector<SeqNum> ends;      // Their values, rising.
   std::vector<SeqNum> give_ups;  // Likewise.
   bool has_date = false;
-  // The date of the newest end that took the tag's records at once, since a trim had passed them all.
-  SeqNum ended_at;
+  SeqNum ended_at;    // As Hold::ended_at,
+  SeqNum ended_last;  // and the tag's last record then.
 };
 
 // A tag of one record, which stands for so many bytes of the log.

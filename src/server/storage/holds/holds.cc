@@ -91,7 +91,7 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold,
   Lookup lookup = find_commands(tag, copied_forward());
   if (lookup == Lookup::kReady) lookup = find_changes(tag);
   if (lookup != Lookup::kReady) return lookup;
-  hold.on_passed_end(commands_.ended_at);
+  hold.on_passed_end(commands_.ended_at, commands_.ended_last);
   const std::vector<SeqNum>& ends = commands_.ends;
   auto end = ends.begin();
   const HoldEvent* beginning = nullptr;

@@ -175,8 +175,19 @@ Lookup Pass::judge(const TagKey& tag, const StoredHold& stored, const Hold& hold
       return lookup;
   }
   next = hold.to_store(lost.empty() ? SeqNum() : lost.front().seq,
-                       holds_.ids_due_at(context_.state().trims().before), holds_.points().ids_lost_before);
+                       holds_.ids_due_at(context_.state().trims().before), holds_.points().ids_lost_before,
+                       guards_marker(hold));
   return Lookup::kReady;
+}
+
+// The index spares no tag, so it can't be left with a marker that a sparing forgetting may pass or have
+// passed.
+bool Pass::guards_marker(const Hold& hold) const {
+  const State& state = context_.state();
+  if (hold.ended_at() >= state.ids_before()) return true;
+  const Trims& reclaimed = context_.index.reclaimed(replica_log_.shard());
+  return hold.ended_at() != SeqNum() && hold.marker() < state.trims().forgotten_before() &&
+         !reclaimed.forgotten(hold.ended_at(), reclaimed.before);
 }
 
 Lookup Pass::plan(Work& work) {

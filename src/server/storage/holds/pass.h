@@ -92,6 +92,7 @@ class Pass {
   Lookup advance(Work& work);
   Lookup plan(Work& work);
   Lookup judge(const TagKey& tag, const StoredHold& stored, const Hold& hold, StoredHold& next);
+  bool guards_marker(const Hold& hold) const;
   Lookup find_page(Work& work);
   Lookup copy_page(Work& work);
   Lookup read(const Work& work, const Posting& posting, Bytes& entry);

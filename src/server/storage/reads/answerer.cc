@@ -48,7 +48,8 @@ bool Answerer::answer_usual(const wire::Fetch& fetch, const Glance& glance, wire
   reply.more = fetch.backward && count == fetch.limit;
   if (history_.holds().copied_forward() > trimmed_before) return false;
   if (history_.holds().any() && !reply.more && fetch.after + 1 < trimmed_before &&
-      (history_.hold_at_trim(fetch.tag, hold_) != Lookup::kReady || hold_.keeps_records())) {
+      (history_.hold_at_trim(fetch.tag, hold_) != Lookup::kReady || hold_.keeps_records() ||
+       hold_.ended_at() != SeqNum())) {
     return false;
   }
   items_.clear();

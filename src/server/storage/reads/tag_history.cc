@@ -185,12 +185,26 @@ Lookup TagHistory::marker(const TagKey& tag, const Hold& hold, SeqNum after, Seq
     if (lookup != Lookup::kReady || marker <= after) marker = {};
     return lookup;
   }
-  Lookup lookup = find_one(tag, {after, trims.before - 1, 1, true}, marker);
-  if (marker == SeqNum() || !trims.forgotten(marker, SeqNum::max())) return lookup;
+  Lookup lookup = newest_unheld(tag, hold, {after, trims.before - 1, 1, true}, marker);
+  if (marker == SeqNum() || !is_forgotten(hold, marker, SeqNum::max())) return lookup;
   SeqNum next;
   lookup = find_one(tag, {trims.before - 1, SeqNum::max(), 1, false}, next);
-  if (next == SeqNum() || trims.forgotten(marker, next)) marker = {};
+  if (next == SeqNum() || is_forgotten(hold, marker, next)) marker = {};
   return lookup;
+}
+
+// The index may have dropped the marker of a tag that a forgetting has spared.
+Lookup TagHistory::newest_unheld(const TagKey& tag, const Hold& hold, const PostingRange& range,
+                                 SeqNum& seq) {
+  const Lookup lookup = find_one(tag, range, seq);
+  if (lookup == Lookup::kReady && hold.ended_at() != SeqNum() && hold.marker() > range.after)
+    seq = std::max(seq, hold.marker());
+  return lookup;
+}
+
+bool TagHistory::is_forgotten(const Hold& hold, SeqNum marker, SeqNum next) const {
+  const State& state = context_.state();
+  return state.trims().forgotten(std::max(marker, state.spared_before(hold.ended_at())), next);
 }
 
 // A forgotten tag and an unused one leave the same state, so both get the same answer. But a forgetting takes
@@ -209,8 +223,8 @@ Lookup TagHistory::forgotten(const TagKey& tag, const Hold& hold, SeqNum positio
 
 Lookup TagHistory::last(const TagKey& tag, const Hold& hold, SeqNum& last) {
   if (hold.keeps_records()) return newest_below(tag, hold, SeqNum::max(), last);
-  const Lookup lookup = find_one(tag, {{}, SeqNum::max(), 1, true}, last);
-  if (context_.state().trims().forgotten(last, SeqNum::max())) last = {};
+  const Lookup lookup = newest_unheld(tag, hold, {{}, SeqNum::max(), 1, true}, last);
+  if (is_forgotten(hold, last, SeqNum::max())) last = {};
   return lookup;
 }
 

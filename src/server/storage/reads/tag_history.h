@@ -97,6 +97,9 @@ class TagHistory {
   Lookup find_id(const TagKey& tag, uint32_t id_hash, SeqNum from);
   // For a trimmed posting. `differs` stays false if no more is known than its `id_hash`.
   Lookup compare_id(const Posting& posting, Bytes id, bool& differs);
+  // These two are for a tag whose hold keeps no records. The second is as Trims::forgotten.
+  Lookup newest_unheld(const TagKey& tag, const Hold& hold, const PostingRange& range, SeqNum& seq);
+  bool is_forgotten(const Hold& hold, SeqNum marker, SeqNum next) const;
   // The first in the range, or zero.
   Lookup find_one(const TagKey& tag, const PostingRange& range, SeqNum& seq);
 

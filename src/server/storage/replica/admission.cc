@@ -138,14 +138,12 @@ Ruling Admission::rule_on_window(const Proposal& proposal, SeqNum trimmed) {
       trimmed < std::min(context_.index.reclaimed(replica_log_.shard()).before, hold_.ids_from()))
     return rule_on_date(tag, since);
 
-  const State& state = context_.state();
-  if (history_.coverage(tag).through < state.trims().at) return {Ruling::Kind::kWait};
+  if (history_.coverage(tag).through < context_.state().trims().at) return {Ruling::Kind::kWait};
   SeqNum marker;
   if (const Lookup lookup = history_.marker(tag, hold_, {}, marker); lookup != Lookup::kReady)
     return wait_for(lookup);
-  // A forgetting comes a window after its trim. Only a release can let one take records that have just gone.
-  const bool is_forgotten = marker == SeqNum() || trimmed < hold_.forgotten_before();
-  const bool is_free = is_forgotten && hold_.ended_at() < state.ids_before();
+  // A forgetting comes a window after the tag's last loss.
+  const bool is_free = marker == SeqNum() || trimmed < hold_.forgotten_before();
   // A tag with a marker takes no start anyway, and its caller is better told that the workflow has ended.
   if (is_free || (marker != SeqNum() && proposal.is_start())) return rule_on_date(tag, since);
   return refuse_for_trim(AppendStatus::kTrimmed, trimmed);

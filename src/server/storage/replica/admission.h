@@ -108,7 +108,7 @@ class Admission {
   Ruling wait_for_quiet(const TagKey& tag);
   Ruling rule_on_end(const TagKey& tag, const Hold& hold, SeqNum last);
   Ruling rule_on_overtaken_end(const TagKey& tag, const Hold& hold, SeqNum upto, SeqNum last);
-  // Whether a release may have let an older forgetting make the tag new since this copy was sent.
+  // Whether a release may have let a forgetting make the tag new since this copy was sent.
   Lookup find_renewal(const TagKey& tag, const Conditions& conditions, bool& renewed);
   bool may_gain_records(const TagKey& tag) const;
   SeqNum kept_from() const { return hold_.kept_from(context_.state().trims().before); }

@@ -32,8 +32,9 @@ Lookup Admission::find_loss_by_command(const TagKey& tag, SeqNum since, bool& lo
 }
 
 Lookup Admission::find_renewal(const TagKey& tag, const Conditions& conditions, bool& renewed) {
-  renewed = false;
-  if (context_.state().trims().forgettings.empty()) return Lookup::kReady;
+  const Trims& trims = context_.state().trims();
+  renewed = hold_.ended_at() != SeqNum() && trims.forgotten_before() > conditions.forgotten_before;
+  if (renewed || trims.forgettings.empty()) return Lookup::kReady;
   Offset length;
   const Lookup lookup = replica_log_.holds().find_passed_end(tag, conditions.since, length);
   renewed = length > conditions.ordered;
@@ -79,7 +80,8 @@ Ruling Admission::rule_on_hold(const Proposal& proposal, HoldChange change) {
     const TagLinks* links = replica_log_.links().of_tag(tag);
     if (links != nullptr && links->has_undecided())
       return {Ruling::Kind::kWait, {}, links->oldest_condition()};
-    if (last != SeqNum()) return {.hold = {HoldChange::kHoldIfNew, tag, last, forgotten, known_forgetting}};
+    if (last != SeqNum())
+      return {.hold = {HoldChange::kHoldIfNew, tag, last, forgotten, known_forgetting, {}, hold_.ended_at()}};
   }
 
   if (context_.held_disk.is_crowded(context_.log.stored_bytes())) {
@@ -89,7 +91,7 @@ Ruling Admission::rule_on_hold(const Proposal& proposal, HoldChange change) {
       return {Ruling::Kind::kAnswer, {.status = AppendStatus::kTooMuchHeld}};
   }
   return {.hold = {HoldChange::kHold, tag, may_gain_records(tag) ? SeqNum::max() : last, forgotten,
-                   known_forgetting, proposal.holder()}};
+                   known_forgetting, proposal.holder(), hold_.ended_at()}};
 }
 
 // A condition names the tag's newest record, so no hold can be younger than the call.
@@ -111,7 +113,12 @@ Ruling Admission::rule_on_end(const TagKey& tag, const Hold& hold, SeqNum last) 
   // The hold may come from a peer's bytes, or the disk's.
   if (last < hold.newest()) return wait_for(history_.halt_for_bare_hold());
   if (may_gain_records(tag)) return wait_for_quiet(tag);
-  return {.hold = {HoldChange::kEnd, tag, last, context_.state().trims().before}};
+  const SeqNum point = context_.state().trims().before;
+  return {.hold = {.change = HoldChange::kEnd,
+                   .tag = tag,
+                   .seq = last,
+                   .point = point,
+                   .ended_at = last < point ? point : SeqNum()}};
 }
 
 Ruling Admission::wait_for_quiet(const TagKey& tag) {

@@ -76,8 +76,8 @@ void BatchWriter::log_numbers() {
     return context_.env.halt(
         text("shard ", replica_log_.shard(), "'s log and the metalog disagree on its records' numbers"));
   }
-  for (const Forgetting& forgetting : replica_log_.hold_changes().unlogged_forgettings()) {
-    make_room(sizeof(Forgetting));
+  for (const ForgettingEntry& forgetting : replica_log_.hold_changes().unlogged_forgettings()) {
+    make_room(sizeof forgetting);
     add({.kind = EntryKind::kForgetting, .forgetting = forgetting});
   }
   Buffer points;

@@ -11,22 +11,27 @@ namespace {
 constexpr uint8_t kContinues = 0x80;
 constexpr uint8_t kErased = 0x40;
 
-// A hold's change and its holder share a byte.
+// A hold's change and its holder share a byte, whose highest bit says that it has `ended_at`.
 constexpr int kChangeBits = 4;
+constexpr uint8_t kHasEnd = 0x80;
 
 bool take_hold(Bytes& in, HoldEntry& hold) {
-  uint8_t both = 0;
-  if (!take(in, both)) return false;
-  hold.change = static_cast<wire::HoldChange>(both % (1 << kChangeBits));
-  hold.holder = static_cast<Holder>(both >> kChangeBits);
-  return take(in, hold.tag) && take(in, hold.seq) && take(in, hold.point) && take(in, hold.known);
+  uint8_t bits = 0;
+  if (!take(in, bits)) return false;
+  hold.change = static_cast<wire::HoldChange>(bits % (1 << kChangeBits));
+  hold.holder = static_cast<Holder>((bits & ~kHasEnd) >> kChangeBits);
+  hold.ended_at = {};
+  return take(in, hold.tag) && take(in, hold.seq) && take(in, hold.point) && take(in, hold.known) &&
+         ((bits & kHasEnd) == 0 || take(in, hold.ended_at));
 }
 
 void append_hold(Buffer& out, const HoldEntry& hold) {
-  encode(out,
-         static_cast<uint8_t>(static_cast<int>(hold.holder) << kChangeBits | static_cast<int>(hold.change)));
+  const bool has_end = hold.ended_at != SeqNum();
+  encode(out, static_cast<uint8_t>(static_cast<int>(hold.holder) << kChangeBits |
+                                   static_cast<int>(hold.change) | (has_end ? kHasEnd : 0)));
   encode(out, hold.tag);
   for (const SeqNum number : {hold.seq, hold.point, hold.known}) encode(out, number);
+  if (has_end) encode(out, hold.ended_at);
 }
 
 }  // namespace
@@ -55,6 +60,10 @@ bool take_entry(Bytes& in, Entry& entry) {
       return take(in, entry.numbering);
     case EntryKind::kHold:
       return take_hold(in, entry.hold);
+    case EntryKind::kOldForgetting:
+      if (!take(in, entry.forgetting.event)) return false;
+      entry.forgetting.ids_before = entry.forgetting.event.before;
+      return true;
     case EntryKind::kForgetting:
       return take(in, entry.forgetting);
   }
@@ -98,6 +107,8 @@ void append_entry(Buffer& out, const Entry& entry) {
       return encode(out, entry.numbering);
     case EntryKind::kHold:
       return append_hold(out, entry.hold);
+    case EntryKind::kOldForgetting:
+      return encode(out, entry.forgetting.event);
     case EntryKind::kForgetting:
       return encode(out, entry.forgetting);
   }

@@ -15,14 +15,15 @@
 namespace metalog::storage {
 
 enum class EntryKind : uint8_t {
-  kRecord = 1,    // A record.
-  kLinkedRecord,  // An Attempt, and a record that has links on other shards.
-  kLink,          // A LinkHeader, and a copy of a record whose home is another shard.
-  kOutcome,       // An Outcome.
-  kOldNumbering,  // A Numbering without its trim points, as versions up to 0.2.0 wrote it.
-  kNumbering,     // A Numbering.
-  kHold,          // A HoldEntry.
-  kForgetting,    // A Forgetting. It precedes the numbering of every record that was ordered after it.
+  kRecord = 1,     // A record.
+  kLinkedRecord,   // An Attempt, and a record that has links on other shards.
+  kLink,           // A LinkHeader, and a copy of a record whose home is another shard.
+  kOutcome,        // An Outcome.
+  kOldNumbering,   // A Numbering without its trim points, as versions up to 0.2.0 wrote it.
+  kNumbering,      // A Numbering.
+  kHold,           // A HoldEntry.
+  kOldForgetting,  // A Forgetting, as versions up to 0.3.0 wrote it.
+  kForgetting,     // A ForgettingEntry. It precedes the numbering of every record that was ordered after it.
 };
 
 // Orders conditional appends that wait for each other's links. It stays the same over a record's attempts.
@@ -74,6 +75,12 @@ struct HoldEntry {
   // kHold: how far the newest forgetting reached that `point` takes into account.
   SeqNum known;
   Holder holder{};  // Of a kHold.
+  SeqNum ended_at;  // As Hold::ended_at, if that matters: before a hold, and after a kEnd.
+};
+
+struct ForgettingEntry {
+  Forgetting event;
+  SeqNum ids_before;  // The ID point then.
 };
 
 // A view. Only the fields of its kind are set.
@@ -88,7 +95,7 @@ struct Entry {
   OutcomeEntry outcome_entry;
   Numbering numbering;
   HoldEntry hold;
-  Forgetting forgetting;
+  ForgettingEntry forgetting;
 };
 
 [[nodiscard]] bool take_entry(Bytes& in, Entry& entry);

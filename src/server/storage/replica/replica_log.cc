@@ -117,6 +117,7 @@ bool ReplicaLog::note(const Entry& entry, Location at, HintBatch* hints) {
     case EntryKind::kHold:
       if (!hold_changes_.add(entry.hold, end_)) return false;
       break;
+    case EntryKind::kOldForgetting:
     case EntryKind::kForgetting:
       hold_changes_.add_forgetting(entry.forgetting);
       break;
