@@ -5,8 +5,11 @@ A shard knew a workflow's tag by its `input`, and the dispatchers' census knew a
 So [a plain `result` could end a workflow](bugs/plain-result-ends-a-trimmed-workflow.md), and [an erased one stayed held](bugs/erased-workflow-in-a-long-step-stays-held.md).
 
 ## What was built
-A hold has a *holder*: a program, a workflow, or a started workflow. The primary derives it from the records that ask for the hold, and writes it into the hold's entry in the log.
+A hold has a *holder*: a program, a workflow, or a started workflow. The engine derives it from the records that ask for the hold, and the primary writes it into the hold's entry in the log.
 It only rises while the tag keeps its records, so a program's own `hold=True` on a workflow's tag takes nothing away. It costs no byte in the log, and eight for each tag in the held file.
+
+A result says that it is the workflow's own, by a kind of release that only the SDKs send. To any other append of the ID `result` the engine adds a *guard*: a general condition, which names IDs and a text.
+The shard refuses the append if the tag has a holder, or if the input or the record that last asked for the hold has that text. That covers unheld workflows, and holds from before the upgrade. So storage knows nothing of workflows' JSON.
 
 The census needed no change. It asks for the start by its ID, and if a started workflow's oldest record is erased, the shard answers with that one.
 
@@ -15,11 +18,12 @@ All were judged on paper.
 
 | option | why not |
 | --- | --- |
-| The SDKs' appends carry a flag. | It needs a new field in three clients, and older SDKs' workflows would lose the guard that they have. |
+| The SDKs' holds carry a flag too. | It needs a new field in three clients, and older SDKs' workflows would lose the guard that they have. |
 | Read the record that last asked for the hold, and store nothing. | Any holding append displaces it, and after an erasure a user's ID `checkpoint` looks like a workflow's. |
 | One bit. | The census would then end workflows that the cluster doesn't run. |
-| General conditions in storage, such as "this ID is absent", into which the engine translates. | Plain tags may use the ID `input`, so only its data shows a workflow without a hold. That one test is now `wire::begins_a_round`. The guess at release 0.2.0's results by their JSON is gone. |
+| A real result is told by a field of its data. | A program that copies another workflow's result would end this one. |
+| Clients of 0.3.0 may still end a workflow with a plain release. | Their plain appends are the same bytes, so the bug would stay for them. |
 
 ## Limits
-A hold from before the upgrade names no holder, and is judged as before. Its next checkpoint marks it as a workflow's, though not as started, so the census keeps its search for other notes.
-A program that appends `result` and also releases the tag does exactly what an SDK does, and ends the workflow.
+A hold from before the upgrade names no holder. Its next checkpoint marks it as a workflow's, though not as started, so the census keeps its search for other notes.
+An SDK of 0.3.0 can't end a workflow. Its run fails, and the new SDK's next run writes the result.

@@ -107,7 +107,7 @@ class Handler : public std::enable_shared_from_this<Handler> {
                                    .data = data,
                                    .id = id,
                                    .if_last = last.seq,
-                                   .hold = signalled ? client::Hold::kRelease : client::Hold::kUnchanged},
+                                   .hold = signalled ? client::Hold::kEndWorkflow : client::Hold::kUnchanged},
                     [self = shared_from_this(), repeated](const Reply<client::Appended>& reply) {
                       if (!reply) return self->run();
                       self->counts_.recorded += repeated ? 0 : 1;

@@ -124,6 +124,8 @@ enum class Hold : uint8_t {
   kHold,       // The records that the tag still has, this one, and all later ones.
   kRelease,    // They go with the trim that passes this record.
   kHoldIfNew,  // As kHold, if this is the tag's first record.
+  // As kRelease, for those who run workflows. Only this may append `result` to a workflow's tag.
+  kEndWorkflow,
 };
 
 // Requests hold views. They are copied before the call that takes them returns.

@@ -1,6 +1,6 @@
 # Failures that were seen once (open)
 
-Neither has a case on real processes. The story `MostRelaysSlow` shows the first, and is expected to fail. The second may be [the ended hold's refusal](ended-hold-refuses-a-long-freed-id.md). Seeds drift, so replay each at its commit.
+Neither has a case on real processes. The story `MostRelaysSlow` shows the first, and is expected to fail. The second is no bug any more: a trim has ceased to [free an ID](../window-of-request-ids.md), and the code that dated releases for that is gone. It met no forgetting, so it wasn't the refusal after one. Seeds drift, so replay each at its commit.
 
 | found by | how it showed | what is known |
 | --- | --- | --- |

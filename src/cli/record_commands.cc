@@ -34,6 +34,7 @@ struct Arguments {
   std::optional<uint64_t> before;
   bool hold = false;
   bool hold_if_new = false;
+  bool end_workflow = false;
   bool release = false;
   client::Share share;
   bool batches = false;
@@ -64,10 +65,11 @@ Status append(const Arguments& arguments, Client& client) {
   const auto data = arguments.data ? Result(*arguments.data) : data_from_standard_input();
   if (!data) return data.failure();
   const std::vector<std::string_view> also(arguments.also.begin(), arguments.also.end());
-  const client::Hold hold = arguments.hold          ? client::Hold::kHold
-                            : arguments.hold_if_new ? client::Hold::kHoldIfNew
-                            : arguments.release     ? client::Hold::kRelease
-                                                    : client::Hold::kUnchanged;
+  const client::Hold hold = arguments.hold           ? client::Hold::kHold
+                            : arguments.hold_if_new  ? client::Hold::kHoldIfNew
+                            : arguments.end_workflow ? client::Hold::kEndWorkflow
+                            : arguments.release      ? client::Hold::kRelease
+                                                     : client::Hold::kUnchanged;
   const auto appended = client.append(client::Append{.tag = arguments.tag,
                                                      .data = *data,
                                                      .id = arguments.id,
@@ -212,9 +214,13 @@ void add_record_commands(CLI::App& app) {
   auto* if_new =
       command->add_flag("--hold-if-new", arguments->hold_if_new, "The same, if this is its first record")
           ->excludes(hold);
-  command->add_flag("--release", arguments->release, "End the tag's hold with this record")
+  auto* release = command->add_flag("--release", arguments->release, "End the tag's hold with this record")
+                      ->excludes(hold)
+                      ->excludes(if_new);
+  command->add_flag("--end-workflow", arguments->end_workflow, "The same, for a workflow's own result")
       ->excludes(hold)
-      ->excludes(if_new);
+      ->excludes(if_new)
+      ->excludes(release);
 
   command = add("read", "Print a tag's records, or the whole log's", read);
   auto* tag = command->add_option("TAG", arguments->tag, "Default: the whole log")->check(not_empty());

@@ -126,7 +126,8 @@ std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
   }
   if (auto error = repeated_id(batch.entries)) return error;
   const std::optional<SeqNum> if_last = as_seq(batch.if_last);
-  const auto hold = static_cast<wire::HoldChange>(batch.hold);
+  const auto hold = batch.hold == Hold::kEndWorkflow ? wire::HoldChange::kEndWorkflow
+                                                     : static_cast<wire::HoldChange>(batch.hold);
   if (const std::optional<Passed>& passed = batch.passed) {
     fill(request,
          wire::PassedAppend{0,
@@ -142,7 +143,7 @@ std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
   }
   const wire::DatedAppend append{.if_last = if_last, .hold = hold};
   // A condition names the tag's newest record, so no hold can be younger than it.
-  if (batch.hold != Hold::kRelease || if_last) {
+  if (!releases(hold) || if_last) {
     fill(request, append, batch.timeout);
     return insert_records(batch, request.message, sizeof(hold));
   }

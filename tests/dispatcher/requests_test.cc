@@ -127,7 +127,7 @@ TEST_F(Requests, SteadySignalsKeepNeitherAStartNorAHandOverOut) {
 
 TEST_F(Requests, AHandOverWithoutAConditionNeedsAWorkflowThatGoesOn) {
   append({.tag = "ship/ended", .data = "{}", .id = "input", .hold = Hold::kHold});
-  append({.tag = "ship/ended", .data = "{}", .id = "result", .hold = Hold::kRelease});
+  append({.tag = "ship/ended", .data = "{}", .id = "result", .hold = Hold::kEndWorkflow});
   EXPECT_TRUE(send("ship/early", "payment"));
   checkpoint_and_trim("ship/own");
   const auto hand_over = [&](Bytes tag) {
@@ -143,17 +143,26 @@ TEST_F(Requests, AHandOverWithoutAConditionNeedsAWorkflowThatGoesOn) {
 }
 
 TEST_F(Requests, APlainResultIsRefusedOnlyOnAWorkflowsTag) {
-  const auto result = [&](Bytes tag, Bytes data) {
-    return await<client::Appended>(
-        [&](WireLog& log, auto done) { log.append_one({.tag = tag, .data = data, .id = "result"}, done); });
+  const auto result = [&](Bytes tag, Bytes data, Hold hold = Hold::kUnchanged) {
+    return await<client::Appended>([&](WireLog& log, auto done) {
+      log.append_one({.tag = tag, .data = data, .id = "result", .hold = hold}, done);
+    });
   };
   EXPECT_TRUE(*start_once("ship/1"));
   append({.tag = "form", .data = R"({"field":1})", .id = "input", .hold = Hold::kHold});
+  append({.tag = "unheld", .data = R"({"workflow_format":5})", .id = "input"});
+  const auto expect_refused = [&](Bytes tag) {
+    for (const Bytes data : {R"({"lab":"passed"})", R"({"value":1})", "{}"}) {
+      for (const Hold hold : {Hold::kUnchanged, Hold::kRelease}) {
+        const auto plain = result(tag, data, hold);
+        EXPECT_TRUE(!plain && plain.error().code == ErrorCode::kInvalid) << tag << data;
+      }
+    }
+  };
+  expect_refused("unheld");
+  EXPECT_TRUE(result("unheld", "{}", Hold::kEndWorkflow));
   trim_all();
-  for (const Bytes data : {R"({"lab":"passed"})", R"({"value":1})", "{}"}) {
-    const auto plain = result("ship/1", data);
-    EXPECT_TRUE(!plain && plain.error().code == ErrorCode::kInvalid) << data;
-  }
+  expect_refused("ship/1");
   EXPECT_TRUE(result("form", R"({"lab":"passed"})"));
 }
 

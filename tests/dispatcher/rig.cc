@@ -277,7 +277,7 @@ void Rig::run(const std::string& id, const dispatcher::Call& call,
                       .data = step.data,
                       .id = step.id,
                       .if_last = last,
-                      .hold = ends ? client::Hold::kRelease : client::Hold::kUnchanged},
+                      .hold = ends ? client::Hold::kEndWorkflow : client::Hold::kUnchanged},
                      [=, this](const Reply<client::Appended>& reply) {
                        if (reply && wire::is_note(step.id)) return answer({Kind::kDone});
                        if (reply || reply.error().code == client::ErrorCode::kConflict)

@@ -35,7 +35,7 @@ TEST_F(Undispatched, AShardIndexesNotesUnderItsOwnTagAndLeavesTheirBytesAlone) {
 
 TEST_F(Undispatched, ASignalAfterTheResultIsRefusedAndTheRetryOfAnEarlierOneIsADuplicate) {
   const auto first = send("ship/1", "early");
-  append({.tag = "ship/1", .id = "result", .hold = client::Hold::kRelease});
+  append({.tag = "ship/1", .id = "result", .hold = client::Hold::kEndWorkflow});
   const auto late = send("ship/1", "late");
   EXPECT_EQ(late.error().code, client::ErrorCode::kEnded);
   EXPECT_EQ(late.error().outcome, client::Outcome::kNotApplied);
@@ -778,7 +778,7 @@ TEST_P(FamilyWithLostNotes, ItIsNotToldOfAChildThatItHasHeardFrom) {
   EXPECT_TRUE(await<client::Appended>([&](WireLog& log, auto done) {
     log.append({"ship/parent", {&outcome, 1}}, done);
   }));
-  append({.tag = "ship/child", .id = "result", .hold = client::Hold::kRelease});
+  append({.tag = "ship/child", .id = "result", .hold = client::Hold::kEndWorkflow});
   lose_the_notes_and_boot();
   EXPECT_FALSE(await_end("ship/parent"));
 }

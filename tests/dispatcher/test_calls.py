@@ -77,7 +77,7 @@ class FunctionCase(unittest.TestCase):
         """A workflow that ends when it has a signal."""
         history = self.show(call["id"])["history"]
         if any(record["id"].startswith("signal/") for record in history):
-            self.do("append", call["id"], "{}", "--id", "result", "--release")
+            self.do("append", call["id"], "{}", "--id", "result", "--end-workflow")
         else:
             last = str(history[-1]["seq"])
             data = '{"events": ["customs"]}'
@@ -159,7 +159,7 @@ class Calls(FunctionCase):
         first = {"id": "first", "event": "paid"}
         untaken = json.dumps({"count": 3, "signals": [first], "seen": int(seen)})
         self.do("append", "ship/own", untaken, "--id", "untaken")
-        self.do("append", "ship/own", "{}", "--id", "result", "--release")
+        self.do("append", "ship/own", "{}", "--id", "result", "--end-workflow")
         shown = self.show("ship/own")
         self.assertEqual(shown["untaken"], [first, {"id": "second", "event": "late"}])
         self.assertEqual(shown["untaken_count"], 4)
@@ -398,7 +398,9 @@ class Calls(FunctionCase):
             for state, note in ("running", "signal/1"), ("waiting", "workflow/suspend/1"), (None, "result"):
                 id = f"ship/{state}{len(flags)}"
                 self.do("workflows", "start", id)
-                last = int(self.do("append", id, "{}", "--id", note, *["--release"] * (note == "result")))
+                last = int(
+                    self.do("append", id, "{}", "--id", note, *["--end-workflow"] * (note == "result"))
+                )
                 expected |= {id: state} if state else {}
             self.do("trim", "--before", str(last + 1), *flags)
             self.assertEqual(self.listed(), expected)
@@ -412,7 +414,7 @@ class Calls(FunctionCase):
             self.do("append", "ship/1", '{"error": "no paper"}', "--id", f"workflow/failure/{note}")
             self.do("append", "ship/1", "{}", "--id", f"signal/{note}")
             self.assertEqual(self.show("ship/1")["last_error"]["error"], "no paper")
-            self.do("append", "ship/1", "{}", "--id", note, *["--release"] * (note == "result"))
+            self.do("append", "ship/1", "{}", "--id", note, *["--end-workflow"] * (note == "result"))
             self.assertIsNone(self.show("ship/1")["last_error"])
             self.assertEqual(self.do("workflows", "show", "ship/1").split("\n\n")[0], shown)
 

@@ -77,7 +77,7 @@ class Finding(test_calls.FunctionCase):
                 ("b/ship/1", failure),
                 ("a/ship/2", '{"value": ["\\ud83c"]}'),
             ):
-                self.do("append", id, result, "--id", "result", "--release")
+                self.do("append", id, result, "--id", "result", "--end-workflow")
             self.assertEqual(awaited.result()[1]["result"], ["\ud83c"])
         self.assertEqual(self.call("GET", "/result", id="a/ship/1")[1]["step"], "charge")
         eventually("it is listed", lambda: self.ids(state="failed") == ["a/ship/1"])

@@ -58,7 +58,7 @@ class OldRuns(Stories):
         """The first workflow may have ended without that step."""
         ends = {
             "twin": lambda: self.call(id, "labelled"),
-            "forced": lambda: self.client.append(id, '{"error": "forced"}', id="result", release=True),
+            "forced": lambda: self.client.append(id, '{"error": "forced"}', id="result", release="workflow"),
         }
         for name, end in ends.items():
             workflow.start(self.client, id := f"{prefix}/{name}", "Oslo")
@@ -132,6 +132,6 @@ class OldRuns(Stories):
         self.assertEqual(workflow.show(self.client, id).input["sum"], 411)
 
         thaw = self.checkpoint_amid_signals(id := f"{prefix}/ended")
-        self.client.append(id, "{}", id="result", release=True)
+        self.client.append(id, "{}", id="result", release="workflow")
         thaw()
         self.assertEqual(self.ids(id)[-1], "result")

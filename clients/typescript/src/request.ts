@@ -286,7 +286,7 @@ function beginAppend(ifLast: Seq | undefined): number {
 }
 
 function holdChange({ hold = false, release = false }: BatchOptions): number {
-  if (hold === false) return release ? 2 : 0;
+  if (hold === false) return release === "workflow" ? 6 : release ? 2 : 0;
   if (release) throw invalid("an append can't both hold and release its tag");
   if (hold !== true && hold !== "ifNew") throw invalid('`hold` must be true, false or "ifNew"');
   return hold === true ? 1 : 3;

@@ -58,8 +58,8 @@ export interface BatchOptions extends CallOptions {
   ifLast?: Seq;
   /** From now on, trims pass over the tag's records. With "ifNew", only if this is its first record. */
   hold?: boolean | "ifNew";
-  /** Ends the hold: the tag's records go with the trim that passes this one. */
-  release?: boolean;
+  /** Ends the hold: the tag's records go with the trim that passes this one. A workflow's own result says "workflow". */
+  release?: boolean | "workflow";
   /** A result of `date`. The append counts as a call that began then. */
   since?: bigint;
 }

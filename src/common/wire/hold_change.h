@@ -13,7 +13,21 @@ enum class HoldChange : uint8_t {
   // The *commands*, which have no record. An engine makes them of a client's Release.
   kEnd,
   kGiveUp,
+  // A release by the workflow itself, which alone may append its result. An engine makes a kRelease of it.
+  kEndWorkflow,
 };
+
+// Whose hold it is. The hold remembers that, since a checkpoint gives up the records that showed it. It only
+// rises while the tag keeps its records. Logs and held files store these values.
+enum class Holder : uint8_t {
+  kProgram,  // Or unknown, in a hold from before the format 4.
+  kWorkflow,
+  kStartedWorkflow,  // The cluster runs it.
+};
+
+constexpr bool releases(HoldChange change) {
+  return change == HoldChange::kRelease || change == HoldChange::kEndWorkflow;
+}
 
 constexpr bool is_command(HoldChange change) {
   return change == HoldChange::kEnd || change == HoldChange::kGiveUp;

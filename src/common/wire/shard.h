@@ -63,6 +63,16 @@ struct ShardAppend {
   SeqNum upto;
   TenantId tenant{};
   QuotaRoom room{};
+  Holder holder{};       // Of a kHold.
+  bool guarded = false;  // A Guard precedes the records in `records`.
+};
+
+// Keeps an append out of a tag that belongs to someone else. That is so if a program isn't the tag's holder,
+// or if one of two kept records has `text` in its data.
+struct Guard {
+  ShortBytes id;              // The first is the one with this ID.
+  ShortBytes holding_suffix;  // The second last asked for the hold, and counts if its ID ends with this.
+  ShortBytes text;
 };
 
 enum class AppendStatus : uint8_t {
@@ -84,8 +94,8 @@ enum class AppendStatus : uint8_t {
   kOvertaken,    // The same, but it would have changed nothing by coming before that hold.
   kForeignKey,   // One of the tags has the key of another.
   kLinkStalled,  // The shard of a further tag orders nothing. The engine sends the append again later.
-  kNoResult,     // A plain record has the ID of a workflow's result, and would end that workflow.
   kOverQuota,
+  kGuarded,      // The Guard applies.
 };
 
 struct ShardAppendReply {

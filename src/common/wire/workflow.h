@@ -27,12 +27,6 @@ constexpr bool is_signal(Bytes id) {
 // A shard also indexes such a record under its tag of notes.
 constexpr bool is_note(Bytes id) { return is_signal(id) || id == kResultId; }
 
-// A workflow's input or checkpoint. Other tags may use those IDs too, so this goes by a field of its data.
-inline bool begins_a_round(const RecordView& record) {
-  return (record.id == kInputId || record.id.ends_with("checkpoint")) &&
-         record.data.find(R"("workflow_format":)") != Bytes::npos;
-}
-
 // It is answered with Done, whose result is the keys that may have signed a call of this prefix's function.
 struct FunctionKeys {
   static constexpr uint8_t kType = 28;

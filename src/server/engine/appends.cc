@@ -59,7 +59,8 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
   CHECK(append.loan.state == Loan::State::kNone && append.records.empty());
   static_cast<Progress&>(append) = {};
   new (&append.form) Form{form.upto, form.dated, form.has_just_arrived, form.has_upto, form.lacks_since};
-  append.hold = request.hold;
+  append.hold = releases(request.hold) ? wire::HoldChange::kRelease : request.hold;
+  append.terms = {};
   append.since = request.since;
   append.tail_at_start = state.tail();
   append.compacted = state.erasures().compacted();
@@ -71,6 +72,7 @@ Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
     record.for_each_also([&](Bytes /*tag*/) { ++copies; });
     append.cost += copies * (kRequestCost + record.bytes.size());
     append.further_tags += copies - 1;
+    append.terms.add(record, request.hold);
   }
   if (context_.founded()) append.tag = context_.hasher()(record.tag);
   append.records.append(request.records);
@@ -244,6 +246,9 @@ void Appends::send(Append& append) {
   request.incarnation = context_.state().incarnations().current_in_short();
   request.hold = append.hold;
   request.upto = append.form.upto;
+  request.holder = append.terms.holder;
+  request.guarded = append.terms.guarded;
+  if (request.guarded) request.records = guarded_records_ = encoded(kUnlessWorkflow).append(request.records);
   env.send(path, request);
   resent_ += append.sends > 0 ? 1 : 0;
   if (append.further_tags == 0) env.peers.asked(entrance);
@@ -347,9 +352,10 @@ void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
                     maybe_applied});
   } else if (status == AppendStatus::kForeignKey) {
     refuse(append, {ErrorCode::kInvalid, std::string(kForeignKeyRefusal), {}, maybe_applied});
-  } else if (status == AppendStatus::kNoResult) {
+  } else if (status == AppendStatus::kGuarded) {
     refuse(append, {ErrorCode::kInvalid,
-                    "this tag is a workflow's, and the request ID `result` would end it; use another ID",
+                    "this tag is a workflow's, and the request ID `result` would end it; use another ID, or "
+                    "upgrade the SDK that runs it",
                     {},
                     maybe_applied});
   } else if (status == AppendStatus::kTooMuchHeld) {

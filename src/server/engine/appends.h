@@ -8,6 +8,7 @@
 #include "server/engine/context.h"
 #include "server/engine/fence_queue.h"
 #include "server/engine/reads.h"
+#include "server/engine/workflow_terms.h"
 
 namespace metalog::engine {
 
@@ -99,6 +100,7 @@ class Appends {
     Caller caller;
     Form form;
     wire::HoldChange hold{};
+    WorkflowTerms terms;
     uint16_t further_tags = 0;  // With any it may have links, and then its claim waits for a cut.
     uint32_t cost = 0;
     Loan loan;
@@ -176,6 +178,7 @@ class Appends {
   size_t claim_count_ = 0;
 
   wire::ShardAppend request_;  // Reused, since clearing one costs more than filling it.
+  std::string guarded_records_;
 
   Latencies latencies_;
   uint64_t started_ = 0;

@@ -239,7 +239,7 @@ class Engine final : public Actor, Feed::Listener {
 
   void start(Address client, const wire::ReleasingAppend& request) {
     const wire::DatedAppend& append = request.append;
-    if (append.since == SeqNum() || append.hold != wire::HoldChange::kRelease) {
+    if (append.since == SeqNum() || !releases(append.hold)) {
       return clients_.refuse(
           caller_of(client, request),
           {wire::ErrorCode::kInvalid, "a releasing append needs a date, and must release"});
@@ -277,8 +277,7 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void start(Address client, const wire::DatedAppend& request, Appends::Form form, Time arrived_after) {
-    if (request.hold == wire::HoldChange::kRelease && !form.has_upto)
-      form.upto = dates_.tail_at(arrived_after);
+    if (releases(request.hold) && !form.has_upto) form.upto = dates_.tail_at(arrived_after);
     const auto is_dispatcher = [this, client] { return env_.tenant_of(client) == kDispatcherTenant; };
     if (is_valid(client, request, is_dispatcher)) appends_.start(client, request, form);
   }

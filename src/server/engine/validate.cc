@@ -50,7 +50,7 @@ std::optional<Refusal> fault_in_batch(const RecordView& first, Bytes rest,
 }  // namespace
 
 std::optional<Refusal> fault_in(const wire::DatedAppend& request, const IsDispatcher& is_dispatcher) {
-  if (request.hold > wire::HoldChange::kHoldIfNew)
+  if (is_command(request.hold) || request.hold > wire::HoldChange::kEndWorkflow)
     return invalid("the append's change of its hold is unknown");
   Bytes records = request.records;
   RecordView first;

@@ -45,9 +45,11 @@ client::Hold take_hold(QueryString& query) {
   const bool hold = query.take_flag("hold");
   const bool release = query.take_flag("release");
   const bool if_new = query.take_flag("hold_if_new");
-  if (int{hold} + int{release} + int{if_new} > 1)
-    query.fail("give only one of hold, hold_if_new and release");
+  const bool ends = query.take_flag("end_workflow");
+  if (int{hold} + int{release} + int{if_new} + int{ends} > 1)
+    query.fail("give only one of hold, hold_if_new, release and end_workflow");
   return hold      ? client::Hold::kHold
+         : ends    ? client::Hold::kEndWorkflow
          : release ? client::Hold::kRelease
          : if_new  ? client::Hold::kHoldIfNew
                    : client::Hold::kUnchanged;
@@ -80,7 +82,7 @@ void append(Exchange& exchange) {
                         .timeout = exchange.timeout,
                         .hold = take_hold(query)};
   append.passed = exchange.take_since();
-  const bool releases = append.hold == client::Hold::kRelease;
+  const bool releases = append.hold == client::Hold::kRelease || append.hold == client::Hold::kEndWorkflow;
   if (releases) append.passed->upto = query.take_number("upto");
   if (client::Session* session = exchange.begin_dated(!releases || append.if_last || append.passed->upto))
     session->append(append, exchange.answer(answer_to_append));

@@ -81,7 +81,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
     if (evidence == 0)
       return done_(invalid("the tag has lost records, and nothing shows that it is a workflow"));
     is_later(evidence) ? done_(started_later(evidence))
-                       : append(wire::kResultId, kLostResult, Hold::kRelease);
+                       : append(wire::kResultId, kLostResult, Hold::kEndWorkflow);
   }
 
   // Whoever may append to the workflow could have named any parent, and this call may have wider rights. Once
@@ -141,12 +141,12 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
     const std::string untaken =
         text(R"({"count":)", standing_.untaken, R"(,"signals":[],"seen":)", standing_.untaken_at, '}');
     const std::array<client::Batch::Entry, 2> entries{{{untaken, kUntakenId}, {result, wire::kResultId}}};
-    log_.append({to_.id, entries, {}, {}, Hold::kRelease, to_.passed},
+    log_.append({to_.id, entries, {}, {}, Hold::kEndWorkflow, to_.passed},
                 [self = shared_from_this(), result](const Appended& reply) {
                   if (reply || reply.error().code != ErrorCode::kIdReused) return self->finish(reply);
                   // A run may have died between its own list and its result.
                   self->done_ = after(reply.error(), self->done_);
-                  self->append(wire::kResultId, result, Hold::kRelease);
+                  self->append(wire::kResultId, result, Hold::kEndWorkflow);
                 });
   }
 

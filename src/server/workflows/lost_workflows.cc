@@ -114,7 +114,7 @@ void LostWorkflows::append_result(const Lost& lost, uint64_t if_last) {
                            .data = kLostResult,
                            .id = wire::kResultId,
                            .if_last = if_last,
-                           .hold = client::Hold::kRelease},
+                           .hold = client::Hold::kEndWorkflow},
                           lifetime_.guard(on_reply));
 }
 

@@ -12,7 +12,7 @@ from ._position import position_of
 from ._settings import Configured
 from .errors import MetalogError, client_closed
 from .request import Request
-from .values import Appended, Entry, HeldTag, Hold, Page, Position, Record
+from .values import Appended, Entry, HeldTag, Hold, Page, Position, Record, Release
 
 T = TypeVar("T")
 
@@ -74,7 +74,7 @@ class Client(Configured):
         also: Sequence[str] = (),
         if_last: int | None = None,
         hold: Hold = False,
-        release: bool = False,
+        release: Release = False,
         timeout: float | None = None,
     ) -> Appended:
         """Appends once for each (tag, id). With `if_last`, only if that is the tag's last (0: none).
@@ -94,7 +94,7 @@ class Client(Configured):
         *,
         if_last: int | None = None,
         hold: Hold = False,
-        release: bool = False,
+        release: Release = False,
         timeout: float | None = None,
     ) -> Appended:
         """Appends all the entries or none, numbered in a row."""

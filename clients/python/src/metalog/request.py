@@ -12,7 +12,7 @@ from urllib.parse import quote_from_bytes
 
 from . import _wire
 from .errors import BeyondTail, MetalogError, Outcome, error_for, invalid
-from .values import Appended, Entry, HeldPage, Hold, Page, Record
+from .values import Appended, Entry, HeldPage, Hold, Page, Record, Release
 
 T = TypeVar("T")
 
@@ -132,7 +132,7 @@ def append(
     also: Sequence[str] = (),
     if_last: int | None = None,
     hold: Hold = False,
-    release: bool = False,
+    release: Release = False,
     timeout: float | None = None,
 ) -> Request[Appended]:
     change = _change(hold, release) if hold or release else _wire.UNCHANGED
@@ -145,7 +145,7 @@ def append_batch(
     *,
     if_last: int | None = None,
     hold: Hold = False,
-    release: bool = False,
+    release: Release = False,
     since: int | None = None,
     timeout: float | None = None,
 ) -> Request[Appended]:
@@ -376,8 +376,10 @@ def _dated(
     return request
 
 
-def _change(hold: Hold, release: bool) -> bytes:
+def _change(hold: Hold, release: Release) -> bytes:
     if not hold:
+        if release == "workflow":
+            return _wire.ENDS_WORKFLOW
         return _wire.RELEASES if release else _wire.UNCHANGED
     if release:
         raise invalid("an append can't both hold and release its tag")
@@ -401,7 +403,7 @@ def _append(records: bytes, if_last: int | None, change: bytes, timeout: float |
         head = _APPEND_IF.pack(True, checked_number("if_last", if_last), len(records))
     body = b"".join((head, records, change))
     # A condition names the tag's newest record, so no hold can be younger than it.
-    if change != _wire.RELEASES or if_last is not None:
+    if change not in (_wire.RELEASES, _wire.ENDS_WORKFLOW) or if_last is not None:
         return Request(_wire.DATED_APPEND, body, _wire.appended_of, timeout)
     request = Request(_wire.RELEASING_APPEND, body, _wire.appended_of, timeout)
     return _dated(request, lambda upto: body + _wire.SINCE.pack(upto), None)

@@ -5,6 +5,8 @@ from typing import Literal, NamedTuple
 
 Hold = bool | Literal["if_new"]
 """Whether an append holds its tag. "if_new" holds it only if this is the tag's first record."""
+Release = bool | Literal["workflow"]
+"""Whether an append releases its tag. The workflows' own results say "workflow"."""
 
 
 class Record(NamedTuple):

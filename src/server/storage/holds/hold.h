@@ -5,7 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/types.h"
-#include "server/storage/holds/holder.h"
+#include "common/wire/hold_change.h"
 
 namespace metalog::storage {
 
@@ -40,7 +40,7 @@ struct StoredHold {
   SeqNum began_by;      // The record that set the floor.
   SeqNum drop_below;    // Unless it is zero, the file's IDs below this go
   SeqNum drop_at;       // once the ID point has reached this.
-  uint64_t holder = 0;  // A Holder.
+  uint64_t holder = 0;  // A wire::Holder.
 };
 
 // A stored hold with its later events applied, as of one trim point.
@@ -59,7 +59,9 @@ class Hold {
   SeqNum kept_from(SeqNum trimmed_before) const {
     return keeps_records() ? std::min(stored_.floor, trimmed_before) : trimmed_before;
   }
-  Holder holder() const { return keeps_records() ? static_cast<Holder>(stored_.holder) : Holder::kProgram; }
+  wire::Holder holder() const {
+    return keeps_records() ? static_cast<wire::Holder>(stored_.holder) : wire::Holder::kProgram;
+  }
   SeqNum newest() const { return stored_.newest; }
   SeqNum began_by() const { return stored_.began_by; }
   // The trim point at the newest release that took the tag's records at once, since trims had passed them
@@ -103,7 +105,8 @@ class Hold {
   // Holds and releases come by rising number, and a release after a hold of the same number. Those that the
   // stored part reflects change nothing. A hold's points are those of the cut that ordered it. True if it
   // sets the floor.
-  bool on_hold(SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before, Holder asker = Holder::kProgram) {
+  bool on_hold(SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before,
+               wire::Holder asker = wire::Holder::kProgram) {
     if (seq <= stored_.newest) return false;
     on_trim(trimmed_before);
     const bool begins = !keeps_records();

@@ -16,7 +16,7 @@ Posting pack(const HoldEvent& event) {
 HoldEvent unpack_event(const Posting& posting) {
   const uint64_t position = posting.location.position;
   return {static_cast<HoldEvent::Kind>(position % (1 << kKindBits)), posting.seq, SeqNum(posting.time_ms),
-          SeqNum(position >> kKindBits), static_cast<Holder>(posting.location.size_bytes - 1)};
+          SeqNum(position >> kKindBits), static_cast<wire::Holder>(posting.location.size_bytes - 1)};
 }
 
 // The index keeps one posting for a key and a number, the one with the highest position. So what may share a

@@ -4,8 +4,8 @@
 
 #include <span>
 
+#include "common/wire/hold_change.h"
 #include "server/storage/holds/hold.h"
-#include "server/storage/holds/holder.h"
 #include "server/storage/holds/spaces.h"
 
 namespace metalog::storage {
@@ -25,7 +25,7 @@ struct HoldEvent {
   SeqNum seq;
   SeqNum floor;             // A hold's: the trim point at its cut,
   SeqNum forgotten_before;  // and how far its tag was forgotten.
-  Holder holder{};
+  wire::Holder holder{};
 };
 
 // A change without a record.

@@ -34,7 +34,7 @@ Holds::Holds(Env& env, Index& index, HeldDisk& disk, ShardId shard, const SavedH
   next_file();  // The checkpoint may have postings of one that was never finished.
 }
 
-void Holds::add_hold(const TagKey& tag, Holder holder, SeqNum seq, SeqNum trimmed_before,
+void Holds::add_hold(const TagKey& tag, wire::Holder holder, SeqNum seq, SeqNum trimmed_before,
                      SeqNum forgotten_before, bool has_older, std::span<const Forgetting> crossed) {
   using enum HoldEvent::Kind;
   if (has_older) events_.add(tag, {kReminder, trimmed_before});

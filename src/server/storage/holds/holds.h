@@ -46,8 +46,8 @@ class Holds {
 
   // These take settled entries, in the log's order. `has_older`: the tag may have records from
   // `trimmed_before` on that are older than `seq`. `crossed` were ordered between the ruling and the cut.
-  void add_hold(const TagKey& tag, Holder holder, SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before,
-                bool has_older, std::span<const Forgetting> crossed);
+  void add_hold(const TagKey& tag, wire::Holder holder, SeqNum seq, SeqNum trimmed_before,
+                SeqNum forgotten_before, bool has_older, std::span<const Forgetting> crossed);
   void add_release(const TagKey& tag, SeqNum seq);
   // One without a record. Its point is the trim point that the primary knew.
   // `cut_point` is no lower than the trim point at its cut.

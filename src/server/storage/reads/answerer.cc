@@ -168,7 +168,7 @@ Lookup Answerer::answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::Fetc
   if (found) reply.id_seq = found->posting.seq;
   if (fetch.limit > 0) return Lookup::kReady;
   // An erasure leaves no data that shows a started workflow, so its oldest record stands in for a lost start.
-  if (!found && fetch.id == wire::kStartId && hold_.holder() == Holder::kStartedWorkflow) {
+  if (!found && fetch.id == wire::kStartId && hold_.holder() == wire::Holder::kStartedWorkflow) {
     const Lookup erased =
         history_.erased_beginning(fetch.tag, std::max(kept_from(), fetch.after + 1), reply.last_trimmed);
     if (reply.last_trimmed != SeqNum()) reply.status = wire::FetchStatus::kTrimmed;

@@ -12,7 +12,9 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const 
   conditions = wanted;
   bytes = packed;
   records.clear();
-  if (packed.empty() || packed.size() > kMaxAppendBytes || wanted.hold > wire::HoldChange::kGiveUp)
+  if (wanted.guarded && !take(packed, guard)) return false;
+  if (packed.empty() || packed.size() > kMaxAppendBytes || wanted.hold > wire::HoldChange::kGiveUp ||
+      wanted.holder > wire::Holder::kStartedWorkflow)
     return false;
   while (!packed.empty()) {
     if (records.size() == kMaxAppendRecords || !take_record(packed, records.emplace_back())) return false;
@@ -23,7 +25,8 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const 
 }
 
 Ruling Admission::rule(const Proposal& proposal) {
-  const auto& [since, forgotten_before, ordered, if_last, change, upto, room] = proposal.conditions;
+  const auto& [since, forgotten_before, ordered, if_last, change, upto, room, holder, guarded] =
+      proposal.conditions;
   const Trims& trims = context_.state().trims();
   if (trims.before < since || trims.forgotten_before() < forgotten_before) return {Ruling::Kind::kWait};
   if (const std::optional<Ruling> ruling = rule_on_keys(proposal)) return *ruling;
@@ -61,7 +64,8 @@ std::optional<Ruling> Admission::rule_on_keys(const Proposal& proposal) {
 }
 
 Ruling Admission::rule_on_records(const Proposal& proposal) {
-  const auto& [since, forgotten_before, ordered, if_last, change, upto, room] = proposal.conditions;
+  const auto& [since, forgotten_before, ordered, if_last, change, upto, room, holder, guarded] =
+      proposal.conditions;
   const Trims& trims = context_.state().trims();
   CHECK(!proposal.records.empty() && !is_command(change));
   CHECK(since <= trims.before && forgotten_before <= trims.forgotten_before() &&
@@ -72,8 +76,9 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
   if (ruling.kind != Ruling::Kind::kAdmit) return ruling;
   if (const auto refusal = room == wire::QuotaRoom::kSome ? std::nullopt : rule_on_quota(proposal))
     return *refusal;
-  if (const auto refusal = rule_on_plain_result(proposal)) return *refusal;
-  if (change == wire::HoldChange::kNone) return ruling;
+  if (guarded)
+    ruling = rule_on_guard(proposal.tag, proposal.guard);
+  if (ruling.kind != Ruling::Kind::kAdmit || change == wire::HoldChange::kNone) return ruling;
   if (change == wire::HoldChange::kHold) return rule_on_start(proposal);
   if (change == wire::HoldChange::kHoldIfNew && wire::is_signal(proposal.records[0].id))
     return rule_on_signal(proposal);

@@ -22,6 +22,8 @@ struct Conditions {
   wire::HoldChange hold{};
   SeqNum upto;
   wire::QuotaRoom room{};
+  wire::Holder holder{};
+  bool guarded = false;
 };
 
 // Views of a request's records, which share a home tag.
@@ -30,11 +32,11 @@ struct Proposal {
   [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes packed, const Conditions& wanted);
   // Whether it begins a workflow that the cluster runs.
   bool is_start() const;
-  Holder holder() const;
 
   TagKey tag;
   Conditions conditions;
   Bytes bytes;
+  wire::Guard guard;  // If it is guarded.
   boost::container::small_vector<RecordView, 1> records;
 };
 
@@ -92,6 +94,7 @@ class Admission {
   Lookup find_loss_by_command(const TagKey& tag, SeqNum since, bool& lost);
   Ruling refuse_for_trim(wire::AppendStatus status, SeqNum seq) const;
   Ruling rule_on_condition(const TagKey& tag, SeqNum if_last, const Conditions& conditions);
+  Ruling rule_on_guard(const TagKey& tag, const wire::Guard& guard);
 
   // For an append that may otherwise be admitted.
   Ruling rule_on_hold(const Proposal& proposal, wire::HoldChange change);
@@ -100,7 +103,6 @@ class Admission {
   // The same, for one that holds its tag, and may begin a workflow or hand it to the cluster.
   Ruling rule_on_start(const Proposal& proposal);
   Ruling rule_on_hand_over(const Proposal& proposal);
-  std::optional<Ruling> rule_on_plain_result(const Proposal& proposal);
   std::optional<Ruling> rule_on_quota(const Proposal& proposal);
   Ruling refuse_as_ended(SeqNum result) const;
   Ruling rule_on_release(const Proposal& proposal);

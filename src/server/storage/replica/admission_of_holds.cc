@@ -91,7 +91,31 @@ Ruling Admission::rule_on_hold(const Proposal& proposal, HoldChange change) {
       return {Ruling::Kind::kAnswer, {.status = AppendStatus::kTooMuchHeld}};
   }
   return {.hold = {HoldChange::kHold, tag, may_gain_records(tag) ? SeqNum::max() : last, forgotten,
-                   known_forgetting, proposal.holder(), hold_.ended_at()}};
+                   known_forgetting, proposal.conditions.holder, hold_.ended_at()}};
+}
+
+Ruling Admission::rule_on_guard(const TagKey& tag, const wire::Guard& guard) {
+  const Ruling refusal{Ruling::Kind::kAnswer, {.status = AppendStatus::kGuarded}};
+  const uint32_t hash = id_hash(context_.env.cluster, guard.id);
+  context_.index.find_pending(replica_log_.shard(), tag, hash, pending_);
+  if (!pending_.empty()) return {Ruling::Kind::kWait};
+  Hold hold;
+  Lookup lookup = history_.hold(tag, hold);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  if (hold.holder() != wire::Holder::kProgram) return refusal;
+
+  const auto has_text = [&](const Entry& entry) { return entry.record.data.find(guard.text) != Bytes::npos; };
+  std::optional<Identified> named;
+  lookup = history_.identify(
+      tag, hash, hold.kept_from(context_.state().trims().before),
+      [&](const Entry& entry) { return entry.record.id == guard.id && has_text(entry); }, named);
+  std::vector<Posting> holding;
+  if (lookup == Lookup::kReady && hold.keeps_records() && hold.newest() >= hold.floor())
+    lookup = history_.find_held(tag, {hold.newest() - 1, hold.newest(), 1}, holding);
+  Entry entry;
+  if (lookup == Lookup::kReady && !holding.empty()) lookup = history_.read(holding.front().location, entry);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  return named || (entry.record.id.ends_with(guard.holding_suffix) && has_text(entry)) ? refusal : Ruling();
 }
 
 // A condition names the tag's newest record, so no hold can be younger than the call.

@@ -4,11 +4,6 @@
 
 namespace metalog::storage {
 
-Holder Proposal::holder() const {
-  if (records.back().id == wire::kStartId) return Holder::kStartedWorkflow;
-  return std::ranges::any_of(records, wire::begins_a_round) ? Holder::kWorkflow : Holder::kProgram;
-}
-
 bool Proposal::is_start() const {
   return conditions.hold == wire::HoldChange::kHold && records.size() == 2 &&
          records[0].id == wire::kInputId && records[1].id == wire::kStartId;
@@ -45,26 +40,6 @@ Ruling Admission::rule_on_hand_over(const Proposal& proposal) {
   if (lookup == Lookup::kReady) lookup = history_.marker(proposal.tag, hold_, {}, lost);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   return input || lost != SeqNum() ? ruling : refuse_as_ended({});
-}
-
-// A workflow's own result releases its tag. Other tags may use the IDs `input` and `result` as they like.
-std::optional<Ruling> Admission::rule_on_plain_result(const Proposal& proposal) {
-  if (proposal.conditions.hold == wire::HoldChange::kRelease ||
-      std::ranges::count(proposal.records, wire::kResultId, &RecordView::id) == 0)
-    return std::nullopt;
-  const Ruling refusal{Ruling::Kind::kAnswer, {.status = wire::AppendStatus::kNoResult}};
-  Hold hold;
-  if (const Lookup lookup = history_.hold(proposal.tag, hold); lookup != Lookup::kReady)
-    return wait_for(lookup);
-  if (hold.holder() != Holder::kProgram) return refusal;
-  // A workflow may go without a hold, or have an old one that names no holder.
-  std::optional<Identified> input;
-  const Lookup lookup = history_.identify(
-      proposal.tag, id_hash(context_.env.cluster, wire::kInputId),
-      hold.kept_from(context_.state().trims().before),
-      [](const Entry& entry) { return wire::begins_a_round(entry.record); }, input);
-  if (lookup != Lookup::kReady) return wait_for(lookup);
-  return input ? std::optional(refusal) : std::nullopt;
 }
 
 Ruling Admission::rule_on_signal(const Proposal& proposal) {

@@ -19,7 +19,7 @@ bool take_hold(Bytes& in, HoldEntry& hold) {
   uint8_t bits = 0;
   if (!take(in, bits)) return false;
   hold.change = static_cast<wire::HoldChange>(bits % (1 << kChangeBits));
-  hold.holder = static_cast<Holder>((bits & ~kHasEnd) >> kChangeBits);
+  hold.holder = static_cast<wire::Holder>((bits & ~kHasEnd) >> kChangeBits);
   hold.ended_at = {};
   return take(in, hold.tag) && take(in, hold.seq) && take(in, hold.point) && take(in, hold.known) &&
          ((bits & kHasEnd) == 0 || take(in, hold.ended_at));

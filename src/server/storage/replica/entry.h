@@ -10,7 +10,6 @@
 #include "server/ordering/completions.h"
 #include "server/ordering/seq_range.h"
 #include "server/ordering/trims.h"
-#include "server/storage/holds/holder.h"
 
 namespace metalog::storage {
 
@@ -74,8 +73,8 @@ struct HoldEntry {
   SeqNum point;
   // kHold: how far the newest forgetting reached that `point` takes into account.
   SeqNum known;
-  Holder holder{};  // Of a kHold.
-  SeqNum ended_at;  // As Hold::ended_at, if that matters: before a hold, and after a kEnd.
+  wire::Holder holder{};  // Of a kHold.
+  SeqNum ended_at;        // As Hold::ended_at, if that matters: before a hold, and after a kEnd.
 };
 
 struct ForgettingEntry {
