@@ -113,6 +113,7 @@ void Watcher::apply(Bytes entry) {
   for (const entry::Advance& advance : change->advances) check_cut_was_durable(advance.shard);
   if (!change->only_cut) check_domains();
   record_new_trims();
+  id_points_.try_emplace(state_.trims().forgotten_before(), state_.ids_before());
   if (state_.trims().index == state_.index()) past_trims_[state_.tail()] = state_.trims();
 }
 
@@ -137,6 +138,13 @@ void Watcher::apply_proposals_behind(const State& published) {
     hash = found->second.first;
   }
   apply_in_order();
+}
+
+bool Watcher::is_forgotten(Trims trims, SeqNum released_at, SeqNum marker, SeqNum next) const {
+  std::erase_if(trims.forgettings, [&](const Forgetting& event) {
+    return id_points_.lower_bound(event.before)->second <= released_at;
+  });
+  return trims.forgotten(marker, next);
 }
 
 void Watcher::record_new_trims() {

@@ -29,6 +29,8 @@ class Watcher {
 
   // For a cluster that trims by itself: puts each trim in the history, as if someone had asked for it.
   void record_trims() { recorded_trims_ = state_.trims(); }
+  // As Trims::forgotten, for a tag whose records a release took at the trim point `released_at`, or zero.
+  bool is_forgotten(Trims trims, SeqNum released_at, SeqNum marker, SeqNum next) const;
   // The trims that applied when this record was ordered.
   const Trims& trims_at(SeqNum seq) const { return std::prev(past_trims_.lower_bound(seq))->second; }
   // Every type of message that one node has sent another.
@@ -66,6 +68,7 @@ class Watcher {
   State state_;
   std::optional<Trims> recorded_trims_;
   std::map<SeqNum, Trims> past_trims_{{SeqNum(), Trims()}};  // The last at each tail.
+  std::map<SeqNum, SeqNum> id_points_;                       // At each forgetting, by how far that reached.
   std::vector<uint8_t> types_seen_;
   std::map<MetaIndex, uint64_t> hashes_;
   std::map<MetaIndex, std::string> unapplied_;

@@ -214,13 +214,13 @@ void add_record_commands(CLI::App& app) {
   auto* if_new =
       command->add_flag("--hold-if-new", arguments->hold_if_new, "The same, if this is its first record")
           ->excludes(hold);
-  auto* release = command->add_flag("--release", arguments->release, "End the tag's hold with this record")
-                      ->excludes(hold)
-                      ->excludes(if_new);
+  auto* releases = command->add_flag("--release", arguments->release, "End the tag's hold with this record")
+                       ->excludes(hold)
+                       ->excludes(if_new);
   command->add_flag("--end-workflow", arguments->end_workflow, "The same, for a workflow's own result")
       ->excludes(hold)
       ->excludes(if_new)
-      ->excludes(release);
+      ->excludes(releases);
 
   command = add("read", "Print a tag's records, or the whole log's", read);
   auto* tag = command->add_option("TAG", arguments->tag, "Default: the whole log")->check(not_empty());

@@ -36,11 +36,13 @@ void expect_records(const Answer& answer, const std::vector<SeqNum>& seqs, const
 
 // `seqs` are all the records that have ever carried the tag. Returns its last number, as a condition sees it.
 SeqNum expect_tag(Client& client, const std::string& tag, const std::vector<SeqNum>& seqs, const Trims& trims,
-                  const storage::Hold& hold, const Records& records) {
+                  const storage::Hold& hold, const Records& records, const Watcher& watcher) {
   const std::vector<SeqNum> kept(std::ranges::lower_bound(seqs, hold.kept_from(trims.before)), seqs.end());
   SeqNum marker = kept.size() < seqs.size() ? seqs[seqs.size() - kept.size() - 1] : SeqNum();
   const SeqNum first = kept.empty() ? SeqNum::max() : kept.front();
-  if (hold.keeps_records() ? marker < hold.forgotten_before() : trims.forgotten(marker, first)) marker = {};
+  if (hold.keeps_records() ? marker < hold.forgotten_before()
+                           : watcher.is_forgotten(trims, hold.ended_at(), marker, first))
+    marker = {};
   if (marker != SeqNum()) {
     EXPECT_EQ(client.read(tag, marker - 1).error, ErrorCode::kTrimmed);
   }
@@ -125,16 +127,20 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
     for (const storage::Entry& entry : before_cut) {
       if (entry.is_record()) ++next;
       if (entry.kind != storage::EntryKind::kHold) continue;
-      const auto& [change, tag, last, point, known, holder] = entry.hold;
+      const auto& [change, tag, last, point, known, holder, ended_at] = entry.hold;
       storage::Hold& hold = holds[tag];
-      if (change == wire::HoldChange::kEnd) hold.on_release(last);
+      if (change == wire::HoldChange::kEnd) {
+        hold.on_release(last);
+        hold.on_passed_end(ended_at, last);
+      }
       if (change == wire::HoldChange::kGiveUp) given_up[tag] = std::max(given_up[tag], last);
       if (change == wire::HoldChange::kRelease) hold.on_release(seqs[next.value]);
       if (change != wire::HoldChange::kHold && change != wire::HoldChange::kHoldIfNew) continue;
       const Trims& then = cluster_.watcher().trims_at(seqs[next.value]);
       const std::set<SeqNum>& own = copying_forward.at(tag);
       const auto kept = own.lower_bound(then.before);
-      const bool forgotten = kept != own.begin() && then.forgotten(*std::prev(kept), *kept);
+      const bool forgotten = kept != own.begin() &&
+                             cluster_.watcher().is_forgotten(then, hold.ended_at(), *std::prev(kept), *kept);
       if (change == wire::HoldChange::kHoldIfNew) {
         hold.on_trim(then.before);
         if (!forgotten || *kept != seqs[next.value] || hold.keeps_records()) continue;
@@ -171,7 +177,7 @@ void expect_log_of(const backup::Manifest& manifest, const TrueLog& truth, SimCl
   std::map<std::string, SeqNum> lasts;
   for (const auto& [tag, seqs] : tags) {
     SCOPED_TRACE(tag);
-    lasts[tag] = expect_tag(client, tag, seqs, cut.trims(), hold_of(tag), records);
+    lasts[tag] = expect_tag(client, tag, seqs, cut.trims(), hold_of(tag), records, truth.watcher());
   }
   // Other data or further tags would make it `id_reused`.
   for (const auto& [seq, record] : records) {

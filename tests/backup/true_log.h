@@ -24,6 +24,7 @@ class TrueLog {
   std::map<SeqNum, Record> records(const State& cut) const;
   // What the changes up to the cut make of each tag's hold.
   std::map<TagKey, storage::Hold> holds(const State& cut) const;
+  const Watcher& watcher() const { return cluster_.watcher(); }
 
  private:
   // All that are ordered.

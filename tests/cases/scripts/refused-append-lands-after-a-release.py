@@ -1,6 +1,6 @@
 """An append with if_last=0 fails with `conflict` as `not_applied`, so it must never appear. The engine's
-first copy of it sits in a paused relay. The tag is held below a `trim --forget`, so a release makes it
-new. Then the relay wakes. The control forgets after the release.
+first copy of it sits in a paused relay. The tag is held below a `trim --forget`, and a release and
+another make it new. Then the relay wakes. The control forgets only after the release.
 """
 
 import time
@@ -24,8 +24,7 @@ def case():
         except metalog.Conflict as error:
             outcome = str(getattr(error.outcome, "value", error.outcome))
         log.release("lock/7")
-        if CONTROL:
-            log.trim(old + 1, forget=True)
+        log.trim(log.append("filler", b"").seq + 1, forget=True, wait=True)
         given(ids_of(log, "lock/7") == [], "the released tag isn't new")
         c.resume()
         time.sleep(2)

@@ -159,10 +159,15 @@ TEST_F(Releases, AGiveUpThatAHoldHasOnlyProlongedWorksAfterTheCopying) {
   EXPECT_THAT(engine(0).read(tag, second - 1).seqs(), ElementsAre(second, third));
 }
 
-class LateCopies : public Releases {
+// The flag says whether the copy is sent only after the release, while forgettings still spare the tag.
+class LateCopies : public Releases, public testing::WithParamInterface<bool> {
  protected:
   // The engine's first copy stays on its way, and its second is answered.
   Answer call_and_leave_a_copy(const Append& call) {
+    if (GetParam()) {
+      release();
+      trim_all();
+    }
     cluster.settle();
     const size_t slow = cluster.hold({.types = {wire::ShardAppend::kType}});
     const Pending pending = engine(0).start(call);
@@ -173,6 +178,7 @@ class LateCopies : public Releases {
 
   void expect_nothing_after_a_release() {
     release();
+    trim_all(true);
     network().release_held();
     cluster.run_for(1s);
     const Answer answer = engine(0).read(tag);
@@ -180,7 +186,7 @@ class LateCopies : public Releases {
   }
 };
 
-TEST_F(LateCopies, ARefusedAppendStaysOutWhenAReleaseMakesItsTagNew) {
+TEST_P(LateCopies, ARefusedAppendStaysOutWhenAReleaseMakesItsTagNew) {
   hold("first owner");
   trim_all(true);
   EXPECT_EQ(call_and_leave_a_copy(append_of(tag, "second owner", {.if_last = SeqNum()})).error,
@@ -189,7 +195,7 @@ TEST_F(LateCopies, ARefusedAppendStaysOutWhenAReleaseMakesItsTagNew) {
   EXPECT_TRUE(engine(0).append(tag, "third owner", {.if_last = SeqNum()}).ok());
 }
 
-TEST_F(LateCopies, SoDoesARefusedSignal) {
+TEST_P(LateCopies, SoDoesARefusedSignal) {
   hold("result");
   trim_all(true);
   EXPECT_EQ(call_and_leave_a_copy(append_of(tag, "signal/late", {.hold = kHoldIfNew})).error,
@@ -197,6 +203,8 @@ TEST_F(LateCopies, SoDoesARefusedSignal) {
   expect_nothing_after_a_release();
   EXPECT_TRUE(engine(0).append(tag, "signal/early", {.hold = kHoldIfNew}).ok());
 }
+
+INSTANTIATE_TEST_SUITE_P(Sent, LateCopies, testing::Bool());
 
 TEST_F(Releases, OneWaitsForARecordThatIsOnItsWayInAnotherShard) {
   const SeqNum old = hold("old");
