@@ -166,7 +166,7 @@ class LateCopies : public Releases, public testing::WithParamInterface<bool> {
   Answer call_and_leave_a_copy(const Append& call) {
     if (GetParam()) {
       release();
-      trim_all();
+      trim(append_many("filler", 1).back() + 1);
     }
     cluster.settle();
     const size_t slow = cluster.hold({.types = {wire::ShardAppend::kType}});
@@ -178,7 +178,7 @@ class LateCopies : public Releases, public testing::WithParamInterface<bool> {
 
   void expect_nothing_after_a_release() {
     release();
-    trim_all(true);
+    trim(append_many("filler", 1).back() + 1, true);
     network().release_held();
     cluster.run_for(1s);
     const Answer answer = engine(0).read(tag);

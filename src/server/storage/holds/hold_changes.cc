@@ -40,6 +40,7 @@ std::vector<ForgettingEntry> HoldChanges::unlogged_forgettings() const {
   const auto events = forgettings_after(logged_forgetting_);
   const auto id_points = std::span(context_.state().id_window().at_forgettings).last(events.size());
   std::vector<ForgettingEntry> entries;
+  entries.reserve(events.size());
   for (size_t i = 0; i < events.size(); ++i) entries.push_back({events[i], id_points[i]});
   return entries;
 }
