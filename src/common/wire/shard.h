@@ -95,7 +95,7 @@ enum class AppendStatus : uint8_t {
   kForeignKey,   // One of the tags has the key of another.
   kLinkStalled,  // The shard of a further tag orders nothing. The engine sends the append again later.
   kOverQuota,
-  kGuarded,      // The Guard applies.
+  kGuarded,  // The Guard applies.
 };
 
 struct ShardAppendReply {

@@ -76,8 +76,7 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
   if (ruling.kind != Ruling::Kind::kAdmit) return ruling;
   if (const auto refusal = room == wire::QuotaRoom::kSome ? std::nullopt : rule_on_quota(proposal))
     return *refusal;
-  if (guarded)
-    ruling = rule_on_guard(proposal.tag, proposal.guard);
+  if (guarded) ruling = rule_on_guard(proposal.tag, proposal.guard);
   if (ruling.kind != Ruling::Kind::kAdmit || change == wire::HoldChange::kNone) return ruling;
   if (change == wire::HoldChange::kHold) return rule_on_start(proposal);
   if (change == wire::HoldChange::kHoldIfNew && wire::is_signal(proposal.records[0].id))

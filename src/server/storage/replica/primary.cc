@@ -32,8 +32,8 @@ size_t cost_of(const Proposal& proposal) {
 
 void Primary::on_append(Address from, const wire::ShardAppend& request) {
   const Conditions conditions{
-      request.since, request.forgotten_before, request.ordered, request.if_last, request.hold,
-      request.upto,  request.room, request.holder,           request.guarded};
+      request.since, request.forgotten_before, request.ordered, request.if_last, request.hold, request.upto,
+      request.room,  request.holder,           request.guarded};
   arrivals_.push_back({{from, request.route}, conditions, request.records.size(), request.tenant});
   arrived_bytes_.append(request.records);
 }
