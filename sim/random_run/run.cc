@@ -6,6 +6,7 @@
 #include "sim/random_run/mislaid_files.h"
 #include "sim/random_run/operator.h"
 #include "sim/random_run/quota_changes.h"
+#include "sim/random_run/ruined_segments.h"
 
 namespace metalog::sim {
 namespace {
@@ -150,6 +151,8 @@ RunResult run_seed(const RunOptions& options) {
     report_halts(cluster);
     admin.finish();
     quotas.lift();
+    if (random.chance(0.2) && faults.damage().corrupt_loops().empty())
+      ruin_segments(cluster, workload, random);
     if (random.chance(0.2) && faults.damage().corrupt_loops().empty()) mislay_files(cluster, random);
     if (random.chance(0.05) && faults.damage().corrupt_loops().empty())
       refill_a_full_laggard(cluster, random);

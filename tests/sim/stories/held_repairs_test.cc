@@ -177,6 +177,29 @@ TEST_F(LogRepairInAGrace, KeepsTheIdsOfANewerTrim) {
   EXPECT_TRUE(answer.ok()) << answer;
 }
 
+// The peer's pass comes after the last entry, and so frees it. The node's came before, and no trim
+// follows.
+TEST_F(HeldRepair, ABadBatchThatOnlyThePeerHasFreedIsFreedToo) {
+  hold("stays", "a held copy");
+  make_primary(0, node);
+  append(tag, "last", {.data = "a trimmed record"});
+  const std::vector<Node*> peers = cluster.followers(0);
+  peers[0]->crash();
+  trim_all();
+  cluster.run_for(300ms);
+  peers[0]->boot();
+  cluster.run_for(1s);
+  node.restart();
+  cluster.run_for(1s);
+  peers[1]->crash();
+  flip_in("segment-", "a trimmed record");
+  ASSERT_TRUE(cluster.run_until("the damage to be found", [&] { return node.host().has_found_damage(); }));
+  ASSERT_TRUE(cluster.run_until("its end", [&] { return node.host().metric("log_bad_blocks") == 0; }));
+  peers[1]->boot();
+  EXPECT_TRUE(cluster.settle());
+  EXPECT_EQ(read_from(node, "stays").records.size(), 1);
+}
+
 struct FullLog : Story {
   FullLog()
       : Story({.shards = 1,

@@ -107,6 +107,19 @@ TEST_F(LostFilesOfNoCheckpoint, CostNoneOfTheLaterBatchesThatAPeerHasLost) {
   expect_small_repairs();
 }
 
+TEST_F(LostFilesOfNoCheckpoint, CostNoLaterBatchesThoughThePeerHasTrimmedThem) {
+  hosts[0]->crash();
+  hosts[0]->disk().set_aside(segment_with_own_mark(0, hosts[0]->disk().folder()));
+  trim(kept[2]);
+  cluster.run_for(17s);
+  hosts[1]->crash();
+  corrupt(cluster.storage(1), mark(2));
+  for (Host* host : hosts) host->boot();
+  ASSERT_TRUE(cluster.settle());
+  restart_engine(1);
+  EXPECT_THAT(engine(1).read(tag, kept[1]).seqs(), ElementsAre(kept[2], kept[3]));
+}
+
 TEST_F(LostFiles, AnotherSegmentOnEachReplicaCostsNothingOnceTheyAreBack) {
   while_all_are_down([&] { set_aside_a_segment_and_its_table_on_each(); });
   expect_all_to_wait("is missing");

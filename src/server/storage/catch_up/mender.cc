@@ -19,10 +19,10 @@ Offset Mender::ordered_here() const {
   return std::min(context_.log.span(replica_log_.shard()).end, replica_log_.ordering().ordered.length);
 }
 
-bool Mender::may_give_up(CopyState copy) const {
+bool Mender::is_trimmed_elsewhere(CopyState copy) const {
   const Offset loaded = replica_log_.end().length;
   const size_t copies = std::ranges::count_if(bases_, [&](const auto& peer) { return peer.second > loaded; });
-  return ordered_here() <= loaded || is_spare(copy, copies, context_.state().f());
+  return is_spare(copy, copies, context_.state().f());
 }
 
 void Mender::on_pulled(Address from, const Pulled& pulled) {

@@ -14,9 +14,9 @@ class Mender {
       : context_(context), replica_log_(replica_log), reclaimer_(reclaimer) {}
 
   bool is_damaged() const { return context_.log.has_wide_damage() || damage_from(Offset(), 0); }
-  // For a replica whose loading has met a bad batch: whether it has to do without. That is so if the batch
-  // isn't ordered, or if enough peers have trimmed it and have all the ordered entries that follow it here.
-  bool may_give_up(CopyState copy) const;
+  // For a replica whose loading has met a bad batch: whether enough peers have trimmed it, and have all the
+  // ordered entries that follow it here.
+  bool is_trimmed_elsewhere(CopyState copy) const;
 
   void on_pulled(Address from, const Pulled& pulled);
   void poll();

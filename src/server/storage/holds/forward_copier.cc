@@ -59,6 +59,14 @@ bool ForwardCopier::copy_forward_to(SeqNum before) {
   return false;
 }
 
+void ForwardCopier::reflect(Offset length) {
+  if (holds_.points().copied_forward_length >= length || pass_ || !log_has_reached_file() ||
+      !context_.due(forward_at_))
+    return;
+  holds_.begin_copying_forward(holds_.copied_forward(), std::max(settled_trim_, holds_.copied_forward()));
+  begin_pass(Kind::kForward, {holds_.copied_forward()});
+}
+
 SeqNum ForwardCopier::next_step(SeqNum before) const {
   const auto step =
       std::ranges::lower_bound(truncation_points_, holds_.copied_forward(), {}, &TruncationPoint::max_seq);

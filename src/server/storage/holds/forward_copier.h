@@ -21,6 +21,8 @@ class ForwardCopier {
   // Whether the log below this trim point may go. If not, it works toward that. Every entry that was ordered
   // when the trim was must be settled, and every link among them closed.
   bool copy_forward_to(SeqNum before);
+  // Repeats the last pass unless the file reflects the log's entries below `length`, which are settled.
+  void reflect(Offset length);
   bool is_busy() const { return pass_.has_value(); }
   void on_copy(const PulledCopy& copy);
   // A rewrite or a shift would make the copier begin again, so those wait for it.

@@ -151,7 +151,7 @@ void Holds::reclaim_commands(SeqNum before) {
 }
 
 void Holds::begin_copying_forward(SeqNum before, SeqNum decided) {
-  CHECK(copied_forward() < before && before <= decided);
+  CHECK(copied_forward() <= before && before <= decided);
   copying_forward_ = std::max(copying_forward_, before);
   points_.decided = std::max(points_.decided, decided);
 }

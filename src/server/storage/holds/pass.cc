@@ -33,7 +33,7 @@ Pass::Pass(Context& context, ReplicaLog& replica_log, Goal goal, HeldFile& outpu
       borrower_(context, replica_log.shard()),
       first_live_position_(output.end()) {
   CHECK(output.flushed() && (&output == &holds_.file() || goal.move_below >= holds_.file().end()));
-  CHECK(is_moving() ? goal.before == holds_.copied_forward() : goal.before > holds_.copied_forward());
+  CHECK(is_moving() ? goal.before == holds_.copied_forward() : goal.before >= holds_.copied_forward());
   CHECK(is_moving() || goal.may_judge);  // Only the log tells of the holds that the file lacks.
   context.wake_at(context.env.now);
 }

@@ -63,6 +63,7 @@ Replica::~Replica() = default;
 void Replica::start(SavedReplica saved) {
   parts_ = std::make_unique<Parts>(context_, shard_, std::move(saved));
   loaded_ = false;
+  bad_copy_.reset();
 }
 
 // A log that was damaged and fetched again has the same offsets, but not where the index points.
@@ -166,9 +167,10 @@ void Replica::receive(Address from, const Message& message) {
 
 void Replica::on_pulled(Address from, const Pulled& pulled) {
   parts_->mender.on_pulled(from, pulled);
-  if (!loaded_) return;
-  const std::optional<TruncationPoint> base = parts_->puller.on_pulled(from, pulled);
-  if (!base || context_.env.now < copy_at_ || base->max_seq >= context_.state().trims().before ||
+  if (!loaded_ && !(bad_copy_ && parts_->mender.is_trimmed_elsewhere(*bad_copy_))) return;
+  const std::optional<TruncationPoint> base = loaded_ ? parts_->puller.on_pulled(from, pulled) : pulled.base;
+  if (!base || base->extent.length <= parts_->replica_log.end().length || context_.env.now < copy_at_ ||
+      base->max_seq >= context_.state().trims().before ||
       base->extent.length > context_.state().shard(shard_).ordered.length ||
       base->extent.records > context_.state().shard(shard_).ordered.records) {
     return;
@@ -176,7 +178,8 @@ void Replica::on_pulled(Address from, const Pulled& pulled) {
   context_.env.log(Severity::kInfo, text("shard ", shard_, " starts again at offset ", base->extent.length,
                                          ": its peers have trimmed what it lacks"));
   drop_from_index(context_.index, shard_);
-  context_.log.reset(shard_, {});
+  // What it has past the base may be the only sound copy.
+  if (context_.log.span(shard_).end <= base->extent.length) context_.log.reset(shard_, {});
   start({});
   marker_copy_ = std::make_unique<MarkerCopy>(context_, shard_, from, *base, parts_->replica_log.holds());
 }
@@ -247,7 +250,8 @@ bool Replica::copy_markers() {
   if (progress == MarkerCopy::Stage::kRunning) return false;
   if (progress == MarkerCopy::Stage::kDone) {
     const TruncationPoint base = marker_copy_->base();
-    context_.log.reset(shard_, base.extent.length);
+    if (context_.log.span(shard_).end <= base.extent.length) context_.log.reset(shard_, base.extent.length);
+    context_.log.release(shard_, base.extent.length);
     SavedReplica copied = replica_at(shard_, base);
     copied.holds = marker_copy_->holds();
     copied.outcomes = marker_copy_->outcomes();
@@ -257,6 +261,7 @@ bool Replica::copy_markers() {
     markers_checkpoint_ = context_.request_checkpoint();
   } else {
     drop_from_index(context_.index, shard_);
+    context_.log.reset(shard_, {});
     start({});
   }
   if (progress == MarkerCopy::Stage::kUnwritable) {
@@ -281,9 +286,11 @@ std::optional<Offset> Replica::vouched_length() {
   return batch.count > 0 && batch.epoch == shard.epoch_at(known) ? known : Offset();
 }
 
-// It waits for the repair of a damaged batch. A dead one goes, with all that follows it.
+// It waits for the repair of a damaged batch. One that is dead, or damaged and not ordered, goes with all
+// that follows it.
 bool Replica::load() {
   ReplicaLog& replica_log = parts_->replica_log;
+  bad_copy_.reset();
   const std::optional<Offset> vouched = vouched_length();
   if (!vouched) return false;
   for (size_t size_bytes = 0; replica_log.end().length < context_.log.span(shard_).end;) {
@@ -297,10 +304,11 @@ bool Replica::load() {
     const Lookup lookup = context_.log.read_batch(shard_, replica_log.end().length, batch, position);
     if (lookup == Lookup::kWait) return false;
     // If no batch begins where a live one ends, the one that has this offset is dead.
-    const bool is_damaged =
-        lookup == Lookup::kDamaged && batch.count > 0 && replica_log.is_alive(batch, *vouched);
-    const CopyState copy = context_.log.last_read_failed() ? CopyState::kSound : CopyState::kFailed;
-    if (is_damaged && !parts_->mender.may_give_up(copy)) return false;
+    if (lookup == Lookup::kDamaged && batch.count > 0 && replica_log.is_alive(batch, *vouched) &&
+        batch.first < replica_log.ordering().ordered.length) {
+      bad_copy_ = context_.log.last_read_failed() ? CopyState::kSound : CopyState::kFailed;
+      return false;
+    }
     if (lookup == Lookup::kDamaged || !replica_log.add_batch(batch, *vouched, position)) {
       context_.log.truncate(shard_, replica_log.end().length);
     }

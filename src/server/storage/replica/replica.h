@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "server/ordering/copies.h"
 #include "server/storage/catch_up/marker_copy.h"
 #include "server/storage/replica/context.h"
 #include "server/storage/replica/saved_replica.h"
@@ -95,6 +96,7 @@ class Replica {
   Epoch epoch_;
   std::unique_ptr<Parts> parts_;
   bool loaded_ = false;
+  std::optional<CopyState> bad_copy_;  // While the loading waits for a repair.
   std::unique_ptr<MarkerCopy> marker_copy_;
   Time copy_at_{};
   uint32_t unwritable_copies_ = 0;  // In a row.

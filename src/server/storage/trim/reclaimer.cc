@@ -81,6 +81,10 @@ void Reclaimer::reclaim(const TruncationPoint& closed) {
   replica_log_.holds().drop_ids(state.ids_before());
   forward_copier_.poll();
   if (awaited_ || copied_ != state.trims().index) copy_forward(closed);
+  // The peer's pass may have come later, and freed entries that no trim point tells apart.
+  if (const SeqNum freed = freed_by_a_peer();
+      freed != SeqNum() && freed <= replica_log_.holds().copied_forward())
+    forward_copier_.reflect(peers_base_.extent.length);
   tell_index();
 }
 
