@@ -49,3 +49,13 @@ The plan was to count calls that got no handler's answer. But a gateway that say
 Open claims tell the two apart: a function that is down makes none. So the run decides, and answers 409 unless its call is alone. The dispatcher keeps no count, and a takeover loses nothing.
 
 The price is that the neighbours of a crashing step go through one at a time: 20 steps of 3 s took 64 s.
+
+## Beside a large backlog
+`bench/machine/backlog.py` times a signal until its workflow's result, with the TypeScript SDK. These are single measured runs with two dispatchers, on three cores of a machine whose load average was about 100:
+
+| | calm p99 | p99 in the trial | the tables' bytes for each |
+| --- | --- | --- | --- |
+| 50,000 cold timers end at once | 48 ms | 59 ms, during 24 s | 87 |
+| a dispatcher is killed, with 300,000 waiting | 33 ms | 2.6 s | 90 |
+
+Nearly all of a takeover is the five missed heartbeats. Loading a table takes under a second for each million, so ten million among four dispatchers would take a little over 3 s (extrapolated). That hasn't been run, and nor has a million timers.
