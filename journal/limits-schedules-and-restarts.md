@@ -32,6 +32,8 @@ Three first ideas were wrong:
 
 We first relied on the workflow's ID to make a repeated start harmless. That fails if the workflow is forgotten before a successor gets there, so the input carries the schedule's tag.
 
+The dispatchers' appends count against no quota, so a tenant could have filled the disks through schedules. Starting under the tenant's name would take a connection for each tenant, and still leave out the schedule's own records. So tokens that can have a quota can't set one.
+
 Time zones come from Abseil, which Debian has as a static library, and the machine's tzdata. Debian has no cron parser for C or C++, so the fields are parsed here. Daylight saving follows the usual cron daemon's rule.
 After an outage all missed times start, since a skipped invoice run is silent and a burst isn't. `catch_up` is for jobs that only care about the latest.
 

@@ -82,6 +82,19 @@ TEST_F(Schedules, AStartIsNotRepeatedThoughItsDispatcherDiedAndItWasForgotten) {
   expect_starts(first_s, {20});
 }
 
+TEST_F(Schedules, OutlastTheErasureOfAWorkflowAndEndWithTheirOwn) {
+  const int64_t first_s = set("*/20 * * * * *");
+  run_to(first_s + 2);
+  erase(dispatcher::scheduled_id("ship/", first_s));
+  run_to(first_s + 25);
+  erase("$workflows/schedules/ship/");
+  run_to(first_s + 45);
+  EXPECT_FALSE(list().contains("$workflows/schedules/ship/"));
+  set("*/20 * * * * *");
+  run_to(first_s + 85);
+  expect_starts(first_s, {0, 20, 60, 80});
+}
+
 TEST_F(Schedules, SkipWhatTheyHaveMissedForTooLong) {
   const int64_t first_s = set("*/20 * * * * *", 30);
   run_to(first_s + 2);

@@ -60,6 +60,9 @@ class Tenants(test_calls.FunctionCase):
             self.assertEqual(call("PUT", "schedules", prefix="acme/report/", cron="@daily")[0], 403)
             for method, action in ("DELETE", ""), ("POST", "/pause"), ("POST", "/resume"):
                 self.assertEqual(call(method, f"schedules{action}", prefix="acme/report/")[0], 403)
+        named = self.caller("--read", "acme/", "--append", "acme/", "--tenant", "acme")
+        self.assertEqual(named("PUT", "schedules", prefix="acme/", cron="@daily")[0], 403)
+        self.assertEqual(named("GET", "schedules"), before)
         self.assertEqual(other("GET", "schedules", prefix="acme/")[0], 403)
         self.assertEqual(other("PUT", "schedules", prefix="zeta", cron="@daily")[0], 403)
         for bad in {"cron": "0 0 31 4 *"}, {"time_zone": "Mars"}, {"catch_up": 0}, {"prefix": "acme/" * 41}:

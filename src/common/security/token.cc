@@ -128,11 +128,16 @@ Result<Rights> check_token(const Secrets& secrets, Bytes token, uint64_t now_ms)
 }
 
 // The top bit is left to the dispatchers.
-TenantId tenant_of(Bytes token) {
+std::optional<std::string> tenant_name_of(Bytes token) {
   const std::optional<std::string> content = from_hex(token.substr(kTokenPrefix.size()));
   CHECK(content && content->size() >= sizeof(Key));
   const auto named = decode<NamedRights>(Bytes(*content).substr(0, content->size() - sizeof(Key)));
-  return tenant_named(named ? named->tenant : *content);
+  return named ? std::optional(named->tenant) : std::nullopt;
+}
+
+TenantId tenant_of(Bytes token) {
+  const std::optional<std::string> name = tenant_name_of(token);
+  return tenant_named(name ? *name : from_hex(token.substr(kTokenPrefix.size())).value());
 }
 
 std::string normal_form(Bytes token) {

@@ -43,7 +43,8 @@ Result<std::string> mint_token(const Secret& secret, const Rights& rights, std::
 // Fails, saying why, if the token is missing, forged, of another cluster, revoked or expired.
 Result<Rights> check_token(const Secrets& secrets, Bytes token, uint64_t now_ms);
 
-// For a token that has passed that check.
+// These two are for a token that has passed that check.
+std::optional<std::string> tenant_name_of(Bytes token);
 TenantId tenant_of(Bytes token);
 
 // Hexadecimal has two cases, so a token has many spellings. This gives the same text for all.

@@ -65,6 +65,11 @@ void set_schedule(const ServerOptions& options, Exchange& exchange) {
     settings.catch_up_s = *catch_up / 1s;
     if (settings.catch_up_s == 0) query.fail("catch_up must be at least 1 s");
   }
+  // Only a named tenant can have a quota, and none counts what the dispatchers write.
+  if (const Rights rights = exchange.rights(options);
+      rights != Rights() && !rights.admin && tenant_name_of(exchange.token))
+    return exchange.respond(failure(client::ErrorCode::kForbidden,
+                                    "a token that names a tenant needs the admin right to set a schedule"));
   change(options, exchange, edit_of(settings, now_s()));
 }
 

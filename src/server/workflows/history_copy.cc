@@ -50,6 +50,12 @@ bool begins_with_any(Bytes name, std::initializer_list<Bytes> prefixes) {
 class Copier {
  public:
   Copier(Bytes id, const std::deque<Record>& round) : id_(id) {
+    const auto start =
+        std::ranges::find_if(round, [&](const Record& it) { return it.tag == id_ && begins_round(it); });
+    if (start == round.end()) return;
+    start_ = View::of(start->data);
+    round_prefix_ = start->id == kInputId ? "" : text(start_["round"].count(), '/');
+    was_cancelled_ = start_["was_cancelled"].exists() || start_["cancel"].exists();
     for (const Record& record : round) {
       if (record.tag == id_ && record.id == wire::kResultId) result_ = &record;
       if (result_ == nullptr) take(record);
@@ -88,11 +94,6 @@ class Copier {
   void take(const Record& record) {
     records_.push_back(&record);
     if (record.tag != id_) return;
-    if (begins_round(record)) {
-      start_ = View::of(record.data);
-      round_prefix_ = record.id == kInputId ? "" : text(start_["round"].count(), '/');
-      was_cancelled_ |= start_["was_cancelled"].exists() || start_["cancel"].exists();
-    }
     was_cancelled_ |= record.id == kCancelId;
     const Bytes name = name_of(record);
     const auto fields = View::of(record.data);

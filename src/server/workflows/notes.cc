@@ -47,7 +47,7 @@ Table::Handle apply_tombstone(Table& table, const client::Record& note) {
 
 std::optional<Table::Handle> apply_schedule(Table& table, const client::Record& note) {
   const Table::Handle handle = table.add(note.tag);
-  if (note.data.empty()) {
+  if (note.data.empty() || !note.id.starts_with(kScheduleNotePrefix)) {
     table.erase(handle);
     return std::nullopt;
   }
@@ -163,7 +163,7 @@ void make_lost(Table& table, Table::Handle handle) {
 
 std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const client::Record& note) {
   if (note.tag == note_tag && note.id.starts_with(kGonePrefix)) apply_gone(table, note.data);
-  if (is_schedule(note.tag) && note.id.starts_with(kScheduleNotePrefix)) return apply_schedule(table, note);
+  if (is_schedule(note.tag)) return apply_schedule(table, note);
   if (note.tag == note_tag || wire::is_dispatchers(note.tag)) return std::nullopt;
   if (is_tombstone(note)) return apply_tombstone(table, note);
   if (!wire::is_note(note.id)) return std::nullopt;
