@@ -30,3 +30,7 @@ The content security policy requires Trusted Types and allows none, so a slip th
 - **Rates are differences of two statuses.** Each engine has its own metrics, and a browser can't reach them all. So the page has appends, which the sequencers count, and no reads.
 - **Queues and keys are found among the held tags,** since nothing else lists them. That walk isn't repeated, and only the visible rows are read again.
 - **Large whole numbers keep their digits,** and a signal's value is sent as it was typed. `JSON.parse` alone would have shown another order number.
+
+## Figures
+Measured once, with 100,000 unfinished workflows, and the cluster and Chromium on the same three cores of a busy machine. From opening the address to seeing the row, a customer's workflows took 1.1 s, which includes
+the engine's first loading of its table, and the retrying ones 0.6 s. Queues and State took 5.4 s with no prefix, because they walk over the workflows' tags too. An index of queues would end that.

@@ -25,10 +25,11 @@ def _reserve(stock: dict[str, int], count: int) -> tuple[dict[str, int], dict[st
 
 
 class Shipping:
-    """Serves the workflows `shipment/`. Those whose carrier is in `down` fail at their label."""
+    """Serves `shipment/`. A carrier in `down` fails the label, and an ID in `declined` the charge."""
 
     def __init__(self) -> None:
         self.down: set[str] = set()
+        self.declined: set[str] = set()
         self._server = make_server("127.0.0.1", 0, lambda *_: [], _Server, _Quiet)
         self.up_flags = "--function", f"shipment/=http://127.0.0.1:{self._server.server_port}/"
 
@@ -44,7 +45,7 @@ class Shipping:
 
     def _ship(self, context: workflow.Context, order: dict[str, Any]) -> Any:
         def charge(key: str) -> dict[str, Any]:
-            if order["price"] > 1000:
+            if context.id in self.declined:
                 raise workflow.TerminalError("the card was declined")
             return {"receipt": key[:8], "euros": order["price"]}
 
@@ -56,4 +57,7 @@ class Shipping:
         context.apply("reserve stock", self._stock, order["depot"], 1)
         context.step("charge", charge, undo=lambda key, done: None)
         clearance = context.wait_for("customs")
-        return {"customs": clearance, "label": context.step("book label", book_label, retries=0)}
+        return {
+            "customs": clearance,
+            "label": context.step("book label", book_label, retries=0, limit=order["carrier"]),
+        }

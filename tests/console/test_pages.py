@@ -112,6 +112,50 @@ class Pages(unittest.TestCase):
         page.click("Next page")
         page.see_rows(*ids[50:])
 
+    def test_a_failed_workflow_is_restarted(self):
+        self.shipping.declined.add("shipment/unpaid")
+        self.shipping.start("shipment/unpaid", "initech")
+        page = self.open("workflows", state="failed", prefix="shipment/")
+        page.click("shipment/unpaid")
+        page.see("the card was declined", within=".notice")
+        page.act("Restart")
+        page.see("shipment/unpaid~2", "Waiting", within="h1")
+        page.click("shipment/unpaid")
+        page.see("Restarted as shipment/unpaid~2")
+
+    def test_a_schedule_is_made_paused_edited_and_deleted(self):
+        def stored():
+            return Api(self.url).get("/v1/schedules", timeout=PATIENCE_S)[1]["schedules"][0]
+
+        page = self.open("schedules")
+        page.click("New schedule")
+        page.fill(
+            prefix="yearly/",
+            cron="@yearly",
+            input=f"[1.0, {2**64 + 1}]",
+            labels=r"to=a\,b, by=c",
+            catch_up="60",
+        )
+        page.confirm("Save")
+        page.act("Pause")
+        page.see("Paused", "yearly/", within="tr")
+        before = stored()
+        self.assertEqual((before["labels"], before["catch_up"]), ({"to": "a,b", "by": "c"}, 60))
+        page.click("Edit")
+        page.fill(time_zone="Europe/London")
+        page.confirm("Save")
+        self.assertEqual(repr(stored()), repr(before | {"time_zone": "Europe/London"}))
+        page.act("Delete")
+        page.see("No schedules")
+
+    def test_functions_limits_and_quotas_are_shown(self):
+        workflow.set_limit(self.client, "shipment/", "west", concurrency=20)
+        eventually(
+            "it is set", lambda: Api(self.url).raw("PUT", "/v1/quotas?tenant=shop&rate=5000")[0] == 200
+        )
+        self.open("functions").see("Configured shipment/*", "west shipment/* 20 Any")
+        self.open("cluster").see("shop", "of 5,000", within="tr")
+
     def test_keys_locks_queues_and_records_are_shown(self):
         metalog.State(self.client, "shop/", lambda _, op: (op, None)).apply("till", {"euros": 7})
         fence = metalog.Lock(self.client, "shop/door", lease=3000).acquire()

@@ -47,6 +47,8 @@ interface WorkflowRow {
   error: string | null;
   step: string | null;
   halted: boolean;
+  limit: string | null;
+  restarted_as: string | null;
 }
 
 interface WorkflowPage {
@@ -70,6 +72,34 @@ interface WorkflowFunction {
   concurrency: number;
   call_timeout: number;
   state: string;
+}
+
+interface Limit {
+  prefix: string;
+  name: string;
+  concurrency: number | null;
+  per_second: number | null;
+}
+
+interface Schedule {
+  prefix: string;
+  cron: string;
+  time_zone: string;
+  input: unknown;
+  labels: Record<string, string>;
+  fair_key: string | null;
+  catch_up: number | null;
+  paused: boolean;
+  next: number | null;
+  last: number | null;
+}
+
+interface Quota {
+  tenant: string;
+  prefixes: string[];
+  rate: number | null;
+  stored_bytes: number | null;
+  usage: { rate: number; stored_bytes: number };
 }
 
 interface NodeStatus {
@@ -109,6 +139,7 @@ interface ClusterStatus {
   workflows: { running: number; waiting: number; retrying: number } | null;
   nodes: NodeStatus[];
   shards: ShardStatus[];
+  quotas: Quota[];
 }
 
 /** A call's parameters. Empty ones are left out, and a list repeats its name. */

@@ -1,6 +1,5 @@
 // The routes that describe the cluster, and the caller's own token.
 #include "client/json/answers.h"
-#include "common/security/token.h"
 #include "server/http/route.h"
 
 namespace metalog::http {
@@ -31,7 +30,7 @@ void describe_cluster(const ServerOptions& options, Exchange& exchange) {
       respond({200, options.render_status(cluster, std::move(workflows))});
     });
   };
-  session->admin(encoded(wire::Command(wire::StatusCommand())), on_status);
+  session->admin(encoded(wire::Command(wire::StatusCommand())), on_status, exchange.timeout);
 }
 
 std::string json_of(const std::vector<std::string>& prefixes) {
@@ -42,14 +41,10 @@ std::string json_of(const std::vector<std::string>& prefixes) {
 
 void describe_rights(const ServerOptions& options, Exchange& exchange) {
   if (!exchange.has_sound_parameters()) return;
-  const Result<Rights> rights =
-      options.security == nullptr ? Rights::all()
-                                  : check_token(options.security->secrets(), exchange.token, unix_time_ms());
-  if (!rights)
-    return exchange.respond(failure(client::ErrorCode::kUnauthenticated, rights.failure().message));
-  exchange.respond({200, text(R"({"read":)", json_of(rights->read), R"(,"append":)", json_of(rights->append),
-                              R"(,"signal":)", json_of(rights->signal), R"(,"admin":)", std::boolalpha,
-                              rights->admin, '}')});
+  const Rights rights = exchange.rights(options);
+  exchange.respond({200, text(R"({"read":)", json_of(rights.read), R"(,"append":)", json_of(rights.append),
+                              R"(,"signal":)", json_of(rights.signal), R"(,"admin":)", std::boolalpha,
+                              rights.admin, '}')});
 }
 
 }  // namespace

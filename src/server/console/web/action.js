@@ -10,6 +10,7 @@ import { Failure, onFields } from "./parts.js";
  * @typedef {object} ActionProps
  * @property {string} label
  * @property {string} title
+ * @property {string} [verb] For the button that confirms, if not the label.
  * @property {string} [look]
  * @property {(fields: Record<string, string>, id: string) => Promise<string>} act
  * @property {() => void} [onDone]
@@ -25,7 +26,7 @@ function report(message) {
 }
 
 /** @param {ActionProps & {onClose: () => void}} props */
-function Dialog({ label, title, look, act, onDone, onClose, children }) {
+function Dialog({ label, title, verb = label, look, act, onDone, onClose, children }) {
   const dialog = useRef(/** @type {HTMLDialogElement | null} */ (null));
   const [id] = useState(newId);
   const [{ isBusy, error }, setState] = useState(/** @type {{isBusy?: boolean, error?: unknown}} */ ({}));
@@ -48,7 +49,7 @@ function Dialog({ label, title, look, act, onDone, onClose, children }) {
         <${Failure} error=${error} />
         <div class="buttons">
           <button type="button" disabled=${isBusy} onClick=${onClose}>Close</button>
-          <button class="primary ${look}" disabled=${isBusy}>${label}</button>
+          <button class="primary ${look}" disabled=${isBusy}>${verb}</button>
         </div>
       </form>
     </dialog>
@@ -69,12 +70,13 @@ export function Action(props) {
   `;
 }
 
-/** @param {{label: string, name: string}} props */
-export const JsonField = ({ label, name }) => html`
+/** @param {{label: string, name: string, value?: string}} props */
+export const JsonField = ({ label, name, value }) => html`
   <label>
     ${label}
     <textarea
       name=${name}
+      defaultValue=${value}
       rows="5"
       spellcheck=${false}
       placeholder='JSON, such as "cleared" or {"price": 10}'

@@ -39,14 +39,16 @@ export function encodeQuery(query) {
 }
 
 /**
- * Numbers that JavaScript would round keep their digits.
+ * Numbers that JavaScript would round or shorten keep their digits.
  * @param {string} text
  */
 export function parseJson(text) {
   return JSON.parse(text, (_, value, /** @type {{source?: string}} */ { source } = {}) => {
-    const isRounded = typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER;
+    if (typeof value !== "number" || !source) return value;
+    const wouldChange =
+      Math.abs(value) > Number.MAX_SAFE_INTEGER || (source !== String(value) && !/e/i.test(source));
     // @ts-expect-error TypeScript doesn't know `rawJSON` yet.
-    return isRounded && source ? JSON.rawJSON(source) : value;
+    return wouldChange ? JSON.rawJSON(source) : value;
   });
 }
 
@@ -56,7 +58,7 @@ export function parseJson(text) {
  * @param {Query} query
  * @param {{body?: string, id?: string}} more
  */
-async function call(method, path, query, { body, id } = {}) {
+export async function call(method, path, query, { body, id } = {}) {
   const headers = new Headers({ "Metalog-Console": "1" });
   if (hasToken()) headers.set("Authorization", `Bearer ${sessionStorage.getItem(TOKEN)}`);
   if (id) headers.set("Idempotency-Key", id);

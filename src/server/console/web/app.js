@@ -8,6 +8,7 @@ import { ClusterPage } from "./pages/cluster.js";
 import { FunctionsPage } from "./pages/functions.js";
 import { LogPage } from "./pages/log.js";
 import { QueuesPage } from "./pages/queues.js";
+import { SchedulesPage } from "./pages/schedules.js";
 import { StatePage } from "./pages/state.js";
 import { WorkflowPage } from "./pages/workflow.js";
 import { WorkflowsPage } from "./pages/workflows.js";
@@ -19,6 +20,7 @@ const RIGHTS_EVERY_MS = 10_000;
 const PAGES = [
   { name: "workflows", title: "Workflows", Page: WorkflowsPage },
   { name: "workflow", title: "Workflow", Page: WorkflowPage, under: "workflows" },
+  { name: "schedules", title: "Schedules", Page: SchedulesPage },
   { name: "queues", title: "Queues", Page: QueuesPage },
   { name: "state", title: "State", Page: StatePage },
   { name: "log", title: "Log", Page: LogPage },

@@ -119,6 +119,11 @@ class Grouping {
         return Object.assign(this.#failures, { ended: record.time, note: text(content.error) });
       case "workflow/child":
         return this.#add(record, "Child ended", { name: record.also[0] ?? "", ...outcomeOf(content) });
+      case "restart":
+        return this.#add(record, "Restart of", {
+          name: text(content.of),
+          note: `from the step ${text(content.from_step)}`,
+        });
       case "workflow/retry":
         return this.#add(record, "Retry requested", {});
       case "workflow/cancel":

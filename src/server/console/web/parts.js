@@ -8,6 +8,7 @@ import { goTo, linkTo } from "./routing.js";
 
 const ICONS = {
   workflows: "M4 6h8M8 12h9M13 18h7",
+  schedules: "M12 3a9 9 0 1 0 .01 0M12 7v5l3 2",
   functions: "M13 3 5 14h6l-1 7 9-12h-6z",
   queues: "M4 13l3-8h10l3 8v6H4zM4 13h5l1 2h4l1-2h5",
   state: "M5 6c0-4 14-4 14 0s-14 4-14 0v12c0 4 14 4 14 0V6M5 12c0 4 14 4 14 0",
@@ -29,10 +30,12 @@ export const Badge = ({ tone = "", children }) => html`
   <span class="badge ${tone}">${children}</span>
 `;
 
-/** @param {{at: number}} props */
-export const Ago = ({ at }) => html`
-  <time title=${timestamp(at)}>${relative(at)}</time>
-`;
+/** @param {{at?: number | null}} props */
+export const Ago = ({ at }) =>
+  at &&
+  html`
+    <time title=${timestamp(at)}>${relative(at)}</time>
+  `;
 
 /** @param {{title: Children, about?: Children, children?: Children}} props */
 export const Header = ({ title, about, children }) => html`

@@ -37,7 +37,7 @@ export function Timeline({ spans }) {
   const place = axisOf(spans.flatMap(({ began, ended = now }) => [began, ended]));
   const rows = spans.map(({ kind, name, tone, note, began, ended, records }) => {
     const [left, right] = [place(began), place(ended ?? now)];
-    const title = kind.startsWith("Child")
+    const title = /^(Child|Restart)/.test(kind)
       ? html`
           <a href=${linkTo("workflow", { id: name })}>${name}</a>
         `

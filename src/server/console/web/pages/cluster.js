@@ -43,7 +43,7 @@ async function watch(last) {
 /** @type {[keyof Sample, string, string, (value: number) => string][]} */
 const CHARTS = [
   ["appends", "Records appended a second", "blue", number],
-  ["stored", "Stored on all replicas", "teal", bytes],
+  ["stored", "Stored on running nodes", "teal", bytes],
   ["unfinished", "Unfinished workflows", "violet", number],
   ["retrying", "Retrying workflows", "amber", number],
 ];
@@ -103,7 +103,7 @@ function Nodes({ status: { nodes, shards }, rates }) {
           <td class="muted short">${node.domain}</td>
           ${ofStorage.map(
             (figure) => html`
-              <td class="number">${node.role === "storage" && figure}</td>
+              <td class="number">${node.role === "storage" && node.up && figure}</td>
             `,
           )}
           <td class="number">${node.role !== "engine" && number(node.lag)}</td>
@@ -163,6 +163,34 @@ function Shards({ status: { shards }, rates = [] }) {
   `;
 }
 
+/** @param {{used: number, limit: number | null, format: (value: number) => string}} props */
+const Usage = ({ used, limit, format }) => html`
+  <td class="number ${limit && used >= 0.9 * limit ? "toned amber" : ""}">
+    ${format(used)}
+    <span class="muted">${limit && `of ${format(limit)}`}</span>
+  </td>
+`;
+
+/** @param {Watched} props */
+function Quotas({ status: { quotas } }) {
+  const rows = quotas.map(
+    ({ tenant, prefixes, rate, stored_bytes, usage }) => html`
+      <tr>
+        <td class="short"><strong>${tenant}</strong></td>
+        <td class="mono muted fills">${prefixes.join(", ")}</td>
+        <${Usage} used=${usage.rate} limit=${rate} format=${number} />
+        <${Usage} used=${usage.stored_bytes} limit=${stored_bytes} format=${bytes} />
+      </tr>
+    `,
+  );
+  return (
+    rows.length > 0 &&
+    html`
+      <${Table} columns=${["Tenant", "Prefixes", "#Calls a second", "#Stored"]}>${rows}<//>
+    `
+  );
+}
+
 /** @param {Watched} watched */
 const show = (watched) => html`
   ${watched.status.problems.map(
@@ -173,6 +201,7 @@ const show = (watched) => html`
   <${Charts} ...${watched} />
   <${Shards} ...${watched} />
   <${Nodes} ...${watched} />
+  <${Quotas} ...${watched} />
 `;
 
 /** @param {{data?: Watched, error?: unknown}} watched */

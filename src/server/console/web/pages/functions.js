@@ -1,4 +1,4 @@
-// The functions that the cluster calls for workflows.
+// The functions that the cluster calls for workflows, and the limits of their steps.
 import { get } from "../api.js";
 import { capitalized, duration, number } from "../format.js";
 import { html } from "../html.js";
@@ -34,7 +34,27 @@ function show({ functions }) {
   `;
 }
 
+/** @param {Limit} props */
+const LimitRow = ({ prefix, name, concurrency, per_second }) => html`
+  <tr>
+    <td class="short"><strong>${name}</strong></td>
+    <td class="mono fills">${prefix}*</td>
+    <td class="number">${concurrency ?? "Any"}</td>
+    <td class="number">${per_second ?? "Any"}</td>
+  </tr>
+`;
+
+/** @param {{limits: Limit[]}} answer */
+const showLimits = ({ limits }) =>
+  limits.length > 0 &&
+  html`
+    <${Table} columns=${["Limit", "Workflows", "#Steps at once", "#Steps a second"]}>
+      ${limits.map(LimitRow)}
+    <//>
+  `;
+
 export function FunctionsPage() {
+  const limits = useLoad(() => get("limits"), 5 * LIVE_MS);
   const list = useLoad(() => get("functions"), 5 * LIVE_MS);
   return html`
     <${Header}
@@ -42,5 +62,6 @@ export function FunctionsPage() {
       about="A workflow is run by the function with the longest prefix of its ID."
     />
     <${Loaded} from=${list}>${show}<//>
+    <${Loaded} from=${limits}>${showLimits}<//>
   `;
 }

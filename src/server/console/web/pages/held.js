@@ -7,8 +7,11 @@ import { heldTags, MOST_HELD_TAGS } from "../reading.js";
 
 const PAGE_ROWS = 25;
 
+/** @type {{key: string, held: Awaited<ReturnType<typeof heldTags>>} | undefined} */
+let lastWalk;
+
 /**
- * Listing costs storage a walk over all its held tags, so it isn't repeated.
+ * Listing costs storage a walk over all its held tags, so only the first page does it, and only once.
  * The children show if there is no row.
  * @template T
  * @param {PageProps & {page: string, columns: string[], select: (tags: HeldTag[]) => T[],
@@ -16,7 +19,10 @@ const PAGE_ROWS = 25;
  */
 export function HeldList({ page, query, rights, columns, select, row, children }) {
   const list = useLoad(async () => {
-    const { tags, isPartial } = await heldTags(rights, query.prefix ?? "");
+    const key = JSON.stringify([rights.read, query.prefix]);
+    if (!query.from || lastWalk?.key !== key)
+      lastWalk = { key, held: await heldTags(rights, query.prefix ?? "") };
+    const { tags, isPartial } = lastWalk.held;
     return { items: select(tags), isPartial };
   });
   const from = Math.max(0, parseInt(query.from ?? "") || 0);

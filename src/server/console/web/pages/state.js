@@ -137,12 +137,7 @@ function Leaf({ name, tags }) {
         ${error instanceof Error ? error.message : data?.summary?.slice(0, 200)}
       </td>
       <td class="number muted">
-        ${
-          data?.changed &&
-          html`
-            <${Ago} at=${data.changed} />
-          `
-        }
+        <${Ago} at=${data?.changed} />
       </td>
       <${Size} tags=${tags} />
     <//>

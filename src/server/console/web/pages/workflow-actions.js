@@ -1,8 +1,9 @@
 // What an operator can do to one workflow.
-import { Action, JsonField } from "../action.js";
+import { Action, JsonField, Option } from "../action.js";
 import { covers, post, tail } from "../api.js";
 import { html } from "../html.js";
 import { Field } from "../parts.js";
+import { goTo } from "../routing.js";
 import { AbandonOption, CancelFields, hasEnded } from "./workflow-parts.js";
 
 /** @typedef {{workflow: Workflow, onDone: () => void}} Props */
@@ -57,9 +58,34 @@ function Cancel({ workflow: { id }, onDone }) {
   `;
 }
 
+/** @param {Props} props */
+function Restart({ workflow: { id } }) {
+  const act = async (/** @type {Query} */ fields) => {
+    const copy = await post("workflows/restart", { id, ...fields });
+    goTo("workflow", { id: copy.id });
+    return `It goes on as ${copy.id}.`;
+  };
+  return html`
+    <${Action} label="Restart" title="Restart ${id}" act=${act}>
+      <p>A new workflow takes over its history up to a step, and goes on from there.</p>
+      <${Field}
+        label="From step"
+        name="from_step"
+        placeholder="The first that was undone, or else the one that failed"
+      />
+      <${Field} label="New ID" name="new_id" placeholder="This one with a number after it" />
+      <${Option} name="force">Force: restart even if that may repeat an effect<//>
+    <//>
+  `;
+}
+
 /** @param {Props & {rights: Rights}} props */
 export function WorkflowActions({ rights, ...props }) {
-  const { id, state } = props.workflow;
+  const { id, state, restarted_as } = props.workflow;
+  if (state === "failed" && !restarted_as && covers(rights.append, id))
+    return html`
+      <${Restart} ...${props} />
+    `;
   if (hasEnded(state)) return null;
   const mayManage = covers(rights.append, id) && state !== "unstarted";
   return html`

@@ -31,10 +31,14 @@ export function StateBadge({ row }) {
 export const labelsIn = (filter = "") =>
   [...filter.matchAll(/(?:\\.|[^,\s])(?:\\.|[^,])*/gs)].map(([label]) => label.replace(/\\(.)/gs, "$1"));
 
+/** @param {[string, string][]} labels */
+export const spellLabels = (labels) =>
+  labels.map((pair) => pair.join("=").replace(/[,\\]|^\s/g, "\\$&")).join(", ");
+
 /** @param {{row: WorkflowRow}} props */
 export function Labels({ row }) {
   const chips = Object.entries(row.labels).map(([name, value]) => {
-    const labels = `${name}=${value}`.replace(/[,\\]|^\s/g, "\\$&");
+    const labels = spellLabels([[name, value]]);
     return html`
       <a class="chip" href=${linkTo("workflows", { labels, state: hasEnded(row.state) && "ended" })}>
         ${name}=${h("b", null, value)}
@@ -47,9 +51,10 @@ export function Labels({ row }) {
 }
 
 /** @param {WorkflowRow} row */
-export function awaited({ state, events, until }) {
+export function awaited({ state, events, until, limit }) {
   if (state !== "waiting") return "";
   const things = events.map((event) => `the signal “${event}”`);
+  if (limit) things.push(`a place under the limit “${limit}”`);
   if (typeof until === "number")
     things.push(until === 0 ? "its next run" : `a timer, due ${relative(until)}`);
   return `Waits for ${things.join(" or ") || "a child"}`;

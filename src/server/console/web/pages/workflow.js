@@ -100,6 +100,13 @@ function Diagnosis({ workflow }) {
   );
 }
 
+/** @param {string | null} [id] */
+const linkToWorkflow = (id) =>
+  id &&
+  html`
+    <a class="mono" href=${linkTo("workflow", { id })}>${id}</a>
+  `;
+
 /** @param {Shown} props */
 function Facts({ workflow, history }) {
   const own = (/** @type {string} */ id) =>
@@ -116,13 +123,8 @@ function Facts({ workflow, history }) {
         `,
     ],
     ["Duration", began && duration((isOver ? workflow.active : Date.now()) - began)],
-    [
-      "Parent",
-      parent &&
-        html`
-          <a class="mono" href=${linkTo("workflow", { id: parent })}>${parent}</a>
-        `,
-    ],
+    ["Parent", linkToWorkflow(parent)],
+    ["Restarted as", linkToWorkflow(workflow.restarted_as)],
     ["Fair key", workflow.fair_key],
     [
       "Labels",

@@ -126,14 +126,17 @@ function BulkActions({ filter, onDone }) {
 
 /** @param {{row: WorkflowRow}} props */
 function Row({ row }) {
-  const detail = row.error ? [row.step, row.error].filter(Boolean).join(": ") : awaited(row);
+  const restart = row.restarted_as && `Restarted as ${row.restarted_as}`;
+  const detail = restart ?? ([row.step, row.error].filter(Boolean).join(": ") || awaited(row));
   return html`
     <tr>
       <td><${StateBadge} row=${row} /></td>
       <td class="short">
         <a class="mono" title=${row.id} href=${linkTo("workflow", { id: row.id })}>${row.id}</a>
       </td>
-      <td class="fills ${row.error ? `toned ${TONES[row.state]}` : "muted"}" title=${detail}>${detail}</td>
+      <td class="fills ${row.error && !restart ? `toned ${TONES[row.state]}` : "muted"}" title=${detail}>
+        ${detail}
+      </td>
       <td><${Labels} row=${row} /></td>
       <td class="number muted"><${Ago} at=${row.active} /></td>
     </tr>
