@@ -12,11 +12,11 @@ The rule is `is_spare` in `ordering/copies.h`: a failed copy needs one full copy
 | where | what goes | before | now |
 | --- | --- | --- | --- |
 | a boot misses a listed segment | all later segments | unchecked | the rule |
-| a boot misses a segment that the manifest doesn't list yet | all later segments | unchecked | the rule, unless it began in the last second. A segment with data now brings the next manifest. |
+| a boot misses a segment that the manifest doesn't list yet | all later segments | unchecked | the rule. A segment with data now brings the next manifest. |
 | a boot misses `drafts` | the last block, which the table overwrites | unchecked | the rule |
 | a boot has no manifest, and the log was trimmed | every segment | unchecked | the rule |
 | a boot finds an older `manifest-a` | the newer `manifest-b` | unchecked | It takes the newer. |
-| a boot meets a bad block in the open segment | the rest of that segment | unchecked | the rule, but for the last second's writes |
+| a boot meets a bad block in the open segment | the rest of that segment | unchecked | the rule |
 | a boot misses both counts of purges | the manifest's count, and so in the end the replicas | The count went unchecked. | The count stays until the loop serves. |
 | the index of a trimmed log meets a bad block | its manifest, and so the markers and the postings of held records | unchecked | the rule |
 | a file can't be read, or a segment or the anchor is beyond repair | that file, or the folder | a check of its own | the rule |
@@ -41,13 +41,15 @@ Several rows ask whether the log is trimmed, and a second reader found a log tha
 With `index.manifest` set aside on three such nodes, they deleted their runs, and putting it back didn't help (measured). A new beginning now brings the next manifest.
 
 ## Telling a loss from a torn write
-Every power loss can leave a bad block with sound ones behind it, on all nodes at once. So such a log must open without asking. Three ways to tell were weighed, and only the last was built.
+Every power loss can leave a bad block with sound ones behind it, on all nodes at once. So such a log must open without asking. Three ways to tell were weighed, and at first only the last was built.
 
 | way | why not, or why |
 | --- | --- |
 | Sound blocks more than 8 MiB past the bad one prove a loss, since no more is ever in flight. | A quiet log's last 8 MiB may be a month. |
 | Open the log read-only, report its lengths, and write only once each shard is whole here or elsewhere. | It is exact. But every restart under load would wait for the leader's answer, and one dead shard would freeze its loops' other shards. |
 | The anchor records the synced position. | The anchor is rewritten every second anyway, so it costs no sync. It leaves the last second in doubt. |
+
+That second, and a lost anchor, still cost records. So [the read-only log](read-only-boot.md) was built after all.
 
 ## Who does the destroying
 The first sketch had the waiting loop edit the manifest and the anchor. But a loop that has just stopped may still have a job that writes them. So the loop only creates an empty file, the *permit*, and its next boot
@@ -60,10 +62,6 @@ The check used to ask about every shard of the cluster. It now asks only about t
 
 ## What is left
 - A loop cut its whole log at a hole, on the word of one peer, and replicas that had each lost another file stayed down. [Repair in place](repair-in-place.md) ended both.
-- Only the anchor says that there were drafts, and how much was synced. With both `anchor` and `drafts` set aside on all nodes, putting them back didn't help (measured). The case is `lost-anchor-and-drafts-pass-for-a-quiet-log`.
-- Damage to the last second's writes is cut without asking: the case `fresh-damage-passes-for-a-torn-write`. A random run also lost a segment that had begun 7 ms before a power loss, and that no file knew of yet.
-  The runs now spare that second. Opening the log read-only would end both.
-  Seed 72004400 at 5a143e87 is the same loss. The only replica reported three entries as durable, stopped within a millisecond, and lost their new segment. A cut ordered them, so the shard, with 15 of its 18 entries, never got a primary again.
 
 ## Tests
 A fifth of the random runs end by setting files aside and flipping bits on most or all replicas, and undoing that up to 13 s later. The audit then demands every record. The runs also lose single files for good, within f.

@@ -75,6 +75,7 @@ class BenchEnv final : public Env {
   std::unique_ptr<Log> open(const LogOptions& options) {
     auto log = Log::open(*this, options);
     if (!log) halt(log.failure().message);
+    (*log)->allow_writes();
     return std::move(*log);
   }
   void abandon() { disk_->queue().abandon(); }

@@ -14,8 +14,6 @@ std::string block_around(const Inode& inode, uint64_t offset) {
 
 }  // namespace
 
-bool Flip::is_only_change_from(const Inode& old) const { return block_around(old, offset) == sound_block; }
-
 void Flip::undo() const {
   std::string flipped = sound_block;
   flipped[offset % kBlockBytes] = bad_byte;

@@ -13,8 +13,6 @@ namespace metalog::sim {
 
 // A byte that was damaged on purpose.
 struct Flip {
-  // Whether its block is otherwise as in that older copy of the file.
-  bool is_only_change_from(const Inode& old) const;
   // Flips the bit back, unless its block has been overwritten.
   void undo() const;
 

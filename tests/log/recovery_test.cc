@@ -121,6 +121,40 @@ TEST(LogRecovery, ABootReadsOnlyTheTail) {
   EXPECT_TRUE(rig.holds_all());
 }
 
+TEST(LogRecovery, AReadOnlyLogServesItsDraftAndLeavesWhatFollowsABadBlock) {
+  Rig rig(1, {});
+  rig.fill(2, 1000);
+  const Written damaged = rig.append(0, 10'000);
+  rig.append(0, 10'000);
+  ASSERT_TRUE(rig.sync());
+  rig.fill(1, 100);
+  rig.stays_read_only = true;
+  const auto flip_and_restart = [&, place = find_on_disk(rig, damaged)] {
+    rig.host.crash();
+    rig.host.disk().flip_bit(place.first, place.second + kBlockBytes);
+    rig.restart();
+    rig.world.run_for(20s);
+    EXPECT_TRUE(rig.log->is_read_only());
+  };
+  flip_and_restart();
+  EXPECT_EQ(rig.log->span(0).end, damaged.first);
+  flip_and_restart();
+  EXPECT_TRUE(rig.holds_all());
+  EXPECT_FALSE(rig.log->next_damage(0, Offset(), 0));
+}
+
+TEST(LogRecovery, ATrimmedLogDoesNotOpenWithoutAManifest) {
+  Rig rig;
+  rig.fill(200, 1000);
+  rig.release(0, Offset(150));
+  rig.fill(200, 1000);
+  rig.host.crash();
+  for (const char* name : {"manifest-a", "manifest-b"}) ASSERT_TRUE(rig.host.disk().remove(name));
+  const Status status = rig.boot();
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.failure().error_number, EBADMSG);
+}
+
 TEST(LogRecovery, AnUntrimmedLogOutlivesBothManifests) {
   Rig rig;
   rig.fill(200, 1000, {0, 1});

@@ -73,6 +73,7 @@ TEST(LogSpace, ASmallLogStaysSmall) {
     rig.fill(10, 300);
     rig.restart();
   }
+  rig.host.disk().finish_work();  // A job seals the last boot's segment.
   EXPECT_LT(rig.disk_bytes(), 6 * kMiB);
 }
 

@@ -22,6 +22,7 @@ Status Rig::boot() {
   }
   at_boot = SyncedLog();
   log = std::move(*opened);
+  if (!stays_read_only) log->allow_writes();
   host.on_poll = [this] {
     if (log->bad_file() && give_up_if_damaged(*log->bad_file())) host.env().reboot(log->bad_file()->message);
     return log->poll();

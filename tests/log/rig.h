@@ -69,6 +69,7 @@ class Rig {
   sim::Host& host;
   LogOptions options;
   std::optional<SyncedLog> at_boot = SyncedLog();
+  bool stays_read_only = false;
   std::unique_ptr<Log> log;
   std::vector<Written> written;
   std::map<ShardId, std::vector<Epoch>> live;

@@ -1,7 +1,8 @@
 // Every connection is a stream of messages: u32 size (of what follows), u8 type, body.
 // A message struct names its type in `kType`. Each family has a range of its own:
 //   1-31 clients, 32-47 engines and shards, 48-63 between replicas, 64-95 following the metalog,
-//   96-111 reports and administration, 112-143 between sequencers, 240-255 connection set-up.
+//   96-111 reports and administration, 112-143 between sequencers, 144-159 between replicas too,
+//   240-255 connection set-up.
 #pragma once
 
 #include "common/wire/bundle.h"

@@ -70,10 +70,10 @@ struct Report {
   std::optional<Untrimmable> untrimmable;  // Only with all the shards.
   std::optional<uint64_t> purged;          // Likewise. The disk has no data of so many erasures.
   std::vector<ClosedLinks> closed;         // Likewise, and only what the metalog should hear of.
-  bool disk_hangs = false;
-  MetaIndex anchored;           // The newest entry that its disk says it has seen.
-  IncarnationId incarnation{};  // Of `applied`. A restore gives epochs out again.
-  bool would_fit = false;       // Its disk is full, and a refill would leave room.
+  bool disk_hangs = false;                 // Or its log is still read-only, long after its boot.
+  MetaIndex anchored;                      // The newest entry that its disk says it has seen.
+  IncarnationId incarnation{};             // Of `applied`. A restore gives epochs out again.
+  bool would_fit = false;                  // Its disk is full, and a refill would leave room.
 };
 
 // From the leader to such a loop: it is its turn. The loop still checks for itself that its copies are spare.

@@ -87,6 +87,7 @@ class StorageRestore final : public Restore {
     auto index = Index::open(env_, options_.storage.index);
     if (!index) return index.failure();
     log_ = std::move(*log);
+    log_->allow_writes();
     index_ = std::move(*index);
     return storage::save_purged(env_.disk(), env_.cluster, options_.manifest.purged());
   }

@@ -357,8 +357,8 @@ bool Failover::out_of_room(ShardId shard) const {
 bool Failover::unfit(ShardId shard, Address replica) const {
   const LoopProgress& loop = progress_.loop(replica);
   const wire::ShardReport* report = progress_.report(shard, replica);
-  return loop.leaving || loop.disk_full != out_of_room(shard) || (report != nullptr && report->damaged) ||
-         tip_.is_draining(replica);
+  return loop.leaving || loop.disk_hangs || loop.disk_full != out_of_room(shard) ||
+         (report != nullptr && report->damaged) || tip_.is_draining(replica);
 }
 
 bool Failover::keeps_up(ShardId shard, Address replica) const {

@@ -145,7 +145,7 @@ std::vector<const Member*> Mover::open_nodes(Duration steady_for) const {
                 (copying == copying_.end() || copying->second < kMaxCopiesPerLoop * member.loops);
     for (uint8_t i = 0; open && i < member.loops; ++i) {
       const LoopProgress& loop = progress_.loop(member.address(i));
-      open = progress_.live(member.address(i)) && !loop.leaving && !loop.disk_full &&
+      open = progress_.live(member.address(i)) && !loop.leaving && !loop.disk_full && !loop.disk_hangs &&
              clock_.now() - loop.steady_since >= steady_for;
     }
     if (open) nodes.push_back(&member);

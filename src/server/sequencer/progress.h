@@ -98,7 +98,7 @@ class Progress {
   size_t count_healthy(ShardId shard, Address except = {}) const;
   // Healthy, and its disk has room for the next append.
   bool writable(ShardId shard, Address replica) const {
-    return healthy(shard, replica) && !loop(replica).disk_full;
+    return healthy(shard, replica) && !loop(replica).disk_full && !loop(replica).disk_hangs;
   }
   size_t count_writable(ShardId shard) const;
   // It is heard, has loaded the shard, syncs, and is reached by the primary. A full disk

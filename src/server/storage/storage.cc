@@ -13,6 +13,7 @@
 #include "server/storage/leftovers.h"
 #include "server/storage/reads/fetcher.h"
 #include "server/storage/scheduler.h"
+#include "server/storage/tail_check.h"
 #include "server/storage/trim/footprint.h"
 #include "server/storage/trim/refill_estimate.h"
 #include "server/storage/unopened.h"
@@ -98,6 +99,7 @@ class Storage final : public Actor, private Feed::Listener {
       if (!owner_.labelled()) claim_folder();
       checkpointer_.note_progress();
       context_.anchored_erasures = std::max(anchor_.erasures(), context_.purged);
+      if (tail_check_.poll()) scheduler_.wake_all();
       poll_replicas();
       live_.poll();
       purger_.poll();
@@ -171,6 +173,7 @@ class Storage final : public Actor, private Feed::Listener {
     index_->describe(health);
     if (congestion_.stuck()) health.problem = "its disk hangs";
     if (log_->full()) health.problem = "the disk is full";
+    if (tail_check_.is_overdue()) health.problem = tail_check_.problem();
     if (!registered_) health.problem = "the sequencers have yet to register this boot";
     if (leftovers_) health.problem = leftovers_->problem();
     if (standstill_) health.problem = standstill_->problem();
@@ -221,8 +224,11 @@ class Storage final : public Actor, private Feed::Listener {
   void pass_to_replica(Address from, const Message& message) {
     ShardId shard = 0;
     Bytes body = message.body;
-    if (role_of(from) == Role::kStorage && take(body, shard) && find(shard) != nullptr)
-      wake(shard)->receive(from, message);
+    if (role_of(from) != Role::kStorage || !take(body, shard) || find(shard) == nullptr) return;
+    if (const auto told = message.as<TellStored>()) return tail_check_.on_told(*told);
+    if (const auto ask = message.as<AskStored>())
+      return tail_check_.on_ask(from, *ask, find(shard)->report().damaged);
+    wake(shard)->receive(from, message);
   }
 
   void on_forward(Address from, const wire::Forward& forward) {
@@ -361,6 +367,11 @@ class Storage final : public Actor, private Feed::Listener {
       std::erase_if(saved, [&](const SavedReplica& replica) { return replica.shard == unfit.shard; });
     }
     follow_placement(saved);
+    std::vector<ShardId> unsettled;
+    for (const Hosted& hosted : hosted_) {
+      if (hosted.replica->lag() > 0) unsettled.push_back(hosted.shard);
+    }
+    tail_check_.begin(unsettled);
   }
 
   // A shard's only replica may have erased data, but it also has all the rest.
@@ -475,7 +486,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.incarnation = feed_.state().incarnations().current();
     report_.leaving = leaving_;
     report_.anchored = anchor_.seen().index;
-    report_.disk_hangs = congestion_.stuck();
+    report_.disk_hangs = congestion_.stuck() || tail_check_.is_overdue();
     report_.disk_full = log_->full();
     if (all && registered_) report_.would_fit = refill_estimate_.would_fit();
     report_.has_replaced_data = has_replaced_data_();
@@ -508,6 +519,7 @@ class Storage final : public Actor, private Feed::Listener {
   std::optional<Standstill> standstill_;  // Once there is one, the loop only follows the metalog.
   Gateway gateway_{env_};
   Congestion congestion_{context_};
+  TailCheck tail_check_{context_};
   Footprint footprint_{context_, [this](ShardId shard, Offset end) {
                          return find(shard) != nullptr ? find(shard)->trimmed_from(end) : SeqNum();
                        }};

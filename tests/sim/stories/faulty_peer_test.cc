@@ -90,8 +90,11 @@ TEST_F(FaultyPeer, AHoldOnAnotherTagsRecordHaltsThePrimaryThatReleasesIt) {
   const TagKey key = cluster.state().hasher(cluster.world().cluster())(bare);
   replicate_and_fail_over({{.kind = EntryKind::kHold, .hold = {wire::HoldChange::kHold, key}},
                            {.kind = EntryKind::kRecord, .record = record}});
-  engine(0).start(Release{bare});
-  cluster.run_for(2s);
+  // One that meets the failover may be told to come again.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    engine(0).start(Release{bare});
+    cluster.run_for(1s);
+  }
   EXPECT_THAT(halt_reasons(), testing::HasSubstr("a hold without its record"));
 }
 

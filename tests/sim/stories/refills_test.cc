@@ -101,7 +101,9 @@ TEST_F(FullLaggard, HealsThoughItLosesPowerAgainAndAgainWhileItEmptiesItsFolder)
     small.power_loss();
     small.host().end_after_disk_changes(changes, Ending::kPowerLoss);
     small.boot();
-    cluster.run_until("a power loss", [&] { return !small.host().up(); });
+    if (cluster.world().run_until([&] { return !small.host().up(); })) continue;
+    ASSERT_GT(changes, 40) << "only a late boot may get through the whole refill";
+    break;
   }
   small.boot();
   expect_it_to_heal();

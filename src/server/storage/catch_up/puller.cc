@@ -53,7 +53,7 @@ std::span<const Batch> usable_batches(const Context& context, const Pulled& pull
 }
 
 bool Puller::must_pause() const {
-  return context_.log.congested() || context_.index.congested() ||
+  return context_.log.is_read_only() || context_.log.congested() || context_.index.congested() ||
          replica_log_.end().length > replica_log_.ordering().ordered.length + kMaxUnorderedEntries;
 }
 

@@ -42,6 +42,13 @@ BatchTable::Range BatchTable::from(ShardId shard, Offset first) const {
   return {batch, row.end()};
 }
 
+const StoredBatch* BatchTable::containing(ShardId shard, Offset offset) const {
+  const auto found = finder_.lower_bound(rows_, shard);
+  if (found == rows_.end() || found->shard != shard) return nullptr;
+  const auto batch = std::ranges::upper_bound(found->row, offset, {}, &StoredBatch::end);
+  return batch != found->row.end() && batch->first <= offset ? &*batch : nullptr;
+}
+
 std::vector<StoredBatch> BatchTable::touching(uint64_t block) const {
   std::vector<StoredBatch> found;
   for (const auto& [shard, end, row] : rows_) {

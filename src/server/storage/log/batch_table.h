@@ -23,6 +23,8 @@ class BatchTable {
   void add(const StoredBatch& batch);
   // The batch that begins at `first`, and its shard's later ones. Empty if none begins there.
   Range from(ShardId shard, Offset first) const;
+  // The batch that has this entry, or null.
+  const StoredBatch* containing(ShardId shard, Offset offset) const;
   // The batches that have entries in the block.
   std::vector<StoredBatch> touching(uint64_t block) const;
   std::vector<StoredBatch> by_position() const;

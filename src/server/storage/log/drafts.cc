@@ -32,6 +32,13 @@ Bytes FoundDrafts::find(uint64_t salt, uint64_t block) const {
   return newest;
 }
 
+Status FoundDrafts::harden(Disk& disk) const {
+  const auto file = disk.open(kDraftsFile, {.direct = true});
+  if (!file) return file.failure();
+  const Status status = (*file)->write(0, slots_.view(0, kSlots));
+  return status ? (*file)->sync() : status;
+}
+
 Result<DraftFile> DraftFile::reset(Disk& disk) {
   DraftFile drafts;
   drafts.memory_ = Blocks::zeros(kSlots);

@@ -19,6 +19,8 @@ class FoundDrafts {
 
   // The payload of the block's newest draft. Empty if it has none.
   Bytes find(uint64_t salt, uint64_t block) const;
+  // Blocks, and makes them durable. After a failed sync that takes writing them again.
+  Status harden(Disk& disk) const;
 
  private:
   Blocks slots_;

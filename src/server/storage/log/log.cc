@@ -23,12 +23,18 @@ class SegmentedLog final : public Log {
   SegmentedLog(Shared shared, Recovered recovered)
       : shared_(std::move(shared)),
         space_(shared_, recovered),
-        writer_(shared_, space_, recovered.next_segment, std::move(recovered.drafts)),
+        writer_(shared_, space_, recovered.next_segment),
+        old_tail_(shared_, std::move(recovered.tail)),
         warm_tail_(shared_),
         cache_(shared_, shared_.options.cache_bytes - table_cache_bytes()),
         repairs_(shared_, std::exchange(shared_.lost_at_boot, {})),
         sweeper_(shared_, space_, writer_, warm_tail_, cache_, repairs_),
         maintenance_(shared_, space_, writer_, cache_, repairs_, sweeper_, recovered.scrub_block) {}
+
+  bool is_read_only() const override { return old_tail_.stage() == OldTail::Stage::kKept; }
+  void allow_writes() override {
+    if (is_read_only()) old_tail_.cut(std::bind_front(&Writer::set_draft_file, &writer_));
+  }
 
   std::vector<ShardId> shards() const override {
     std::vector<ShardId> ids;
@@ -47,7 +53,18 @@ class SegmentedLog final : public Log {
     return segment != nullptr ? segment->salt : writer_.salt(portion->segment);
   }
 
+  std::optional<Epoch> last_epoch(ShardId shard) override {
+    const Offset last = span(shard).end - 1;
+    const Portion* portion = shared_.layout.find(shard, last);
+    CHECK(portion != nullptr);
+    const BatchTable* table = maintenance_.table(portion->segment);
+    if (table == nullptr) return std::nullopt;
+    const StoredBatch* batch = table->containing(shard, last);
+    return batch != nullptr ? batch->epoch : Epoch();
+  }
+
   uint64_t append(const Batch& batch) override {
+    CHECK(!is_read_only());
     CHECK(batch.count > 0 && batch.entries.size() <= UINT32_MAX);
     const Span before = span(batch.shard);
     StoredBatch stored{.first = batch.first,
@@ -189,6 +206,11 @@ class SegmentedLog final : public Log {
   bool is_loading(uint64_t block) const override { return cache_.is_loading(block); }
   const std::optional<Failure>& bad_file() const override { return shared_.bad_file; }
   bool has_damage() const override { return repairs_.has_damage(); }
+  bool may_be_damaged(ShardId shard, Offset from) const override {
+    const Portion* portion = shared_.layout.find(shard, from);
+    return next_damage(shard, from, 0) ||
+           (portion != nullptr && has_wide_damage() && repairs_.next_bad(portion->segment));
+  }
   bool has_wide_damage() const override { return repairs_.has_wide_damage(); }
   std::optional<Damage> next_damage(ShardId shard, Offset from, size_t enough_bytes) const override {
     return repairs_.next_damage(shard, from, enough_bytes);
@@ -202,7 +224,9 @@ class SegmentedLog final : public Log {
 
   uint64_t end_position() const override { return writer_.end_position(); }
   uint64_t durable_position() const override { return shared_.durable_position; }
-  SyncedLog synced() const override { return {shared_.durable_position, writer_.has_draft_file()}; }
+  SyncedLog synced() const override {
+    return {shared_.durable_position, writer_.has_draft_file() || old_tail_.has_draft_file()};
+  }
   bool congested() const override {
     return writer_.unsynced_bytes() > std::clamp(shared_.options.recent_bytes / 8, 64 * kKiB, 16 * kMiB);
   }
@@ -220,13 +244,14 @@ class SegmentedLog final : public Log {
   Time poll() override {
     if (shared_.failed) return kNever;
     scratch_.poll(shared_.env.now);
-    Time wake = writer_.poll();
+    const bool may_write = old_tail_.stage() == OldTail::Stage::kCut;
+    Time wake = may_write ? writer_.poll() : kNever;
     wake = std::min(wake, advance_round());
     warm_tail_.poll(writer_.added_bytes());
     cache_.poll(writer_.unsynced_bytes() > 0);
     wake = std::min(wake, shares_.poll());
-    wake = std::min(wake, maintenance_.poll());
-    return std::min(wake, space_.poll());
+    wake = std::min(wake, maintenance_.poll(may_write));
+    return may_write ? std::min(wake, space_.poll()) : wake;
   }
 
   void describe(Health& health) const override {
@@ -245,7 +270,8 @@ class SegmentedLog final : public Log {
 
   const char* recent_block(uint64_t block) const {
     const char* payload = writer_.recent_block(block);
-    return payload != nullptr ? payload : warm_tail_.find(block);
+    if (payload == nullptr) payload = warm_tail_.find(block);
+    return payload != nullptr ? payload : old_tail_.draft_of(block);
   }
 
   // Empty unless they are in the newest part.
@@ -321,6 +347,7 @@ class SegmentedLog final : public Log {
   Shared shared_;
   DiskSpace space_;
   Writer writer_;
+  OldTail old_tail_;
   WarmTail warm_tail_;
   BlockCache cache_;
   Repairs repairs_;
@@ -347,7 +374,10 @@ Result<std::unique_ptr<Log>> Log::open(Env& env, const LogOptions& options,
   wal::Shared shared{env, options};
   Result<wal::Recovered> recovered = wal::recover(shared, expected);
   if (!recovered) return recovered.failure();
-  return std::unique_ptr<Log>(std::make_unique<wal::SegmentedLog>(std::move(shared), std::move(*recovered)));
+  const bool has_nothing_to_lose = recovered->is_new || !expected;
+  std::unique_ptr<Log> log = std::make_unique<wal::SegmentedLog>(std::move(shared), std::move(*recovered));
+  if (has_nothing_to_lose) log->allow_writes();
+  return log;
 }
 
 }  // namespace metalog

@@ -59,12 +59,18 @@ class Log {
   // Blocks, and reads only the recent tail. Each shard keeps the batches that it holds without a gap, and
   // all of those are durable. Fails with EPROTO for another cluster's or version's files.
   // A lost segment whose table has a copy only counts as damage.
-  // If it has lost another part, it changes nothing and fails: with ENOENT for a missing `file`, or with
+  // If it knows of another loss, it changes nothing and fails: with ENOENT for a missing `file`, or with
   // EBADMSG. Only kWhateverIsLeft opens it then, which ends each span before the loss and frees what follows.
   // After a failed write or sync the log calls Env::reboot.
   static Result<std::unique_ptr<Log>> open(Env& env, const LogOptions& options,
                                            const std::optional<SyncedLog>& expected = SyncedLog());
   virtual ~Log() = default;
+
+  // A loss among the newest writes looks like a torn write. So a log is read-only at first, unless it is new
+  // or was opened with kWhateverIsLeft. It then takes no append, and leaves its segments and drafts alone.
+  virtual bool is_read_only() const = 0;
+  // Gives up whatever follows the last whole batch.
+  virtual void allow_writes() = 0;
 
   // Without those that are empty at offset 0, as a discarded one is.
   virtual std::vector<ShardId> shards() const = 0;
@@ -75,6 +81,8 @@ class Log {
   // Names the copy of the entry at `offset`, or is zero outside the span. It outlasts restarts and repairs.
   // If it has changed, the span was shortened and refilled, and positions saved earlier are void.
   virtual uint64_t stamp(ShardId shard, Offset offset) const = 0;
+  // Of the last batch in a span that isn't empty. Nothing while a load is awaited.
+  virtual std::optional<Epoch> last_epoch(ShardId shard) = 0;
 
   // Copies a batch in, all or nothing, at the end of its shard's span. Returns the position of its entries.
   // It must have at least one.
@@ -120,6 +128,8 @@ class Log {
   virtual bool has_damage() const = 0;
   // Whether a file is lost, or there is more damage than it lists at a time. Any shard may have some then.
   virtual bool has_wide_damage() const = 0;
+  // Whether damage that is known may reach the shard's batches from this offset on.
+  virtual bool may_be_damaged(ShardId shard, Offset from) const = 0;
   // The first that is listed from this offset on. It ends once it has `enough_bytes`.
   virtual std::optional<Damage> next_damage(ShardId shard, Offset from, size_t enough_bytes) const = 0;
   // Restores a listed batch, at its old position, from a peer's copy. False if this is no copy of one.

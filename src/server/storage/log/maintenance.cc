@@ -76,7 +76,7 @@ void Maintenance::drop_tables(size_t capacity_bytes) {
   }
 }
 
-Time Maintenance::poll() {
+Time Maintenance::poll(bool may_write) {
   if (!read_ && reading_ && *reading_) read_ = shared_.pending_reads.begin();
   Time wake = repairs_.poll();
   const std::optional<SegmentId> damaged = repairs_.table_needed();
@@ -84,11 +84,15 @@ Time Maintenance::poll() {
     repairs_.admit(*loaded);
     wake = shared_.env.now;
   }
-  for (const auto task : {&Maintenance::seal, &Maintenance::save, &Maintenance::count_files,
-                          &Maintenance::load_table, &Maintenance::finish_mending, &Maintenance::reread,
-                          &Maintenance::sweep, &Maintenance::copy_table, &Maintenance::scrub}) {
-    if (!running_) wake = std::min(wake, (this->*task)());
-  }
+  const auto try_each = [&](std::initializer_list<Time (Maintenance::*)()> tasks) {
+    for (const auto task : tasks) {
+      if (!running_) wake = std::min(wake, (this->*task)());
+    }
+  };
+  if (may_write) try_each({&Maintenance::seal, &Maintenance::save});
+  try_each({&Maintenance::count_files, &Maintenance::load_table, &Maintenance::finish_mending,
+            &Maintenance::reread});
+  if (may_write) try_each({&Maintenance::sweep, &Maintenance::copy_table, &Maintenance::scrub});
   return wake;
 }
 

@@ -23,7 +23,7 @@ class Maintenance {
 
   void start_sweep(Log::Redactor redactor);
   bool is_purge_mark_durable() const { return saved_purge_mark_ == shared_.purge_mark; }
-  Time poll();
+  Time poll(bool may_write);
 
  private:
   // Each starts a job, or returns when it may have one.

@@ -29,7 +29,7 @@ class Recovery {
       warn("the log has no manifest, so all its segments are read");
       start.position = unlisted_.begin()->second.header.follows;
       // Only the manifest knew where a trimmed log's spans begin.
-      if (expected_ && expected_->position > 0 && start.position > 0)
+      if (expected_ && start.position > 0)
         return Failure{"both copies of the log's manifest are missing or damaged", EBADMSG};
     }
 
@@ -45,32 +45,29 @@ class Recovery {
     if (Status status = follow_chain(); !status) return status.failure();
     if (Status status = check_end(); !status) return status.failure();
 
-    // Nothing has been destroyed up to here.
-    for (Replayed& replayed : replayed_) {
-      if (Status status = close(replayed); !status) return status.failure();
-    }
-    auto draft_file = DraftFile::reset(disk_);
-    if (!draft_file) return draft_file.failure();
-
+    const bool is_new = !manifest->has_value() && files_.empty();
+    // So no crash leaves segments without a manifest, which would look like a loss.
+    if (const Status saved = is_new ? save_manifest(disk_, shared_.env.cluster, {}) : Status();
+        !saved && saved.failure().error_number != ENOSPC)
+      return saved.failure();
     SegmentId next = blocks_for(shared_.durable_position);
     if (!unlisted_.empty()) next = std::max(next, unlisted_.rbegin()->first);
-    if (manifest->has_value() || !files_.empty()) next += kBootGapBlocks;
+    if (!is_new) next += kBootGapBlocks;
+    for (const ScannedSegment& scanned : tail_.segments) {
+      if (Status status = harden(scanned); !status) return status.failure();
+      shared_.tables[scanned.segment.id] = {scanned.table};
+      shared_.catalog.put(scanned.segment);
+    }
     for (const Segment& segment : shared_.catalog.all()) files_.erase(segment.file);
-    if (Status status = remove_old_segments(start); !status) return status.failure();
-    return Recovered{
-        next, next_file_, {files_.begin(), files_.end()}, std::move(*draft_file), start.scrub_block};
+    find_stale_files(start);
+    return Recovered{next,  next_file_, {files_.begin(), files_.end()}, std::move(tail_), start.scrub_block,
+                     is_new};
   }
 
  private:
   struct Unlisted {
     FileId file = 0;
     SegmentHeader header;
-  };
-
-  struct Replayed {
-    Segment segment;
-    std::shared_ptr<BatchTable> table;
-    std::optional<PlacedDraft> draft;
   };
 
   void warn(const std::string& line) { shared_.env.log(Severity::kWarning, line); }
@@ -83,7 +80,7 @@ class Recovery {
     for (const std::string& name : *names) {
       if (const auto file = parse_file_name(name)) files_.insert(*file);
     }
-    has_drafts_ = std::ranges::count(*names, kDraftsFile) > 0;
+    tail_.has_draft_file = std::ranges::count(*names, kDraftsFile) > 0;
     if (!files_.empty()) next_file_ = *files_.rbegin() + 1;
     return {};
   }
@@ -106,13 +103,11 @@ class Recovery {
   }
 
   // One that was put back from before a purge has erased data, which would stay in it as a spare.
-  Status remove_old_segments(const Manifest& manifest) {
-    if (manifest.purge_mark == 0 || manifest.purge_mark == kNoPurgeMark) return {};
+  void find_stale_files(const Manifest& manifest) {
+    if (manifest.purge_mark == 0 || manifest.purge_mark == kNoPurgeMark) return;
     for (const FileId id : passed_files_) {
-      if (files_.erase(id) == 0) continue;
-      if (Status status = disk_.remove(file_name(id)); !status) return status;
+      if (files_.erase(id) > 0) tail_.stale_files.push_back(id);
     }
-    return {};
   }
 
   Status restore_listed(const Segment& segment) {
@@ -159,7 +154,7 @@ class Recovery {
 
   // False if it has no batch, or fewer than it is known to have had.
   Result<bool> replay(Segment segment) {
-    if (expected_ && expected_->has_drafts && !has_drafts_) return missing(kDraftsFile);
+    if (expected_ && expected_->has_drafts && !tail_.has_draft_file) return missing(kDraftsFile);
     auto file = SegmentFile::open(disk_, segment.file);
     if (!file) return file.failure();
     const bool is_closed = segment.end != 0 && segment.end < shared_.durable_position;
@@ -175,36 +170,26 @@ class Recovery {
       shared_.layout.replay(batch, segment.id);
       shared_.durable_position = segment.end;
     }
-    replayed_.push_back({segment, table, scan->draft});
+    tail_.segments.push_back({segment, table, scan->draft});
     return true;
   }
 
-  // It overwrites or frees whatever follows the segment's last batch.
-  Status close(Replayed& replayed) {
-    auto& [segment, table, draft] = replayed;
-    auto file = SegmentFile::open(disk_, segment.file);
-    if (!file) return file.failure();
-    Status status = draft ? file->write_draft(segment, *draft) : Status();
-    if (status) status = file->harden(segment);
-    if (!status) return status.failure();
-    status = file->seal(segment, *table);
-    if (status) status = file->shrink(segment);
-    if (status) status = save_table_copy(disk_, shared_.env.cluster, segment, *table);
-    if (!status && status.failure().error_number != ENOSPC) return status.failure();
-    if (!segment.sealed()) shared_.tables[segment.id] = {table};
-    shared_.catalog.put(segment);
-    return {};
+  Status harden(const ScannedSegment& scanned) {
+    Segment written = scanned.segment;
+    if (scanned.draft) written.end = std::min(written.end, scanned.draft->block * kPayloadBytes);
+    auto file = SegmentFile::open(disk_, written.file);
+    const Status status = file ? file->harden(written) : file.failure();
+    return status && scanned.draft ? drafts_.harden(disk_) : status;
   }
 
   Shared& shared_;
   Disk& disk_;
   const std::optional<SyncedLog> expected_;
   std::set<FileId> files_;
-  bool has_drafts_ = false;
   FileId next_file_ = 0;
   FoundDrafts drafts_;
   std::map<SegmentId, Unlisted> unlisted_;
-  std::vector<Replayed> replayed_;
+  FoundTail tail_;
   std::vector<FileId> passed_files_;  // Their segments were freed or replaced before the manifest.
 };
 

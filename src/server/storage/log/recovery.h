@@ -3,8 +3,7 @@
 
 #include <vector>
 
-#include "server/storage/log/drafts.h"
-#include "server/storage/log/shared.h"
+#include "server/storage/log/old_tail.h"
 
 namespace metalog::wal {
 
@@ -12,11 +11,12 @@ struct Recovered {
   SegmentId next_segment = 0;
   FileId next_file = 0;
   std::vector<FileId> unused_files;
-  DraftFile drafts;
+  FoundTail tail;
   uint64_t scrub_block = 0;
+  bool is_new = false;  // The folder has none of a log's files.
 };
 
-// Blocks. Fills in `shared`. A crash or a full disk at any point leaves what gives the same result again.
+// Blocks. Fills in `shared`, and makes what it has found durable. It changes no byte of a segment or a draft.
 // `expected` is as for Log::open.
 Result<Recovered> recover(Shared& shared, const std::optional<SyncedLog>& expected);
 

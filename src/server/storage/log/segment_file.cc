@@ -119,7 +119,7 @@ Result<Scan> SegmentFile::scan(const Segment& segment, uint64_t end_block, const
   auto& [payloads, bad_block] = *stretch;
   Scan scan;
   if (const Bytes draft = bad_block ? drafts.find(segment.salt, *bad_block) : Bytes(); !draft.empty()) {
-    scan.draft = {*bad_block, draft};
+    scan.draft = {*bad_block, std::string(draft)};
     payloads.append(draft);
   }
   parse_batches(payloads.view(), segment.begin(),

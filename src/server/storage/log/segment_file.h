@@ -22,7 +22,7 @@ struct Patch {
 
 struct PlacedDraft {
   uint64_t block = 0;
-  Bytes payload;
+  std::string payload;
 };
 
 struct Scan {

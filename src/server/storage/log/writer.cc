@@ -24,12 +24,8 @@ constexpr size_t kHugePageBlocks = 2 * kMiB / kBlockBytes;
 
 }  // namespace
 
-Writer::Writer(Shared& shared, DiskSpace& space, SegmentId next_segment, DraftFile drafts)
-    : shared_(shared),
-      space_(space),
-      next_segment_(next_segment),
-      end_position_(shared.durable_position),
-      drafts_(std::move(drafts)) {}
+Writer::Writer(Shared& shared, DiskSpace& space, SegmentId next_segment)
+    : shared_(shared), space_(space), next_segment_(next_segment), end_position_(shared.durable_position) {}
 
 SegmentId Writer::append(StoredBatch& batch, Bytes entries) {
   std::array<char, kMaxBatchHeaderBytes> buffer;

@@ -10,7 +10,10 @@ namespace metalog::wal {
 
 class Writer {
  public:
-  Writer(Shared& shared, DiskSpace& space, SegmentId next_segment, DraftFile drafts);
+  Writer(Shared& shared, DiskSpace& space, SegmentId next_segment);
+
+  // Call it before the first poll.
+  void set_draft_file(DraftFile drafts) { drafts_ = std::move(drafts); }
 
   // Sets the batch's position, and returns its segment.
   SegmentId append(StoredBatch& batch, Bytes entries);

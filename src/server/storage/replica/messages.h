@@ -229,4 +229,22 @@ struct BackupPull {
   std::variant<Pull, PullMarkers, PullHeld> request;
 };
 
+// From a loop that has booted without some of the shard's ordered entries. See tail_check.h.
+struct AskStored {
+  static constexpr uint8_t kType = 144;
+  ShardId shard = 0;
+  BootId asker{};
+  Offset lacks_from;
+  Stamp stamp{};
+};
+
+// A replica that knows of damage in what the asker lacks sends none.
+struct TellStored {
+  static constexpr uint8_t kType = 145;
+  ShardId shard = 0;
+  BootId asker{};
+  Offset stored;  // The entries below this are ordered, and the sender has synced them.
+  Stamp stamp{};
+};
+
 }  // namespace metalog::storage

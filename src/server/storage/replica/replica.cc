@@ -239,7 +239,7 @@ void Replica::follow_epoch() {
 }
 
 void Replica::take_over() {
-  if (parts_->primary || !loaded_ || !is_primary()) return;
+  if (parts_->primary || !loaded_ || !is_primary() || context_.log.is_read_only()) return;
   ReplicaLog& replica_log = parts_->replica_log;
   if (replica_log.end().length == replica_log.ordering().ordered.length)
     parts_->primary.emplace(context_, replica_log);

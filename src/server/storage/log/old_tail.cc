@@ -1,0 +1,61 @@
+#include "server/storage/log/old_tail.h"
+
+#include <cerrno>
+
+#include "server/storage/log/table_copy.h"
+
+namespace metalog::wal {
+namespace {
+
+// On a full disk the segment stays unsealed.
+Status close(Disk& disk, ClusterId cluster, ScannedSegment& scanned) {
+  auto& [segment, table, draft] = scanned;
+  auto file = SegmentFile::open(disk, segment.file);
+  if (!file) return file.failure();
+  if (Status status = draft ? file->write_draft(segment, *draft) : Status(); !status) return status;
+  Status status = file->seal(segment, *table);
+  if (status) status = file->shrink(segment);
+  if (status) status = save_table_copy(disk, cluster, segment, *table);
+  return status || status.failure().error_number == ENOSPC ? Status() : status;
+}
+
+Result<DraftFile> cut_files(Disk& disk, ClusterId cluster, FoundTail& tail) {
+  for (ScannedSegment& scanned : tail.segments) {
+    if (Status status = close(disk, cluster, scanned); !status) return status.failure();
+  }
+  for (const FileId file : tail.stale_files) {
+    if (Status status = disk.remove(file_name(file)); !status) return status.failure();
+  }
+  return DraftFile::reset(disk);
+}
+
+}  // namespace
+
+const char* OldTail::draft_of(uint64_t block) const {
+  for (const ScannedSegment& scanned : found_.segments) {
+    if (scanned.draft && scanned.draft->block == block) return scanned.draft->payload.data();
+  }
+  return nullptr;
+}
+
+void OldTail::cut(std::function<void(DraftFile)> done) {
+  CHECK(stage_ == Stage::kKept);
+  stage_ = Stage::kCutting;
+  struct Work {
+    FoundTail tail;
+    Result<DraftFile> drafts = DraftFile();
+  };
+  const auto work = std::make_shared<Work>(Work{found_});
+  Disk& disk = shared_.env.disk();
+  disk.start_job(
+      [&disk, cluster = shared_.env.cluster, work] { work->drafts = cut_files(disk, cluster, work->tail); },
+      [this, work, done = std::move(done)] {
+        if (!work->drafts) return shared_.fail(work->drafts.failure());
+        for (const ScannedSegment& scanned : work->tail.segments) shared_.catalog.put(scanned.segment);
+        found_ = {};
+        stage_ = Stage::kCut;
+        done(std::move(*work->drafts));
+      });
+}
+
+}  // namespace metalog::wal

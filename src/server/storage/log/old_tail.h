@@ -1,0 +1,45 @@
+// The end of the log as a boot found it. What follows the last whole batch is usually a torn write, but may
+// be synced batches behind a bad block or a missing file. So it stays as it is until the caller lets it go.
+#pragma once
+
+#include <functional>
+
+#include "server/storage/log/segment_file.h"
+#include "server/storage/log/shared.h"
+
+namespace metalog::wal {
+
+struct ScannedSegment {
+  Segment segment;
+  std::shared_ptr<BatchTable> table;
+  std::optional<PlacedDraft> draft;
+};
+
+struct FoundTail {
+  std::vector<ScannedSegment> segments;
+  std::vector<FileId> stale_files;  // They may have erased data, so they can't be spares.
+  bool has_draft_file = false;
+};
+
+class OldTail {
+ public:
+  enum class Stage : uint8_t { kKept, kCutting, kCut };
+
+  OldTail(Shared& shared, FoundTail found) : shared_(shared), found_(std::move(found)) {}
+
+  // Nothing else may write to the log's files before kCut.
+  Stage stage() const { return stage_; }
+  // These two say what the boot found, until kCut. The first is null unless the block is only a draft.
+  const char* draft_of(uint64_t block) const;
+  bool has_draft_file() const { return found_.has_draft_file; }
+
+  // Moves the drafts into their segments, and seals those, which overwrites what follows their batches.
+  void cut(std::function<void(DraftFile)> done);
+
+ private:
+  Shared& shared_;
+  FoundTail found_;
+  Stage stage_ = Stage::kKept;
+};
+
+}  // namespace metalog::wal
