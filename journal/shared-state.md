@@ -88,8 +88,9 @@ A plain erasure of a busy key still said that it had succeeded. Its offers were 
 | Each state names its first ancestor, and readers check that against the erasures. | It hides the copy and leaves it on disk. |
 | **The engine reads the last record that an erasure covers, and refuses unless the key was cleared there.** | Chosen. It costs each erasure one read. That record never changes, so there is no race, and an idle key is treated like a busy one. |
 
-A release and a trim can take an open offer too, so an offer now names its mark. A tombstone has no ID, so one still passes for any mark. That matters only if a key in a frozen transaction is released and trimmed, gets a second offer
-for the same home, and that home is erased before anyone writes the key again.
+A release and a trim can take an open offer too, so an offer now names its mark. A tombstone has no ID, so one still passed for any mark: a key in a frozen transaction was released and trimmed, got a second offer
+for the same home, and that home was then erased. Now the frozen transaction is fenced before the second offer is made. That costs a read for each key that is newer than the home, and an append for each new key.
+Always fencing the home first would have cost every transaction an append. Settling the other keys when the home is erased would need rights to them.
 
 `context.apply` used to fail for ever once its ID's record was gone. Applying it again could count it twice, or bring erased data back, so it now ends with a `TerminalError`.
 A job whose taker had left during the append lost an attempt, and with `attempts=1` became a dead letter that nobody had seen. Engines now give such jobs back. Deliveries and attempts are counted apart, so that no receipt is ever given twice.

@@ -18,6 +18,7 @@ class ObjectServer::DelayingLog final : public Log {
     server_.cluster_.world().scheduler().after(delay->second, send);
   }
   void append(const client::Batch& batch, client::Callback<client::Appended> done) override {
+    server_.offers_sent += batch.entries.back().data.find(R"("offer":)") != Bytes::npos ? 1 : 0;
     server_.log().append(batch, done);
   }
   void release(const client::Release& release, client::Callback<std::string> done) override {

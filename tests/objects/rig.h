@@ -29,6 +29,7 @@ class ObjectServer {
   bool is_idle() const { return !objects_ || objects_->is_idle(); }
 
   std::map<std::string, Duration> read_delays;  // By tag.
+  size_t offers_sent = 0;
 
  private:
   class DelayingLog;

@@ -32,6 +32,32 @@ class ObjectStories : public testing::Test {
     });
   }
 
+  static Task<Done> set_both_to_two(ObjectServer& server, std::vector<std::string> keys) {
+    const ObjectServer::Start begin = [=](Objects& objects, const auto& caller) {
+      objects.transact(caller, {keys, "u", 1});
+    };
+    for (;;) {
+      const Reply<Answer> begun = co_await server.ask(begin);
+      const Commit head{keys, 1, Turn::parse(json_in(begun)["turn"].text()).value()};
+      const ObjectServer::Start commit = [=](Objects& objects, const auto& caller) {
+        objects.commit(caller, head, R"({"states":[2,2],"operations":[{"id":"u","op":0,"answer":0}]})");
+      };
+      const Reply<Answer> committed = co_await server.ask(commit);
+      if (!failed_with(committed, ErrorCode::kConflict)) co_return Done();
+    }
+  }
+
+  // Its next offer lands, and it doesn't hear of that.
+  void freeze_at_offer(ObjectServer& server) {
+    const size_t before = server.offers_sent;
+    CHECK(cluster.run_until(
+        "an offer is sent", [&] { return server.offers_sent > before; }, 1s));
+    const SeqNum tail = cluster.state().tail();
+    CHECK(cluster.run_until(
+        "it lands", [&] { return cluster.state().tail() > tail; }, 1s));
+    server.host().pause();
+  }
+
   Task<Done> consume(std::string queue, size_t& done) {
     const ObjectServer::Start take = [=](Objects& objects, const auto& caller) {
       objects.use_queue(caller, queue, Take{1, 1h, 1});
@@ -129,7 +155,7 @@ TEST_F(ObjectStories, ACallerWhoseOwnOperationFailedIsNotGivenAnothersRefusal) {
 
 TEST_F(ObjectStories, ATransactionIsAllOrNothingWhereverItsEngineFreezes) {
   std::set<std::vector<uint64_t>> outcomes;
-  for (Duration delay = 0us; delay < 5ms; delay += 100us) {
+  for (Duration delay = 0us; delay < 8ms; delay += 100us) {
     const std::vector<std::string> keys{text("home", delay.count()), text("other", delay.count())};
     const auto committing = set_both_to_one(first, keys);
     cluster.run_for(delay);
@@ -156,9 +182,7 @@ TEST_F(ObjectStories, AMarkCommitsNoOfferButItsOwn) {
     cluster.run_for(20ms);
   };
   const auto committing = set_both_to_one(first, {"home", "other"});
-  ASSERT_TRUE(cluster.run_until(
-      "the offer lands", [&] { return cluster.state().tail() > SeqNum(); }, 1s));
-  first.host().pause();
+  freeze_at_offer(first);
   // So it is if the key loses that offer to a trim, and another transaction with the same home then makes
   // one.
   const Offer later{{"home", "$mark/later"}, 0, {1, "2"}};
@@ -167,6 +191,31 @@ TEST_F(ObjectStories, AMarkCommitsNoOfferButItsOwn) {
   EXPECT_TRUE(result_of(cluster, committing));
   const auto reading =
       second.ask([](Objects& objects, const auto& caller) { objects.get(caller, {"other"}); });
+  EXPECT_THAT(result_of(cluster, reading)->body, testing::HasSubstr(R"("state":null)"));
+}
+
+TEST_F(ObjectStories, AnErasedMarkCommitsNoOfferButItsOwn) {
+  ObjectServer third{cluster, 2};
+  WireLog& user = third.log();
+  const auto succeeds = [](const auto& reply) { EXPECT_TRUE(reply); };
+  const auto earlier = set_both_to_one(first, {"home", "other"});
+  freeze_at_offer(first);
+  user.release({.tag = "other", .upto = cluster.state().tail().value}, succeeds);
+  cluster.run_for(200ms);
+  user.trim({cluster.state().tail().value + 1}, succeeds);
+  cluster.run_for(200ms);
+
+  const Task<Done> later = set_both_to_two(second, {"home", "other"});
+  freeze_at_offer(second);
+  first.host().resume();
+  cluster.run_for(100ms);
+  second.crash();
+  const auto clearing =
+      first.ask([](Objects& objects, const auto& caller) { objects.clear(caller, "home", "clearing"); });
+  user.erase({"home", json_in(result_of(cluster, clearing))["upto"].count()}, succeeds);
+  cluster.run_for(200ms);
+  const auto reading =
+      first.ask([](Objects& objects, const auto& caller) { objects.get(caller, {"other"}); });
   EXPECT_THAT(result_of(cluster, reading)->body, testing::HasSubstr(R"("state":null)"));
 }
 

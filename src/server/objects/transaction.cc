@@ -44,11 +44,19 @@ Task<Reply<KeyState>> confirm(Cell& cell, uint64_t last, uint64_t version) {
   co_return key;
 }
 
-// Runs `read` for each index at once.
-template <class Read>
-Task<Reply<KeyStates>> read_all(size_t count, Read read) {
+Task<Reply<KeyState>> with_a_record(Cell& cell, KeyState key) {
+  if (key.last != 0) co_return key;
+  const Reply<uint64_t> written = co_await cell.write(0, "");
+  if (!written) co_return written.error();
+  key.last = *written;
+  co_return key;
+}
+
+// Runs `get` for each index at once.
+template <class Get>
+Task<Reply<KeyStates>> for_all(size_t count, Get get) {
   std::vector<Task<Reply<KeyState>>> tasks;
-  while (tasks.size() < count) tasks.push_back(read(tasks.size()));
+  while (tasks.size() < count) tasks.push_back(get(tasks.size()));
   KeyStates keys;
   for (const Task<Reply<KeyState>>& task : tasks) {
     const Reply<KeyState> key = co_await task;
@@ -58,10 +66,38 @@ Task<Reply<KeyStates>> read_all(size_t count, Read read) {
   co_return keys;
 }
 
+// An erased mark has no ID, so no other transaction's may follow an offer. A key may have lost such a one's
+// offer to a trim, and its commit is still possible if the home has had no record since. New keys first get
+// an empty value, since the condition 0 would hold again if they lost an offer after this check.
+Task<Reply<Done>> rule_out_other_marks(Cells& cells, KeyStates& keys, size_t home) {
+  const auto begin_if_new = [&](size_t i) { return with_a_record(cells[i], keys[i]); };
+  const Reply<KeyStates> begun = co_await for_all(keys.size(), begin_if_new);
+  if (!begun) co_return begun.error();
+  keys = *begun;
+  std::vector<Task<Reply<client::Page>>> reads;
+  for (const KeyState& key : keys) {
+    const client::Read read{.tag = key.key, .after = keys[home].last, .limit = 1};
+    if (key.last > keys[home].last) reads.push_back(cells[home].world().read(read));
+  }
+  for (const Task<Reply<client::Page>>& read : reads) {
+    const Reply<client::Page> page = co_await read;
+    if (page) continue;
+    if (!failed_with(page, ErrorCode::kTrimmed)) co_return page.error();
+    const Reply<Done> fenced = co_await cells[home].fence(keys[home].last);
+    if (!fenced) co_return fenced;
+    co_return conflict("a key has lost records");
+  }
+  co_return Done();
+}
+
 // Makes the offers, and then commits at the home. `offers` gets the number of each one that has landed.
-Task<Reply<uint64_t>> write_all(Cells& cells, const KeyStates& keys, const Commit& commit, Call& call,
+Task<Reply<uint64_t>> write_all(Cells& cells, KeyStates keys, const Commit& commit, Call& call,
                                 std::map<size_t, uint64_t>& offers) {
   const size_t home = home_among(commit.keys);
+  if (keys.size() > 1) {
+    const Reply<Done> ruled_out = co_await rule_out_other_marks(cells, keys, home);
+    if (!ruled_out) co_return ruled_out.error();
+  }
   std::map<size_t, Task<Reply<uint64_t>>> offering;
   Companion mark = cells[home].new_mark();
   for (size_t i = 0; i < keys.size(); ++i) {
@@ -102,7 +138,7 @@ Task<Done> get_states(World& world, std::vector<std::string> keys, CallPtr call)
       upto = tail->upto;
     }
     const auto read = [&](size_t i) { return look_at(cells[i], upto); };
-    const Reply<KeyStates> states = co_await read_all(cells.size(), read);
+    const Reply<KeyStates> states = co_await for_all(cells.size(), read);
     if (states) {
       call->answer(Answer{200, "{" + json_of(*states) + "}"});
     } else if (!failed_with(states, ErrorCode::kTrimmed)) {
@@ -118,7 +154,7 @@ Task<Done> begin_transaction(World& world, Transact transact, CallPtr call) {
   const bool claims = transact.losses > 0 && transact.losses % Cell::kLossesForAClaim == 0;
   uint64_t floor = 0;
   const Task<Reply<KeyStates>> reading =
-      read_all(cells.size(), [&](size_t i) { return settle(cells[i], claims); });
+      for_all(cells.size(), [&](size_t i) { return settle(cells[i], claims); });
   Reply<Search> found = co_await search(cells[home], transact.id, transact.after, floor);
   const Reply<KeyStates> keys = co_await reading;
   if (keys && found && !found->applied && found->upto < (*keys)[home].last)
@@ -144,7 +180,7 @@ Task<Done> begin_transaction(World& world, Transact transact, CallPtr call) {
 Task<Done> commit_transaction(World& world, Commit commit, CallPtr call) {
   Cells cells = cells_of(world, commit.keys);
   const auto read = [&](size_t i) { return confirm(cells[i], commit.turn.lasts[i], commit.version); };
-  const Reply<KeyStates> keys = co_await read_all(cells.size(), read);
+  const Reply<KeyStates> keys = co_await for_all(cells.size(), read);
   if (!keys) call->fail(keys.error());
   if (keys && commit.operations.empty()) {
     // The holder of a lapsed turn may have run the failed operation on a later state, and mustn't commit
