@@ -41,6 +41,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [cold-reads](cold-reads.md): Serving a flood of reads from disk after a power cut.
 - [pacing-a-catch-up](pacing-a-catch-up.md): Rebuilding a replica under load, at a pace that its peers can spare.
 - [salvaging-the-metalog](salvaging-the-metalog.md): How sequencers with damaged files mend each other, and overwrite nothing.
+- [rolling-upgrades](rolling-upgrades.md): The cluster version, and how formats are pinned.
 - [destroying-nothing](destroying-nothing.md): Every place where a node deletes data of its own accord, and the one rule for them.
 - [repair-in-place](repair-in-place.md): A lost segment is only many bad blocks, once its table has a copy.
 - [read-only-boot](read-only-boot.md): Why a loop writes nothing until the metalog has told a torn write from a loss.

@@ -49,13 +49,18 @@ Member SimCluster::name_member(Role role) {
 
 Node& SimCluster::add_node(Role role) { return boot_node(name_member(role)); }
 
+void SimCluster::install(const SoftwareRelease& release) {
+  release_ = release;
+  for (const Node& node : nodes_) node.install(release);
+}
+
 Node& SimCluster::boot_node(const Member& member) {
   Node& node = nodes_.emplace_back(Node{member, {}});
   for (uint8_t loop = 0; loop < member.loops; ++loop) {
     const std::string name = member.loops == 1 ? member.name : text(member.name, ".", int{loop});
-    node.loops.push_back(
-        &world_.add_host(name, member.address(loop), factory(member),
-                         {.tuning = options_.tuning, .fresh_address = member.role == Role::kEngine}));
+    node.loops.push_back(&world_.add_host(
+        name, member.address(loop), factory(member),
+        {.tuning = options_.tuning, .release = release_, .fresh_address = member.role == Role::kEngine}));
   }
   return node;
 }

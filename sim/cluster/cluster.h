@@ -74,6 +74,8 @@ class SimCluster {
   std::vector<Host*> hosts(Role role);
   // Boots a node that the metalog doesn't name yet.
   Node& add_node(Role role);
+  // On every node, also those that are added later. Each runs it from its next boot on.
+  void install(const SoftwareRelease& release);
   // From their next boots on, all nodes' files name this node, though it is no member.
   void keep_in_files(const Member& member) { only_in_files_.push_back(member); }
 
@@ -123,6 +125,7 @@ class SimCluster {
   std::array<size_t, kRoles> named_{};
   std::vector<Member> founders_;
   std::vector<Member> only_in_files_;
+  SoftwareRelease release_ = this_release();
   std::deque<Node> nodes_;
   std::deque<Client> clients_;
 };

@@ -7,6 +7,9 @@
 
 namespace metalog::sim {
 
+// It has the same formats, and so tests only how a cluster gets from one version to the next.
+inline SoftwareRelease next_release() { return {"next", this_release().newest + 1}; }
+
 struct Node {
   // Most nodes have one loop.
   Host& host() const { return *loops.front(); }
@@ -21,6 +24,10 @@ struct Node {
   void restart() const {
     crash();
     boot();
+  }
+  // It runs from the next boot on.
+  void install(const SoftwareRelease& release) const {
+    each([&](Host* loop) { loop->options.release = release; });
   }
   // It is left down.
   void wipe() const {

@@ -4,6 +4,7 @@
 
 #include "server/storage/replica/messages.h"
 #include "sim/cluster/describe.h"
+#include "sim/cluster/node.h"
 
 namespace metalog::sim {
 
@@ -203,7 +204,7 @@ void Watcher::see(const wire::SnapshotPiece& piece) {
   std::string& bytes = snapshots_[piece.index];
   if (piece.offset_bytes == bytes.size()) bytes += piece.piece;
   if (bytes.size() != piece.total_bytes) return;
-  Result<State> state = State::from_snapshot(bytes);
+  Result<State> state = State::from_snapshot(bytes, next_release());
   if (!state) return evidence_.problem("a published snapshot doesn't load: ", state.failure().message);
   if (hashes_.try_emplace(state->index(), state->hash()).first->second != state->hash()) {
     return evidence_.problem("the snapshot at ", state->index(), " is of another metalog");

@@ -47,6 +47,34 @@ void Operator::start_change() {
   send();
 }
 
+void Operator::upgrade() {
+  if (finishing_) return;
+  if (cluster_.state().index() > MetaIndex()) {
+    const bool goes_back = random_.chance(0.15);
+    cluster_.install(goes_back ? this_release() : next_release());
+    if (!restart_an_outdated_loop() && !goes_back && idle()) {
+      plan_ = {wire::FinalizeCommand{next_release().newest}};
+      return send();
+    }
+  }
+  cluster_.world().scheduler().after(any_scale(random_, 1ms, 100ms), [this] { upgrade(); });
+}
+
+bool Operator::restart_an_outdated_loop() {
+  std::vector<Host*> outdated;
+  for (const Node& node : cluster_.nodes()) {
+    std::ranges::copy_if(node.loops, std::back_inserter(outdated), [](Host* loop) {
+      return loop->up() && loop->env().release != loop->options.release;
+    });
+  }
+  if (outdated.empty()) return false;
+  if (Host* loop = pick(random_, outdated); !loop->paused()) {
+    loop->crash();
+    loop->boot();
+  }
+  return true;
+}
+
 void Operator::finish() {
   finishing_ = true;
   if (cluster_.world().run_until([this] { return idle(); }, 30s)) return;

@@ -1,5 +1,5 @@
-// Someone who changes the cluster's members while the faults go on, one command at a time, and excuses the
-// storage nodes that one or two sequencers keep waiting for.
+// Someone who changes the cluster's members and upgrades it while the faults go on, one command at a time,
+// and excuses the storage nodes that one or two sequencers keep waiting for.
 #pragma once
 
 #include <deque>
@@ -15,6 +15,9 @@ class Operator {
 
   // Does nothing while an earlier change is under way.
   void start_change();
+  // Restarts one loop after another with the next release, perhaps going back for a while, and then
+  // finalizes.
+  void upgrade();
   // Starts no more changes. It is a problem if the one under way doesn't end.
   void finish();
 
@@ -23,6 +26,8 @@ class Operator {
   Member any_member(Role role);
   void replace(Role role);
   void excuse_awaited(const std::set<std::string>& awaited_before);
+  // False if every loop runs the release that is installed.
+  bool restart_an_outdated_loop();
   void send();
   void on_answer(const Answer& answer);
 

@@ -139,6 +139,8 @@ RunResult run_seed(const RunOptions& options) {
   }
   QuotaChanges quotas(cluster, options.seed);
   if (options.seed % 3 > 0 && options.seed / 3 % 3 == 0) quotas.begin();
+  if (options.seed % 7 == 0)
+    cluster.world().scheduler().after(any_scale(random, 1ms, 500ms), [&admin] { admin.upgrade(); });
   RunResult result;
   result.faults =
       work_under_faults(cluster, workload, options.mode == Mode::kCalm ? nullptr : &faults, random);

@@ -15,6 +15,7 @@ class Host::HostEnv final : public Env {
   HostEnv(Host& host, uint64_t seed)
       : Env(host.world_.cluster(), host.address_, BootId{host.random_.next() | 1}, seed), host_(host) {
     tuning = host.options.tuning;
+    release = host.options.release;
   }
 
   void introduce(const Member& member) override { host_.introduced_.insert(member.address()); }

@@ -28,6 +28,7 @@ void add_object_commands(CLI::App& app);
 void add_workflow_commands(CLI::App& app);
 void add_function_commands(CLI::App& app);
 void add_quota_commands(CLI::App& app);
+void add_upgrade_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 void add_bench_command(CLI::App& app);

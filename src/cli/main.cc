@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/words.h"
+#include "common/base/release.h"
 
 namespace metalog::cli {
 
@@ -20,7 +21,7 @@ namespace {
 
 int run(int argc, char** argv) {
   CLI::App app("Metalog: a distributed shared log for stateful functions", "metalog");
-  app.set_version_flag("--version", "metalog " METALOG_VERSION);
+  app.set_version_flag("--version", "metalog " + this_release().name);
   app.require_subcommand(1);
 
   add_local_commands(app);
@@ -37,6 +38,7 @@ int run(int argc, char** argv) {
   add_setup_commands(app);
   add_member_commands(app);
   add_quota_commands(app);
+  add_upgrade_command(app);
   add_backup_command(app);
   add_restore_command(app);
   try {

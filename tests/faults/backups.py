@@ -96,7 +96,7 @@ class Backups:
         """Call it once the recorders have ended."""
         tags = _tags_worth_reading(self._cluster.client.folder)
         for backup in self.kept:
-            _read_restored(self._cluster, backup, self._random.sample(tags, min(len(tags), _MOST_TAGS)))
+            read_restored(self._cluster, backup, self._random.sample(tags, min(len(tags), _MOST_TAGS)))
         log(f"{self._taken} backups, of which {len(self.kept)} were restored")
 
 
@@ -124,7 +124,7 @@ def restored(cluster: Cluster, backup: Backup) -> Iterator[metalog.Client]:
         run(binary, "down", "--dir", place)
 
 
-def _read_restored(cluster: Cluster, backup: Backup, tags: list[str]) -> None:
+def read_restored(cluster: Cluster, backup: Backup, tags: list[str]) -> None:
     with (
         restored(cluster, backup) as client,
         backup.folder.with_suffix(".history").open("w") as file,

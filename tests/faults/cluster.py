@@ -14,7 +14,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -61,7 +61,9 @@ class Node:
     host: int
     address: str
     disk: Disk
-    command: list[str | Path]
+    launcher: Sequence[str]
+    binary: Path
+    config: Path
     log_path: Path
     may_exit: bool = False
     _process: subprocess.Popen[bytes] | None = field(default=None, init=False)
@@ -69,6 +71,10 @@ class Node:
     @property
     def data(self) -> Path:
         return self.disk.path / "data"
+
+    @property
+    def command(self) -> list[str | Path]:
+        return [*self.launcher, self.binary, "node", "--config", self.config, "--name", self.name]
 
     def start(self) -> None:
         self.may_exit = False
@@ -137,16 +143,27 @@ class Cluster:
 
     def _add_node(self, name: str, role: str, own_disk: bool, held_ports: ExitStack) -> None:
         host = len(self.nodes) + 1
-        command: list[str | Path] = [self._binary, "node", "--config", self._config, "--name", name]
+        launcher = self.network.on_host(host) if self.sandboxed else []
         if self.sandboxed:
             self.network.add_host(host)
             address = f"{self.network.address(host)}:7400"
-            command = [*self.network.on_host(host), *command]
         else:
             listener = held_ports.enter_context(socket.create_server(("127.0.0.1", 0)))
             address = f"127.0.0.1:{listener.getsockname()[1]}"
         disk = Disk(self._folder / name, own_disk and role in DURABLE_ROLES)
-        self.nodes.append(Node(name, role, host, address, disk, command, self._folder / f"{name}.log"))
+        self.nodes.append(
+            Node(
+                name,
+                role,
+                host,
+                address,
+                disk,
+                launcher,
+                self._binary,
+                self._config,
+                self._folder / f"{name}.log",
+            )
+        )
 
     def _write_config(self, arguments: argparse.Namespace) -> None:
         (self._folder / "secret").touch(mode=0o600)
@@ -181,6 +198,10 @@ class Cluster:
             engine.terminate()
             engine.start()
         self.wait_until_healthy()
+
+    def run_commands_with(self, binary: Path) -> None:
+        self._binary = binary
+        self.client = replace(self.client, binary=binary)
 
     def endpoint(self, engine: Node) -> str:
         return f"tls://{engine.address}" if self.sandboxed else engine.address

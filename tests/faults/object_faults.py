@@ -13,7 +13,6 @@ import signal
 import subprocess
 import sys
 import threading
-import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -101,7 +100,7 @@ def use_calmly(client: metalog.Client) -> list[Call]:
 
 
 def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    rounds = random_faults.Rounds(cluster, random_faults.allowed_faults(cluster, arguments.only), arguments)
+    rounds = random_faults.Rounds(cluster, arguments)
     flags = dict(zip(cluster.client.target[::2], cluster.client.target[1::2], strict=True))
     client = metalog.Client(
         flags["--endpoint"], token=flags.get("--token"), ca_file=flags.get("--ca"), timeout=PATIENCE_S
@@ -114,9 +113,7 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
         ]
         backups = Backups(cluster, 1, arguments.seed)
         try:
-            end = time.monotonic() + arguments.seconds
-            while time.monotonic() < end:
-                rounds.run_one(backups.poll)
+            rounds.run(backups.poll)
             backups.finish()
         finally:
             closed.set()

@@ -34,17 +34,24 @@ class Rounds:
     """A round hits up to f storage nodes, a minority of the sequencers and some other nodes, at overlapping
     times. Then the cluster must heal by itself, so the damage of two rounds never adds up."""
 
-    def __init__(self, cluster: Cluster, allowed: set[Fault], arguments: argparse.Namespace) -> None:
+    def __init__(self, cluster: Cluster, arguments: argparse.Namespace) -> None:
         self.counts: Counter[str] = Counter()
         self._cluster = cluster
         self._random = Random(arguments.seed)
-        self._allowed = allowed
+        self._allowed = allowed_faults(cluster, arguments.only)
+        self._seconds: float = arguments.seconds
         self._longest: float = arguments.longest
         self._wide_share: float = arguments.wide
         self._scheduler = sched.scheduler()
 
-    def run_one(self, meanwhile: Callable[[], None]) -> None:
+    def run(self, meanwhile: Callable[[], None]) -> None:
         """Calls `meanwhile` often, while faults last."""
+        end = time.monotonic() + self._seconds
+        while time.monotonic() < end:
+            self.run_one(meanwhile)
+            meanwhile()
+
+    def run_one(self, meanwhile: Callable[[], None]) -> None:
         if self._random.random() < self._wide_share:
             self._plan_wide_fault()
         while self._scheduler.empty():
@@ -145,20 +152,22 @@ def parser_for(description: str) -> argparse.ArgumentParser:
     return parser
 
 
-def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    rounds = Rounds(cluster, allowed_faults(cluster, arguments.only), arguments)
+def run_faults(cluster: Cluster, arguments: argparse.Namespace, plot: type[Rounds] = Rounds) -> None:
+    rounds = plot(cluster, arguments)
     erasing = ["--erase"] if arguments.erase else []
     recorders = [
         Recorder(cluster.client, 2 * arguments.seed + index, arguments.rate // 2, *flags)
         for index, flags in enumerate([["--keep", str(arguments.keep)], erasing])
     ]
     backups = Backups(cluster, arguments.restores, arguments.seed)
+
+    def poll() -> None:
+        backups.poll()
+        for recorder in recorders:
+            recorder.require_running()
+
     try:
-        end = time.monotonic() + arguments.seconds
-        while time.monotonic() < end:
-            rounds.run_one(backups.poll)
-            for recorder in recorders:
-                recorder.require_running()
+        rounds.run(poll)
         backups.finish()
         for recorder in recorders:
             recorder.finish()

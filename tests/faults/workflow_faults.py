@@ -225,8 +225,10 @@ def await_ends(cluster: Cluster, client: metalog.Client, orders: Orders) -> None
         time.sleep(0.5)
 
 
-def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    rounds = random_faults.Rounds(cluster, random_faults.allowed_faults(cluster, arguments.only), arguments)
+def run_faults(
+    cluster: Cluster, arguments: argparse.Namespace, plot: type[random_faults.Rounds] = random_faults.Rounds
+) -> None:
+    rounds = plot(cluster, arguments)
     flags = dict(zip(cluster.client.target[::2], cluster.client.target[1::2], strict=True))
     client = metalog.Client(flags["--endpoint"], token=flags.get("--token"), ca_file=flags.get("--ca"))
     orders, numbers, closed = Orders(), itertools.count(), threading.Event()
@@ -257,9 +259,7 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
             pool.submit(operate),
         ]
         try:
-            end = time.monotonic() + arguments.seconds
-            while time.monotonic() < end:
-                rounds.run_one(load.require_running)
+            rounds.run(load.require_running)
             closed.set()
             for starter in starters:
                 starter.result()

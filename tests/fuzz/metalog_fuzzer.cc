@@ -92,7 +92,7 @@ void run(Bytes input) {
   }
   // Entries alone, whatever they are, must make a state that can be saved.
   if (loaded) return;
-  const Result<State> again = State::from_snapshot(state.snapshot());
+  const Result<State> again = State::from_snapshot(state.snapshot(), {.newest = ClusterVersion::max()});
   CHECK(again && again->snapshot() == state.snapshot());
 }
 

@@ -30,7 +30,7 @@ class Status(OperatorCase):
             return [node["name"] for node in nodes if node["up"] and node["role"] in ("engine", "relay")]
 
         eventually("all show, once each", lambda: up() == ["engine0", "engine1", "relay0", "relay1"])
-        self.assertRegex(self.from_afar().stdout, r"\nNODE +STATE +ADDRESS +SAFE TO STOP ")
+        self.assertRegex(self.from_afar().stdout, r"\nNODE +STATE +RELEASE +ADDRESS +SAFE TO STOP ")
         self.stop(self.healthy_nodes()["relay1"])
         self.await_complaint("nodes down or unhealthy (relay1)")
 

@@ -114,7 +114,7 @@ TEST(State, TakesOrRefusesAnyBodyWholeAndSurvivesSnapshots) {
       ASSERT_EQ(state.snapshot(), before);
       continue;
     }
-    Result<State> copy = State::from_snapshot(before);
+    Result<State> copy = State::from_snapshot(before, {.newest = ClusterVersion::max()});
     ASSERT_TRUE(copy->apply(entry).ok());
     ASSERT_EQ(copy->snapshot(), state.snapshot());
   }

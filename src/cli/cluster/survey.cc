@@ -7,6 +7,7 @@
 #include "server/node/probe.h"
 #include "server/node/spelling.h"
 #include "server/sequencer/founding_check.h"
+#include "server/sequencer/upgrade.h"
 
 namespace metalog {
 namespace {
@@ -71,6 +72,11 @@ Survey Survey::of(const Result<wire::ClusterStatus>& answer, const LocalCluster*
   }
   for (const Member& engine : cluster.additions.engines)
     survey.nodes.push_back({{.member = engine, .up = true}});
+  for (NodeSurvey& node : survey.nodes) {
+    for (const auto& [name, endpoint, release] : cluster.supplement.releases) {
+      if (name == node.status.member.name && endpoint == node.status.member.endpoint) node.release = release;
+    }
+  }
   if (local == nullptr) {
     for (const std::string& name : cluster.extras.absent_engines)
       survey.nodes.push_back({{.member = {.name = name, .role = Role::kEngine}}});
@@ -98,6 +104,12 @@ bool Survey::serving() const {
 
 bool Survey::is_crowded(ShardId shard) const {
   return std::ranges::binary_search(cluster.supplement.crowded_shards, shard);
+}
+
+std::optional<std::string> Survey::upgrade_waits_for() const {
+  const ClusterVersion newest = newest_version(cluster.supplement);
+  if (newest == cluster.supplement.version) return std::nullopt;
+  return obstacle_to_version(newest, cluster.supplement.releases);
 }
 
 std::vector<std::string> Survey::problems() const {

@@ -13,6 +13,7 @@ struct NodeSurvey {
   wire::NodeStatus status;
   bool member = false;
   bool unreachable = false;  // It is up, but others can't connect to it.
+  SoftwareRelease release;   // Empty if the leader doesn't know it.
   // These are known only for a local cluster.
   std::optional<pid_t> pid;
   std::string dir;
@@ -27,6 +28,8 @@ struct Survey {
   // Every shard takes appends.
   bool serving() const;
   bool is_crowded(ShardId shard) const;
+  // What `metalog upgrade finalize` would wait for, which may be nothing. Empty if no upgrade is under way.
+  std::optional<std::string> upgrade_waits_for() const;
   // What a person should look at. Empty if all is well.
   std::vector<std::string> problems() const;
 

@@ -15,6 +15,7 @@ Json json_of(const NodeSurvey& node) {
   const wire::NodeStatus& status = node.status;
   return {{"name", status.member.name},
           {"role", name_of(status.member.role)},
+          {"release", or_null(node.release.name)},
           {"pid", node.pid.value_or(0) > 0 ? Json(*node.pid) : Json()},
           {"dir", or_null(node.dir)},
           {"leader", status.leader},
@@ -78,9 +79,12 @@ Json list_of(const auto& items) {
 std::string format_json(const Survey& survey) {
   const wire::ClusterStatus& cluster = survey.cluster;
   const auto known = [&](uint64_t number) { return survey.silence.empty() ? Json(number) : Json(); };
+  const std::optional<std::string> upgrade = survey.upgrade_waits_for();
   const Json all{
       {"serving", survey.serving()},
       {"problems", survey.problems()},
+      {"cluster_version", known(cluster.supplement.version.value)},
+      {"upgrade", upgrade ? Json{{"ready", upgrade->empty()}, {"waiting_for", or_null(*upgrade)}} : Json()},
       {"term", known(cluster.term.value)},
       {"index", known(cluster.index.value)},
       {"tail", known(cluster.tail.value)},

@@ -48,8 +48,9 @@ std::string state_of(const NodeSurvey& node, bool heard) {
 
 Row row_of(const NodeSurvey& node, bool heard) {
   const wire::NodeStatus& status = node.status;
-  Row row{status.member.name, state_of(node, heard), node.pid ? text(*node.pid) : "", status.member.endpoint,
-          node.http};
+  Row row{status.member.name,     state_of(node, heard),
+          node.release.name,      node.pid ? text(*node.pid) : "",
+          status.member.endpoint, node.http};
   if (!node.member || status.member.role == Role::kRelay) return row;
   row.insert(row.end(), {status.safe_to_stop ? "yes" : "NO", text(status.lag)});
   if (status.member.role != Role::kStorage) return row;
@@ -114,7 +115,13 @@ std::string format_text(const Survey& survey, bool all_shards) {
   if (heard) {
     out += text("Tail ", cluster.tail,
                 cluster.trimmed_before > SeqNum(1) ? text(", trimmed before ", cluster.trimmed_before) : "",
-                ", ", cluster.shards.size(), " shards, f = ", int{cluster.f}, ", term ", cluster.term, ".\n");
+                ", ", cluster.shards.size(), " shards, f = ", int{cluster.f}, ", term ", cluster.term,
+                ", cluster version ", cluster.supplement.version, ".\n");
+    if (const auto obstacle = survey.upgrade_waits_for()) {
+      out += obstacle->empty()
+                 ? "Every node runs the new release. `metalog upgrade finalize` ends the upgrade.\n"
+                 : text("An upgrade is under way. Finalizing it waits for ", *obstacle, ".\n");
+    }
     if (const auto restore = cluster.supplement.restore)
       out += text("Last restore: ", format_restore_id(*restore), ".\n");
     const std::string retention = format_retention(cluster.additions.policy.retention);
@@ -130,7 +137,7 @@ std::string format_text(const Survey& survey, bool all_shards) {
   }
   if (survey.workflows) out += line_of(*survey.workflows);
   std::vector<Row> nodes{
-      {"NODE", "STATE", "PID", "ADDRESS", "HTTP", "SAFE TO STOP", "LAG", "PRIMARY", "STORED"}};
+      {"NODE", "STATE", "RELEASE", "PID", "ADDRESS", "HTTP", "SAFE TO STOP", "LAG", "PRIMARY", "STORED"}};
   for (const NodeSurvey& node : survey.nodes) nodes.push_back(row_of(node, heard));
   std::vector<Row> shards{{"SHARD", "EPOCH", "RECORDS", "PRIMARY", "REPLICAS", "PROBLEM"}};
   for (const wire::ShardStatus& shard : cluster.shards) {

@@ -12,6 +12,7 @@
 #include "common/actor/queue_delay.h"
 #include "common/actor/trace.h"
 #include "common/base/random.h"
+#include "common/base/release.h"
 #include "common/base/text.h"
 #include "common/wire/member.h"
 
@@ -86,6 +87,7 @@ class Env {
   // stay awake for it.
   bool awaits_answer = false;
   Random random;
+  SoftwareRelease release = this_release();  // The simulator gives its nodes different ones.
   Tuning tuning;
   Outbox outbox;
   Frames frames{self, tuning};

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 1s;
 
+// The cluster's version follows, unless it is the first.
 struct Label {
   Address loop{};
   std::string node_name;
@@ -40,31 +41,37 @@ Status check_role_of_files(Env& env) {
 Result<FolderOwner> FolderOwner::read(Env& env) {
   const Result<std::string> content = read_small_file(env.disk(), kFile, format_of(env));
   if (!content && !is_missing_or_damaged(env, content.failure())) return content.failure();
-  const std::optional<Label> label = content ? decode<Label>(*content) : std::nullopt;
-  if (!label) {
+  Bytes rest = content ? Bytes(*content) : Bytes();
+  Label label;
+  ClusterVersion version = kFirstClusterVersion;
+  if (!take(rest, label) || (!rest.empty() && !take(rest, version))) {
     if (Status status = check_role_of_files(env); !status) return status.failure();
-  } else if (label->loop != env.self) {
-    const char* role = role_of(label->loop) == Role::kSequencer ? "the sequencer " : "the storage node ";
-    return not_ours(text(role, label->node_name, " (loop ", int{loop_of(label->loop)}, ")"));
+    return FolderOwner(env, ClusterVersion());
   }
-  return FolderOwner(env, label.has_value());
+  if (label.loop != env.self) {
+    const char* role = role_of(label.loop) == Role::kSequencer ? "the sequencer " : "the storage node ";
+    return not_ours(text(role, label.node_name, " (loop ", int{loop_of(label.loop)}, ")"));
+  }
+  if (Status status = env.release.check_supports(version); !status) return status.failure();
+  return FolderOwner(env, version);
 }
 
-void FolderOwner::claim(const std::string& node_name) {
-  if (labelled_ || env_->now < claim_at_) return;
+void FolderOwner::claim(const std::string& node_name, ClusterVersion version) {
+  if (env_->now < claim_at_) return;
   const bool is_first = std::exchange(claim_at_, kNever) == Time{};
   auto status = std::make_shared<Status>();
   Env& env = *env_;
-  env.disk().start_job(
-      [&disk = env.disk(), format = format_of(env), label = encoded(Label{env.self, node_name}), status] {
-        *status = replace_small_file(disk, kFile, format, label);
-      },
-      [this, &env, status, is_first] {
-        labelled_ = status->ok();
-        claim_at_ = env.now + kRetryDelay;
-        if (!*status && is_first)
-          env.log(Severity::kWarning, "can't label its folder: " + status->failure().message);
-      });
+  std::string label = encoded(Label{env.self, node_name});
+  if (version > kFirstClusterVersion) label += encoded(version);
+  env.disk().start_job([&disk = env.disk(), format = format_of(env), label,
+                        status] { *status = replace_small_file(disk, kFile, format, label); },
+                       [this, &env, status, is_first, version] {
+                         if (*status) version_ = version;
+                         claim_at_ = env.now + kRetryDelay;
+                         if (!*status && is_first)
+                           env.log(Severity::kWarning,
+                                   "can't label its folder: " + status->failure().message);
+                       });
 }
 
 }  // namespace metalog

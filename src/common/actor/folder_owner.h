@@ -11,19 +11,21 @@ class FolderOwner {
   static constexpr const char* kFile = "owner";
 
   // Blocking, and called before anything else touches the folder. Fails with EPROTO if the folder belongs to
-  // another loop, node, role or cluster.
+  // another loop, node, role or cluster, or if this release is too old for it.
   static Result<FolderOwner> read(Env& env);
 
   // False if the folder is new, its label is damaged, or a release without labels wrote it.
-  bool labelled() const { return labelled_; }
-  // Labels an unlabelled folder in the background. If that fails, a call a while later tries again.
-  void claim(const std::string& node_name);
+  bool labelled() const { return version_ != ClusterVersion(); }
+  // The cluster's version as the label has it, or zero.
+  ClusterVersion version() const { return version_; }
+  // Labels the folder in the background. If that fails, a call a while later tries again.
+  void claim(const std::string& node_name, ClusterVersion version);
 
  private:
-  FolderOwner(Env& env, bool labelled) : env_(&env), labelled_(labelled) {}
+  FolderOwner(Env& env, ClusterVersion version) : env_(&env), version_(version) {}
 
   Env* env_;
-  bool labelled_;
+  ClusterVersion version_;
   Time claim_at_{};  // It is kNever during an attempt.
 };
 

@@ -1,6 +1,7 @@
 // Commands to the leading sequencer, which an engine passes on for a client. Each is idempotent.
 #pragma once
 
+#include "common/base/release.h"
 #include "common/wire/client.h"
 #include "common/wire/member.h"
 #include "common/wire/policy.h"
@@ -14,7 +15,7 @@ struct TrimCommand {
   bool forget = false;
 };
 
-// Its result is an encoded ClusterStatus.
+// Its result is an encoded ClusterStatus, of this version or else of the newest that the leader knows.
 struct StatusCommand {
   uint8_t version = 4;
 };
@@ -59,8 +60,13 @@ struct DatedChange {
   std::variant<AddCommand, DrainCommand, RemoveCommand, ReplaceCommand> change;
 };
 
+// Raises the cluster's version once every node supports that. Its result is an encoded Completion.
+struct FinalizeCommand {
+  ClusterVersion version;
+};
+
 using Command = std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand,
-                             EraseCommand, ReplaceCommand, DatedChange, QuotaCommand, UseReport>;
+                             EraseCommand, ReplaceCommand, DatedChange, QuotaCommand, UseReport, FinalizeCommand>;
 
 struct Completion {
   bool done = false;
@@ -141,6 +147,12 @@ struct StatusExtras {
   std::vector<std::string> absent_engines;  // That the leader's file names.
 };
 
+struct NodeRelease {
+  std::string node;
+  std::string endpoint;     // Engines may share a name.
+  SoftwareRelease release;  // Empty if the leader doesn't know it.
+};
+
 // An answer of version 3 ends before this.
 struct StatusSupplement {
   Duration id_window{};                  // The leader's.
@@ -148,6 +160,8 @@ struct StatusSupplement {
   // In order. They are under-replicated because one failure domain has too many of their replicas.
   std::vector<ShardId> crowded_shards;
   std::vector<QuotaStatus> quotas;
+  ClusterVersion version;
+  std::vector<NodeRelease> releases;
 };
 
 struct ClusterStatus {

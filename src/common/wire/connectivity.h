@@ -1,6 +1,7 @@
 // How loops find out whom they can reach, and tell the leading sequencer.
 #pragma once
 
+#include "common/base/release.h"
 #include "common/wire/consent.h"
 #include "common/wire/member.h"
 #include "common/wire/message.h"
@@ -27,8 +28,7 @@ struct NotLeading {
   std::string obstacle;  // To an election, other than too few votes. For a person.
 };
 
-// Toward the leading sequencer, whenever it changes and every kPresenceInterval. A storage loop or
-// a sequencer is heard anyway, so it sends this only to complain and to take that back.
+// Toward the leading sequencer, whenever it changes and every kPresenceInterval.
 struct Presence {
   static constexpr uint8_t kType = 82;
   Address loop{};
@@ -36,6 +36,8 @@ struct Presence {
   std::vector<Address> unreachable;  // Members' loops that it fails to connect to, in rising order.
   std::string mistake;               // In its configuration, for a person.
   bool bypassed = false;             // An engine or a relay that sends no requests to replicas itself.
+  BootId boot{};
+  SoftwareRelease release;
 };
 
 // From a relay toward the leading sequencer, in a large cluster: its connection to a storage loop, whose

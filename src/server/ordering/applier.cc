@@ -1,5 +1,7 @@
 #include "server/ordering/applier.h"
 
+#include <cerrno>
+
 namespace metalog {
 namespace {
 
@@ -45,6 +47,8 @@ void Applier::apply(Bytes entry) {
   if (halted_) return;
   const Result<Change> change = state_.apply(entry);
   if (!change) return halt_on_other_history(change.failure().message);
+  if (const Status known = env_.release.check_supports(state_.version()); !known)
+    return halt(known.failure().message);
   if (!change->only_cut && outlives_a_restore(state_.index() - 1, state_)) return;
   CHECK(state_.tail() >= change->tail_before);
   tails_[state_.index().value % tails_.size()] = state_.tail();
@@ -73,7 +77,8 @@ void Applier::on_piece(Address from, const wire::SnapshotPiece& piece) {
 }
 
 void Applier::install(Bytes snapshot) {
-  Result<State> next = State::from_snapshot(snapshot);
+  Result<State> next = State::from_snapshot(snapshot, env_.release);
+  if (!next && next.failure().error_number == EPROTO) return halt(next.failure().message);
   if (!next) return env_.log(Severity::kWarning, text("ignoring a snapshot: ", next.failure().message));
   if (next->index() <= state_.index() || halted_) return;
   if (state_.origin() != 0 &&
@@ -92,8 +97,7 @@ void Applier::install(Bytes snapshot) {
 // What it has applied may all be in the backup. But its sockets may hold requests that name later numbers.
 bool Applier::outlives_a_restore(MetaIndex applied, const State& next) {
   if (applied == MetaIndex() || !next.incarnations().restored_after(applied)) return false;
-  halted_ = true;
-  env_.halt("the cluster was restored from a backup while this node ran: start it again");
+  halt("the cluster was restored from a backup while this node ran: start it again");
   return true;
 }
 
@@ -116,11 +120,13 @@ void Applier::ask_now(Address source) {
   unanswered_ = 0;
 }
 
+void Applier::halt(const std::string& reason) {
+  if (!std::exchange(halted_, true)) env_.halt(reason);
+}
+
 void Applier::halt_on_other_history(const std::string& evidence) {
-  if (std::exchange(halted_, true)) return;
-  env_.halt(text("the sequencers' metalog differs from the one that this node has applied up to entry ",
-                 state_.index(), ": ", evidence,
-                 ". If they were restored from a backup, start this node again"));
+  halt(text("the sequencers' metalog differs from the one that this node has applied up to entry ",
+            state_.index(), ": ", evidence, ". If they were restored from a backup, start this node again"));
 }
 
 SeqNum Applier::tail_at(MetaIndex index) const {

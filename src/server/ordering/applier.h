@@ -34,6 +34,7 @@ class Applier {
   // Halts, and is false, if it has applied that entry in another incarnation. A later entry is checked when
   // it comes.
   [[nodiscard]] bool check_incarnation(MetaIndex index, IncarnationId incarnation);
+  void halt(const std::string& reason);
   void halt_on_other_history(const std::string& evidence);
   Time poll();
 

@@ -49,7 +49,7 @@ Connectivity::Connectivity(Env& env, const State& state, Upstream& upstream, con
       seeds_(seeds),
       anchored_(anchored),
       next_guide_(hash64(encoded(env.self))),
-      presence_{env.self, std::move(engine)} {
+      presence_{.loop = env.self, .engine = std::move(engine), .boot = env.boot, .release = env.release} {
   add_guides(guides_, seeds, env.self);
 }
 
@@ -168,7 +168,6 @@ void Connectivity::tell_leader() {
   if (role_of(env_.self) == Role::kEngine && presence_.engine.role != Role::kEngine) return;
   const bool passes_relays_by = upstream_.has_relays() && upstream_.gateway() == Address();
   if (!std::exchange(passes_relays_by_, passes_relays_by) && passes_relays_by) doubt_storage();
-  const bool complained = !presence_.unreachable.empty();
   presence_.unreachable.clear();
   for (const auto& [loop, doubt] : doubts_) {
     if (doubt.failures >= kFailuresToComplain) presence_.unreachable.push_back(loop);
@@ -176,8 +175,7 @@ void Connectivity::tell_leader() {
   const bool complains = !presence_.unreachable.empty();
   unreachable_shards_ = complains ? count_unreachable_shards() : 0;
   presence_.bypassed = role_of(env_.self) == Role::kEngine ? upstream_.through_relay() : !reaches_storage();
-  const bool repeats = complains || role_of(env_.self) != Role::kStorage;
-  if (repeats || complained) env_.send(upstream_.current(), presence_);
+  env_.send(upstream_.current(), presence_);
   tell_at_ = env_.now + wire::kPresenceInterval;
 }
 

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/base/release.h"
 #include "common/wire/codec.h"
 #include "common/wire/erasure.h"
 #include "common/wire/member.h"
@@ -152,6 +153,11 @@ struct QuotaUse {
   std::vector<TenantBytes> held;
 };
 
+// Raises the cluster's version. Later entries may be of kinds that older releases don't know.
+struct Upgrade {
+  ClusterVersion version;
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
@@ -161,7 +167,7 @@ using Entry =
     std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges, entry::Membership,
                  entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit, entry::Tick,
                  entry::Declaration, entry::NewIncarnation, entry::OldErase, entry::Erase, entry::LinksClosed,
-                 entry::WindowTick, entry::SetQuota, entry::QuotaUse>;
+                 entry::WindowTick, entry::SetQuota, entry::QuotaUse, entry::Upgrade>;
 
 struct EntryHeader {
   uint64_t hash = 0;

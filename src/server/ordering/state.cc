@@ -251,6 +251,12 @@ bool State::take_in(const entry::WindowTick& tick) {
   return true;
 }
 
+bool State::take_in(const entry::Upgrade& upgrade) {
+  if (upgrade.version <= version_) return false;
+  version_ = upgrade.version;
+  return true;
+}
+
 bool State::take_in(const entry::Declaration& declaration) {
   std::erase_if(policies_.declarations,
                 [&](const entry::Declaration& old) { return old.boot.address == declaration.boot.address; });

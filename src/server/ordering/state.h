@@ -97,7 +97,11 @@ class State {
   // then, takes abridged entries too, and can make no snapshot.
   void stop_keeping_seq_ranges();
   std::string snapshot() const;
-  static Result<State> from_snapshot(Bytes snapshot);
+  // Fails with EPROTO if the release is too old for it.
+  static Result<State> from_snapshot(Bytes snapshot, const SoftwareRelease& reader = this_release());
+
+  // Whoever applies an entry that raises it past its own release's must halt.
+  ClusterVersion version() const { return version_; }
 
   // Zero until the first entry, which founds the cluster. Until then there are no shards and no members.
   MetaIndex index() const { return index_; }
@@ -198,6 +202,7 @@ class State {
   bool take_in(const entry::WindowTick& tick);
   bool take_in(const entry::SetQuota& entry);
   bool take_in(const entry::QuotaUse& use);
+  bool take_in(const entry::Upgrade& upgrade);
 
   bool trims_are_in_order() const;
   bool fits(const entry::Cut& cut) const;
@@ -205,6 +210,7 @@ class State {
   bool set_slots(const std::vector<ShardId>& pattern, size_t shard_count);
   void set_boot(const entry::Boot& boot);
 
+  ClusterVersion version_ = kFirstClusterVersion;
   MetaIndex index_;
   uint64_t hash_ = 0;
   uint64_t origin_ = 0;

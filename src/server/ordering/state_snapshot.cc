@@ -8,6 +8,12 @@
 namespace metalog {
 namespace {
 
+// It comes first, except at the first version, so a release can refuse a snapshot that it couldn't parse.
+struct VersionImage {
+  MetaIndex mark = MetaIndex::max();  // No Image begins with that.
+  ClusterVersion version;
+};
+
 struct ShardImage {
   Address primary{};
   BootId primary_boot{};
@@ -90,18 +96,23 @@ std::string State::snapshot() const {
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
                             shard.ordered, shard.epochs, pack_seq_ranges(shard.seq_ranges)});
   }
-  const std::string content = encoded(image) + encoded(additions) + encoded(erasures_.packed()) +
+  const std::string version =
+      version_ > kFirstClusterVersion ? encoded(VersionImage{.version = version_}) : "";
+  const std::string content = version + encoded(image) + encoded(additions) + encoded(erasures_.packed()) +
                               encoded(links) + encoded(tag_hash_version_) + encoded(lengths_at_trim) +
                               encoded(id_window_) + encoded(quotas_);
   return content + encoded(hash64(content));
 }
 
-Result<State> State::from_snapshot(Bytes snapshot) {
+Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader) {
   const Failure damaged{"the metalog's snapshot is damaged"};
   if (snapshot.size() < sizeof(uint64_t)) return damaged;
   const Bytes content = snapshot.substr(0, snapshot.size() - sizeof(uint64_t));
   if (load<uint64_t>(snapshot.data() + content.size()) != hash64(content)) return damaged;
   Bytes rest = content;
+  VersionImage versioned{.version = kFirstClusterVersion};
+  if (rest.starts_with(encoded(versioned.mark)) && !take(rest, versioned)) return damaged;
+  if (Status known = reader.check_supports(versioned.version); !known) return known.failure();
   std::optional<Image> image(std::in_place);
   if (!take(rest, *image)) return damaged;
   std::optional<Additions> additions(std::in_place);
@@ -127,6 +138,7 @@ Result<State> State::from_snapshot(Bytes snapshot) {
   if (!state.set_slots(image->slot_pattern, image->shards.size())) return damaged;
   if (!is_tag_hash_version(tag_hash_version)) return damaged;
   state.tag_hash_version_ = tag_hash_version;
+  state.version_ = std::max(versioned.version, kFirstClusterVersion);
   state.index_ = image->index;
   state.hash_ = image->hash;
   state.origin_ = image->origin;

@@ -4,6 +4,7 @@
 
 #include "server/sequencer/member_check.h"
 #include "server/sequencer/status.h"
+#include "server/sequencer/upgrade.h"
 
 namespace metalog {
 namespace {
@@ -117,14 +118,15 @@ Admin::Answer Admin::run(const wire::TrimCommand& command) {
 }
 
 Admin::Answer Admin::run(const wire::StatusCommand& command) {
-  if (command.version < 1 || command.version > wire::StatusCommand().version)
-    return refusal("this version of status is unknown");
+  if (command.version < 1) return refusal("this version of status is unknown");
   wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
   add_attendance(raft_.tip(), progress_.attendance(), status);
   status.extras = {first_shard_down(raft_.tip(), progress_), absent_engines(options_.engines, status)};
   status.supplement.id_window = options_.id_window;
   status.supplement.quotas = quota_keeper_.list().quotas;
   status.supplement.restore = raft_.tip().incarnations().last_restore();
+  status.supplement.version = raft_.log().committed().version();
+  status.supplement.releases = releases_of_nodes(raft_.tip(), progress_.attendance());
   std::string result = encoded(status);
   if (command.version <= 3) result.resize(result.size() - encoded_size(status.supplement));
   if (command.version <= 2) result.resize(result.size() - encoded_size(status.extras));
@@ -145,6 +147,15 @@ Admin::Answer Admin::run(const wire::QuotaCommand& command) {
     }
   }
   return {.result = encoded(quota_keeper_.list())};
+}
+
+Admin::Answer Admin::run(const wire::FinalizeCommand& command) {
+  if (command.version <= raft_.tip().version()) return done();
+  const Attendance& attendance = progress_.attendance();
+  if (!attendance.is_complete()) return waiting_for("the new leader to hear every node");
+  std::string obstacle = obstacle_to_version(command.version, releases_of_nodes(raft_.tip(), attendance));
+  if (obstacle.empty()) raft_.propose(entry::Upgrade{command.version});
+  return waiting_for(std::move(obstacle));
 }
 
 Admin::Answer Admin::run(const wire::AddCommand& command) {

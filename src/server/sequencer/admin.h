@@ -55,6 +55,7 @@ class Admin {
   Answer run(const wire::ReplaceCommand& command);
   Answer run(const wire::DatedChange& command);
   Answer run(const wire::QuotaCommand& command);
+  Answer run(const wire::FinalizeCommand& command);
   std::optional<std::string> obstacle_to(const Member& newcomer) const;
   // Refuses the change if it would cost a shard one of its replicas.
   std::optional<Answer> refuse_shrinking(const entry::Membership& next, const std::vector<Pin>& pins) const;

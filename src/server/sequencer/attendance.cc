@@ -51,6 +51,11 @@ void Attendance::expire() {
   }
 }
 
+const wire::Presence* Attendance::find(Address loop) const {
+  const auto found = heard_.find(loop);
+  return found == heard_.end() ? nullptr : &found->second.presence;
+}
+
 bool Attendance::has_engine(const std::function<bool(const wire::Presence&)>& fits) const {
   for (auto next = heard_.lower_bound(make_address(Role::kEngine, 0));
        next != heard_.end() && role_of(next->first) == Role::kEngine; ++next) {

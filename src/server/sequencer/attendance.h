@@ -1,4 +1,4 @@
-// Which engines and relays the leader has lately heard of, and which members' loops they fail to connect to.
+// Which loops the leader has lately heard of, and which members' loops they fail to connect to.
 #pragma once
 
 #include <functional>
@@ -19,6 +19,10 @@ class Attendance {
   void expire();
 
   bool present(Address loop) const { return heard_.contains(loop); }
+  // Null if it isn't present.
+  const wire::Presence* find(Address loop) const;
+  // It has listened for long enough to have heard every loop that reaches it.
+  bool is_complete() const { return clock_.now() - since_ > 2 * wire::kPresenceInterval; }
   bool has_engine(const std::function<bool(const wire::Presence&)>& fits = nullptr) const;
   // How many loops fail to connect to this one.
   size_t complaints(Address loop) const;
@@ -48,6 +52,7 @@ class Attendance {
   };
 
   const AwakeClock& clock_;
+  const Time since_ = clock_.now();
   std::map<Address, Heard> heard_;
   std::map<Address, Count> complaints_;  // None is zero.
   Count present_;

@@ -58,14 +58,13 @@ void SequencerPresence::greet_members(const State& state) {
 
 void SequencerPresence::tell(const Member& self) {
   const State& state = raft_.log().committed();
-  const bool complained = !std::exchange(told_.unreachable, {}).empty();
+  told_.unreachable.clear();
   for (const auto& [sequencer, heard_at] : heard_at_) {
     if (clock_.now() - heard_at >= kUnreachableAfter) told_.unreachable.push_back(sequencer);
   }
   const std::string mistake =
       founding_dispute(self.name + "'s configuration", options_, state.shard_count(), state.f());
   if (std::exchange(told_.mistake, mistake) != mistake) env_.log(Severity::kWarning, mistake);
-  if (!complained && told_.unreachable.empty() && mistake.empty()) return;
   for (const Address sequencer : raft_.sequencers()) env_.send(sequencer, told_);
 }
 

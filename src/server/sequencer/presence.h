@@ -1,6 +1,6 @@
-// What a sequencer tells whichever of them leads, for `status`: the mistakes in its file, and the other
-// sequencers that it doesn't hear. Followers have nothing else to say to each other until the leader is gone,
-// and then it is too late to find a cut link.
+// What a sequencer tells whichever of them leads, for `status`: its release, the mistakes in its file, and
+// the other sequencers that it doesn't hear. Followers have nothing else to say to each other until the
+// leader is gone, and then it is too late to find a cut link.
 #pragma once
 
 #include <map>
@@ -34,7 +34,7 @@ class SequencerPresence {
   const raft::Raft& raft_;
   const SequencerOptions& options_;
   std::map<Address, Time> heard_at_;  // The other sequencers.
-  wire::Presence told_{env_.self};
+  wire::Presence told_{.loop = env_.self, .boot = env_.boot, .release = env_.release};
   Time poll_at_{};
 };
 

@@ -134,8 +134,9 @@ class Sequencer final : public Actor {
 
   // Another sequencer's files are no worse than an old disk. But a node that isn't a member may be misnamed.
   void claim_folder() {
-    if (owner_->labelled() || !raft_.voter()) return;
-    if (const Member* self = log_.committed().member_at(env_.self)) owner_->claim(self->name);
+    const State& state = log_.committed();
+    if (owner_->version() >= state.version() || !raft_.voter()) return;
+    if (const Member* self = state.member_at(env_.self)) owner_->claim(self->name, state.version());
   }
 
   Time give_up() {

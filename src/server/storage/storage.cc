@@ -96,7 +96,7 @@ class Storage final : public Actor, private Feed::Listener {
     context_.next_turn = kNever;
     context_.followers_are_read = gateway_.in_use();
     if (registered_) {
-      if (!owner_.labelled()) claim_folder();
+      if (owner_.version() < feed_.state().version()) claim_folder();
       checkpointer_.note_progress();
       context_.anchored_erasures = std::max(anchor_.erasures(), context_.purged);
       if (tail_check_.poll()) scheduler_.wake_all();
@@ -194,7 +194,8 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void claim_folder() {
-    if (const Member* member = feed_.state().member_at(env_.self)) owner_.claim(member->name);
+    if (const Member* member = feed_.state().member_at(env_.self))
+      owner_.claim(member->name, feed_.state().version());
   }
 
   AtStake at_stake() const { return at_stake_in(owner_, anchor_); }

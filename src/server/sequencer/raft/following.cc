@@ -1,5 +1,6 @@
 // A sequencer that takes entries from a leader.
 #include <algorithm>
+#include <cerrno>
 
 #include "server/sequencer/raft/raft.h"
 
@@ -79,7 +80,8 @@ void Raft::on_snapshot(Address from, const Snapshot& snapshot) {
   snapshot_ += snapshot.piece;
   if (snapshot_.size() < snapshot.total_bytes) return;
   // Its checksum fails if the pieces are of two snapshots.
-  Result<State> state = State::from_snapshot(std::exchange(snapshot_, {}));
+  Result<State> state = State::from_snapshot(std::exchange(snapshot_, {}), env_.release);
+  if (!state && state.failure().error_number == EPROTO) return env_.halt(state.failure().message);
   if (!state || state->index() <= log_.commit()) return;
   const State& own = log_.committed();
   if (own.index() > MetaIndex() && (state->origin() != own.origin() || state->has_parted_from(own.lineage())))

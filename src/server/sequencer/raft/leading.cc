@@ -24,6 +24,7 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
   office_->followers.set_members(sequencers_);
   if (log_.last() == MetaIndex()) {
     propose(setup_.founding());
+    if (env_.release.newest > kFirstClusterVersion) propose(entry::Upgrade{env_.release.newest});
   } else if (!elected_by_all.empty()) {
     // Every restore ends in an election by all. This goes first, so that no voter's log lacks it.
     propose(entry::NewIncarnation{id_for_election(env_.random.next())});

@@ -1,6 +1,7 @@
 #include "server/sequencer/raft/log.h"
 
 #include <algorithm>
+#include <cerrno>
 
 namespace metalog::raft {
 namespace {
@@ -20,7 +21,7 @@ struct Body {
 }  // namespace
 
 Log::Log(Env& env, LogOptions options)
-    : options_(options), file_(env, options.file_bytes, [this] {
+    : release_(env.release), options_(options), file_(env, options.file_bytes, [this] {
         CHECK(!in_flight_.empty() && in_flight_.front().term >= durable_.term);
         durable_ = in_flight_.front();
         in_flight_.pop_front();
@@ -30,11 +31,12 @@ Log::Log(Env& env, LogOptions options)
 Status Log::recover() {
   const Result<LogFile::Bodies> bodies = file_.recover();
   if (!bodies) return bodies.failure();
-  bool replays = true;
+  Status replayed;
   for (const std::string& body : bodies->in_sequence) {
-    replays = replays && replay(body);
-    if (!replays) add_to_salvage(body);
+    if (replayed) replayed = replay(body);
+    if (!replayed) add_to_salvage(body);
   }
+  if (!replayed && replayed.failure().error_number == EPROTO) return replayed;
   for (const std::string& body : bodies->others) add_to_salvage(body);
   durable_ = written_ = {term_, last()};
   return {};
@@ -50,25 +52,31 @@ void Log::add_to_salvage(Bytes bytes) {
   }
 }
 
-bool Log::replay(Bytes bytes) {
+Status Log::replay(Bytes bytes) {
+  const Failure unfit{"a chunk doesn't continue the metalog"};
   const std::optional<Body> body = decode<Body>(bytes);
-  if (!body) return false;
+  if (!body) return unfit;
   term_ = body->term;
   if (!body->snapshot.empty()) {
-    Result<State> state = State::from_snapshot(body->snapshot);
-    if (!state) return false;
+    Result<State> state = State::from_snapshot(body->snapshot, release_);
+    if (!state) return state.failure();
     install(std::move(*state));
   }
-  if (body->first <= commit() || body->first > last() + 1) return false;
+  if (body->first <= commit() || body->first > last() + 1) return unfit;
   MetaIndex index = body->first;
   for (const Bytes entry : body->entries) {
-    if (!put(index, entry)) return false;
+    if (!put(index, entry)) return unfit;
     ++index;
   }
   while (commit() < std::min(body->commit, last())) {
-    if (!commit_next()) return false;
+    if (Status status = commit_next(); !status) return status;
   }
-  return true;
+  return {};
+}
+
+Status Log::apply_next(State& state) const {
+  if (const Result<Change> change = state.apply(at(state.index() + 1)); !change) return change.failure();
+  return release_.check_supports(state.version());
 }
 
 std::optional<Entry> Log::change_at(MetaIndex index) const {
@@ -78,7 +86,7 @@ std::optional<Entry> Log::change_at(MetaIndex index) const {
 Result<State> Log::tip() const {
   State tip = committed_;
   while (tip.index() < last()) {
-    if (const Result<Change> change = tip.apply(at(tip.index() + 1)); !change) return change.failure();
+    if (const Status status = apply_next(tip); !status) return status.failure();
   }
   return tip;
 }
@@ -123,11 +131,7 @@ bool Log::put(MetaIndex index, Bytes entry) {
   return true;
 }
 
-Status Log::commit_next() {
-  const Result<Change> change = committed_.apply(at(commit() + 1));
-  if (!change) return change.failure();
-  return {};
-}
+Status Log::commit_next() { return apply_next(committed_); }
 
 void Log::install(State state) {
   forget_writes_after(commit());

@@ -72,13 +72,15 @@ class Log {
     MetaIndex last;
   };
 
-  bool replay(Bytes body);
+  Status replay(Bytes body);
+  Status apply_next(State& state) const;
   void add_to_salvage(Bytes body);
   // Empty for a cut.
   std::optional<Entry> change_at(MetaIndex index) const;
   void forget_writes_after(MetaIndex index);
   void drop_old_entries();
 
+  const SoftwareRelease& release_;
   const LogOptions options_;
   LogFile file_;
   Term term_;
