@@ -70,7 +70,7 @@ Channel& Generator::detour(const Outlet& outlet) {
 }
 
 client::Milliseconds Generator::patience(Time now) const {
-  if (plan_.settings.burst_rate > 0) return plan_.settings.client.timeout;
+  if (plan_.settings.calls_may_fail()) return plan_.settings.client.timeout;
   if (plan_.end == kNever) return kUntimedPatience;
   return std::chrono::ceil<client::Milliseconds>(plan_.end + kGrace - now);
 }
@@ -107,7 +107,9 @@ void Generator::on_alarm() {
 }
 
 void Generator::admit_arrivals(Time now) {
+  if (plan_.stop.stop_requested()) next_arrival_ = kNever;
   for (; next_arrival_ <= now && next_arrival_ < plan_.end; next_arrival_ += gap_after(next_arrival_)) {
+    meter_.note_arrival(next_arrival_);
     if (!idle_.empty()) {
       Function& function = *idle_.back();
       idle_.pop_back();

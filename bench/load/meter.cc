@@ -33,8 +33,15 @@ TickCounts& Meter::tick_at(Time time) { return grown_to(results_.timeline, (time
   (work == Work::kRead ? latencies.read : append).add(wait);
 }
 
+void Meter::note_arrival(Time due) {
+  if (is_measured(due)) ++tick_at(due).arrivals;
+}
+
 void Meter::note_step(const Timing& span) {
-  if (is_measured(span.began)) latencies_of(span).step.add(span.ended - span.began);
+  if (is_measured(span.began)) {
+    latencies_of(span).step.add(span.ended - span.began);
+    if (span.ended - span.began <= kLateAfter) ++tick_at(span.began).timely;
+  }
   if (span.ended >= plan_.begin) ++tick_at(span.ended).steps;
   if (!is_measured(span.ended)) return;
   ++results_.totals.steps;

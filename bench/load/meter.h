@@ -19,6 +19,7 @@ class Meter {
   explicit Meter(const Plan& plan) : plan_(plan), window_(from_seconds(plan.settings.window_seconds)) {}
 
   void note_operation(Work work, const Timing& span);
+  void note_arrival(Time due);
   void note_step(const Timing& span);
   void note_records(size_t count, Time now);
   void note_error(const client::Error& error, Time now);

@@ -88,7 +88,8 @@ Status set_times(Plan& plan) {
   plan.start_unix_ns = unix_start.count();
   plan.start = now + (unix_start - unix_now);
   plan.begin = plan.start + warmup;
-  plan.end = is_timed(settings.job) ? plan.begin + from_seconds(settings.seconds) : kNever;
+  plan.end =
+      is_timed(settings.job) && !settings.until_signal ? plan.begin + from_seconds(settings.seconds) : kNever;
   return {};
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <stop_token>
 
 #include "bench/load/settings.h"
 #include "common/base/result.h"
@@ -43,9 +44,10 @@ struct Plan {
   uint64_t tail_at_start = 0;
   size_t threads = 1;
   uint64_t start_unix_ns = 0;
-  Time start;  // Of the warm-up.
-  Time begin;  // Of the measured time.
-  Time end;    // kNever for a job that ends when its work is done.
+  Time start;             // Of the warm-up.
+  Time begin;             // Of the measured time.
+  Time end;               // kNever for a job that ends when its work is done, or at a signal.
+  std::stop_source stop;  // That signal.
 };
 
 }  // namespace metalog::bench

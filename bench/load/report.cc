@@ -72,6 +72,10 @@ Json timeline_of(const Results& results) {
     json["errors"].push_back(tick.errors);
     json["worst_append_ms"].push_back(ms_of(tick.worst_append_us));
     json["worst_read_ms"].push_back(ms_of(tick.worst_read_us));
+    if (results.totals.offered_per_s > 0) {
+      json["arrivals"].push_back(tick.arrivals);
+      json["timely"].push_back(tick.timely);
+    }
     if (!results.identity.has_focus) continue;
     json["worst_focus_ms"].push_back(ms_of(tick.worst_focus_us));
     json["worst_rest_ms"].push_back(ms_of(tick.worst_rest_us));

@@ -12,7 +12,7 @@
 namespace metalog::bench {
 namespace {
 
-constexpr Bytes kFileHeader = "metalog-bench 1\n";
+constexpr Bytes kFileHeader = "metalog-bench 2\n";
 constexpr size_t kMostExamples = 10;
 
 template <class T>
@@ -50,6 +50,8 @@ Latencies Window::all() const {
 void TickCounts::merge(const TickCounts& other) {
   steps += other.steps;
   errors += other.errors;
+  arrivals += other.arrivals;
+  timely += other.timely;
   worst_append_us = std::max(worst_append_us, other.worst_append_us);
   worst_read_us = std::max(worst_read_us, other.worst_read_us);
   worst_focus_us = std::max(worst_focus_us, other.worst_focus_us);

@@ -10,6 +10,7 @@
 namespace metalog::bench {
 
 inline constexpr Duration kTick = 100ms;
+inline constexpr Duration kLateAfter = 250ms;
 
 struct Latencies {
   void merge(const Latencies& other);
@@ -39,6 +40,8 @@ struct TickCounts {
   uint64_t worst_read_us = 0;
   uint64_t worst_focus_us = 0;
   uint64_t worst_rest_us = 0;
+  uint64_t arrivals = 0;  // The steps of an open loop that were due in this tick,
+  uint64_t timely = 0;    // and how many of them succeeded without being late.
 };
 
 struct NamedCount {

@@ -4,6 +4,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
 #include <future>
 #include <thread>
 
@@ -86,6 +87,11 @@ class Benchmark {
                               plan_.tail_at_start > 0, settings.history_sample);
       if (Status writable = histories_.back().finish(); !writable) return writable;
     }
+    if (settings.until_signal) {
+      signals_.emplace(side_loop_, SIGINT, SIGTERM);
+      signals_->async_wait(
+          [stop = plan_.stop](auto /*error*/, int /*signal*/) mutable { stop.request_stop(); });
+    }
     if (Status attending = job_->attend(side_loop_); !attending) return attending;
     if (settings.trim_keep_seconds > 0 && !settings.cluster_trims && settings.index == 0)
       trimmer_.emplace(side_loop_, plan_, history(plan_.threads));
@@ -130,6 +136,7 @@ class Benchmark {
   const Plan& plan_;
   std::deque<HistoryFile> histories_;
   boost::asio::io_context side_loop_{1};
+  std::optional<boost::asio::signal_set> signals_;
   std::unique_ptr<Job> job_;
   std::optional<Trimmer> trimmer_;
   std::vector<std::future<Results>> parts_;

@@ -13,6 +13,9 @@ enum class JobKind : uint8_t { kSteps, kSimple, kFill, kReplay, kScan, kWaiters,
 
 // Counts and rates are for this process alone.
 struct Settings {
+  // As a program's do, after the client's timeout. Otherwise they are retried until the run has ended.
+  bool calls_may_fail() const { return burst_rate > 0 || until_signal; }
+
   JobKind job = JobKind::kSteps;
   client::Options client;              // Its endpoints are the engines beside this process.
   std::vector<std::string> fallbacks;  // Other engines, for failover and for appends that are sent again.
@@ -24,6 +27,7 @@ struct Settings {
   double burst_at_seconds = 0;
   double burst_seconds = 0;
   double seconds = 10;
+  bool until_signal = false;  // An open loop then lasts until SIGINT or SIGTERM.
   double warmup_seconds = 1;
   uint64_t threads = 0;  // Zero chooses by the load.
   uint64_t seed = 1;

@@ -7,12 +7,16 @@ import subprocess
 import sys
 from pathlib import Path
 
+_RUN = Path(__file__).resolve().with_name("run.py")
 
-def launch(hosts: Path, start: str, arguments: list[str]) -> bool:
-    names = [words[0] for line in hosts.read_text().splitlines() if (words := line.split("#")[0].split())]
-    script = Path(__file__).resolve().with_name("run.py")
+
+def names_in(hosts: Path) -> list[str]:
+    return [words[0] for line in hosts.read_text().splitlines() if (words := line.split("#")[0].split())]
+
+
+def launch(hosts: Path, start: str, arguments: list[str], script: Path = _RUN) -> bool:
     runs = []
-    for name in names:
+    for name in names_in(hosts):
         command = ["python3", "-B", str(script), "--hosts", str(hosts.resolve()), "--host", name, *arguments]
         runs.append(subprocess.Popen([*shlex.split(start.format(host=name)), shlex.join(command)]))
     return not any([run.wait() for run in runs])

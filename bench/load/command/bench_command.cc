@@ -94,6 +94,10 @@ class BenchCommand {
     whole("--threads", s.threads, 1, 1024, "Generator threads. Default: by the load");
     whole("--max-functions", s.max_functions, 1, 100'000'000,
           "How far an open loop scales out. Default: the rate");
+    command_.add_flag("--until-signal", s.until_signal, "Run until SIGINT or SIGTERM, and then report")
+        ->needs("--rate")
+        ->excludes("--seconds")
+        ->group(group_);
     auto* burst = real("--burst-rate", s.burst_rate, 0.01, kMostRate, "Another rate, for a while");
     real("--burst-at", s.burst_at_seconds, 0, kMostSeconds, "Seconds until the burst")->needs(burst);
     burst->needs(real("--burst-seconds", s.burst_seconds, 0, kMostSeconds, "How long it lasts"));
@@ -241,7 +245,7 @@ class BenchCommand {
     if (results.totals.wrong_answers > 0)
       return Failure{text(results.totals.wrong_answers, " answers were wrong")};
     // A flood is meant to offer more than can be done in time.
-    if (results.error_count() > 0 && arguments_.settings.burst_rate == 0)
+    if (results.error_count() > 0 && !arguments_.settings.calls_may_fail())
       return Failure{
           text(results.error_count(), " operations failed, the first with: ", results.first_error)};
     return {};

@@ -1,0 +1,147 @@
+"""One host of the drill: its nodes, its functions, and the commands that an operator runs there."""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import tomllib
+from pathlib import Path
+from typing import Any, Self
+
+_PATIENCE_S = 200
+_TENANTS = {"large": 0.7, "medium": 0.25, "small": 0.05}
+_CONNECTIONS = 32  # Of each tenant on each host.
+
+
+class Host:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.name: str = arguments.host
+        self.binary: Path = arguments.binary
+        self.results: list[dict[str, Any]] = []  # Of its functions' runs that have ended.
+        self._arguments = arguments
+        self._folder = Path(tempfile.mkdtemp(prefix=f"drill-{self.name}-", dir=arguments.dir))
+        self._environment = dict(os.environ)
+        self._children: list[subprocess.Popen[bytes]] = []
+        self._nodes: dict[str, subprocess.Popen[bytes]] = {}
+        self._loads: dict[str, subprocess.Popen[bytes]] = {}
+        self._secret = ["--secret-file", arguments.secret_file]
+        (self._folder / "ca.pem").write_text(self.run("ca", *self._secret))
+        self._environment.update(METALOG_CA="ca.pem", METALOG_TOKEN=self.run("token", *self._secret, "--all"))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for child in self._children:
+            child.kill()
+            child.wait()
+        shutil.rmtree(self._folder / "data", ignore_errors=True)
+
+    def run(self, *words: object) -> str:
+        done = subprocess.run(
+            [self.binary, *map(str, words)],
+            cwd=self._folder,
+            env=self._environment,
+            capture_output=True,
+            text=True,
+            timeout=_PATIENCE_S,
+            check=False,
+        )
+        if done.returncode != 0:
+            raise RuntimeError(done.stderr)
+        return done.stdout.strip()
+
+    def _spawn(self, name: str, binary: Path, *words: object) -> subprocess.Popen[bytes]:
+        with (
+            (self._folder / f"{name}.out").open("wb") as out,
+            (self._folder / f"{name}.log").open("ab") as log,
+        ):
+            child = subprocess.Popen(
+                [binary, *map(str, words)], cwd=self._folder, env=self._environment, stdout=out, stderr=log
+            )
+        self._children.append(child)
+        return child
+
+    def make_config(self, hosts: list[str]) -> str:
+        (self._folder / "hosts").write_text("\n".join(hosts))
+        made = self._folder / f"{len(hosts)}.toml"
+        keep = f"retention.age={self._arguments.keep}s"
+        self.run("config", "hosts", "--out", made, "--data-dir", "data", "--set", keep, *self._secret)
+        return made.read_text()
+
+    def install_config(self, text: str) -> None:
+        (self._folder / "cluster.toml").write_text(text)
+        engines = (node["address"] for node in tomllib.loads(text)["node"] if node["role"] == "engine")
+        self._environment["METALOG_ENDPOINT"] = ",".join(f"tls://{address}" for address in engines)
+
+    def start(self, *nodes: str) -> None:
+        for node in nodes:
+            self._nodes[node] = self._spawn(
+                node, self.binary, "node", "--config", "cluster.toml", "--name", node
+            )
+
+    def freeze(self) -> None:
+        for process in self._nodes.values():
+            process.send_signal(signal.SIGSTOP)
+
+    def stop(self, gently: bool = True) -> None:
+        self._require_no_crash()
+        stopping = [self._nodes.pop(node) for node in list(self._nodes)]
+        for process in stopping:
+            process.send_signal(signal.SIGTERM if gently else signal.SIGKILL)
+        for process in stopping:
+            process.wait()
+
+    def restart(self, gently: bool = True) -> None:
+        nodes = list(self._nodes)
+        self.stop(gently=gently)
+        self.start(*nodes)
+
+    def _require_no_crash(self) -> None:
+        for name, process in (self._nodes | self._loads).items():
+            if process.poll() is not None:
+                raise RuntimeError(f"{name} has ended: {(self._folder / f'{name}.log').read_text()[-1000:]}")
+
+    def insist(self, *words: object) -> None:
+        """Repeats a command until it succeeds, as the manual says to."""
+        deadline = time.monotonic() + _PATIENCE_S
+        while True:
+            self._require_no_crash()
+            try:
+                self.run(*words)
+                return
+            except RuntimeError:
+                if time.monotonic() > deadline:
+                    raise
+            time.sleep(1)
+
+    def start_functions(self, tenant: str, engines: list[str], *flags: object) -> str:
+        """They keep the old release. Returns a name for `finish_functions`."""
+        name = f"{tenant}-{len(self._children)}"
+        token = self.run("token", *self._secret, "--read", "*", "--append", "*", "--tenant", tenant)
+        target = ["--endpoint", engines[0], "--fallback", ",".join(engines[1:]), "--token", token]
+        work = ["--hold", "--retention", self._arguments.keep, "--connections", _CONNECTIONS, "--json"]
+        seed = ["--seed", time.time_ns()]
+        self._loads[name] = self._spawn(name, self._arguments.binary, "bench", *target, *work, *seed, *flags)
+        return name
+
+    def finish_functions(self, name: str) -> dict[str, Any]:
+        self._loads.pop(name).wait(_PATIENCE_S)
+        if not (output := (self._folder / f"{name}.out").read_text()):
+            raise RuntimeError((self._folder / f"{name}.log").read_text())
+        self.results.append({"tenant": name.partition("-")[0], "host": self.name, **json.loads(output)})
+        return self.results[-1]
+
+    def add_load(self, engines: list[str], rate: float) -> None:
+        for tenant, share in _TENANTS.items():
+            self.start_functions(tenant, engines, "--rate", rate * share, "--until-signal", "--warmup", 0)
+
+    def end_load(self) -> None:
+        for process in self._loads.values():
+            process.terminate()
+        for name in list(self._loads):
+            self.finish_functions(name)

@@ -1,0 +1,103 @@
+"""Late seconds: a step that fails, is shed or is late adds one over the rate offered when it was due."""
+
+import argparse
+import json
+from collections import Counter
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+_TICK_S = 0.1
+
+
+@dataclass
+class Phase:
+    name: str
+    begin_s: float
+    seconds: float
+    offered_per_s: float
+    late_s: float
+    longest_wait_ms: float
+
+
+class Timeline:
+    """Of all tenants but the flooder, by the tick."""
+
+    def __init__(self, start: float, results: list[dict[str, Any]]) -> None:
+        self.arrivals: Counter[int] = Counter()
+        self.late: Counter[int] = Counter()
+        self.longest_wait_ms: dict[int, float] = {}
+        for result in results:
+            if result["tenant"] in ("peak", "flood"):
+                continue
+            columns = (
+                result["timeline"][name]
+                for name in ("arrivals", "timely", "worst_append_ms", "worst_read_ms")
+            )
+            first = max(round((result["start_unix_ms"] / 1000 - start) / _TICK_S), 0)
+            for tick, (arrivals, timely, *waits) in enumerate(zip(*columns, strict=True), first):
+                self.arrivals[tick] += arrivals
+                self.late[tick] += arrivals - timely
+                self.longest_wait_ms[tick] = max(self.longest_wait_ms.get(tick, 0), *waits)
+        self.ticks = range(max(self.arrivals) + 1)
+
+    def phase(self, name: str, ticks: range) -> Phase:
+        seconds = len(ticks) * _TICK_S
+        return Phase(
+            name,
+            ticks.start * _TICK_S,
+            seconds,
+            sum(self.arrivals[tick] for tick in ticks) / seconds,
+            sum(_TICK_S * self.late[tick] / self.arrivals[tick] for tick in ticks if self.arrivals[tick]),
+            max(self.longest_wait_ms.get(tick, 0) for tick in ticks),
+        )
+
+
+def _plot(timeline: Timeline, phases: list[Phase], picture: Path) -> None:
+    import matplotlib.pyplot as plt  # type: ignore
+
+    figure, (rates, waits) = plt.subplots(2, sharex=True, figsize=(11, 5), layout="constrained")
+    seconds = [tick * _TICK_S for tick in timeline.ticks]
+    for label, counts in ("offered", timeline.arrivals), ("late", timeline.late):
+        rates.plot(
+            seconds, [counts[tick] / _TICK_S / 1000 for tick in timeline.ticks], linewidth=1, label=label
+        )
+    waits.plot(seconds, [timeline.longest_wait_ms.get(tick) for tick in timeline.ticks], linewidth=1)
+    for phase in phases:
+        for axes in rates, waits:
+            axes.axvline(phase.begin_s, color="0.7", linewidth=0.7)
+        rates.text(
+            phase.begin_s, 1.03, phase.name, rotation=40, fontsize=8, transform=rates.get_xaxis_transform()
+        )
+    rates.set(ylabel="thousands of steps a second", ylim=(0, None))
+    rates.legend(fontsize=8)
+    waits.set(ylabel="longest wait that ended, ms", yscale="log", xlabel="seconds")
+    figure.savefig(picture, dpi=90)
+
+
+def report(
+    arguments: argparse.Namespace, peak: float, starts: list[tuple[str, float]], results: list[dict[str, Any]]
+) -> bool:
+    """Returns whether every answer was right."""
+    timeline = Timeline(starts[0][1], results)
+    bounds = [*(round((start - starts[0][1]) / _TICK_S) for _, start in starts), timeline.ticks.stop]
+    phases = [timeline.phase(name, range(bounds[i], bounds[i + 1])) for i, (name, _) in enumerate(starts)]
+    print(f"\nThe first hosts' peak is {peak:,.0f} steps a second.")
+    print(f"{'phase':<15}{'seconds':>9}{'steps/s':>11}{'late seconds':>14}{'longest wait, ms':>18}")
+    for row in [*phases, timeline.phase("all", timeline.ticks)]:
+        print(
+            f"{row.name:<15}{row.seconds:>9.1f}{row.offered_per_s:>11,.0f}{row.late_s:>14.3f}{row.longest_wait_ms:>18.0f}"
+        )
+    wrong = sum(result["wrong_answers"] for result in results)
+    print(
+        f"wrong answers: {wrong}", *(one for result in results for one in result["wrong_examples"]), sep="\n"
+    )
+    if unchecked := sum(result["unchecked_steps"] for result in results):
+        print(f"steps that the retention may have overtaken: {unchecked}")
+    if arguments.report:
+        arguments.report.write_text(
+            json.dumps({"peak": peak, "phases": list(map(asdict, phases)), "loads": results})
+        )
+    if arguments.plot:
+        _plot(timeline, phases, arguments.plot)
+    return bool(wrong == 0)
