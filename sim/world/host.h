@@ -44,7 +44,7 @@ struct HostOptions {
   Duration reboot_delay = 10ms;
   Tuning tuning;                             // From the next boot on.
   SoftwareRelease release = this_release();  // Likewise.
-  uint64_t usual_tenants = 1;  // Its clients are spread over so many: zero, "1", "2" and so on.
+  uint64_t usual_tenants = 1;                // Its clients are spread over so many: zero, "1", "2" and so on.
   bool fresh_address = false;  // Draws another at every boot, as engines and client connections do.
 };
 

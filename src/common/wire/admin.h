@@ -65,8 +65,9 @@ struct FinalizeCommand {
   ClusterVersion version;
 };
 
-using Command = std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand,
-                             EraseCommand, ReplaceCommand, DatedChange, QuotaCommand, UseReport, FinalizeCommand>;
+using Command =
+    std::variant<TrimCommand, StatusCommand, AddCommand, DrainCommand, RemoveCommand, EraseCommand,
+                 ReplaceCommand, DatedChange, QuotaCommand, UseReport, FinalizeCommand>;
 
 struct Completion {
   bool done = false;
