@@ -2,6 +2,7 @@
 """Upgrades, grows, floods, hurts and shrinks a cluster under load, and prints its late seconds."""
 
 import argparse
+import importlib.util
 import os
 import signal
 import subprocess
@@ -48,6 +49,8 @@ def parse() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.hosts and (not arguments.secret_file or (len(names_in(arguments.hosts)) or 1) % 9):
         parser.error("--hosts needs --secret-file, and a multiple of nine hosts")
+    if arguments.plot and not arguments.host and not importlib.util.find_spec("matplotlib"):
+        parser.error("--plot needs matplotlib")
     return arguments
 
 

@@ -1,10 +1,12 @@
 import json
 import os
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from command_case import CommandCase
+from local_cluster import METALOG
 
 
 class Bench(CommandCase):
@@ -44,6 +46,34 @@ class Bench(CommandCase):
             self.assertGreater(running.result()["retries"], 0)
         self.target = []
         self.assertIn("No breach", self.output("check", *map(str, self.cluster.dir.glob("history.*"))))
+
+    def test_an_open_ended_run_reports_at_a_signal(self) -> None:
+        command = [
+            METALOG,
+            "bench",
+            "--rate",
+            "200",
+            "--until-signal",
+            "--warmup",
+            "0",
+            "--json",
+            *self.target,
+        ]
+        with subprocess.Popen(
+            [*command, "--timeout", "300"], stdout=subprocess.PIPE, env=self.environment
+        ) as bench:
+            try:
+                while int(self.output("tail")) == 0 and bench.poll() is None:
+                    pass
+            finally:
+                bench.terminate()
+            report = json.loads(bench.communicate()[0])
+        self.assertEqual(bench.returncode, 0)
+        arrivals, timely = (sum(report["timeline"][column]) for column in ("arrivals", "timely"))
+        self.assertEqual(arrivals, report["steps"] + report["shed"])
+        self.assertLessEqual(timely, report["steps"])
+        if report["step_ms"]["max"] < 200:
+            self.assertEqual(timely, report["steps"])
 
     def test_the_other_jobs(self) -> None:
         self.assertEqual(self.bench("fill", "--records", "2000")["steps"], 2000)

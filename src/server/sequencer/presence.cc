@@ -28,11 +28,11 @@ void SequencerPresence::hear(Address from) {
   if (clock_.now() - std::exchange(found->second, clock_.now()) >= kUnreachableAfter) poll_at_ = {};
 }
 
-void SequencerPresence::poll() {
-  if (clock_.now() < poll_at_) return;
+const wire::Presence* SequencerPresence::poll() {
+  if (clock_.now() < poll_at_) return nullptr;
   const State& state = raft_.log().committed();
   const Member* self = state.member_at(env_.self);
-  if (self == nullptr) return;
+  if (self == nullptr) return nullptr;
   poll_at_ = clock_.now() + kProbeInterval;
   env_.advertise(state.members());
   std::erase_if(heard_at_,
@@ -44,6 +44,7 @@ void SequencerPresence::poll() {
   }
   if ((raft_.leading() || !raft_.has_leader()) && moved_self(env_, options_, state)) greet_members(state);
   tell(*self);
+  return &told_;
 }
 
 // They know only its old address, but they use any connection that it opens.
@@ -65,7 +66,9 @@ void SequencerPresence::tell(const Member& self) {
   const std::string mistake =
       founding_dispute(self.name + "'s configuration", options_, state.shard_count(), state.f());
   if (std::exchange(told_.mistake, mistake) != mistake) env_.log(Severity::kWarning, mistake);
-  for (const Address sequencer : raft_.sequencers()) env_.send(sequencer, told_);
+  for (const Address sequencer : raft_.sequencers()) {
+    if (sequencer != env_.self) env_.send(sequencer, told_);
+  }
 }
 
 }  // namespace metalog

@@ -22,8 +22,8 @@ class SequencerPresence {
 
   // Call it for every message.
   void hear(Address from);
-  // Heartbeats and campaigns bring enough turns for this.
-  void poll();
+  // Heartbeats and campaigns bring enough turns for this. Returns what it has just told the others, or null.
+  const wire::Presence* poll();
 
  private:
   void greet_members(const State& state);

@@ -63,7 +63,8 @@ class Sequencer final : public Actor {
     follow_role();
     claim_folder();
     seekers_.poll(raft_.sequencers());
-    presence_.poll();
+    if (const wire::Presence* own = presence_.poll(); own != nullptr && leader_)
+      leader_->receive(env_.self, {wire::Presence::kType, encoded(*own)});
     whole_fences_.poll();
     const Time leader_due = leader_ ? leader_->poll() : kNever;
     const Time watch_due = leader_watch_.poll();

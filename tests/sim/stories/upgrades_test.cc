@@ -23,7 +23,7 @@ class Upgrade : public Story, public testing::WithParamInterface<Role> {
     ASSERT_TRUE(cluster.settle());
   }
   std::string obstacle() {
-    cluster.run_for(3s);
+    cluster.run_for(6s);  // For the leader to forget the engines' earlier boots.
     return decode<wire::Completion>(engine(0).insist(finalize).text).value().waiting_for;
   }
   void finish() {
