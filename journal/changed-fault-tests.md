@@ -543,3 +543,20 @@ A model that wrote none of them read the changes to their tests. These verdicts 
 | `a signal that is sent again after a trim counts once` | It no longer checks that the repeat became a record. | Weaker, and not repaired. Storage may now refuse the repeat, so the case can pass without the SDKs' own check for repeated signals. This reader found no other test that aims at that check. |
 | `TheWindowOnASmallDisk`, and a mutation | Appends resume after the window, and not within 20 s. | The new rule demands it, and it is stricter about repeats. The engine's `is_timely` is left without a test. |
 | `append-token-cannot-start-after-a-forgetting` | It has no window, and waits for 18 s and not 35. | Stricter, since it forgets something again. |
+
+## Recovery, repair and released tags (0d74e122, 9b044bd0, c5d5a271, 8bacca72, 75c7ad37, a372970d, 035586bf)
+A model that wrote none of them read the changes to their tests, and those that came with the index's parity and the window of pulls. These verdicts are model-made, and come from reading.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The random step that sets files aside | It no longer spares the last second, and may take the anchors. | Stricter. |
+| `LogSpace.ASmallLogStaysSmall`, and the log's rig | They allow writes, and await the job that seals the old tail. | As strict, with the same limit. |
+| `FaultyPeer.AHoldOnAnotherTagsRecord...` | It sends its release twice in the same 2 s. | As strict, since the first answer may ask for that. |
+| `FullLaggard.HealsThoughItLosesPower...` | A boot after the 40th may end its refill before the power fails. | As strict. That loop must still have healed. |
+| Four stories of `LostFiles`, and `AMissingFileShortensOnlyItsOwnShards` | They lose the table's copy too. | The repair demands it. They assert the same, and new stories have the old faults. |
+| `cut-at-a-hole-trusts-an-unscrubbed-peer` and `damaged-chunk-on-every-sequencer` | They wait for what the new rules do. | The verdicts are unchanged. The first is now skipped if the repair never ends, which `LostFiles` would notice. |
+| `LateCopies`, `refused-append-lands-after-a-release` and the checkers | Only a forgetting past its release makes a tag new. | The rule demands it. The checker of repeats is stricter, since it no longer excuses released tags. |
+| Tests that write a workflow's result | They mark it. | As strict, and a new test demands the refusal of an unmarked one. |
+| The state's property test and fuzzer, and the loops of `tests/faults` | They load any cluster version, and share one loop. | As strict. No limit, seed or fault changed. |
+| Tests of a lost index | They damage the parity or the manifest's second copy too. | The mending demands it. `one-failed-read-discards-a-trimmed-log` now passes by the second attempt at the manifest, so only the `BadReads` stories reach the wait. |
+| `CatchingUp.ALoopsShardsTakeTurns` | It allows four pages of half the size, on a slow link. | The window demands it. This story no longer bounds what is in flight on a fast link. |
