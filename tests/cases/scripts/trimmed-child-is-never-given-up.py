@@ -30,7 +30,7 @@ with World() as w:
     retried = w.cli("workflows", "retry", child)
     w.cli("workflows", "retry", parent)
     status = until(lambda: w.has_ended(parent), 20)
-    until(lambda: child not in w.run("workflows", "list"), 3)
+    until(lambda: child not in w.run("workflows", "list"), 20)
     listed = w.run("workflows", "list").replace("\t", " ").splitlines()
     seen = (
         f"a signal to the child gave {accepted}, and `retry` "

@@ -29,8 +29,8 @@ def try_with(sdk, name, expected):
     source, id = TS if sdk == "ts" else PYTHON, f"{sdk}/{name}/1"
     first = w.serve(sdk, source)
     later = w.serve(sdk, source) if name == "fencing" else first
-    gate, calls = w.bank.delay("charge", id), iter([first])
-    w.route = lambda called, *call: w.forward(next(calls, later) if called == id else later, *call)
+    gate = w.bank.delay("charge", id)
+    w.route = lambda called, *call: w.forward(later if gate.reached.is_set() else first, *call)
     w.start(id)
     given(until(lambda: w.has_ended(id) or w.show(id).step == "$undo charge", 120), w.describe(id))
     gate.open()

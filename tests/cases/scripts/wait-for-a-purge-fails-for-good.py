@@ -13,7 +13,10 @@ with Cluster(engines=1, set="storage.segment=4MiB") as c:
     client, http = client_of(c), Engine(c.urls()[0], 20)
     upto = client.append("person/first", b"address").seq
     assert http.call("POST", "/v1/erase", tag="person/first", upto=upto)[0] == 200
-    client.trim(client.append("person/first", b"later").seq + 1)
+    later = client.append("person/first", b"later").seq
+    # A replica that slept until the erasure had left the metalog would rightly call the repeat too old.
+    client.erase("person/first", upto=upto, wait=True, timeout=120)
+    client.trim(later + 1)
     for job in range(10 if CONTROL else 100):
         tail = client.append("other", b"x").seq
         client.gather(metalog.request.erase(f"person/{job}/{i}", tail) for i in range(200))
