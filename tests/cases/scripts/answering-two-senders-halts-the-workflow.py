@@ -34,6 +34,6 @@ with World() as w:
                 w.signal(id, "deposit", {"from": f"sender/{sdk}/{0 if CONTROL else n}"}),
                 "a deposit was refused",
             )
-        status = until(lambda id=id: w.has_ended(id), 5)
+        status = until(lambda id=id: w.has_ended(id))
         findings.append((sdk, status and status.result == "closed", f"the account is {w.describe(id)}"))
     finish(findings)

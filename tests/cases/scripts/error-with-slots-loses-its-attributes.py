@@ -23,6 +23,6 @@ with World() as w:
     for sdk in sdks("py", "aio"):
         w.serve(sdk, PYTHON.replace("SLOTS", str(not CONTROL)))
         w.start(id := f"{sdk}/ship/1")
-        status = until(lambda: w.has_ended(id), 3)
+        status = until(lambda: w.has_ended(id))
         findings.append((sdk, status and status.result == "51", f"the shipment is {w.describe(id)}"))
     finish(findings)

@@ -54,6 +54,6 @@ with World() as w:
             given(until(lambda id=id: w.bank.calls["refund 2", id], gap=0.002), "no second refund began")
             slow.open()
             given(until(lambda id=id: w.has_ended(id)), f"it didn't end: {w.describe(id)}")
-            right = until(lambda id=id: len(w.bank.effects(id)) == 4, 2)
+            right = until(lambda id=id: len(w.bank.effects(id)) == 4)
             findings.append((id, right, f"{w.describe(id)}, and the bank booked {w.bank.effects(id)}"))
     finish(findings)

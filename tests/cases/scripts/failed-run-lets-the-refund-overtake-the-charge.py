@@ -51,7 +51,7 @@ with World(set="dispatcher.timeout=10s") as w:
         charge.await_it("the charge")
         given(workflow.cancel(w.client, id), "the cancel was refused")
         label.open()
-        until(lambda id=id: "refund" in w.bank.effects(id), 4)
+        until(lambda id=id: "refund" in w.bank.effects(id))
         charge.open()
         given(until(lambda id=id: w.has_ended(id)), f"it didn't end: {w.describe(id)}")
         time.sleep(0.5)

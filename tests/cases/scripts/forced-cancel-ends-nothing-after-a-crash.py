@@ -40,7 +40,7 @@ with World() as w:
         time.sleep(0.5)
         given(not w.has_ended(id), "the result has landed")
         done = w.cli("workflows", "cancel", id, "--force")
-        ended = until(lambda id=id: w.has_ended(id) and not list(w.client.held(id)), 3)
+        ended = until(lambda id=id: w.has_ended(id) and not list(w.client.held(id)))
         findings.append(
             (
                 sdk,

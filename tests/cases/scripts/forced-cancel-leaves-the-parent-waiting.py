@@ -43,7 +43,7 @@ with World() as w:
         w.await_waiting(child, "scan")
         done = w.cli("workflows", "cancel", child, "--force")
         given(done.returncode == 0, f"cancel --force failed: {done.stderr}")
-        status = until(lambda parent=parent: w.has_ended(parent), 4)
+        status = until(lambda parent=parent: w.has_ended(parent))
         if not status:
             w.cli("workflows", "retry", parent)
             until(lambda parent=parent: w.has_ended(parent), 2)

@@ -52,7 +52,7 @@ with World(set="dispatcher.timeout=2s") as w:
         time.sleep(2)
         w.signal(id, "packed")
         w.signal(id, "scan")
-        status = until(lambda: w.has_ended(id), 8)
+        status = until(lambda: w.has_ended(id))
         findings.append(
             (
                 sdk,

@@ -42,7 +42,7 @@ with Disks(shards=4) as c:
             return [round(c.metric(name, "log_stored_bytes") / MIB) for name in c.stores]
 
         freed = until(lambda: max(sizes()) < 20, 50, 1)
-        resumed = until(lambda: c.engine(3).append("new", "n", b"x" * 1000)[0] in (200, 201), 5, 1)
+        resumed = until(lambda: c.engine(3).append("new", "n", b"x" * 1000)[0] in (200, 201), gap=1)
         said = [line.split(": ", 1)[1] for line in c.log(c.stores[0]).splitlines() if "no room" in line][:1]
         verdict(
             freed and resumed,

@@ -65,7 +65,7 @@ with Impatient(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
         slow.await_it("the charge")
         given(workflow.cancel(w.client, id), "the cancel was refused")
         open_calls[id].set()
-        until(lambda id=id: w.has_ended(id), 3)
+        until(lambda id=id: w.has_ended(id))
         slow.open()
         given(until(lambda id=id: w.has_ended(id) and "charge" in w.bank.effects(id)), f"{w.describe(id)}")
         booked = w.bank.effects(id)

@@ -61,7 +61,7 @@ with World(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
         slow.await_it("the charge")
         given(workflow.cancel(w.client, id), "the cancel was refused")
         run_it(id) if CONTROL else workflow.start(w.client, id)
-        until(lambda id=id: w.has_ended(id), 2)
+        until(lambda id=id: w.has_ended(id))
         slow.open()
         script.join()
         given(until(lambda id=id: w.has_ended(id)), f"it didn't end: {w.describe(id)}")

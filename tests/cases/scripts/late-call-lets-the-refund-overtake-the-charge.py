@@ -50,7 +50,7 @@ with World(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
         given(workflow.cancel(w.client, id), "the cancel was refused")
         if not CONTROL:
             paused.send_signal(signal.SIGCONT)
-        until(lambda id=id: w.has_ended(id), 3)
+        until(lambda id=id: w.has_ended(id))
         slow.open()
         given(until(lambda id=id: w.has_ended(id) and "charge" in w.bank.effects(id)), f"{w.describe(id)}")
         paused.send_signal(signal.SIGCONT)

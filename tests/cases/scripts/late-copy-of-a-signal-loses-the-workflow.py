@@ -60,9 +60,9 @@ with World(set="dispatcher.timeout=2s") as w:
         time.sleep(1)
         w.signal(id, "photo", "x" * 30_000)
         w.signal(id, "scan")
-        until(lambda id=id: w.is_waiting(id, "delivered"), 2)
+        until(lambda id=id: w.is_waiting(id, "delivered"))
         w.signal(id, "delivered", "at the door")
-        status = until(lambda id=id: w.has_ended(id), 4)
+        status = until(lambda id=id: w.has_ended(id))
         failures = [
             record.data.decode()
             for record in w.client.records(id)

@@ -24,7 +24,7 @@ with World() as w:
     process.kill()
     if CONTROL:
         w.run("workflows", "start", "shipment/1")
-    listed = until(lambda: w.run("workflows", "list"), 3)
+    listed = until(lambda: w.run("workflows", "list"))
     finish(
         [
             (

@@ -27,9 +27,9 @@ with World() as w:
     w.start(
         id, [{"value": 10, "abroad": False}] * (199 if CONTROL else 599) + [{"value": 500, "abroad": True}]
     )
-    until(lambda: w.is_waiting(id, "scan"), 5)
+    until(lambda: w.is_waiting(id, "scan"))
     w.signal(id, "scan")
-    status = until(lambda: w.has_ended(id), 5)
+    status = until(lambda: w.has_ended(id))
     finish(
         [
             (

@@ -57,7 +57,7 @@ with World() as w:
         given(workflow.cancel(w.client, id), "the cancel was refused")
         time.sleep(1)
         gate.open()
-        ended = until(lambda id=id: w.has_ended(id), 8)
+        ended = until(lambda id=id: w.has_ended(id))
         effects = w.bank.effects(id)
         findings.append((sdk, bool(ended) and len(effects) == 3, f"{effects}, {w.describe(id)}"))
     finish(findings)

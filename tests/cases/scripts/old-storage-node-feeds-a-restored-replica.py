@@ -116,7 +116,7 @@ def case(root):
     for down in [None, *stores, *stores] if rebuilt else [None]:
         down and new.stop(down, how=signal.SIGTERM)
         for tag in TAGS:
-            if (found := until(lambda tag=tag: new.ids(tag, after=cut), 3)) != wanted:
+            if (found := until(lambda tag=tag: new.ids(tag, after=cut))) != wanted:
                 wrong.setdefault(tag, (down, found))
         down and new.start(down)
         if wrong:

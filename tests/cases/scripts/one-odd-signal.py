@@ -30,8 +30,8 @@ with World() as w:
         )
         w.start(id, 0)
         for _ in range(4):
-            until(lambda id=id: w.is_waiting(id), 1)
+            until(lambda id=id: w.is_waiting(id))
             w.signal(id, "deposit")
-        status = until(lambda id=id: w.has_ended(id), 3)
+        status = until(lambda id=id: w.has_ended(id))
         findings.append((sdk, status and status.untaken_count == 1, f"the account is {w.describe(id)}"))
     finish(findings)

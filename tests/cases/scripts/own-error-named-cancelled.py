@@ -57,7 +57,7 @@ with World() as w:
             (thrown, "own error", ["charge", "book again"]),
             (cancelled, "real cancel", ["charge", "refund"]),
         ):
-            until(lambda id=id: w.has_ended(id), 5)
+            until(lambda id=id: w.has_ended(id))
             # A run that stops, and says that the name is taken, would be a clear refusal.
             refused = w.show(id).state == "retrying" and set(w.bank.effects(id)) <= set(right)
             findings.append(

@@ -38,7 +38,7 @@ with World(set="dispatcher.timeout=2s") as w:
         w.start(id)
         gate.await_it("the new step")
         w.routes[sdk] = old
-        until(lambda id=id: w.is_waiting(id, "scan") or "Mismatch" in w.describe(id), 8)
+        until(lambda id=id: w.is_waiting(id, "scan") or "Mismatch" in w.describe(id))
         if CONTROL:
             slow.kill()
         gate.open()

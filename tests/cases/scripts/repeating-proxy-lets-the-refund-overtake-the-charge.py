@@ -68,7 +68,7 @@ with Repeating(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
         given(workflow.cancel(w.client, id), "the cancel was refused")
         time.sleep(0.3)
         cancelled.set()
-        until(lambda id=id: w.has_ended(id), 3)
+        until(lambda id=id: w.has_ended(id))
         slow.open()
         given(until(lambda id=id: w.has_ended(id) and "charge" in w.bank.effects(id)), f"{w.describe(id)}")
         booked = w.bank.effects(id)

@@ -38,11 +38,11 @@ with World() as w:
         w.await_waiting(id, "packed")
         w.routes[sdk] = new if CONTROL else old
         w.signal(id, "packed")
-        until(lambda id=id: w.is_waiting(id, "scan"), 4)  # The old code may also refuse.
+        until(lambda id=id: w.is_waiting(id, "scan"))  # The old code may also refuse.
         w.routes[sdk] = new
         old.kill()
         w.signal(id, "scan")
-        status = until(lambda id=id: w.has_ended(id), 6)
+        status = until(lambda id=id: w.has_ended(id))
         findings.append(
             (
                 sdk,

@@ -36,7 +36,7 @@ with World() as w:
             )
             time.sleep(0.3)
         w.signal(id, "deposit", 0)
-        status = until(lambda id=id: w.has_ended(id), 6)
+        status = until(lambda id=id: w.has_ended(id))
         made = sum(it.endswith("checkpoint") for it in w.ids(id))
         findings.append(
             (sdk, status or made == 0, f"after {made} checkpoints the account is {w.describe(id)}")

@@ -46,7 +46,7 @@ with World() as w:
     }
     for account, payment in pairs.values():
         w.start(payment, {"to": account, "amount": 25})
-    until(lambda: all(w.has_ended(payment) for _, payment in pairs.values()), 6)
+    until(lambda: all(w.has_ended(payment) for _, payment in pairs.values()))
     findings = []
     for label, (account, payment) in pairs.items():
         w.signal(account, "deposit", 0)

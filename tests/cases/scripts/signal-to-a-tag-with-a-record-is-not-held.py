@@ -20,7 +20,7 @@ with World() as w:
     held = [it.tag for it in w.client.held(id)]
     w.trim()
     started = workflow.start(w.client, id)
-    status = until(lambda: w.has_ended(id), 5)
+    status = until(lambda: w.has_ended(id))
     finish(
         [
             (

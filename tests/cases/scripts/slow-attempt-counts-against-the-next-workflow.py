@@ -41,7 +41,7 @@ with World(set="dispatcher.timeout=2s") as w:
         call.open()
         time.sleep(2)
         w.signal(id, "packed")
-        status = until(lambda: w.has_ended(id), 8)
+        status = until(lambda: w.has_ended(id))
         findings.append(
             (
                 sdk,

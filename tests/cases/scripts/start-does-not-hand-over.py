@@ -58,7 +58,7 @@ with World() as w:
         except metalog.MetalogError:
             succeeded[way] = False
         given(w.signal(f"py/account/{way}", "close", "closed"), "the signal was refused")
-    until(lambda: all(w.has_ended(f"py/account/{way}") for way in ways), 8)
+    until(lambda: all(w.has_ended(f"py/account/{way}") for way in ways))
     finish(
         [
             (

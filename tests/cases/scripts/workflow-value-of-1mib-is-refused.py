@@ -34,7 +34,7 @@ def main():
             else status,
         }
         workflow.start(root, "ship/1", None)
-        result = until(lambda: result_of(root, "ship/1"), 8)
+        result = until(lambda: result_of(root, "ship/1"))
         failed = {what: code for what, code in codes.items() if code}
         return (
             not failed and result == {"value": len(value)},
