@@ -105,7 +105,8 @@ class Repeats(WithAWindow):
         for gate, attempts, _ in calls:
             gate.stops = lambda _: False
             gate.tell(too_old(attempts[-1], first + 1))
-        self.assertEqual([call() for *_, call in calls], [("trimmed", "not_applied")] * len(calls))
+        for _, attempts, call in calls:
+            self.assertEqual(call(), ("trimmed", "not_applied" if len(attempts) == 1 else "unknown"))
         self.assertEqual(self.log.tail(), first)
 
 
