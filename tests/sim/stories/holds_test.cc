@@ -91,6 +91,34 @@ TEST_F(Holding, WhatIsReleasedBeforeATrimReachesItIsNeverCopied) {
   EXPECT_EQ(engine(1).read(tag).error, ErrorCode::kTrimmed);
 }
 
+class HoldingInABusyLog : public Holding {
+ protected:
+  HoldingInABusyLog()
+      : Holding(
+            {.log = {.segment_bytes = kMiB}, .index = {.table_postings = 1 << 16}, .id_grace_records = 10}) {}
+
+  void append_batches(size_t count) {
+    for (size_t i = 0; i < count; ++i) {
+      Append batch{.tag = text("filler/", cluster.state().tail().value, '/', i)};
+      while (batch.records.size() < kMaxAppendRecords) batch.records.push_back({text(batch.records.size())});
+      ASSERT_TRUE(engine(0).insist(batch).ok());
+    }
+  }
+};
+
+TEST_F(HoldingInABusyLog, WhatIsReleasedBeforeTheLogTurnsOverIsNeverCopied) {
+  const SeqNum held = hold();
+  append_batches(50);
+  const SeqNum result = append(tag, "result", {.hold = kRelease});
+  trim(held + 1);
+  append_batches(15);
+  cluster.run_for(2s);
+  EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(held, result));
+  trim(result + 1);
+  cluster.run_for(32s);
+  EXPECT_EQ(metric("storage_held_written_bytes_total"), 0);
+}
+
 TEST_F(Holding, TheRecordsGoWithTheTrimThatPassesTheRelease) {
   const SeqNum held = hold();
   lap();

@@ -11,6 +11,8 @@ constexpr Duration kHoldTime = 2s;
 constexpr uint64_t kBackupShare = 8;
 constexpr uint64_t kLeastBackupBytes = 128 * kMiB;
 constexpr Duration kLongestCopyDelay = 15s;
+// Copying all of a log this short takes too little time to be worth a longer wait.
+constexpr uint64_t kCheapCopyRecords = 50'000;
 
 }  // namespace
 
@@ -136,11 +138,15 @@ void Reclaimer::tell_index() {
   }
 }
 
-// Most tags are released soon, and then need no copies.
+// Most tags are released soon, and need no copies once a trim has passed their release. A pass that comes too
+// early copies nearly the whole log, so it waits for the log to turn over once, if the disk has room.
 bool Reclaimer::has_waited(const Awaited& awaited) const {
   const uint64_t kept = awaited.tail + 1 - awaited.trims.before;
-  return context_.state().tail() - awaited.tail >= std::max(context_.id_grace_records, kept / 4) ||
-         context_.env.now >= awaited.seen_at + kLongestCopyDelay;
+  const uint64_t added = context_.state().tail() - awaited.tail;
+  if (context_.env.now >= awaited.seen_at + kLongestCopyDelay) return true;
+  if (added < std::max(context_.id_grace_records, kept / 4)) return false;
+  return added >= kept || kept < kCheapCopyRecords || !replica_log_.holds().any() ||
+         context_.log.stored_bytes() > context_.log.room_bytes() / 2;
 }
 
 uint64_t Reclaimer::spacing(Offset length) const {
