@@ -6,7 +6,16 @@ namespace metalog::storage {
 
 using wire::AppendStatus;
 
+namespace {
+
 constexpr Duration kDiskPatience = 500ms;
+
+bool lacks_id(HeldFile& file, const TagKey& tag, uint32_t id_hash) {
+  std::vector<Posting> copies;
+  return file.empty() || (file.find_id(tag, id_hash, copies) == Lookup::kReady && copies.empty());
+}
+
+}  // namespace
 
 bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const Conditions& wanted) {
   conditions = wanted;
@@ -187,8 +196,8 @@ Ruling Admission::refuse_for_trim(AppendStatus status, SeqNum seq) const {
 Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
                           std::optional<wire::ShardAppendReply>& earlier, SeqNum& trimmed) {
   const uint32_t hash = id_hash(context_.env.cluster, id);
-  const bool is_new =
-      replica_log_.holds().file().empty() && context_.index.lacks_id(replica_log_.shard(), tag, hash);
+  const bool is_new = context_.index.lacks_id(replica_log_.shard(), tag, hash) &&
+                      lacks_id(replica_log_.holds().file(), tag, hash);
   if (is_new && !context_.checks_short_paths) return Lookup::kReady;
   const auto status_of = [&](const Entry& entry) {
     return same_content(entry.record, record) ? AppendStatus::kDuplicate : AppendStatus::kIdReused;
