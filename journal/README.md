@@ -36,6 +36,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [one-index-in-memory](one-index-in-memory.md): One structure in memory for pending and ordered records.
 - [wider-id-hashes](wider-id-hashes.md): Keeping 64 bits of a request ID's hash, without indexing old logs again.
 - [cpu-of-storage](cpu-of-storage.md): What a step costs in storage beside the floor, and what each change gained.
+- [hashes-and-held-steps](hashes-and-held-steps.md): A missing vector instruction, why tags keep SHA-256, and why held steps were dear.
 - [storage-turns](storage-turns.md): Making a storage loop's turn cost only what changed.
 - [ordered-only-answers](ordered-only-answers.md): Why replicas answer with ordered records only.
 - [cold-reads](cold-reads.md): Serving a flood of reads from disk after a power cut.
