@@ -47,7 +47,7 @@ Written Rig::append(ShardId shard, size_t size_bytes, uint32_t count) {
   Written batch{shard, Epoch(written.size()), log->span(shard).end, count, std::string(size_bytes, '\0')};
   for (char& byte : batch.entries) byte = static_cast<char>(world.random().next());
   if (!live[shard].empty()) batch.parent = live[shard].back();
-  batch.position = log->append(batch.batch());
+  batch.position = log->append(batch.batch(), std::array{key_of(batch.epoch)});
   batch.stamp = log->stamp(shard, batch.first);
   live[shard].push_back(batch.epoch);
   return written.emplace_back(std::move(batch));

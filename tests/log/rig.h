@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "common/base/hash.h"
 #include "server/storage/log/log.h"
 #include "sim/world/world.h"
 
@@ -14,6 +15,8 @@ namespace metalog {
 inline LogOptions tiny_options() {
   return {.segment_bytes = 32 * kKiB, .recent_bytes = 32 * kKiB, .cache_bytes = 32 * kKiB};
 }
+
+inline uint64_t key_of(Epoch epoch) { return hash64("", epoch.value); }
 
 // Every batch has an epoch of its own, which is its index in Rig::written.
 struct Written {

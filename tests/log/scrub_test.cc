@@ -50,6 +50,24 @@ TEST(Scrub, ReachesWhatAQuietLogHadOnlyInADraft) {
   EXPECT_NE(find_on_disk(rig, start_of(rig.written[0])).first, "");
 }
 
+TEST(Scrub, KeepsToItsPeriodWhileTheLogGrows) {
+  LogOptions options = tiny_options();
+  options.scrub_bytes_per_second = 1;
+  options.scrub_period = 20s;
+  Rig rig(1, tiny_options());
+  rig.fill(200, 4000);
+  rig.options = options;
+  rig.restart();
+  rig.world.run_for(2s);
+  const auto [name, offset] = find_on_disk(rig, start_of(rig.written[0]));
+  rig.host.disk().flip_bit(name, offset);
+  for (int second = 0; second < 30; ++second) {
+    rig.fill(20, 4000);
+    rig.world.run_for(800ms);
+  }
+  EXPECT_TRUE(rig.log->has_damage());
+}
+
 TEST(Scrub, GoesOnAfterARestart) {
   LogOptions options = tiny_options();
   options.scrub_bytes_per_second = kBlockBytes;

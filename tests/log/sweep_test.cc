@@ -26,10 +26,15 @@ class Sweep {
   }
 
   void resume() {
-    rig_.log->start_sweep([end = end_](const Batch& batch, std::string& redacted) {
-      redacted.assign(batch.epoch.value % 3 == 0 && batch.epoch.value < end ? batch.entries.size() : 0, '\0');
-      return true;
-    });
+    std::vector<Log::Target> targets;
+    for (size_t i = 0; i < end_; i += 3) targets.push_back({key_of(Epoch(i)), i});
+    rig_.log->start_sweep(
+        [end = end_](const Batch& batch, std::string& redacted) {
+          redacted.assign(batch.epoch.value % 3 == 0 && batch.epoch.value < end ? batch.entries.size() : 0,
+                          '\0');
+          return true;
+        },
+        targets);
   }
 
   // False if the host goes down, or the sweep takes too long.
@@ -75,6 +80,31 @@ void work(Rig& rig, Random& random) {
     }
     if (random.chance(0.5)) rig.world.run_for(random.between(0ms, 20ms));
   }
+}
+
+double swept_bytes(Rig& rig, Log::Target target) {
+  const double before = rig.metric("log_swept_bytes_total");
+  rig.log->start_sweep([](const Batch&, std::string&) { return true; }, {target});
+  EXPECT_TRUE(rig.world.run_until([&] { return !rig.log->is_sweeping(); }));
+  return rig.metric("log_swept_bytes_total") - before;
+}
+
+TEST(Sweep, ReadsOnlyTheSegmentThatHasItsKey) {
+  Rig rig;
+  rig.fill(1000, 1000);
+  const double read = swept_bytes(rig, {key_of(Epoch(500)), 1});
+  EXPECT_TRUE(read > 0 && read < 2 * rig.options.segment_bytes) << read;
+}
+
+TEST(Sweep, ReadsSegmentsWithoutKeysOnceForEachTargetWhateverRestarts) {
+  Rig rig;
+  const std::string entries(1000, 'e');
+  for (uint64_t i = 0; i < 200; ++i) rig.log->append({0, Epoch(1), Offset(i), 1, entries});
+  EXPECT_GT(swept_bytes(rig, {7, 1}), 200'000);
+  rig.world.run_for(200ms);
+  rig.restart();
+  EXPECT_EQ(swept_bytes(rig, {7, 1}), 0);
+  EXPECT_GT(swept_bytes(rig, {7, 2}), 200'000);
 }
 
 TEST(Sweep, LeavesNoErasedByteInAnyFileOrCache) {

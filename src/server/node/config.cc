@@ -67,6 +67,7 @@ const std::array kSettings{
     setting("storage.live", kBytes, 0, 1024 * kGiB, FIELD(storage.live_bytes)),
     setting("storage.cache", kBytes, kMiB, 1024 * kGiB, FIELD(storage.log.cache_bytes)),
     setting("storage.scrub_per_second", kBytes, 0, 16 * kGiB, FIELD(storage.log.scrub_bytes_per_second)),
+    setting("storage.scrub_period", kNanoseconds, number_of(1s), kCentury, FIELD(storage.log.scrub_period)),
     setting("storage.index_postings", kCount, 64, 1 << 26, FIELD(storage.index.table_postings)),
     setting("storage.index_cache", kBytes, kMiB, 1024 * kGiB, FIELD(storage.index.cache_bytes)),
     setting("engine.memory", kBytes, 16 * kMiB, 1024 * kGiB, FIELD(engine.memory_bytes)),

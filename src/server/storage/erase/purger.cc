@@ -3,6 +3,7 @@
 #include <array>
 
 #include "common/actor/small_file.h"
+#include "common/base/hash.h"
 #include "server/storage/erase/erased_tags.h"
 #include "server/storage/index/job.h"
 #include "server/storage/replica/saved_replica.h"
@@ -88,11 +89,18 @@ void Purger::begin() {
   stage_ = Stage::kAnchoring;
 }
 
+// A restored metalog gives erasures' numbers out again, so a target is named by its content.
 void Purger::start_purging() {
-  context_.log.start_sweep([erasures = std::move(erasures_), hasher = context_.hasher()](
-                               const Batch& batch, std::string& redacted) {
-    return Redactor(*erasures, hasher)(batch, redacted);
-  });
+  std::vector<Log::Target> targets;
+  for (uint64_t number = std::max(context_.purged, erasures_->compacted()) + 1; number <= goal_; ++number) {
+    const Erasure& erasure = erasures_->at(number);
+    targets.push_back(
+        {sweep_key(erasure.tag), hash64(encoded(erasure), targets.empty() ? 0 : targets.back().id)});
+  }
+  context_.log.start_sweep(
+      [erasures = std::move(erasures_), hasher = context_.hasher()](
+          const Batch& batch, std::string& redacted) { return Redactor(*erasures, hasher)(batch, redacted); },
+      std::move(targets));
   context_.held_disk.mark_all_stale();
   // A replica that was discarded for missing erasures must not be back after a restart.
   checkpoint_ = context_.checkpoints_wanted;

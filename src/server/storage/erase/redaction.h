@@ -14,6 +14,9 @@ namespace metalog::storage {
 // bytes. Only a record without links needs its batch.
 uint64_t digest_of(const Entry& entry, const Batch& batch = {});
 
+// What the log is told of each record's and link's home tag.
+inline uint64_t sweep_key(const TagKey& tag) { return tag.high; }
+
 // A view of the erasures, which must outlive it.
 class Redactor {
  public:

@@ -22,8 +22,8 @@ constexpr size_t kEnoughUnreadBlocks = 320;
 constexpr uint64_t kMaxLoadBlocks = 32;
 // A full cache drops a block for each that it loads, and the allocator is slow for this size.
 constexpr size_t kMaxFreePayloads = 256;
-constexpr size_t kMaxOpenFiles = 256;
-constexpr size_t kMaxOpensAtOnce = kMaxOpenFiles / 4;
+constexpr size_t kMaxOpensAtOnce = 64;
+constexpr size_t kFilesCompared = 2 * kMaxOpensAtOnce;  // So none is closed that has just been opened.
 
 }  // namespace
 
@@ -138,8 +138,9 @@ void BlockCache::start_loads(size_t most_running) {
 // In a large log nearly every scattered read is of another file, so one job opens those of many loads.
 void BlockCache::open_files() {
   const auto openings = std::make_shared<std::vector<Opening>>(1, Opening{loads_.front().segment});
-  const size_t count = std::min<size_t>(loads_.size(), kMaxOpenFiles);
-  for (size_t i = 0; i < count && openings->size() < kMaxOpensAtOnce; ++i) {
+  const size_t count = std::min<size_t>(loads_.size(), 4 * kMaxOpensAtOnce);
+  const size_t most = std::min(kMaxOpensAtOnce, shared_.options.open_segments / 4);
+  for (size_t i = 0; i < count && openings->size() < most; ++i) {
     const Load& load = loads_[i];
     const auto is_same = [&](const Opening& opening) { return opening.segment.id == load.segment.id; };
     if (!files_.contains(load.segment.id) && std::ranges::none_of(*openings, is_same)) {
@@ -181,9 +182,16 @@ void BlockCache::on_opened(const std::vector<Opening>& openings) {
 }
 
 void BlockCache::keep_open(SegmentId segment, std::shared_ptr<File> file) {
-  if (files_.size() >= kMaxOpenFiles) {
-    files_.erase(
-        std::ranges::min_element(files_, {}, [](const auto& entry) { return entry.second.last_use; }));
+  if (files_.size() >= shared_.options.open_segments) {
+    // The least recently used of a few, since there may be many thousands.
+    auto next = files_.upper_bound(last_compared_);
+    auto oldest = files_.end();
+    for (size_t left = std::min(kFilesCompared, files_.size()); left > 0; --left, ++next) {
+      if (next == files_.end()) next = files_.begin();
+      if (oldest == files_.end() || next->second.last_use < oldest->second.last_use) oldest = next;
+      last_compared_ = next->first;
+    }
+    files_.erase(oldest);
   }
   files_[segment] = {std::move(file), ++file_uses_};
 }

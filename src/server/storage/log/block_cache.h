@@ -107,6 +107,7 @@ class BlockCache {
   std::vector<std::unique_ptr<char[]>> free_payloads_;
   std::map<SegmentId, OpenFile> files_;
   uint64_t file_uses_ = 0;
+  SegmentId last_compared_ = 0;
   bool opening_ = false;
   bool opening_is_stale_ = false;
 

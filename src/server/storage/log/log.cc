@@ -63,7 +63,7 @@ class SegmentedLog final : public Log {
     return batch != nullptr ? batch->epoch : Epoch();
   }
 
-  uint64_t append(const Batch& batch) override {
+  uint64_t append(const Batch& batch, Keys keys) override {
     CHECK(!is_read_only());
     CHECK(batch.count > 0 && batch.entries.size() <= UINT32_MAX);
     const Span before = span(batch.shard);
@@ -76,6 +76,7 @@ class SegmentedLog final : public Log {
     if (stored.fresh) writer_.disown(batch.shard, Offset());
     const SegmentId segment = writer_.append(stored, batch.entries);
     shared_.layout.add(stored, segment);
+    note_keys(segment, keys);
     return stored.position;
   }
 
@@ -216,7 +217,9 @@ class SegmentedLog final : public Log {
     return repairs_.next_damage(shard, from, enough_bytes);
   }
   bool repair(const Batch& batch) override { return repairs_.restore(batch); }
-  void start_sweep(Redactor redactor) override { maintenance_.start_sweep(std::move(redactor)); }
+  void start_sweep(Redactor redactor, std::vector<Target> targets) override {
+    maintenance_.start_sweep(std::move(redactor), std::move(targets));
+  }
   bool is_sweeping() const override { return sweeper_.is_running(); }
   uint64_t purge_mark() const override { return shared_.purge_mark; }
   void set_purge_mark(uint64_t erasures) override { shared_.purge_mark = erasures; }
@@ -267,6 +270,14 @@ class SegmentedLog final : public Log {
 
  private:
   size_t table_cache_bytes() const { return shared_.options.cache_bytes / 4; }
+
+  void note_keys(SegmentId segment, Keys keys) {
+    const auto [entry, is_new] = shared_.keys.try_emplace(segment);
+    auto& all = entry->second;
+    if (is_new) all = std::make_shared<std::vector<uint64_t>>();
+    if (!keys) all.reset();
+    if (all) all->insert(all->end(), keys->begin(), keys->end());
+  }
 
   const char* recent_block(uint64_t block) const {
     const char* payload = writer_.recent_block(block);

@@ -22,10 +22,12 @@ struct LogOptions {
   size_t cache_bytes = 64 * kMiB;            // For older parts.
   size_t prepared_segments = 2;              // Kept written beforehand, since overwriting syncs faster.
   uint64_t capacity_bytes = 0;               // The log counts as full at this size. Zero: when the disk is.
-  size_t scrub_bytes_per_second = 4 * kMiB;  // Zero: no scrub.
-  size_t write_depth = 2;                    // Writes in flight, from 1 to 4.
-  Duration linger = 1ms;                     // How long a busy log may wait to fill a block.
-  unsigned reserve_percent = 100;            // Of the room that it usually leaves free on the disk.
+  size_t scrub_bytes_per_second = 4 * kMiB;  // At least. Zero: no scrub.
+  Duration scrub_period = 8h;      // A large log is scrubbed fast enough for a round to take this long.
+  size_t open_segments = 256;      // How many files stay open for reading.
+  size_t write_depth = 2;          // Writes in flight, from 1 to 4.
+  Duration linger = 1ms;           // How long a busy log may wait to fill a block.
+  unsigned reserve_percent = 100;  // Of the room that it usually leaves free on the disk.
 };
 
 inline constexpr uint64_t kNoPurgeMark = UINT64_MAX;
@@ -56,6 +58,12 @@ class Log {
   // are malformed. It runs off the loop.
   using Redactor = std::function<bool(const Batch&, std::string&)>;
 
+  // A reason for a sweep: the redactor may change entries that have this key.
+  struct Target {
+    uint64_t key = 0;
+    uint64_t id = 0;  // Names this reason together with those before it in the sweep, also across restarts.
+  };
+
   // Blocks, and reads only the recent tail. Each shard keeps the batches that it holds without a gap, and
   // all of those are durable. Fails with EPROTO for another cluster's or version's files.
   // A lost segment whose table has a copy only counts as damage.
@@ -85,8 +93,11 @@ class Log {
   virtual std::optional<Epoch> last_epoch(ShardId shard) = 0;
 
   // Copies a batch in, all or nothing, at the end of its shard's span. Returns the position of its entries.
-  // It must have at least one.
-  virtual uint64_t append(const Batch& batch) = 0;
+  // It must have at least one. `keys` are uniform hashes, by which a sweep tells whether it needs the
+  // segment. Without them, every sweep does.
+  using Keys = std::optional<std::span<const uint64_t>>;
+  virtual uint64_t append(const Batch& batch, Keys keys) = 0;
+  uint64_t append(const Batch& batch) { return append(batch, std::nullopt); }
   // Drops the batches from `end` on. They may be back after a restart, unless a later append is durable.
   virtual void truncate(ShardId shard, Offset end) = 0;
   // Drops all of the shard's batches: its next one is at `begin`. The same holds for restarts.
@@ -137,7 +148,8 @@ class Log {
 
   // Redacts all that has been appended so far. Once it has ended, no file has what the redactor took out, not
   // even after a power loss, and no read gives it. Until then a read gives either form. One runs at a time.
-  virtual void start_sweep(Redactor redactor) = 0;
+  // It reads only the segments that may have a target for which they have not been swept yet.
+  virtual void start_sweep(Redactor redactor, std::vector<Target> targets) = 0;
   virtual bool is_sweeping() const = 0;
   // How many erasures the files reflect. It is stored with their list, and a swept segment gets a new name.
   // So older files that are put back either bring their own mark, or aren't used. kNoPurgeMark until it is

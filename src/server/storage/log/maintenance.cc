@@ -20,6 +20,8 @@ constexpr Duration kRereadGap = 1s;
 constexpr uint64_t kRereadBlocks = 256;
 constexpr Duration kCopyGap = 10ms;
 constexpr size_t kScrubStepBlocks = 64;
+constexpr size_t kMostScrubStepsPerSecond = 100;
+constexpr size_t kLargestScrubStepBlocks = 1024;
 constexpr Duration kScrubRest = 10s;
 constexpr Duration kScrubSaveGap = 1min;
 
@@ -147,13 +149,15 @@ Time Maintenance::seal() {
   auto segment = std::make_shared<Segment>(*next);
   start_on(
       *segment,
-      [segment, table = shared_.tables.at(segment->id).table, &disk = shared_.env.disk(),
-       cluster = shared_.env.cluster](SegmentFile& file) {
-        const Status status = file.seal(*segment, *table);
-        return status ? save_table_copy(disk, cluster, *segment, *table) : status;
+      [segment, table = shared_.tables.at(segment->id).table, keys = shared_.keys[segment->id],
+       &disk = shared_.env.disk(), cluster = shared_.env.cluster](SegmentFile& file) {
+        Status status = file.seal(*segment, *table);
+        if (!status) return status;
+        return save_table_copy(disk, cluster, *segment, *table, {keys ? key_filter_of(*segment, *keys) : ""});
       },
       [this, segment] {
         shared_.catalog.put(*segment);
+        shared_.keys.erase(segment->id);
         ++changes_;
       });
   return kNever;
@@ -229,6 +233,7 @@ void Maintenance::on_saved(const std::vector<Segment>& unused, std::span<const P
   for (const Segment& segment : unused) {
     CHECK(segment.id < writer_.first_open());
     shared_.tables.erase(segment.id);
+    shared_.keys.erase(segment.id);
     repairs_.forget(segment);
     cache_.close(segment.id);
     space_.recycle(segment.file);
@@ -349,9 +354,9 @@ Time Maintenance::reread() {
   return kNever;
 }
 
-void Maintenance::start_sweep(Log::Redactor redactor) {
+void Maintenance::start_sweep(Log::Redactor redactor, std::vector<Log::Target> targets) {
   changes_at_sweep_ = changes();
-  sweeper_.start(std::move(redactor));
+  sweeper_.start(std::move(redactor), std::move(targets));
 }
 
 Time Maintenance::sweep() {
@@ -370,18 +375,23 @@ Time Maintenance::sweep() {
 }
 
 Time Maintenance::scrub() {
-  const size_t rate = shared_.options.scrub_bytes_per_second;
-  if (rate == 0) return kNever;
+  const LogOptions& options = shared_.options;
+  if (options.scrub_bytes_per_second == 0) return kNever;
   if (shared_.env.now < next_scrub_) return next_scrub_;
   const Segment* next = shared_.catalog.at_or_after(scrub_block_);
-  if (next == nullptr) return end_scrub_round();
+  scrub_end_ = scrub_end_.value_or(blocks_for(shared_.durable_position));
+  if (next == nullptr || scrub_block_ >= *scrub_end_) return end_scrub_round();
   // A segment that is still open has its blocks in memory, header and all.
   const Bytes written = next->sealed() ? Bytes() : writer_.written_blocks(next->id);
   const uint64_t first = std::max(scrub_block_, written.empty() ? next->id + 1 : next->id);
   const uint64_t end = written.empty() ? next->end_block() : next->id + written.size() / kBlockBytes;
   if (first >= end) return end_scrub_round();
 
-  const size_t count = std::min(kScrubStepBlocks, end - first);
+  const size_t rate =
+      std::max(options.scrub_bytes_per_second, shared_.catalog.size_bytes() / (options.scrub_period / 1s));
+  const size_t step_blocks =
+      std::clamp(rate / kBlockBytes / kMostScrubStepsPerSecond, kScrubStepBlocks, kLargestScrubStepBlocks);
+  const size_t count = std::min(step_blocks, end - first);
   scrub_block_ = first + count;
   next_scrub_ =
       shared_.env.now + Duration(1s) * static_cast<int64_t>(count * kBlockBytes) / static_cast<int64_t>(rate);
@@ -399,6 +409,7 @@ Time Maintenance::scrub() {
 
 Time Maintenance::end_scrub_round() {
   scrub_block_ = 0;
+  scrub_end_.reset();
   return next_scrub_ = shared_.env.now + kScrubRest;
 }
 

@@ -21,7 +21,7 @@ class Maintenance {
   // Keeps the tables of older segments within `capacity_bytes`, as far as the rounds allow.
   void drop_tables(size_t capacity_bytes);
 
-  void start_sweep(Log::Redactor redactor);
+  void start_sweep(Log::Redactor redactor, std::vector<Log::Target> targets);
   bool is_purge_mark_durable() const { return saved_purge_mark_ == shared_.purge_mark; }
   Time poll(bool may_write);
 
@@ -77,6 +77,7 @@ class Maintenance {
   uint64_t reread_block_ = 0;
   Time next_reread_ = kNever;
   uint64_t scrub_block_;
+  std::optional<uint64_t> scrub_end_;  // Of this round, which would otherwise chase a growing log.
   Time save_scrub_at_;  // Its place is saved now and then, so that restarts can't keep it from the newer
                         // segments.
   Time next_scrub_{};

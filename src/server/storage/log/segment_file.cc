@@ -149,7 +149,7 @@ Status SegmentFile::seal(Segment& segment, const BatchTable& table) {
 }
 
 Status SegmentFile::shrink(const Segment& segment) {
-  if (!file_) return missing(file_name(segment.file));
+  if (!file_) return {};
   if (const auto size = file_->size(); size && *size <= segment.size_bytes()) return file_->sync();
   if (Status status = file_->resize(segment.size_bytes()); !status) return status;
   return file_->sync();

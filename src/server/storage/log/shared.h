@@ -40,6 +40,8 @@ struct Shared {
   uint64_t durable_position = 0;  // The end of a batch.
   // Those of all unsealed and recent segments, and some others.
   std::map<SegmentId, LoadedTable> tables;
+  // The keys of the batches in this boot's unsealed segments. Null if a batch came without them.
+  std::map<SegmentId, std::shared_ptr<std::vector<uint64_t>>> keys;
   std::vector<Segment> lost_at_boot;  // Their files are missing, and their tables have copies.
   // Files whose segments have been written anew. They go once a manifest without them is durable.
   std::vector<FileId> replaced_files;

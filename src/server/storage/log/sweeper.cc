@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "server/storage/log/inventory.h"
+#include "server/storage/log/table_copy.h"
 
 namespace metalog::wal {
 namespace {
@@ -15,17 +16,23 @@ constexpr int kRestsBesideBusyLog = 7;
 // A step that took longer has met a stall, which says nothing of its cost.
 constexpr Duration kLongestRest = 500ms;
 
-Status copy_table(Disk& disk, ClusterId cluster, Segment segment, FileId new_file) {
-  segment.file = new_file;
-  auto file = SegmentFile::open(disk, new_file);
-  return file ? file->check_tables(segment, cluster) : file.failure();
+// `clean_file` has the segment without what the sweep takes out.
+Status mark_swept(Disk& disk, ClusterId cluster, Segment segment, FileId clean_file,
+                  const Log::Target& last) {
+  const SweepHints hints{load_sweep_hints(disk, cluster, segment).key_filter, last.id};
+  segment.file = clean_file;
+  auto file = SegmentFile::open(disk, clean_file);
+  BatchTable table;
+  const Status status = file ? file->load_table(segment, cluster, table) : file.failure();
+  return status ? save_table_copy(disk, cluster, segment, table, hints) : status;
 }
 
 }  // namespace
 
 // A recycled file has old bytes beyond its new segment's end, so none may be taken from now on.
-void Sweeper::start(Log::Redactor redactor) {
+void Sweeper::start(Log::Redactor redactor, std::vector<Log::Target> targets) {
   CHECK(stage_ == Stage::kIdle);
+  targets_ = std::make_shared<const std::vector<Log::Target>>(std::move(targets));
   redactor_ = std::move(redactor);
   space_.set_recycling(false);
   end_ = writer_.close_segment();
@@ -42,6 +49,7 @@ std::optional<Sweeper::Step> Sweeper::next_step(Time& wake) {
     return std::nullopt;
   }
   step_began_ = shared_.env.now;
+  if (stage_ == Stage::kProbing) return probe();
   if (stage_ == Stage::kReading) return read();
   if (stage_ == Stage::kRedacting) return redact();
   if (stage_ == Stage::kWriting) return write();
@@ -60,7 +68,7 @@ void Sweeper::choose_segment() {
     step_at_ = shared_.env.now + kRetryPause;
   } else if (segment->sealed()) {
     copy_ = std::make_shared<SegmentCopy>(*segment);
-    stage_ = Stage::kReading;
+    stage_ = Stage::kProbing;
   }
 }
 
@@ -73,6 +81,25 @@ void Sweeper::drop_copy() {
   // Giving many pages back is slow.
   shared_.env.disk().start_job([copy = std::move(copy_)] { copy->release_memory(); }, [] {});
   stage_ = Stage::kChoosing;
+}
+
+void Sweeper::go_on() {
+  next_block_ = copy_->segment().end_block();
+  drop_copy();
+}
+
+Sweeper::Step Sweeper::probe() {
+  const auto needed = std::make_shared<bool>();
+  const auto job = [&disk = shared_.env.disk(), cluster = shared_.env.cluster, segment = copy_->segment(),
+                    targets = targets_, needed](SegmentFile* file) {
+    *needed = may_have_any(load_sweep_hints(disk, cluster, segment), *targets);
+    return *needed ? Status() : file->shrink(segment);
+  };
+  return {copy_->segment(), job, [this, needed] {
+            rest();
+            stage_ = Stage::kReading;
+            if (!*needed) go_on();
+          }};
 }
 
 Sweeper::Step Sweeper::read() {
@@ -93,34 +120,38 @@ Sweeper::Step Sweeper::read() {
 }
 
 Sweeper::Step Sweeper::redact() {
-  const auto job = [copy = copy_, redactor = redactor_, cluster = shared_.env.cluster](SegmentFile* file) {
+  const auto job = [&disk = shared_.env.disk(), copy = copy_, redactor = redactor_, last = targets_->back(),
+                    cluster = shared_.env.cluster](SegmentFile* file) {
     BatchTable table;
     if (Status status = file->load_table(copy->segment(), cluster, table); !status) return status;
     copy->redact(table, redactor);
-    return copy->needs_new_file() ? Status() : file->shrink(copy->segment());
+    if (copy->needs_new_file()) return Status();
+    const Status status = file->shrink(copy->segment());
+    return status ? mark_swept(disk, cluster, copy->segment(), copy->segment().file, last) : status;
   };
   return {copy_->segment(), job, [this] {
             rest();
             stage_ = Stage::kWriting;
             if (copy_->needs_new_file()) {
-              target_ = space_.new_file_id();
+              new_file_ = space_.new_file_id();
               return;
             }
-            next_block_ = copy_->segment().end_block();
-            drop_copy();
+            go_on();
           }};
 }
 
 // The copy must not take the room that a trim needs.
 Sweeper::Step Sweeper::write() {
   const auto no_room = std::make_shared<bool>();
-  const auto job = [&disk = shared_.env.disk(), copy = copy_, target = target_, cluster = shared_.env.cluster,
-                    spare_bytes = space_.reserve_bytes() / 4, no_room](SegmentFile* file) {
+  const auto job = [&disk = shared_.env.disk(), copy = copy_, new_file = new_file_, last = targets_->back(),
+                    cluster = shared_.env.cluster, spare_bytes = space_.reserve_bytes() / 4,
+                    no_room](SegmentFile* file) {
     const auto free = disk.free_bytes();
     Status status = free && *free < copy->unwritten_bytes() + spare_bytes
                         ? Failure{"the disk has no room", ENOSPC}
-                        : copy->write_more(disk, *file, target);
-    if (status && copy->unwritten_bytes() == 0) return copy_table(disk, cluster, copy->segment(), target);
+                        : copy->write_more(disk, *file, new_file);
+    if (status && copy->unwritten_bytes() == 0)
+      return mark_swept(disk, cluster, copy->segment(), new_file, last);
     *no_room = !status && status.failure().error_number == ENOSPC;
     if (!*no_room) return status;
     copy->rewind();
@@ -136,12 +167,11 @@ Sweeper::Step Sweeper::write() {
 void Sweeper::on_replaced() {
   for (const uint64_t block : copy_->changed_blocks()) writer_.overwrite(block, copy_->payload(block));
   Segment segment = copy_->segment();
-  shared_.replaced_files.push_back(std::exchange(segment.file, target_));
+  shared_.replaced_files.push_back(std::exchange(segment.file, new_file_));
   shared_.catalog.put(segment);
   cache_.close(segment.id);
   ++replaced_total_;
-  next_block_ = copy_->segment().end_block();
-  drop_copy();
+  go_on();
 }
 
 Sweeper::Step Sweeper::finish() {

@@ -1,5 +1,6 @@
-// Takes erased data out of the log's files and memory. Dead batches and given-up links are in no index, so it
-// reads every segment. Its jobs run in the Maintenance's turn, so none meets a file that is being recycled.
+// Takes erased data out of the log's files and memory. Dead batches and given-up links are in no index, so
+// each segment's own filter says whether to read it. Its jobs run in the Maintenance's turn, so none meets a
+// file that is being recycled.
 #pragma once
 
 #include "server/storage/log/block_cache.h"
@@ -28,7 +29,7 @@ class Sweeper {
         repairs_(repairs) {}
 
   // As Log::start_sweep.
-  void start(Log::Redactor redactor);
+  void start(Log::Redactor redactor, std::vector<Log::Target> targets);
   bool is_running() const { return stage_ != Stage::kIdle; }
   bool is_finishing() const { return stage_ == Stage::kFinishing; }
   // Nothing if it waits. If that is for a time, it lowers `wake`.
@@ -36,15 +37,17 @@ class Sweeper {
   void describe(Health& health) const;
 
  private:
-  enum class Stage : uint8_t { kIdle, kChoosing, kReading, kRedacting, kWriting, kFinishing };
+  enum class Stage : uint8_t { kIdle, kChoosing, kProbing, kReading, kRedacting, kWriting, kFinishing };
 
   void choose_segment();
+  Step probe();
   Step read();
   Step redact();
   Step write();
   Step finish();
   void rest();
   void drop_copy();
+  void go_on();
   void on_replaced();
 
   Shared& shared_;
@@ -56,10 +59,11 @@ class Sweeper {
 
   Stage stage_ = Stage::kIdle;
   Log::Redactor redactor_;
+  std::shared_ptr<const std::vector<Log::Target>> targets_;
   uint64_t next_block_ = 0;
   SegmentId end_ = 0;  // Segments from here on began after the sweep.
   std::shared_ptr<SegmentCopy> copy_;
-  FileId target_ = 0;  // For the copy.
+  FileId new_file_ = 0;  // For the copy.
   Time step_began_{};
   Time step_at_{};
   uint64_t read_bytes_total_ = 0;

@@ -85,7 +85,8 @@ bool ReplicaLog::add_batch(const Batch& batch, Offset vouched, std::optional<uin
   // The batch may come after the purge.
   std::string redacted;
   if (!position)
-    position = context_.log.append(may_be_erased ? context_.redactor().clean(batch, redacted) : batch);
+    position =
+        context_.log.append(may_be_erased ? context_.redactor().clean(batch, redacted) : batch, staged_keys_);
   add_pending(batch, *position);
   return true;
 }
@@ -97,7 +98,7 @@ void ReplicaLog::add_entry(const Entry& entry, Location at, HintBatch& hints) {
 
 void ReplicaLog::close_batch(const Batch& batch) {
   CHECK(is_alive(batch, Offset()));
-  add_pending(batch, context_.log.append(batch));
+  add_pending(batch, context_.log.append(batch, staged_keys_));
 }
 
 bool ReplicaLog::note(const Entry& entry, Location at, HintBatch* hints) {
@@ -139,7 +140,9 @@ void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) 
     context_.index.add_pending(shard_, tag, {end_.length, end_.records, at, id.hash, id.check});
     if (hints != nullptr) hints->add_tag(tag.fingerprint());
   };
-  post(context_.key_of(record.tag), id_hashes(context_.env.cluster, record.id));
+  const TagKey home_tag = context_.key_of(record.tag);
+  staged_keys_.push_back(sweep_key(home_tag));
+  post(home_tag, id_hashes(context_.env.cluster, record.id));
   const bool is_linked = entry.kind == EntryKind::kLinkedRecord;
   if (is_linked) pending_linked_.add_record(end_.records, entry.link.attempt, entry.continues);
   record.for_each_also([&](Bytes also) {
@@ -167,6 +170,7 @@ bool ReplicaLog::note_link(const Entry& entry, Location at, HintBatch* hints) {
     link.tags.push_back(tag);
     if (hints != nullptr) hints->add_tag(tag.fingerprint());
   });
+  staged_keys_.push_back(sweep_key(link.home_tag));
   links_.add(std::move(link));
   return true;
 }
@@ -179,6 +183,7 @@ void ReplicaLog::add_pending(const Batch& batch, uint64_t position) {
   pending_.push_back({batch.epoch, end_, location, std::exchange(staged_outcomes_, {}),
                       end_.length <= ordering().ordered.length});
   pending_bytes_ += location.size_bytes;
+  staged_keys_.clear();
   Env& env = context_.env;
   env.trace.entries(ordering().primary == env.self ? "written" : "copied", shard_, batch.first, batch.end(),
                     env.now);
@@ -193,6 +198,7 @@ void ReplicaLog::drop_staged() {
   pending_linked_.truncate(end_.records);
   hold_changes_.truncate(end_.length);
   staged_outcomes_.clear();
+  staged_keys_.clear();
 }
 
 void ReplicaLog::drop_dead() {

@@ -120,6 +120,7 @@ class ReplicaLog {
   size_t pending_bytes_ = 0;
   std::deque<Unsynced> unsynced_;
   std::vector<Offset> staged_outcomes_;
+  std::vector<uint64_t> staged_keys_;  // For the log's sweeps.
   std::deque<SeqRange>
       logged_seq_ranges_;  // For records that were ordered too long ago for the metalog to tell.
   OpenLinks links_;
