@@ -44,6 +44,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [salvaging-the-metalog](salvaging-the-metalog.md): How sequencers with damaged files mend each other, and overwrite nothing.
 - [rolling-upgrades](rolling-upgrades.md): The cluster version, and how formats are pinned.
 - [destroying-nothing](destroying-nothing.md): Every place where a node deletes data of its own accord, and the one rule for them.
+- [purging-by-filters](purging-by-filters.md): A purge reads only the segments whose filters match, and the scrub keeps to a period.
 - [repair-in-place](repair-in-place.md): A lost segment is only many bad blocks, once its table has a copy.
 - [read-only-boot](read-only-boot.md): Why a loop writes nothing until the metalog has told a torn write from a loss.
 - [refilling-a-full-loop](refilling-a-full-loop.md): Getting room back from segments that shards share.

@@ -29,9 +29,33 @@ Each change's own gain is simulated, in the stories `CatchingUp.*`. Without the 
 | one shard after another | Their batches share blocks, so a peer would read its disk once for each shard. |
 | pulls join the fetches' line for the disk | A pull from memory, which a quorum may need, would wait behind cold reads. |
 
+## One window for each loop
+Turns and the allowance for growth were later replaced, for three reasons (all measured, on 0.3.0). A loop counts as half busy under almost any load, so a refill gained only 40 to 71 MB/s. At twice the log's growth, two shards at a time,
+a rebuild took twice as long as the log was kept. And a follower with a slow disk dropped the pages that it had earned, so it received 316 MB/s to write 26.
+
+| way | why not, or why |
+| --- | --- |
+| The peer reports its sync time and queue delay. | That misses the link, the asker's loop and the asker's disk. |
+| Time each page from its request to its sync, and compare that with the shortest such round. | Chosen. A queue anywhere on the way lengthens it. |
+
+Only the second was built. A page counts against the window until it is synced, so none has to be dropped. Delay alone would starve a refill when other work makes the queues, so the window keeps room for four times the log's growth.
+The leader now gives a loop all its new shards at once, and a follower that is far behind has its stream paused.
+
+These figures are measured, on three cores of a machine with a load of 130 to 250, so they say little. One of three nodes was wiped, with 1 GB of log and 12 shards.
+
+| MB/s pulled, in each run | before | with the window |
+| --- | --- | --- |
+| on disk, idle | 165, 157 | 171, 147 |
+| on disk, at 50,000 steps/s | 106, 111 | 128, 114 |
+| in memory, idle | 156 | 208 |
+| in memory, at 50,000 steps/s | 119 | 155 |
+
+I had expected the pacing to be the limit, but there the CPU was. For each GB, the refilling node used 3.5 s of it, and each peer 1.2 s. Append p99 rose by 1.4 to 2.2 times, with either pacing.
+When one of eight nodes was lost, the survivors read 1.9 bytes for each that they sent, in one run. 0.3.0 had read 3.5, on a quieter machine.
+
 ## What is left
 On 77 machines at 2.5M steps/s, a rebuild that began 10 s before the load's end took 15 s (measured, one run). At twice the log's growth, its 8 to 10 s of log couldn't have been copied much sooner than the load ended.
 But it was slower than that: trims overtook some shards several times. The peers' loops were 95% busy and their disks nearly idle, and without load the copy made only about 100 MB/s, beside a log that grew by 47.
-So I take the network for the limit. A primary goes on streaming to a follower that is far behind and drops it all. Stopping that would free 47 MB/s, and wasn't built.
+So I take the network for the limit. That was before streams were paused.
 
 Short replays after a restart were reported with a median of 44 ms and a p99 of 3 s. With 200 at once I measured 52 and 129 ms before these changes, and 51 and 112 after. Beside 30 long replays it was 131 and 285. So that tail wasn't reproduced.

@@ -29,3 +29,18 @@ A replica that met a bad batch while it loaded its log used to cut there too. No
 It can't yet tell its dead batches from its live ones, but the asker can.
 
 A patch may be redacted, while the lost file isn't. So a purge now gives every patched segment a new name, and an old file that is put back afterwards isn't used.
+
+## A trimmed log without its index
+Two more paths dropped a sound log on a peer's word: a lost index of a trimmed log, and a bad batch that the peers had trimmed. A loss at the log's end leads to the first, if a checkpoint had passed it.
+Such a replica lacks only the markers and the held file, so it now copies those, and indexes its own log again.
+
+Markers go with a base, and each replica has its own. If the peer's is the later, the replica frees its log up to that. Otherwise it needs its own, which only the lost index had. So the log's manifest now keeps it too.
+
+## What the random runs found
+A fifth of the runs now delete, truncate or flip segments on any number of replicas, as long as each batch keeps a copy, and restart them under load. With that in every run, one of the first 900 seeds never healed.
+A peer's pass over its holds had come a moment later, and so it had freed one more entry. The damaged replica couldn't free that before the next trim, and none came. It now repeats its pass.
+The next 2,000 seeds showed nothing more about repairs.
+
+## What is left
+- A segment that is lost together with its table's copy still cuts the log there, on a healthy peer's word. So does the loss of an open segment, which has no table yet, but little follows that.
+- Indexing a log again takes time in proportion to its size, and the replica is missing meanwhile.

@@ -558,6 +558,21 @@ TEST_F(Backups, ItSpeedsUpUntilItOutrunsTheTrims) {
   expect_exact_restore();
 }
 
+TEST_F(Backups, ItCopiesFasterThanTheLogGrows) {
+  options.bytes_per_second = 500;
+  options.speeds_up = true;
+  options.timeout = 1h;
+  append(tag, 1000, 1000);
+  start_backup();
+  size_t appended = 0;
+  for (; !outcome && appended < 1000; appended += 10) {
+    append(tag, 10, 1000);
+    cluster.run_for(500ms);
+  }
+  ASSERT_LT(appended, 500);
+  expect_success();
+}
+
 TEST_F(Backups, ItOutlivesItsSourcesAndAllTheSequencers) {
   fill_and_trim();
   options.bytes_per_second = 64 * kKiB;

@@ -260,8 +260,13 @@ class Backup final : public Actor, private Feed::Listener {
   void report() {
     report_at_ = env_.now + kProgressInterval;
     const SeqNum tail = feed_.state().tail();
-    shared_.quiet = tail - std::exchange(reported_tail_, tail) < kQuietRecords * shared_.first_sources.size();
     BackupProgress& progress = shared_.progress;
+    const uint64_t appended = tail - std::exchange(reported_tail_, tail);
+    shared_.quiet = appended < kQuietRecords * shared_.first_sources.size();
+    if (progress.copied_entries > 0 && !shared_.first_sources.empty()) {
+      const uint64_t grown_bytes = appended * (shared_.copied_entry_bytes / progress.copied_entries);
+      shared_.growth_bytes_per_second = grown_bytes / (kProgressInterval / 1s) / shared_.first_sources.size();
+    }
     progress.missing_entries = 0;
     for (size_t id = 0; id < shards_.size(); ++id) {
       progress.missing_entries += target_of(id) - std::min(target_of(id), shards_[id].manifest().end());

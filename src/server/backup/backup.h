@@ -27,7 +27,7 @@ struct BackupOptions {
   std::vector<Member> seeds;
   // From each storage loop. Reading old batches takes about 5 ns a byte there, so this is 3% of its time.
   uint64_t bytes_per_second = 6 * kMiB;
-  // It goes faster while few records are appended, and for a shard that trims overtake.
+  // It goes faster to outrun the log, while few records are appended, and for a shard that trims overtake.
   bool speeds_up = true;
   bool reread = true;           // Otherwise only the sizes of the folder's pieces are checked.
   Duration timeout = 60s;       // It gives up after so long without progress.

@@ -14,6 +14,7 @@ constexpr Duration kFirstPause = 10ms;
 // Markers come from one replica, which says nothing once it has deleted the log that follows them.
 constexpr unsigned kMarkerTries = 4;
 constexpr unsigned kQuietDoublings = 3;
+constexpr uint64_t kTimesTheLogsGrowth = 3;
 constexpr unsigned kMaxOvertaken = 16;
 // A short answer may have cost as much as a long one: a page of the index, or a read of the disk.
 constexpr uint32_t kLeastShareOfChunk = 8;
@@ -202,7 +203,9 @@ void ShardCopy::charge(Address from, size_t size_bytes, bool was_read) {
   const uint64_t least_bytes = was_read ? options.chunk_bytes / kLeastShareOfChunk : 0;
   const uint64_t cost = shared_.chase.lifts_rate() ? 0 : std::max<uint64_t>(size_bytes, least_bytes);
   const unsigned doublings = options.speeds_up ? overtaken_ + (shared_.quiet ? kQuietDoublings : 0) : 0;
-  shared_.source(from).on_answer(Duration(1s) * cost / options.bytes_per_second / (1 << doublings));
+  const uint64_t needed = options.speeds_up ? kTimesTheLogsGrowth * shared_.growth_bytes_per_second : 0;
+  shared_.source(from).on_answer(Duration(1s) * cost / std::max(options.bytes_per_second, needed) /
+                                 (1 << doublings));
 }
 
 void ShardCopy::on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes) {
@@ -225,6 +228,7 @@ void ShardCopy::take_batches(const storage::Pulled& pulled) {
   for (const Batch& batch : pulled.batches) {
     if (batch.first != end || batch.end() > std::min(pulled.settled, target_)) break;
     batches.push_back(batch);
+    shared_.copied_entry_bytes += batch.entries.size();
     end = batch.end();
   }
   if (batches.empty()) {

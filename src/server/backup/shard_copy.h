@@ -23,7 +23,9 @@ struct Shared {
   std::map<Address, Source> sources;
   std::map<Address, size_t> first_sources;  // For how many shards a loop was asked first.
   bool quiet = false;                       // Few records are being appended.
-  bool link_is_slow = false;                // Some source is in transit.
+  uint64_t growth_bytes_per_second = 0;     // Of the log, for each source.
+  uint64_t copied_entry_bytes = 0;
+  bool link_is_slow = false;  // Some source is in transit.
   // Those of `state`, with the ones that it has compacted since the copying began.
   Erasures erasures;
   TagHasher hasher;

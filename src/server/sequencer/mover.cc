@@ -7,8 +7,8 @@
 namespace metalog {
 namespace {
 
-// Copying competes with a node's other work.
-constexpr int kMaxCopiesPerLoop = 2;
+// A loop paces its copies together, and its peers read shared blocks once for all of them.
+constexpr int kMaxCopiesPerLoop = 32;
 constexpr Duration kSteady = 500ms;
 
 }  // namespace

@@ -26,7 +26,7 @@ bool Leftovers::are_spare(const wire::AdminReply& reply) const {
 std::string Leftovers::problem() const {
   if (unplaced_.empty()) {
     return text("its copy of shard ", unfit_.front().shard, " ", unfit_.front().flaw,
-                ": it waits until another replica is healthy, and then copies that");
+                ": it waits until another replica is healthy, and then copies what it lacks");
   }
   return text(
       "its folder has shard ", unplaced_.front(),

@@ -30,6 +30,11 @@ bool is_trimmed(const Log& log) {
   return std::ranges::any_of(log.shards(), [&](ShardId shard) { return log.span(shard).begin > Offset(); });
 }
 
+bool has_never_stored(Env& env, const StorageOptions& options) {
+  const auto log = Log::open(env, options.log);
+  return log && (*log)->end_position() == 0 && (*log)->shards().empty();
+}
+
 AtStake at_stake_in(const FolderOwner& owner, const Anchor& anchor) {
   return owner.labelled() && anchor.known() ? AtStake::kPlaced : AtStake::kAll;
 }
@@ -364,7 +369,7 @@ class Storage final : public Actor, private Feed::Listener {
     for (const ShardId shard : unplaced_on_disk()) discard_unless_placed(shard);
     std::vector<SavedReplica> saved = checkpointer_.saved();
     for (const UnfitShard& unfit : unfit_on_disk()) {
-      discard(unfit.shard);
+      if (is_outdated(unfit.shard)) discard(unfit.shard);
       std::erase_if(saved, [&](const SavedReplica& replica) { return replica.shard == unfit.shard; });
     }
     follow_placement(saved);
@@ -435,8 +440,10 @@ class Storage final : public Actor, private Feed::Listener {
     }
     from_self_.clear();
     if (report_at_ <= env_.now) scheduler_.wake_all();
+    context_.pull_window.poll(log_->durable_position(), env_.now);
     scheduler_.poll();
     context_.wake_at(context_.link_router.poll());
+    if (context_.pull_window.has_room()) context_.wake_at(env_.now);
     if (context_.link_line.advance()) context_.wake_at(env_.now);
     if (!context_.disk_line.advance() || !context_.to_self.empty()) context_.wake_at(env_.now);
   }
@@ -552,7 +559,10 @@ std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
     return storage::make_unopened(env, options, failure, anchor, recomputable ? AtStake::kNone : shards);
   };
   if (!owner) return unopened(owner.failure());
-  if (!anchor) return unopened(anchor.failure());
+  // A new cluster may be unable to begin without this loop, and so would never have a healthy replica.
+  if (!anchor)
+    return unopened(anchor.failure(),
+                    anchor.failure().error_number == EBADMSG && storage::has_never_stored(env, options));
   const Result<bool> may_cut = storage::apply_permit(env.disk());
   if (!may_cut) return unopened(may_cut.failure());
   auto log = Log::open(env, options.log, *may_cut ? kWhateverIsLeft : anchor->synced_log());

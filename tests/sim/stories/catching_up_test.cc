@@ -32,8 +32,9 @@ class CatchingUp : public Story {
   const Node& lost = cluster.storage(2);
 };
 
-TEST_F(CatchingUp, ALoopsShardsTakeTurns) {
+TEST_F(CatchingUp, FillsASlowLinkWithFewPagesOnTheirWay) {
   load.finish();
+  lost.host().options.link.bytes_per_second = 20 * kMiB;
   std::set<ShardId> pulling;
   size_t most = 0;
   const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
@@ -46,8 +47,34 @@ TEST_F(CatchingUp, ALoopsShardsTakeTurns) {
   lost.boot();
   EXPECT_TRUE(cluster.run_until(
       "the rebuild", [&] { return is_rebuilt(); }, 3s));
-  EXPECT_THAT(most, testing::AllOf(testing::Ge(1), testing::Le(2)));
+  EXPECT_THAT(most, testing::AllOf(testing::Ge(1), testing::Le(4)));
   network().remove_filter(filter);
+}
+
+TEST_F(CatchingUp, FillsALongLink) {
+  load.finish();
+  lost.host().options.link.delay = 25ms;
+  lost.boot();
+  EXPECT_TRUE(cluster.run_until(
+      "the rebuild", [&] { return is_rebuilt(); }, 1800ms));
+}
+
+TEST_F(CatchingUp, IsNotSentTheNewBatchesThatItWouldDrop) {
+  lost.host().options.link.bytes_per_second = 20 * kMiB;
+  lost.boot();
+  load.run_for(300ms, 1);
+  size_t streamed_bytes = 0;
+  const size_t filter = network().add_filter([&](const Host&, const Host& to, const Message& message) {
+    if (&to == &lost.host() && message.type == storage::Replicate::kType)
+      streamed_bytes += message.body.size();
+    return Treatment::kDeliver;
+  });
+  load.run_for(400ms, 1);
+  network().remove_filter(filter);
+  EXPECT_LT(streamed_bytes, 400 * 8 * kKiB / 4);
+  lost.host().options.link = {};
+  load.finish();
+  EXPECT_TRUE(cluster.settle());
 }
 
 // Taking turns, the pages would come more slowly than the log grows.

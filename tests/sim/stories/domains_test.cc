@@ -90,7 +90,7 @@ TEST_F(TwoDomains, WithAThirdAreCrowdedAndHealInParallel) {
   cluster.run_for(3s);
   expect_under_replicated(true);
   EXPECT_THAT(status().supplement.crowded_shards, SizeIs(8));
-  EXPECT_THAT(status().shards, testing::Contains(Field(&wire::ShardStatus::replicas, SizeIs(4))).Times(4));
+  EXPECT_THAT(status().shards, testing::Contains(Field(&wire::ShardStatus::replicas, SizeIs(4))).Times(8));
   network().remove_filter(filter);
   cluster.run_for(5s);
   expect_under_replicated(false);

@@ -89,6 +89,30 @@ TEST_F(LostFiles, RunningReplicasDoSoWithoutARestart) {
   for (Host* host : hosts) EXPECT_THAT(host->reboot_reasons(), IsEmpty());
 }
 
+TEST_F(LostFiles, ALostIndexCostsNoCopyOfTheLog) {
+  for (Host* host : hosts) {
+    host->crash();
+    host->disk().set_aside("index.manifest");
+    host->boot();
+    ASSERT_TRUE(cluster.settle());
+    EXPECT_LT(host->metric("storage_pulled_bytes_total"), 4000);
+  }
+  expect_all_records();
+}
+
+TEST_F(LostFiles, NorDoesItIfThePeersHaveFreedLess) {
+  for (const size_t peer : {1, 2}) hosts[peer]->crash();
+  engine(0).start(Trim{kept[1]});
+  cluster.run_for(17s);
+  hosts[0]->crash();
+  ASSERT_EQ(segment_with_own_mark(0, hosts[0]->disk().folder()), "");
+  hosts[0]->disk().set_aside("index.manifest");
+  for (Host* host : hosts) host->boot();
+  ASSERT_TRUE(cluster.settle(30s));
+  EXPECT_LT(hosts[0]->metric("storage_pulled_bytes_total"), 4000);
+  expect_on_every_replica(other_tag, {held});
+}
+
 struct LostFilesOfNoCheckpoint : LostFiles {
   LostFilesOfNoCheckpoint() : LostFiles({.storage_nodes = 2, .index = {.table_postings = 4096}}) {}
 };
@@ -220,6 +244,17 @@ TEST_F(LostFiles, APowerLossAtAnyPointOfGivingOneUpIsHarmless) {
     host.boot();
     expect_all_records();
   }
+}
+
+TEST(ANewCluster, BeginsThoughANodeThatItNeedsHasADamagedAnchor) {
+  SimCluster cluster({.storage_nodes = 2});
+  cluster.storage(1).crash();
+  SimDisk& disk = cluster.storage(0).disk();
+  ASSERT_TRUE(cluster.run_until("an anchor", [&] { return disk.folder().find("anchor") != nullptr; }));
+  cluster.storage(0).crash();
+  disk.flip_bit("anchor", 20);
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+  EXPECT_TRUE(cluster.settle());
 }
 
 struct LostFilesOfTheOnlyCopy : LostFiles {

@@ -21,6 +21,7 @@ void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
     return;
   // Until this loop has heard of the peer's trim, it would take a marker for a record.
   if (std::max({page.before, page.forgotten_before, page.ids_from}) > context_.state().trims().before) return;
+  if (page.before <= base_.max_seq) return;
   forgotten_before_ = std::max(forgotten_before_, page.forgotten_before);
   for (const Marker& marker : page.markers) {
     if (marker.tag != kWholeShard && marker.seq < page.before)

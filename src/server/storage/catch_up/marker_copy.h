@@ -1,5 +1,5 @@
-// Starts a replica whose peers have deleted what it lacks: it copies one peer's markers, trimmed IDs and held
-// file, which stand in for the log below that peer's base.
+// Starts a replica whose peers have deleted what it lacks, or whose trimmed log has no index: it copies one
+// peer's markers, trimmed IDs and held file, which stand in for the log below a base.
 #pragma once
 
 #include "server/storage/replica/context.h"

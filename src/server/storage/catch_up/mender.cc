@@ -10,6 +10,8 @@ constexpr size_t kPageBytes = 256 * kKiB;
 }  // namespace
 
 std::optional<Damage> Mender::damage_from(Offset from, size_t enough_bytes) const {
+  if (replica_log_.end().length == Offset() && lacks_markers())
+    return Damage{context_.log.span(replica_log_.shard()).begin, 1};
   if (!context_.log.has_damage()) return std::nullopt;
   return context_.log.next_damage(replica_log_.shard(), std::max(from, reclaimer_.base().extent.length),
                                   enough_bytes);
@@ -63,9 +65,9 @@ void Mender::poll() {
   }
   if (!context_.due(ask_at_)) return;
   if (asked_) try_next_peer();
-  // A follower comes first, to spare the primary.
-  if (!replica_log_.ordering().has_replica(peer_))
-    peer_ = next_peer(context_, shard, replica_log_.ordering().primary);
+  if (const ShardState& ordering = replica_log_.ordering(); !ordering.has_replica(peer_))
+    peer_ =
+        next_peer(context_, shard, ordering.replicas[context_.env.random.below(ordering.replicas.size())]);
   if (!damage_from(next_, 0)) next_ = {};
   const Damage damage = *damage_from(next_, kPageBytes);
   context_.send(peer_, Pull{shard, damage.first, static_cast<uint32_t>(damage.size_bytes - 1)});

@@ -13,6 +13,11 @@ class Mender {
   Mender(Context& context, const ReplicaLog& replica_log, const Reclaimer& reclaimer)
       : context_(context), replica_log_(replica_log), reclaimer_(reclaimer) {}
 
+  // Whether the log is trimmed, and the index has lost what stood in for that part. Then it asks the peers
+  // for their bases.
+  bool lacks_markers() const {
+    return replica_log_.end().length < context_.log.span(replica_log_.shard()).begin;
+  }
   bool is_damaged() const { return context_.log.has_wide_damage() || damage_from(Offset(), 0); }
   // For a replica whose loading has met a bad batch: whether enough peers have trimmed it, and have all the
   // ordered entries that follow it here.

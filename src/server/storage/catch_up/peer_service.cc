@@ -27,7 +27,6 @@ bool PeerService::serve(Address from, const Pull& pull) {
   Pulled pulled{pull.shard, pull.from, replica_log_.settled().length};
   if (!replica_log_.holds().any()) pulled.unheld_before = replica_log_.holds().copied_forward();
   pulled.erasures = context_.state().erasures().count();
-  pulled.busy = context_.env.queue_delay.is_busy();
   // A replica that is still loading gives what its disk has. The asker judges each batch by its epoch.
   const auto [begin, end] = context_.log.span(pull.shard);
   pulled.begin = begin;
@@ -70,8 +69,11 @@ bool PeerService::serve(Address from, const Pull& pull) {
 // The markers must cover all that lies below the asker's base, and the log all that lies above it.
 // A backup is too slow to wait for. If it finds the log gone it takes new markers, and keeps its held file.
 bool PeerService::keep_base(Address asker, Offset base) {
-  if (base > reclaimer_.base().extent.length) return false;
+  // A replica that has lost only its index names its own base, which may be the later.
+  if (base > std::max(reclaimer_.base().extent.length, replica_log_.holds().points().copied_forward_length))
+    return false;
   if (role_of(asker) != Role::kStorage) {
+    if (base > reclaimer_.base().extent.length) return false;
     reclaimer_.keep_for_backup(base);
     return true;
   }

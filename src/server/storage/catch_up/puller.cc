@@ -6,10 +6,7 @@ namespace metalog::storage {
 namespace {
 
 constexpr uint32_t kFirstPageBytes = 64 * kKiB;
-constexpr uint32_t kPageBytes = 512 * kKiB;
-constexpr size_t kMostEarnedBytes = 2 * kMiB;
-constexpr size_t kTimesTheLogsGrowth = 2;
-constexpr Duration kBusyPeerPause = 20ms;
+constexpr uint64_t kFarBehindBytes = 2 * kMiB;
 constexpr Duration kReadTime = 40ms;  // For the peer's disk.
 constexpr Duration kKeeperPatience = 3s;
 constexpr uint32_t kMaxDoublings = 5;
@@ -52,14 +49,19 @@ std::span<const Batch> usable_batches(const Context& context, const Pulled& pull
   return {pulled.batches.begin(), std::ranges::find_if_not(pulled.batches, is_its_own)};
 }
 
-bool Puller::must_pause() const {
-  return context_.log.is_read_only() || context_.log.congested() || context_.index.congested() ||
+bool Puller::takes_nothing() const {
+  return context_.log.is_read_only() ||
          replica_log_.end().length > replica_log_.ordering().ordered.length + kMaxUnorderedEntries;
 }
 
+bool Puller::must_pause() const {
+  return context_.log.congested() || context_.index.congested() || takes_nothing();
+}
+
+// The window bounds its pages, and dropping one would only have the peer send it again.
 // A full disk still takes outcomes and numbers: a trim needs them.
-bool Puller::has_room(const Batch& batch) const {
-  if (must_pause()) return false;
+bool Puller::has_room(const Batch& batch, bool is_paced) const {
+  if (is_paced ? takes_nothing() : must_pause()) return false;
   return !context_.log.full() || !has_payload(batch.entries);
 }
 
@@ -70,20 +72,35 @@ void Puller::rely_on(Address keeper) {
 
 void Puller::on_replicate(const Batch& batch) {
   if (std::pair(batch.epoch, batch.end()) > std::pair(announced_.epoch, announced_.length)) {
+    if (more_ && batch.epoch == announced_.epoch)
+      context_.pull_window.on_growth((batch.end() - announced_.length) * entry_bytes_);
     announced_ = {batch.epoch, batch.end()};
   }
   // The stream is whole, however late it is. What was pulled now would only come twice.
-  if (has_room(batch) && replica_log_.add_batch(batch, Offset())) return rest();
-  earned_bytes_ = std::min(earned_bytes_ + kTimesTheLogsGrowth * batch.entries.size(), kMostEarnedBytes);
+  if (has_room(batch) && replica_log_.add_batch(batch, Offset())) rest();
+}
+
+size_t Puller::take_batches(const Pulled& pulled, bool is_paced) {
+  const Offset begin = replica_log_.end().length;
+  size_t size_bytes = 0;
+  for (const Batch& batch : usable_batches(context_, pulled)) {
+    if (batch.end() > replica_log_.end().length && !has_room(batch, is_paced)) break;
+    if (batch.end() > replica_log_.end().length || asked_ == pulled.from)
+      context_.counters.pulled_bytes += batch.entries.size();
+    if (replica_log_.add_batch(batch, pulled.settled)) size_bytes += batch.entries.size();
+  }
+  if (size_bytes > 0) entry_bytes_ = size_bytes / (replica_log_.end().length - begin);
+  return size_bytes;
 }
 
 std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pulled) {
   // A late answer is as good as any, but only the awaited one decides whom to ask next.
   const bool awaited = from == source_ && asked_ == pulled.from;
+  PullWindow& window = context_.pull_window;
+  const size_t taken_bytes = take_batches(pulled, awaited && window.has_page(pulled.shard));
   if (awaited) {
     asked_.reset();
-    const bool busy = pulled.busy || context_.env.is_congested();
-    context_.pull_line.free_place(replica_log_.shard(), context_.env.now + (busy ? kBusyPeerPause : 0ms));
+    window.on_written(pulled.shard, from, taken_bytes, context_.log.end_position());
   }
   peers_begins_ = {peers_begins_[1], pulled.begin};
   // A keeper that lags too has nothing more to give, however often it says so.
@@ -100,15 +117,8 @@ std::optional<TruncationPoint> Puller::on_pulled(Address from, const Pulled& pul
       !replica_log_.outcomes().lacks_some() && pulled.unheld_before <= context_.state().trims().before)
     replica_log_.holds().skip_to(pulled.unheld_before, replica_log_.settled().length);
 
-  bool useful = false;
-  for (const Batch& batch : usable_batches(context_, pulled)) {
-    if (batch.end() <= replica_log_.end().length && !awaited) continue;
-    if (batch.end() > replica_log_.end().length && !has_room(batch)) break;
-    context_.counters.pulled_bytes += batch.entries.size();
-    earned_bytes_ -= std::min(earned_bytes_, batch.entries.size());
-    useful |= replica_log_.add_batch(batch, pulled.settled);
-  }
   if (!awaited) return std::nullopt;
+  const bool useful = taken_bytes > 0;
   more_ = useful && pulled.more;
   failures_ = useful ? 0 : failures_ + 1;
   ask_at_ = context_.env.now + pause_after(failures_);
@@ -138,51 +148,58 @@ void Puller::rest() {
   peers_begins_ = {};
   asked_.reset();
   ask_at_ = {};
-  paused_at_ = kNever;
   failures_ = 0;
   more_ = false;
-  earned_bytes_ = 0;
-  leave_line();
+  entry_bytes_ = 0;
+  leave_window();
+  pause_stream(false);
 }
 
-void Puller::leave_line() {
-  if (std::exchange(in_line_, false)) context_.pull_line.leave(replica_log_.shard());
+void Puller::leave_window() {
+  in_line_ = false;
+  context_.pull_window.leave(replica_log_.shard());
+}
+
+void Puller::pause_stream(bool is_paused) {
+  const Time now = context_.env.now;
+  if (is_paused ? stream_paused_at_ > now - PausedStreams::kPause / 3 : !stream_paused_at_) return;
+  stream_paused_at_ = is_paused ? std::optional(now) : std::nullopt;
+  if (const Address primary = replica_log_.ordering().primary; primary != Address())
+    context_.send(primary, PauseStream{replica_log_.shard(), is_paused});
 }
 
 void Puller::poll() {
   if (!behind()) return rest();
+  const Offset end = replica_log_.end().length;
+  pause_stream((std::max(replica_log_.ordering().ordered.length, end) - end) * entry_bytes_ >
+               kFarBehindBytes);
   if (!context_.due(ask_at_)) return;
   if (asked_) {
     ++failures_;
     more_ = false;
     source_ = next_peer(context_, replica_log_.shard(), source_);
     asked_.reset();
+    leave_window();
   }
-  if (!must_pause()) {
-    paused_at_ = kNever;
-    return pull_page();
-  }
-  // Its own disk sets the pace. Large pages would only cost the peers more, and be dropped here.
-  paused_at_ = std::min(paused_at_, context_.env.now);
-  if (context_.env.now - paused_at_ >= kNoRoomPause) earned_bytes_ = 0;
-  leave_line();
+  if (!must_pause()) return pull_page();
+  leave_window();
   context_.wake_at(context_.env.now + kNoRoomPause);
 }
 
 void Puller::pull_page() {
   const Offset end = replica_log_.end().length;
-  if (context_.log.full()) return pull(end, 0);
-  if (!more_) return pull(end, kFirstPageBytes);
-  if (earned_bytes_ >= kPageBytes) return pull(end, earned_bytes_);
-  const std::optional<Time> later = context_.pull_line.take_place(replica_log_.shard(), context_.env.now,
-                                                                  answer_due(context_, source_, failures_));
-  in_line_ = later.has_value();
-  later ? context_.wake_at(*later) : pull(end, kPageBytes);
+  if (context_.log.full() || !more_) {
+    leave_window();
+    return pull(end, context_.log.full() ? 0 : kFirstPageBytes);
+  }
+  const std::optional<uint32_t> page_bytes =
+      context_.pull_window.take_page(replica_log_.shard(), context_.env.now);
+  in_line_ = !page_bytes;
+  if (page_bytes) pull(end, *page_bytes);
 }
 
 void Puller::pull(Offset from, uint32_t limit_bytes) {
   CHECK(!asked_);  // One request is awaited at a time.
-  leave_line();
   const ShardState& shard = replica_log_.ordering();
   if (source_ == Address{}) {
     const bool long_way = from + kLongWayEntries < shard.ordered.length;

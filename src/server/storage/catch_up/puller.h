@@ -1,8 +1,7 @@
 // Gets the end of the log from a replica's peers, if it lacks that.
 //
 // One request is in flight at a time. The first is small and goes at once, since a quorum may wait for it.
-// Further pages wait in the loop's line, which moves as fast as the peers can spare. But a replica must gain
-// on a growing log however busy they are, so it may always pull a multiple of what its primary writes.
+// Further pages wait for room in the loop's window.
 #pragma once
 
 #include "server/storage/trim/reclaimer.h"
@@ -23,7 +22,7 @@ class Puller {
       : context_(context), replica_log_(replica_log), reclaimer_(reclaimer) {}
   Puller(const Puller&) = delete;
   Puller& operator=(const Puller&) = delete;
-  ~Puller() { leave_line(); }
+  ~Puller() { leave_window(); }
 
   // The markers were copied from this peer, so it keeps the log that goes with them. Others may have trimmed
   // it.
@@ -40,10 +39,13 @@ class Puller {
 
  private:
   bool must_pause() const;
-  bool has_room(const Batch& batch) const;
+  bool takes_nothing() const;
+  bool has_room(const Batch& batch, bool is_paced = false) const;
   bool behind();
   void rest();
-  void leave_line();
+  void leave_window();
+  size_t take_batches(const Pulled& pulled, bool is_paced);
+  void pause_stream(bool is_paused);
   void pull_page();
   void pull(Offset from, uint32_t limit_bytes);
 
@@ -54,7 +56,7 @@ class Puller {
   Offset seen_end_;
   std::array<Offset, 2> peers_begins_;
   Time stalled_at_ = kNever;
-  Time paused_at_ = kNever;
+  std::optional<Time> stream_paused_at_;
   Address source_{};
   Address keeper_{};
   Time keeper_heard_at_{};
@@ -63,7 +65,7 @@ class Puller {
   uint32_t failures_ = 0;
   bool more_ = false;  // The last answer was useful, and its sender has more.
   bool in_line_ = false;
-  size_t earned_bytes_ = 0;
+  size_t entry_bytes_ = 0;  // The mean of the last page.
 };
 
 }  // namespace metalog::storage

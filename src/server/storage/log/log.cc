@@ -97,6 +97,14 @@ class SegmentedLog final : public Log {
     repairs_.drop_dead();
   }
 
+  void set_note(ShardId shard, std::string note) override {
+    if (shard >= shared_.notes.size()) shared_.notes.resize(shard + 1);
+    shared_.notes[shard] = std::move(note);
+  }
+  Bytes note(ShardId shard) const override {
+    return shard < shared_.notes.size() ? Bytes(shared_.notes[shard]) : Bytes();
+  }
+
   Lookup read(Location location, Bytes& bytes) override {
     if (location.size_bytes == 0) {
       bytes = {};

@@ -105,6 +105,9 @@ class Log {
   // Lets go of the batches below `begin`. A segment is recycled when no shard needs it. After a restart
   // the span may begin earlier again. Like `end` above, `begin` is a boundary between batches.
   virtual void release(ShardId shard, Offset begin) = 0;
+  // A few bytes of the caller's, which are durable no later than the releases that follow. Empty until set.
+  virtual void set_note(ShardId shard, std::string note) = 0;
+  virtual Bytes note(ShardId shard) const = 0;
 
   // Any part of a batch that is in its shard's span. The bytes are checked against their checksum, and
   // stay valid until the turn ends. A caller that was told to wait asks again whenever `loads_finished`

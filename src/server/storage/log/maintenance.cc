@@ -193,7 +193,7 @@ Time Maintenance::save() {
   };
   auto work = std::make_shared<Work>(
       Work{{shared_.durable_position, shared_.catalog.all(), shared_.layout.durable_part().shards(),
-            shared_.purge_mark, repairs_.next_bad(0).value_or(scrub_block_)},
+            shared_.purge_mark, repairs_.next_bad(0).value_or(scrub_block_), shared_.notes},
            repairs_.patches()});
   start(
       [&disk = shared_.env.disk(), cluster = shared_.env.cluster, open = writer_.first_open(),

@@ -55,8 +55,10 @@ bool is_well_formed(const ShardLayout& shard, const std::vector<Segment>& segmen
 
 std::optional<Manifest> parse_manifest(Bytes content) {
   auto manifest = decode<Manifest>(content);
-  if (!manifest)
-    manifest = decode<Manifest>(std::string(content) + encoded(kNoPurgeMark) + encoded(uint64_t{0}));
+  const std::string no_notes = encoded(Manifest().notes);
+  for (const std::string& rest : {no_notes, encoded(kNoPurgeMark) + encoded(uint64_t{0}) + no_notes}) {
+    if (!manifest) manifest = decode<Manifest>(std::string(content) + rest);
+  }
   if (!manifest) return std::nullopt;
   uint64_t next_block = 0;
   for (const Segment& segment : manifest->segments) {

@@ -17,6 +17,8 @@ struct Manifest {
   // Earlier versions end here.
   uint64_t purge_mark = kNoPurgeMark;
   uint64_t scrub_block = 0;  // Where the scrub goes on after a boot.
+  // Version 3 ends here.
+  std::vector<std::string> notes;
 };
 
 // Empty unless it is well formed: in order, and with every share in a listed segment.

@@ -39,6 +39,7 @@ class Recovery {
     shared_.layout = Layout(std::move(start.shards));
     shared_.durable_position = start.position;
     shared_.purge_mark = start.purge_mark;
+    shared_.notes = start.notes;
     for (const Segment& segment : start.segments) {
       if (Status status = restore_listed(segment); !status) return status.failure();
     }

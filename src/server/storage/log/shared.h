@@ -45,6 +45,7 @@ struct Shared {
   std::vector<Segment> lost_at_boot;  // Their files are missing, and their tables have copies.
   // Files whose segments have been written anew. They go once a manifest without them is durable.
   std::vector<FileId> replaced_files;
+  std::vector<std::string> notes;  // By shard.
   uint64_t purge_mark = kNoPurgeMark;
   Rounds rounds;
   PendingReads pending_reads;

@@ -46,8 +46,10 @@ void BatchWriter::flush() {
 
 void BatchWriter::replicate(const Batch& batch) {
   for (const Address replica : replica_log_.ordering().replicas) {
-    if (replica != context_.env.self)
-      context_.send(replica, Replicate{batch, context_.state().erasures().count()});
+    if (replica == context_.env.self) continue;
+    const bool is_paused = context_.paused_streams.is_paused(batch.shard, replica, context_.env.now);
+    context_.send(replica, Replicate{is_paused ? Batch{batch.shard, batch.epoch, batch.end()} : batch,
+                                     context_.state().erasures().count()});
   }
 }
 

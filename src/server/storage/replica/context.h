@@ -7,7 +7,8 @@
 
 #include "server/ordering/feed.h"
 #include "server/ordering/note_tags.h"
-#include "server/storage/catch_up/pull_line.h"
+#include "server/storage/catch_up/paused_streams.h"
+#include "server/storage/catch_up/pull_window.h"
 #include "server/storage/erase/redaction.h"
 #include "server/storage/holds/bulk_reader.h"
 #include "server/storage/holds/held_disk.h"
@@ -112,7 +113,8 @@ struct Context {
   LinkStalls link_stalls{feed.state()};
   boost::unordered_flat_map<ShardId, Age>
       newest_linked;  // The append that each home last put a link here for.
-  PullLine pull_line;
+  PullWindow pull_window;
+  PausedStreams paused_streams;
   Counters counters;
   KnownOwners known_owners;
   std::vector<NoteTag> all_note_tags;  // By shard. Finding any takes finding all, so the replicas share them.

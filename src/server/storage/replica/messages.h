@@ -65,8 +65,15 @@ struct Pulled {
   std::vector<Batch> batches;
   SeqNum unheld_before;   // No hold keeps a record below this.
   uint64_t erasures = 0;  // How many the sender knows of.
-  bool busy = false;      // The sender has little time to spare.
   Offset begin;           // Of the sender's log.
+  Stamp stamp{};
+};
+
+// From a follower to its primary. See catch_up/paused_streams.h.
+struct PauseStream {
+  static constexpr uint8_t kType = 146;
+  ShardId shard = 0;
+  bool is_paused = false;
   Stamp stamp{};
 };
 

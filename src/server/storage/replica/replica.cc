@@ -52,8 +52,7 @@ Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
     start(*saved);
     return;
   }
-  // A whole log can be indexed again.
-  CHECK(context.log.span(shard).begin == Offset());
+  if (context.log.span(shard).begin > Offset()) context.request_checkpoint();  // The old files go after it.
   drop_from_index(context.index, shard);
   start({});
 }
@@ -134,6 +133,8 @@ void Replica::receive(Address from, const Message& message) {
     context_.note_peers_work(message.body.size() / 2);
     if (!parts.primary && !erasures.outdates(replicate->erasures))
       parts.puller.on_replicate(replicate->batch);
+  } else if (const auto pause = message.as<PauseStream>()) {
+    context_.paused_streams.set(shard_, from, pause->is_paused, context_.env.now);
   } else if (const auto link = message.as<AddLink>()) {
     context_.note_peers_work(kRequestCost + message.body.size());
     if (parts.primary) return parts.primary->on_link(from, *link);
@@ -165,10 +166,24 @@ void Replica::receive(Address from, const Message& message) {
   }
 }
 
+// The later of the peer's base and its own, if it can't go on without new markers.
+std::optional<TruncationPoint> Replica::base_for_loading(const Pulled& pulled) {
+  if (!parts_->mender.lacks_markers())
+    return bad_copy_ && parts_->mender.is_trimmed_elsewhere(*bad_copy_) ? pulled.base : std::nullopt;
+  const Offset begin = context_.log.span(shard_).begin;
+  if (pulled.from != begin || pulled.settled < std::min(begin, parts_->replica_log.ordering().ordered.length))
+    return std::nullopt;
+  if (pulled.begin > begin) return pulled.base;
+  const auto own = decode<TruncationPoint>(context_.log.note(shard_));
+  if (own && own->extent.length >= begin && own->max_seq < context_.state().trims().before) return own;
+  context_.log.reset(shard_, {});
+  return std::nullopt;
+}
+
 void Replica::on_pulled(Address from, const Pulled& pulled) {
   parts_->mender.on_pulled(from, pulled);
-  if (!loaded_ && !(bad_copy_ && parts_->mender.is_trimmed_elsewhere(*bad_copy_))) return;
-  const std::optional<TruncationPoint> base = loaded_ ? parts_->puller.on_pulled(from, pulled) : pulled.base;
+  const std::optional<TruncationPoint> base =
+      loaded_ ? parts_->puller.on_pulled(from, pulled) : base_for_loading(pulled);
   if (!base || base->extent.length <= parts_->replica_log.end().length || context_.env.now < copy_at_ ||
       base->max_seq >= context_.state().trims().before ||
       base->extent.length > context_.state().shard(shard_).ordered.length ||
@@ -261,7 +276,6 @@ bool Replica::copy_markers() {
     markers_checkpoint_ = context_.request_checkpoint();
   } else {
     drop_from_index(context_.index, shard_);
-    context_.log.reset(shard_, {});
     start({});
   }
   if (progress == MarkerCopy::Stage::kUnwritable) {
@@ -291,6 +305,7 @@ std::optional<Offset> Replica::vouched_length() {
 bool Replica::load() {
   ReplicaLog& replica_log = parts_->replica_log;
   bad_copy_.reset();
+  if (parts_->mender.lacks_markers()) return false;
   const std::optional<Offset> vouched = vouched_length();
   if (!vouched) return false;
   for (size_t size_bytes = 0; replica_log.end().length < context_.log.span(shard_).end;) {

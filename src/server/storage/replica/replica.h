@@ -34,7 +34,7 @@ class Replica {
     Event event = Event::kNone;
   };
 
-  // A trimmed log must come with a `saved` that matches it.
+  // Unless `saved` matches the log, that is indexed again. A trimmed one first needs a peer's markers.
   Replica(Context& context, ShardId shard, const SavedReplica* saved);
   ~Replica();
 
@@ -82,6 +82,7 @@ class Replica {
 
   void start(SavedReplica saved);
   void on_pulled(Address from, const Pulled& pulled);
+  std::optional<TruncationPoint> base_for_loading(const Pulled& pulled);
   bool copy_markers();
   // How much of its own log is ordered, though the metalog has forgotten its epochs. Nothing while it waits
   // for the disk.

@@ -174,6 +174,7 @@ void Reclaimer::move_base() {
     if (context_.checkpoints_done < *release_after_checkpoint_ || context_.env.now < held_until_) return;
     if (waits_for_backup()) return;
     CHECK(base().extent.length <= replica_log_.settled().length);
+    context_.log.set_note(replica_log_.shard(), encoded(base()));  // In case the index is lost.
     context_.log.release(replica_log_.shard(), base().extent.length);
     release_after_checkpoint_.reset();
   }
