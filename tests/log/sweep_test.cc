@@ -192,5 +192,22 @@ TEST(Sweep, WaitsForRoomAndTakesNoneMeanwhile) {
   EXPECT_EQ(sweep.leak(), "");
 }
 
+TEST(Sweep, RemovesAFileThatWasPutBackAfterItsSegmentHadGone) {
+  Rig rig;
+  rig.fill(200, 1000);
+  const sim::Folder before = rig.host.disk().backup();
+  Sweep sweep(rig);
+  sweep.begin();
+  ASSERT_TRUE(sweep.finish());
+  for (const auto& [name, inode] : before.files()) {
+    if (!rig.host.disk().folder().find(name)) rig.host.disk().put_back({name, inode});
+  }
+  ASSERT_NE(sweep.leak(), "");
+  sweep.resume();
+  ASSERT_TRUE(sweep.finish());
+  EXPECT_EQ(sweep.leak(), "");
+  EXPECT_TRUE(rig.holds_all());
+}
+
 }  // namespace
 }  // namespace metalog

@@ -175,9 +175,13 @@ void Sweeper::on_replaced() {
 }
 
 Sweeper::Step Sweeper::finish() {
-  const auto job = [&disk = shared_.env.disk(), segments = shared_.catalog.all()](SegmentFile* /*file*/) {
+  const auto job = [&disk = shared_.env.disk(), cluster = shared_.env.cluster,
+                    segments = shared_.catalog.all(), end = end_](SegmentFile* /*file*/) -> Status {
     const auto names = disk.list();
-    Status status = names ? remove_strays(disk, take_inventory(*names, segments)) : names.failure();
+    if (!names) return names.failure();
+    const Inventory inventory = take_inventory(*names, segments);
+    Status status = remove_strays(disk, inventory);
+    if (status) status = remove_unlisted_below(disk, cluster, inventory, end);
     if (status) status = SegmentCopy::remove_unfinished(disk);
     return status ? disk.sync_folder() : status;
   };
