@@ -11,6 +11,7 @@
 #include "server/storage/erase/purger.h"
 #include "server/storage/gateway.h"
 #include "server/storage/leftovers.h"
+#include "server/storage/log/recovery.h"
 #include "server/storage/reads/fetcher.h"
 #include "server/storage/scheduler.h"
 #include "server/storage/tail_check.h"
@@ -31,8 +32,10 @@ bool is_trimmed(const Log& log) {
 }
 
 bool has_never_stored(Env& env, const StorageOptions& options) {
-  const auto log = Log::open(env, options.log);
-  return log && (*log)->end_position() == 0 && (*log)->shards().empty();
+  wal::Shared log{env, options.log};
+  const auto is_unused = [](const wal::ShardLayout& shard) { return shard.end() == Offset(); };
+  return wal::recover(log, SyncedLog()) && log.durable_position == 0 &&
+         std::ranges::all_of(log.layout.shards(), is_unused);
 }
 
 AtStake at_stake_in(const FolderOwner& owner, const Anchor& anchor) {
