@@ -43,4 +43,5 @@ A restart makes a new workflow, since the old one's result may have been read al
 - The cut is at the step's *outcome*, not at its first claim. Nothing before that record can depend on the outcome, so branches that ran beside the step are kept.
 - Giving finished timers the length zero isn't enough. A batch has one time, so they would all end after the copy, and a race would get another winner. Each moves to where it ended, with a negative length.
 - New keys for all steps would charge twice if a call in doubt had got through, and old keys for all would bring the old refusal back. So only the steps in doubt keep theirs.
+- A second reading found three holes, each shown by a test first. The steps inside an undone step were copied, so the new workflow took a refunded charge for paid. A restart from an undo that had succeeded refunded again without `force`. And a step in doubt lost its old key if a copy failed before reaching it.
 - Two operators could each make a copy. So the failed workflow first gets a record that names its one successor.

@@ -43,6 +43,26 @@ class Restarts(Stories):
         calls = self.call(workflow.restart(self.client, id), "undone_for_a_label", code=1)["calls"]
         self.assertEqual(calls, ["charge", "label"])
 
+    @story("blocking")
+    def test_the_steps_inside_one_that_was_undone_are_made_again(self, id):
+        self.fail_with(id, name := "undone_with_its_inner_step")
+        self.assertIn("step/$undo pay", self.ids(id))
+        self.assertEqual(
+            self.call(workflow.restart(self.client, id), name, code=1)["calls"], ["charge", "label"]
+        )
+
+    @story("blocking")
+    def test_an_undo_that_has_succeeded_takes_force(self, id):
+        self.fail_with(id, "undone_for_a_label")
+        self.assert_refused("undo charge' has succeeded", id, from_step="$undo charge")
+
+    @story("blocking")
+    def test_a_step_in_doubt_keeps_its_key_through_a_copy_that_never_reaches_it(self, id):
+        self.begin_with(id, name := "labelled_and_charged_once", code=1, fails=["charge"])
+        self.call(second := workflow.restart(self.client, id, from_step="label", force=True), name, code=0)
+        self.call(third := workflow.restart(self.client, second), name, code=1)
+        self.assert_ends(third, result=key_of(id, "step/charge"))
+
     @story()
     def test_a_failed_undo_is_tried_again_and_nothing_else(self, id):
         self.fail_with(id, "undo_refused")

@@ -16,6 +16,7 @@ using json::View;
 
 constexpr Bytes kUndoPrefix = "$undo ";
 constexpr size_t kMostNamedRisks = 5;
+constexpr size_t kMostNesting = 100;
 
 // One step's records.
 struct Step {
@@ -118,18 +119,33 @@ class Copier {
   // A failed undo is tried again, and then the workflow ends with the error that it had before.
   bool is_undoing() const { return copy_.from_step.starts_with(kUndoPrefix); }
 
+  std::map<std::string, Step>::const_iterator find_parent(const Step& step) const {
+    const std::string id = step.field("within").text();
+    return id.starts_with(kStepPrefix) ? steps_.find(id.substr(kStepPrefix.size())) : steps_.end();
+  }
+
   const Step* undo_of(const std::string& name) const {
     const auto undo = steps_.find(text(kUndoPrefix, name));
     return undo != steps_.end() && undo->second.may_have_had_effect() ? &undo->second : nullptr;
   }
   bool was_undone(const std::string& name) const {
-    return undo_of(name) != nullptr && undo_of(name)->succeeded();
+    return std::ranges::any_of(std::array{undo_of(name), undo_around(name)},
+                               [](const Step* undo) { return undo != nullptr && undo->succeeded(); });
+  }
+  // An undo also takes back the effects of the steps inside its own. Forged records may form a circle.
+  const Step* undo_around(const std::string& name) const {
+    const Step* step = &steps_.at(name);
+    for (size_t depth = 0; depth < kMostNesting; ++depth) {
+      const auto parent = find_parent(*step);
+      if (parent == steps_.end()) break;
+      if (const Step* undo = undo_of(parent->first)) return undo;
+      step = &parent->second;
+    }
+    return nullptr;
   }
 
   Step parent_of(const Step& step) const {
-    const std::string id = step.field("within").text();
-    const auto parent =
-        id.starts_with(kStepPrefix) ? steps_.find(id.substr(kStepPrefix.size())) : steps_.end();
+    const auto parent = find_parent(step);
     return parent == steps_.end() ? Step() : parent->second;
   }
 
@@ -149,10 +165,10 @@ class Copier {
   // Of the steps that were under way at the cut, it keeps the successes that still stand.
   bool is_kept(const Step& step) const {
     if (step.outcome == nullptr || step.outcome->seq == cut_) return false;
-    if (step.outcome->seq > cut_) {
-      const std::string name(name_of(*step.outcome).substr(kStepPrefix.size()));
+    const std::string name(name_of(*step.outcome).substr(kStepPrefix.size()));
+    if (!is_undoing() && undo_around(name) != nullptr) return false;
+    if (step.outcome->seq > cut_)
       return step.succeeded() && (is_undoing() || step.began < cut_) && undo_of(name) == nullptr;
-    }
     // A function that runs again would get the same error from a step inside it.
     const Step parent = parent_of(step);
     return step.succeeded() || !step.field("within").exists() ||
@@ -172,7 +188,7 @@ class Copier {
       found.emplace_back("it has signalled or started another workflow since");
     for (const auto& [name, step] : steps_) {
       if (is_kept(step) || !step.may_have_had_effect() || was_undone(name)) continue;
-      if (name.starts_with(kUndoPrefix) && step.succeeded()) continue;
+      if (name.starts_with(kUndoPrefix) && step.succeeded() && !is_undoing()) continue;
       found.push_back(
           text("the step '", name, step.succeeded() ? "' has succeeded" : "' may have had its effect"));
     }
@@ -196,13 +212,17 @@ class Copier {
   // A copied step keeps its key for its undo, and one in doubt so that the outside system can tell a repeat.
   // Any other needs a new key, or it would get the old answer.
   std::string input() const {
-    std::string keys;
+    // A step that an earlier restart left in doubt stays so until it is reached.
+    std::string keys = members_of(start_["keys"], [&](const std::string& step_id) {
+      return step_id.starts_with(kStepPrefix) && !steps_.contains(step_id.substr(kStepPrefix.size()));
+    });
     for (const auto& [name, step] : steps_) {
       const bool is_in_doubt = !step.succeeded() && step.may_have_had_effect() && !was_undone(name);
       if (!is_in_doubt && !is_kept(step)) continue;
       const std::string step_id = text(kStepPrefix, name);
-      keys += text(keys.empty() ? "" : ",", json::quoted(step_id), ':', json::quoted(key_of(step_id)));
+      keys += text(',', json::quoted(step_id), ':', json::quoted(key_of(step_id)));
     }
+    keys.erase(0, 1);
     constexpr std::array<Bytes, 5> kInherited{"value", "name", "key", "fair_key", "labels"};
     const auto is_inherited = [&](Bytes name) { return std::ranges::count(kInherited, name) > 0; };
     return text('{', kStartFormatField, members_of(start_, is_inherited), R"(,"keys":{)", keys, "}}");
