@@ -73,6 +73,7 @@ def main() -> bool:
             if arguments.host
             else launch(arguments.hosts, arguments.start, sys.argv[1:], script)
         )
+    os.environ["PATH"] = f"{Path(sys.executable).parent}:{os.environ['PATH']}"  # The parts get this Python.
     with tempfile.TemporaryDirectory() as folder:
         hosts, secret = Path(folder, "hosts"), f"{folder}/secret"
         hosts.write_text("".join(f"127.0.1.{number}\n" for number in range(1, 10)))

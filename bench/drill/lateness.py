@@ -34,7 +34,7 @@ class Timeline:
                 result["timeline"][name]
                 for name in ("arrivals", "timely", "worst_append_ms", "worst_read_ms")
             )
-            first = max(round((result["start_unix_ms"] / 1000 - start) / _TICK_S), 0)
+            first = round((result["start_unix_ms"] / 1000 - start) / _TICK_S)
             for tick, (arrivals, timely, *waits) in enumerate(zip(*columns, strict=True), first):
                 self.arrivals[tick] += arrivals
                 self.late[tick] += arrivals - timely

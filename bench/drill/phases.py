@@ -40,8 +40,10 @@ class Drill:
         self._found()
         peak = arguments.peak or self._measure_peak()
         rate = arguments.load * peak / len(self._first)
+        self._add_load(self._first, rate)
+        time.sleep(_REST_S)
         with self._phase("calm"):
-            self._add_load(self._first, rate)
+            time.sleep(_REST_S)
         with self._phase("upgrade"):
             self._roll(arguments.next)
         with self._phase("roll back"):
