@@ -29,3 +29,12 @@ Functions that pack bytes by hand are pinned by a digest of their source. That o
 The JSON of workflows' histories and of keys' states isn't pinned here. The archives in `tests/fixtures` show only that old ones are read.
 
 The made-up next release is seven edited source files, linked in front of the ordinary libraries. A new alternative of `Entry` would have changed a header and rebuilt nearly everything, so it renumbers the commonest entry instead.
+With the gate taken off its entry, or off its anchor, the fault run failed as it should.
+
+## The drill
+Each host runs the same script and does its own share, so one machine and many take the same path. A domain is lost by freezing its processes, which needs no root and breaks no connection.
+The load generator had to gain two things: a run that lasts until a signal, since no phase has a known length, and counts by the time at which steps were *due*, so that shed and failed steps count as late.
+
+It has run only with nine hosts on three cores of a machine whose load average was 100 to 240. Three such runs from 1,200 to 1,800 steps a second cost 4.4, 31 and 33 late seconds, most of them in the flood, with no wrong answer (measured).
+Two had waits of 250 ms even while calm, so the figures say little about the product. The third's plot gives two leads for a quiet machine. At each restart about a third of the steps were late, which is the share of the functions that must connect to another engine.
+And nearly all steps were late from the moment that the load doubled, before the flood began, until a third of the hosts were lost.

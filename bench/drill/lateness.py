@@ -69,9 +69,9 @@ def _plot(timeline: Timeline, phases: list[Phase], picture: Path) -> None:
         rates.text(
             phase.begin_s, 1.03, phase.name, rotation=40, fontsize=8, transform=rates.get_xaxis_transform()
         )
-    rates.set(ylabel="thousands of steps a second", ylim=(0, None))
+    rates.set(ylabel="1,000 steps a second", ylim=(0, None))
     rates.legend(fontsize=8)
-    waits.set(ylabel="longest wait that ended, ms", yscale="log", xlabel="seconds")
+    waits.set(ylabel="longest wait, ms", yscale="log", xlabel="seconds")
     figure.savefig(picture, dpi=90)
 
 

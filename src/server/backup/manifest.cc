@@ -77,6 +77,7 @@ Result<Manifest> read_manifest(Disk& folder, const std::string& name) {
   std::vector<Erasure> later;
   if (!take(fields, content) || (!fields.empty() && !take(fields, later)) || !fields.empty()) return damaged;
   Result<State> state = State::from_snapshot(content.snapshot);
+  if (!state && state.failure().error_number == EPROTO) return state.failure();
   if (!state || state->shard_count() == 0 || state->shard_count() != content.shards.size()) return damaged;
   if (std::ranges::any_of(later, [&](const Erasure& one) { return one.upto > state->tail(); }))
     return damaged;
