@@ -43,16 +43,16 @@ void read_block(Bytes sealed) {
   CHECK(postings.size() <= sealed.size());
 }
 
-void read_section(Run& run, Section& section) {
+void read_section(Part& part, Section& section) {
+  const Run& run = *part.run;
   Mirror mirror;
-  if (!mirror.read(*run.file, section.summary_region())) return;
-  Result<Summary> summary = run.parse_summary(section, mirror);
+  Result<Summary> summary = run.read_summary(section, mirror);
   if (!summary) return;
-  install_summary(run, section, std::move(*summary));
+  install_summary(part, section, std::move(*summary));
   (void)section.summary.tags.may_hold(tag_hash(section.info.first.tag));
   (void)section.summary.ids.may_hold(UINT64_MAX);
   for (size_t i = 0; i < section.summary.signposts.size(); ++i) {
-    const Region block = section.block(i);
+    const Region block = section.block(section.summary.signposts, i);
     CHECK(block.end() <= section.info.blocks.end());
     if (mirror.read(*run.file, block) && run.check(block, mirror)) read_block(mirror.at(block));
   }
@@ -61,7 +61,7 @@ void read_section(Run& run, Section& section) {
 void read_run(Run& run) {
   for (Part& part : run.parts) {
     (void)part.section_with(part.sections.back().info.first.tag);
-    for (Section& section : part.sections) read_section(run, section);
+    for (Section& section : part.sections) read_section(part, section);
   }
 }
 

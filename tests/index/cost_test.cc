@@ -177,6 +177,30 @@ TEST(IndexCost, SteadyForgettingKeepsItFlat) {
 }
 
 // A listing of markers asks for a checkpoint, and a loop with holds makes one listing after another.
+TEST(IndexCost, TrimmedTagsTakeBoundedMemoryAndANewTagFewReads) {
+  IndexRig rig({.table_postings = 4096, .cache_bytes = 64 * kKiB});
+  for (int round = 0; round < 60; ++round) {
+    rig.fill(20'000, own_tag);
+    rig.index->reclaim(0, {.before = SeqNum(rig.tail - 10'000), .at = SeqNum(rig.tail)});
+  }
+  for (int boot = 0; boot < 2; ++boot, rig.restart()) {
+    rig.checkpoint();
+    rig.settle();
+    EXPECT_LT(rig.metric("index_filter_bytes"), 900 * kKiB);
+    for (uint64_t seq = 1; seq < rig.tail; seq += 997)
+      ASSERT_THAT(rig.find(tag_number(seq), kLatest),
+                  ElementsAre(testing::Field(&Posting::seq, SeqNum(seq))));
+    const double reads = rig.metric("index_reads_total");
+    for (uint64_t tag = rig.tail + 1; tag <= rig.tail + 1000; ++tag) {
+      EXPECT_THAT(rig.find(tag_number(tag), kEverything), IsEmpty());
+      EXPECT_THAT(rig.find(tag_number(tag), kLatest), IsEmpty());
+      EXPECT_THAT(rig.find_id(tag_number(tag), id_of(tag)), IsEmpty());
+    }
+    EXPECT_LT(rig.metric("index_reads_total") - reads, 2100);
+  }
+  EXPECT_EQ(rig.markers(SeqNum(rig.tail + 1)).size(), rig.tail);
+}
+
 TEST(IndexUnderLoad, CheckpointsThatCanWaitDoNotOutrunTheMerges) {
   IndexRig rig({.table_postings = 4096});
   double most_files = 0;

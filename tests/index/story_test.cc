@@ -23,6 +23,11 @@ void reclaim_and_restart(IndexRig& rig, const Trims& trims) {
   rig.restart();
 }
 
+// Its last page is parity, so a small run can mend nothing without that.
+void spoil_parity(IndexRig& rig, const std::string& run) {
+  rig.host.disk().flip_bit(run, rig.host.disk().folder().find(run)->size() - 2);
+}
+
 TEST(IndexPending, ARecordThatNamesATagTwiceIsFoundOnce) {
   IndexRig rig(kOptions);
   for (int i = 0; i < 2; ++i) rig.index->add_pending(0, tag_number(0), {Offset(0), Ordinal(0), {10, 20}});
@@ -108,6 +113,7 @@ TEST(IndexFault, NoFlippedBitGivesAWrongAnswer) {
     rig.checkpoint();
     rig.end(sim::Ending::kCrash);
     rig.host.disk().flip_bit("index-1", offset, offset % 8);
+    spoil_parity(rig, "index-1");
     ASSERT_TRUE(rig.boot());
     if (rig.index->checkpoint_state().empty()) {
       EXPECT_THAT(rig.files(), IsEmpty());
@@ -137,6 +143,7 @@ TEST(IndexFault, TheScrubFindsDamageThatNoLookupTouches) {
   rig.world.run_for(60s);
   EXPECT_THAT(rig.host.reboot_reasons(), IsEmpty());
   rig.host.disk().flip_bit("index-2", 2000);
+  spoil_parity(rig, "index-2");
   ASSERT_TRUE(rig.world.run_until([&] { return !rig.host.up(); }, 60s));
   EXPECT_THAT(rig.host.reboot_reasons(), ElementsAre(testing::HasSubstr("index-2 is damaged")));
 }
@@ -161,6 +168,7 @@ TEST(IndexFault, AMergeNeverCopiesDamageUnderANewChecksum) {
   rig.checkpoint();
   rig.settle();
   rig.host.disk().flip_bit("index-1", 100);
+  spoil_parity(rig, "index-1");
   rig.index->reclaim(0, {.before = SeqNum(90), .at = SeqNum(100)});
   rig.begin_checkpoint();
   ASSERT_TRUE(rig.world.run_until([&] { return !rig.host.up(); }, 100ms));

@@ -37,10 +37,14 @@ Status replace_small_file(Disk& disk, const std::string& name, const FileFormat&
 }
 
 Status rewrite_small_file(Disk& disk, const std::string& name, const FileFormat& format, Bytes content) {
+  return rewrite_file(disk, name, with_checksum({format, content}));
+}
+
+Status rewrite_file(Disk& disk, const std::string& name, const std::string& bytes) {
   // If the last exchange isn't durable, a power loss would give the name back to the file that is written
   // now.
   if (Status status = disk.sync_folder(); !status) return status;
-  if (Status status = write_unfinished(disk, name, with_checksum({format, content})); !status) return status;
+  if (Status status = write_unfinished(disk, name, bytes); !status) return status;
   if (Status status = disk.exchange(unfinished_name(name), name); !status) return status;
   return disk.sync_folder();
 }

@@ -18,6 +18,8 @@ Status replace_small_file(Disk& disk, const std::string& name, const FileFormat&
 // The same for a file that changes often. Freeing a block makes some disks stop for milliseconds, so the old
 // content may stay in NAME.new, for the next call to write over. It begins by syncing the folder.
 Status rewrite_small_file(Disk& disk, const std::string& name, const FileFormat& format, Bytes content);
+// The same for any bytes.
+Status rewrite_file(Disk& disk, const std::string& name, const std::string& bytes);
 
 // Fails with ENOENT if it is missing, EBADMSG if it is damaged, and otherwise as `check_format` does.
 Result<std::string> read_small_file(Disk& disk, const std::string& name, const FileFormat& format);

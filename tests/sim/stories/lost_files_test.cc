@@ -281,7 +281,9 @@ TEST_F(LostFilesOfTheOnlyCopy, ADamagedIndexKeepsItsManifest) {
   const Folder sound = disk.backup();
   const auto flip_every_run = [&] {
     for (const auto& [name, inode] : sound.files()) {
-      if (name.starts_with("index-") && disk.folder().find(name)) disk.flip_bit(name, 100);
+      if (!name.starts_with("index-") || !disk.folder().find(name)) continue;
+      // Parity would mend a single page.
+      for (uint64_t at = 100; at < inode->size(); at += kBlockBytes + 1) disk.flip_bit(name, at);
     }
   };
   flip_every_run();

@@ -18,15 +18,19 @@ namespace metalog::tag_index {
 
 class BlockCache {
  public:
-  BlockCache(size_t capacity_bytes, std::function<void(const Failure&)> on_damage);
+  BlockCache(Disk& disk, size_t capacity_bytes, std::function<void(const Failure&)> on_damage);
 
   // Every lookup's misses lie between these two calls.
   void begin_lookup();
   void end_lookup() { start_gathered(); }
-  // False or null if it isn't in memory yet. Then `loads_finished` will change.
-  bool summary(Run& run, Section& section);
-  // With its checksum, which is right. It stays until `poll`.
-  const std::string* block(Run& run, const Section& section, size_t index);
+  // These give nothing if they need the disk. Then `loads_finished` will change. Pointers stay until `poll`.
+  const Summary* summary(Part& part, Section& section);
+  std::optional<bool> may_hold(Run& run, const StoredFilter& filter, uint64_t hash);
+  // With its checksum, which is right.
+  const std::string* block(Run& run, Region region);
+
+  // Whether the filter is known to lack the hash. It loads nothing.
+  bool rules_out(const Run& run, const StoredFilter& filter, uint64_t hash);
 
   const PendingReads& pending_reads() const { return reads_; }
   uint64_t loads_finished() const { return loads_finished_; }
@@ -38,22 +42,31 @@ class BlockCache {
   struct Block {
     Key key;
     uint64_t round = 0;
-    std::string bytes;  // Empty while it is loading.
+    size_t size_bytes = 0;
+    bool is_loaded = false;
+    std::string bytes;                 // Of a block, or of a piece of a filter.
+    std::unique_ptr<Summary> summary;  // Or else this.
   };
-  // Neighbouring blocks of one section, for one read.
+  // Neighbouring blocks, for one read.
   struct Neighbours {
     Run* run = nullptr;
-    const Section* section = nullptr;
-    size_t begin = 0;
-    size_t end = 0;
+    Region whole;
+    std::vector<Region> blocks;
   };
 
   bool may_load() const;
-  void gather(Run& run, const Section& section, size_t index);
+  // Null unless it is loaded.
+  const Block* find(const Run& run, Region region);
+  // Whether the caller is to load it, and then to call `mark_loaded`.
+  bool reserve(const Run& run, Region region);
+  Block& mark_loaded(const Run& run, Region region);
+  void gather(Run& run, Region block);
   void start_gathered();
+  // If `use` fails, it has changed nothing.
   void start_read(Run& run, Region region, std::function<Status(const Mirror&)> use, int attempt = 1);
   Status install(const Neighbours& neighbours, const Mirror& mirror);
 
+  Disk& disk_;
   const size_t capacity_bytes_;
   const std::function<void(const Failure&)> on_damage_;
   std::list<Block> loaded_;  // The least recently used is first.

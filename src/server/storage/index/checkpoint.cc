@@ -58,15 +58,38 @@ bool consistent(const Checkpoint& checkpoint) {
          });
 }
 
-Result<Recovered> open_files(Env& env) {
-  auto content = read_small_file(env.disk(), kManifestName, manifest_format(env.cluster));
-  const bool is_old = !content && content.failure().error_number == EPROTO;
-  if (is_old) {
-    auto old = read_small_file(env.disk(), kManifestName, manifest_format(env.cluster, kOldestFormatVersion));
-    if (old || old.failure().error_number != EPROTO) content = std::move(old);
+// The file's halves are equal, and share no page. One of the format 1 has a single copy.
+Result<std::string> read_manifest(Env& env, uint32_t& version) {
+  auto file = env.disk().open(kManifestName, {});
+  if (!file) return file.failure();
+  const auto size = (*file)->size();
+  if (!size) return size.failure();
+  Failure failure{text(kManifestName, " is damaged"), EBADMSG};
+  for (const Region copy : {Region{0, *size}, Region{0, *size / 2}, Region{*size / 2, *size / 2}}) {
+    std::string bytes(copy.size_bytes, '\0');
+    const Status status = (*file)->read(copy.offset, bytes);
+    if (!status) failure = status.failure();
+    Envelope envelope;
+    if (Bytes rest = bytes; !status || !take_envelope(rest, envelope)) continue;
+    if (copy.offset > 0) {
+      env.note_damage();
+      env.log(Severity::kWarning,
+              text("the index goes by the second copy of its manifest: ", failure.message));
+    }
+    version = std::clamp(envelope.format.version, kOldestFormatVersion, kFormatVersion);
+    const Status fits = check_format(envelope.format, manifest_format(env.cluster, version), kManifestName);
+    if (!fits) return fits.failure();
+    return std::string(envelope.content);
   }
+  return failure;
+}
+
+Result<Recovered> open_files(Env& env) {
+  uint32_t version = 0;
+  const auto content = read_manifest(env, version);
   if (!content && content.failure().error_number == ENOENT) return Recovered{};
   if (!content) return content.failure();
+  const bool is_old = version == kOldestFormatVersion;
   auto manifest = is_old ? decode_old(*content) : decode<Manifest>(*content);
   if (!manifest || !consistent(manifest->checkpoint))
     return Failure{text(kManifestName, " is damaged"), EBADMSG};
@@ -131,9 +154,10 @@ Result<Recovered> recover(Env& env, bool keeps_remains) {
 
 Status write_manifest(Disk& disk, ClusterId cluster, const Checkpoint& checkpoint,
                       const std::vector<RunInfo>& runs) {
+  std::string copy = with_checksum({manifest_format(cluster), encoded(checkpoint) + encoded(runs)});
+  copy.resize(round_up(copy.size()));
   // It syncs the folder first, or a power loss could keep the manifest and lose the name of a new run.
-  return rewrite_small_file(disk, kManifestName, manifest_format(cluster),
-                            encoded(checkpoint) + encoded(runs));
+  return rewrite_file(disk, kManifestName, copy + copy);
 }
 
 Status remove_manifest(Disk& disk) {

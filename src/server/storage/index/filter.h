@@ -5,8 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "common/base/hash.h"
 #include "common/base/memory.h"
 #include "common/wire/tag.h"
+#include "server/storage/index/mirror.h"
 
 namespace metalog::tag_index {
 
@@ -35,30 +37,69 @@ class Filter {
     if (!lines_.empty()) std::memcpy(lines_.data(), stored.data(), bytes().size());
   }
 
-  bool may_hold(uint64_t hash) const {
-    if (lines_.empty()) return true;
-    const Line& line = lines_[line_of(hash)];
-    uint64_t all = 1;
-#pragma GCC unroll 8
-    for (size_t word = 0; word < kWords; ++word) all &= line.words[word] >> bit_of(hash, word);
-    return all != 0;
-  }
+  bool may_hold(uint64_t hash) const { return lines_.empty() || lines_[line_of(hash)].may_hold(hash); }
   void prefetch(uint64_t hash) const { prefetch_memory(lines_.data() + line_of(hash)); }
   Bytes bytes() const { return {reinterpret_cast<const char*>(lines_.data()), lines_.size() * sizeof(Line)}; }
 
  private:
+  friend class StoredFilter;
+
   static constexpr size_t kWords = 8;
   static constexpr size_t kLineBits = 64 * kWords;
   struct alignas(64) Line {
+    bool may_hold(uint64_t hash) const {
+      uint64_t all = 1;
+#pragma GCC unroll 8
+      for (size_t word = 0; word < kWords; ++word) all &= words[word] >> bit_of(hash, word);
+      return all != 0;
+    }
+
     std::array<uint64_t, kWords> words;
   };
 
-  size_t line_of(uint64_t hash) const {
-    return static_cast<size_t>((__uint128_t{hash} * lines_.size()) >> 64);
+  static size_t line_of(uint64_t hash, size_t lines) {
+    return static_cast<size_t>((__uint128_t{hash} * lines) >> 64);
   }
+  size_t line_of(uint64_t hash) const { return line_of(hash, lines_.size()); }
   static uint64_t bit_of(uint64_t hash, size_t word) { return (hash >> (6 * word)) % 64; }
 
   std::vector<Line> lines_;
+};
+
+// A filter that stays in its file, and is read a piece at a time. Only the pieces' checksums are in memory.
+class StoredFilter {
+ public:
+  StoredFilter() = default;
+  StoredFilter(const Filter& filter, uint64_t offset) : whole_{offset, filter.bytes().size()} {
+    checksums_.reserve((whole_.size_bytes + kPieceBytes - 1) / kPieceBytes);
+    for (size_t at = 0; at < whole_.size_bytes; at += kPieceBytes)
+      checksums_.push_back(checksum(filter.bytes().substr(at, kPieceBytes)));
+  }
+
+  bool empty() const { return checksums_.empty(); }
+  size_t memory_bytes() const { return checksums_.size() * sizeof(uint32_t); }
+  Region piece_for(uint64_t hash) const {
+    const uint64_t at = byte_of(hash) / kPieceBytes * kPieceBytes;
+    return {whole_.offset + at, std::min(kPieceBytes, whole_.size_bytes - at)};
+  }
+  // These two take the content of that piece.
+  bool is_sound(Bytes piece, uint64_t hash) const {
+    return checksum(piece) == checksums_[byte_of(hash) / kPieceBytes];
+  }
+  bool may_hold(Bytes piece, uint64_t hash) const {
+    return load<Filter::Line>(piece.data() + byte_of(hash) % kPieceBytes).may_hold(hash);
+  }
+
+ private:
+  static constexpr uint64_t kPieceBytes = 2048;
+
+  static uint32_t checksum(Bytes piece) { return static_cast<uint32_t>(hash64(piece)); }
+  uint64_t byte_of(uint64_t hash) const {
+    return Filter::line_of(hash, whole_.size_bytes / sizeof(Filter::Line)) * sizeof(Filter::Line);
+  }
+
+  Region whole_;
+  std::vector<uint32_t> checksums_;
 };
 
 }  // namespace metalog::tag_index

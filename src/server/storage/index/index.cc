@@ -21,8 +21,8 @@ class FileIndex final : public Index {
  public:
   FileIndex(Env& env, const IndexOptions& options, Recovered recovered)
       : recent_(env.disk(), options.table_postings),
-        files_(env, options.table_postings, std::move(recovered)),
-        cache_(options.cache_bytes, [this](const Failure& damage) { files_.fail(damage); }),
+        files_(env, options, std::move(recovered)),
+        cache_(env.disk(), options.cache_bytes, [this](const Failure& damage) { files_.fail(damage); }),
         search_(recent_, cache_) {
     restore_shards(files_.durable());
     rebuild_views();

@@ -22,6 +22,7 @@ namespace metalog {
 struct IndexOptions {
   size_t table_postings = 1 << 20;  // How many gather in memory before they go to disk.
   size_t cache_bytes = 32 * kMiB;
+  Duration scrub_period = 8h;
 };
 
 // One record of one tag. Of a reclaimed posting, only `seq` means anything.

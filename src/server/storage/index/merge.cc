@@ -11,6 +11,9 @@ Merge::Merge(Runs inputs, const Runs& all, std::shared_ptr<const Checkpoint> che
       disk_(target.disk),
       room_bytes_(room_bytes),
       writer_(target) {
+  uint64_t kept = 0;
+  for (const auto& run : inputs_) kept += run->postings - reclaimable_postings(*run, *checkpoint_);
+  is_large_ = kept >= most_summarized_markers(target.geometry.table_postings);
   const auto matters = [&](const Part& part) {
     const Trims* trims = checkpoint_->trims_of(part.space);
     return trims != nullptr && may_keep_markers(part, *trims);
@@ -66,13 +69,16 @@ void Merge::next_part() {
   }
   const Space space = checkpoint_->shards[next_shard_++].space;
   const Trims& trims = *checkpoint_->trims_of(space);
+  bool summaries_on_disk = false;
   for (const Part* part : parts_of(inputs_, space)) {
-    if (!expired(*part, *checkpoint_)) scanners_.emplace_back(*part, status_);
+    if (expired(*part, *checkpoint_)) continue;
+    scanners_.emplace_back(*part, status_);
+    summaries_on_disk |= part->summaries_on_disk && is_large_;
   }
   std::vector<Part*> others = parts_of(others_, space);
   std::erase_if(others, [&](const Part* part) { return !may_keep_markers(*part, trims); });
   judge_ = MarkerJudge(trims, std::move(others));
-  writer_.begin_part(space, trims.forgotten_before());
+  writer_.begin_part(space, trims.forgotten_before(), summaries_on_disk);
   phase_ = Phase::kNextTag;
 }
 

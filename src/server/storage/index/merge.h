@@ -43,6 +43,7 @@ class Merge {
   Disk& disk_;
   const uint64_t room_bytes_;
   RunWriter writer_;
+  bool is_large_ = false;  // Summaries that were on disk will be so again.
   Status status_;
   std::optional<Result<std::shared_ptr<Run>>> result_;
   Phase phase_ = Phase::kStart;

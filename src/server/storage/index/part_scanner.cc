@@ -34,15 +34,17 @@ void PartScanner::next_group() {
 
 bool PartScanner::next_block() {
   if (!*status_ || section_ == part_->sections.size()) return false;
-  const Run& run = *part_->run;
   const Section& section = part_->sections[section_];
-  if (block_ == 0) *status_ = mirror_.read(*run.file, section.info.blocks);
-  if (!*status_) return false;
-  const Region region = section.block(block_);
-  *status_ = run.check(region, mirror_);
-  if (!*status_) return false;
-  reader_ = BlockReader(mirror_.at(region));
-  if (++block_ == section.summary.signposts.size()) {
+  if (block_ == 0) {
+    Result<Summary> summary = part_->run->read_section(section, mirror_);
+    if (!summary) {
+      *status_ = summary.failure();
+      return false;
+    }
+    signposts_ = std::move(summary->signposts);
+  }
+  reader_ = BlockReader(mirror_.at(section.block(signposts_, block_)));
+  if (++block_ == signposts_.size()) {
     ++section_;
     block_ = 0;
   }

@@ -8,7 +8,7 @@ namespace metalog::tag_index {
 
 class PartScanner {
  public:
-  // The part's summaries are loaded. A failure goes to `status`, and looks like the end.
+  // A failure goes to `status`, and looks like the end.
   PartScanner(const Part& part, Status& status) : part_(&part), status_(&status) { next_group(); }
 
   // Between tags: the next one, or null at the end.
@@ -34,6 +34,7 @@ class PartScanner {
   const Part* part_;
   Status* status_;
   Mirror mirror_;
+  std::vector<Signpost> signposts_;
   size_t section_ = 0;
   size_t block_ = 0;
   BlockReader reader_;

@@ -21,8 +21,7 @@ class Stretches {
   bool backward_;
 };
 
-size_t blocks_upto(const Section& section, const Place& place) {
-  const std::vector<Signpost>& signposts = section.summary.signposts;
+size_t blocks_upto(const std::vector<Signpost>& signposts, const Place& place) {
   return std::ranges::upper_bound(signposts, place, {}, &Signpost::first) - signposts.begin();
 }
 
@@ -36,17 +35,19 @@ void for_groups(Bytes block, const TagKey& tag, Use use) {
 
 }  // namespace
 
-// Calls `visit(section, block)` for those that may hold [low, high], until it returns false. Sections
-// come with their summaries. False if it had to stop for one.
+// Calls `visit(summary, block, signpost)` for the blocks that may hold [low, high], until it returns false.
+// False if it had to stop for a summary.
 template <class Visit>
 bool PartSearch::for_blocks(Part& part, const Place& low, const Place& high, bool backward, Visit visit) {
   const Stretches sections(part.sections_upto(low), part.sections_upto(high), backward);
   for (size_t i = 0; i < sections.size(); ++i) {
     Section& section = part.sections[sections[i]];
-    if (!cache_.summary(*part.run, section)) return false;
-    const Stretches blocks(blocks_upto(section, low), blocks_upto(section, high), backward);
+    const Summary* summary = cache_.summary(part, section);
+    if (summary == nullptr) return false;
+    const std::vector<Signpost>& signposts = summary->signposts;
+    const Stretches blocks(blocks_upto(signposts, low), blocks_upto(signposts, high), backward);
     for (size_t j = 0; j < blocks.size(); ++j) {
-      if (!visit(section, blocks[j])) return true;
+      if (!visit(*summary, section.block(signposts, blocks[j]), signposts[blocks[j]])) return true;
     }
   }
   return true;
@@ -70,12 +71,17 @@ bool PartSearch::find(Part& part, const TagKey& tag, const PostingRange& range, 
   const size_t begin = found.size();
   size_t awaited = 0;  // A guess at what the missing blocks hold, so as to read them all at once.
   const uint64_t hash = tag_hash(tag);
-  const auto visit = [&](const Section& section, size_t index) {
-    if (!section.summary.tags.may_hold(hash)) return true;
-    if (const std::string* block = cache_.block(*part.run, section, index)) {
+  if (const Section* section = part.summaries_on_disk ? part.section_with(tag) : nullptr;
+      section != nullptr && section->loaded()) {
+    const std::optional<bool> may_hold = cache_.may_hold(*part.run, section->summary.stored_tags, hash);
+    if (may_hold != true) return may_hold.has_value();
+  }
+  const auto visit = [&](const Summary& summary, Region region, const Signpost& signpost) {
+    if (!summary.tags.may_hold(hash)) return true;
+    if (const std::string* block = cache_.block(*part.run, region)) {
       take_range(*block, tag, range, found);
     } else {
-      awaited += awaited == 0 ? 1 : section.summary.signposts[index].postings;
+      awaited += awaited == 0 ? 1 : signpost.postings;
     }
     return found.size() - begin + awaited < range.limit;
   };
@@ -108,9 +114,9 @@ bool PartSearch::find_id(Part& part, const TagKey& tag, uint32_t id_hash, std::v
       }
     }
   };
-  const auto visit = [&](const Section& section, size_t index) {
-    if (!section.summary.tags.may_hold(hash) || !section.summary.ids.may_hold(request)) return true;
-    if (const std::string* block = cache_.block(*part.run, section, index)) {
+  const auto visit = [&](const Summary& summary, Region region, const Signpost& /*signpost*/) {
+    if (!summary.tags.may_hold(hash) || !summary.ids.may_hold(request)) return true;
+    if (const std::string* block = cache_.block(*part.run, region)) {
       for_groups(*block, tag, use);
     } else {
       ready = false;
@@ -123,9 +129,9 @@ bool PartSearch::find_id(Part& part, const TagKey& tag, uint32_t id_hash, std::v
 bool PartSearch::limit_page(Part& part, const TagKey& from, std::optional<TagKey>& end) {
   size_t blocks = 0;
   return for_blocks(part, Place::start_of(from), kEndOfPart, false,
-                    [&](const Section& section, size_t index) {
+                    [&](const Summary& /*summary*/, Region /*region*/, const Signpost& signpost) {
                       if (blocks++ < kPageBlocks) return true;
-                      const TagKey& tag = section.summary.signposts[index].first.tag;
+                      const TagKey& tag = signpost.first.tag;
                       if (!end || tag < *end) end = tag;
                       return false;
                     });
@@ -134,8 +140,8 @@ bool PartSearch::limit_page(Part& part, const TagKey& from, std::optional<TagKey
 bool PartSearch::markers(Part& part, const TagKey& from, const std::optional<TagKey>& end, SeqNum before,
                          std::vector<Marker>& found) {
   bool ready = true;
-  const auto visit = [&](const Section& section, size_t index) {
-    const std::string* block = cache_.block(*part.run, section, index);
+  const auto visit = [&](const Summary& /*summary*/, Region region, const Signpost& /*signpost*/) {
+    const std::string* block = cache_.block(*part.run, region);
     ready = ready && block != nullptr;
     if (!ready) return true;
     BlockReader reader(*block);

@@ -5,6 +5,7 @@
 #include "common/base/text.h"
 #include "common/wire/codec.h"
 #include "server/storage/index/block.h"
+#include "server/storage/index/parity.h"
 
 namespace metalog::tag_index {
 namespace {
@@ -23,13 +24,24 @@ std::optional<T> decode_sealed(Bytes sealed, uint64_t seed) {
   return content ? decode<T>(*content) : std::nullopt;
 }
 
+template <class T>
+Result<T> read_sealed(const Run& run, Region region, uint64_t seed) {
+  Mirror mirror;
+  std::optional<T> value;
+  const Status status = run.read(region, mirror, [&] {
+    value = decode_sealed<T>(mirror.at(region), seed);
+    return value ? Status() : run.damaged(region);
+  });
+  if (!status) return status.failure();
+  return std::move(*value);
+}
+
 Status check_header(const Run& run, ClusterId cluster) {
   FileFormat expected = run_format(cluster);
   const Region region{0, encoded_size(expected) + kChecksumBytes};
-  Mirror mirror;
-  if (Status status = mirror.read(*run.file, region); !status) return status;
-  const auto format = decode_sealed<FileFormat>(mirror.at(region), 0);
-  if (!format || format->magic != expected.magic) return run.damaged(region);
+  const auto format = read_sealed<FileFormat>(run, region, 0);
+  if (!format) return format.failure();
+  if (format->magic != expected.magic) return run.damaged(region);
   expected.version = std::clamp(format->version, kOldestFormatVersion, kFormatVersion);
   return check_format(*format, expected, run_name(run.info.number));
 }
@@ -44,12 +56,19 @@ bool lies_before(const PartInfo& part, uint64_t end) {
 }  // namespace
 
 size_t Summary::memory_bytes() const {
-  return sizeof(Section) + tags.bytes().size() + ids.bytes().size() + signposts.size() * sizeof(Signpost);
+  return sizeof(Section) + tags.bytes().size() + ids.bytes().size() + signposts.size() * sizeof(Signpost) +
+         stored_tags.memory_bytes();
 }
 
-Region Section::block(size_t index) const {
-  const uint32_t begin = index == 0 ? 0 : summary.signposts[index - 1].end_bytes;
-  return {info.blocks.offset + begin, summary.signposts[index].end_bytes - begin};
+void Summary::leave_on_disk(uint64_t offset) {
+  stored_tags = StoredFilter(tags, offset + encoded_size(signposts) + encoded_size(Bytes()));
+  tags = {};
+  signposts = std::vector<Signpost>();
+}
+
+Region Section::block(const std::vector<Signpost>& signposts, size_t index) const {
+  const uint32_t begin = index == 0 ? 0 : signposts[index - 1].end_bytes;
+  return {info.blocks.offset + begin, signposts[index].end_bytes - begin};
 }
 
 size_t Part::sections_upto(const Place& place) const {
@@ -81,11 +100,8 @@ Result<std::shared_ptr<Run>> Run::open(Disk& disk, ClusterId cluster, const RunI
   if (Status status = check_header(*run, cluster); !status) return status.failure();
   if (*size < run->size_bytes() || info.directory.size_bytes > *size) return run->damaged(info.directory);
 
-  Mirror mirror;
-  if (Status status = mirror.read(*run->file, info.directory); !status) return status.failure();
-  const auto parts =
-      decode_sealed<std::vector<PartInfo>>(mirror.at(info.directory), run->seed(info.directory));
-  if (!parts) return run->damaged(info.directory);
+  const auto parts = read_sealed<std::vector<PartInfo>>(*run, info.directory, run->seed(info.directory));
+  if (!parts) return parts.failure();
   for (const PartInfo& part : *parts) {
     if (!lies_before(part, info.directory.offset)) return run->damaged(info.directory);
     run->add_part(part);
@@ -94,13 +110,27 @@ Result<std::shared_ptr<Run>> Run::open(Disk& disk, ClusterId cluster, const RunI
 }
 
 void Run::add_part(const PartInfo& part) {
-  Part& added = parts.emplace_back(Part{this, part.space, part.stats});
+  Part& added = parts.emplace_back(Part{this, part.space, false, part.stats});
   added.sections.reserve(part.sections.size());
   for (const SectionInfo& section : part.sections) {
     added.starts.push_back(section.first.tag.high);
     added.sections.push_back({.info = section});
   }
   postings += part.stats.postings;
+  markers += part.stats.markers;
+}
+
+void Run::limit_summaries(size_t table_postings) {
+  if (markers < most_summarized_markers(table_postings)) return;
+  for (Part& part : parts) {
+    if (part.summaries_on_disk || !are_mostly_markers(part.stats.markers, part.stats.postings)) continue;
+    part.summaries_on_disk = true;
+    for (Section& section : part.sections) {
+      if (!section.loaded()) continue;
+      summary_bytes -= section.summary.memory_bytes();
+      install_summary(part, section, std::exchange(section.summary, {}));
+    }
+  }
 }
 
 Failure Run::damaged(Region region) const {
@@ -124,6 +154,43 @@ Result<Summary> Run::parse_summary(const Section& section, const Mirror& mirror)
   return Summary{Filter(stored->tags), Filter(stored->ids), std::move(stored->signposts)};
 }
 
+Status Run::read(Region region, Mirror& mirror, const std::function<Status()>& verify) const {
+  const auto attempt = [&] {
+    const Status status = mirror.read(*file, region);
+    return status ? verify() : status;
+  };
+  if (attempt()) return {};
+  mend(region);
+  return attempt();  // Another job may have mended it.
+}
+
+Result<Summary> Run::read_summary(const Section& section, Mirror& mirror) const {
+  Result<Summary> summary = Summary();
+  const Status status = read(section.summary_region(), mirror, [&] {
+    summary = parse_summary(section, mirror);
+    return summary ? Status() : summary.failure();
+  });
+  if (!status) return status.failure();
+  return summary;
+}
+
+Result<Summary> Run::read_section(const Section& section, Mirror& mirror) const {
+  const uint64_t offset = section.info.blocks.offset;
+  Result<Summary> summary = Summary();
+  const Status status = read({offset, section.summary_region().end() - offset}, mirror, [&]() -> Status {
+    summary = parse_summary(section, mirror);
+    if (!summary) return summary.failure();
+    for (size_t index = 0; index < summary->signposts.size(); ++index) {
+      if (Status checked = check(section.block(summary->signposts, index), mirror); !checked) return checked;
+    }
+    return {};
+  });
+  if (!status) return status.failure();
+  return summary;
+}
+
+void Run::mend(Region region) const { mended_pages += mend_pages(*file, info.salt, size_bytes(), region); }
+
 std::vector<Part*> parts_of(const Runs& runs, Space space) {
   std::vector<Part*> parts;
   for (const auto& run : runs) {
@@ -141,9 +208,10 @@ void encode_summary(Buffer& out, const Summary& summary) {
   encode(out, StoredSummary{summary.signposts, summary.tags.bytes(), summary.ids.bytes()});
 }
 
-void install_summary(Run& run, Section& section, Summary summary) {
+void install_summary(Part& part, Section& section, Summary summary) {
   if (section.loaded()) return;
-  run.summary_bytes += summary.memory_bytes();
+  if (part.summaries_on_disk) summary.leave_on_disk(section.summary_region().offset);
+  part.run->summary_bytes += summary.memory_bytes();
   section.summary = std::move(summary);
 }
 

@@ -1,8 +1,10 @@
 // A run is one sorted index file, which never changes. It has a part for each shard, a part has sections,
-// and a section has blocks and a summary of them. Only the summaries are kept in memory.
-// docs/formats/index.md has the bytes.
+// and a section has blocks and a summary of them. Only the summaries are kept in memory, and not even those
+// of a large run of markers. docs/formats/index.md has the bytes.
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -42,10 +44,13 @@ struct Signpost {
 
 struct Summary {
   size_t memory_bytes() const;
+  // `offset` is where the file has it.
+  void leave_on_disk(uint64_t offset);
 
   Filter tags;
   Filter ids;
   std::vector<Signpost> signposts;
+  StoredFilter stored_tags;  // If the summary stays on disk, it has this in place of `tags` and `signposts`.
 };
 
 struct SectionInfo {
@@ -55,14 +60,13 @@ struct SectionInfo {
 };
 
 struct Section {
-  bool loaded() const { return !summary.signposts.empty(); }
+  bool loaded() const { return !summary.signposts.empty() || !summary.stored_tags.empty(); }
   Region summary_region() const { return {info.blocks.end(), info.summary_bytes}; }
-  Region block(size_t index) const;
+  Region block(const std::vector<Signpost>& signposts, size_t index) const;
 
   // After a restart it arrives later. Once it has, it never changes.
   Summary summary;
   SectionInfo info;
-  bool loading = false;
 };
 
 struct PartStats {
@@ -85,6 +89,7 @@ struct Part {
 
   Run* run = nullptr;
   Space space = 0;
+  bool summaries_on_disk = false;
   PartStats stats;
   std::vector<uint64_t> starts;  // The top of each section's first key, close together for searching.
   std::vector<Section> sections;
@@ -115,11 +120,21 @@ struct Run : std::enable_shared_from_this<Run> {
   // For these two, the mirror covers the bytes.
   Status check(Region sealed, const Mirror& mirror) const;
   Result<Summary> parse_summary(const Section& section, const Mirror& mirror) const;
+  // These block, and mend what they find bad. `verify` judges what the mirror has.
+  Status read(Region region, Mirror& mirror, const std::function<Status()>& verify) const;
+  Result<Summary> read_summary(const Section& section, Mirror& mirror) const;
+  // The same, and leaves the section's sound blocks in the mirror.
+  Result<Summary> read_section(const Section& section, Mirror& mirror) const;
+  void mend(Region region) const;
+  // Once it has all its parts: gives up the summaries that are to stay on disk.
+  void limit_summaries(size_t table_postings);
 
   RunInfo info;
   std::shared_ptr<File> file;
   std::vector<Part> parts;  // By space.
   uint64_t postings = 0;
+  uint64_t markers = 0;
+  mutable std::atomic<size_t> mended_pages = 0;  // That the loop has yet to count.
 
   // The rest belongs to the loop.
   uint64_t generation = 0;  // The newest that it has postings from. Zero after a restart.
@@ -130,6 +145,11 @@ struct Run : std::enable_shared_from_this<Run> {
 
 using Runs = std::vector<std::shared_ptr<Run>>;
 
+// Markers pile up for ever, unless tags are forgotten. So they gather in runs of their own, and from this
+// many on, a run keeps their summaries on disk.
+inline bool are_mostly_markers(uint64_t markers, uint64_t postings) { return 4 * markers >= 3 * postings; }
+inline uint64_t most_summarized_markers(size_t table_postings) { return 64 * uint64_t{table_postings}; }
+
 std::vector<Part*> parts_of(const Runs& runs, Space space);
 
 inline constexpr Bytes kRunPrefix = "index-";
@@ -137,6 +157,6 @@ std::string run_name(uint64_t number);
 FileFormat run_format(ClusterId cluster);
 void encode_summary(Buffer& out, const Summary& summary);
 // Keeps the one that is there, if two loads have crossed.
-void install_summary(Run& run, Section& section, Summary summary);
+void install_summary(Part& part, Section& section, Summary summary);
 
 }  // namespace metalog::tag_index

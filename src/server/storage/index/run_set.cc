@@ -15,18 +15,22 @@ constexpr size_t kLeastStepPostings = 256;
 constexpr uint64_t kUsualPostingBytes = 22;
 constexpr size_t kMostUnmergedRuns = 16;
 constexpr Duration kWaitForMerges = 2s;
+constexpr Duration kCountInterval = 100ms;
 
 }  // namespace
 
-RunSet::RunSet(Env& env, size_t table_postings, Recovered recovered)
+RunSet::RunSet(Env& env, const IndexOptions& options, Recovered recovered)
     : env_(env),
-      table_postings_(table_postings),
+      table_postings_(options.table_postings),
       last_number_(recovered.last_number),
       runs_(std::move(recovered.runs)),
       remains_(std::move(recovered.remains)),
       current_(std::make_shared<Checkpoint>(std::move(recovered.checkpoint))),
       durable_(current_),
-      loader_(runs_) {}
+      loader_(runs_),
+      scrubber_(env, options.scrub_period, runs_, [this](const Failure& damage) { fail(damage); }) {
+  for (const auto& run : runs_) run->limit_summaries(table_postings_);
+}
 
 void RunSet::write(Checkpoint checkpoint, Slice slice) {
   CHECK(!writing());
@@ -51,9 +55,21 @@ void RunSet::fail(const Failure& failure) {
 
 Time RunSet::poll(uint64_t oldest_generation) {
   if (std::exchange(oldest_generation_, oldest_generation) != oldest_generation) plan_at_ = {};
+  if (env_.now >= count_at_) {
+    count_at_ = env_.now + kCountInterval;
+    for (const auto& run : runs_) count_mended_pages(*run);
+  }
   const Time jobs = start_jobs();
   const Time next = std::min(jobs, spares_.poll());
   return loading_ || failed() ? next : std::min(next, scrubber_.poll(runs_));
+}
+
+void RunSet::count_mended_pages(const Run& run) {
+  const size_t pages = run.mended_pages.exchange(0);
+  if (pages == 0) return;
+  mended_pages_ += pages;
+  env_.note_damage();
+  env_.log(Severity::kWarning, text(run_name(run.info.number), " has mended ", pages, " of its pages"));
 }
 
 Time RunSet::start_jobs() {
@@ -224,7 +240,10 @@ void RunSet::replace(const Runs& old, std::shared_ptr<Run> merged) {
     merged_bytes_ += merged->size_bytes();
     runs_.insert(std::ranges::find(runs_, old.front()), std::move(merged));
   }
-  for (const auto& run : old) CHECK(std::erase(runs_, run) == 1);
+  for (const auto& run : old) {
+    count_mended_pages(*run);
+    CHECK(std::erase(runs_, run) == 1);
+  }
   replaced_.insert(replaced_.end(), old.begin(), old.end());
   ++version_;
 }
@@ -248,6 +267,8 @@ void RunSet::describe(Health& health) const {
   health.counter("index_checkpoints_total", "Checkpoints of the index.", flushes_);
   health.counter("index_flushed_bytes_total", "Bytes written to the index by checkpoints.", flushed_bytes_);
   health.counter("index_merged_bytes_total", "Bytes written to the index by merges.", merged_bytes_);
+  health.counter("index_mended_pages_total", "Bad pages of the index that were mended from its parity.",
+                 mended_pages_);
 }
 
 }  // namespace metalog::tag_index

@@ -16,7 +16,7 @@ namespace metalog::tag_index {
 
 class RunSet {
  public:
-  RunSet(Env& env, size_t table_postings, Recovered recovered);
+  RunSet(Env& env, const IndexOptions& options, Recovered recovered);
 
   const Runs& runs() const { return runs_; }
   // These count the changes to `runs()`, and the checkpoints that have reached it.
@@ -49,6 +49,7 @@ class RunSet {
   };
 
   Time start_jobs();
+  void count_mended_pages(const Run& run);
   void start_loading();
   void start_flush();
   void adopt_flush(std::shared_ptr<Run> run);
@@ -74,7 +75,7 @@ class RunSet {
 
   SummaryLoader loader_;
   SpareFiles spares_{env_, table_postings_};
-  Scrubber scrubber_{env_, [this](const Failure& damage) { fail(damage); }};
+  Scrubber scrubber_;
   std::unique_ptr<Flush> flush_;
   std::vector<Merging> merges_;  // Each is smaller than the one before. Only the last runs.
   Runs replaced_;                // A manifest may still name these,
@@ -82,6 +83,7 @@ class RunSet {
   size_t runs_at_rest_ = 0;      // Their number when no merge was last due.
   uint64_t oldest_generation_ = 1;
   Time flushed_at_{};
+  Time count_at_{};
   Time plan_at_{};
   Time retry_at_{};  // For flushes and manifests.
   std::string trouble_;
@@ -95,6 +97,7 @@ class RunSet {
 
   uint64_t flushed_bytes_ = 0;
   uint64_t merged_bytes_ = 0;
+  uint64_t mended_pages_ = 0;
 };
 
 }  // namespace metalog::tag_index

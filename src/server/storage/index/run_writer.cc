@@ -22,13 +22,15 @@ size_t id_filter_bits(size_t postings, size_t tags, size_t ids) {
 
 }  // namespace
 
-RunWriter::RunWriter(const RunTarget& target) : target_(target), run_(std::make_shared<Run>()) {
+RunWriter::RunWriter(const RunTarget& target)
+    : target_(target), run_(std::make_shared<Run>()), parity_(target.info.salt) {
   run_->info = target.info;
   encode(out_, run_format(target.cluster));
   seal(out_, 0, 0);
 }
 
-void RunWriter::begin_part(Space space, SeqNum forgotten_before) {
+void RunWriter::begin_part(Space space, SeqNum forgotten_before, bool summaries_on_disk) {
+  summaries_on_disk_ = summaries_on_disk;
   part_ = {space, {.forgotten_before = forgotten_before}};
 }
 
@@ -130,6 +132,7 @@ void RunWriter::end_section() {
   encode_summary(out_, summary);
   const auto summary_bytes = static_cast<uint32_t>(seal_from(blocks.end()).size_bytes);
   part_.sections.push_back({signposts_.front().first, blocks, summary_bytes});
+  if (summaries_on_disk_) summary.leave_on_disk(blocks.end());
   summaries_.push_back(std::move(summary));
 
   signposts_.clear();
@@ -145,9 +148,10 @@ void RunWriter::end_part() {
   end_section();
   if (part_.sections.empty()) return;
   run_->add_part(part_);
-  for (size_t i = 0; i < summaries_.size(); ++i) {
-    install_summary(*run_, run_->parts.back().sections[i], std::move(summaries_[i]));
-  }
+  Part& part = run_->parts.back();
+  for (size_t i = 0; i < summaries_.size(); ++i)
+    install_summary(part, part.sections[i], std::move(summaries_[i]));
+  part.summaries_on_disk = summaries_on_disk_;
   summaries_.clear();
   directory_.push_back(std::move(part_));
 }
@@ -169,14 +173,20 @@ Status RunWriter::open_file() {
 
 void RunWriter::write_out(size_t size_bytes) {
   CHECK(size_bytes % kBlockBytes == 0 && size_bytes <= out_.size());
+  const Bytes pages = out_.view().substr(0, size_bytes);
+  parity_.add(pages);
+  write_pages(pages);
+  out_.drop_front(size_bytes);
+}
+
+void RunWriter::write_pages(Bytes pages) {
   if (status_ && !run_->file) status_ = open_file();
   if (status_) {
-    mirror_.cover({written_bytes_, size_bytes});
-    std::memcpy(mirror_.memory().data(), out_.data(), size_bytes);
-    status_ = run_->file->write(written_bytes_, mirror_.at({written_bytes_, size_bytes}));
+    mirror_.cover({written_bytes_, pages.size()});
+    std::memcpy(mirror_.memory().data(), pages.data(), pages.size());
+    status_ = run_->file->write(written_bytes_, mirror_.at({written_bytes_, pages.size()}));
   }
-  written_bytes_ += size_bytes;
-  out_.drop_front(size_bytes);
+  written_bytes_ += pages.size();
 }
 
 Result<std::shared_ptr<Run>> RunWriter::finish() {
@@ -190,6 +200,10 @@ Result<std::shared_ptr<Run>> RunWriter::finish() {
   run_->info.directory = seal_from(offset);
   out_.append(std::string(round_up(out_.size()) - out_.size(), '\0'));
   write_out(out_.size());
+  const std::string parity = parity_.finish();
+  for (size_t at = 0; at < parity.size(); at += kWriteBytes)
+    write_pages(Bytes(parity).substr(at, kWriteBytes));
+  run_->limit_summaries(target_.geometry.table_postings);
   if (status_) status_ = run_->file->sync();
   if (status_) return std::move(run_);
   abandon();

@@ -2,17 +2,20 @@
 #pragma once
 
 #include "server/storage/index/block.h"
+#include "server/storage/index/parity.h"
 #include "server/storage/index/run.h"
 
 namespace metalog::tag_index {
 
 // The sizes follow the table's, so that a small index has the same structure as a large one.
 struct Geometry {
-  explicit Geometry(size_t table_postings)
-      : block_bytes(std::clamp<size_t>(table_postings, 128, 4096)),
+  explicit Geometry(size_t table)
+      : table_postings(table),
+        block_bytes(std::clamp<size_t>(table, 128, 4096)),
         group_postings(block_bytes / 16),
-        section_blocks(std::clamp<size_t>(table_postings / 64, 4, 128)) {}
+        section_blocks(std::clamp<size_t>(table / 64, 4, 128)) {}
 
+  size_t table_postings;
   size_t block_bytes;
   size_t group_postings;
   size_t section_blocks;
@@ -32,7 +35,8 @@ class RunWriter {
  public:
   explicit RunWriter(const RunTarget& target);
 
-  void begin_part(Space space, SeqNum forgotten_before);
+  // Without `summaries_on_disk`, that is decided at the end, and they take memory until then.
+  void begin_part(Space space, SeqNum forgotten_before, bool summaries_on_disk = false);
   // All of a tag, which it may reorder. The calls that follow do the same a posting at a time.
   void add_tag(const TagKey& tag, std::span<Posting> postings);
   void begin_tag(const TagKey& tag);
@@ -69,6 +73,7 @@ class RunWriter {
   Region seal_from(uint64_t offset);
   uint64_t position() const { return written_bytes_ + out_.size(); }
   void write_out(size_t size_bytes);
+  void write_pages(Bytes pages);
   Status open_file();
 
   const RunTarget target_;
@@ -77,9 +82,11 @@ class RunWriter {
   Buffer out_;  // What follows the written bytes.
   uint64_t written_bytes_ = 0;
   Mirror mirror_;
+  ParityWriter parity_;
   std::vector<PartInfo> directory_;
 
   PartInfo part_;
+  bool summaries_on_disk_ = false;
   std::vector<Summary> summaries_;
 
   uint64_t section_offset_ = 0;

@@ -5,29 +5,41 @@
 namespace metalog::tag_index {
 namespace {
 
-// About 1 MiB a second, so a billion postings take six hours.
-constexpr Duration kSectionInterval = 500ms;
+// About 1 MiB a second, or more if a pass would take longer than its period.
+constexpr Duration kLongestInterval = 500ms;
+
+Duration interval_for(const Runs& runs, Duration period) {
+  int64_t sections = 0;
+  for (const auto& run : runs) {
+    for (const Part& part : run->parts) sections += std::ssize(part.sections);
+  }
+  return std::min(kLongestInterval, period / std::max<int64_t>(sections, 1));
+}
 
 Status check(const Run& run, const Section& section) {
-  const Region summary = section.summary_region();
   Mirror mirror;
-  if (Status status =
-          mirror.read(*run.file, {section.info.blocks.offset, summary.end() - section.info.blocks.offset});
-      !status) {
-    return status;
-  }
-  for (size_t index = 0; index < section.summary.signposts.size(); ++index) {
-    if (Status status = run.check(section.block(index), mirror); !status) return status;
-  }
-  return run.check(summary, mirror);
+  const Result<Summary> summary = run.read_section(section, mirror);
+  return summary ? Status() : summary.failure();
 }
 
 }  // namespace
 
+// Each boot begins somewhere else, so that frequent restarts leave no section out.
+Scrubber::Scrubber(Env& env, Duration period, const Runs& runs, std::function<void(const Failure&)> on_damage)
+    : env_(env), period_(period), on_damage_(std::move(on_damage)) {
+  if (runs.empty()) return;
+  Random random(static_cast<uint64_t>(env.boot));
+  const Run& run = *runs[random.below(runs.size())];
+  if (run.parts.empty()) return;
+  run_number_ = run.info.number;
+  part_ = random.below(run.parts.size());
+  section_ = random.below(run.parts[part_].sections.size());
+}
+
 Time Scrubber::poll(const Runs& runs) {
   if (reading_ || runs.empty()) return kNever;
   if (env_.now < due_at_) return due_at_;
-  due_at_ = env_.now + kSectionInterval;
+  due_at_ = env_.now + interval_for(runs, period_);
   const std::shared_ptr<Run> run = advance(runs);
   if (!run) return due_at_;
 

@@ -1,5 +1,5 @@
 // Slowly reads all the runs, over and over. Old markers are nowhere else on this disk, so damage to them
-// has to be found while the peers' copies are still good.
+// has to be found while it can still be mended.
 #pragma once
 
 #include <functional>
@@ -10,10 +10,8 @@ namespace metalog::tag_index {
 
 class Scrubber {
  public:
-  Scrubber(Env& env, std::function<void(const Failure&)> on_damage)
-      : env_(env), on_damage_(std::move(on_damage)) {}
+  Scrubber(Env& env, Duration period, const Runs& runs, std::function<void(const Failure&)> on_damage);
 
-  // The runs' summaries are loaded.
   Time poll(const Runs& runs);
 
  private:
@@ -22,6 +20,7 @@ class Scrubber {
   std::shared_ptr<Run> advance(const Runs& runs);
 
   Env& env_;
+  const Duration period_;
   const std::function<void(const Failure&)> on_damage_;
   uint64_t run_number_ = UINT64_MAX;
   size_t part_ = 0;

@@ -57,9 +57,13 @@ bool Search::ask_filters(const ShardView& shard, const TagKey& tag, Number newes
     const Section* section = part->stats.max_seq > after ? part->section_with(tag) : nullptr;
     if (section == nullptr) continue;
     section->summary.tags.prefetch(hash);
-    candidates_.push_back({part, &section->summary.tags});
+    candidates_.push_back({part, &section->summary});
   }
-  std::erase_if(candidates_, [&](const Candidate& candidate) { return !candidate.filter->may_hold(hash); });
+  std::erase_if(candidates_, [&](const Candidate& candidate) {
+    const auto [part, summary] = candidate;
+    return part->summaries_on_disk ? cache_.rules_out(*part->run, summary->stored_tags, hash)
+                                   : !summary->tags.may_hold(hash);
+  });
   if (candidates_.empty() && after == SeqNum()) recent_.chains().mark_not_cold(shard.space, tag, newest);
   return !candidates_.empty();
 }
@@ -85,12 +89,13 @@ bool Search::find(const ShardView& shard, const TagKey& tag, PostingRange range,
 bool Search::find_cold(const TagKey& tag, PostingRange& range, std::vector<Posting>& found) {
   if (!range.backward) std::ranges::reverse(candidates_);
   bool ready = true;
-  for (const auto& [part, filter] : candidates_) {
+  for (const auto& [part, summary] : candidates_) {
     if (part->stats.max_seq <= range.after || part->stats.min_seq > range.upto) continue;
     const size_t middle = found.size();
     if (!parts_.find(*part, tag, range, found)) {
-      // A single posting is most likely in this part. For more, the other parts load meanwhile.
-      if (range.limit == 1) return false;
+      // A single posting is most likely in a part whose filter has it. Otherwise the other parts load
+      // meanwhile.
+      if (range.limit == 1 && !part->summaries_on_disk) return false;
       ready = false;
       found.resize(middle);
     }
@@ -106,7 +111,7 @@ bool Search::find_id(const ShardView& shard, const TagKey& tag, uint32_t id_hash
   recent_.collect_id(newest, id_hash, found);
   if (!locate_cold(shard, tag, newest, {})) candidates_.clear();
   bool ready = true;
-  for (const auto& [part, filter] : candidates_) ready = parts_.find_id(*part, tag, id_hash, found) && ready;
+  for (const auto& [part, summary] : candidates_) ready = parts_.find_id(*part, tag, id_hash, found) && ready;
   if (found.size() > 1) sort_by_seq(found);
   return ready;
 }

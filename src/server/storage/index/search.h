@@ -17,7 +17,7 @@ struct ShardView : RecentShard {
 // The calls are as in Index, but return false to wait.
 class Search {
  public:
-  Search(Recent& recent, BlockCache& cache) : recent_(recent), parts_(cache) {}
+  Search(Recent& recent, BlockCache& cache) : recent_(recent), cache_(cache), parts_(cache) {}
 
   bool find(const ShardView& shard, const TagKey& tag, PostingRange range, std::vector<Posting>& found);
   bool find_id(const ShardView& shard, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found);
@@ -40,7 +40,7 @@ class Search {
  private:
   struct Candidate {
     Part* part;
-    const Filter* filter;
+    const Summary* summary;
   };
 
   // Whether cold parts may have postings of the tag above `after`. If so, they are in `candidates_`.
@@ -56,6 +56,7 @@ class Search {
                          std::vector<Marker>& found) const;
 
   Recent& recent_;
+  BlockCache& cache_;
   PartSearch parts_;
   std::vector<Candidate> candidates_;  // Newest first.
 };

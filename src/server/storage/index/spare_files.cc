@@ -12,6 +12,8 @@ constexpr uint64_t kBusyFlushesPerGeneration = 16;
 constexpr uint64_t kLargestBytesPerPosting = 48;
 // With less free, the room matters more.
 constexpr uint64_t kLeastFreeBytes = 4096 * kMiB;
+// Less freed memory is left to the allocator.
+constexpr size_t kLeastReturnedBytes = 128 * kMiB;
 
 // The next start removes whatever is left.
 void remove_file(Disk& disk, uint64_t number) { static_cast<void>(disk.remove(run_name(number))); }
@@ -31,7 +33,9 @@ void SpareFiles::retire(Runs runs) {
       [&disk = env_.disk(), runs = std::move(runs), largest_bytes]() mutable {
         std::vector<Spare> kept;
         const Result<uint64_t> free = disk.free_bytes();
+        size_t summary_bytes = 0;
         for (const auto& run : std::exchange(runs, {})) {
+          summary_bytes += run->summary_bytes;
           const Result<uint64_t> size = run->file->size();
           if (free && *free >= kLeastFreeBytes && size && *size <= largest_bytes) {
             kept.push_back({run->info.number, *size});
@@ -39,6 +43,7 @@ void SpareFiles::retire(Runs runs) {
             remove_file(disk, run->info.number);
           }
         }
+        if (summary_bytes >= kLeastReturnedBytes) return_free_memory();
         return kept;
       },
       [this](const std::vector<Spare>& kept) { spares_.insert(spares_.end(), kept.begin(), kept.end()); });

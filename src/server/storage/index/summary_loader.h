@@ -19,7 +19,7 @@ class SummaryLoader {
   Status install_batch();
 
  private:
-  std::vector<std::pair<Run*, Section*>> waiting_;  // Taken from the back, where the newest run's are.
+  std::vector<std::pair<Part*, Section*>> waiting_;  // Taken from the back, where the newest run's are.
   std::vector<Result<Summary>> batch_;
 };
 
