@@ -48,7 +48,7 @@ TEST_F(OldEpochs, AFailoverWhileALogIsReadDropsNoneOfIt) {
   cluster.run_for(1s);
   const Node& node = *cluster.followers(0)[0];
   node.crash();
-  node.disk().flip_bit("index.manifest", 30);
+  damage_index(node.disk());
   node.disk().options.max_latency = 50ms;
   cluster.drop({.types = kEntries, .to = node.loops});
   node.boot();

@@ -19,6 +19,11 @@ inline const Duration kUsualWindow = SequencerOptions().id_window;
 
 // Repeats a change of members at engine 0 until it is done.
 void carry_out(SimCluster& cluster, const wire::Command& command);
+// Beyond mending: it flips a bit in both copies of the manifest.
+inline void damage_index(SimDisk& disk) {
+  const uint64_t half = disk.folder().find("index.manifest")->size() / 2;
+  for (const uint64_t at : {uint64_t{30}, half + 30}) disk.flip_bit("index.manifest", at);
+}
 
 class Story : public testing::Test {
  protected:

@@ -91,7 +91,7 @@ TEST_F(OnlyCopy, OfATrimmedLogIsNotDeletedForALostIndex) {
   const Node& node = cluster.storage(0);
   node.crash();
   const Folder sound = node.disk().backup();
-  node.disk().flip_bit("index.manifest", 30);
+  damage_index(node.disk());
   for (int boots = 0; boots < 2; ++boots) {
     node.boot();
     cluster.run_for(15s);

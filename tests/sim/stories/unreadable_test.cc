@@ -168,7 +168,7 @@ TEST_F(BadReads, AndDamageOfEveryIndexLeaveTheFilesForARepair) {
   const auto flip_all = [&] {
     for (const Node* node : cluster.nodes(Role::kStorage)) {
       node->crash();
-      node->disk().flip_bit("index.manifest", 30);
+      damage_index(node->disk());
     }
     restart_all();
   };
