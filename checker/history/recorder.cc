@@ -145,7 +145,7 @@ void Recorder::put_request(const Call& call, const wire::DatedAppend& request, s
   if (request.if_last) put(" if_last=", request.if_last->value);
   if (request.hold == wire::HoldChange::kHold) text_ += " hold";
   if (request.hold == wire::HoldChange::kHoldIfNew) text_ += " hold_if_new";
-  if (request.hold == wire::HoldChange::kRelease) text_ += " release";
+  if (releases(request.hold)) text_ += " release";
   RecordView record;
   bool first = true;
   for (Bytes rest = request.records; take_record(rest, record); first = false) {

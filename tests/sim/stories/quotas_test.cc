@@ -151,7 +151,7 @@ TEST_F(TenantQuotas, OnlyWorkThatHasBegunMayUseTheReserve) {
   EXPECT_TRUE(acme[0].append("acme/begun", "step/1").ok());
   EXPECT_TRUE(acme[0].call(start("acme/child", {"acme/begun"})).ok());
   EXPECT_TRUE(acme[0].append("acme/begun", "signal/go", {.hold = kHoldIfNew}).ok());
-  EXPECT_TRUE(acme[0].insist(append_of("acme/begun", "result", {.hold = kRelease})).ok());
+  EXPECT_TRUE(acme[0].insist(append_of("acme/begun", "result", {.hold = kEndWorkflow})).ok());
   EXPECT_EQ(fill("acme/endless"), 25);
   EXPECT_TRUE(acme[0].insist(Release{"acme/endless"}).ok());
 }
