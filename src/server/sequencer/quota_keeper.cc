@@ -16,6 +16,10 @@ constexpr Duration kCensusPause = 500ms;
 constexpr Duration kLongestCensusPause = 60s;
 constexpr int kPauseForEachCensus = 4;
 
+bool has_bucket_below(const QuotaAccount& account, SeqNum before) {
+  return !account.buckets.empty() && account.buckets.front().tail < before;
+}
+
 }  // namespace
 
 std::optional<std::string> flaw_of(const wire::Quota& quota, const Quotas& quotas) {
@@ -103,8 +107,11 @@ void QuotaKeeper::count_held(entry::QuotaUse& entry) {
   const State& committed = raft_.log().committed();
   if (!census_) {
     const std::pair wanted{committed.trims().before, committed.quotas().version};
-    const bool may_be_released = std::ranges::any_of(committed.quotas().accounts, &QuotaAccount::held_bytes);
-    if (env_.now < census_at_ || (wanted == counted_for_ && !may_be_released)) return;
+    // Tags may have been released since the last census, and bytes may be reported only after their trim.
+    const bool may_free = std::ranges::any_of(committed.quotas().accounts, [&](const QuotaAccount& account) {
+      return account.held_bytes > 0 || has_bucket_below(account, committed.trims().before);
+    });
+    if (env_.now < census_at_ || (wanted == counted_for_ && !may_free)) return;
     counted_for_ = wanted;
     census_at_ = env_.now;
     census_.emplace(env_, committed);
@@ -113,7 +120,7 @@ void QuotaKeeper::count_held(entry::QuotaUse& entry) {
   entry.held_before = census_->before();
   for (const QuotaAccount& account : raft_.tip().quotas().accounts) {
     const std::optional<uint64_t> bytes = census_->bytes_of(account);
-    const bool frees = !account.buckets.empty() && account.buckets.front().tail < entry.held_before;
+    const bool frees = has_bucket_below(account, entry.held_before);
     if (bytes && (frees || bytes != account.held_bytes)) entry.held.push_back({account.tenant, *bytes});
   }
   census_.reset();

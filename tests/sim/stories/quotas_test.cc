@@ -96,6 +96,17 @@ TEST_F(TenantQuotas, AFullTenantIsRefusedOnEveryEngineUntilATrimAndOthersAreNot)
   EXPECT_TRUE(acme[0].call(record("acme/plain")).ok());
 }
 
+TEST_F(TenantQuotas, BytesThatAreReportedAfterTheirTrimAreGivenBack) {
+  limit_bytes();
+  const size_t filter = cluster.drop({.types = {wire::AdminRequest::kType}, .from = {&engine(0).host()}});
+  EXPECT_EQ(fill(), 100);
+  ASSERT_TRUE(engine(1).insist(Trim{cluster.state().tail() + 1}).ok());
+  cluster.run_for(2s);
+  network().remove_filter(filter);
+  EXPECT_EQ(usage().stored_bytes, 0);
+  EXPECT_EQ(fill(), 100);
+}
+
 TEST_F(TenantQuotas, EnginesShareOneLimit) {
   limit_bytes();
   const auto slowly = [&] {
