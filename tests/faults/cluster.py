@@ -230,11 +230,14 @@ class Cluster:
         status: dict[str, Any] = json.loads(self.client.run("status", "--json"))
         return status
 
-    def leader(self) -> Node:
-        """A stall may begin an election at any time."""
-        while not (names := [node["name"] for node in self.status()["nodes"] if node.get("leader")]):
+    def leaders_status(self) -> dict[str, Any]:
+        """Waits for a leader, since a stall may begin an election at any time."""
+        while (status := self.status())["term"] is None:
             self.wait_until_healthy()
-        return self.named(names[0])
+        return status
+
+    def leader(self) -> Node:
+        return self.named(next(node["name"] for node in self.leaders_status()["nodes"] if node.get("leader")))
 
     def require_no_crash(self) -> None:
         for node in self.nodes:

@@ -30,7 +30,7 @@ class Upgrade(random_faults.Rounds):
 
     def run(self, meanwhile: Callable[[], None]) -> None:
         cluster = self._cluster
-        version = cluster.status()["cluster_version"]
+        version = cluster.leaders_status()["cluster_version"]
         for binary in self._new, self._old, self._new:
             self._roll(binary, meanwhile)
         self._await("an upgrade that is ready", lambda: (cluster.status()["upgrade"] or {}).get("ready"))
@@ -38,7 +38,7 @@ class Upgrade(random_faults.Rounds):
             self._restore_with_the_old_release()
         labels = {path: path.read_bytes() for node in cluster.nodes for path in node.data.glob("*/owner")}
         self._await("the end of the upgrade", lambda: cluster.client.run("upgrade", "finalize"))
-        self._await("a new version", lambda: cluster.status()["cluster_version"] > version)
+        self._await("a new version", lambda: cluster.leaders_status()["cluster_version"] > version)
         self._await("new labels", lambda: all(path.read_bytes() != old for path, old in labels.items()))
         self.run_one(meanwhile)
         for node in self._hosts()[0]:
