@@ -8,7 +8,9 @@ CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 1) / 2 ))
 export CCACHE_SLOPPINESS = pch_defines,time_macros
 
 .PHONY: new-openssl fuzz deb typescript peers build demo test sanitize lint format clean packages test-packages
-.PHONY: prepare programs sanitized-programs sanitize-simulated sanitize-real
+.PHONY: prepare programs sanitized-programs sanitize-simulated sanitize-real test-suites test-cases
+# Each target uses all cores by itself.
+.NOTPARALLEL:
 
 build: build/build.ninja
 	ninja -C build -j$(JOBS) metalog
@@ -22,9 +24,13 @@ programs: build/build.ninja
 sanitized-programs: build-sanitize/build.ninja
 	ninja -C build-sanitize -j$(JOBS)
 
-test: programs test-packages typescript
+test: test-suites test-cases
+
+test-suites: programs test-packages typescript
 	$(CTEST) --test-dir build -LE '^cases$$'
-	@# Some cases flood a cluster, so they run after the rest, and each gets three cores.
+
+# Some cases flood a cluster, so they run after the rest, and each gets three cores.
+test-cases: programs test-packages typescript
 	$(CTEST) --test-dir build -L '^cases$$' -j$$(( ($(JOBS) + 2) / 3 ))
 
 # The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
