@@ -156,3 +156,4 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [judging-erasures](judging-erasures.md): Making both checkers strict about erasures.
 - [changed-fault-tests](changed-fault-tests.md): A second reading of each fault test that was changed after it failed.
 - [tests-under-stalls](tests-under-stalls.md): Making tests independent of the machine's speed.
+- [ci-time](ci-time.md): Overlapping the stages of CI, and a faster linter.

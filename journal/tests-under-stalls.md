@@ -25,3 +25,21 @@ Some tests need a timeout to run out for one party and not for another. They sti
 when a live process is asked whether it has a twin.
 
 Stopped processes get SIGHUP when their process group is orphaned, so start the tool with `setsid` if its shell may end.
+
+## A second search
+Later, three runs of CI in six failed by chance, each in one test. So the tests on real processes ran about 2,800 times in all under `tools/stress.py`, on a busy machine, and most suites were read for what depends on speed.
+
+| what failed, or could | found by | cause | now |
+| --- | --- | --- | --- |
+| an old call was appended after all | stalls | The proxy held only the first attempt. After 1 s of silence the command line connects anew, and sends it again. | Every attempt is held. The first repair forgot that such a call's outcome is `unknown`, and failed again. |
+| both engines counted as dead | stalls | `/healthz` says 503 for a moment after a stall. | Any answer counts as alive. |
+| a repeated erasure was refused as too old | stalls | A replica slept through the erasure, a trim and 20,000 further erasures, and so [lacked its marker](bugs/wait-for-a-purge-fails-for-good.md). A pause of 2.5 s at the start reproduces it. The refusal is safe, and no erased byte stayed. | The case lets the first purge end. |
+| a lost child stayed listed | stalls | The case gave the dispatcher 3 s. | Logging every wait of every case showed 37 more that gave 1 to 8 s to something that always comes. All now have at least 15 s. |
+| a fault run crashes as it plans a round, or reads the cluster's version | reading | It took for granted that a healthy cluster has a leader. | It waits for one. |
+| a fenced charge lands | reading | Only the first call went to the process that should hang. After a cold start of 1 s, the other would make the charge. | Calls go there until the charge has reached the bank. |
+| a test loads half a file | reading | One test compiled the TypeScript SDK anew, while others used it. | It is compiled only after a change. |
+
+Stalls found nothing in the fault runs, or in the suites in C++, where 786 sanitized runs passed.
+
+Two kinds of test remain a new experiment each time, since their seed fixes the steps and not the races: the workflows' property tests and the fault runs. Some hundred clean runs bound their rate of failure
+only loosely. When one fails, read its history, since it has found either a bug or a wrong check.
