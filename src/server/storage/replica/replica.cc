@@ -52,7 +52,6 @@ Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
     start(*saved);
     return;
   }
-  if (context.log.span(shard).begin > Offset()) context.request_checkpoint();  // The old files go after it.
   drop_from_index(context.index, shard);
   start({});
 }
