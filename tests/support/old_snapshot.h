@@ -15,7 +15,7 @@ inline State from_old_snapshot(const State& state, size_t more_bytes = 0) {
   std::string content = state.snapshot();
   content.resize(content.size() - sizeof(uint64_t) - encoded_size(links) - sizeof(SeqNum) -
                  sizeof(kTagHashVersion) - encoded_size(lengths_at_trim) - encoded_size(state.id_window()) -
-                 more_bytes);
+                 encoded_size(state.quotas()) - more_bytes);
   return *State::from_snapshot(content + encoded(hash64(content)));
 }
 
