@@ -74,6 +74,36 @@ class ColdLongTag : public Story {
                .live_bytes = 0}) {}
 };
 
+using ColdHerd = ColdLongTag;
+
+TEST_F(ColdHerd, IsPassedByAScan) {
+  constexpr size_t kTags = 1200;
+  constexpr size_t kRecords = 4;
+  for (size_t i = 0; i < kRecords * kTags; ++i)
+    append(text("old", i % kTags), text(i), {.data = std::string(4 * kKiB, 'd')});
+  append_many(tag, 40, 64 * kKiB);
+  cluster.run_for(1s);
+  for (const Node* follower : cluster.followers(0))
+    cluster.drop({.types = {wire::Fetch::kType}, .to = follower->loops});
+  DiskOptions& disk = cluster.primary(0).disk().options;
+  disk.min_latency = disk.max_latency = 20ms;
+
+  size_t served = 0;
+  for (size_t i = 0; i < kTags; ++i) {
+    engine(0).start(Read{.tag = text("old", i * 37 % kTags)}, 60s, [&](const Answer& answer) {
+      EXPECT_EQ(answer.records.size(), kRecords);
+      ++served;
+    });
+  }
+  ASSERT_TRUE(cluster.run_until(
+      "the herd's beginning", [&] { return served >= kTags / 10; }, 60s));
+  const Pending scan = engine(1).start(Read{.after = SeqNum(kTags), .limit = 20}, 60s);
+  EXPECT_EQ(engine(1).await(scan).records.size(), 20);
+  EXPECT_LT(served, kTags * 3 / 4);
+  EXPECT_TRUE(cluster.run_until(
+      "the herd", [&] { return served == kTags; }, 60s));
+}
+
 TEST_F(ColdLongTag, WaitsOutAFloodsLineOnlyOnce) {
   constexpr size_t kLine = 1000;
   constexpr size_t kTags = 8 * kLine;

@@ -189,8 +189,10 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
   const TenantId tenant = request.fetch.tenant;
   const Question question{request.fetch.tag, request.fetch.after, request.fetch.backward, tenant};
   auto place = places_.find(question);
-  const auto lane =
-      std::ranges::count(long_reads_, request.fetch.tag) > 0 ? DiskLine::kLaterPages : DiskLine::kFirstPages;
+  // A flood of tags' reads may keep their lane full for as long as the load lasts.
+  const bool is_long =
+      request.fetch.tag == kWholeShard || std::ranges::count(long_reads_, request.fetch.tag) > 0;
+  const auto lane = is_long ? DiskLine::kLaterPages : DiskLine::kFirstPages;
   const bool may_queue = is_primary() && !context_.disk_line.is_full(lane, tenant);
   if (context_.reads_hang || placed_requests_ >= kMaxRequests ||
       (place == places_.end() && !may_load && !may_queue)) {
