@@ -22,8 +22,27 @@ That has no false alarms: within the promises, some candidate has every committe
 The chunks' entries ride on the refusal of a pre-vote, if they continue the candidate's hash chain. The candidate's log is then one that some leader had, as if a message had come late, so Raft's argument is unchanged.
 It counts its own vote only once those entries are durable, since those who vote for it go on to overwrite theirs.
 
+## Damage in the last chunks
+The guess was that this loses entries which still have a copy. It didn't: of the last two chunks on three sequencers, all 49 patterns that leave one copy of each were mended (simulated).
+But reading found two other ways in which a sound chunk was ignored and then overwritten, and a story showed each.
+
+| what hid the chunk | why | now |
+| --- | --- | --- |
+| A deposed leader's replaced entries | The salvage went by index alone. That log was long enough, so it won, and salvaged entries in its places were dropped. | The term counts too. A salvaged entry at or below the commit index proves that its term or a later one has committed. A learner lets such entries replace those of an earlier term. |
+| A bad sector behind a chunk with a bad magic number | That chunk looked like the end, and reading stopped at the sector. | Every block that can be read is searched. |
+
+If no copy of the last entries is left, no sound chunk says that they were committed. Storage loops then halt, if they kept running or had a second to save their anchors.
+If all lost power sooner, the cluster goes on, and only clients' marks tell (simulated, in `LastChunksLostEverywhere`). Three ways to close that second were rejected by reasoning.
+
+| option | why not |
+| --- | --- |
+| Sync the anchor, or a chunk with the commit index, before each acknowledgement. | Every append would wait for another sync, and that chunk could be damaged too. |
+| Take a bad chunk of one sector for damage, since sectors don't tear. | It may never have been committed, so the sequencers would have to count such chunks together. A zeroed block would still pass. |
+| Keep the bad bytes aside. | Nothing can use them, and the cluster would go on all the same. |
+
 ## What is left
-- If every sequencer's *last* chunks are damaged, no sound chunk says that they were committed, and they pass for torn writes.
+- That last second.
+- Salvaged entries are offered only to a candidate. One that continues only the log of a sequencer who loses the election is dropped, unless some chunk shows that it was committed.
 - Failed reads at different places don't mend each other. Those sequencers wait, and destroy nothing.
 
-`tests/sequencer/damage_test.cc` has the stories. All five failed before.
+`tests/sequencer/damage_test.cc` has the stories.

@@ -2,40 +2,53 @@
 #include <gmock/gmock.h>
 
 #include "sequencer/rig.h"
+#include "support/seeds.h"
 
 namespace metalog::test {
 namespace {
 
 // The stores consent to any metalog, as they do to one that lacks only its last second.
-class DamageOnEverySequencer : public testing::TestWithParam<size_t> {
- protected:
-  static constexpr size_t kChunks = 16;
-
-  DamageOnEverySequencer() : rig({.sequencers = GetParam()}) {
+struct Damage {
+  Damage(size_t sequencers, size_t chunks)
+      : rig({.seed = chosen_seeds({1}).first, .sequencers = sequencers}) {
     // The second boot writes to the second file.
-    for (Host* sequencer : rig.sequencers) restart(*sequencer);
-    for (size_t i = 0; i < kChunks; ++i) {
+    for (Host* sequencer : rig.sequencers) {
+      earlier_writes.push_back(sequencer->disk().counts().writes);
+      restart(*sequencer);
+    }
+    commit(chunks);
+  }
+
+  void commit(size_t chunks) {
+    for (size_t i = 0; i < chunks; ++i) {
       rig.command(wire::TrimCommand{SeqNum(1)});
       rig.world.run_for(2ms);
     }
     committed = rig.highest_commit();
-    stop();
   }
-
+  size_t chunks_of(size_t sequencer) const {
+    return rig.sequencers[sequencer]->disk().counts().writes - earlier_writes[sequencer];
+  }
   void flip(size_t sequencer, size_t chunk) {
     rig.sequencers[sequencer]->disk().flip_bit("metalog-1", chunk * kBlockBytes);
   }
   void stop() {
     for (Host* sequencer : rig.sequencers) sequencer->power_loss();
   }
-  // The rig fails if they commit other entries than before.
+  // If they commit other entries than before, the rig fails or its probe stays behind.
   bool go_on() {
     for (Host* sequencer : rig.sequencers) sequencer->boot();
-    return rig.world.run_until([&] { return rig.all_vote() && rig.highest_commit() > committed; }, 5s);
+    return rig.world.run_until([&] { return rig.all_vote() && rig.state().index() > committed; }, 5s);
   }
 
   Rig rig;
   MetaIndex committed;
+  std::vector<uint64_t> earlier_writes;
+};
+
+class DamageOnEverySequencer : public testing::TestWithParam<size_t>, protected Damage {
+ protected:
+  DamageOnEverySequencer() : Damage(GetParam(), 16) { stop(); }
 };
 INSTANTIATE_TEST_SUITE_P(Sequencers, DamageOnEverySequencer, testing::Values(1, 2, 3));
 
@@ -57,6 +70,15 @@ TEST_P(DamageOnEverySequencer, InOnePlaceLeavesTheirFilesAlone) {
   EXPECT_TRUE(go_on());
 }
 
+TEST_P(DamageOnEverySequencer, IsNotHiddenByABadSectorBehindIt) {
+  for (Host* sequencer : rig.sequencers) {
+    sequencer->disk().flip_bit("metalog-1", 8 * kBlockBytes + sizeof(uint64_t));  // In the magic number.
+    sequencer->disk().options.unreadable = {"metalog-1", 9 * kBlockBytes, 10 * kBlockBytes};
+  }
+  EXPECT_FALSE(go_on());
+  EXPECT_THAT(rig.sequencers[0]->health().problem, testing::HasSubstr("its metalog is damaged"));
+}
+
 class DamageOnSeveral : public DamageOnEverySequencer {};
 INSTANTIATE_TEST_SUITE_P(Sequencers, DamageOnSeveral, testing::Values(2, 3));
 
@@ -66,6 +88,71 @@ TEST_P(DamageOnSeveral, InDifferentPlacesIsMended) {
   for (size_t sequencer = 1; sequencer < GetParam(); ++sequencer) flip(sequencer, 7);
   ASSERT_TRUE(go_on());
   stop();
+  EXPECT_TRUE(go_on());
+}
+
+// The bits of each mask say which sequencers have lost that chunk.
+TEST(DamageInTheLastChunks, LosesNothingWhileEachHasOneCopy) {
+  for (unsigned last = 0; last < 7; ++last) {
+    for (unsigned previous = 0; previous < 7; ++previous) {
+      Damage damage(3, 4);
+      damage.rig.world.run_for(20ms);
+      damage.stop();
+      for (size_t i = 0; i < 3; ++i) {
+        if ((last >> i & 1) != 0) damage.flip(i, damage.chunks_of(i) - 1);
+        if ((previous >> i & 1) != 0) damage.flip(i, damage.chunks_of(i) - 2);
+      }
+      EXPECT_TRUE(damage.go_on()) << last << ' ' << previous;
+    }
+  }
+}
+
+// Its log is the longest, and ends in entries that the others have replaced.
+class DamageAndADeposedLeader : public testing::Test, protected Damage {
+ protected:
+  DamageAndADeposedLeader() : Damage(3, 2), deposed(&rig.leader()) {
+    rig.world.network().partition({deposed}, rig.followers());
+    const std::string trim = encoded(wire::Command(wire::TrimCommand{SeqNum(1)}));
+    for (uint64_t token = 1000; token < 1012; ++token) {
+      rig.probe->send(deposed->address(), wire::AdminRequest{token, trim});
+      rig.world.run_for(2ms);
+    }
+    // On the others, a vote's chunk comes before the new term's first entry.
+    for (size_t i = 0; i < rig.sequencers.size(); ++i)
+      places_.push_back(rig.sequencers[i] == deposed ? chunks_of(i) - 1 : chunks_of(i) + 1);
+    EXPECT_TRUE(rig.world.run_until([&] { return !leads(deposed); }));
+    commit(3);
+  }
+
+  // The last of the replaced entries, and the others' copies of the first new one.
+  void flip_all() {
+    for (size_t i = 0; i < places_.size(); ++i) flip(i, places_[i]);
+  }
+
+  Host* const deposed;
+
+ private:
+  std::vector<size_t> places_;
+};
+
+TEST_F(DamageAndADeposedLeader, ItsEntriesDoNotPassForTheLostOnes) {
+  stop();
+  rig.world.network().heal();
+  flip_all();
+  EXPECT_FALSE(go_on());
+  EXPECT_EQ(rig.find_leader(), nullptr);
+  stop();
+  flip_all();
+  EXPECT_TRUE(go_on());
+}
+
+TEST_F(DamageAndADeposedLeader, SalvagedEntriesReplaceItsOwn) {
+  rig.world.network().heal();
+  ASSERT_TRUE(
+      rig.world.run_until([&] { return deposed->metric("sequencer_commit_index") >= committed.value; }));
+  commit(3);
+  stop();
+  flip_all();
   EXPECT_TRUE(go_on());
 }
 

@@ -109,6 +109,59 @@ TEST_F(Restores, OfARunningClustersCopyAreNoticedToo) {
   EXPECT_EQ(resume(early), std::nullopt);
 }
 
+// With no copy of its newest entries left, the metalog is as if it had been restored.
+class LastChunksLostEverywhere : public Restores {
+ protected:
+  LastChunksLostEverywhere() {
+    for (Host* host : cluster.hosts(Role::kSequencer)) sound_blocks_[host] = blocks_of(*host).size();
+    append("lost", 1);
+  }
+
+  void restart_with_damage(const std::vector<Host*>& hosts) {
+    for (Host* host : hosts) host->power_loss();
+    for (const auto& [host, sound] : sound_blocks_) {
+      const std::vector<uint64_t> blocks = blocks_of(*host);
+      for (size_t i = sound; i < blocks.size(); ++i) host->disk().flip_bit("metalog-0", blocks[i]);
+    }
+    cluster.run_for(10ms);
+    for (Host* host : hosts) host->boot();
+    cluster.run_for(3s);
+  }
+
+  void expect_storage_to_halt() {
+    for (Host* host : cluster.hosts(Role::kStorage)) {
+      EXPECT_NE(host->halt_reason(), std::nullopt);
+      EXPECT_NE(host->disk().folder().file_with("lost0"), "");
+    }
+  }
+
+ private:
+  static std::vector<uint64_t> blocks_of(Host& host) {
+    return host.disk().folder().find("metalog-0")->written_blocks();
+  }
+
+  std::map<Host*, size_t> sound_blocks_;
+};
+
+TEST_F(LastChunksLostEverywhere, StorageThatKeptRunningHalts) {
+  restart_with_damage(cluster.hosts(Role::kSequencer));
+  expect_storage_to_halt();
+}
+
+TEST_F(LastChunksLostEverywhere, StorageThatRanForASecondMoreHalts) {
+  cluster.run_for(1100ms);
+  restart_with_damage(hosts_with_disks());
+  expect_storage_to_halt();
+}
+
+TEST_F(LastChunksLostEverywhere, AClientIsToldEvenIfNoDiskRemembersThem) {
+  const wire::Resume late = mark_now();
+  std::vector<Host*> all = hosts_with_disks();
+  std::ranges::copy(cluster.hosts(Role::kEngine), std::back_inserter(all));
+  restart_with_damage(all);
+  EXPECT_EQ(resume(late), ErrorCode::kRestored);
+}
+
 TEST_F(Restores, AnEngineThatIsAIncarnationBehindDoesNotCallARestartOne) {
   cluster.engine(0).host().pause();
   const size_t deaf = cluster.drop({.types = {wire::Update::kType}, .to = {&cluster.engine(0).host()}});

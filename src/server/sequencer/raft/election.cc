@@ -99,8 +99,8 @@ void Raft::begin_pre_vote() {
   // Only a damaged message can have brought the last term.
   if (retired_ || log_.term() == Term::max() || std::ranges::count(sequencers_, env_.self) == 0) return;
   if (spares_its_disk()) return;
-  if (const auto sequel = log_.salvage().sequel(log_.last(), log_.hash_at(log_.last())); !sequel.empty())
-    return extend_log(sequel);
+  if (take_salvaged(log_.salvage().sequel(log_.last(), log_.hash_at(log_.last())))) return;
+  if (take_salvaged(log_.salvage().rivals(log_.last(), log_.last_term()))) return;
   campaign_.emplace(VoteRequest{log_.term() + 1, true, env_.boot, ++rounds_, log_.last_term(), log_.last(),
                                 log_.committed().lineage(), log_.hash_at(log_.last())},
                     sequencers_);
@@ -108,14 +108,23 @@ void Raft::begin_pre_vote() {
 }
 
 // By the hash chain, its log is then one that some leader had, as if that leader's message had come late.
-void Raft::extend_log(const std::vector<Bytes>& sequel) {
-  for (const Bytes entry : sequel) {
-    if (!log_.put(log_.last() + 1, entry)) return;
-    on_new_entry(entry);
-    campaign_.reset();
-    consent_.reset();
-    campaign_at_ = clock_.now();
+bool Raft::take_salvaged(const std::vector<Bytes>& entries) {
+  bool took = false;
+  for (const Bytes entry : entries) {
+    // It replaces nothing that a leader may count on.
+    const MetaIndex fixed = voter_ ? log_.last() : std::max(log_.commit(), matched_);
+    const bool is_later = entry.size() > kEntryHeaderBytes && header_of(entry).term > log_.last_term();
+    MetaIndex previous = log_.last();
+    while (is_later && previous > fixed && !verify_entry(entry, log_.hash_at(previous)))
+      previous = previous - 1;
+    took |= log_.put(previous + 1, entry);
   }
+  if (!took) return false;
+  read_members();
+  campaign_.reset();
+  consent_.reset();
+  campaign_at_ = clock_.now();
+  return true;
 }
 
 void Raft::begin_vote() {
@@ -132,11 +141,12 @@ void Raft::on_vote_request(Address from, const VoteRequest& request) {
   if (spares_its_disk() || is_stranger(from, request.lineage)) return;
   const bool no_older =
       std::tuple(request.last_term, request.last) >= std::tuple(log_.last_term(), log_.last());
-  std::vector<Bytes> sequel = log_.salvage().sequel(request.last, request.last_hash);
-  const bool up_to_date = no_older && sequel.empty() && request.last >= log_.salvage().commit();
+  const Salvage& salvage = log_.salvage();
+  const std::vector<Bytes> sequel = salvage.sequel(request.last, request.last_hash);
+  const bool up_to_date = no_older && sequel.empty() && !salvage.proves_loss(request.last, request.last_term);
   if (request.pre) {
     VoteReply reply = vote_reply(request, up_to_date && request.term > log_.term() && !has_leader());
-    reply.sequel = std::move(sequel);
+    reply.sequel = sequel.empty() ? salvage.rivals(request.last, request.last_term) : sequel;
     env_.send(from, reply);
     // The asker can't win, and this one may.
     const bool undecided = !has_leader() && !campaign_ && following_;
@@ -158,7 +168,7 @@ void Raft::on_vote_request(Address from, const VoteRequest& request) {
 void Raft::on_vote_reply(Address from, const VoteReply& reply) {
   if (reply.asker != env_.boot || is_stranger(from, reply.lineage)) return;
   enter_term(reply.term);
-  if (campaign_ && campaign_->request().pre) extend_log(reply.sequel);
+  if (campaign_ && campaign_->request().pre) take_salvaged(reply.sequel);
   if (campaign_) campaign_->count(from, reply);
 }
 

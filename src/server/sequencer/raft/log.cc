@@ -48,7 +48,9 @@ void Log::add_to_salvage(Bytes bytes) {
   term_ = std::max(term_, body->term);
   salvage_.note_commit(body->commit);
   for (size_t i = 0; i < body->entries.size(); ++i) {
-    if (body->first + i > last()) salvage_.add(body->first + i, body->entries[i]);
+    const Bytes entry = body->entries[i];
+    if (entry.size() <= kEntryHeaderBytes) continue;
+    if (body->first + i > last() || header_of(entry).term > last_term()) salvage_.add(body->first + i, entry);
   }
 }
 

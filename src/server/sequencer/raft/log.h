@@ -25,7 +25,7 @@ class Log {
   const Salvage& salvage() const { return salvage_; }
   // Once another sequencer is known to have all that is committed.
   void drop_salvage() { salvage_ = {}; }
-  bool lacks_committed() const { return last() < salvage_.commit(); }
+  bool lacks_committed() const { return salvage_.proves_loss(last(), last_term()); }
 
   Term term() const { return term_; }
   Term durable_term() const { return durable_.term; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <tuple>
 
 #include "common/actor/file_format.h"
 
@@ -80,27 +81,38 @@ void salvage(Bytes blocks, ClusterId cluster, std::vector<std::string>& bodies) 
   }
 }
 
-// `others` gains the sound chunks that don't follow the file's first.
-Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster,
-                             std::vector<std::string>& others) {
-  BlockMemory memory;
-  Bytes rest = read_prefix(file, allocate_zeros(memory, size_bytes));
-  const bool whole = rest.size() == size_bytes;
-  const std::optional<Chunk> first = take_chunk(rest);
-  if (!first) {
-    salvage(rest, cluster, others);
-    return Content{.cut_short = !whole && may_begin_chunk(rest, std::nullopt)};
-  }
+// Takes a file's first chunk, and those that follow it. `whole` says that `rest` goes to the file's end.
+Result<Content> take_sequence(Bytes& rest, bool whole, ClusterId cluster) {
+  Bytes ahead = rest;
+  const std::optional<Chunk> first = take_chunk(ahead);
+  if (!first) return Content{.cut_short = !whole && may_begin_chunk(rest, std::nullopt)};
   const uint32_t readable = std::clamp(first->version, kOldestVersion, kVersion);
   const Status own = check_format({first->magic, first->version, first->cluster}, {kMagic, readable, cluster},
                                   "the metalog on this disk");
   if (!own) return own.failure();
   Content content{.generation = first->generation};
   std::optional<Chunk> chunk = first;
-  for (; chunk && chunk->nonce == first->nonce; chunk = take_chunk(rest))
+  for (; chunk && chunk->nonce == first->nonce; chunk = take_chunk(ahead)) {
     content.bodies.emplace_back(chunk->body);
+    rest = ahead;
+  }
   content.cut_short = !whole && !chunk && may_begin_chunk(rest, first->nonce);
-  salvage(rest, cluster, others);
+  return content;
+}
+
+// `others` gains the sound chunks that don't follow the file's first.
+Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster,
+                             std::vector<std::string>& others) {
+  BlockMemory memory;
+  const std::span<char> blocks = allocate_zeros(memory, size_bytes);
+  Bytes rest = read_prefix(file, blocks);
+  const size_t prefix_bytes = rest.size();
+  Result<Content> content = take_sequence(rest, prefix_bytes == size_bytes, cluster);
+  if (!content) return content;
+  // What looks like the end may be damage. Checksums reject whatever a failed read leaves.
+  for (size_t at = prefix_bytes + kBlockBytes; at < size_bytes && !content->cut_short; at += kBlockBytes)
+    std::ignore = file.read(at, blocks.subspan(at, kBlockBytes));
+  salvage(Bytes(blocks.data(), size_bytes).substr(prefix_bytes - rest.size()), cluster, others);
   return content;
 }
 

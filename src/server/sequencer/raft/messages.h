@@ -28,8 +28,7 @@ struct VoteReply {
   bool voter = false;
   BootId boot{};
   Lineage lineage;
-  std::vector<Bytes>
-      sequel;  // Salvaged entries that continue the asker's log, which needs them to get the vote.
+  std::vector<Bytes> sequel;  // Salvaged entries. The asker takes those that fit before it counts the vote.
 };
 
 // With no entries it is a heartbeat.

@@ -116,7 +116,8 @@ class Raft {
   std::string take_excuse(const std::string& name);
   void begin_pre_vote();
   void begin_vote();
-  void extend_log(const std::vector<Bytes>& sequel);
+  // Takes those that fit and make the log newer. False if none does.
+  bool take_salvaged(const std::vector<Bytes>& entries);
   void on_vote_request(Address from, const VoteRequest& request);
   void on_vote_reply(Address from, const VoteReply& reply);
   VoteReply vote_reply(const VoteRequest& request, bool granted) const;

@@ -7,6 +7,21 @@ constexpr size_t kEnoughBytes = 256 * kKiB;
 
 }  // namespace
 
+// Whichever entry was committed in a salvaged one's place, a leader of that term or a later one did it.
+bool Salvage::proves_loss(MetaIndex last, Term last_term) const {
+  return last < commit_ || !rivals(commit_, last_term).empty();
+}
+
+std::vector<Bytes> Salvage::rivals(MetaIndex last, Term last_term) const {
+  std::vector<Bytes> rivals;
+  size_t size_bytes = 0;
+  for (const auto& [index, entry] : entries_) {
+    if (index > last || size_bytes >= kEnoughBytes) break;
+    if (header_of(entry).term > last_term) size_bytes += rivals.emplace_back(entry).size();
+  }
+  return rivals;
+}
+
 std::vector<Bytes> Salvage::sequel(MetaIndex last, uint64_t last_hash) const {
   std::vector<Bytes> sequel;
   for (size_t size_bytes = 0; size_bytes < kEnoughBytes; size_bytes += sequel.back().size()) {

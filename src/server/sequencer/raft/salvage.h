@@ -13,10 +13,13 @@ class Salvage {
   void add(MetaIndex index, Bytes entry) { entries_.emplace(index, entry); }
   void note_commit(MetaIndex commit) { commit_ = std::max(commit_, commit); }
 
-  // A log that ends before this lacks committed entries.
   MetaIndex commit() const { return commit_; }
+  // Whether a log that ends so lacks committed entries: it is too short, or ends in some that were replaced.
+  bool proves_loss(MetaIndex last, Term last_term) const;
   // The entries that continue a log which ends with this index and hash, as many as suit one message.
   std::vector<Bytes> sequel(MetaIndex last, uint64_t last_hash) const;
+  // Entries of later terms, in places that such a log has filled. Only its owner can tell if they fit.
+  std::vector<Bytes> rivals(MetaIndex last, Term last_term) const;
 
  private:
   MetaIndex commit_;
