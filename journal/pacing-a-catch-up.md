@@ -53,6 +53,17 @@ These figures are measured, on three cores of a machine with a load of 130 to 25
 I had expected the pacing to be the limit, but there the CPU was. For each GB, the refilling node used 3.5 s of it, and each peer 1.2 s. Append p99 rose by 1.4 to 2.2 times, with either pacing.
 When one of eight nodes was lost, the survivors read 1.9 bytes for each that they sent, in one run. 0.3.0 had read 3.5, on a quieter machine.
 
+Then one of four nodes was lost for good at 70% of the peak, with 500 MiB kept. Servers and clients shared the same three cores.
+
+| measured, in each run | before | with the window |
+| --- | --- | --- |
+| the rebuild, MB/s | 17, 21 | 47, 55, 48 |
+| its time over the time that the log is kept | 0.99, 0.87 | 0.57, 0.43, 0.72 |
+| bytes read for each byte sent | 1.5, 1.6 | 1.0, 1.0, 1.1 |
+| the fullest survivor's log over `retention.size` | 1.61, 1.54 | 1.72, 1.64, 1.93 |
+
+The aim was a half, and two of three runs missed it. The survivors' overshoot got no smaller, and I didn't find out why.
+
 ## What is left
 On 77 machines at 2.5M steps/s, a rebuild that began 10 s before the load's end took 15 s (measured, one run). At twice the log's growth, its 8 to 10 s of log couldn't have been copied much sooner than the load ended.
 But it was slower than that: trims overtook some shards several times. The peers' loops were 95% busy and their disks nearly idle, and without load the copy made only about 100 MB/s, beside a log that grew by 47.
