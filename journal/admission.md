@@ -30,7 +30,7 @@ Each side alone, in the flood:
 | | ends in the flood | timely afterwards | |
 | --- | --- | --- | --- |
 | new clients and old servers: the retry budget, the backlog's order, and no scan for deadlines | 37% | 28% | one run |
-| old clients and new servers: bounded turns, and refusals by delay | 68 to 111% | 0% | Four runs. Three had 19 to 62 failovers, where 0.3.0 has none. The fourth ended 3 s after the flood. The cause wasn't found. |
+| old clients and new servers: bounded turns, and refusals by delay | 68 to 111% | 0% | Four runs. Three had 19 to 62 failovers, where 0.3.0 has none. The fourth ended 3 s after the flood. The cause [was found later](stalls-in-a-flood.md). |
 
 So recovery needs the window, which takes both sides.
 
@@ -74,9 +74,9 @@ Both figures are simulated.
 - A leader with 3 ms more each way kept the lead, at 13 to 15 times calm's p99. The margin for sequencers is now a third of that for storage, and the p99 is back within twice calm's after 2 s.
 
 ## What is left
-- A quiet tenant still waits in the queue of about 10 ms that each loop tolerates, and behind 128 loads at a disk. That is 6 to 25 times its calm median, where the target is twice its p99. It would take serving tenants by turns inside a loop's turn.
-- Links carry no tenant, so an overloaded shard refuses everyone's.
+- A quiet tenant still waits behind 128 loads at a disk. Its wait in a loop's queue, and the failovers in a flood, have [an entry of their own](stalls-in-a-flood.md).
+- An overloaded shard refuses every tenant's links.
 - The Python and TypeScript clients don't know which call follows from which answer, so they finish fewer steps in a flood (not measured).
 - A short flood leaves its backlog in order, and the SDKs' new calls wait behind it.
-- With all servers on one core, a flood can cause failovers with the new clients too: none in three runs, 6 in a fourth, and 42 and 58 while other programs shared that core. 0.3.0 had none in four runs, but its storage did a quarter of the work.
+- With all servers on one core, a flood caused failovers with the new clients too: none in three runs, 6 in a fourth, and 42 and 58 while other programs shared that core. 0.3.0 had none in four runs, but its storage did a quarter of the work.
 - A closed loop far past the peak has a long tail. With `--simple` and 40,000 functions, appends had a mean of 243 ms, a p99 of 2.6 s and a maximum of 5.7 s, against 221 ms, 0.9 s and 27 s in 0.3.0 (one run each).

@@ -38,6 +38,7 @@ struct ClusterOptions {
   LogOptions log{.segment_bytes = 64 * kKiB, .recent_bytes = 64 * kKiB, .cache_bytes = 4 * kMiB};
   IndexOptions index{.table_postings = 64, .cache_bytes = 256 * kKiB};
   uint64_t id_grace_records = 1000;
+  size_t turn_requests = StorageOptions().turn_requests;
   size_t live_bytes = 0;  // So that stories about the disk reach it.
   size_t engine_memory_bytes = 16 * kMiB;
   bool network_repeats = true;  // If not, engines rely on it, and random faults repeat no message.

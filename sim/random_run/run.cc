@@ -74,6 +74,7 @@ ClusterOptions draw_cluster(Random& random) {
   options.engine_memory_bytes = one_of<size_t>(random, {1, 16}) * kMiB;
   options.live_bytes = options.seed / 4 % 2 * 32 * kKiB;
   options.id_grace_records = options.seed / 8 % 2 * 20;
+  options.turn_requests = 1;
   options.id_window = std::array<Duration, 4>{0s, 50ms, 400ms, 3s}[options.seed / 65536 % 4];
   options.tuning = draw_tuning(random);
   if (options.relays > 1 && options.seed / 16 % 2 == 0) {

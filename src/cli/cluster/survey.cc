@@ -135,6 +135,8 @@ std::vector<std::string> Survey::problems() const {
   count(
       nodes, [](const auto& node) { return node.status.up && node.status.learner; }, "nodes still learning");
   count(
+      nodes, [](const auto& node) { return node.status.is_catching_up(); }, "nodes still catching up");
+  count(
       nodes, [](const auto& node) { return node.status.disk_full; }, "nodes with a full disk");
   for (const wire::Twin& twin : cluster.additions.twins)
     found.push_back(text("a second process has lately run as ", twin.node, ", on ", twin.host));

@@ -66,6 +66,10 @@ Json json_of(const Retention& retention, Duration id_window) {
           {"ids_ms", id_window / 1ms}};
 }
 
+Json json_of(const wire::DomainStatus& domain) {
+  return {{"name", domain.name}, {"safe_to_stop", domain.safe_to_stop}};
+}
+
 Json json_of(const wire::Twin& twin) { return {{"node", twin.node}, {"host", twin.host}}; }
 
 Json list_of(const auto& items) {
@@ -100,6 +104,7 @@ std::string format_json(const Survey& survey) {
       {"twins", list_of(cluster.additions.twins)},
       {"crowded_shards", cluster.supplement.crowded_shards},
       {"quotas", Json::parse(http::json_of(cluster.supplement.quotas))},
+      {"domains", list_of(cluster.supplement.domains)},
       {"nodes", list_of(survey.nodes)},
       {"shards", list_of(cluster.shards)}};
   return all.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';

@@ -81,6 +81,18 @@ std::string line_of(const dispatcher::Overview& overview) {
               is_overdue ? text(", but none has been heard for ", age_ms / 1000, " s") : "", ".\n");
 }
 
+std::string line_of(const std::vector<wire::DomainStatus>& domains) {
+  Row safe;
+  for (const auto& [name, safe_to_stop] : domains) {
+    if (safe_to_stop) safe.push_back(name);
+  }
+  return text("Failure domains that are safe to stop, one at a time: ",
+              safe.empty()                    ? "none"
+              : safe.size() == domains.size() ? "all"
+                                              : boost::join(safe, ", "),
+              ".\n");
+}
+
 }  // namespace
 
 std::string format_quotas(const std::vector<wire::QuotaStatus>& quotas) {
@@ -135,6 +147,7 @@ std::string format_text(const Survey& survey, bool all_shards) {
                   " KiB of held records, ", cluster.additions.marker_bytes / kKiB, " KiB of markers.\n");
     }
   }
+  if (cluster.supplement.domains.size() > 1) out += line_of(cluster.supplement.domains);
   if (survey.workflows) out += line_of(*survey.workflows);
   std::vector<Row> nodes{
       {"NODE", "STATE", "RELEASE", "PID", "ADDRESS", "HTTP", "SAFE TO STOP", "LAG", "PRIMARY", "STORED"}};

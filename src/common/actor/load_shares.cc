@@ -43,6 +43,7 @@ void LoadShares::Tally<Key, Detail>::halve() {
 void LoadShares::age(Time now) {
   if (now < halve_at_) return;
   halve_at_ = now + kHalfLife;
+  own_work_ /= 2;
   peers_work_ /= 2;
   tenants_.halve();
   for (auto& [id, part] : tenants_.parts) part.detail.halve();
@@ -53,12 +54,18 @@ void LoadShares::charge_peer(size_t cost, Time now) {
   peers_work_ += cost / kUnitBytes;
 }
 
+void LoadShares::charge_link(TenantId tenant, size_t cost, Time now) {
+  charge_peer(cost, now);
+  tenants_.add(tenant, cost / kUnitBytes);
+}
+
 bool LoadShares::charge(TenantId tenant, Address sender, size_t cost, Time now) {
   age(now);
   const uint64_t work = 1 + cost / kUnitBytes;
+  own_work_ += work;
   auto& of_tenant = tenants_.add(tenant, work);
   const auto& of_sender = of_tenant.detail.add(sender, work);
-  return kMostPeersWork * tenants_.sum >= peers_work_ && tenants_.is_heavy(of_tenant) &&
+  return kMostPeersWork * own_work_ >= peers_work_ && tenants_.is_heavy(of_tenant) &&
          of_tenant.detail.is_heavy(of_sender);
 }
 

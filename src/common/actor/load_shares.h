@@ -21,6 +21,8 @@ class LoadShares {
   bool charge(TenantId tenant, Address sender, size_t cost, Time now);
   // A flood may reach a storage loop only as copies and links. Its own senders must not be blamed for that.
   void charge_peer(size_t cost, Time now);
+  // The same, but it also counts toward its tenant's share.
+  void charge_link(TenantId tenant, size_t cost, Time now);
 
  private:
   template <class Key, class Detail>
@@ -42,6 +44,7 @@ class LoadShares {
   void age(Time now);
 
   Tally<TenantId, Tally<Address, std::monostate>> tenants_;
+  uint64_t own_work_ = 0;
   uint64_t peers_work_ = 0;
   Time halve_at_;
 };

@@ -81,6 +81,11 @@ struct BlockedPurge {
 };
 
 struct NodeStatus {
+  // A storage node that lacks this many entries would keep appends waiting if they came to need it.
+  bool is_catching_up() const {
+    return member.role == Role::kStorage && up && lag > 10'000 * std::min<uint64_t>(member.loops, 5);
+  }
+
   Member member;
   bool up = false;  // The leader has lately heard from all its loops, and a sequencer's disk doesn't hang.
   bool leader = false;
@@ -154,6 +159,11 @@ struct NodeRelease {
   SoftwareRelease release;  // Empty if the leader doesn't know it.
 };
 
+struct DomainStatus {
+  std::string name;
+  bool safe_to_stop = false;  // Ordering, all shards and some engine would go on without any of its nodes.
+};
+
 // An answer of version 3 ends before this.
 struct StatusSupplement {
   Duration id_window{};                  // The leader's.
@@ -163,6 +173,7 @@ struct StatusSupplement {
   std::vector<QuotaStatus> quotas;
   ClusterVersion version;
   std::vector<NodeRelease> releases;
+  std::vector<DomainStatus> domains;  // By name.
 };
 
 struct ClusterStatus {

@@ -13,10 +13,10 @@ namespace metalog {
 template <class Item>
 std::vector<Item> await_items(Mailbox<Item>& mailbox, const std::function<void()>& meanwhile = nullptr) {
   constexpr int kIntervalMs = 1000;
-  for (pollfd watched{.fd = mailbox.fd(), .events = POLLIN}; mailbox.size() == 0;) {
+  for (pollfd watched{.fd = mailbox.fd(), .events = POLLIN};;) {
+    if (std::vector<Item> items = mailbox.take(); !items.empty()) return items;
     if (poll(&watched, 1, meanwhile ? kIntervalMs : -1) == 0) meanwhile();
   }
-  return mailbox.take();
 }
 
 }  // namespace metalog

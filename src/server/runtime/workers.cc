@@ -3,17 +3,24 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "common/base/check.h"
 #include "server/runtime/system.h"
 
 namespace metalog {
+
+Workers::Workers(std::string name, size_t max_threads, int niceness)
+    : name_(std::move(name)), max_threads_(max_threads), niceness_(niceness) {
+  sem_init(&wake_, 0, 0);
+}
 
 Workers::~Workers() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
-  wake_.notify_all();
+  for (size_t left = threads_.size(); left > 0; --left) sem_post(&wake_);
   for (std::thread& thread : threads_) thread.join();
+  sem_destroy(&wake_);
 }
 
 void Workers::start(std::function<void()> work) {
@@ -22,7 +29,7 @@ void Workers::start(std::function<void()> work) {
     queue_.push_back(std::move(work));
     if (queue_.size() > idle_ && threads_.size() < max_threads_) threads_.emplace_back([this] { serve(); });
   }
-  wake_.notify_one();
+  sem_post(&wake_);
 }
 
 void Workers::serve() {
@@ -32,7 +39,9 @@ void Workers::serve() {
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;
-    wake_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
+    lock.unlock();
+    while (sem_wait(&wake_) != 0) CHECK(errno == EINTR);
+    lock.lock();
     --idle_;
     if (stopping_) return;
     const std::function<void()> work = std::move(queue_.front());

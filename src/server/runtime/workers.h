@@ -1,7 +1,8 @@
 // A few threads for work that blocks. They start when they are first needed.
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -14,8 +15,7 @@ namespace metalog {
 class Workers {
  public:
   // `niceness` is added to the process's: the higher, the less they get of a busy core.
-  Workers(std::string name, size_t max_threads, int niceness = 0)
-      : name_(std::move(name)), max_threads_(max_threads), niceness_(niceness) {}
+  Workers(std::string name, size_t max_threads, int niceness = 0);
   // Waits for the work that has begun, and drops the rest.
   ~Workers();
 
@@ -28,7 +28,9 @@ class Workers {
   const size_t max_threads_;
   const int niceness_;
   std::mutex mutex_;
-  std::condition_variable wake_;
+  // One for each item of the queue. To signal glibc's condition variable, a loop may have to wait until a
+  // thread that it woke before has got a core.
+  sem_t wake_{};
   std::deque<std::function<void()>> queue_;
   size_t idle_ = 0;
   bool stopping_ = false;

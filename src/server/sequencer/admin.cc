@@ -121,6 +121,7 @@ Admin::Answer Admin::run(const wire::StatusCommand& command) {
   if (command.version < 1) return refusal("this version of status is unknown");
   wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
   add_attendance(raft_.tip(), progress_.attendance(), status);
+  add_safe_stops(raft_, progress_, status);
   status.extras = {first_shard_down(raft_.tip(), progress_), absent_engines(options_.engines, status)};
   status.supplement.id_window = options_.id_window;
   status.supplement.quotas = quota_keeper_.list().quotas;

@@ -32,6 +32,11 @@ class Delays {
   bool keeps_up(Address peer, std::span<const Address> others) const {
     return count_ahead(peer, &Series::bad, others, &Series::bad) == 0;
   }
+  // The delay that it has had in more than one of the periods. Zero if it was silent in those.
+  Duration repeated(Address peer) const {
+    const Duration delay = find(peer).longest.bad;
+    return delay == kSilent ? 0s : delay;
+  }
 
  private:
   static constexpr Duration kSilent = Duration::max();

@@ -174,8 +174,8 @@ bool Failover::stalled(ShardId shard, Duration timeout) const {
 // trim needs, which full disks take too. If those are stuck behind its last record, only a new epoch frees
 // them.
 bool Failover::able(ShardId shard, Address replica) const {
-  return progress_.live(replica) && progress_.holds_ordered(shard, replica) &&
-         (!progress_.loop(replica).disk_full || progress_.loop(tip_.shard(shard).primary).disk_full);
+  const Grade grade = progress_.grade(shard, replica);
+  return grade.may_lead() && (!grade.disk_full || progress_.loop(tip_.shard(shard).primary).disk_full);
 }
 
 // No primary is to blame for a wait while a cut is due, or too few replicas could make one.
@@ -274,7 +274,7 @@ std::optional<entry::Boot> Failover::choose(ShardId shard, std::span<const Addre
   };
   std::optional<entry::Boot> best;
   for (const Address replica : among) {
-    if (!progress_.live(replica) || !progress_.holds_ordered(shard, replica)) continue;
+    if (!progress_.grade(shard, replica).may_lead()) continue;
     if (!best || cost(replica) < cost(best->address)) best = {replica, tip_.boot_of(replica)};
   }
   return best;
@@ -355,10 +355,9 @@ bool Failover::out_of_room(ShardId shard) const {
 }
 
 bool Failover::unfit(ShardId shard, Address replica) const {
-  const LoopProgress& loop = progress_.loop(replica);
-  const wire::ShardReport* report = progress_.report(shard, replica);
-  return loop.leaving || loop.disk_hangs || loop.disk_full != out_of_room(shard) ||
-         (report != nullptr && report->damaged) || tip_.is_draining(replica);
+  const Grade grade = progress_.grade(shard, replica);
+  return grade.damaged || grade.disk_hangs || grade.disk_full != out_of_room(shard) ||
+         progress_.loop(replica).leaving || tip_.is_draining(replica);
 }
 
 bool Failover::keeps_up(ShardId shard, Address replica) const {

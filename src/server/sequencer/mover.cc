@@ -18,7 +18,7 @@ Mover::Mover(const AwakeClock& clock, const State& tip, const Progress& progress
   for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
     for (const Address replica : tip.shard(shard).replicas) {
       placement_.add(replica);
-      if (!progress.healthy(shard, replica)) ++copying_[with_loop(replica, 0)];
+      if (!progress.grade(shard, replica).is_healthy()) ++copying_[with_loop(replica, 0)];
     }
   }
 }
@@ -61,22 +61,16 @@ bool Mover::settled() const {
   return !move_for_balance(open);
 }
 
-bool Mover::is_stuck(ShardId shard, Address replica) const {
-  return !progress_.live(replica) ||
-         (progress_.loop(replica).disk_full && !progress_.healthy(shard, replica));
-}
-
 Address Mover::full_laggard(ShardId shard, std::span<const Address> replicas) const {
   const auto found = std::ranges::find_if(
-      replicas, [&](Address replica) { return progress_.live(replica) && is_stuck(shard, replica); });
+      replicas, [&](Address replica) { return progress_.grade(shard, replica).is_full_laggard(); });
   return found == replicas.end() ? Address{} : *found;
 }
 
 bool Mover::settled(ShardId shard, const std::vector<const Member*>& open) const {
   const std::vector<Address>& replicas = tip_.shard(shard).replicas;
-  const size_t stuck =
-      std::ranges::count_if(replicas, [&](Address replica) { return is_stuck(shard, replica); });
-  if (progress_.count_healthy(shard) + stuck < replicas.size()) return false;
+  const size_t stuck = progress_.count(shard, &Grade::is_stuck);
+  if (progress_.count(shard, &Grade::is_healthy) + stuck < replicas.size()) return false;
   if (stuck == 0 && replicas.size() > wanted_count(shard)) return false;
   // A node that is stuck may stay so: the one that is being added may be there to replace it.
   return replacement(shard, open) == Address{};
@@ -107,7 +101,7 @@ size_t Mover::count_spread(ShardId shard, std::span<const Address> replicas) con
 std::vector<Address> Mover::staying(ShardId shard) const {
   std::vector<Address> replicas = tip_.shard(shard).replicas;
   std::erase_if(replicas, [&](Address replica) {
-    const bool full = progress_.live(replica) && is_stuck(shard, replica);
+    const bool full = progress_.grade(shard, replica).is_full_laggard();
     const Time since = full ? progress_.loop(replica).had_room_at : progress_.away_since(replica);
     return tip_.is_draining(replica) || !placement_.may_hold(replica, shard) ||
            clock_.now() - since >= tip_.policy().rebuild_after;
@@ -169,7 +163,7 @@ Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open, A
 
 Address Mover::relief_for(ShardId shard, Address laggard, const std::vector<const Member*>& open) const {
   std::vector<Address> replicas = tip_.shard(shard).replicas;
-  if (progress_.count_healthy(shard) + 1 < replicas.size()) return {};
+  if (progress_.count(shard, &Grade::is_healthy) + 1 < replicas.size()) return {};
   const Address replica = newcomer(shard, open, laggard);
   if (replica == Address{} || !placement_.improves({&laggard, 1}, replica)) return {};
   replicas.push_back(replica);
@@ -195,7 +189,7 @@ std::optional<entry::ShardChange> Mover::move_for_balance(const std::vector<cons
       if (const Address relief = relief_for(shard, laggard, open); relief != Address{})
         return addition(shard, relief);
     }
-    if (progress_.count_healthy(shard) < replicas.size()) continue;
+    if (progress_.count(shard, &Grade::is_healthy) < replicas.size()) continue;
     const Address replica = newcomer(shard, open);
     if (replica != Address{} && placement_.improves(replicas, replica)) return addition(shard, replica);
   }
@@ -214,7 +208,8 @@ Address Mover::surplus(ShardId shard) const {
   const Address laggard = full_laggard(shard, std::span(replicas).first(replicas.size() - 1));
   if (laggard != Address{} && is_dispensable(shard, replicas, laggard)) return laggard;
   return placement_.best_removal(replicas, [&](Address replica) {
-    return progress_.healthy(shard, replica) && !progress_.writable(shard, replica);
+    const Grade grade = progress_.grade(shard, replica);
+    return grade.is_healthy() && !grade.is_writable();
   });
 }
 
@@ -222,20 +217,18 @@ std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& 
   const ShardState& state = tip_.shard(shard);
   if (state.replicas.size() <= wanted_count(shard)) return std::nullopt;
   const std::vector<Address> going = this->going(shard);
-  const auto is_healthy = [&](Address replica) { return progress_.healthy(shard, replica); };
+  const auto is_healthy = [&](Address replica) { return progress_.grade(shard, replica).is_healthy(); };
   const Address victim = going.empty() ? surplus(shard) : std::ranges::min(going, {}, is_healthy);
-  if (progress_.count_healthy(shard, victim) < wanted_count(shard)) return std::nullopt;
+  if (progress_.count(shard, &Grade::is_healthy, victim) < wanted_count(shard)) return std::nullopt;
   // One that is to go stays while its successor has no room.
-  if (!going.empty() && progress_.writable(shard, victim) &&
-      progress_.count_writable(shard) <= wanted_count(shard))
+  if (!going.empty() && progress_.grade(shard, victim).is_writable() &&
+      progress_.count(shard, &Grade::is_writable) <= wanted_count(shard))
     return std::nullopt;
 
   entry::ShardChange change{.shard = shard, .replicas = state.replicas};
   std::erase(change.replicas, victim);
   // Otherwise the newest ordered entries would be left with fewer than f+1 copies.
-  const size_t full_copies = std::ranges::count_if(change.replicas, [&](Address replica) {
-    return progress_.holds_ordered(shard, replica) && !progress_.report(shard, replica)->damaged;
-  });
+  const size_t full_copies = progress_.count(shard, &Grade::is_sound_copy, victim);
   if (!is_spare(CopyState::kSound, full_copies, tip_.f())) return std::nullopt;
 
   // The new epoch makes the removed replica's reports useless, should it ever be added again.

@@ -30,8 +30,6 @@ class Mover {
   bool settled() const;
 
  private:
-  // It is down, or its disk is too full for it to catch up.
-  bool is_stuck(ShardId shard, Address replica) const;
   std::vector<Address> staying(ShardId shard) const;
   bool settled(ShardId shard, const std::vector<const Member*>& open) const;
   bool whole(ShardId shard) const;

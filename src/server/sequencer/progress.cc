@@ -152,7 +152,8 @@ void Progress::weigh_absences() {
   for (const Member& member : tip_.members()) {
     for (uint8_t loop = 0; member.role == Role::kStorage && loop < member.loops; ++loop) {
       if (const Duration away = absence(member.address(loop)); away < kLongestUsualAbsence)
-        absences.push_back(away);
+        absences.push_back(
+            std::max(away, std::min(delays_.repeated(member.address(loop)), kLongestUsualAbsence)));
     }
   }
   if (absences.empty()) return;
@@ -255,11 +256,13 @@ std::optional<Duration> Progress::lag(Address address) const {
   return absence(address) - silence;
 }
 
-bool Progress::live(Address address) const {
+Contact Progress::contact(Address address) const {
   const LoopProgress& progress = loop(address);
-  return progress.boot != BootId{} && progress.boot == tip_.boot_of(address) &&
-         clock_.now() - progress.heard < kLiveWithin &&
-         absence(address) < patience() - (kSilence - kLiveWithin);
+  const Duration silence = clock_.now() - progress.heard;
+  if (progress.boot == BootId{} || silence >= kSilence) return Contact::kSilent;
+  const bool is_live = progress.boot == tip_.boot_of(address) && silence < kLiveWithin &&
+                       absence(address) < patience() - (kSilence - kLiveWithin);
+  return is_live ? Contact::kLive : Contact::kHeard;
 }
 
 bool Progress::seems_up(Address address) const {
@@ -298,39 +301,28 @@ Offset Progress::stored(ShardId shard, Address replica) const {
                           : std::min(known->durable.length, tip_.shard(shard).end_of(known->epoch));
 }
 
-bool Progress::holds_ordered(ShardId shard, Address replica) const {
-  return report(shard, replica) != nullptr && stored(shard, replica) >= tip_.shard(shard).ordered.length;
-}
-
-bool Progress::healthy(ShardId shard, Address replica) const {
-  const wire::ShardReport* known = report(shard, replica);
-  return known != nullptr && !known->damaged && live(replica) &&
-         stored(shard, replica) >= shards_[shard].lately_ordered[0];
-}
-
-bool Progress::works(ShardId shard, Address replica) const {
+Grade Progress::grade(ShardId shard, Address replica) const {
   const LoopProgress& progress = loop(replica);
-  if (!heard(replica) || report(shard, replica) == nullptr) return false;
-  const bool syncs = !progress.disk_hangs && stored(shard, replica) >= shards_[shard].lately_ordered[0];
-  return (syncs || progress.disk_full) && !attendance_.complains(tip_.shard(shard).primary, replica);
+  Grade grade{
+      .contact = contact(replica), .disk_full = progress.disk_full, .disk_hangs = progress.disk_hangs};
+  if (const wire::ShardReport* known = report(shard, replica)) {
+    const Offset length = stored(shard, replica);
+    grade.copy = length >= tip_.shard(shard).ordered.length   ? Copy::kComplete
+                 : length >= shards_[shard].lately_ordered[0] ? Copy::kRecent
+                                                              : Copy::kBehind;
+    grade.damaged = known->damaged;
+  }
+  return grade;
 }
 
 bool Progress::serves(ShardId shard) const {
   const ShardState& state = tip_.shard(shard);
-  const size_t working =
-      std::ranges::count_if(state.replicas, [&](Address replica) { return works(shard, replica); });
-  return working > tip_.f() && state.primary_boot == tip_.boot_of(state.primary) &&
-         works(shard, state.primary) && attendance_.gets_requests(state.primary);
-}
-
-size_t Progress::count_writable(ShardId shard) const {
-  return std::ranges::count_if(tip_.shard(shard).replicas,
-                               [&](Address replica) { return writable(shard, replica); });
-}
-
-size_t Progress::count_healthy(ShardId shard, Address except) const {
-  return std::ranges::count_if(tip_.shard(shard).replicas,
-                               [&](Address replica) { return replica != except && healthy(shard, replica); });
+  const auto works = [&](Address replica) {
+    return grade(shard, replica).is_working() && !attendance_.complains(state.primary, replica);
+  };
+  const size_t working = std::ranges::count_if(state.replicas, works);
+  return working > tip_.f() && state.primary_boot == tip_.boot_of(state.primary) && works(state.primary) &&
+         attendance_.gets_requests(state.primary);
 }
 
 }  // namespace metalog

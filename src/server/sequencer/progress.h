@@ -1,4 +1,4 @@
-// What the leader has heard from storage loops, read against the State at the end of its log.
+// The table of what the leader has heard from storage loops, read against the State at the end of its log.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -9,6 +9,7 @@
 #include "server/ordering/state.h"
 #include "server/sequencer/attendance.h"
 #include "server/sequencer/delays.h"
+#include "server/sequencer/grade.h"
 
 namespace metalog {
 
@@ -71,18 +72,18 @@ class Progress {
   const LoopProgress& loop(Address address) const;
   // For how long it has been silent, or has trailed the metalog.
   Duration absence(Address loop) const;
-  // The absence that three loops in four have at least, or a longer one of a moment ago. It is long when the
+  // The absence that three loops in four have at least, now or repeatedly of late. It is long when the
   // leader, the network or the whole cluster is slow.
   Duration usual_absence() const { return usual_absence_; }
   // The absence that is held against a loop: kSilence, unless the others are late too.
   Duration patience() const { return std::max(kSilence, 3 * usual_absence_); }
   // How far it trailed the metalog when it last reported. Nothing if it has been silent for kSilence.
   std::optional<Duration> lag(Address loop) const;
-  bool live(Address loop) const;
+  Contact contact(Address loop) const;
+  bool live(Address loop) const { return contact(loop) == Contact::kLive; }
+  bool heard(Address loop) const { return contact(loop) >= Contact::kHeard; }
   // For people. In a large cluster every report passes relays, and a short silence may be theirs.
   bool seems_up(Address loop) const;
-  // It is live, or only trails the metalog, which an overloaded loop does under any leader.
-  bool heard(Address loop) const { return this->loop(loop).boot != BootId{} && lag(loop); }
   // When it was last heard. That may have been in an earlier term, if absences were inherited.
   Time away_since(Address loop) const;
   // The same for every replica that isn't live.
@@ -92,18 +93,13 @@ class Progress {
   const wire::ShardReport* report(ShardId shard, Address replica) const;
   // How much of the shard's log, dead entries aside, it has reported as durable.
   Offset stored(ShardId shard, Address replica) const;
-  bool holds_ordered(ShardId shard, Address replica) const;
-  // Live, undamaged, and holding what was ordered a moment ago.
-  bool healthy(ShardId shard, Address replica) const;
-  size_t count_healthy(ShardId shard, Address except = {}) const;
-  // Healthy, and its disk has room for the next append.
-  bool writable(ShardId shard, Address replica) const {
-    return healthy(shard, replica) && !loop(replica).disk_full && !loop(replica).disk_hangs;
+  Grade grade(ShardId shard, Address replica) const;
+  // The shard's replicas whose grades pass a test, such as &Grade::is_healthy.
+  size_t count(ShardId shard, auto test, Address except = {}) const {
+    return std::ranges::count_if(tip_.shard(shard).replicas, [&](Address replica) {
+      return replica != except && std::invoke(test, grade(shard, replica));
+    });
   }
-  size_t count_writable(ShardId shard) const;
-  // It is heard, has loaded the shard, syncs, and is reached by the primary. A full disk
-  // counts as working.
-  bool works(ShardId shard, Address replica) const;
   // Its primary and f more replicas work, and requests reach the primary.
   bool serves(ShardId shard) const;
 

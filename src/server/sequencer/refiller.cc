@@ -29,9 +29,8 @@ void Refiller::poll() {
   std::set<ShardId> taken;
   for (const auto& [loop, shards] : waiting) {
     const auto can_do_without = [&, loop = loop](ShardId shard) {
-      const size_t full_copies = std::ranges::count_if(tip_.shard(shard).replicas, [&](Address other) {
-        return other != loop && progress_.healthy(shard, other) && progress_.holds_ordered(shard, other);
-      });
+      const auto is_live_copy = [](const Grade& other) { return other.is_live() && other.is_sound_copy(); };
+      const size_t full_copies = progress_.count(shard, is_live_copy, loop);
       return !taken.contains(shard) && is_spare(CopyState::kSound, full_copies, tip_.f());
     };
     if (!std::ranges::all_of(shards, can_do_without)) continue;

@@ -17,9 +17,8 @@ uint64_t lag_of(const State& state, const Progress& progress, ShardId shard, Add
 
 std::string problem_of(const State& state, const Progress& progress, ShardId id) {
   const ShardState& shard = state.shard(id);
-  const size_t able = std::ranges::count_if(shard.replicas, [&](Address replica) {
-    return progress.live(replica) && progress.report(id, replica) != nullptr &&
-           !progress.loop(replica).disk_full;
+  const size_t able = progress.count(id, [](const Grade& grade) {
+    return grade.is_live() && grade.copy >= Copy::kBehind && !grade.disk_full;
   });
   if (able <= state.f()) {
     return text("it needs ", state.f() + 1, " replicas that are up and have space, and has ", able);
@@ -29,15 +28,13 @@ std::string problem_of(const State& state, const Progress& progress, ShardId id)
     return text("it needs a primary and ", state.f(),
                 " more replicas that are up to date, sync and can be reached");
   }
-  const bool stored = std::ranges::any_of(shard.replicas, [&](Address replica) {
-    return progress.live(replica) && progress.holds_ordered(id, replica);
-  });
+  const bool stored = progress.count(id, &Grade::may_lead) > 0;
   return stored ? "it is getting a new primary" : "no replica that is up holds all its ordered entries";
 }
 
 std::vector<Address> writable_replicas(const State& state, const Progress& progress, ShardId id) {
   std::vector<Address> replicas = state.shard(id).replicas;
-  std::erase_if(replicas, [&](Address replica) { return !progress.writable(id, replica); });
+  std::erase_if(replicas, [&](Address replica) { return !progress.grade(id, replica).is_writable(); });
   return replicas;
 }
 
@@ -57,39 +54,16 @@ wire::ShardStatus shard_status(const State& state, const Progress& progress, con
           mover.count_spread(id, writable_replicas(state, progress, id)) < mover.wanted_count(id),
       .problem = problem_of(state, progress, id)};
   for (const Address replica : shard.replicas) {
-    status.replicas.push_back({name_at(state, replica), loop_of(replica), progress.healthy(id, replica),
+    status.replicas.push_back({name_at(state, replica), loop_of(replica),
+                               progress.grade(id, replica).is_healthy(),
                                lag_of(state, progress, id, replica)});
   }
   return status;
 }
 
-// Any of the others may become the primary, so no one may fail to reach them.
-bool goes_on_without(const State& state, const Progress& progress, ShardId shard, Address stopped) {
-  const size_t left = std::ranges::count_if(state.shard(shard).replicas, [&](Address replica) {
-    return replica != stopped && progress.writable(shard, replica) &&
-           progress.attendance().complaints(replica) == 0;
-  });
-  return left > state.f();
-}
-
-// Some other voter reaches a majority, all of which the other nodes need for their fences and reports.
-bool elects_without(const raft::Raft& raft, const Attendance& attendance, Address stopped) {
-  std::vector<Address> left = raft.sequencers();
-  std::erase_if(left, [&](Address other) {
-    return other == stopped || !working_voter(raft, other) || !attendance.is_reached_by_other_roles(other);
-  });
-  return std::ranges::any_of(left, [&](Address candidate) {
-    const size_t reached = std::ranges::count_if(left, [&](Address other) {
-      return !attendance.complains(candidate, other) && !attendance.complains(other, candidate);
-    });
-    return reached >= raft::majority_of(raft.sequencers().size());
-  });
-}
-
 wire::NodeStatus storage_status(const State& state, const Progress& progress, const Member& member) {
   const Address node = member.address();
-  wire::NodeStatus status{
-      .member = member, .up = true, .draining = state.is_draining(node), .safe_to_stop = true};
+  wire::NodeStatus status{.member = member, .up = true, .draining = state.is_draining(node)};
   for (uint8_t i = 0; i < member.loops; ++i) {
     const Address loop = with_loop(node, i);
     status.up &= progress.seems_up(loop);
@@ -102,24 +76,19 @@ wire::NodeStatus storage_status(const State& state, const Progress& progress, co
       ++status.replicas;
       if (replica == state.shard(id).primary) ++status.primaries;
       status.lag += lag_of(state, progress, id, replica);
-      status.safe_to_stop &= goes_on_without(state, progress, id, replica);
     }
   }
   return status;
 }
 
-wire::NodeStatus sequencer_status(const raft::Raft& raft, const Attendance& attendance,
-                                  const Member& member) {
-  const bool safe = elects_without(raft, attendance, member.address());
+wire::NodeStatus sequencer_status(const raft::Raft& raft, const Member& member) {
   const raft::Follower* follower = raft.followers().find(member.address());
-  if (follower == nullptr)
-    return {.member = member, .up = !raft.disk_hangs(), .leader = true, .safe_to_stop = safe};
+  if (follower == nullptr) return {.member = member, .up = !raft.disk_hangs(), .leader = true};
   const MetaIndex commit = raft.log().commit();
   const bool up = raft.followers().responsive(*follower) && !follower->disk_hangs;
   return {.member = member,
           .up = up,
           .learner = up && !follower->voter,
-          .safe_to_stop = safe,
           .lag = commit - std::min(commit, follower->durable)};
 }
 
@@ -156,7 +125,7 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
     if (const std::string* host = progress.twin_of(member.address()))
       status.additions.twins.push_back({member.name, *host});
     if (member.role == Role::kSequencer) {
-      status.nodes.push_back(sequencer_status(raft, progress.attendance(), member));
+      status.nodes.push_back(sequencer_status(raft, member));
       const entry::Declaration* declared = tip.policies().declared_by(member.address());
       status.additions.declared.push_back(
           {member.name, declared != nullptr ? std::optional(declared->policy) : std::nullopt});
@@ -168,7 +137,7 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
         status.additions.marker_bytes += left.marker_bytes;
       }
     } else {
-      status.nodes.push_back({.member = member, .safe_to_stop = true});
+      status.nodes.push_back({.member = member});
     }
   }
   for (ShardId id = 0; id < tip.shard_count(); ++id) {
@@ -178,7 +147,6 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
   if (can_commit(raft)) return status;
   for (wire::ShardStatus& shard : status.shards)
     shard.problem = "it needs a majority of the sequencers that are up and whose disks answer";
-  for (wire::NodeStatus& node : status.nodes) node.safe_to_stop = false;
   return status;
 }
 

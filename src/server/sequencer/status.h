@@ -19,6 +19,9 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
 // Adds the engines, whether relays are up, and what the nodes complain of.
 void add_attendance(const State& state, const Attendance& attendance, wire::ClusterStatus& status);
 
+// After those, says which nodes and which whole failure domains the cluster would go on without.
+void add_safe_stops(const raft::Raft& raft, const Progress& progress, wire::ClusterStatus& status);
+
 // Whether the sequencer is the leader or a voter that answers it.
 bool working_voter(const raft::Raft& raft, Address sequencer);
 // How many of the sequencers, but for one, are working voters.

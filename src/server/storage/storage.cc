@@ -10,6 +10,7 @@
 #include "server/storage/congestion.h"
 #include "server/storage/erase/purger.h"
 #include "server/storage/gateway.h"
+#include "server/storage/intake.h"
 #include "server/storage/leftovers.h"
 #include "server/storage/log/recovery.h"
 #include "server/storage/reads/fetcher.h"
@@ -70,7 +71,8 @@ class Storage final : public Actor, private Feed::Listener {
         anchor_(std::move(anchor)),
         checkpointer_(context_, anchor_, kSegmentsPerCheckpoint * options.log.segment_bytes,
                       [this] { return save(); }),
-        purger_(context_, anchor_, purged) {
+        purger_(context_, anchor_, purged),
+        intake_(env, options.turn_requests) {
     index_->on_upcoming([&log = *log_](std::span<const Location> records) { log.prefetch(records); });
   }
 
@@ -157,6 +159,8 @@ class Storage final : public Actor, private Feed::Listener {
     health.counter("storage_refused_appends_total", "Appends refused for load or space.", counters.refused);
     health.counter("storage_passed_appends_total", "Relays' appends passed on to primaries.",
                    gateway_.passed());
+    health.counter("storage_deferred_requests_total", "Requests of a flood that waited for other tenants.",
+                   intake_.deferred());
     health.counter("storage_fetches_total", "Fetches received.", counters.fetches);
     health.counter("storage_held_fetches_total", "Fetches that waited for a cut or the disk.",
                    counters.fetches_held);
@@ -252,17 +256,25 @@ class Storage final : public Actor, private Feed::Listener {
       asking_relay_ = from;
       context_.link_router.note_asker(from);
     }
-    message.for_each<wire::Fetch>([&](const wire::Fetch& fetch) {
-      Replica* replica = find_for(fetch);
-      replica != nullptr ? replica->on_fetch(from, fetch) : Fetcher::refuse(context_, from, fetch);
-    });
+    const auto offer = [&](const auto& request) {
+      if (!intake_.defers(from, request)) on_request(from, request);
+    };
+    message.for_each<wire::Fetch>(offer);
     message.for_each<wire::ShardAppend>([&](const wire::ShardAppend& append) {
-      if (append.primary != env_.self) return gateway_.pass_append(from, append);
-      if (Replica* replica = find_for(append)) return replica->on_append(from, append);
-      env_.send(from, wire::ShardAppendReply{append.route, wire::AppendStatus::kNotPrimary});
+      append.primary == env_.self ? offer(append) : gateway_.pass_append(from, append);
     });
     if (role_of(from) == Role::kStorage)
       message.for_each<wire::ShardAppendReply>([&](const auto& reply) { gateway_.pass_reply(reply); });
+  }
+
+  void on_request(Address from, const wire::Fetch& fetch) {
+    Replica* replica = find_for(fetch);
+    replica != nullptr ? replica->on_fetch(from, fetch) : Fetcher::refuse(context_, from, fetch);
+  }
+
+  void on_request(Address from, const wire::ShardAppend& append) {
+    if (Replica* replica = find_for(append)) return replica->on_append(from, append);
+    env_.send(from, wire::ShardAppendReply{append.route, wire::AppendStatus::kNotPrimary});
   }
 
   // An engine that has outlived a restore would read the answer against a history that is gone.
@@ -442,6 +454,10 @@ class Storage final : public Actor, private Feed::Listener {
       receive(env_.self, message);
     }
     from_self_.clear();
+    const bool has_more = intake_.serve([this](Address from, const Intake::Request& deferred) {
+      std::visit([&](const auto& request) { on_request(from, request); }, deferred);
+    });
+    if (has_more) context_.wake_at(env_.now);
     if (report_at_ <= env_.now) scheduler_.wake_all();
     context_.pull_window.poll(log_->durable_position(), env_.now);
     scheduler_.poll();
@@ -529,6 +545,7 @@ class Storage final : public Actor, private Feed::Listener {
   std::optional<Leftovers> leftovers_;    // While it waits to hear that they are spare.
   std::optional<Standstill> standstill_;  // Once there is one, the loop only follows the metalog.
   Gateway gateway_{env_};
+  Intake intake_;
   Congestion congestion_{context_};
   TailCheck tail_check_{context_};
   Footprint footprint_{context_, [this](ShardId shard, Offset end) {

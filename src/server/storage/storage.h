@@ -20,6 +20,8 @@ struct StorageOptions {
   // Held records are copied forward only once the log has grown by at least this much since their trim, or
   // has been idle briefly.
   uint64_t id_grace_records = 20'000;
+  // While a loop is flooded and has several tenants, each gets about so many requests served in a turn.
+  size_t turn_requests = 32;
   // Compares each result of a short path with the general path's. It is costly, and for the simulator.
   bool checks_short_paths = false;
   // Whether the node keeps data from before a restore, outside its loops' folders. It doesn't block.

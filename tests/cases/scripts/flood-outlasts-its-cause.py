@@ -1,6 +1,6 @@
 """70 clients with the default timeout offer 70% of the peak, three times the peak for 30 s, and 70% again.
 The servers have one core. Right: in the flood 80% of the peak ends, and from 5 s after it nine steps in
-ten end within a second. The control has no flood.
+ten end within a second. No shard fails over. The control has no flood.
 """
 
 from statistics import mean
@@ -25,9 +25,11 @@ def surely_timely(steps):
 
 timely = mean(surely_timely(window["step_ms"]) for window in report["windows"][40:]) / (0.7 * peak)
 goodput = mean(rates(report)[6:35]) / peak
+failovers = sum(node.log().count("fails over") for node in c.nodes)
 finish(
     [
         ("the flood", goodput >= 0.8, f"{goodput:.0%} of the peak of {peak:.0f} ended"),
+        ("the primaries", failovers == 0, f"{failovers} failovers"),
         ("afterwards", timely >= 0.9, f"at least {timely:.0%} of the steps ended within a second"),
     ]
 )

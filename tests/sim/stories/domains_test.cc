@@ -97,5 +97,26 @@ TEST_F(TwoDomains, WithAThirdAreCrowdedAndHealInParallel) {
   EXPECT_THAT(status().supplement.crowded_shards, IsEmpty());
 }
 
+TEST_F(Domains, OneIsSafeToStopOnlyWhileTheOthersAreWhole) {
+  const auto unsafe = [&] {
+    cluster.run_for(500ms);
+    std::vector<std::string> names;
+    for (const wire::DomainStatus& domain : status().supplement.domains) {
+      if (!domain.safe_to_stop) names.push_back(domain.name);
+    }
+    return names;
+  };
+  EXPECT_THAT(unsafe(), IsEmpty());
+  cluster.storage(1).crash();
+  EXPECT_THAT(unsafe(), ElementsAre("domain0", "domain2"));
+  cluster.storage(1).boot();
+  ASSERT_TRUE(cluster.settle());
+  cluster.sequencer(2).crash();
+  engine(1).host().crash();
+  cluster.run_for(5s);
+  EXPECT_THAT(unsafe(), ElementsAre(cluster.nodes(Role::kEngine)[0]->member.domain,
+                                    cluster.sequencer(0).member.domain, cluster.sequencer(1).member.domain));
+}
+
 }  // namespace
 }  // namespace metalog::sim

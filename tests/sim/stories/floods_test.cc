@@ -165,6 +165,10 @@ TEST_F(Floods, AClientThatDoesNotSlowDownIsRefusedBeforeItsRequestsRunOutOfTime)
 TEST_F(Floods, AQuietTenantWithAnEngineOfItsOwnKeepsItsCredit) {
   connect(loud, kLoud, {1, 2});
   connect(quiet, kQuiet, {0});
+  // The least credit has room for only one of these, which is too little for its load.
+  quiet.shape = [](size_t step) {
+    return append_of(text("quiet/", step), "only", {.data = std::string(3 * kRequestCost, 'd')});
+  };
   EXPECT_LT(quiet_beside_flood(), 150ms);
 }
 

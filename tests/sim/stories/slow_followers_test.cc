@@ -73,5 +73,23 @@ TEST_F(SlowFollowers, OneWhoseDiskIsTooSlowPullsLittleThatItCannotWrite) {
   follower.disk().options.cost = {};
 }
 
+TEST_F(SlowFollowers, OneThatLacksManyEntriesOfTheLastMomentMakesNoPeerSafeToStop) {
+  const size_t filter = cluster.drop({.types = kEntries, .to = {&follower}});
+  std::vector<Pending> batches;
+  for (ShardId id = 0; id < kShards; ++id) {
+    Append batch{cluster.tag_on(id, "batch")};
+    while (batch.records.size() < kMaxAppendRecords) batch.records.push_back({text(batch.records.size())});
+    batches.push_back(engine(0).start(batch));
+  }
+  for (const Pending& batch : batches) ASSERT_TRUE(engine(0).await(batch).ok());
+  const auto status = decode<wire::ClusterStatus>(engine(0).call(wire::StatusCommand{}).text).value();
+  for (const wire::NodeStatus& node : status.nodes) {
+    if (node.member.role != Role::kStorage) continue;
+    EXPECT_EQ(node.is_catching_up(), node.member.address() == follower.address());
+    EXPECT_EQ(node.safe_to_stop, node.is_catching_up());
+  }
+  network().remove_filter(filter);
+}
+
 }  // namespace
 }  // namespace metalog::sim

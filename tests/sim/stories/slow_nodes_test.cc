@@ -143,6 +143,23 @@ TEST_P(SlowNodes, NoiseAndRareStallsMoveNothing) {
   EXPECT_EQ(moves(), before);
 }
 
+// As when they share a core in a flood: at any moment one has just been heard, though all stall.
+TEST_P(SlowNodes, NodesThatAllStallByTurnsKeepTheirPrimaries) {
+  const std::vector<Node*> nodes = cluster.nodes(Role::kStorage);
+  const auto take_turns = [&](const Node* left_out) {
+    for (const Node* node : nodes) {
+      if (node != left_out) node->resume();
+      load.run_for(15ms, 1);
+      node->pause();
+    }
+  };
+  for (int round = 0; round < 10; ++round) take_turns(nullptr);
+  const uint64_t before = moves();
+  for (int round = 0; round < 30; ++round) take_turns(round % 10 == 0 ? nodes[round / 10] : nullptr);
+  for (const Node* node : nodes) node->resume();
+  EXPECT_EQ(moves(), before);
+}
+
 TEST_P(SlowNodes, ANodeThatJoinsAMomentLateIsNotSlow) {
   for (const Duration late : {500ms, 600ms, 700ms, 800ms, 900ms}) {
     SimCluster starting(large_cluster(2, GetParam()));

@@ -1,6 +1,15 @@
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
+namespace {
+
+// METALOG_STORY_SEED is added to each story's own.
+ClusterOptions with_other_seed(ClusterOptions options) {
+  if (const char* offset = std::getenv("METALOG_STORY_SEED")) options.seed += std::stoull(offset);
+  return options;
+}
+
+}  // namespace
 
 void carry_out(SimCluster& cluster, const wire::Command& command) {
   for (int tries = 0; tries < 200; ++tries, cluster.run_for(50ms)) {
@@ -10,7 +19,7 @@ void carry_out(SimCluster& cluster, const wire::Command& command) {
   ADD_FAILURE() << "a command didn't finish";
 }
 
-Story::Story(const ClusterOptions& options) : cluster(options) {
+Story::Story(const ClusterOptions& options) : cluster(with_other_seed(options)) {
   CHECK(cluster.settle());
   tag = cluster.tag_on(0);
   other_tag = cluster.tag_on(options.shards - 1, "other");

@@ -18,7 +18,7 @@ bool needs_links(const Context& context, ShardId home, const RecordView& record)
 }
 
 Linking::Linking(Context& context, const Proposal& proposal, const LinkHeader& first)
-    : context_(context), first_(first), records_(proposal.records.size()) {
+    : context_(context), first_(first), tenant_(proposal.tenant), records_(proposal.records.size()) {
   for (size_t i = 0; i < records_; ++i) {
     const auto own_links = static_cast<ptrdiff_t>(links_.size());
     proposal.records[i].for_each_also([&](Bytes tag) {
@@ -152,7 +152,8 @@ void Linking::send(Link& link) {
                         link.bytes,
                         way,
                         context_.state().erasures().count(),
-                        wire::Timestamp::of(context_.env.now)};
+                        wire::Timestamp::of(context_.env.now),
+                        tenant_};
   if (shard.primary != Address{}) way = context_.send(shard.primary, link.shard, way, request);
   if (way == Way::kRiding) link.sending = Backoff(kRidingPatience, 1s);
   // A new primary drops the link if it is still reading its log.

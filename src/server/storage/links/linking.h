@@ -63,6 +63,7 @@ class Linking {
 
   Context& context_;
   const LinkHeader first_;
+  const TenantId tenant_;
   LinkLine::Place place_{context_.link_line};
   const size_t records_;
   std::vector<Link> links_;         // By rising record.

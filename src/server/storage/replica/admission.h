@@ -34,6 +34,7 @@ struct Proposal {
   bool is_start() const;
 
   TagKey tag;
+  TenantId tenant{};
   Conditions conditions;
   Bytes bytes;
   wire::Guard guard;  // If it is guarded.

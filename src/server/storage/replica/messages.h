@@ -165,6 +165,7 @@ struct AddLink {
   Way way = Way::kDirect;
   uint64_t erasures = 0;  // How many its sender knew of. None of those covers it.
   wire::Timestamp sent;
+  TenantId tenant{};
   Stamp stamp{};
 };
 

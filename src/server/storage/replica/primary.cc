@@ -52,6 +52,7 @@ size_t Primary::announce(size_t limit) {
     const uint32_t id = id_hash(context_.env.cluster, proposal.records.front().id);
     context_.index.prefetch(replica_log_.shard(), proposal.tag, id);
     replica_log_.holds().file().prefetch_id(proposal.tag, id);
+    proposal.tenant = arrival.tenant;
     wire::Route& route = arrival.asker.route;
     if (congested && env.load_shares.charge(arrival.tenant, route.engine, cost_of(proposal), env.now))
       route.congested = true;
@@ -162,6 +163,7 @@ void Primary::add_pending(const Asker& asker, const Proposal& proposal) {
   pending.age = age;
   pending.expires = context_.env.now + kPendingLifetime;
   CHECK(pending.proposal.parse(context_, replica_log_.shard(), pending.bytes, proposal.conditions));
+  pending.proposal.tenant = proposal.tenant;
   active_.insert(pending.id());
   pending_by_hash_[hash] = &pending;
   pending_bytes_ += pending.bytes.size();

@@ -135,7 +135,9 @@ void Replica::receive(Address from, const Message& message) {
   } else if (const auto pause = message.as<PauseStream>()) {
     context_.paused_streams.set(shard_, from, pause->is_paused, context_.env.now);
   } else if (const auto link = message.as<AddLink>()) {
-    context_.note_peers_work(kRequestCost + message.body.size());
+    if (context_.env.is_congested())
+      context_.env.load_shares.charge_link(link->tenant, kRequestCost + message.body.size(),
+                                           context_.env.now);
     if (parts.primary) return parts.primary->on_link(from, *link);
     const Attempt& attempt = link->header.attempt;
     context_.send(from, attempt.home, link->way,
