@@ -22,7 +22,7 @@ bool take_hold(Bytes& in, HoldEntry& hold) {
   hold.holder = static_cast<wire::Holder>((bits & ~kHasEnd) >> kChangeBits);
   hold.ended_at = {};
   return take(in, hold.tag) && take(in, hold.seq) && take(in, hold.point) && take(in, hold.known) &&
-         ((bits & kHasEnd) == 0 || take(in, hold.ended_at));
+         ((bits & kHasEnd) == 0 || (take(in, hold.ended_at) && hold.ended_at != SeqNum()));
 }
 
 void append_hold(Buffer& out, const HoldEntry& hold) {
