@@ -1,5 +1,5 @@
-"""The servers are upgraded and the function still has the SDK of 2cda94a, as between the two halves of the
-changelog's step 4. A child is erased then. Right: once the function has the new SDK, the parent gets its
+"""The servers are upgraded and the function still has the SDK of 2cda94a, as in the middle of an upgrade.
+A child is erased then. Right: once the function has the new SDK, the parent gets its
 TerminalError. --control erases the child after the SDK's upgrade. It needs the git history.
 """
 
@@ -8,7 +8,7 @@ import sys
 import time
 
 import metalog
-from kit.case import CONTROL, PYTHON_SDK, free_port, given, scratch, sh, spawn, until, verdict
+from kit.case import CONTROL, PYTHON_SDK, free_port, given, must_run, scratch, sh, spawn, until, verdict
 from kit.hosts import Local
 from metalog import workflow
 
@@ -25,6 +25,7 @@ functions = {"parent/": parent, "child/": lambda context, _: context.wait_for("n
 app = workflow.wsgi_app(metalog.Client(sys.argv[1]), functions)
 make_server("127.0.0.1", int(sys.argv[2]), app).serve_forever()
 """
+STARTER = "import sys, metalog; metalog.workflow.start(metalog.Client(sys.argv[1]), 'parent/1')"
 
 root, port = scratch(), free_port()
 sh(f"git archive -o {root}/sdk.tar 2cda94a clients/python/src && tar -xf {root}/sdk.tar -C {root}")
@@ -41,8 +42,8 @@ def state(name):
     return getattr(workflow.show(client, name), "state", None)
 
 
-old = serve(root + "/clients/python/src")
-c.must("workflows", "start", "parent/1", "null")
+old = serve(old_sdk := root + "/clients/python/src")
+must_run(sys.executable, "-c", STARTER, endpoint, env=os.environ | {"PYTHONPATH": old_sdk})
 given(until(lambda: state("parent/1") == state("child/1") == "waiting"), "they didn't come to wait")
 if not CONTROL:
     c.must("erase", "child/1")
