@@ -560,3 +560,18 @@ A model that wrote none of them read the changes to their tests, and those that 
 | The state's property test and fuzzer, and the loops of `tests/faults` | They load any cluster version, and share one loop. | As strict. No limit, seed or fault changed. |
 | Tests of a lost index | They damage the parity or the manifest's second copy too. | The mending demands it. `one-failed-read-discards-a-trimmed-log` now passes by the second attempt at the manifest, so only the `BadReads` stories reach the wait. |
 | `CatchingUp.ALoopsShardsTakeTurns` | It allows four pages of half the size, on a slow link. | The window demands it. This story no longer bounds what is in flight on a fast link. |
+
+## The tests of undos, keys and quotas
+These were read against 632f17e7 by a model that had changed none of them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The cancels of `test_dispatched_property.py` | A run after the cancel may call what was claimed before the first such run began. | The old check was wrong, since the claim of a run that is under way may land after the cancel. Stricter about stops, which no longer count as claims. |
+| Calls that hang, and their undo | The undo is refused while they hang, and follows once they end. | The new rule demands it. Stricter, since it also checks the books. |
+| The erasures in the fault run of keys | A plain erasure is tried first, and then the key's own. | As strict: after either succeeds, the key must read as new. |
+| A repeated clearing, and a repeat whose record was trimmed | They expect a later `upto`, and a `TerminalError`. | As strict, under the new rules. |
+| Transactions whose engine freezes | The sweep covers 8 ms and not 5. | Stricter. |
+| `workflow_faults.py` and the notes' fuzzer | They gain limits, schedules and restarts. | As strict for what they had. |
+| `one-tenant-fills-the-disks` | The tenant has a quota, and the refusal must name it. | It asks another question. Without a quota a tenant can still fill the disks, and no case shows that any more. |
+
+The same model's own changes are in [tests-under-stalls](tests-under-stalls.md#a-second-search).

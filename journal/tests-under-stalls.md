@@ -39,6 +39,8 @@ Later, three runs of CI in six failed by chance, each in one test. So the tests 
 | a fenced charge lands | reading | Only the first call went to the process that should hang. After a cold start of 1 s, the other would make the charge. | Calls go there until the charge has reached the bank. |
 | a test loads half a file | reading | One test compiled the TypeScript SDK anew, while others used it. | It is compiled only after a change. |
 
+A case that can't set its scene counts as skipped, so it can stop testing unnoticed. One had: its old SDK refused the workflow that the new command line started. Compare the lists of skipped cases from time to time.
+
 Stalls found nothing in the fault runs, or in the suites in C++, where 786 sanitized runs passed.
 
 Two kinds of test remain a new experiment each time, since their seed fixes the steps and not the races: the workflows' property tests and the fault runs. Some hundred clean runs bound their rate of failure
