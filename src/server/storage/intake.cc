@@ -23,7 +23,7 @@ bool Intake::keeps(TenantId tenant, Address from, const Request& request) {
     ++line.served;
     return false;
   }
-  Waiting& waiting = line.waiting.emplace_back(from, env_.now, request);
+  Waiting& waiting = line.waiting.emplace_back(Waiting{from, env_.now, request});
   std::visit([&](auto& kept) { text_of(kept) = waiting.text = text_of(kept); }, waiting.request);
   ++deferred_;
   return true;
