@@ -38,10 +38,13 @@ Its other shards go on with their other replicas, and it still serves their read
 
 The anchor's position stays, though safety no longer needs it. It raises the alert for damage, and a loop that knows which file it misses notices by itself when that is back.
 
-## What is left
-A peer's word covers its length, and not its blocks. With two replicas, one bad bit in the first one's open segment and an unscrubbed one in a later record of the second cost that record, in 20 of 20 runs (measured).
-The case is `cut-of-the-open-segment-trusts-an-unscrubbed-peer`. Having the peer read the range first would only turn the loss into an endless wait, since nothing says where the batches behind a bad block begin until a segment has its table.
-The cure is to repair the open segment in place too, for which each block would have to name its first batch.
+## A peer's word must cover its blocks
+At first a peer told only its length. With two replicas, one bad bit in the first one's open segment and an unscrubbed one in a later record of the second then cost that record, in 20 of 20 runs (measured).
+Now a peer reads what the asker lacks before it answers. And a loop that has stood still no longer cuts its log: it opens what is left read-only, and only renames a damaged segment. So one check guards all cuts.
+Making the standstill itself wait for a peer's read was rejected, since it doesn't know what it lacks, and one bad bit would cost a read of the whole log.
+
+This turns the loss into a wait. Nothing says where the batches behind a bad block begin until a segment has its table, so healing would need each block to name its first batch.
+A damaged anchor still empties its folder on an unread word.
 
 ## Tests
 The stories are `LostTail` and `CrossedLaggards`. The random step that sets files aside no longer spares the last second. It now mostly appends just before, often right after a restart, and sometimes takes the anchors too.

@@ -5,11 +5,15 @@
 
 #include "common/actor/folder_owner.h"
 #include "server/storage/anchor.h"
+#include "server/storage/index/job.h"
+#include "server/storage/log/format.h"
 #include "server/storage/trim/ballast.h"
 
 namespace metalog::storage {
 namespace {
 
+constexpr Bytes kGivenUpPrefix = "given-up-";
+constexpr const char* kOpenLogFile = "may-open-log";
 constexpr const char* kCutLogFile = "may-cut-log";
 constexpr const char* kEmptyFolderFile = "may-empty-folder";
 
@@ -20,17 +24,49 @@ Status remove_file(Disk& disk, const std::string& name) {
   return status || status.failure().error_number == ENOENT ? disk.sync_folder() : status;
 }
 
+Status give_up_file(Disk& disk, const std::string& name) {
+  if (!wal::parse_file_name(name)) return remove_file(disk, name);
+  const Status status = disk.rename(name, text(kGivenUpPrefix, name));
+  return status || status.failure().error_number == ENOENT ? disk.sync_folder() : status;
+}
+
+bool may_have_given_up(Disk& disk) {
+  const auto names = disk.list();
+  return !names || std::ranges::any_of(*names, [](Bytes name) { return name.starts_with(kGivenUpPrefix); });
+}
+
+void remove_given_up(Env& env) {
+  const auto job = [&disk = env.disk()]() -> Status {
+    const auto names = disk.list();
+    if (!names) return names.failure();
+    for (const std::string& name : *names) {
+      if (Status status = name.starts_with(kGivenUpPrefix) ? remove_file(disk, name) : Status(); !status)
+        return status;
+    }
+    return {};
+  };
+  tag_index::start_job(env.disk(), job, [&env](const Status& status) {
+    if (!status) env.reboot(status.failure().message);
+  });
+}
+
 Status write_permit(Disk& disk, Permit permit) {
   // Even an empty file may need room, which the ballast keeps.
   if (Status status = remove_file(disk, Ballast::kFile); !status) return status;
-  const auto file = disk.open(permit == Permit::kCutLog ? kCutLogFile : kEmptyFolderFile, {.create = true});
+  const auto file = disk.open(permit == Permit::kOpenLog  ? kOpenLogFile
+                              : permit == Permit::kCutLog ? kCutLogFile
+                                                          : kEmptyFolderFile,
+                              {.create = true});
   return file ? disk.sync_folder() : file.failure();
 }
 
-Result<bool> apply_permit(Disk& disk) {
+Result<Permit> apply_permit(Disk& disk) {
   const auto names = disk.list();
   if (!names) return names.failure();
-  if (std::ranges::count(*names, kEmptyFolderFile) == 0) return std::ranges::count(*names, kCutLogFile) > 0;
+  if (std::ranges::count(*names, kEmptyFolderFile) == 0) {
+    if (std::ranges::count(*names, kCutLogFile) > 0) return Permit::kCutLog;
+    return std::ranges::count(*names, kOpenLogFile) > 0 ? Permit::kOpenLog : Permit::kNone;
+  }
   // The last boot may have died before the permit was durable.
   if (Status status = disk.sync_folder(); !status) return status.failure();
   for (const std::string& name : *names) {
@@ -38,12 +74,14 @@ Result<bool> apply_permit(Disk& disk) {
     if (Status status = disk.remove(name); !status) return status.failure();
   }
   if (Status status = disk.sync_folder(); !status) return status.failure();
-  return true;
+  return Permit::kEmptyFolder;
 }
 
 Status remove_permit(Disk& disk) {
-  const Status status = remove_file(disk, kCutLogFile);
-  return status ? remove_file(disk, kEmptyFolderFile) : status;
+  for (const char* name : {kOpenLogFile, kCutLogFile, kEmptyFolderFile}) {
+    if (Status status = remove_file(disk, name); !status) return status;
+  }
+  return {};
 }
 
 }  // namespace metalog::storage

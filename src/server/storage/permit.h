@@ -3,21 +3,28 @@
 // These calls block.
 #pragma once
 
-#include "common/actor/disk.h"
+#include "common/actor/env.h"
 
 namespace metalog::storage {
 
 enum class Permit : uint8_t {
-  kCutLog,       // Each shard's log ends before the first part that is lost.
-  kEmptyFolder,  // All files go, but for the owner and the anchor.
+  kNone,
+  kOpenLog,  // Whatever is left of it. It stays read-only until peers have read what it lacks.
+  kCutLog,   // The same without that wait. Only an operator gives it.
+  kEmptyFolder,
 };
 
 Status write_permit(Disk& disk, Permit permit);
-// Empties the folder if that is permitted. Returns whether there is any permit, so that the log may be cut.
-Result<bool> apply_permit(Disk& disk);
+// Empties the folder, if that is the permit.
+Result<Permit> apply_permit(Disk& disk);
 Status remove_permit(Disk& disk);
 
 // Durably. The file need not exist.
 Status remove_file(Disk& disk, const std::string& name);
+// A segment only gets another name, since it may have last copies.
+Status give_up_file(Disk& disk, const std::string& name);
+bool may_have_given_up(Disk& disk);
+// Starts a job that removes such segments.
+void remove_given_up(Env& env);
 
 }  // namespace metalog::storage

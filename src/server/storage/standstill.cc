@@ -100,7 +100,7 @@ void Standstill::on_read(const Result<uint64_t>& size_bytes) {
 
 // Without the anchor, nothing says which history the other files are of, so they go with it.
 Permit Standstill::permit() const {
-  return cause_ == Cause::kFull || failure_.file == Anchor::kFile ? Permit::kEmptyFolder : Permit::kCutLog;
+  return cause_ == Cause::kFull || failure_.file == Anchor::kFile ? Permit::kEmptyFolder : Permit::kOpenLog;
 }
 
 void Standstill::give_up() {
@@ -110,7 +110,7 @@ void Standstill::give_up() {
       [&disk = env_.disk(), name = failure_.file, has_asked = at_stake_ != AtStake::kNone,
        permit = permit()] {
         const Status status = has_asked ? write_permit(disk, permit) : Status();
-        return status && !name.empty() ? remove_file(disk, name) : status;
+        return status && !name.empty() ? give_up_file(disk, name) : status;
       },
       [this](const Status& status) {
         const char* next =

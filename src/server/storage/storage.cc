@@ -46,10 +46,12 @@ AtStake at_stake_in(const FolderOwner& owner, const Anchor& anchor) {
 class Storage final : public Actor, private Feed::Listener {
  public:
   Storage(Env& env, const StorageOptions& options, FolderOwner owner, Anchor anchor, uint64_t purged,
-          std::unique_ptr<Log> log, std::unique_ptr<Index> index)
+          bool has_loss, std::unique_ptr<Log> log, std::unique_ptr<Index> index)
       : env_(env),
         configured_(options.seeds),
         has_replaced_data_(options.has_replaced_data),
+        doubtful_bytes_(has_loss || anchor.synced_log().position == 0 ? UINT64_MAX
+                                                                      : options.log.segment_bytes),
         owner_(owner),
         log_(std::move(log)),
         index_(std::move(index)),
@@ -110,12 +112,14 @@ class Storage final : public Actor, private Feed::Listener {
       checkpointer_.note_progress();
       context_.anchored_erasures = std::max(anchor_.erasures(), context_.purged);
       if (tail_check_.poll()) scheduler_.wake_all();
+      if (!log_->is_read_only() && std::exchange(has_given_up_, false)) remove_given_up(env_);
       poll_replicas();
       live_.poll();
       purger_.poll();
       checkpointer_.poll();
       if (std::exchange(context_.awaits_anchor, false)) anchor_.hurry();
-      context_.wake_at(anchor_.poll(feed_.state(), log_->synced()));
+      context_.wake_at(
+          anchor_.poll(feed_.state(), log_->is_read_only() ? anchor_.synced_log() : log_->synced()));
     }
     if (leftovers_) context_.wake_at(leftovers_->poll());
     context_.wake_at(log_->poll());
@@ -392,7 +396,7 @@ class Storage final : public Actor, private Feed::Listener {
     for (const Hosted& hosted : hosted_) {
       if (hosted.replica->lag() > 0) unsettled.push_back(hosted.shard);
     }
-    tail_check_.begin(unsettled);
+    tail_check_.begin(unsettled, purger_.has_missed_erasures() ? UINT64_MAX : doubtful_bytes_);
   }
 
   // A shard's only replica may have erased data, but it also has all the rest.
@@ -532,6 +536,8 @@ class Storage final : public Actor, private Feed::Listener {
   Env& env_;
   const std::vector<Member> configured_;
   const std::function<bool()> has_replaced_data_;
+  // A log that reaches its anchor hides at most its last writes, and a laggard must not wait for a long read.
+  const uint64_t doubtful_bytes_;
   FolderOwner owner_;
   const std::unique_ptr<Log> log_;
   const std::unique_ptr<Index> index_;
@@ -555,6 +561,7 @@ class Storage final : public Actor, private Feed::Listener {
                                     return find(shard) != nullptr ? find(shard)->peers_begin() : Offset();
                                   }};
   std::optional<BootId> replaces_;
+  bool has_given_up_ = may_have_given_up(env_.disk());
   bool registered_ = false;
   bool leaving_ = false;
   std::vector<Hosted> hosted_;
@@ -583,11 +590,12 @@ std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
   if (!anchor)
     return unopened(anchor.failure(),
                     anchor.failure().error_number == EBADMSG && storage::has_never_stored(env, options));
-  const Result<bool> may_cut = storage::apply_permit(env.disk());
-  if (!may_cut) return unopened(may_cut.failure());
-  auto log = Log::open(env, options.log, *may_cut ? kWhateverIsLeft : anchor->synced_log());
+  const Result<storage::Permit> permit = storage::apply_permit(env.disk());
+  if (!permit) return unopened(permit.failure());
+  const bool has_loss = *permit != storage::Permit::kNone;
+  auto log = Log::open(env, options.log, has_loss ? kWhateverIsLeft : anchor->synced_log());
   if (!log) return unopened(log.failure());
-  if (const Status used = *may_cut ? storage::remove_permit(env.disk()) : Status(); !used)
+  if (const Status used = has_loss ? storage::remove_permit(env.disk()) : Status(); !used)
     return unopened(used.failure());
   const bool is_trimmed = storage::is_trimmed(**log);
   auto index = Index::open(env, options.index,
@@ -595,7 +603,8 @@ std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
   if (!index) return unopened(index.failure(), !is_trimmed);
   const auto purged = storage::load_purged(env);
   if (!purged) return unopened(purged.failure());
-  return std::make_unique<storage::Storage>(env, options, *owner, std::move(*anchor), *purged,
+  if (*permit >= storage::Permit::kCutLog) (*log)->allow_writes();
+  return std::make_unique<storage::Storage>(env, options, *owner, std::move(*anchor), *purged, has_loss,
                                             std::move(*log), std::move(*index));
 }
 

@@ -22,7 +22,7 @@ def data_of(record):
 
 
 def segments_with(record, node=""):
-    return [f for f in Path(c.dir, node).rglob("segment-*") if data_of(record) in read(f)]
+    return [f for f in Path(c.dir, node).rglob("*segment-*") if data_of(record) in read(f)]
 
 
 def rot(record, node):
@@ -47,5 +47,6 @@ if not CONTROL:
     rot(EARLIER, "storage0")
 given(segments_with(LATER), "the later record has no sound copy")
 c.run("up", "--timeout", 2)
-until(lambda: not segments_with(LATER) or ids(c.url()) == acked, 20)
+until(lambda: "so it writes nothing" in c.log("storage0") or (CONTROL and ids(c.url()) == acked), 20)
+c.must("down")
 verdict(segments_with(LATER), f"{len(segments_with(LATER))} files have the later record")

@@ -122,6 +122,40 @@ TEST_F(LostTail, DeadBatchesDoNotMakeUpForTheirLostSuccessors) {
   expect_all_once_put_back();
 }
 
+struct UnscrubbedPeer : LostTail {
+  static ClusterOptions without_a_scrub() {
+    ClusterOptions options{.storage_nodes = 2};
+    options.log.scrub_bytes_per_second = 0;
+    return options;
+  }
+  UnscrubbedPeer() : LostTail(without_a_scrub()) {}
+};
+
+TEST_F(UnscrubbedPeer, IsNoCopyOfWhatFollowsABadBlockOfTheOpenSegment) {
+  for (const std::string mark : {"early mark", "middle mark", "late mark"}) {
+    append_mark(mark);
+    cluster.run_for(200ms);
+  }
+  append_many(cluster.tag_on(0, "for a checkpoint"), 200, 1);
+  cluster.run_for(2s);
+  cluster.storage(1).restart();
+  ASSERT_TRUE(cluster.settle());
+  cluster.run_for(1s);
+  crash_all();
+  corrupt(cluster.storage(0), "early mark");
+  corrupt(cluster.storage(1), "late mark");
+  for (int boot = 0; boot < 2; ++boot) {
+    boot_all();
+    cluster.run_for(15s);
+    crash_all();
+  }
+  EXPECT_NE(hosts[0]->disk().folder().file_with("late mark"), "");
+  corrupt(cluster.storage(1), "mate mark");
+  expect_all_once_put_back();
+  for (const auto& [name, inode] : hosts[0]->disk().folder().files())
+    EXPECT_FALSE(name.starts_with("given-up-"));
+}
+
 // The first node lacks the end of the first shard, and the second that of the other. All are down.
 struct CrossedLaggards : LostTail {
   CrossedLaggards() {

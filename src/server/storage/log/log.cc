@@ -393,7 +393,7 @@ Result<std::unique_ptr<Log>> Log::open(Env& env, const LogOptions& options,
   wal::Shared shared{env, options};
   Result<wal::Recovered> recovered = wal::recover(shared, expected);
   if (!recovered) return recovered.failure();
-  const bool has_nothing_to_lose = recovered->is_new || !expected;
+  const bool has_nothing_to_lose = recovered->is_new;
   std::unique_ptr<Log> log = std::make_unique<wal::SegmentedLog>(std::move(shared), std::move(*recovered));
   if (has_nothing_to_lose) log->allow_writes();
   return log;

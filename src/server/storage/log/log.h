@@ -74,8 +74,8 @@ class Log {
                                            const std::optional<SyncedLog>& expected = SyncedLog());
   virtual ~Log() = default;
 
-  // A loss among the newest writes looks like a torn write. So a log is read-only at first, unless it is new
-  // or was opened with kWhateverIsLeft. It then takes no append, and leaves its segments and drafts alone.
+  // A loss among the newest writes looks like a torn write. So a log is read-only at first, unless it is new.
+  // It then takes no append, and leaves its segments and drafts alone.
   virtual bool is_read_only() const = 0;
   // Gives up whatever follows the last whole batch.
   virtual void allow_writes() = 0;

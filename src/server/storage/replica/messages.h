@@ -243,6 +243,7 @@ struct AskStored {
   ShardId shard = 0;
   BootId asker{};
   Offset lacks_from;
+  uint64_t doubtful_bytes = 0;  // So much from there on may still be in the asker's files.
   Stamp stamp{};
 };
 
