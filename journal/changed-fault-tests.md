@@ -573,5 +573,7 @@ These were read against 632f17e7 by a model that had changed none of them.
 | Transactions whose engine freezes | The sweep covers 8 ms and not 5. | Stricter. |
 | `workflow_faults.py` and the notes' fuzzer | They gain limits, schedules and restarts. | As strict for what they had. |
 | `one-tenant-fills-the-disks` | The tenant has a quota, and the refusal must name it. | It asks another question. Without a quota a tenant can still fill the disks, and no case shows that any more. |
+| `flood-outlasts-its-cause` | No shard may fail over. | Stricter. |
+| A mutation, the quotas' story of the reserve, and the old snapshots | They follow a rename, the marked result and a new field. | As strict. |
 
 The same model's own changes are in [tests-under-stalls](tests-under-stalls.md#a-second-search).

@@ -27,7 +27,7 @@ when a live process is asked whether it has a twin.
 Stopped processes get SIGHUP when their process group is orphaned, so start the tool with `setsid` if its shell may end.
 
 ## A second search
-Later, three runs of CI in six failed by chance, each in one test. So the tests on real processes ran about 2,800 times in all under `tools/stress.py`, on a busy machine, and most suites were read for what depends on speed.
+Later, three runs of CI in six failed by chance, each in one test. So the tests on real processes ran about 3,400 times in all, mostly under stalls, on a busy machine, and most suites were read for what depends on speed.
 
 | what failed, or could | found by | cause | now |
 | --- | --- | --- | --- |
