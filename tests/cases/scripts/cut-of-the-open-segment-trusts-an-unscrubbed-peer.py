@@ -5,10 +5,11 @@ record. The control flips no bit in the open segment.
 
 import os
 import signal
+import sys
 from pathlib import Path
 
 from kit.case import CONTROL, given, scratch, until, verdict
-from kit.disks import alive, read
+from kit.disks import alive, flip, read
 from kit.hosts import Local, append, ids
 from kit.local import Engine
 
@@ -43,10 +44,19 @@ given(until(lambda: list(Path(c.dir, "storage1").rglob("table-*")), 60), "its bo
 acked += append(c.url(), "last", 50, seconds=120)
 c.must("down")
 rot(LATER, "storage1")
-if not CONTROL:
+if not CONTROL and "--anchor" in sys.argv:
+    flip(Path(c.dir, "storage0/loop-0/anchor"), 30)
+elif not CONTROL:
     rot(EARLIER, "storage0")
 given(segments_with(LATER), "the later record has no sound copy")
 c.run("up", "--timeout", 2)
-until(lambda: "so it writes nothing" in c.log("storage0") or (CONTROL and ids(c.url()) == acked), 20)
+until(
+    lambda: (
+        not segments_with(LATER)
+        or "so it writes nothing" in c.log("storage0")
+        or (CONTROL and ids(c.url()) == acked)
+    ),
+    20,
+)
 c.must("down")
 verdict(segments_with(LATER), f"{len(segments_with(LATER))} files have the later record")
