@@ -44,6 +44,11 @@ A random test on real processes found that. Now a forgetting spares a tag until 
 
 The release's date is the trim point that its primary knew, which all replicas agree on. The primary answers no append to the tag while the release is on its way, so no call with a later date has been told `duplicate`.
 
+## Open: a forgetting that overtakes a release
+A release logs the trim point at the primary's ruling, and not at its cut. If a forgetting is ordered between the two, readers still see the records after it, and yet it counts as the trim after the release.
+With a window of zero, a repeat then made a second record at once. Seed 344 beyond f found that, though no fault is needed, and `TheShortestWindow` has the story, which is expected to fail. CI leaves that seed out until the fix.
+The command's date is no lower than the point at its cut, but replicas that settle late compute other dates, and they must agree on whether a tag is new. So the cure is probably to log that exact point, as numberings do for records.
+
 ## Full disks
 For a while (5a143e87) a replica dropped its IDs once it had stayed full for 5 s, if the window had over a quarter as many IDs as the log had records. That assumed that the IDs had filled the disk.
 But one full node of three dropped 40 KB of IDs from a disk of 64 MiB, its peers were later rebuilt from it, and 440 repeats landed about 45 s after their trim (measured). So no disk ends the window now, and one that IDs have filled refuses appends until the window has passed.

@@ -8,8 +8,8 @@ using enum wire::HoldChange;
 
 class TheWindow : public Story {
  protected:
-  explicit TheWindow(const LogOptions& log = ClusterOptions().log)
-      : Story({.shards = 1, .id_window = kUsualWindow, .log = log, .network_repeats = false}) {}
+  explicit TheWindow(const LogOptions& log = ClusterOptions().log, Duration window = kUsualWindow)
+      : Story({.shards = 1, .id_window = window, .log = log, .network_repeats = false}) {}
 
   void trim_all(bool forget = false) { trim(append_many("filler", 1).back() + 1, forget); }
   void release(std::optional<SeqNum> before = {}) {
@@ -149,6 +149,27 @@ TEST_F(TheWindow, OfAReleaseOutlastsAForgettingThatOvertakesTheTagsNextHold) {
   network().release_held();
   ASSERT_TRUE(engine(0).await(holding).ok());
   EXPECT_EQ(engine(0).read(tag).error, ErrorCode::kTrimmed);
+  expect_taken("charge");
+}
+
+class TheShortestWindow : public TheWindow {
+ protected:
+  TheShortestWindow() : TheWindow(ClusterOptions().log, 0s) {}
+};
+
+// An open bug, so CTest expects it to fail.
+TEST_F(TheShortestWindow, DISABLED_OfAReleaseOutlastsAForgettingThatOvertakesIt) {
+  append(tag, "charge", {.hold = kHold});
+  trim_all();
+  const SeqNum tail = append_many("filler", 1).back();
+  const size_t slow = cluster.hold({.types = kEntries});
+  const Pending releasing = engine(0).start(Release{tag, {}, tail});
+  cluster.run_for(2ms);
+  trim(tail + 1, true);
+  ASSERT_FALSE(releasing->arrived);
+  network().remove_filter(slow);
+  network().release_held();
+  ASSERT_TRUE(engine(0).await(releasing).ok());
   expect_taken("charge");
 }
 
