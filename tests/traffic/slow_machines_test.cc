@@ -28,18 +28,23 @@ TEST(SlowMachines, SequencersThatAreShortOfPacketsCostTimeAndNoSteps) {
   EXPECT_THAT(run.cluster().evidence().problems(), testing::IsEmpty());
 }
 
+// One seed gives anything from 0.8 to 2.4 suspects, and a longer run stays near its seed's figure.
 TEST(SlowMachines, StallsAllOverTheClusterSendFewRequestsPastTheirGateways) {
-  ScaleRun run({.racks = 6,
-                .engines_in_rack = 1,
-                .storage_for_rack = 8,
-                .shards_for_rack = 8,
-                .steps_per_second_in_rack = 1500,
-                .stalls_per_second = 6});
-  run.run_for(200ms);
+  constexpr uint64_t kSeeds = 4;
   double suspects = 0;
-  for (int i = 0; i < 10; ++i) suspects += run.run_for(30ms).suspects / 10;
-  EXPECT_LT(suspects, 2);
-  EXPECT_THAT(run.cluster().evidence().problems(), testing::IsEmpty());
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    ScaleRun run({.seed = seed,
+                  .racks = 6,
+                  .engines_in_rack = 1,
+                  .storage_for_rack = 8,
+                  .shards_for_rack = 8,
+                  .steps_per_second_in_rack = 1500,
+                  .stalls_per_second = 6});
+    run.run_for(200ms);
+    for (int i = 0; i < 10; ++i) suspects += run.run_for(30ms).suspects / 10;
+    EXPECT_THAT(run.cluster().evidence().problems(), testing::IsEmpty()) << "seed " << seed;
+  }
+  EXPECT_LT(suspects / kSeeds, 2);
 }
 
 // Its round trip is 80 ms.
