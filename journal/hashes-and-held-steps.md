@@ -10,6 +10,19 @@ The load is the peak's at a ninth of its size, so that a shipment gets as many s
 bench/machine/measure.py --up "--cores 3" --bench "--warmup 12 --seconds 12 --trim 3 --threads 1 --functions 4000" "/" "/ --hold"
 ```
 
+## Each change's own gain
+These are three runs by turns. Each row builds on the one above it.
+
+| | not held | held |
+| --- | --- | --- |
+| 8bacca72 | 16.9, 18.3, 17.5 | |
+| `vzeroupper` (83e4364b), with the commits between | 14.7, 15.0, 14.2 | |
+| SHA-256 of one block (6c8fccab) | 14.4, 14.2, 14.2 | 45.7, 42.0, 47.9 |
+| later passes (9ce7bdcf) | | 19.6, 20.8, 19.7 |
+| admission's short path (61b236a1) | | 20.1, 18.3, 18.9, which is within the noise |
+
+An earlier held run of 6c8fccab took only 23.9, and the figures under "Holds" are from that one. Early passes probably feed on themselves: they slow the steps, so shipments live longer and more of them are copied.
+
 ## A missing instruction
 `secure_hash128` had 9.7% of the samples by itself, where SHA-256's rounds had 3.7%, and `memmove` had 12%. Nine tenths of the first lay on one `pxor` that followed a `memcpy`.
 g++ 12 emits no `vzeroupper` in XXH3's AVX2 path, so a block's checksum left the vectors' upper halves in use. An Intel processor then stalls at each switch between SSE code, which is ours, and AVX code, which is glibc's.
@@ -26,7 +39,7 @@ A step hashes about eight tags. The times are for a tag of 25 bytes, in a loop w
 | another library's SipHash-128 | not tried | It could save about 4% more (extrapolated). It needs a new dependency, a third version of keys, and a secret in snapshots and backups. The command line's lists of workflows also compute keys, and so would need the secret or a hash of their own. |
 
 ## Holds
-Holds added 10 µs, nearly all of it in the passes that copy records forward, and in their index jobs. The separate store was not the cause. The passes came too early.
+Holds added 10 µs or more, nearly all of it in the passes that copy records forward, and in their index jobs. The separate store was not the cause. The passes came too early.
 A released tag keeps its records until a trim passes its release. A pass waited for only a quarter of the kept log, while a shipment lives for up to 0.7 of it. So passes copied shipments that had
 ended already, and then rewrote the held file to drop them, and walked over their IDs in every later pass.
 
