@@ -22,3 +22,6 @@ The figures below were measured on a busy machine.
   after each change to a parser keeps that unlikely. One such run failed within seconds: a hold's entry could claim an end of zero, which no writer makes, and was written back shorter. The reader now refuses it.
 
 Work at idle priority can starve, so nothing in it may go by the wall clock. The simulator's limit for a seed that hangs now counts CPU time.
+
+## The result
+A whole run on 32 cores took 984 s where it had taken 1,830 to 1,980 (measured once, with a partly warm compiler cache). The builds ended at 245 s, lint at 662 s, and the tests and sanitized simulations at 810 s.

@@ -59,6 +59,21 @@ The aim of a tenth is **missed**. This is what holds still add, from one profile
 | looking for holds in admission and reads | 0.55 | |
 | indexing and flushing the events | 0.35 | |
 
+## At full size, on a quiet machine
+These are three runs by turns on 32 AMD cores, with `--cores 24`, 8 threads and 36,000 functions (measured). Each pair of rows had a machine of its own, so compare only within a pair.
+
+| | thousand steps/s | servers' µs a step | reads' p99, ms |
+| --- | --- | --- | --- |
+| not held, 0.3.0 | 1,004, 1,042, 1,103 | 11.5, 11.1, 10.4 | 19, 17, 17 |
+| not held, f5aee25f | 1,005, 926, 1,059 | 11.4, 12.3, 10.6 | 21, 21, 16 |
+| held, 0.3.0 | 434, 535, 608 | 22.3, 19.7, 16.8 | 38, 50, 40 |
+| held, f5aee25f | 389, 367, 410 | 21.2, 22.3, 22.5 | 229, 407, 243 |
+| held, 6e0f18f2 without the later passes | 519, 552, 525 | 20.2, 18.5, 19.5 | 166, 143, 166 |
+| held, 6e0f18f2 | 665, 655, 634 | 16.0, 16.2, 16.7 | 76, 83, 79 |
+
+So on this processor a step that isn't held is no cheaper than in 0.3.0. The later passes gain a quarter, and yet held runs are a quarter slower than 0.3.0's, with far slower reads at the tail.
+That loss hasn't been profiled. The window of request IDs is the first suspect, since these runs keep only 3 s of the log.
+
 ## Not built
 - **Links in rings.** All the code of links and pending appends has 3% of the samples, so rings could save half of that at most.
 - **Admission by the batch.** Rulings take 0.56 µs, of which half is the cache miss of the ID's lookup. That is prefetched by the group already.
