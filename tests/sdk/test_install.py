@@ -1,6 +1,8 @@
 """Each SDK installs outside the checkout, from a package and from a git URL, and then works."""
 
+import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -11,6 +13,8 @@ from pathlib import Path
 from conformance_cluster import ConformanceCluster
 from local_cluster import ROOT
 
+LICENSE = (ROOT / "LICENSE").read_text()
+VERSION = re.search(r"project\(metalog VERSION (\S+)", (ROOT / "CMakeLists.txt").read_text())[1]
 PYTHON_PROGRAM = """
 import importlib.resources, metalog
 assert importlib.resources.files(metalog).joinpath("py.typed").is_file()
@@ -41,7 +45,7 @@ class Install(unittest.TestCase):
         """So that uncommitted work is tested too, and nothing is built in the checkout."""
         copy = self.folder / "repository"
         shutil.copytree(ROOT / "clients", copy / "clients", ignore=shutil.ignore_patterns("dist", "build"))
-        for name in ("package.json", "package-lock.json", ".npmrc", ".gitignore"):
+        for name in ("package.json", "package-lock.json", ".npmrc", ".gitignore", "LICENSE", "README.md"):
             shutil.copy(ROOT / name, copy)
         self.run_in(copy, "git", "init", "-q")
         self.run_in(copy, "git", "add", ".")
@@ -60,6 +64,10 @@ class Install(unittest.TestCase):
             self.folder, python, "-m", "pip", "install", "--no-index", "--no-build-isolation", requirement
         )
         self.assertEqual(self.run_in(self.folder, python, "-c", PYTHON_PROGRAM), "42")
+        [info] = self.folder.glob("env/lib/*/site-packages/metalog-*.dist-info")
+        self.assertEqual(info.name, f"metalog-{VERSION}.dist-info")
+        self.assertEqual([path.read_text() for path in info.rglob("LICENSE")], [LICENSE])
+        self.assertIn("# Metalog", (info / "METADATA").read_text())
 
     def check_typescript(self, package):
         app = self.folder / "app"
@@ -68,6 +76,10 @@ class Install(unittest.TestCase):
         (app / "main.ts").write_text(TYPESCRIPT_PROGRAM)
         self.run_in(app, "npm", "install", "--prefer-offline", "--no-audit", package)
         self.assertEqual([path.name for path in app.glob("node_modules/[!.]*")], ["metalog"])
+        installed = app / "node_modules/metalog"
+        self.assertEqual(json.loads((installed / "package.json").read_text())["version"], VERSION)
+        self.assertEqual((installed / "LICENSE").read_text(), LICENSE)
+        self.assertIn("# Metalog", (installed / "README.md").read_text())
         options = [
             "--strict",
             "--module",
