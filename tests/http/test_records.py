@@ -172,11 +172,17 @@ class Records(unittest.TestCase):
             self.assert_refused(reply, 413, "too_large")
             self.assertIn(limit, reply[1]["message"])
 
+    def test_every_name_under_localhost_is_loopback(self):
+        for host in "localhost.", "app.LocalHost:80", "a.b.localhost.":
+            self.assertEqual(self.api.raw("GET", "/trace", None, {"Host": host})[0], 200, host)
+
     def test_a_web_page_can_not_append_or_read(self):
         for headers in (
             {"Origin": "http://a.example"},
             {"Sec-Fetch-Site": "cross-site"},
             {"Host": "a.example"},
+            {"Host": "notlocalhost"},
+            {"Host": "localhost.a.example"},
         ):
             for method in ("POST", "GET"):
                 self.assert_refused(

@@ -11,8 +11,10 @@ bool names_loopback(std::string_view host) {
   if (host.empty()) return true;
   const auto authority = boost::urls::parse_authority(host);
   if (!authority) return false;
-  return authority->host_type() != boost::urls::host_type::name ||
-         boost::iequals(authority->host(), "localhost");
+  if (authority->host_type() != boost::urls::host_type::name) return true;
+  // RFC 6761 reserves all names under localhost for loopback.
+  const std::string name = '.' + authority->host();
+  return boost::iends_with(name, ".localhost") || boost::iends_with(name, ".localhost.");
 }
 
 }  // namespace
