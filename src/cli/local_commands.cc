@@ -43,24 +43,31 @@ Result<LocalCluster> create(const std::string& dir, const ShapeFlags& given) {
 // Flags that an existing cluster would ignore are an error. Repeating those that made it is fine.
 Status check_same_shape(const Config& config, const ShapeFlags& given) {
   const ShapeFlags flags = given.for_one_machine(default_storage_nodes(config));
-  const auto differs = [&](const std::string& fact) {
+  const auto differs = [](const std::string& fact, const std::string& advice) {
     return Failure{text("the cluster exists already, with ", fact,
-                        ". Leave that flag out, choose another --dir, ", "or edit ", config.file)};
+                        ". Leave that flag out, or choose another --dir. ", advice)};
   };
   Config wanted = config;
   if (Status applied = flags.apply(wanted); !applied) return applied;
   for (const Setting& setting : settings()) {
     if (setting.get(wanted) == setting.get(config)) continue;
-    return differs(text(setting.key, " = ", setting.format(config)));
+    const bool fixed = setting.key == "cluster.shards" || setting.key == "cluster.f";
+    return differs(text(setting.key, " = ", setting.format(config)),
+                   fixed ? "That setting is fixed when a cluster is created"
+                         : text("To change the setting, edit ", config.file, ", and run `down` and `up`"));
   }
   for (const auto& [role, nodes] : flags.nodes) {
     if (nodes && *nodes != static_cast<int>(config.count(role))) {
-      return differs(text(config.count(role), ' ', name_of(role), " nodes"));
+      return differs(text(config.count(role), ' ', name_of(role), " nodes"),
+                     role == Role::kEngine ? text("To change the engines, edit ", config.file)
+                                           : "To add or remove nodes, use `metalog member`");
     }
   }
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::kSequencer && flags.loops.at(node.role).value_or(node.loops) != node.loops) {
-      return differs(text(int{node.loops}, " loops on ", node.name));
+      return differs(text(int{node.loops}, " loops on ", node.name),
+                     node.role == Role::kEngine ? text("To change an engine's loops, edit ", config.file)
+                                                : "To change a node's loops, use `metalog member replace`");
     }
   }
   return {};

@@ -252,7 +252,7 @@ void add_token_command(CLI::App& app) {
   command.add_flag("--admin", flags->rights.admin, "Trim, status and membership");
   command.add_flag("--all", flags->all, "Every right")->excludes(read, append, signal);
   command.add_option("--expires", flags->lifetime, "After this long, such as 12h or 30d. Default: never");
-  command.add_option("--tenant", flags->tenant, "Tokens with one name have one share of the cluster")
+  command.add_option("--tenant", flags->tenant, "Tokens with one name count as one tenant")
       ->type_name("NAME");
   on_run(command, [flags] { return print_token(*flags); });
 }

@@ -325,7 +325,9 @@ void add_workflow_commands(CLI::App& app) {
 
   add("show", "Print a workflow's state, what it waits for, its last error and its history", nullptr);
 
-  command = add("cancel", "Have a workflow start no further step, compensate, and end", cancel);
+  command =
+      add("cancel", "Interrupt a workflow's waits and cancellable steps, so that it compensates and ends",
+          cancel);
   command->add_option("--reason", arguments->reason, "For its error");
   command->add_flag("--force", arguments->force, "End it at once, without calling its function");
 }

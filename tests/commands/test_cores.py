@@ -43,7 +43,7 @@ class Cores(unittest.TestCase):
         cluster = self.up("--cores", "12")
         for flags in (["--cores", "12"], []):
             self.assertIn("Started 0", cluster.run("up", *flags))
-        for cores, complaint in {"32": "exists already", "0": "from 1 to 1024"}.items():
+        for cores, complaint in {"32": "is fixed when a cluster is created", "0": "from 1 to 1024"}.items():
             command = [METALOG, "up", "--cores", cores, "--dir", str(cluster.dir)]
             refused = subprocess.run(command, capture_output=True, text=True, check=False)
             self.assertNotEqual(refused.returncode, 0)
