@@ -12,6 +12,11 @@ groups:
         for: 15s
         labels: { severity: page }
         annotations: { summary: "Some shards take no appends." }
+      - alert: MetalogRetentionPaused
+        expr: max(metalog_retention_paused) == 1
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "No record ages while a shard is down, so the other shards' disks are filling." }
       - alert: MetalogDiskFull
         expr: metalog_log_full == 1
         labels: { severity: page }

@@ -68,6 +68,15 @@ class Trouble(OperatorCase):
         self.assertIn("NOT SERVING", self.do("status"))
         eventually("it shows", lambda: self.leaders_metric("shards_stalled") == 4)
 
+    def test_a_shard_that_is_down_pauses_the_retention_and_a_trim_still_works(self) -> None:
+        self.start_cluster("--storage", "2", "--f", "1", "--set", "retention.age=1h")
+        self.do("append", "parcel", "sent")
+        eventually("records age", lambda: self.leaders_metric("retention_paused") == 0)
+        self.stop(self.healthy_nodes()["storage0"], signal.SIGKILL)
+        eventually("they don't", lambda: self.leaders_metric("retention_paused") == 1)
+        self.do("trim", "--before", "2")
+        self.await_status("the trim shows", lambda status: status["trimmed_before"] == 2)
+
     def test_a_learner_is_no_part_of_a_majority(self) -> None:
         self.start_cluster()
         self.do("append", "parcel", "sent")

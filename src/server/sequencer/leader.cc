@@ -283,6 +283,9 @@ void Leader::describe(Health& health) const {
                std::ranges::count(shards, true, &wire::ShardStatus::under_replicated));
   health.gauge("shards_stalled", "Shards that can't take appends.",
                std::ranges::count_if(shards, [](const auto& shard) { return !shard.problem.empty(); }));
+  const Retention retention = raft_.tip().policy().retention;
+  health.gauge("retention_paused", "Whether a shard that is down keeps records from reaching retention.age.",
+               retention.age > 0s && first_shard_down(raft_.tip(), progress_));
   health.counter("shard_failovers_total", "Failed primaries replaced in this term.", failover_.count());
   quota_keeper_.describe(health);
 }
