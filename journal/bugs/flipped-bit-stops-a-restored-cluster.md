@@ -13,7 +13,7 @@ sequencers were restored. No data was lost, unless the operator believed that an
 restore, so damage leaves a later log or an empty one. They are ordinary checkpoints, and no format changes. It costs two syncs after each restore.
 
 **What remains:** A sequencer that stops during the first election, before those checkpoints are synced, and whose disk is damaged too, can still halt so (reasoned).
-[Monitoring](../../docs/monitoring.md#too-many-failures) now tells the operator to restore nothing, and to move that sequencer's folder aside. That remedy kept every record on real
+[Monitoring](../../docs/monitoring.md#no-sequencer-leads) now tells the operator to restore nothing, and to move that sequencer's folder aside. That remedy kept every record on real
 processes, after a flipped bit without the fix and after a sequencer was restored again, each with one sequencer restarted and with all.
 
 **Test:** The case of this name, also with `--alone`, and `FirstStartAfterARestore.LeavesNoFileThatDamageTurnsBackIntoTheRestore` in tests/backup/second_restore_test.cc.
