@@ -582,4 +582,4 @@ The same model's own changes are in [tests-under-stalls](tests-under-stalls.md#a
 | test | change | verdict |
 | --- | --- | --- |
 | `SlowMachines.StallsAllOver...` | Its limit of 2 applies to the mean of four seeds, and not to one. | The test was wrong: 2 of 12 seeds exceeded it, both before and after the changes under which it failed, with means of 1.53 and 1.58. Without the rules that it guards, the mean is 4.41 (all simulated). It doesn't notice the loss of the rule on late answers alone. A second model read the change. |
-| `sim_seeds_beyond_f` | Seed 344 is left out, and a story of its bug is expected to fail. | The test is right, and [the bug is open](window-of-request-ids.md#open-a-forgetting-that-overtakes-a-release). |
+| `sim_seeds_beyond_f` | Seed 344 was left out for a while, and a story of its bug was expected to fail. | The test was right. [The bug is fixed](window-of-request-ids.md#a-trim-that-overtakes-a-release), and the seed is back. |

@@ -42,12 +42,17 @@ A random test on real processes found that. Now a forgetting spares a tag until 
 - **Spare the tag until a forgetting's own point passes the release.** That needs no ID point with each forgetting. But a cluster that never forgets would keep every such hold in its held files for ever.
 - **Date the marker in the index.** Merges, rebuilds and backups would all have to carry the date.
 
-The release's date is the trim point that its primary knew, which all replicas agree on. The primary answers no append to the tag while the release is on its way, so no call with a later date has been told `duplicate`.
+## A trim that overtakes a release
+At first a release's date was the trim point at its primary's ruling, which is in the log. But readers see the records until the release's cut, and a trim that was ordered between the two counted as the trim after the release.
+The window was then short by the release's delay, and with a window of zero a repeat made a second record at once. Seed 344 beyond f found that, though no fault is needed.
 
-## Open: a forgetting that overtakes a release
-A release logs the trim point at the primary's ruling, and not at its cut. If a forgetting is ordered between the two, readers still see the records after it, and yet it counts as the trim after the release.
-With a window of zero, a repeat then made a second record at once. Seed 344 beyond f found that, though no fault is needed, and `TheShortestWindow` has the story, which is expected to fail. CI leaves that seed out until the fix.
-The command's date is no lower than the point at its cut, but replicas that settle late compute other dates, and they must agree on whether a tag is new. So the cure is probably to log that exact point, as numberings do for records.
+The date is now the trim point at the cut. Replicas must agree on whether a tag is new, also one that replays the log days later, and a release has no record whose numbering could carry the point.
+But a date is only ever compared with ID points, so two dates that no ID point separates are as good as equal. The metalog therefore keeps the shards' lengths at past trims, and drops a trim once no ID point, of a kept forgetting or still to come, lies between it and the next.
+That takes 8 bytes a shard for each of the window's 64 ticks and for each kept forgetting, or about 130 kB with 240 shards and a trim each second (calculated). These were rejected on paper:
+
+- **Log the point with the next record's numbering.** A late replica would have to read ahead, without bound on a shard that has only links, and the metalog would keep such a shard's points for ever.
+- **A second entry that dates the release.** A forgetting can overtake that one too, and a new primary would have to remember the undated releases.
+- **The leader begins a trim's window only when every primary knows of the trim.** One shard that is down would then stop every forgetting.
 
 ## Full disks
 For a while (5a143e87) a replica dropped its IDs once it had stayed full for 5 s, if the window had over a quarter as many IDs as the log had records. That assumed that the IDs had filled the disk.

@@ -115,7 +115,10 @@ void Watcher::apply(Bytes entry) {
   if (!change->only_cut) check_domains();
   record_new_trims();
   id_points_.try_emplace(state_.trims().forgotten_before(), state_.ids_before());
-  if (state_.trims().index == state_.index()) past_trims_[state_.tail()] = state_.trims();
+  if (state_.trims().index != state_.index()) return;
+  past_trims_[state_.tail()] = state_.trims();
+  for (ShardId shard = 0; shard < state_.shard_count(); ++shard)
+    trim_points_[{shard, state_.shard(shard).ordered.length}] = state_.trims().before;
 }
 
 void Watcher::note_proposals(const raft::AppendEntries& append) {

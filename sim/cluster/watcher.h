@@ -33,6 +33,12 @@ class Watcher {
   bool is_forgotten(Trims trims, SeqNum released_at, SeqNum marker, SeqNum next) const;
   // The trims that applied when this record was ordered.
   const Trims& trims_at(SeqNum seq) const { return std::prev(past_trims_.lower_bound(seq))->second; }
+  // The trim point when this entry was ordered.
+  SeqNum trim_point_at(ShardId shard, Offset entry) const {
+    const auto later = trim_points_.upper_bound({shard, entry});
+    return later == trim_points_.begin() || std::prev(later)->first.first != shard ? SeqNum(1)
+                                                                                   : std::prev(later)->second;
+  }
   // Every type of message that one node has sent another.
   const std::vector<uint8_t>& types_seen() const { return types_seen_; }
 
@@ -67,8 +73,9 @@ class Watcher {
   Evidence& evidence_;
   State state_;
   std::optional<Trims> recorded_trims_;
-  std::map<SeqNum, Trims> past_trims_{{SeqNum(), Trims()}};  // The last at each tail.
-  std::map<SeqNum, SeqNum> id_points_;                       // At each forgetting, by how far that reached.
+  std::map<SeqNum, Trims> past_trims_{{SeqNum(), Trims()}};   // The last at each tail.
+  std::map<SeqNum, SeqNum> id_points_;                        // At each forgetting, by how far that reached.
+  std::map<std::pair<ShardId, Offset>, SeqNum> trim_points_;  // From each offset on.
   std::vector<uint8_t> types_seen_;
   std::map<MetaIndex, uint64_t> hashes_;
   std::map<MetaIndex, std::string> unapplied_;

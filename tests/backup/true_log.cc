@@ -131,7 +131,8 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
       storage::Hold& hold = holds[tag];
       if (change == wire::HoldChange::kEnd) {
         hold.on_release(last);
-        hold.on_passed_end(ended_at, last);
+        const SeqNum then = cluster_.watcher().trim_point_at(id, Offset(&entry - before_cut.data()));
+        if (last < then) hold.on_passed_end(then, last);
       }
       if (change == wire::HoldChange::kGiveUp) given_up[tag] = std::max(given_up[tag], last);
       if (change == wire::HoldChange::kRelease) hold.on_release(seqs[next.value]);

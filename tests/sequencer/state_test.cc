@@ -199,6 +199,30 @@ TEST(State, AnIdleShardKeepsNoForgettings) {
   EXPECT_LT(state.trims().forgettings.size(), 10);
 }
 
+TEST(State, KeepsFewPastTrimsYetDatesEveryEntryOnTheRightSideOfEveryIdPoint) {
+  Random random(1);
+  State state = founded();
+  std::vector<SeqNum> dates;
+  for (uint64_t now_ms = 1000; now_ms < 30'000; now_ms += 10) {
+    ASSERT_TRUE(add(state, entry::Cut{1, {{0, 1}, {1, 2, 1, dates.empty() ? 0U : 1U}}}));
+    dates.push_back(state.trims().before);
+    const IdWindow& window = state.id_window();
+    const SeqNum aged = std::max(window.ids_before, window.trim_points.last_by(now_ms - 1000));
+    ASSERT_TRUE(random.chance(0.5) || dates.size() < 200 || add(state, entry::Trim{state.tail() - 190}));
+    ASSERT_TRUE(random.chance(0.9) || add(state, entry::WindowTick{now_ms, aged}));
+    ASSERT_TRUE(random.chance(0.97) || add(state, entry::Trim{{}, window.ids_before}));
+    ASSERT_LT(window.past_trims.size(), 40);
+    if (!random.chance(0.02)) continue;
+    state = *State::from_snapshot(state.snapshot());
+    for (size_t offset = 0; offset < dates.size(); ++offset) {
+      const SeqNum told = state.trim_point_of(0, Offset(offset));
+      ASSERT_GE(told, dates[offset]);
+      ASSERT_EQ(state.spared_before(told), state.spared_before(dates[offset]));
+      ASSERT_EQ(told < state.ids_before(), dates[offset] < state.ids_before());
+    }
+  }
+}
+
 TEST(Completions, AreKnownToBeMissingForWhatOlderVersionsOrdered) {
   State state = founded();
   ASSERT_TRUE(add(state, entry::Cut{1, {{0, 2, 2}}}));

@@ -11,11 +11,10 @@ inline State from_old_snapshot(const State& state, size_t more_bytes = 0) {
   std::vector<ShardLinks> links;
   links.reserve(state.shard_count());
   for (ShardId id = 0; id < state.shard_count(); ++id) links.push_back(state.shard(id).links);
-  const std::vector<Offset> lengths_at_trim(state.trims().before > SeqNum(1) ? state.shard_count() : 0);
   std::string content = state.snapshot();
   content.resize(content.size() - sizeof(uint64_t) - encoded_size(links) - sizeof(SeqNum) -
-                 sizeof(kTagHashVersion) - encoded_size(lengths_at_trim) - encoded_size(state.id_window()) -
-                 encoded_size(state.quotas()) - more_bytes);
+                 sizeof(kTagHashVersion) - encoded_size(std::vector<Offset>()) -
+                 encoded_size(state.id_window()) - encoded_size(state.quotas()) - more_bytes);
   return *State::from_snapshot(content + encoded(hash64(content)));
 }
 

@@ -6,7 +6,16 @@
 
 namespace metalog {
 
+// The shards' ordered lengths when the trim point moved on from `before`.
+struct PastTrim {
+  SeqNum before;
+  std::vector<Offset> lengths;
+};
+
 struct IdWindow {
+  // Also drops those that no longer matter.
+  void add_past_trim(PastTrim past);
+
   // The *ID point*: the trim point of at least one window ago. The IDs of the records that had gone by then
   // may be dropped, and no forgetting reaches further.
   SeqNum ids_before{1};
@@ -14,6 +23,9 @@ struct IdWindow {
   uint64_t led_ms = 0;   // A clock that runs only while a sequencer leads, as of the newest tick.
   Timeline trim_points;  // By that clock.
   std::vector<SeqNum> at_forgettings;  // The ID point at each of Trims::forgettings.
+  // These date the entries that have no record. A date is only ever compared with ID points, so of the trims
+  // that no ID point separates, only the last is kept.
+  std::vector<PastTrim> past_trims;
 };
 
 }  // namespace metalog

@@ -93,6 +93,7 @@ Lineage State::lineage() const {
 
 void State::stop_keeping_seq_ranges() {
   keeps_seq_ranges_ = false;
+  id_window_.past_trims = {};
   for (ShardState& shard : shards_) {
     shard.seq_ranges.clear();
     shard.links = {};
@@ -302,13 +303,28 @@ TrimPoint State::trim_point_of(ShardId id, Ordinal record) const {
   return {shard.ordered.records, trims_.before};
 }
 
+SeqNum State::trim_point_of(ShardId id, Offset entry) const {
+  CHECK(keeps_seq_ranges_);
+  const std::vector<PastTrim>& past = id_window_.past_trims;
+  const auto next =
+      std::ranges::upper_bound(past, entry, {}, [id](const PastTrim& trim) { return trim.lengths[id]; });
+  return next != past.end() ? next->before : trims_.before;
+}
+
+void State::note_past_trim() {
+  PastTrim past{trims_.before};
+  past.lengths.reserve(shards_.size());
+  for (const ShardState& shard : shards_) past.lengths.push_back(shard.ordered.length);
+  id_window_.add_past_trim(std::move(past));
+}
+
 bool State::take_in(const entry::Trim& trim) {
   const SeqNum before = std::max(trims_.before, trim.before);
   if (before > tail_ + 1 || trim.forget_before > before) return false;
+  if (before > trims_.before && keeps_seq_ranges_) note_past_trim();
   // A hold needs the forgettings of its cut, so they stay until its shard's log has them.
   SeqNum needed_from = before;
   for (ShardState& shard : shards_) {
-    if (before > trims_.before) shard.length_at_trim = shard.ordered.length;
     const Ordinal end = shard.ordered.records;
     // No cut of an idle shard comes to drop these, and they would keep every later forgetting.
     if (!shard.trim_points.empty() && shard.trim_points.back().end <= shard.ordered.numbered &&

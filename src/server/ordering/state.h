@@ -73,8 +73,6 @@ struct ShardState {
   // For those of the sequence ranges that a later trim has followed. A hold begins at the trim point of its
   // cut.
   std::vector<TrimPoint> trim_points;
-  Offset
-      length_at_trim;  // What was ordered when the trim point last moved. It dates entries without a record.
   ShardLinks links;
 };
 
@@ -178,6 +176,12 @@ class State {
   const Erasures& erasures() const { return erasures_; }
   // For an ordered record whose sequence range the shard still has.
   TrimPoint trim_point_of(ShardId id, Ordinal record) const;
+  // The trim point at the cut that ordered this entry, or a later one that no ID point separates from it.
+  SeqNum trim_point_of(ShardId id, Offset entry) const;
+  // What was ordered when the trim point last moved. Zero if only an old snapshot could have told.
+  Offset length_at_trim(ShardId id) const {
+    return id_window_.past_trims.empty() ? Offset() : id_window_.past_trims.back().lengths[id];
+  }
 
  private:
   struct Image;
@@ -205,6 +209,7 @@ class State {
   bool take_in(const entry::Upgrade& upgrade);
 
   bool trims_are_in_order() const;
+  void note_past_trim();
   bool fits(const entry::Cut& cut) const;
   void add_completions(const entry::Cut& cut);
   bool set_slots(const std::vector<ShardId>& pattern, size_t shard_count);

@@ -1,6 +1,6 @@
 // A snapshot is a State::Image, State::Additions, the packed erasures, a LinksImage, the version of the tags'
-// hash, each shard's length at the last trim, the IdWindow and the Quotas in the common encoding, and then a
-// u64 checksum.
+// hash, a list, the IdWindow and the Quotas in the common encoding, and then a u64 checksum. The list is
+// empty, except that in format 5 it has each shard's length at the last trim.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -88,10 +88,8 @@ std::string State::snapshot() const {
   Additions additions{served_ms_, policies_, incarnations_};
   additions.erasures = erasures_.image();
   LinksImage links{unlisted_through_};
-  std::vector<Offset> lengths_at_trim;
   for (const ShardState& shard : shards_) {
     links.shards.push_back(shard.links);
-    if (trims_.before > SeqNum(1)) lengths_at_trim.push_back(shard.length_at_trim);
     additions.trim_points.push_back(shard.trim_points);
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
                             shard.ordered, shard.epochs, pack_seq_ranges(shard.seq_ranges)});
@@ -99,7 +97,7 @@ std::string State::snapshot() const {
   const std::string version =
       version_ > kFirstClusterVersion ? encoded(VersionImage{.version = version_}) : "";
   const std::string content = version + encoded(image) + encoded(additions) + encoded(erasures_.packed()) +
-                              encoded(links) + encoded(tag_hash_version_) + encoded(lengths_at_trim) +
+                              encoded(links) + encoded(tag_hash_version_) + encoded(std::vector<Offset>()) +
                               encoded(id_window_) + encoded(quotas_);
   return content + encoded(hash64(content));
 }
@@ -129,6 +127,7 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   // Snapshots of the format 5 end here.
   IdWindow id_window{.ids_before = std::max(image->trims.forgotten_before(), SeqNum(1))};
   for (const Forgetting& old : image->trims.forgettings) id_window.at_forgettings.push_back(old.before);
+  if (!lengths_at_trim.empty()) id_window.past_trims = {{image->trims.before - 1, lengths_at_trim}};
   Quotas quotas;
   if (!rest.empty() && (!take(rest, id_window) || !take(rest, quotas) || !rest.empty())) return damaged;
   if (!std::ranges::is_sorted(quotas.accounts, {}, &QuotaAccount::tenant)) return damaged;
@@ -167,7 +166,9 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   if (!state.trims_are_in_order() || state.tail_ > SeqNum(uint64_t{1} << 63)) return damaged;
   additions->trim_points.resize(image->shards.size());
   links->shards.resize(image->shards.size());
-  lengths_at_trim.resize(image->shards.size());
+  for (const PastTrim& past : state.id_window_.past_trims) {
+    if (past.lengths.size() != image->shards.size() || past.before >= state.trims_.before) return damaged;
+  }
   for (ShardImage& shard : image->shards) {
     if (shard.ordered.numbered > shard.ordered.records) return damaged;
     state.shards_.push_back({.primary = shard.primary,
@@ -176,7 +177,6 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
                              .last_removal = shard.last_removal,
                              .ordered = shard.ordered,
                              .trim_points = std::move(additions->trim_points[state.shards_.size()]),
-                             .length_at_trim = lengths_at_trim[state.shards_.size()],
                              .links = std::move(links->shards[state.shards_.size()])});
     for (const EpochStart& start : shard.epochs) state.shards_.back().add_epoch(start);
     if (!unpack_seq_ranges(shard.seq_ranges, state.shards_.back())) return damaged;

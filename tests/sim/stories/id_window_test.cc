@@ -152,26 +152,45 @@ TEST_F(TheWindow, OfAReleaseOutlastsAForgettingThatOvertakesTheTagsNextHold) {
   expect_taken("charge");
 }
 
-class TheShortestWindow : public TheWindow {
+// The flag says whether a trim had passed the tag's record when its primary ruled on the release.
+class AnOvertakenRelease : public TheWindow, public testing::WithParamInterface<std::tuple<Duration, bool>> {
  protected:
-  TheShortestWindow() : TheWindow(ClusterOptions().log, 0s) {}
+  AnOvertakenRelease() : TheWindow(ClusterOptions().log, std::get<Duration>(GetParam())) {}
 };
 
-// An open bug, so CTest expects it to fail.
-TEST_F(TheShortestWindow, DISABLED_OfAReleaseOutlastsAForgettingThatOvertakesIt) {
+TEST_P(AnOvertakenRelease, BeginsItsWindowWithTheNextTrimOnEveryReplica) {
+  const auto [window, was_passed] = GetParam();
   append(tag, "charge", {.hold = kHold});
-  trim_all();
+  if (was_passed) trim_all();
   const SeqNum tail = append_many("filler", 1).back();
   const size_t slow = cluster.hold({.types = kEntries});
   const Pending releasing = engine(0).start(Release{tag, {}, tail});
   cluster.run_for(2ms);
-  trim(tail + 1, true);
+  ASSERT_TRUE(engine(0).insist(Trim{tail + 1, true}).ok());
   ASSERT_FALSE(releasing->arrived);
   network().remove_filter(slow);
   network().release_held();
   ASSERT_TRUE(engine(0).await(releasing).ok());
+  cluster.run_for(window + 1s);
+  ASSERT_EQ(cluster.state().trims().forgotten_before(), tail + 1);
   expect_taken("charge");
+
+  trim_all();
+  trim_all();
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    node->wipe();
+    node->boot();
+    ASSERT_TRUE(cluster.settle());
+  }
+  EXPECT_EQ(engine(0).read(tag).error, ErrorCode::kTrimmed);
+
+  trim_all(true);
+  const Answer anew = engine(0).append(tag, "charge", {.if_last = SeqNum()});
+  EXPECT_TRUE(anew.ok() && !anew.duplicate) << anew;
 }
+
+INSTANTIATE_TEST_SUITE_P(Ways, AnOvertakenRelease,
+                         testing::Combine(testing::Values<Duration>(0s, 2s), testing::Bool()));
 
 TEST_F(TheWindow, DoesNotEndForAGivenUpRecordWhileItsCallsDateIsCurrent) {
   append(tag, "charge", {.hold = kHold});

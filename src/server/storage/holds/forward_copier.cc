@@ -166,7 +166,7 @@ void ForwardCopier::tend_file() {
 bool ForwardCopier::log_has_reached_file() const {
   const SeqNum decided = holds_.points().decided;
   if (settled_trim_ >= decided) return true;
-  const Offset length_at_trim = replica_log_.ordering().length_at_trim;  // An old snapshot has none.
+  const Offset length_at_trim = context_.state().length_at_trim(replica_log_.shard());
   return context_.state().trims().before >= decided && length_at_trim != Offset() &&
          replica_log_.settled().length >= length_at_trim;
 }

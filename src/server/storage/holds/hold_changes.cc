@@ -64,13 +64,18 @@ void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range) {
     const SeqNum seq = seq_range->seq_of(change.record);
     may_hold(change.entry.change) ? settle_hold(change, seq) : holds_.add_release(change.entry.tag, seq);
   }
-  for (; !commands_.empty() && commands_.front().offset < end.length; commands_.pop_front()) {
-    const HoldEntry& command = commands_.front().entry;
-    const auto kind =
-        command.change == HoldChange::kEnd ? HoldCommand::Kind::kEnd : HoldCommand::Kind::kGiveUp;
-    holds_.add_command(command.tag, {kind, command.seq, command.point, command.ended_at},
-                       trim_point_of(commands_.front()), commands_.front().offset);
-  }
+  for (; !commands_.empty() && commands_.front().offset < end.length; commands_.pop_front())
+    settle_command(commands_.front());
+}
+
+// Readers see the records until the command's cut, so a trim that has overtaken it doesn't begin its window.
+void HoldChanges::settle_command(const Change& change) {
+  const HoldEntry& command = change.entry;
+  const auto kind = command.change == HoldChange::kEnd ? HoldCommand::Kind::kEnd : HoldCommand::Kind::kGiveUp;
+  const SeqNum cut_point = context_.state().trim_point_of(shard_, change.offset);
+  const bool begins_window = command.ended_at != SeqNum() && command.seq < cut_point;
+  holds_.add_command(command.tag, {kind, command.seq, command.point, begins_window ? cut_point : SeqNum()},
+                     cut_point, change.offset);
 }
 
 // A trim may come between the primary's ruling and the cut, and a reader may have seen it. So what counts is
@@ -94,15 +99,6 @@ void HoldChanges::settle_hold(Change& change, SeqNum seq) {
 SeqNum HoldChanges::trim_point_of(Ordinal record) const {
   const auto logged = std::ranges::upper_bound(logged_points_, record, {}, &TrimPoint::end);
   return (logged != logged_points_.end() ? *logged : context_.state().trim_point_of(shard_, record)).before;
-}
-
-// Only records' trim points are kept, and the next one's cut is no earlier than the command's. But it may be
-// later than the newest trim, which must free the command's IDs on a replica that settles it late, too.
-SeqNum HoldChanges::trim_point_of(const Change& command) const {
-  const State& state = context_.state();
-  const SeqNum next_records = trim_point_of(command.record);
-  if (command.offset >= state.shard(shard_).length_at_trim) return next_records;
-  return std::min(next_records, state.trims().before - 1);
 }
 
 Offset HoldChanges::first_command(const TagKey& tag, Offset end) const {

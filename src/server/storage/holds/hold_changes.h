@@ -46,10 +46,9 @@ class HoldChanges {
   std::span<const Forgetting> forgettings_after(SeqNum forgotten_before) const;
   void settle_some(const Extent& end, const SeqRange* seq_range);
   void settle_hold(Change& change, SeqNum seq);
+  void settle_command(const Change& change);
   // At its cut, or else the present one.
   SeqNum trim_point_of(Ordinal record) const;
-  // No lower than at its cut.
-  SeqNum trim_point_of(const Change& command) const;
 
   const Context& context_;
   const ShardId shard_;

@@ -119,12 +119,13 @@ Lookup HoldEvents::find(const TagKey& tag, SeqNum from, Commands& found) const {
   const auto append_values = [&](const TagKey& key, std::vector<SeqNum>& values) {
     lookup = std::max(lookup, append(commands_, key, from, unpack_value, values));
   };
-  append_values(keys.of(Filing::kEnd), found.ends);
-  append_values(keys.of(Filing::kPassedEnd), found.ends);
-  for (const Posting& end : postings_) {
-    if (end.time_ms == 0) continue;
-    found.ended_at = SeqNum(end.time_ms);
-    found.ended_last = unpack_value(end);
+  for (const Filing filing : {Filing::kEnd, Filing::kPassedEnd}) {
+    append_values(keys.of(filing), found.ends);
+    for (const Posting& end : postings_) {
+      if (end.time_ms == 0) continue;
+      found.ended_at = std::max(found.ended_at, SeqNum(end.time_ms));
+      found.ended_last = std::max(found.ended_last, unpack_value(end));
+    }
   }
   append_values(keys.of(Filing::kGiveUp), found.give_ups);
   append_values(old_end_key(tag), found.ends);

@@ -138,11 +138,7 @@ Ruling Admission::rule_on_end(const TagKey& tag, const Hold& hold, SeqNum last) 
   if (last < hold.newest()) return wait_for(history_.halt_for_bare_hold());
   if (may_gain_records(tag)) return wait_for_quiet(tag);
   const SeqNum point = context_.state().trims().before;
-  return {.hold = {.change = HoldChange::kEnd,
-                   .tag = tag,
-                   .seq = last,
-                   .point = point,
-                   .ended_at = last < point ? point : SeqNum()}};
+  return {.hold = {.change = HoldChange::kEnd, .tag = tag, .seq = last, .point = point, .ended_at = point}};
 }
 
 Ruling Admission::wait_for_quiet(const TagKey& tag) {

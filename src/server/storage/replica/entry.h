@@ -74,7 +74,8 @@ struct HoldEntry {
   // kHold: how far the newest forgetting reached that `point` takes into account.
   SeqNum known;
   wire::Holder holder{};  // Of a kHold.
-  SeqNum ended_at;        // As Hold::ended_at, if that matters: before a hold, and after a kEnd.
+  // A hold: the tag's Hold::ended_at. kEnd: `point`, or zero if a version up to 0.3.0 gave it no window.
+  SeqNum ended_at;
 };
 
 struct ForgettingEntry {

@@ -1,0 +1,29 @@
+#include "server/ordering/id_window.h"
+
+namespace metalog {
+namespace {
+
+// Whether a kept forgetting had an ID point in (after, upto], or a later one may have.
+bool has_id_point_in(const IdWindow& window, SeqNum after, SeqNum upto) {
+  if (window.ids_before <= after) {
+    const std::vector<Timeline::Point>& coming = window.trim_points.points;
+    const auto next = std::ranges::upper_bound(coming, after, {}, &Timeline::Point::tail);
+    return next != coming.end() && next->tail <= upto;
+  }
+  const auto next = std::ranges::upper_bound(window.at_forgettings, after);
+  return (next != window.at_forgettings.end() ? *next : window.ids_before) <= upto;
+}
+
+}  // namespace
+
+void IdWindow::add_past_trim(PastTrim past) {
+  past_trims.push_back(std::move(past));
+  std::vector<PastTrim> kept;
+  for (size_t i = 0; i < past_trims.size(); ++i) {
+    if (i + 1 == past_trims.size() || has_id_point_in(*this, past_trims[i].before, past_trims[i + 1].before))
+      kept.push_back(std::move(past_trims[i]));
+  }
+  past_trims = std::move(kept);
+}
+
+}  // namespace metalog
