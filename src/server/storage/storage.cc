@@ -114,6 +114,7 @@ class Storage final : public Actor, private Feed::Listener {
       if (tail_check_.poll()) scheduler_.wake_all();
       if (!log_->is_read_only() && std::exchange(has_given_up_, false)) remove_given_up(env_);
       poll_replicas();
+      if (held_disk_.has_orphans()) review_orphans();
       live_.poll();
       purger_.poll();
       checkpointer_.poll();
@@ -440,6 +441,13 @@ class Storage final : public Actor, private Feed::Listener {
     CHECK(registered_);  // Only then is the State newer than all that the disk has seen.
     drop_from_index(*index_, shard);
     log_->reset(shard, {});
+    context_.request_checkpoint();
+  }
+
+  // Only the index says which shard a held file is of, so each orphan waits for all of them.
+  void review_orphans() {
+    if (std::ranges::any_of(hosted_, &Replica::may_need_orphans, &Hosted::replica)) return;
+    held_disk_.give_up_orphans();
     context_.request_checkpoint();
   }
 

@@ -118,6 +118,68 @@ TEST_F(HeldRepair, NeedsNoRoomForASecondFile) {
   EXPECT_EQ(read_from(node, "held/50").records.size(), 1);
 }
 
+// The node is down, and will have to copy a peer's held file.
+struct OrphanedHeldFile : HeldRepair {
+  OrphanedHeldFile() {
+    hold_many(100);
+    copy_forward();
+    node.crash();
+    orphan = held_file_of(node.host());
+  }
+
+  static std::string held_file_of(Host& host) {
+    return host.disk().folder().files().lower_bound("held-")->first;
+  }
+  bool has_orphan() const { return node.disk().folder().files().contains(orphan); }
+  // A boot's scrub begins at the file's front, and takes seconds to get there.
+  void flip_at_the_ends_of_the_peers_files() {
+    for (const Node* peer : cluster.nodes(Role::kStorage)) {
+      if (peer == &node) continue;
+      const std::string name = held_file_of(peer->host());
+      peer->disk().flip_bit(name, peer->disk().folder().find(name)->size() - 1000);
+      peer->restart();
+    }
+    cluster.run_for(1s);
+  }
+  void expect_it_to_outlast_the_peers_damage() {
+    flip_at_the_ends_of_the_peers_files();
+    count_copies();
+    node.boot();
+    cluster.run_for(10s);
+    EXPECT_GT(held_pulls, 0);
+    EXPECT_FALSE(engine(0).erase({"held/7", cluster.state().tail()}));  // A purge brings a checkpoint.
+    cluster.run_for(5s);
+    EXPECT_TRUE(has_orphan());
+
+    flip_at_the_ends_of_the_peers_files();
+    ASSERT_TRUE(cluster.settle());
+    EXPECT_TRUE(cluster.run_until("the orphan to go", [&] { return !has_orphan(); }));
+    EXPECT_EQ(read_from(node, "held/50").records.size(), 1);
+  }
+
+  std::string orphan;
+};
+
+TEST_F(OrphanedHeldFile, OfALostIndexStaysUntilAPeerHasReadItsOwn) {
+  ASSERT_TRUE(node.disk().remove("index.manifest"));
+  expect_it_to_outlast_the_peers_damage();
+}
+
+TEST_F(OrphanedHeldFile, OfALaggardStaysUntilAPeerHasReadItsOwn) {
+  append_many(tag, 40, 20'000);
+  copy_forward();
+  expect_it_to_outlast_the_peers_damage();
+}
+
+TEST_F(OrphanedHeldFile, GivesItsRoomToTheCopy) {
+  ASSERT_TRUE(node.disk().remove("index.manifest"));
+  node.disk().options.capacity_bytes = node.disk().folder().used_bytes() + 2 * kMiB;
+  node.boot();
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_FALSE(has_orphan());
+  EXPECT_EQ(read_from(node, "held/50").records.size(), 1);
+}
+
 struct HeldRepairInAGrace : HeldRepair {
   HeldRepairInAGrace() : HeldRepair(1000) {}
 };

@@ -61,11 +61,20 @@ HeldDisk::HeldDisk(Env& env, uint64_t capacity_bytes) : env_(env), capacity_byte
     uint64_t number = 0;
     if (!name.starts_with(kPrefix)) continue;
     std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number);
-    if (name == held_file_name(number)) files_[number];
+    if (name != held_file_name(number)) continue;
+    files_[number];
+    add_orphan(number);
   }
 }
 
-void HeldDisk::track(const std::shared_ptr<const HeldFileState>& file) { files_[file->number] = file; }
+void HeldDisk::track(const std::shared_ptr<const HeldFileState>& file) {
+  files_[file->number] = file;
+  orphans_.erase(file->number);
+}
+
+void HeldDisk::add_orphan(uint64_t number) {
+  if (files_.contains(number)) orphans_.insert(number);
+}
 
 void HeldDisk::track_uncopied(const std::shared_ptr<const uint64_t>& bytes) {
   std::erase_if(uncopied_, [](const auto& tracked) { return tracked.expired(); });
@@ -161,12 +170,12 @@ bool HeldDisk::discard_front(const std::shared_ptr<HeldFileState>& file) {
 }
 
 bool HeldDisk::has_unused() const {
-  return std::ranges::any_of(files_, [](const auto& file) { return file.second.expired(); });
+  return std::ranges::any_of(files_, [this](const auto& file) { return is_unused(file.first); });
 }
 
 void HeldDisk::remove_unused(std::span<const uint64_t> checkpointed) {
   std::erase_if(files_, [&](const auto& file) {
-    if (!file.second.expired() || std::ranges::count(checkpointed, file.first) > 0) return false;
+    if (!is_unused(file.first) || std::ranges::count(checkpointed, file.first) > 0) return false;
     start_removal(file.first);
     return true;
   });

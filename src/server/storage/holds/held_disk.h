@@ -55,6 +55,12 @@ class HeldDisk {
   // True once all below the file's `begin_bytes` takes no room, for good. Until then, call it now and then.
   bool discard_front(const std::shared_ptr<HeldFileState>& file);
 
+  // An orphan is a file that its replica has lost without having a newer one. It may have the last sound copy
+  // of a record, so it doesn't count as unused. Every file is one from the boot until it is tracked.
+  void add_orphan(uint64_t number);
+  bool has_orphans() const { return !orphans_.empty(); }
+  void give_up_orphans() { orphans_.clear(); }
+
   bool has_unused() const;
   // Call it while no checkpoint is running, with the files that the last one names.
   void remove_unused(std::span<const uint64_t> checkpointed);
@@ -85,6 +91,7 @@ class HeldDisk {
   uint64_t used_bytes() const {
     return sum(&HeldFileState::size_bytes) - sum(&HeldFileState::discarded_bytes);
   }
+  bool is_unused(uint64_t number) const { return files_.at(number).expired() && !orphans_.contains(number); }
   void start_removal(uint64_t number);
   void start_load(const Range& range);
   void drop_loads();
@@ -93,6 +100,7 @@ class HeldDisk {
   Env& env_;
   const uint64_t capacity_bytes_;
   std::map<uint64_t, std::weak_ptr<const HeldFileState>> files_;
+  std::set<uint64_t> orphans_;
   std::set<uint64_t> removing_;
   std::set<uint64_t> stale_;
   std::vector<std::weak_ptr<const uint64_t>> uncopied_;

@@ -106,6 +106,14 @@ uint64_t Replica::lag() const {
   return context_.state().shard(shard_).ordered.length - parts_->replica_log.settled().length;
 }
 
+bool Replica::may_need_orphans() const {
+  if (unwritable_copies_ > 0) return false;
+  if (context_.checkpoints_done < markers_checkpoint_) return true;
+  const ReplicaLog& replica_log = parts_->replica_log;
+  return replica_log.holds().copied_forward() == SeqNum(1) &&
+         replica_log.through() + 1 < context_.state().trims().before;
+}
+
 size_t Replica::kept_outcomes() const { return parts_->replica_log.outcomes().size(); }
 
 size_t Replica::open_links() const { return parts_->replica_log.links().all().size(); }
@@ -193,6 +201,7 @@ void Replica::on_pulled(Address from, const Pulled& pulled) {
   }
   context_.env.log(Severity::kInfo, text("shard ", shard_, " starts again at offset ", base->extent.length,
                                          ": its peers have trimmed what it lacks"));
+  context_.held_disk.add_orphan(parts_->replica_log.holds().file().info().number);
   drop_from_index(context_.index, shard_);
   // What it has past the base may be the only sound copy.
   if (context_.log.span(shard_).end <= base->extent.length) context_.log.reset(shard_, {});
