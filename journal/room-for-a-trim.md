@@ -18,3 +18,17 @@ The log could also do this to itself: with many tags on each record, a checkpoin
 writes checkpoints sooner.
 
 A program that keeps writing while the trim runs can still take the ballast's room first. Then someone has to free space.
+
+## The ballast took the room of its own checkpoint
+A restore onto the smallest disk that it accepts sometimes never served: about one run in three of `restore-with-no-room-for-the-index` on a busy machine (measured, three runs).
+At the first start the whole log's postings were in no file yet, so the ballast grew to half of the free room, 4.3 MB, and the checkpoint no longer fitted in the other half.
+A simulated disk that takes 10 ms for each job shows it every time.
+
+| option | failures, over sizes of the index's table and speeds of the disk (simulated) |
+| --- | --- |
+| none | 5 of 15 |
+| empty the ballast while the index is congested | 3 of 15: a backlog short of congestion never reached the disk |
+| keep it empty until the backlog is written | 10 of 36, for the same reason |
+| the ballast is never larger than the reserve | 0 of 36. Chosen. |
+
+The first two patched the symptom. The ballast only makes the reserve proof against other programs, and whoever plans room, such as a restore, counts the reserve and no more.

@@ -39,8 +39,8 @@ TEST_F(RestoredSizedLog, FreesWhatItTrims) {
   EXPECT_LT(cluster.storage(0).host().metric("log_stored_bytes"), kSizeBytes * 13 / 10);
 }
 
-TEST(RestoredIndex, FitsOnTheSmallestDiskThatARestoreAccepts) {
-  Rig rig({.shards = 1, .index = {.table_postings = 2000}});
+void restore_many_tags_onto_the_smallest_disk(size_t table_postings, Duration disk_cost) {
+  Rig rig({.shards = 1, .index = {.table_postings = table_postings}});
   constexpr size_t kRecords = 1500;
   for (size_t i = 0; i < kRecords; ++i) {
     std::vector<std::string> also;
@@ -49,14 +49,22 @@ TEST(RestoredIndex, FitsOnTheSmallestDiskThatARestoreAccepts) {
   }
   rig.back_up();
   SimCluster restored(rig.same_shape());
-  for (uint64_t size_bytes = 400 * kKiB;; size_bytes += size_bytes / 10) {
+  for (uint64_t size_bytes = 400 * kKiB;; size_bytes += size_bytes / 20) {
     ASSERT_LT(size_bytes, 4 * kMiB);
     for (Host* host : restored.hosts(Role::kStorage)) host->disk().options.capacity_bytes = size_bytes;
     if (rig.restore(restored)) break;
   }
+  for (Host* host : restored.hosts(Role::kStorage)) host->disk().options.cost = disk_cost;
   ASSERT_TRUE(restored.settle()) << restored.unsettled();
   EXPECT_EQ(restored.engine(0).read(text(kRecords - 1, ".0")).records.size(), 1U);
 }
+
+TEST(RestoredIndex, FitsOnTheSmallestDiskThatARestoreAccepts) {
+  restore_many_tags_onto_the_smallest_disk(2000, {});
+}
+
+// Postings pile up behind a slow disk, and the ballast must not grow with them.
+TEST(RestoredIndex, LosesNoRoomToTheBallast) { restore_many_tags_onto_the_smallest_disk(6000, 10ms); }
 
 class FullCluster : public testing::Test, public Rig {
  protected:

@@ -76,7 +76,9 @@ void Checkpointer::keep_room() {
   ballast_released_ = trim_waits && (ballast_released_ || context_.log.full());
   if (ballast_released_) return context_.wake_at(ballast_.release());
   const uint64_t log_bytes = std::min(context_.log.stored_bytes() / 16, kMostUnwrittenLogBytes);
-  context_.wake_at(ballast_.grow_to(checkpoint_bytes(context_.index) + log_bytes));
+  // It stands in for the reserve. Any more, as for a backlog of postings, would be room that they need.
+  context_.wake_at(
+      ballast_.grow_to(checkpoint_bytes(context_.index) + log_bytes, context_.log.reserve_bytes()));
 }
 
 }  // namespace metalog::storage

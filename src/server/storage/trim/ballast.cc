@@ -9,10 +9,11 @@ constexpr Duration kJobGap = 100ms;
 
 }  // namespace
 
-Time Ballast::grow_to(uint64_t size_bytes) {
-  if (size_bytes_.value_or(0) >= size_bytes) return kNever;
+Time Ballast::grow_to(uint64_t size_bytes, uint64_t limit_bytes) {
+  if (size_bytes_.value_or(0) >= std::min(size_bytes, limit_bytes)) return kNever;
   // It takes half as much again, so that a need that keeps rising makes few jobs.
-  return start([goal = size_bytes + size_bytes / 2](Disk& disk, File& file) -> Result<uint64_t> {
+  const uint64_t goal = std::min(size_bytes + size_bytes / 2, limit_bytes);
+  return start([goal](Disk& disk, File& file) -> Result<uint64_t> {
     const Result<uint64_t> size = file.size();
     const Result<uint64_t> free = disk.free_bytes();
     if (!size || !free) return (size ? free : size).failure();

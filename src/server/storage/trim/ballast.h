@@ -16,7 +16,7 @@ class Ballast {
 
   // Call one of these every turn. Each returns when to call it again.
   // It takes no more than half of the room, and tries again later for the rest.
-  Time grow_to(uint64_t size_bytes);
+  Time grow_to(uint64_t size_bytes, uint64_t limit_bytes);
   Time release();
 
  private:
