@@ -40,9 +40,16 @@ If all lost power sooner, the cluster goes on, and only clients' marks tell (sim
 | Take a bad chunk of one sector for damage, since sectors don't tear. | It may never have been committed, so the sequencers would have to count such chunks together. A zeroed block would still pass. |
 | Keep the bad bytes aside. | Nothing can use them, and the cluster would go on all the same. |
 
+## Entries that continue only a loser's log
+Salvaged entries were offered only to a candidate whose log they continued. A story with five sequencers and two deposed leaders lost two committed entries that way (simulated): one sequencer had the first in its log,
+another had the second behind damage, and a third won with a stranded entry of a term between theirs.
+
+Refusing every candidate whose last term is below a salvaged entry's would block the election for ever after a torn write. Waiting until all have stood as candidates races with what they give each other.
+So a granted pre-vote now carries the sender's newest entries, from its log and its salvage. Once all have granted, the candidate looks among them for a chain from its own log to a later term, takes it, and stands again.
+That waits for nothing, and an election by voters ignores it.
+
 ## What is left
 - That last second.
-- Salvaged entries are offered only to a candidate. One that continues only the log of a sequencer who loses the election is dropped, unless some chunk shows that it was committed.
 - Failed reads at different places don't mend each other. Those sequencers wait, and destroy nothing.
 
 `tests/sequencer/damage_test.cc` has the stories.

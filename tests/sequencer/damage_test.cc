@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sequencer/rig.h"
+#include "server/sequencer/raft/messages.h"
 #include "support/seeds.h"
 
 namespace metalog::test {
@@ -154,6 +155,58 @@ TEST_F(DamageAndADeposedLeader, SalvagedEntriesReplaceItsOwn) {
   stop();
   flip_all();
   EXPECT_TRUE(go_on());
+}
+
+// Two have the first leader's last entry, and only the second leader has its own first. A third leader
+// commits the former, with one of its own. Each of the two then keeps a sound copy of only one of those.
+TEST(DamageAfterTwoDeposedLeaders, LosesNoEntryThatContinuesOnlyAnOlderLog) {
+  Damage damage(5, 2);
+  Rig& rig = damage.rig;
+  rig.world.run_for(200ms);
+  std::vector<Host*> rest = rig.followers();
+  const std::vector<Host*> two{&rig.leader(), rest.back()};
+  rest.pop_back();
+  const Host* candidate = nullptr;
+  bool is_elected = false;
+  bool drops_entries = false;
+  rig.world.network().add_filter([&](const Host& from, const Host&, const Message& message) {
+    const bool is_append = message.type == raft::AppendEntries::kType;
+    is_elected |= is_append && &from == candidate;
+    const bool drops =
+        is_append ? drops_entries : message.type == raft::VoteRequest::kType && &from != candidate;
+    return drops ? sim::Treatment::kDrop : sim::Treatment::kDeliver;
+  });
+  const auto elect = [&](const Host* host) {
+    candidate = host;
+    is_elected = false;
+    EXPECT_TRUE(rig.world.run_until([&] { return is_elected; }));
+    rig.world.run_for(10ms);
+  };
+  const size_t third = std::ranges::find(rig.sequencers, two[1]) - rig.sequencers.begin();
+  const size_t older_entry = damage.chunks_of(third);
+  rig.world.network().partition(two, rest);
+  rig.probe->send(two[0]->address(),
+                  wire::AdminRequest{1000, encoded(wire::Command(wire::TrimCommand{SeqNum(1)}))});
+  rig.world.run_for(10ms);
+  drops_entries = true;
+  elect(rest[0]);
+  rest[0]->power_loss();
+  rig.world.network().heal();
+  elect(two[1]);
+
+  std::vector<size_t> sound_chunks(rig.sequencers.size());
+  for (size_t i = 0; i < sound_chunks.size(); ++i) sound_chunks[i] = damage.chunks_of(i);
+  drops_entries = false;
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.highest_commit() >= damage.committed + 2; }));
+  damage.committed = rig.highest_commit();
+  damage.stop();
+  damage.flip(third, older_entry);
+  for (size_t i = 0; i < sound_chunks.size(); ++i) {
+    const size_t with_those_in_flight = damage.chunks_of(i) + 4;
+    for (size_t chunk = sound_chunks[i]; chunk < with_those_in_flight; ++chunk) damage.flip(i, chunk);
+  }
+  candidate = rest[0];
+  EXPECT_TRUE(damage.go_on());
 }
 
 }  // namespace

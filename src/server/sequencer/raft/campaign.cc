@@ -25,6 +25,27 @@ void Campaign::count(Address from, const VoteReply& reply) {
     if (ballot.from == from)
       ballot = {from, ballot.pre_vote_boot, reply.boot, true, reply.voter, reply.lineage.newest};
   }
+  for (const Bytes entry : reply.entries) {
+    if (entry.size() > kEntryHeaderBytes && !is_abridged(entry)) entries_.emplace(entry);
+  }
+}
+
+std::optional<Campaign::Branch> Campaign::later_branch(const Log& log) const {
+  for (auto last = entries_.begin(); last != entries_.end(); ++last) {
+    if (header_of(*last).term <= log.last_term()) continue;
+    std::deque<std::string> chain;
+    const auto precedes = [&](Bytes entry) {
+      return verify_entry(chain.front(), header_of(entry).hash).has_value();
+    };
+    for (auto first = last; first != entries_.end() && chain.size() < entries_.size();
+         first = std::ranges::find_if(entries_, precedes)) {
+      chain.push_front(*first);
+      for (MetaIndex previous = log.commit(); previous <= log.last(); ++previous) {
+        if (verify_entry(*first, log.hash_at(previous))) return Branch{previous, std::move(chain)};
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 bool Campaign::won_by_voters(Address self, const Log& log) const {

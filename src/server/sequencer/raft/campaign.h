@@ -5,6 +5,8 @@
 // those boots began, so whatever a learner has forgotten, some vote took it into account.
 #pragma once
 
+#include <set>
+
 #include "common/actor/env.h"
 #include "server/sequencer/raft/log.h"
 #include "server/sequencer/raft/messages.h"
@@ -28,6 +30,12 @@ class Campaign {
   bool won_by_voters(Address self, const Log& log) const;
   // The boots of all, if they all granted. Otherwise empty.
   std::vector<entry::Boot> won_by_all() const;
+  // Entries that came with the pre-votes, and lead from one of this log's to a later term than its last.
+  struct Branch {
+    MetaIndex previous;
+    std::deque<std::string> entries;
+  };
+  std::optional<Branch> later_branch(const Log& log) const;
 
  private:
   struct Ballot {
@@ -41,6 +49,7 @@ class Campaign {
 
   VoteRequest request_;
   std::vector<Ballot> ballots_;
+  std::set<std::string> entries_;
 };
 
 }  // namespace metalog::raft

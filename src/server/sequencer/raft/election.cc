@@ -64,6 +64,7 @@ void Raft::step_election() {
   const std::vector<entry::Boot> all = by_voters ? std::vector<entry::Boot>() : campaign_->won_by_all();
   if (by_voters || !all.empty()) {
     if (!request.pre) return take_office(all);
+    if (!by_voters && take_later_branch()) return;
     if (by_voters || has_consent()) begin_vote();
   }
   if (clock_.now() >= ask_at_) {
@@ -119,12 +120,27 @@ bool Raft::take_salvaged(const std::vector<Bytes>& entries) {
       previous = previous - 1;
     took |= log_.put(previous + 1, entry);
   }
-  if (!took) return false;
+  if (took) campaign_with_new_log();
+  return took;
+}
+
+// Damage may have spread a later leader's log over several sequencers, so that none could stand with it. Even
+// a voter may take it, since that leader had all that was committed in this log's terms.
+bool Raft::take_later_branch() {
+  const std::optional<Campaign::Branch> branch = campaign_->later_branch(log_);
+  if (!branch) return false;
+  enter_term(log_.term() + 1);  // Then no leader counts on the entries that it replaces.
+  MetaIndex index = branch->previous;
+  for (const std::string& entry : branch->entries) CHECK(log_.put(++index, entry));
+  campaign_with_new_log();
+  return true;
+}
+
+void Raft::campaign_with_new_log() {
   read_members();
   campaign_.reset();
   consent_.reset();
   campaign_at_ = clock_.now();
-  return true;
 }
 
 void Raft::begin_vote() {
@@ -146,7 +162,8 @@ void Raft::on_vote_request(Address from, const VoteRequest& request) {
   const bool up_to_date = no_older && sequel.empty() && !salvage.proves_loss(request.last, request.last_term);
   if (request.pre) {
     VoteReply reply = vote_reply(request, up_to_date && request.term > log_.term() && !has_leader());
-    reply.sequel = sequel.empty() ? salvage.rivals(request.last, request.last_term) : sequel;
+    if (!reply.granted)
+      reply.entries = sequel.empty() ? salvage.rivals(request.last, request.last_term) : sequel;
     env_.send(from, reply);
     // The asker can't win, and this one may.
     const bool undecided = !has_leader() && !campaign_ && following_;
@@ -168,12 +185,15 @@ void Raft::on_vote_request(Address from, const VoteRequest& request) {
 void Raft::on_vote_reply(Address from, const VoteReply& reply) {
   if (reply.asker != env_.boot || is_stranger(from, reply.lineage)) return;
   enter_term(reply.term);
-  if (campaign_ && campaign_->request().pre) take_salvaged(reply.sequel);
+  if (campaign_ && campaign_->request().pre && !reply.granted) take_salvaged(reply.entries);
   if (campaign_) campaign_->count(from, reply);
 }
 
 VoteReply Raft::vote_reply(const VoteRequest& request, bool granted) const {
-  return {log_.term(), request.boot, request.round, granted, voter_, env_.boot, log_.committed().lineage()};
+  VoteReply reply{
+      log_.term(), request.boot, request.round, granted, voter_, env_.boot, log_.committed().lineage()};
+  if (request.pre && granted) reply.entries = log_.newest_entries(request.lineage.newest);
+  return reply;
 }
 
 }  // namespace metalog::raft

@@ -54,6 +54,15 @@ void Log::add_to_salvage(Bytes bytes) {
   }
 }
 
+std::vector<Bytes> Log::newest_entries(MetaIndex after) const {
+  std::vector<Bytes> newest = salvage_.newest(after);
+  size_t size_bytes = 0;
+  for (MetaIndex index = last(); index > std::max(after, base_) && size_bytes < kEnoughSalvageBytes;
+       index = index - 1)
+    size_bytes += newest.emplace_back(at(index)).size();
+  return newest;
+}
+
 Status Log::replay(Bytes bytes) {
   const Failure unfit{"a chunk doesn't continue the metalog"};
   const std::optional<Body> body = decode<Body>(bytes);

@@ -26,6 +26,8 @@ class Log {
   // Once another sequencer is known to have all that is committed.
   void drop_salvage() { salvage_ = {}; }
   bool lacks_committed() const { return salvage_.proves_loss(last(), last_term()); }
+  // The last entries after this index, of the salvage and of the log, in any order.
+  std::vector<Bytes> newest_entries(MetaIndex after) const;
 
   Term term() const { return term_; }
   Term durable_term() const { return durable_.term; }

@@ -28,7 +28,9 @@ struct VoteReply {
   bool voter = false;
   BootId boot{};
   Lineage lineage;
-  std::vector<Bytes> sequel;  // Salvaged entries. The asker takes those that fit before it counts the vote.
+  // Of a pre-vote. If it is refused, salvaged entries for the asker's log. If it is granted, the newest
+  // entries of the sender's log and salvage, which may fit together with those of others.
+  std::vector<Bytes> entries;
 };
 
 // With no entries it is a heartbeat.

@@ -118,6 +118,8 @@ class Raft {
   void begin_vote();
   // Takes those that fit and make the log newer. False if none does.
   bool take_salvaged(const std::vector<Bytes>& entries);
+  bool take_later_branch();
+  void campaign_with_new_log();
   void on_vote_request(Address from, const VoteRequest& request);
   void on_vote_reply(Address from, const VoteReply& reply);
   VoteReply vote_reply(const VoteRequest& request, bool granted) const;

@@ -8,6 +8,8 @@
 
 namespace metalog::raft {
 
+inline constexpr size_t kEnoughSalvageBytes = 256 * kKiB;
+
 class Salvage {
  public:
   void add(MetaIndex index, Bytes entry) { entries_.emplace(index, entry); }
@@ -20,6 +22,8 @@ class Salvage {
   std::vector<Bytes> sequel(MetaIndex last, uint64_t last_hash) const;
   // Entries of later terms, in places that such a log has filled. Only its owner can tell if they fit.
   std::vector<Bytes> rivals(MetaIndex last, Term last_term) const;
+  // The last of those after this index, as many as suit one message.
+  std::vector<Bytes> newest(MetaIndex after) const;
 
  private:
   MetaIndex commit_;
