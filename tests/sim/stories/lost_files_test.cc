@@ -113,6 +113,24 @@ TEST_F(LostFiles, NorDoesItIfThePeersHaveFreedLess) {
   expect_on_every_replica(other_tag, {held});
 }
 
+// Its base lies past a release, which the peers' held files would reflect only after another trim.
+TEST_F(LostFiles, NorIfItsLastPassCameLaterThanThePeers) {
+  const std::string released = cluster.tag_on(cluster.options().shards - 1, "released");
+  const SeqNum last = append(released, "held", {.hold = wire::HoldChange::kHold});
+  cluster.run_for(100ms);
+  hosts[0]->crash();
+  trim(last + 1);
+  cluster.run_for(17s);
+  ASSERT_TRUE(engine(0).insist(Release{.tag = released, .upto = last}).ok());
+  hosts[0]->boot();
+  cluster.run_for(20s);
+  const SeqNum later = append(other_tag, "past the base");
+  cluster.run_for(100ms);
+  while_all_are_down([&] { hosts[0]->disk().set_aside("index.manifest"); });
+  ASSERT_TRUE(cluster.settle(30s));
+  expect_on_every_replica(other_tag, {held, later});
+}
+
 struct LostFilesOfNoCheckpoint : LostFiles {
   LostFilesOfNoCheckpoint() : LostFiles({.storage_nodes = 2, .index = {.table_postings = 4096}}) {}
 };

@@ -118,6 +118,7 @@ bool PeerService::serve(Address from, const PullHeld& pull) {
 }
 
 bool PeerService::serve(Address from, const PullMarkers& pull) {
+  if (role_of(from) == Role::kStorage) reclaimer_.note_peers_base(pull.base, pull.ids_upto);
   if (!keep_base(from, pull.base)) return true;
   reclaimer_.note_copying({false, pull.cursor.high}, false);
   PulledMarkers page{pull.shard, pull.base, pull.cursor, replica_log_.holds().copied_forward(), pull.cursor};

@@ -30,12 +30,18 @@ Reclaimer::Reclaimer(Context& context, ReplicaLog& replica_log,
 void Reclaimer::adopt(const TruncationPoint& truncation_point) {
   if (truncation_point.extent.length <= base().extent.length) return;
   if (truncation_point.extent.length > replica_log_.truncation_point().extent.length) return;
-  peers_base_ = truncation_point;
+  note_peers_base(truncation_point.extent.length, truncation_point.max_seq);
   // Its max_seq bounds all that lies before it, too.
   const auto later = std::ranges::upper_bound(truncation_points_, truncation_point.extent.length, {},
                                               [](const TruncationPoint& own) { return own.extent.length; });
   truncation_points_.insert(truncation_points_.erase(truncation_points_.begin() + 1, later),
                             truncation_point);
+}
+
+void Reclaimer::note_peers_base(Offset length, SeqNum max_seq) {
+  if (length <= base().extent.length || length > replica_log_.truncation_point().extent.length) return;
+  peers_base_ = length;
+  peers_max_seq_ = max_seq;
 }
 
 SeqNum Reclaimer::trimmed_from(Offset end) const {
@@ -86,7 +92,7 @@ void Reclaimer::reclaim(const TruncationPoint& closed) {
   // The peer's pass may have come later, and freed entries that no trim point tells apart.
   if (const SeqNum freed = freed_by_a_peer();
       freed != SeqNum() && freed <= replica_log_.holds().copied_forward())
-    forward_copier_.reflect(peers_base_.extent.length);
+    forward_copier_.reflect(peers_base_);
   tell_index();
 }
 
@@ -120,7 +126,7 @@ void Reclaimer::copy_forward(const TruncationPoint& closed) {
 
 // A bad block below a peer's base can't be repaired, and the replica is damaged until its own base is there.
 SeqNum Reclaimer::freed_by_a_peer() const {
-  return peers_base_.extent.length > base().extent.length ? peers_base_.max_seq + 1 : SeqNum();
+  return peers_base_ > base().extent.length ? peers_max_seq_ + 1 : SeqNum();
 }
 
 void Reclaimer::tell_index() {

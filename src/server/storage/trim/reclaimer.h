@@ -24,6 +24,9 @@ class Reclaimer {
 
   // A peer's base is a truncation point of this log too.
   void adopt(const TruncationPoint& truncation_point);
+  // A peer has freed the log below `length`, which had no record above `max_seq`. The held file is brought up
+  // to there, with or without another trim.
+  void note_peers_base(Offset length, SeqNum max_seq);
   // Deletes nothing for a while, since a peer is copying the markers that go with its present base.
   void hold();
   // Whether the log has grown by much since the last `poll`. Otherwise that can wait for the next heartbeat.
@@ -71,7 +74,8 @@ class Reclaimer {
   Offset next_length_;
   uint64_t next_logged_bytes_ = 0;
   std::vector<TruncationPoint> truncation_points_;
-  TruncationPoint peers_base_{};  // The last that was adopted.
+  Offset peers_base_;  // The last that was noted.
+  SeqNum peers_max_seq_;
   ForwardCopier forward_copier_;
   uint64_t settled_at_ = 0;  // The position in the loop's log of the newest settled batch,
   uint64_t spaced_at_ = 0;   // and what that was when a truncation point was last kept for good.
