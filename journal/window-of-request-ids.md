@@ -47,6 +47,7 @@ At first a release's date was the trim point at its primary's ruling, which is i
 The window was then short by the release's delay, and with a window of zero a repeat made a second record at once. Seed 344 beyond f found that, though no fault is needed.
 
 The date is now the trim point at the cut. Replicas must agree on whether a tag is new, also one that replays the log days later, and a release has no record whose numbering could carry the point.
+When each replica dated a release by itself, a late one used the next trim point, and one random run in 2,500 refused a free ID of a forgotten tag: a debugger showed the date 118 for a release at 117.
 But a date is only ever compared with ID points, so two dates that no ID point separates are as good as equal. The metalog therefore keeps the shards' lengths at past trims, and drops a trim once no ID point, of a kept forgetting or still to come, lies between it and the next.
 That takes 8 bytes a shard for each of the window's 64 ticks and for each kept forgetting, or about 130 kB with 240 shards and a trim each second (calculated). These were rejected on paper:
 

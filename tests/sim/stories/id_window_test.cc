@@ -135,6 +135,23 @@ TEST_P(ALateRelease, LeavesItsTagRememberedUntilItsIdsAreFree) {
 
 INSTANTIATE_TEST_SUITE_P(Ways, ALateRelease, testing::Combine(testing::Bool(), testing::Bool()));
 
+// The replica that was down can tell only that the release came before the later trim point.
+TEST_F(TheWindow, OfAReleaseEndsAsSoonOnAReplicaThatLearnedOfItLate) {
+  append(tag, "charge", {.hold = kHold});
+  append("another", "keeps the log", {.hold = kHold});
+  trim_all();
+  make_primary(0, cluster.storage(0));
+  cluster.storage(1).crash();
+  release();
+  trim_all();
+  cluster.storage(1).boot();
+  ASSERT_TRUE(cluster.settle());
+  make_primary(0, cluster.storage(1));
+  trim(cluster.state().trims().before, true);
+  const Answer anew = engine(0).call(dated("charge"));
+  EXPECT_TRUE(anew.ok() && !anew.duplicate) << anew;
+}
+
 TEST_F(TheWindow, OfAReleaseOutlastsAForgettingThatOvertakesTheTagsNextHold) {
   append(tag, "charge", {.hold = kHold});
   trim_all();
