@@ -42,7 +42,7 @@ sanitize-simulated: sanitized-programs
 sanitize-real: sanitized-programs test-packages typescript
 	$(CTEST) --test-dir build-sanitize -LE '^simulated$$'
 
-# Runs each of tests/fuzz for FUZZ_SECONDS, with libFuzzer and the sanitizers.
+# Runs each of tests/fuzz for FUZZ_SECONDS, with libFuzzer and the sanitizers. `fixed` repeats the short run of CI.
 fuzz: build-sanitize/build.ninja
 	ninja -C build-sanitize -j$(JOBS) fuzzers
 	JOBS=$(JOBS) tests/fuzz/run $(FUZZ_SECONDS)

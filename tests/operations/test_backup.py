@@ -113,7 +113,9 @@ class Backup(OperatorCase):
         *others, last = self.cluster.dir.glob("storage*/replaced-1")
         for folder in others:
             shutil.rmtree(folder)
-        self.assertIn("replaced-", self.refusal("erase", "person", "--wait", "--timeout", "1"))
+        eventually(
+            "it says why", lambda: "replaced-" in self.refusal("erase", "person", "--wait", "--timeout=1")
+        )
         self.assertTrue(files_with(last, b"1 High Street"))
         shutil.rmtree(last)
         self.do("erase", "person", "--wait")

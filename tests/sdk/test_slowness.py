@@ -19,6 +19,9 @@ from test_conformance import COMMANDS, Driver
 
 MEBIBYTE = "x" * 2**20
 REAL_LOOKUP = socket.getaddrinfo
+# Only the ratios matter. A stall that outlasts the silence limit rightly fails a call.
+SILENCE_S, TIMEOUT_S, BLOCKED_S, MEBIBYTE_S = 5, 10, 15, 20
+LIMITS = {"silence_limit": SILENCE_S, "timeout": TIMEOUT_S}
 
 
 def open_descriptors():
@@ -26,7 +29,7 @@ def open_descriptors():
 
 
 class SlowLink:
-    """A proxy that takes 4 s over a mebibyte, each way. It takes bytes in at once, as a tunnel does."""
+    """A proxy that is slow each way. It takes bytes in at once, as a tunnel does."""
 
     def __init__(self, port):
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -52,7 +55,9 @@ class SlowLink:
     def _copy(source, sink):
         with ThreadPoolExecutor(1) as wire:
             while data := source.recv(4096):
-                wire.submit(lambda data=data: (time.sleep(len(data) * 4 / 2**20), sink.sendall(data)))
+                wire.submit(
+                    lambda data=data: (time.sleep(len(data) * MEBIBYTE_S / 2**20), sink.sendall(data))
+                )
         sink.shutdown(socket.SHUT_WR)
 
 
@@ -77,14 +82,16 @@ class Slowness(unittest.TestCase):
 
     def test_a_long_append_is_sent_once(self):
         call = {"do": "append", "tag": "up", "data": MEBIBYTE}
-        results, _ = self.through_slow_link(call, {"retry": False, "timeout": 60}, "append", "up")
+        results, _ = self.through_slow_link(
+            call, LIMITS | {"retry": False, "timeout": 300}, "append", "up", "--timeout=50"
+        )
         self.assertEqual([result.get("duplicate", result) for result in results], [False] * 3)
 
     def test_a_long_read_outlasts_the_timeout_while_its_page_arrives(self):
         with metalog.Client(self.endpoint) as client:
             client.append("down", MEBIBYTE)
         call = {"do": "records", "tag": "down"}
-        results, output = self.through_slow_link(call, {"timeout": 2}, "read", "down", "--timeout", "2")
+        results, output = self.through_slow_link(call, LIMITS, "read", "down", f"--timeout={TIMEOUT_S}")
         self.assertEqual([str(result).count(MEBIBYTE) for result in [*results, output]], [1] * 4)
 
     def test_a_single_read_keeps_its_timeout(self):
@@ -97,11 +104,11 @@ class Slowness(unittest.TestCase):
         async def block(client):
             calls = asyncio.gather(client.append("blocked", ""), client.read("quiet", wait=1))
             await asyncio.sleep(0)
-            time.sleep(3)
+            time.sleep(BLOCKED_S)
             async with client:
                 return await calls
 
-        appended, page = asyncio.run(block(metalog.AsyncClient(self.endpoint, timeout=2, retry=False)))
+        appended, page = asyncio.run(block(metalog.AsyncClient(self.endpoint, **LIMITS, retry=False)))
         self.assertEqual((appended.duplicate, page.records), (False, []))
 
     def test_a_call_times_out_on_a_loop_that_is_always_busy(self):

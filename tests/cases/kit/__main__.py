@@ -1,12 +1,14 @@
 """Runs one script, inside the namespaces that run.py has made, and exits with its verdict."""
 
+import contextlib
 import os
+import random
 import runpy
 import signal
 import sys
 import traceback
 
-from kit.case import SetupFailed, cleanups
+from kit.case import SetupFailed, cleanups, option
 
 SETUP_FAILED = 2
 
@@ -18,6 +20,7 @@ def give_up(*_):
 def main():
     signal.signal(signal.SIGTERM, give_up)
     del sys.argv[0]
+    random.seed(option("--seed", 1))
     try:
         runpy.run_path(sys.argv[0], run_name="__main__")
         raise SetupFailed("it gave no verdict")
@@ -29,7 +32,9 @@ def main():
         return SETUP_FAILED
     finally:
         while cleanups:
-            cleanups.pop()()
+            # An error here would end Python with 1, which means that the bug showed.
+            with contextlib.suppress(BaseException):
+                cleanups.pop()()
 
 
 status = main()

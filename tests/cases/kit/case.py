@@ -14,6 +14,8 @@ PYTHON_SDK = os.path.abspath("clients/python/src")
 TS_SDK = os.path.abspath("clients/typescript/dist/index.js")
 CONTROL = "--control" in sys.argv
 MIB = 1 << 20
+# The kit outwaits the product's own timeouts. This only keeps a broken case from hanging.
+PATIENCE_S = 60
 
 cleanups = []
 _given_ports = set()
@@ -52,6 +54,24 @@ def until(test, seconds=15, gap=0.1):
     while not (value := test()) and time.monotonic() < end:
         time.sleep(gap)
     return value
+
+
+class Stopwatch:
+    """For a question that makes sense only if the case has been quick. It starts when it is made."""
+
+    def __init__(self):
+        self._seconds = 0
+        self.resume()
+
+    def pause(self):
+        self._seconds += time.monotonic() - self._since
+
+    def resume(self):
+        self._since = time.monotonic()
+
+    def given_under(self, seconds):
+        taken = self._seconds + time.monotonic() - self._since
+        given(taken < seconds, f"the machine is too slow: {taken:.1f} s have passed, of {seconds}")
 
 
 def later(action):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import re
 import signal
 import time
@@ -29,7 +30,7 @@ def append(url, prefix, count, size=20, seconds=20):
 
 def ids(url):
     """The IDs of the whole log, or None if it can't be read."""
-    engine, found, after = Engine(url, timeout=4), [], 0
+    engine, found, after = Engine(url), [], 0
     while True:
         status, page = engine.get(after=after)
         if status != 200:
@@ -93,13 +94,10 @@ class Hosts:
             cwd=folder,
             input="\n".join(lines).encode() + b"\n",
         )
-        if like:
-            text = re.sub(
-                r"(?m)^id = .*",
-                re.search(r"(?m)^id = .*", Path(like.file).read_text())[0],
-                Path(self.file).read_text(),
-            )
-            Path(self.file).write_text(text)
+        # The ID decides each tag's shard, so it comes from the case's seed.
+        self.id = like.id if like else random.randbytes(8).hex()
+        file = Path(self.file)
+        file.write_text(re.sub(r"(?m)^id = .*", f'id = "{self.id}"', file.read_text()))
         self.nodes = {n["name"]: n for n in nodes_of(self.file)}
 
     def on(self, *hosts, data=False):

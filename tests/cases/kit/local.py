@@ -16,13 +16,13 @@ from urllib.parse import urlencode, urlsplit
 
 import metalog
 
-from kit.case import BIN, given
+from kit.case import BIN, PATIENCE_S, given
 
 
 class Engine:
     """One HTTP connection. A request that gets no answer returns status 0."""
 
-    def __init__(self, url, timeout=5):
+    def __init__(self, url, timeout=PATIENCE_S):
         self.conn = http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout)
 
     def call(self, method, path, body=None, headers=None, **query):

@@ -132,7 +132,7 @@ class Nodes:
 
     def ids(self, tag, after=0, engine="engine0"):
         """The IDs of a tag's records, or None if they can't be read."""
-        found, engine = [], self.engine(engine, 4)
+        found, engine = [], self.engine(engine)
         while True:
             status, page = engine.get(tag=tag, after=after)
             if status != 200:

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import random
 import resource
 import shutil
 import signal
@@ -12,7 +13,7 @@ import tempfile
 import time
 from urllib.parse import urlencode
 
-from kit.case import BIN, free_port, given, until
+from kit.case import BIN, PATIENCE_S, free_port, given, until
 
 
 class Node:
@@ -54,7 +55,7 @@ class Node:
         with open(f"/proc/{self.process.pid}/status") as status:
             return next(int(line.split()[1]) // 1024 for line in status if line.startswith(field))
 
-    def http(self, token=None, timeout=10):
+    def http(self, token=None, timeout=PATIENCE_S):
         return Http(self.http_port, token, timeout)
 
     def healthy(self):
@@ -96,7 +97,7 @@ class SecuredCluster:
         self.engine_loops = engine_loops
         self.settings = {"storage.segment": "8MiB", **(settings or {})}
         self.id, self.open_files, self.secret, self.wait = (
-            cluster_id or os.urandom(8).hex(),
+            cluster_id or random.randbytes(8).hex(),
             open_files,
             secret,
             wait,
@@ -210,7 +211,7 @@ class SecuredCluster:
 class Http:
     """One connection. A request that gets no answer returns status 0."""
 
-    def __init__(self, port, token=None, timeout=10):
+    def __init__(self, port, token=None, timeout=PATIENCE_S):
         self.conn = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
         self.headers, self.last_headers = {"Authorization": "Bearer " + token} if token else {}, {}
 

@@ -8,7 +8,7 @@ import time
 
 import metalog
 from kit.callers import ids_of, send_all
-from kit.case import CONTROL, given, verdict
+from kit.case import CONTROL, Stopwatch, given, verdict
 from kit.local import Cluster, client_of
 from metalog import request
 
@@ -18,8 +18,10 @@ AGE = 6
 def case():
     with Cluster(storage=5, set=f"retention.age={AGE}s") as c, client_of(c) as log:
         tags = [f"shipment/{n}" for n in range(64)]
+        age = Stopwatch()
         send_all(log, (request.append(tag, b"reserved", id="reserve") for tag in tags))
         c.kill(*c.nodes("storage")[: 4 if CONTROL else 2])
+        age.pause()
         time.sleep(1.5)
         results = log.gather(request.append(tag, b"", id="probe", if_last=0, timeout=1) for tag in tags)
         down = [tag for tag, r in zip(tags, results, strict=False) if not isinstance(r, metalog.Conflict)]
@@ -29,8 +31,10 @@ def case():
             if status["serving"]:
                 return True, "status says that the cluster serves, so its records may age"
             time.sleep(1)
+        age.resume()
         c.run("up")
         lost = [tag for tag in down if ids_of(log, tag) == "trimmed"]
+        age.given_under(AGE / 2)
         return not lost, (
             f"status said serving=false throughout ({status['problems'][0]}), and afterwards {len(lost)} "
             f"of the {len(down)} tags of "

@@ -9,7 +9,7 @@ import time
 
 import metalog
 from kit.callers import ids_of, send_all
-from kit.case import CONTROL, given, verdict
+from kit.case import CONTROL, Stopwatch, given, verdict
 from kit.local import Cluster, client_of
 from metalog import request
 
@@ -31,15 +31,18 @@ def case():
             for n in c.nodes()
             if n["role"] in ("storage", "sequencer" if CONTROL else "")
         ]
+        age = Stopwatch()
         send_all(log, (request.append(tag, b"reserved", id="reserve") for tag in tags))
         for port in ports:
             ip(f"rule add pref 10 ipproto tcp dport {port} blackhole")
+        age.pause()
         began, served = time.monotonic(), 0
         while time.monotonic() - began < AGE + 4:
             calls = [request.read(tag, timeout=1) for tag in tags] + [
                 request.append(tag + "/probe", b"", timeout=1) for tag in tags
             ]
             served += sum(not isinstance(r, Exception) for r in log.gather(calls))
+        age.resume()
         for _ in ports:
             ip("rule del pref 10")
         given(served == 0, f"{served} calls succeeded in the outage")
@@ -48,6 +51,7 @@ def case():
                 break
         given(seen != "unavailable", "the cluster didn't come back")
         lost = sum(isinstance(r, metalog.Trimmed) for r in log.gather(request.read(tag) for tag in tags))
+        age.given_under(AGE / 2)
         return (
             not lost,
             f"no read or append succeeded for {AGE + 4} s, and afterwards {lost} of {len(tags)} tags are "

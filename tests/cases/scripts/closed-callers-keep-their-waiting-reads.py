@@ -7,7 +7,7 @@ reads in flight at the end, and the tenant's next blocking read is served. In th
 import socket
 import time
 
-from kit.case import CONTROL, verdict
+from kit.case import CONTROL, until, verdict
 from kit.secured import SecuredCluster, raw_get
 
 
@@ -23,9 +23,10 @@ def main():
             staying += callers[:stay]
             for caller in callers[stay:]:
                 caller.close()
-        time.sleep(3)
+        time.sleep(3)  # For the last of them to arrive.
+        until(lambda: c.engine.metric("engine_reads_in_flight") < 2 * len(staying))
         calls, reads = c.engine.metric("http_calls"), c.engine.metric("engine_reads_in_flight")
-        status = c.engine.http(token).call("GET", "/v1/records", tag="a/next", wait=0.2, timeout=3)[0]
+        status = c.engine.http(token).call("GET", "/v1/records", tag="a/next", wait=0.2)[0]
         return reads < 2 * len(staying) and status == 200, (
             f"{len(staying)} callers are left and {calls:.0f} calls are open, and the engine has "
             f"{reads:.0f} reads in flight; the next blocking read got {status}"

@@ -20,7 +20,6 @@ async function ship(context) {
   await context.step("charge", (key) => bank("charge", key, context.id), { cancellable: true });
 }
 """
-TIMEOUT_S = 6
 first_calls = {}  # By workflow: "its run has failed" and "it is cancelled".
 
 
@@ -31,13 +30,12 @@ class Cold(World):
         time.sleep(0.1 if CONTROL else 1.2)
         answer = World._balance(self, headers, body)
         events[0].set()
-        events[1].wait(TIMEOUT_S)
+        events[1].wait()
         return answer
 
 
-with Cold(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
+with Cold() as w:
     findings = []
-    time.sleep(TIMEOUT_S + 3)  # For one timeout after its start, a dispatcher suspects twins anyway.
     for sdk in sdks("py", "aio", "ts"):
         w.serve(sdk, TS if sdk == "ts" else PYTHON)
         id = f"{sdk}/ship/1"

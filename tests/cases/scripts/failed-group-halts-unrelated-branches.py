@@ -1,7 +1,7 @@
 """No cancel. Three independent branches of one `gather`. One refunds, and the bank is slow. One has a
 `TaskGroup` that fails, and catches that. The third, in no group, races a 1 s deadline against a quote that
-takes 3 s, and then delivers. It must see the deadline win ("they finish in the order of the log"), and go on
-without the refund.
+is held up, and then delivers. It must see the deadline win ("they finish in the order of the log"),
+and go on without the refund.
 --control: the second branch has no `TaskGroup`.
 """
 
@@ -29,7 +29,7 @@ async def order(context, control):
         except* workflow.TerminalError:
             pass
     async def unrelated():
-        quote = asyncio.create_task(context.step("quote", lambda key: asyncio.sleep(3)))
+        quote = asyncio.create_task(context.step("quote", lambda key: bank("quote", key, context.id)))
         deadline = asyncio.create_task(context.sleep("deadline", 1))
         done, _ = await asyncio.wait([quote, deadline], return_when=asyncio.FIRST_COMPLETED)
         await book(context, "deliver")
@@ -39,9 +39,11 @@ async def order(context, control):
 with World() as w:
     w.serve("aio", SOURCE)
     gate = w.bank.delay("refund", id := "aio/order/1")
+    quote = w.bank.delay("quote", id)
     w.start(id, CONTROL)
     gate.await_it("the refund")
     went_on = until(lambda: "deliver" in w.bank.effects(id), 10)
+    quote.open()
     gate.open()
     status = until(lambda: w.has_ended(id), 30)
     given(status, "it didn't end")

@@ -41,7 +41,6 @@ async function ship(context) {
 with World(set="dispatcher.timeout=10s") as w:
     for sdk in sdks("aio", "ts"):
         w.serve(sdk, TS if sdk == "ts" else PYTHON)
-    time.sleep(12)  # A new dispatcher can rule out no earlier call.
     findings = []
     for sdk in sdks("aio", "ts"):
         id = f"{sdk}/ship/1"

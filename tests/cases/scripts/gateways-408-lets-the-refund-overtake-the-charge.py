@@ -7,7 +7,6 @@ workflow is cancelled. The gateway before the function keeps its connections, gi
 
 import json
 import threading
-import time
 from http.server import BaseHTTPRequestHandler
 
 from kit.case import CONTROL, finish, given, until
@@ -54,7 +53,6 @@ class Impatient(World):
 
 with Impatient(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
     findings = []
-    time.sleep(TIMEOUT_S + 3)  # For one timeout after its start, a dispatcher suspects twins anyway.
     for sdk in sdks("py", "aio", "ts"):
         w.serve(sdk, TS if sdk == "ts" else PYTHON)
         id = f"{sdk}/ship/1"

@@ -8,7 +8,6 @@ must not book the refund before the charge.
 import contextlib
 import json
 import threading
-import time
 import urllib.request
 
 from kit.case import CONTROL, finish, given, until
@@ -51,7 +50,6 @@ with World(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
             workflow.run(w.client, id, own["ship"])
 
     findings = []
-    time.sleep(TIMEOUT_S + 3)  # For one timeout after its start, a dispatcher suspects twins anyway.
     for sdk in sdks("py", "aio", "ts"):
         w.serve(sdk, TS if sdk == "ts" else PYTHON)
         id = f"{sdk}/ship/1"

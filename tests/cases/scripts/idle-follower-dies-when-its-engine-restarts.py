@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 
+from kit.callers import Background
 from kit.case import BIN, CONTROL, PYTHON_SDK, given, verdict
 from kit.local import small_cluster
 
@@ -44,9 +45,9 @@ with small_cluster() as c:
             time.sleep(3)
             c.run("up")
         c.run("append", "ship/2", "second")
-        time.sleep(3)
+        lines = {name: Background(it.stdout.readline) for name, it in followers.items()}
+        saw = {name: (line.result() or "nothing").strip() for name, line in lines.items()}
     finally:
         for it in followers.values():
             it.kill()
-    saw = {name: (it.stdout.read().strip().splitlines() or ["nothing"])[-1] for name, it in followers.items()}
-    verdict(all(line.endswith("second") for line in saw.values()), f"the followers' last lines: {saw}")
+    verdict(all(line.endswith("second") for line in saw.values()), f"the followers' next lines: {saw}")

@@ -36,7 +36,6 @@ TIMEOUT_S = 6
 
 with World(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
     findings = []
-    time.sleep(TIMEOUT_S + 3)  # For one timeout after its start, a dispatcher suspects twins anyway.
     for sdk in sdks("py", "aio", "ts"):
         healthy, paused = (w.serve(sdk, TS if sdk == "ts" else PYTHON) for _ in range(2))
         id = f"{sdk}/ship/1"

@@ -30,7 +30,7 @@ def main():
         statuses, refusals, kept = [], [], []
         for number, other in enumerate(others):
             kept.append(c.engine.http(other))
-            statuses.append(kept[-1].call("POST", "/v1/records", b"x", tag=f"b{number}/1", timeout=1)[0])
+            statuses.append(kept[-1].call("POST", "/v1/records", b"x", tag=f"b{number}/1")[0])
             kept.append(Wire(c.engine.port, other))
             refusals += [kept[-1].refusal] * (kept[-1].refusal is not None)
         failed = [status for status in statuses if status != 201]

@@ -5,7 +5,7 @@ replicas are spread over domains", so every shard must still have one in each. I
 import time
 from pathlib import Path
 
-from kit.case import BIN, CONTROL, must_run, verdict
+from kit.case import BIN, CONTROL, must_run, until, verdict
 from kit.network import Net
 
 with Net(sequencers=1, engines=1, shards=6, settings='[storage]\nsegment = "2MiB"\ncapacity = "40MiB"') as c:
@@ -20,6 +20,10 @@ with Net(sequencers=1, engines=1, shards=6, settings='[storage]\nsegment = "2MiB
     c.start("storage3", "--config", c.file, "--name", "storage3", "--set", "storage.capacity=400MiB")
     must_run(BIN, "member", "add", "storage3", "--config", c.file, "--endpoint", c.address("engine0"))
     time.sleep(4)
-    placed = [{r["node"] for r in shard["replica_status"]} for shard in c.status()["shards"]]
-    crowded = [sorted(nodes) for nodes in placed if {"storage1", "storage3"} <= nodes]
+
+    def placed():
+        return [{r["node"] for r in shard["replica_status"]} for shard in c.status()["shards"]]
+
+    until(lambda: all(len(nodes) == 3 for nodes in placed()))  # A moving replica is on both its nodes.
+    crowded = [sorted(nodes) for nodes in placed() if {"storage1", "storage3"} <= nodes]
     verdict(not crowded, f"{len(crowded)} of 6 shards have two replicas in one domain: {crowded}")

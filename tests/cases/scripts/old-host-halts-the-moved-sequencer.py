@@ -6,7 +6,6 @@ a second process under that name when it starts. Right: the old one halts, and t
 
 import shutil
 import signal
-import time
 from pathlib import Path
 
 from kit.case import BIN, CONTROL, given, spawn, until, verdict
@@ -27,7 +26,7 @@ with Net(sequencers=1) as c:
         c.start(name)
         given(until(lambda: c.cli("status", "--check").returncode == 0), f"{name} didn't come back")
     old = spawn(BIN, "node", "--config", c.path("old.toml"), "--name", "sequencer0")
-    time.sleep(5)
+    until(lambda: old.poll() is not None)
     check = c.cli("status", "--check").returncode
     c.stop("sequencer0", signal.SIGTERM)
     c.start("sequencer0")

@@ -7,7 +7,6 @@ workflow is cancelled. The refund must follow the charge.
 """
 
 import threading
-import time
 
 from kit.case import CONTROL, finish, given, until
 from kit.workflows import World, sdks
@@ -49,7 +48,6 @@ class Impatient(World):
 
 with Impatient(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
     findings = []
-    time.sleep(TIMEOUT_S + 3)  # For one timeout after its start, a dispatcher suspects twins anyway.
     for sdk in sdks("py", "aio", "ts"):
         w.serve(sdk, TS if sdk == "ts" else PYTHON)
         id = f"{sdk}/ship/1"

@@ -12,20 +12,19 @@ from kit.local import Cluster, Engine, client_of
 def case():
     with Cluster(shards=1, set="retention.ids=2s") as c, client_of(c) as log:
         first = log.append("account/7", b"", id="first", hold=True).seq
-        summaries, began = [], time.monotonic()
-        while time.monotonic() - began < 50:  # Three passes come in this time.
+        summaries, engine, status = [], Engine(c.urls()[0]), None
+        while status != 201 and len(summaries) < 160:  # Five passes come in this time.
             summaries.append(log.append("account/7", b"summary").seq)
             if len(summaries) == 1 or not CONTROL:
                 log.release("account/7", before=summaries[-1])
             if len(summaries) > 2:
                 log.trim(summaries[-3])
             time.sleep(0.5)
-        status, body = Engine(c.urls()[0]).append("account/7", "first", b"")
+            status, body = engine.append("account/7", "first", b"")
         given(status in (201, 410), f"{status} {body}")
         return (
             status == 201,
-            f"50 s and {len(summaries) - 2} trims after record {first} was given up, its ID gets {status} "
-            f"{body}",
+            f"{len(summaries) - 2} trims after record {first} was given up, its ID gets {status} {body}",
         )
 
 

@@ -57,7 +57,6 @@ class Repeating(World):
 
 with Repeating(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
     findings = []
-    time.sleep(TIMEOUT_S + 3)  # For one timeout after its start, a dispatcher suspects twins anyway.
     for sdk in sdks("py", "aio", "ts"):
         w.serve(sdk, TS if sdk == "ts" else PYTHON)
         id = f"{sdk}/ship/1"

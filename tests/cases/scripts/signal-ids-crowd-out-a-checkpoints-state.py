@@ -5,7 +5,7 @@ checkpoints work. It must go on after 10,000 deposits too. --control: the state 
 import time
 
 import metalog
-from kit.case import CONTROL, finish, until
+from kit.case import CONTROL, finish, given, until
 from kit.workflows import World, sdks
 
 PYTHON = """
@@ -36,7 +36,8 @@ with World() as w:
             )
             time.sleep(0.3)
         w.signal(id, "deposit", 0)
-        status = until(lambda id=id: w.has_ended(id))
+        given(until(lambda id=id: w.show(id).state not in ("running", "waiting"), 150, 1), w.describe(id))
+        status = w.has_ended(id)
         made = sum(it.endswith("checkpoint") for it in w.ids(id))
         findings.append(
             (sdk, status or made == 0, f"after {made} checkpoints the account is {w.describe(id)}")

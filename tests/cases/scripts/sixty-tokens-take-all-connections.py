@@ -19,7 +19,7 @@ def main():
             ):
                 held.append(wire)
                 own += 1
-        code = refused(lambda: c.client(c.tenant("late/")).append("late/1", b"x", timeout=3))
+        code = refused(lambda: c.client(c.tenant("late/")).append("late/1", b"x"))
         return (
             code is None,
             f"{tokens} tokens hold {len(held)} idle connections; a further tenant's append "

@@ -22,7 +22,7 @@ def main():
             if wire.refusal:
                 wire.close()
                 time.sleep(0.02)
-        code = refused(lambda: c.client(second).append("shipment/1", b"x", timeout=3))
+        code = refused(lambda: c.client(second).append("shipment/1", b"x"))
         return code is None, (
             f"the two tokens are {'the same text' if first == second else 'different'}; with {len(held)} "
             f"connections "

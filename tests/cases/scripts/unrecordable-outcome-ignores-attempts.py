@@ -5,7 +5,7 @@ function must not be called again and again. --control: it fails with an ordinar
 
 import time
 
-from kit.case import CONTROL, finish
+from kit.case import CONTROL, finish, until
 from kit.workflows import World, sdks
 
 PYTHON = """
@@ -40,6 +40,7 @@ with World() as w:
         for how in ("value", "error"):
             ids[f"{sdk} {how}"] = f"{sdk}/ship/{how}"
             w.start(f"{sdk}/ship/{how}", "ordinary" if CONTROL else how)
+    until(lambda: all(w.bank.calls["charge", id] for id in ids.values()))
     time.sleep(4)
     finish(
         [
