@@ -4,13 +4,12 @@ Each entry records one design decision: the problem, the options that were tried
 the figures of its own time, and later entries may replace it. For today's product, read [the manual](../README.md#documentation). Older entries use
 [some words that have since changed](layout-and-names.md#old-words-and-new).
 
-[bugs/](bugs) has a file for each bug that testers reported: how it showed, its cause, the fix, what that cost, and its test.
+[The bugs](bugs/README.md) have an index of their own.
 
 ## Start here
 - [prior-art](prior-art.md): What limits Scalog, Boki and IndiLog, and how this design answers each.
 - [own-consensus](own-consensus.md): Why the sequencers don't use a Raft library: a disk may come back old or empty.
 - [way-of-a-step](way-of-a-step.md): Where a step's time goes on many machines.
-- [final-figures](final-figures.md): The figures of 0.2.0 on one machine, its missed targets, and what most held it back.
 - [layout-and-names](layout-and-names.md): The source layout, and a table from old words to new ones.
 - [the-manual](the-manual.md): What belongs in the manual, and where its detailed rules went.
 
@@ -66,8 +65,6 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [late-calls](late-calls.md): The same for erasures, trims, releases and workflows' calls, and erasing in bulk.
 - [holds](holds.md): Keeping a tag past the retention.
 - [whose-hold](whose-hold.md): How a shard knows a workflow's tag once its input is gone.
-- [releasing-held-records](releasing-held-records.md): Faults where a release meets a late attempt, forgetting or a full disk.
-- [pairs-of-features](pairs-of-features.md): Trims, holds, erasures, backups and late calls, each read against the others.
 - [erasing](erasing.md): Removing one tag's data from every disk.
 - [backup](backup.md): Copying a running cluster, and restoring it onto other nodes.
 - [restore-identity](restore-identity.md): Telling a second restore from a host that is restored late.
@@ -134,6 +131,8 @@ the figures of its own time, and later entries may replace it. For today's produ
 ## Measuring
 - [benchmark-generator](benchmark-generator.md): A load generator that checks every answer cheaply.
 - [baseline](baseline.md): The figures of the first working version.
+- [final-figures](final-figures.md): The figures of 0.2.0 on one machine, its missed targets, and what most held it back.
+- [figures-of-0.3.0](figures-of-0.3.0.md): That release's runs and missed targets, on one machine and on many.
 - [capacity-figures](capacity-figures.md): Memory, disk, restarts, long reads and overload, as measured before 0.3.0.
 - [cpu-of-a-step](cpu-of-a-step.md): Where a step's CPU and its slowest requests went.
 - [cpu-of-the-client](cpu-of-the-client.md): What the C++ client and the load generator spend, and how to measure it on a noisy host.
@@ -145,15 +144,8 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [cost-of-the-new-rules](cost-of-the-new-rules.md): What the window of request IDs, claims and the new admission cost together, and the rates of shared state.
 
 ## Testing
-- [bugs-found-by-simulation](bugs-found-by-simulation.md): What the simulator found, and what it missed.
-- [bugs-found-by-fault-runs](bugs-found-by-fault-runs.md): What faults on real processes found.
-- [bugs-found-by-operating](bugs-found-by-operating.md): What doing an operator's tasks found.
-- [bugs-found-by-reading](bugs-found-by-reading.md): What reading the code found.
-- [bugs-found-by-fuzzing](bugs-found-by-fuzzing.md): The fuzzers' runs, and whether they see planted bugs.
 - [independent-check](independent-check.md): A second checker of the promises, and its results.
 - [faults-on-separate-machines](faults-on-separate-machines.md): Both checks under real power loss.
-- [why-the-checkers-passed](why-the-checkers-passed.md): Which missing call or excuse hid each wrong answer.
-- [elsewhere](elsewhere.md): Where else each reported bug's mistake was looked for.
 - [judging-erasures](judging-erasures.md): Making both checkers strict about erasures.
 - [changed-fault-tests](changed-fault-tests.md): A second reading of each fault test that was changed after it failed.
 - [tests-under-stalls](tests-under-stalls.md): Making tests independent of the machine's speed.

@@ -80,7 +80,7 @@ mean of three runs each by turns. Inlined code is counted by its source file.
 - In a calm closed loop, about one request in eight waits for credit (estimated from the profile). Why wasn't looked into.
 
 ## The other paths
-[Their table](../docs/performance-paths.md) has none slower than at 2cda94a. These were compared too:
+[Their table](figures-of-0.3.0.md#kinds-of-step) has none slower than at 2cda94a. These were compared too:
 
 | | method | 2cda94a | now |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Figures of capacity before 0.3.0
 
 These are the results of the jobs in `bench/size`, from 0.1.0 to shortly before 0.3.0. They come from several commits and mostly from a busy machine, which is why they left the manual.
-[Measuring capacity](../docs/capacity.md) has the method, and [Performance](../docs/performance.md) the current figures.
+`bench/size/measure.py` has the method, and [Performance](../docs/performance.md) the current figures.
 
 Each heading names its job. A job makes a local cluster of 3 sequencers, 3 storage nodes of one loop, 2 engines and
 16 shards, and writes records of 256 bytes. Every answer is checked.
@@ -145,12 +145,12 @@ and engine loop: there is no limit on a client's rate, or on its number of conne
 
 ## Retention
 ```sh
-bench/size/soak.py samples.jsonl && bench/size/plot_soak.py samples.jsonl docs/plots/retention.png   # needs python3-matplotlib
+bench/size/soak.py samples.jsonl && bench/size/plot_soak.py samples.jsonl journal/plots/retention.png   # needs python3-matplotlib
 ```
 Thirty minutes at 50,000 steps/s, with `retention.age` 90 s and `retention.forget_age` 180 s: 90M steps, with no wrong
 answer, error or reboot. It ran once, at commit `227757b`.
 
-![Memory, disk and latency over 30 minutes](../docs/plots/retention.png)
+![Memory, disk and latency over 30 minutes](plots/retention.png)
 
 | medians | minutes 5 to 10 | 25 to 30 |
 | --- | --- | --- |
@@ -164,13 +164,13 @@ was beyond the benchmark's limits nearly throughout.
 
 ## Holds
 ```sh
-bench/size/soak.py samples.jsonl --hold --rate 8000 --age 15 && bench/size/plot_soak.py samples.jsonl docs/plots/holds.png
+bench/size/soak.py samples.jsonl --hold --rate 8000 --age 15 && bench/size/plot_soak.py samples.jsonl journal/plots/holds.png
 bench/size/held.py --laps 1
 ```
 In the first, every shipment is held, and a tenth wait ten times as long as the retention. In 30 minutes there were 14M steps, and 96,000 such shipments were
 read back whole, with no wrong answer, error or reboot. It ran once, at commit `19f1a42`, with all nodes on two cores of a busy machine, which set the latency.
 
-![Memory, disk and latency over 30 minutes with holds](../docs/plots/holds.png)
+![Memory, disk and latency over 30 minutes with holds](plots/holds.png)
 
 | medians | minutes 5 to 10 | 25 to 30 |
 | --- | --- | --- |

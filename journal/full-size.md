@@ -161,8 +161,8 @@ and all on the hot tag, were recorded, and `metalog check` found no breach. No a
 | a whole shard paused for 2 s | Other work's append p99 didn't move. Its read p99 rose from about 150 to 243 ms, and its p99.9 to 1.9 s. |
 | the leader killed, paused and cut off | The rate was back within 300 ms each time, also when functions turned to another engine after 200 ms (2.5M retries). A scan of the 17 million records that were kept found no gap. ‡ |
 | 200,000 reads a second of one tag that is being written, while engines pause | In two runs all were served, at a p99 of 203 and 273 ms. The main load fell to 1.9M. In the noisier one its append p99.9 was 3.7 s, and 5,300 were told `trimmed`. ‡ |
-| a storage machine destroyed, and back empty after 6 s ([timeline](../docs/plots/lost-storage.png)) | Neither the rate nor a p99 moved. It was rebuilt only after the load had ended. |
-| a leader that stops for 60 ms in every 100 ([timeline](../docs/plots/slow-leader.png)) | The rate was halved for 0.4 s, until it lost the lead. From 2 s on, latency was calm. |
-| 5.8M offered for 6 s, twice the peak ([timeline](../docs/plots/flood.png)) | 2.8M to 3.3M were done each second. Four seconds after it, p99 was under twice the calm one. |
+| a storage machine destroyed, and back empty after 6 s ([timeline](plots/lost-storage.png)) | Neither the rate nor a p99 moved. It was rebuilt only after the load had ended. |
+| a leader that stops for 60 ms in every 100 ([timeline](plots/slow-leader.png)) | The rate was halved for 0.4 s, until it lost the lead. From 2 s on, latency was calm. |
+| 5.8M offered for 6 s, twice the peak ([timeline](plots/flood.png)) | 2.8M to 3.3M were done each second. Four seconds after it, p99 was under twice the calm one. |
 
 ‡ Partly or wholly on a second cluster, just after that commit.

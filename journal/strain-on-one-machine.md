@@ -1,6 +1,6 @@
 # Strain on one machine
 
-[The manual](../docs/strain.md) has the figures. All are measured, in one run each, on a 32-core virtual machine that ran nothing else.
+[Another entry](figures-of-0.3.0.md#under-strain) has the figures. All are measured, in one run each, on a 32-core virtual machine that ran nothing else.
 
 ## The generator was the first bottleneck
 With the default of 200,000 steps/s for each thread, a stuttering leader's p99 took five seconds to fall from 197 ms to 20, and reads were as late as appends.

@@ -22,3 +22,25 @@ too: stored data has to open for good, and a new SDK needs them. Only the list o
 Every command of the README and the tutorial was run, and a deployment on three addresses in one network namespace. They worked, with two obstacles. Pasted at once, the README's
 session started its workflow before the function was listening, so the first history that a newcomer saw had connection errors. And `metalog check` reported breaches on a cluster that
 had records from before the recording, where the page had mentioned `--partial` only for other writers.
+
+## The second time, for 0.4.0
+The README and `docs/` grew back to 65,900 words, because each fix again added its rare case to a page. A model that built an application from the manual alone couldn't follow some sentences, and never found `context.id`.
+The aim was 40,000 words with the new features, and the result was about 38,300.
+
+| part | before | after | what went |
+| --- | --- | --- | --- |
+| the README, guides and reference | 29,200 | 20,700 | Copies of `--help`, of `openapi.json` and of C++ headers. One table of methods now serves both SDKs. |
+| formats | 14,300 | 5,300 | The disk layouts, and the rarer rules of a replay. |
+| protocols, with the tag index | 11,500 | 6,400 | Constants and rare cases. |
+| figures and benchmarks | 8,000 | 3,000 | The comparisons with older commits, which are now [an entry here](figures-of-0.3.0.md). |
+
+This reverses the decision to keep the byte formats. A test now pins every stored struct, so a page no longer guards them, and the metalog's table of entries only repeated `ordering/entry.h`.
+The second copy had also gone stale: the table of versions gave workflows' histories as 4, and their own page as 5. The client protocol stays, since an SDK can't be written from the server's structs.
+The price is that a third SDK's workflows would need the TypeScript source and the shared tests as well as the page.
+
+To find what the cuts would lose, a script matched each old sentence of the protocol pages, and of those on segments and workflows' histories, against all comments, the journal and the new pages, by its rare words. Of those that it couldn't place,
+most turned out to be in a header's comment in other words. The layouts of segments and index files, the records of shared objects and some fields of workflows' records weren't, and became comments. Some constants now stand only in the code.
+
+Tables whose cells were whole paragraphs became lists or prose. They had invited a further clause for each new case, and hid which case was the common one.
+
+Running the pages found that the first example of the HTTP page read the wrong column of `metalog status`, and that the help of `workflows cancel` still gave the old rule for steps.

@@ -1,4 +1,4 @@
-"""Judges a report of `metalog bench --json --window 1` by the bounds of docs/strain.md.
+"""Judges a report of `metalog bench --json --window 1` by the targets in docs/performance.md.
 
 Times are in seconds of the measured run. Work counts in the second in which it began, so the second before a
 fault is the fault's too. Calm is the median of the seconds before that one.

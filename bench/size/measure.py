@@ -1,5 +1,9 @@
 #!/usr/bin/env python3
-"""Measures a local cluster against its size, its ways of reading, and overload. See docs/capacity.md."""
+"""Measures a local cluster against its size, its ways of reading, and overload.
+
+Each job makes a default local cluster, writes records of 256 bytes, and checks every answer.
+`growth --millions 1 10 50` needs 60 GiB free in $TMPDIR.
+"""
 
 import argparse
 import mmap

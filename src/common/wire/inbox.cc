@@ -1,3 +1,6 @@
+// The page has a u64 state, and then the bytes. A client loads the state, which must count all that it has
+// written to the socket, copies its piece behind the bytes that are there, and adds the piece's size to the
+// state by compare-and-swap. If any of that fails, it writes the piece to the socket.
 #include "common/wire/inbox.h"
 
 #include <sys/mman.h>

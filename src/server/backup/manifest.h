@@ -1,4 +1,4 @@
-// What a backup's folder holds. docs/formats/backup.md has the layout.
+// What a backup's folder holds. docs/formats/files.md has the overview.
 #pragma once
 
 #include <utility>

@@ -1,3 +1,11 @@
+// The records of an object's tag, by their request IDs:
+//
+//   $state/RANDOM/BYTES  {"version", "state"}, and perhaps a transaction's "offer". Empty if it has no value.
+//   $queue/, $lock/, $position/  The same, with a QueueValue, LockValue or PositionValue, encoded.
+//   $op/ID               {"op", "answer"}, in one batch with the state that follows.
+//   $mark/RANDOM         It commits a transaction's offers.
+//   $fence/RANDOM        It breaks another writer's condition.
+//   $claim/RANDOM        A writer that keeps losing races asks the others to give way.
 #include "server/objects/cell.h"
 
 #include <charconv>

@@ -2,6 +2,9 @@
 //
 // A checkpoint doesn't list them. It says where they begin, and which of the later signals are no longer
 // among them. That keeps the history from there on, so once most of that is dead, they are copied to its end.
+//
+// So its `backlog` stands for the signals and copies from the record `first` on, but for those whose number
+// is below `oldest`, is up to their event's in `taken`, or is in `repeats`.
 import {
   asCheckpoint,
   type Entry,

@@ -1,5 +1,6 @@
 // A sequencer's disk: two files, written beforehand and used in turn. Each begins with a checkpoint, which
-// replaces all that came before it, and goes on with chunks. docs/formats/metalog.md has the layout.
+// replaces all that came before it, and goes on with chunks.
+// Votes aren't stored: a boot counts as having voted in the term that it finds.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // One replica's copies of the held records that trims have passed, and those tags' holds: a file that grows
-// at its end and can be cut off at its front, and its postings. See docs/formats/holds.md.
+// at its end and can be cut off at its front, and its postings. The checkpoint says which part counts.
 #pragma once
 
 #include "server/storage/holds/held_disk.h"

@@ -1,5 +1,4 @@
-// What the index has of one shard's holds. Only this class knows how that is packed into postings, which
-// docs/formats/holds.md describes.
+// What the index has of one shard's holds. Only this class knows how that is packed into postings.
 #pragma once
 
 #include <span>

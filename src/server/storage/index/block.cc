@@ -1,3 +1,6 @@
+// A block is an Origin and then groups, which never span blocks. A group is a tag's key, a u16 with its
+// postings' size and its GroupKind, and the postings. A posting's number, time and position are stored as
+// zigzag-coded differences from the posting before.
 #include "server/storage/index/block.h"
 
 #include <array>

@@ -1,3 +1,10 @@
+// A run's file is:
+//
+//   header | section ... | directory | zeros up to a whole page | parity | anything, if the file was reused
+//   section = block ... | summary
+//
+// Each block, each summary and the directory end with a checksum, seeded with the salt plus their offset.
+// Version 1 has no parity.
 #include "server/storage/index/run.h"
 
 #include <cerrno>

@@ -1,6 +1,6 @@
 // A run is one sorted index file, which never changes. It has a part for each shard, a part has sections,
 // and a section has blocks and a summary of them. Only the summaries are kept in memory, and not even those
-// of a large run of markers. docs/formats/index.md has the bytes.
+// of a large run of markers. run.cc and block.cc have the bytes.
 #pragma once
 
 #include <atomic>

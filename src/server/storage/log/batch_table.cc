@@ -1,3 +1,5 @@
+// A stored table is all varints: the number of shards, and for each its ID, first offset and number of
+// batches. Each batch then has the gap since the shard's previous entries, and its epoch, count and size.
 #include "server/storage/log/batch_table.h"
 
 #include <algorithm>

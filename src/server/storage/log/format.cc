@@ -1,3 +1,14 @@
+// A segment is a row of blocks: a SegmentHeader in an Envelope, the data, and, once it is sealed, a
+// BatchTable. Each block after the header has a payload and then a checksum, seeded with salt + 4 * block
+// number + kind. Blocks are numbered through the whole log, and a position is block number * kPayloadBytes +
+// offset.
+//
+// Joined together, the payloads are a series of batches. A batch may span blocks, but not segments:
+//
+//   u8 Mark; varints for the shard, first offset, epoch, count and size; the entries
+//
+// Version 1 has no drafts, and version 2 no hold if new. Version 3 has older held files, and no copies of
+// its tables.
 #include "server/storage/log/format.h"
 
 #include <cerrno>

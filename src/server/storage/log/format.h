@@ -1,4 +1,4 @@
-// The bytes of a segment file, as docs/formats/segments.md describes them. Any bytes are safe to decode.
+// The bytes of a segment file, as format.cc describes them. Any bytes are safe to decode.
 #pragma once
 
 #include <functional>
