@@ -45,3 +45,8 @@ A restart makes a new workflow, since the old one's result may have been read al
 - New keys for all steps would charge twice if a call in doubt had got through, and old keys for all would bring the old refusal back. So only the steps in doubt keep theirs.
 - A second reading found three holes, each shown by a test first. The steps inside an undone step were copied, so the new workflow took a refunded charge for paid. A restart from an undo that had succeeded refunded again without `force`. And a step in doubt lost its old key if a copy failed before reaching it.
 - Two operators could each make a copy. So the failed workflow first gets a record that names its one successor.
+- That record stuck for ever if something else took the new ID before the copy. It is now void once that tag is seen to begin with other records, since the copy needs an empty one. Copying first would have let two operators both succeed.
+
+## A second reader's trial
+A model that wrote none of this ran five customers with two places each, a rate of 20 a second, and a schedule for every second, on three engines. It killed one, froze another, and stopped the whole cluster for 4 s.
+No customer had more than two calls at once, 200 starts took 9.9 s, and each of 32 seconds had exactly one workflow (measured). The one wrong answer was that `sun-sun` meant every day.

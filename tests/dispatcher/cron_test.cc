@@ -26,7 +26,8 @@ TEST(Cron, ReadsListsRangesStepsAndNames) {
               ElementsAre("2027-01-08T09:10", "2027-01-08T09:30", "2027-01-08T09:50"));
   EXPECT_THAT(times(" 0  2 * JAN sat-sun", "Asia/Kolkata", "2027-01-29T00:00"),
               ElementsAre("2027-01-29T20:30", "2027-01-30T20:30", "2027-12-31T20:30"));
-  EXPECT_THAT(times("@weekly", "UTC", "2027-01-08T00:00", 1), ElementsAre("2027-01-10T00:00"));
+  for (const char* sundays : {"@weekly", "0 0 * * sun-sun"})
+    EXPECT_THAT(times(sundays, "UTC", "2027-01-08T00:00", 1), ElementsAre("2027-01-10T00:00"));
   EXPECT_THAT(times("*/30 * * * * *", "UTC", "2027-01-08T00:00"),
               ElementsAre("2027-01-08T00:00", "2027-01-08T00:01", "2027-01-08T00:01"));
   EXPECT_THAT(times("0 0 29 2 *", "UTC", "2097-01-01T00:00", 1), ElementsAre("2104-02-29T00:00"));

@@ -1,5 +1,6 @@
 // Starts and cancels whose appends meet a crash, a trim or a refusal.
 #include "dispatcher/stories.h"
+#include "server/workflows/restart.h"
 
 namespace metalog::sim {
 namespace {
@@ -62,6 +63,33 @@ class Requests : public Undispatched {
 
   Meddler meddler{log()};
 };
+
+TEST_F(Requests, ARestartWhoseNewIdIsTakenMeanwhileCanChooseAnotherOnce) {
+  const auto restart_as = [&](const char* id) {
+    return await<std::string>([&](WireLog& /*log*/, auto done) {
+      dispatcher::restart_workflow(meddler, {"ship/1"}, {.new_id = id, .force = true}, done);
+    });
+  };
+  const Bytes failure = R"({"error":"no","step":"label"})";
+  EXPECT_TRUE(*start_once("ship/1"));
+  append({.tag = "ship/1", .data = failure, .id = "step/label"});
+  append({.tag = "ship/1", .data = failure, .id = "result", .hold = Hold::kEndWorkflow});
+  bool has_decided = false;
+  meddler.on_append = [&](Bytes tag) {
+    return std::exchange(has_decided, tag == "ship/1") ? Meddler::Verdict(client::Error()) : std::nullopt;
+  };
+  EXPECT_EQ(restart_as("ship/2").error().outcome, Outcome::kUnknown);
+  meddler.on_append = [](Bytes /*tag*/) { return Meddler::Verdict(); };
+  EXPECT_THAT(restart_as("ship/3").error().message, testing::HasSubstr("already, as ship/2"));
+
+  EXPECT_TRUE(*start_once("ship/2"));
+  EXPECT_THAT(restart_as("ship/2").error().message, testing::HasSubstr("in use"));
+  ASSERT_TRUE(restart_as("ship/3"));
+  EXPECT_EQ(last_id_of("ship/3"), "restart");
+  EXPECT_EQ(*restart_as("ship/3"), "ship/3");
+  erase("ship/3");
+  EXPECT_THAT(restart_as("ship/4").error().message, testing::HasSubstr("already, as ship/3"));
+}
 
 TEST_F(Requests, AForcedCancellationEndsAWorkflowWhoseRunDiedJustBeforeItsResult) {
   EXPECT_TRUE(*start_once("ship/1"));

@@ -49,18 +49,17 @@ bool add_range(Bytes item, const Field& field, std::bitset<60>& values) {
   const auto step = slash == Bytes::npos ? 1 : value_of(item.substr(slash + 1), {"", 1, field.most + 1});
   const auto first = range == "*" ? field.least : value_of(range.substr(0, dash), field);
   auto last = range == "*" || slash != Bytes::npos ? field.most : first;
-  if (dash != Bytes::npos)
-    last = range.ends_with("-sun") ? value_of("7", field) : value_of(range.substr(dash + 1), field);
-  if (!step || !first || !last || *first > *last || (range.ends_with("sun") && field.most != 7)) return false;
+  if (dash != Bytes::npos) last = value_of(range.substr(dash + 1), field);
+  if (last && first > last && range.ends_with("-sun")) last = field.most;
+  if (!step || !first || !last || *first > *last) return false;
   for (unsigned value = *first; value <= *last; value += *step) values.set(value);
   return true;
 }
 
 std::vector<std::string> fields_of(Bytes expression) {
-  static const std::map<Bytes, Bytes> kNamed{{"@yearly", "0 0 1 1 *"},
-                                             {"@monthly", "0 0 1 * *"},
-                                             {"@weekly", "0 0 * * 0"},
-                                             {"@daily", "0 0 * * *"},
+  static const std::map<Bytes, Bytes> kNamed{{"@yearly", "0 0 1 1 *"},  {"@annually", "0 0 1 1 *"},
+                                             {"@monthly", "0 0 1 * *"}, {"@weekly", "0 0 * * 0"},
+                                             {"@daily", "0 0 * * *"},   {"@midnight", "0 0 * * *"},
                                              {"@hourly", "0 * * * *"}};
   std::string plain = boost::to_lower_copy(boost::trim_copy(std::string(expression)));
   if (const auto named = kNamed.find(plain); named != kNamed.end()) plain = named->second;

@@ -281,8 +281,8 @@ class Copier {
       }
     }
     for (auto& [position, record] : placed) copy_.records.push_back(std::move(record));
-    copy_.records.push_back(
-        {"restart", text(R"({"of":)", json::quoted(id_), field("from_step", copy_.from_step), '}')});
+    copy_.records.push_back({std::string(kCopyId),
+                             text(R"({"of":)", json::quoted(id_), field("from_step", copy_.from_step), '}')});
     if (copy_.records.size() > kMaxAppendRecords) return too_long_to_copy();
     return copy_;
   }

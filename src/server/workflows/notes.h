@@ -27,7 +27,8 @@ inline constexpr Bytes kGonePrefix = "gone/";
 inline constexpr Bytes kScheduleNotePrefix = "workflow/schedule/";
 
 // The rest are no notes. This one follows a failed workflow's result, and names its successor.
-inline constexpr Bytes kRestartedId = "restarted";
+inline constexpr Bytes kRestartedPrefix = "restarted/";
+inline constexpr Bytes kCopyId = "restart";  // In that successor, it names the failed workflow.
 inline constexpr Bytes kStepPrefix = "step/";
 // A run claims each call of a step, and closes the claim if that call fails.
 inline constexpr Bytes kClaimPrefix = "call/";

@@ -24,7 +24,25 @@ std::string successor_of(Bytes id) {
   return text(id.substr(0, mark), '~', uint64_t{number} + 1);
 }
 
-// It first appends its decision to the failed workflow, so that two restarts can't both make a copy.
+// A copy needs an empty tag, so it can never land in one that has begun with other records. One whose
+// beginning is gone may have been the copy.
+void is_anothers(Log& log, const std::string& tag, const std::string& original, const Callback<bool>& done) {
+  const auto unless_gone = [done](const client::Error& error) {
+    error.code == ErrorCode::kTrimmed ? done(false) : done(error);
+  };
+  log.read({.tag = tag, .limit = 1}, [=, &log](const Reply<client::Page>& beginning) {
+    if (!beginning) return unless_gone(beginning.error());
+    if (!beginning->first()) return done(false);
+    log.read(client::Read::by_id(tag, kCopyId), [=](const Reply<client::Page>& page) {
+      if (!page) return unless_gone(page.error());
+      const std::optional<client::Record> mark = page->first();
+      done(!mark || json::View::of(mark->data)["of"].spelling() != json::quoted(original));
+    });
+  });
+}
+
+// It first appends its decision to the failed workflow, so that two restarts can't both make a copy. A
+// decision whose ID something else has taken since is void.
 class Restart : public std::enable_shared_from_this<Restart> {
  public:
   Restart(Log& log, Addressee failed, RestartOptions options, Callback<std::string> done)
@@ -53,9 +71,19 @@ class Restart : public std::enable_shared_from_this<Restart> {
   }
 
   void plan() {
-    const auto earlier = std::ranges::find_if(
-        round_, [&](const client::Record& it) { return it.tag == failed_.id && it.id == kRestartedId; });
-    if (earlier != round_.end()) return complete(json::View::of(earlier->data));
+    const auto last = std::find_if(round_.rbegin(), round_.rend(), [&](const client::Record& it) {
+      return it.tag == failed_.id && (it.id.starts_with(kRestartedPrefix) || it.id == wire::kResultId);
+    });
+    if (last == round_.rend() || last->id == wire::kResultId) return plan_anew();
+    const auto decision = json::View::of(last->data);
+    is_anothers(log_, decision["as"].text(), failed_.id,
+                [decision, self = shared_from_this()](const Reply<bool>& is_taken) {
+                  if (!is_taken) return self->done_(is_taken.error());
+                  *is_taken ? self->plan_anew() : self->complete(decision);
+                });
+  }
+
+  void plan_anew() {
     if (options_.new_id.empty()) options_.new_id = successor_of(failed_.id);
     if (const auto broken = broken_tag_limit(options_.new_id)) return done_(invalid(broken->message));
     if (!make_copy()) return;
@@ -91,7 +119,7 @@ class Restart : public std::enable_shared_from_this<Restart> {
         text(R"({"as":)", json::quoted(options_.new_id), field("from_step", copy_.from_step), '}');
     log_.append_one({.tag = failed_.id,
                      .data = decision,
-                     .id = kRestartedId,
+                     .id = text(kRestartedPrefix, round_.back().seq),
                      .if_last = round_.back().seq,
                      .passed = failed_.passed},
                     [self = shared_from_this()](const Appended& reply) { self->on_decided(reply); });

@@ -81,7 +81,7 @@ void Summarizer::take(const client::Record& record) {
   oldest_ = record.seq;
   if (record.tag != summary_.id) return;
   if (record.id == wire::kResultId) return take_result(record);
-  if (record.id == kRestartedId)
+  if (record.id.starts_with(kRestartedPrefix) && successor_.empty())
     successor_ = json::View::of(record.data)["as"].text().substr(0, kMaxTagBytes);
   if (summary_.phase == Phase::kEnded) take_untaken(record);
   if (wire::is_note(record.id)) return take_note(record);

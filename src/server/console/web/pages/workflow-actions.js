@@ -81,8 +81,9 @@ function Restart({ workflow: { id } }) {
 
 /** @param {Props & {rights: Rights}} props */
 export function WorkflowActions({ rights, ...props }) {
-  const { id, state, restarted_as } = props.workflow;
-  if (state === "failed" && !restarted_as && covers(rights.append, id))
+  const { id, state } = props.workflow;
+  // Also after a restart, which may have been interrupted. A repeat leads to the same copy.
+  if (state === "failed" && covers(rights.append, id))
     return html`
       <${Restart} ...${props} />
     `;
