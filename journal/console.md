@@ -34,3 +34,8 @@ The content security policy requires Trusted Types and allows none, so a slip th
 ## Figures
 Measured once, with 100,000 unfinished workflows, and the cluster and Chromium on the same three cores of a busy machine. From opening the address to seeing the row, a customer's workflows took 1.1 s, which includes
 the engine's first loading of its table, and the retrying ones 0.6 s. Queues and State took 5.4 s with no prefix, because they walk over the workflows' tags too. An index of queues would end that.
+
+## A second reader's trial
+A model that wrote none of it had 100,000 shipments of 500 customers, and used only the console. A label and the tab "Retrying" found one customer's stuck shipment in 0.8 s, its page named the step and the carrier's error, and a retry ended it.
+A failed one was restarted and signalled in the same way. Queues took 14 s on the busy machine (measured), and past 200,000 workflows it would have missed queues. The pages now walk six shares of the shards at once, and Queues counts only queues against that limit.
+A filter in storage would have saved little, since the time goes to the browser's round trips.

@@ -207,6 +207,9 @@ class Pages(unittest.TestCase):
 
         page.until("it shows a rate", has_rate)
         node = self.cluster.nodes("storage")[0]
+        page.until(
+            "it has a release", lambda: re.search(r"Storage \d+\.\d+\.\d+ ", "".join(page.texts("tr")))
+        )
         pause(node["pid"])
         self.addCleanup(os.kill, node["pid"], signal.SIGCONT)
         page.see("Down", node["name"], within="tr")

@@ -38,11 +38,11 @@ class Records(unittest.TestCase):
         for wrong in ({"share": "2/2"}, {"share": "half"}, {"tag": "scanned", "prefix": "s"}):
             self.assert_refused(self.api.get("/v1/records", **wrong), 400, "invalid")
 
-    def held(self, prefix: str) -> list[str]:
+    def held(self, prefix: str, **share: str) -> list[str]:
         tags: list[str] = []
         query: dict[str, str | None] = {}
         while query.get("cursor", "") is not None:
-            page = self.other.get("/v1/held", prefix=prefix, **query)[1]
+            page = self.other.get("/v1/held", prefix=prefix, **query, **share)[1]
             tags, query = tags + [it["tag"] for it in page["tags"]], {"cursor": page["cursor"]}
         return sorted(tags)
 
@@ -90,6 +90,15 @@ class Records(unittest.TestCase):
         self.assertEqual(self.held("kept/"), [])
         self.assert_refused(self.api.append(b"", tag="kept/a", hold="true", release="true"), 400, "invalid")
         self.assert_refused(self.api.get("/v1/held", cursor="zz"), 400, "invalid")
+
+    def test_the_shares_of_held_tags_have_each_once(self):
+        tags = sorted(f"parted/{number}" for number in range(40))
+        for tag in tags:
+            self.api.append(b"", tag=tag, hold="true")
+        for count in 3, 50:
+            shares = [self.held("parted/", share=f"{index}/{count}") for index in range(count)]
+            self.assertEqual(sorted(tag for share in shares for tag in share), tags)
+        self.assert_refused(self.api.get("/v1/held", share="3/3"), 400, "invalid")
 
     def test_a_retry_through_another_engine_is_a_duplicate(self):
         status, first = self.api.append(b"x", "charge", tag="once")

@@ -105,6 +105,7 @@ interface Quota {
 interface NodeStatus {
   name: string;
   role: string;
+  release: string | null;
   address: string;
   domain: string;
   up: boolean;
@@ -132,6 +133,7 @@ interface ShardStatus {
 interface ClusterStatus {
   serving: boolean;
   problems: string[];
+  upgrade: { waiting_for: string | null } | null;
   tail: number;
   trimmed_before: number;
   held_bytes: number;

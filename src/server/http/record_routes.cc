@@ -4,6 +4,8 @@
 #include "client/answers.h"
 #include "client/json/answers.h"
 #include "common/wire/client.h"
+#include "common/wire/hold.h"
+#include "common/wire/share.h"
 #include "server/http/route.h"
 #include "server/runtime/system.h"
 
@@ -88,6 +90,12 @@ void append(Exchange& exchange) {
     session->append(append, exchange.answer(answer_to_append));
 }
 
+client::Share take_share(QueryString& query) {
+  const std::optional<client::Share> share = client::Share::parse(query.take("share").value_or("0/1"));
+  if (!share) query.fail("the parameter share must be INDEX/COUNT, such as 0/4");
+  return share.value_or(client::Share());
+}
+
 void read(Exchange& exchange) {
   QueryString& query = exchange.query;
   const std::string tag = query.take("tag").value_or("");
@@ -100,10 +108,8 @@ void read(Exchange& exchange) {
                     .id = id};
   read.limit = std::min<uint64_t>(query.take_number("limit").value_or(read.limit), wire::kMaxPageRecords);
   const std::string prefix = query.take("prefix").value_or("");
-  const std::optional<client::Share> share = client::Share::parse(query.take("share").value_or("0/1"));
-  if (!share) query.fail("the parameter share must be INDEX/COUNT, such as 0/4");
   read.prefix = prefix;
-  read.share = share.value_or(read.share);
+  read.share = take_share(query);
   read.batches = query.take_flag("batches");
   exchange.start_read(read, [](const client::Page& page) { return Response{200, json::of(page)}; });
 }
@@ -158,11 +164,29 @@ void erase(Exchange& exchange) {
     session->erase(erase, exchange.answer(answer_when_erased));
 }
 
+// A share is every so-manyth shard, so that a caller can list several at once.
 void held(Exchange& exchange) {
+  const client::Share share = take_share(exchange.query);
+  if (!Share{share.index, share.count}.is_valid())
+    exchange.query.fail(text("a share's index must be below its count, which is at most ", kMaxShares));
+  const auto start_of = [](uint32_t shard) { return wire::HeldPlace{static_cast<ShardId>(shard)}.cursor(); };
   const std::string prefix = exchange.query.take("prefix").value_or("");
-  const std::string cursor = exchange.query.take("cursor").value_or("");
-  if (client::Session* session = exchange.begin())
-    session->held({prefix, cursor, exchange.timeout}, exchange.answer(answer_with_held));
+  const std::string cursor = exchange.query.take("cursor").value_or(start_of(share.index));
+  client::Session* session = exchange.begin();
+  if (session == nullptr) return;
+  session->held({prefix, cursor, exchange.timeout},
+                [=, done = exchange.answer(answer_with_held)](const client::Reply<client::HeldPage>& page) {
+                  const auto place = wire::HeldPlace::of(cursor);
+                  if (!place || share.count == 1) return done(page);
+                  // Only this refusal shows that the share has no further shard.
+                  if (!page)
+                    return page.error().code == client::ErrorCode::kInvalid
+                               ? done(client::Reply(client::HeldPage()))
+                               : done(page);
+                  const auto next = wire::HeldPlace::of(page->cursor);
+                  if (!next || next->shard <= place->shard) return done(page);
+                  done(client::Reply(client::HeldPage{page->tags, start_of(place->shard + share.count)}));
+                });
 }
 
 }  // namespace

@@ -3,6 +3,8 @@ import { covers, get, hasCode } from "./api.js";
 
 const MOST_PAGES = 100;
 const MOST_DATA_CHARS = 20_000_000;
+// A browser opens six connections to one host.
+const WALKS = 6;
 export const MOST_HELD_TAGS = 200_000;
 
 /**
@@ -36,23 +38,27 @@ export async function newestRecords(query, count) {
 }
 
 /**
- * The held tags with the prefix that the token may read, by name.
- * @param {Rights} rights
- * @param {string} wanted
+ * The held tags with the prefix and the suffix that the token may read, by name.
+ * @param {Rights} rights @param {string} wanted @param {string} suffix
  */
-export async function heldTags(rights, wanted) {
+export async function heldTags(rights, wanted, suffix) {
   const narrower = rights.read.filter((prefix) => prefix.startsWith(wanted));
   /** @type {Map<string, HeldTag>} */
   const found = new Map();
-  for (const prefix of covers(rights.read, wanted) || narrower.length === 0 ? [wanted] : narrower) {
+  const { hash } = location;
+  const walk = async (/** @type {string} */ prefix, /** @type {string} */ share) => {
     for (let cursor = ""; cursor !== null && found.size < MOST_HELD_TAGS;) {
-      const page = await get("held", { prefix, cursor });
+      if (location.hash !== hash) throw new Error("the page was left");
+      const page = await get("held", { prefix, cursor, share });
       for (const held of page.tags) {
-        if (wanted !== "" || !held.tag.startsWith("$workflows/")) found.set(held.tag, held);
+        const isHidden = wanted === "" && held.tag.startsWith("$workflows/");
+        if (!isHidden && held.tag.endsWith(suffix)) found.set(held.tag, held);
       }
       cursor = page.cursor;
     }
-  }
+  };
+  for (const prefix of covers(rights.read, wanted) || narrower.length === 0 ? [wanted] : narrower)
+    await Promise.all(Array.from({ length: WALKS }, (_, index) => walk(prefix, `${index}/${WALKS}`)));
   const { compare } = new Intl.Collator("en", { numeric: true });
   return {
     tags: [...found.values()].sort((a, b) => compare(a.tag, b.tag)),

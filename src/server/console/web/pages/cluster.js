@@ -99,6 +99,7 @@ function Nodes({ status: { nodes, shards }, rates }) {
               `
             }
           </td>
+          <td class="muted tight">${node.release}</td>
           <td class="mono muted fills">${node.address}</td>
           <td class="muted short">${node.domain}</td>
           ${ofStorage.map(
@@ -117,6 +118,7 @@ function Nodes({ status: { nodes, shards }, rates }) {
     "Health",
     "Node",
     "Role",
+    "Release",
     "Address",
     "Domain",
     "#Primaries",
@@ -191,6 +193,15 @@ function Quotas({ status: { quotas } }) {
   );
 }
 
+/** @param {Watched} props */
+const Upgrade = ({ status: { upgrade } }) =>
+  upgrade &&
+  html`
+    <${Notice} tone="blue" title="An upgrade is under way">
+      ${upgrade.waiting_for ? `It waits for ${upgrade.waiting_for}.` : "It can be finalized."}
+    <//>
+  `;
+
 /** @param {Watched} watched */
 const show = (watched) => html`
   ${watched.status.problems.map(
@@ -198,6 +209,7 @@ const show = (watched) => html`
       <${Notice} tone=${watched.status.serving ? "amber" : "red"} title=${capitalized(problem)} />
     `,
   )}
+  <${Upgrade} ...${watched} />
   <${Charts} ...${watched} />
   <${Shards} ...${watched} />
   <${Nodes} ...${watched} />

@@ -14,14 +14,14 @@ let lastWalk;
  * Listing costs storage a walk over all its held tags, so only the first page does it, and only once.
  * The children show if there is no row.
  * @template T
- * @param {PageProps & {page: string, columns: string[], select: (tags: HeldTag[]) => T[],
+ * @param {PageProps & {page: string, suffix?: string, columns: string[], select: (tags: HeldTag[]) => T[],
  *   row: (item: T) => unknown, children: unknown}} props
  */
-export function HeldList({ page, query, rights, columns, select, row, children }) {
+export function HeldList({ page, query, rights, suffix = "", columns, select, row, children }) {
   const list = useLoad(async () => {
-    const key = JSON.stringify([rights.read, query.prefix]);
+    const key = JSON.stringify([rights.read, query.prefix, suffix]);
     if (!query.from || lastWalk?.key !== key)
-      lastWalk = { key, held: await heldTags(rights, query.prefix ?? "") };
+      lastWalk = { key, held: await heldTags(rights, query.prefix ?? "", suffix) };
     const { tags, isPartial } = lastWalk.held;
     return { items: select(tags), isPartial };
   });

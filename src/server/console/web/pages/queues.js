@@ -15,9 +15,7 @@ const COLUMNS = ["Queue", "#Jobs", "#Leased", "#Delayed", "#Oldest due for", "#D
 
 /** @param {HeldTag[]} tags @returns {Queue[]} */
 function queuesAmong(tags) {
-  const names = new Set(
-    tags.filter(({ tag }) => tag.endsWith(ITEMS)).map(({ tag }) => tag.slice(0, -ITEMS.length)),
-  );
+  const names = new Set(tags.map(({ tag }) => tag.slice(0, -ITEMS.length)));
   return [...names]
     .filter((name) => !name.endsWith(DEAD))
     .map((name) => ({ name, hasDead: names.has(name + DEAD) }));
@@ -73,6 +71,7 @@ export const QueuesPage = (props) => html`
   <${HeldList}
     ...${props}
     page="queues"
+    suffix=${ITEMS}
     columns=${COLUMNS}
     select=${queuesAmong}
     row=${(/** @type {Queue} */ queue) => html`
