@@ -80,6 +80,8 @@ Reading the code found more. All of these were then seen to fail, and are fixed:
 Of 5,000 further random sagas, one got stuck (measured). Two versions of the code had each stopped a step that the other lacks, and recorded that, so neither fitted the history.
 After a stop, appends now keep their condition as a claim does. Letting the stop itself halt other code would need an operator for a step that was never called.
 
+With all of these rules, 5,000 more kept their books through 402 killed processes, 1,504 doubled calls and 10 restores (measured, with `random-sagas-keep-the-books --workflows 1000` and the seeds 301 to 305).
+
 Three surprises follow from the rules, and are only described in the guide. A Python lambda in a loop undoes the last item each time.
 A race in a cancel's handler fails the run unless its loser is dropped. And a loser that wasn't dropped takes the one cancel, if the other branch is at a wait with `cancellable=False`.
 
