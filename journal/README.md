@@ -47,6 +47,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [purging-by-filters](purging-by-filters.md): A purge reads only the segments whose filters match, and the scrub keeps to a period.
 - [repair-in-place](repair-in-place.md): A lost segment is only many bad blocks, once its table has a copy.
 - [read-only-boot](read-only-boot.md): Why a loop writes nothing until the metalog has told a torn write from a loss.
+- [reading-back](reading-back.md): Nothing goes before a peer has read its own copy from the disk.
 - [refilling-a-full-loop](refilling-a-full-loop.md): Getting room back from segments that shards share.
 - [large-records-and-pages](large-records-and-pages.md): Reading large records within a page's limits.
 - [whole-log-scans](whole-log-scans.md): Merging the shards into one scan.

@@ -44,7 +44,7 @@ Now a peer reads what the asker lacks before it answers. And a loop that has sto
 Making the standstill itself wait for a peer's read was rejected, since it doesn't know what it lacks, and one bad bit would cost a read of the whole log.
 
 This turns the loss into a wait. Nothing says where the batches behind a bad block begin until a segment has its table, so healing would need each block to name its first batch.
-A damaged anchor still empties its folder on an unread word.
+[Reading back](reading-back.md) has since brought every other deletion under this rule.
 
 ## Tests
 The stories are `LostTail` and `CrossedLaggards`. The random step that sets files aside no longer spares the last second. It now mostly appends just before, often right after a restart, and sometimes takes the anchors too.

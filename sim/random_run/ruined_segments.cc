@@ -1,5 +1,6 @@
 #include "sim/random_run/ruined_segments.h"
 
+#include "server/storage/anchor.h"
 #include "server/storage/log/manifest.h"
 
 namespace metalog::sim {
@@ -115,6 +116,13 @@ void ruin_segments(SimCluster& cluster, Workload& workload, Random& random) {
   for (size_t left = hosts.size() * any_scale(random, 1, 8); left > 0; --left)
     ruin.strike(*pick(random, hosts), needs_the_scrub);
 
+  // It must not empty its folder on the word of peers that have yet to notice their losses.
+  Host* unanchored = random.chance(0.3) ? pick(random, hosts) : nullptr;
+  if (unanchored != nullptr) unanchored->crash();
+  const std::optional<Flip> flip =
+      unanchored != nullptr ? unanchored->disk().flip_random_bit(storage::Anchor::kFile) : std::nullopt;
+  if (flip) cluster.world().trace("FAULT", "flip ", unanchored->name(), " ", flip->file);
+
   for (size_t rounds = any_scale(random, 1, 8); rounds > 0; --rounds) {
     const double restarts = one_of(random, {0.0, 0.3, 1.0});
     for (Host* host : hosts) {
@@ -124,6 +132,11 @@ void ruin_segments(SimCluster& cluster, Workload& workload, Random& random) {
     const Duration period = any_scale(random, 5ms, 1s);
     workload.start(random.below(20), period);
     cluster.run_for(period);
+  }
+  if (flip) {
+    unanchored->crash();
+    flip->undo();
+    unanchored->boot();
   }
   for (const Time deadline = cluster.world().now() + 3min; !ruin.is_mended(); cluster.run_for(200ms)) {
     if (cluster.world().now() > deadline)

@@ -5,14 +5,11 @@
 
 #include "common/actor/folder_owner.h"
 #include "server/storage/anchor.h"
-#include "server/storage/index/job.h"
-#include "server/storage/log/format.h"
 #include "server/storage/trim/ballast.h"
 
 namespace metalog::storage {
 namespace {
 
-constexpr Bytes kGivenUpPrefix = "given-up-";
 constexpr const char* kOpenLogFile = "may-open-log";
 constexpr const char* kCutLogFile = "may-cut-log";
 constexpr const char* kEmptyFolderFile = "may-empty-folder";
@@ -22,32 +19,6 @@ constexpr const char* kEmptyFolderFile = "may-empty-folder";
 Status remove_file(Disk& disk, const std::string& name) {
   const Status status = disk.remove(name);
   return status || status.failure().error_number == ENOENT ? disk.sync_folder() : status;
-}
-
-Status give_up_file(Disk& disk, const std::string& name) {
-  if (!wal::parse_file_name(name)) return remove_file(disk, name);
-  const Status status = disk.rename(name, text(kGivenUpPrefix, name));
-  return status || status.failure().error_number == ENOENT ? disk.sync_folder() : status;
-}
-
-bool may_have_given_up(Disk& disk) {
-  const auto names = disk.list();
-  return !names || std::ranges::any_of(*names, [](Bytes name) { return name.starts_with(kGivenUpPrefix); });
-}
-
-void remove_given_up(Env& env) {
-  const auto job = [&disk = env.disk()]() -> Status {
-    const auto names = disk.list();
-    if (!names) return names.failure();
-    for (const std::string& name : *names) {
-      if (Status status = name.starts_with(kGivenUpPrefix) ? remove_file(disk, name) : Status(); !status)
-        return status;
-    }
-    return {};
-  };
-  tag_index::start_job(env.disk(), job, [&env](const Status& status) {
-    if (!status) env.reboot(status.failure().message);
-  });
 }
 
 Status write_permit(Disk& disk, Permit permit) {

@@ -21,10 +21,5 @@ Status remove_permit(Disk& disk);
 
 // Durably. The file need not exist.
 Status remove_file(Disk& disk, const std::string& name);
-// A segment only gets another name, since it may have last copies.
-Status give_up_file(Disk& disk, const std::string& name);
-bool may_have_given_up(Disk& disk);
-// Starts a job that removes such segments.
-void remove_given_up(Env& env);
 
 }  // namespace metalog::storage

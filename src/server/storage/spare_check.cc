@@ -26,11 +26,13 @@ bool SpareCheck::Answer::has_all_replicas(ShardId shard) const {
   return shard < shard_count() && !status_.shards[shard].under_replicated;
 }
 
-std::optional<SpareCheck::Answer> SpareCheck::answer_in(const wire::AdminReply& reply) const {
+std::optional<SpareCheck::Answer> SpareCheck::answer_in(const Message& message) const {
+  const auto reply = message.as<wire::AdminReply>();
+  if (!reply) return std::nullopt;
   const Member* member = feed_.state().member_at(env_.self);
-  if (member == nullptr || reply.token != static_cast<uint64_t>(env_.boot) || reply.error)
+  if (member == nullptr || reply->token != static_cast<uint64_t>(env_.boot) || reply->error)
     return std::nullopt;
-  auto status = decode<wire::ClusterStatus>(reply.result);
+  auto status = decode<wire::ClusterStatus>(reply->result);
   if (!status || status->index < since_ || status->shards.empty()) return std::nullopt;
   return Answer(std::move(*status), member->name, loop_of(env_.self));
 }

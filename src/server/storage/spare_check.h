@@ -39,8 +39,8 @@ class SpareCheck {
   // No shard has been reported under `boot`.
   SpareCheck(Env& env, const Feed& feed, BootId boot) : env_(env), feed_(feed), boot_(boot) {}
 
-  // Empty unless the reply answers this check, and is from after the registration.
-  std::optional<Answer> answer_in(const wire::AdminReply& reply) const;
+  // Empty unless the message answers this check, and is from after the registration.
+  std::optional<Answer> answer_in(const Message& message) const;
   // Returns when to call it again.
   Time poll();
 

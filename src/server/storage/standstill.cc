@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "server/storage/anchor.h"
+#include "server/storage/given_up.h"
 #include "server/storage/index/job.h"
 
 namespace metalog::storage {
@@ -42,12 +43,15 @@ Standstill::Cause Standstill::cause_of(const Failure& failure) {
   return failure.error_number == ENOENT ? Cause::kMissing : Cause::kUnreadable;
 }
 
-Standstill::Standstill(Env& env, const Feed& feed, Failure failure, AtStake at_stake)
+Standstill::Standstill(Env& env, const Feed& feed, Failure failure, AtStake at_stake,
+                       std::vector<ShardId> found)
     : env_(env),
       failure_(std::move(failure)),
       cause_(cause_of(failure_)),
       at_stake_(at_stake),
+      found_(std::move(found)),
       check_(env, feed, retired(env.boot)),
+      read_back_(env, feed),
       reads_left_(cause_ == Cause::kDamaged || cause_ == Cause::kFull ? 0 : kReadsOfALastingFault),
       read_at_(reads_left_ == 0 ? kNever : env.now),
       resume_at_(cause_ == Cause::kFull ? env.now + kLongestWaitOfAFullLoop : kNever) {
@@ -63,18 +67,23 @@ Time Standstill::poll() {
     return kNever;
   }
   if (env_.now >= read_at_) read_again();
-  return reads_left_ == 0 ? std::min({read_at_, resume_at_, check_.poll()}) : read_at_;
+  return reads_left_ == 0 ? std::min({read_at_, resume_at_, check_.poll(), read_back_.poll()}) : read_at_;
 }
 
-void Standstill::on_reply(const wire::AdminReply& reply) {
-  const std::optional<SpareCheck::Answer> answer = check_.answer_in(reply);
+void Standstill::receive(Address from, const Message& message) {
+  read_back_.receive(from, message);
+  const std::optional<SpareCheck::Answer> answer = check_.answer_in(message);
   if (reads_left_ > 0 || !answer) return;
   const CopyState copy =
       cause_ == Cause::kUnreadable || cause_ == Cause::kFull ? CopyState::kSound : CopyState::kFailed;
   for (ShardId shard = 0; shard < answer->shard_count(); ++shard) {
     if ((at_stake_ == AtStake::kAll || answer->places_here(shard)) && !answer->is_spare(shard, copy)) return;
   }
-  give_up();
+  for (ShardId shard = 0; failure_.file == Anchor::kFile && shard < answer->shard_count(); ++shard) {
+    if (answer->places_here(shard) || std::ranges::count(found_, shard) > 0)
+      read_back_.require(shard, kWholeLog);
+  }
+  if (read_back_.has_passed()) give_up();
 }
 
 void Standstill::read_again() {
@@ -127,7 +136,7 @@ std::string Standstill::problem() const {
       at_stake_ == AtStake::kNone
           ? " makes the file anew if this lasts"
           : " deletes nothing before its shards have enough healthy replicas elsewhere to refill from";
-  return text(failure_.message, ": it", meanwhile, then);
+  return text(failure_.message, ": it", meanwhile, then, read_back_.problem());
 }
 
 }  // namespace metalog::storage

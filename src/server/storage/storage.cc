@@ -10,6 +10,7 @@
 #include "server/storage/congestion.h"
 #include "server/storage/erase/purger.h"
 #include "server/storage/gateway.h"
+#include "server/storage/given_up.h"
 #include "server/storage/intake.h"
 #include "server/storage/leftovers.h"
 #include "server/storage/log/recovery.h"
@@ -32,11 +33,19 @@ bool is_trimmed(const Log& log) {
   return std::ranges::any_of(log.shards(), [&](ShardId shard) { return log.span(shard).begin > Offset(); });
 }
 
-bool has_never_stored(Env& env, const StorageOptions& options) {
+// A new cluster may be unable to begin without this loop, and so would never have a healthy replica.
+std::unique_ptr<Actor> make_unanchored(Env& env, const StorageOptions& options,
+                                       const Result<Anchor>& anchor) {
   wal::Shared log{env, options.log};
-  const auto is_unused = [](const wal::ShardLayout& shard) { return shard.end() == Offset(); };
-  return wal::recover(log, SyncedLog()) && log.durable_position == 0 &&
-         std::ranges::all_of(log.layout.shards(), is_unused);
+  const bool is_whole = wal::recover(log, SyncedLog()).ok();
+  std::vector<ShardId> found;
+  for (const wal::ShardLayout& shard : log.layout.shards()) {
+    if (shard.end() > Offset()) found.push_back(shard.shard);
+  }
+  const bool has_never_stored = is_whole && log.durable_position == 0 && found.empty();
+  const bool is_damaged = anchor.failure().error_number == EBADMSG;
+  return make_unopened(env, options, anchor.failure(), anchor,
+                       is_damaged && has_never_stored ? AtStake::kNone : AtStake::kAll, std::move(found));
 }
 
 AtStake at_stake_in(const FolderOwner& owner, const Anchor& anchor) {
@@ -46,12 +55,10 @@ AtStake at_stake_in(const FolderOwner& owner, const Anchor& anchor) {
 class Storage final : public Actor, private Feed::Listener {
  public:
   Storage(Env& env, const StorageOptions& options, FolderOwner owner, Anchor anchor, uint64_t purged,
-          bool has_loss, std::unique_ptr<Log> log, std::unique_ptr<Index> index)
+          std::unique_ptr<Log> log, std::unique_ptr<Index> index)
       : env_(env),
         configured_(options.seeds),
         has_replaced_data_(options.has_replaced_data),
-        doubtful_bytes_(has_loss || anchor.synced_log().position == 0 ? UINT64_MAX
-                                                                      : options.log.segment_bytes),
         owner_(owner),
         log_(std::move(log)),
         index_(std::move(index)),
@@ -83,10 +90,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (standstill_) return receive_while_stopped(from, message);
     if (is_bundle(message.type)) return on_bundle(from, message);
     if (const auto forward = message.as<wire::Forward>()) return on_forward(from, *forward);
-    if (const auto reply = message.as<wire::AdminReply>()) {
-      if (leftovers_ && leftovers_->are_spare(*reply)) take_over_disk();
-      return;
-    }
+    if (leftovers_ && leftovers_->receive(from, message)) return take_over_disk();
     if (const auto ask = message.as<wire::AskBoundary>();
         ask && (role_of(from) == Role::kSequencer || role_of(from) == Role::kRelay)) {
       if (Replica* replica = find_for(*ask)) replica->on_ask_boundary(from, *ask);
@@ -111,12 +115,13 @@ class Storage final : public Actor, private Feed::Listener {
       if (owner_.version() < feed_.state().version()) claim_folder();
       checkpointer_.note_progress();
       context_.anchored_erasures = std::max(anchor_.erasures(), context_.purged);
-      if (tail_check_.poll()) scheduler_.wake_all();
-      if (!log_->is_read_only() && std::exchange(has_given_up_, false)) remove_given_up(env_);
+      if (tail_check_ && tail_check_->poll()) allow_writes();
+      // A segment that was given up is being fetched again, and its batches have not been read back.
+      if (given_up_.any() && !log_->is_read_only() && !log_->has_wide_damage()) given_up_.remove();
       poll_replicas();
       if (held_disk_.has_orphans()) review_orphans();
       live_.poll();
-      purger_.poll();
+      purger_.poll(given_up_.any());
       checkpointer_.poll();
       if (std::exchange(context_.awaits_anchor, false)) anchor_.hurry();
       context_.wake_at(
@@ -190,7 +195,7 @@ class Storage final : public Actor, private Feed::Listener {
     index_->describe(health);
     if (congestion_.stuck()) health.problem = "its disk hangs";
     if (log_->full()) health.problem = "the disk is full";
-    if (tail_check_.is_overdue()) health.problem = tail_check_.problem();
+    if (is_stuck_read_only()) health.problem = tail_check_->problem();
     if (!registered_) health.problem = "the sequencers have yet to register this boot";
     if (leftovers_) health.problem = leftovers_->problem();
     if (standstill_) health.problem = standstill_->problem();
@@ -217,20 +222,34 @@ class Storage final : public Actor, private Feed::Listener {
 
   AtStake at_stake() const { return at_stake_in(owner_, anchor_); }
 
+  bool is_stuck_read_only() const { return tail_check_ && tail_check_->is_overdue(); }
+
+  void allow_writes() {
+    tail_check_.reset();
+    log_->allow_writes();
+    scheduler_.wake_all();
+  }
+
   Time stop_for(const Failure& failure, AtStake at_stake) {
     standstill_.emplace(env_, feed_, failure, at_stake);
     return poll_while_stopped();
   }
 
+  // The leader repeats the offer. The loop serves on while its peers read, so they can mend damage from it.
   void on_refill(const wire::Refill& refill) {
     if (refill.boot != env_.boot || !report_.would_fit) return;
+    if (!refill_check_) refill_check_.emplace(env_, feed_);
+    for (const Hosted& hosted : hosted_)
+      refill_check_->require(hosted.shard, {Offset(), log_->span(hosted.shard).end});
+    refill_check_->poll();
+    if (!refill_check_->has_passed()) return;
     standstill_.emplace(env_, feed_,
                         Failure{"the disk is full, but a new copy of its shards would fit", ENOSPC},
                         AtStake::kPlaced);
   }
 
   void receive_while_stopped(Address from, const Message& message) {
-    if (const auto reply = message.as<wire::AdminReply>()) return standstill_->on_reply(*reply);
+    standstill_->receive(from, message);
     feed_.receive(from, message);
   }
 
@@ -243,9 +262,8 @@ class Storage final : public Actor, private Feed::Listener {
     ShardId shard = 0;
     Bytes body = message.body;
     if (role_of(from) != Role::kStorage || !take(body, shard) || find(shard) == nullptr) return;
-    if (const auto told = message.as<TellStored>()) return tail_check_.on_told(*told);
-    if (const auto ask = message.as<AskStored>())
-      return tail_check_.on_ask(from, *ask, find(shard)->report().damaged);
+    if (tail_check_) tail_check_->receive(from, message);
+    if (refill_check_) refill_check_->receive(from, message);
     wake(shard)->receive(from, message);
   }
 
@@ -331,7 +349,7 @@ class Storage final : public Actor, private Feed::Listener {
     std::vector<ShardId> unplaced = unplaced_on_disk();
     if (at_stake() == AtStake::kPlaced) unplaced.clear();
     std::vector<UnfitShard> unfit = unfit_on_disk();
-    for (const auto& [shard, flaw] : unfit) {
+    for (const auto& [shard, flaw, base] : unfit) {
       if (state.shard(shard).replicas.size() > 1) continue;
       return env_.halt(text("its copy of shard ", shard, " ", flaw,
                             ", and there is no other replica: put its files back, "
@@ -358,16 +376,20 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   std::vector<UnfitShard> unfit_on_disk() const {
-    std::set<ShardId> indexed;
-    for (const SavedReplica& replica : checkpointer_.saved()) {
-      if (matches_log(*log_, replica)) indexed.insert(replica.shard);
-    }
+    const std::vector<SavedReplica> saved = checkpointer_.saved();
     std::vector<UnfitShard> unfit;
     for (const ShardId shard : shards_on_disk()) {
+      const auto replica = std::ranges::find(saved, shard, &SavedReplica::shard);
+      Offset base = log_->span(shard).begin;
+      if (replica != saved.end() && !replica->truncation_points.empty())
+        base = std::max(base, replica->truncation_points.front().extent.length);
+      const bool is_indexed = replica != saved.end() && matches_log(*log_, *replica);
       if (is_outdated(shard)) {
-        unfit.push_back({shard, "has missed erasures"});
-      } else if (placed_here(shard) && log_->span(shard).begin > Offset() && !indexed.contains(shard)) {
-        unfit.push_back({shard, "has a trimmed log and no index for it"});
+        unfit.push_back({shard, "has missed erasures", base});
+      } else if (placed_here(shard) && log_->span(shard).begin > Offset() && !is_indexed) {
+        unfit.push_back({shard, "has a trimmed log and no index for it", base});
+      } else if (placed_here(shard) && log_->span(shard).end < base && !is_indexed) {
+        unfit.push_back({shard, "has lost its trimmed log", base});
       }
     }
     return unfit;
@@ -397,7 +419,7 @@ class Storage final : public Actor, private Feed::Listener {
     for (const Hosted& hosted : hosted_) {
       if (hosted.replica->lag() > 0) unsettled.push_back(hosted.shard);
     }
-    tail_check_.begin(unsettled, purger_.has_missed_erasures() ? UINT64_MAX : doubtful_bytes_);
+    if (log_->is_read_only()) tail_check_.emplace(context_, unsettled);
   }
 
   // A shard's only replica may have erased data, but it also has all the rest.
@@ -525,7 +547,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.incarnation = feed_.state().incarnations().current();
     report_.leaving = leaving_;
     report_.anchored = anchor_.seen().index;
-    report_.disk_hangs = congestion_.stuck() || tail_check_.is_overdue();
+    report_.disk_hangs = congestion_.stuck() || is_stuck_read_only();
     report_.disk_full = log_->full();
     if (all && registered_) report_.would_fit = refill_estimate_.would_fit();
     report_.has_replaced_data = has_replaced_data_();
@@ -544,8 +566,6 @@ class Storage final : public Actor, private Feed::Listener {
   Env& env_;
   const std::vector<Member> configured_;
   const std::function<bool()> has_replaced_data_;
-  // A log that reaches its anchor hides at most its last writes, and a laggard must not wait for a long read.
-  const uint64_t doubtful_bytes_;
   FolderOwner owner_;
   const std::unique_ptr<Log> log_;
   const std::unique_ptr<Index> index_;
@@ -561,7 +581,8 @@ class Storage final : public Actor, private Feed::Listener {
   Gateway gateway_{env_};
   Intake intake_;
   Congestion congestion_{context_};
-  TailCheck tail_check_{context_};
+  std::optional<TailCheck> tail_check_;  // While the log is read-only.
+  std::optional<ReadBack> refill_check_;
   Footprint footprint_{context_, [this](ShardId shard, Offset end) {
                          return find(shard) != nullptr ? find(shard)->trimmed_from(end) : SeqNum();
                        }};
@@ -569,7 +590,7 @@ class Storage final : public Actor, private Feed::Listener {
                                     return find(shard) != nullptr ? find(shard)->peers_begin() : Offset();
                                   }};
   std::optional<BootId> replaces_;
-  bool has_given_up_ = may_have_given_up(env_.disk());
+  GivenUpFiles given_up_{env_};
   bool registered_ = false;
   bool leaving_ = false;
   std::vector<Hosted> hosted_;
@@ -594,10 +615,7 @@ std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
     return storage::make_unopened(env, options, failure, anchor, recomputable ? AtStake::kNone : shards);
   };
   if (!owner) return unopened(owner.failure());
-  // A new cluster may be unable to begin without this loop, and so would never have a healthy replica.
-  if (!anchor)
-    return unopened(anchor.failure(),
-                    anchor.failure().error_number == EBADMSG && storage::has_never_stored(env, options));
+  if (!anchor) return storage::make_unanchored(env, options, anchor);
   const Result<storage::Permit> permit = storage::apply_permit(env.disk());
   if (!permit) return unopened(permit.failure());
   const bool has_loss = *permit != storage::Permit::kNone;
@@ -612,7 +630,7 @@ std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
   const auto purged = storage::load_purged(env);
   if (!purged) return unopened(purged.failure());
   if (*permit >= storage::Permit::kCutLog) (*log)->allow_writes();
-  return std::make_unique<storage::Storage>(env, options, *owner, std::move(*anchor), *purged, has_loss,
+  return std::make_unique<storage::Storage>(env, options, *owner, std::move(*anchor), *purged,
                                             std::move(*log), std::move(*index));
 }
 

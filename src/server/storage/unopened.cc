@@ -23,20 +23,17 @@ class Ended final : public Actor {
 class AwaitingFile final : public Actor, private Feed::Listener {
  public:
   AwaitingFile(Env& env, const StorageOptions& options, const Failure& failure, std::optional<Anchor> anchor,
-               AtStake at_stake)
+               AtStake at_stake, std::vector<ShardId> found)
       : env_(env),
         anchor_(std::move(anchor)),
         feed_(env, {.seeds = options.seeds, .anchored = anchor_ ? anchor_->seen() : wire::SeenEntry()},
               *this),
-        standstill_(env, feed_, failure, at_stake) {}
+        standstill_(env, feed_, failure, at_stake, std::move(found)) {}
 
   void receive(Address from, const Message& message) override {
     if (anchor_ && tell_what_it_has_seen(env_, feed_.state(), anchor_->seen(), from, message)) return;
-    if (const auto reply = message.as<wire::AdminReply>()) {
-      // The replicas of another history are no copies of this disk's.
-      if (!anchor_ || !anchor_->objection(feed_.state(), true)) standstill_.on_reply(*reply);
-      return;
-    }
+    // The replicas of another history are no copies of this disk's.
+    if (!anchor_ || !anchor_->objection(feed_.state(), true)) standstill_.receive(from, message);
     feed_.receive(from, message);
   }
   void lost(Address peer) override { feed_.lost(peer); }
@@ -60,13 +57,14 @@ class AwaitingFile final : public Actor, private Feed::Listener {
 }  // namespace
 
 std::unique_ptr<Actor> make_unopened(Env& env, const StorageOptions& options, const Failure& failure,
-                                     const Result<Anchor>& anchor, AtStake at_stake) {
+                                     const Result<Anchor>& anchor, AtStake at_stake,
+                                     std::vector<ShardId> found) {
   if (!Standstill::is_cause(failure)) return std::make_unique<Ended>(env, failure);
   std::optional<Anchor> known;
   if (anchor) known.emplace(*anchor);
   // A damaged disk is one of the f that may fail, and consents as an empty one would.
   if (!anchor && anchor.failure().error_number == EBADMSG) known.emplace(env);
-  return std::make_unique<AwaitingFile>(env, options, failure, std::move(known), at_stake);
+  return std::make_unique<AwaitingFile>(env, options, failure, std::move(known), at_stake, std::move(found));
 }
 
 }  // namespace metalog::storage

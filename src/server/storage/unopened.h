@@ -7,8 +7,9 @@
 
 namespace metalog::storage {
 
-// `anchor` is as it was read.
+// `anchor` is as it was read. The last two are as for a Standstill.
 std::unique_ptr<Actor> make_unopened(Env& env, const StorageOptions& options, const Failure& failure,
-                                     const Result<Anchor>& anchor, AtStake at_stake);
+                                     const Result<Anchor>& anchor, AtStake at_stake,
+                                     std::vector<ShardId> found = {});
 
 }  // namespace metalog::storage

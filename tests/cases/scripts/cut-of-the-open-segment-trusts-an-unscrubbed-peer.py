@@ -53,7 +53,7 @@ c.run("up", "--timeout", 2)
 until(
     lambda: (
         not segments_with(LATER)
-        or "so it writes nothing" in c.log("storage0")
+        or "no peer has read" in c.log("storage0")
         or (CONTROL and ids(c.url()) == acked)
     ),
     20,

@@ -141,8 +141,9 @@ struct OrphanedHeldFile : HeldRepair {
     }
     cluster.run_for(1s);
   }
-  void expect_it_to_outlast_the_peers_damage() {
-    flip_at_the_ends_of_the_peers_files();
+  // As if each peer died between reading its file back and sending it.
+  void expect_it_to_outlast_failed_copies() {
+    const size_t filter = cluster.drop({.types = {storage::PulledHeld::kType}});
     count_copies();
     node.boot();
     cluster.run_for(10s);
@@ -151,7 +152,7 @@ struct OrphanedHeldFile : HeldRepair {
     cluster.run_for(5s);
     EXPECT_TRUE(has_orphan());
 
-    flip_at_the_ends_of_the_peers_files();
+    network().remove_filter(filter);
     ASSERT_TRUE(cluster.settle());
     EXPECT_TRUE(cluster.run_until("the orphan to go", [&] { return !has_orphan(); }));
     EXPECT_EQ(read_from(node, "held/50").records.size(), 1);
@@ -162,13 +163,19 @@ struct OrphanedHeldFile : HeldRepair {
 
 TEST_F(OrphanedHeldFile, OfALostIndexStaysUntilAPeerHasReadItsOwn) {
   ASSERT_TRUE(node.disk().remove("index.manifest"));
-  expect_it_to_outlast_the_peers_damage();
+  flip_at_the_ends_of_the_peers_files();
+  node.boot();
+  cluster.run_for(10s);
+  EXPECT_TRUE(has_orphan());
+  node.crash();
+  flip_at_the_ends_of_the_peers_files();
+  expect_it_to_outlast_failed_copies();
 }
 
 TEST_F(OrphanedHeldFile, OfALaggardStaysUntilAPeerHasReadItsOwn) {
   append_many(tag, 40, 20'000);
   copy_forward();
-  expect_it_to_outlast_the_peers_damage();
+  expect_it_to_outlast_failed_copies();
 }
 
 TEST_F(OrphanedHeldFile, GivesItsRoomToTheCopy) {

@@ -25,7 +25,8 @@ class Refills : public Story {
 
 // One node has a small disk, which fills while the others go on. Its last shard has no hold.
 struct FullLaggard : Refills {
-  FullLaggard() : Refills({.shards = 3, .log = {.segment_bytes = kMiB}, .index = {.table_postings = 1024}}) {
+  explicit FullLaggard(const LogOptions& log = {.segment_bytes = kMiB})
+      : Refills({.shards = 3, .log = log, .index = {.table_postings = 1024}}) {
     small.disk().options.capacity_bytes = 16 * kMiB;
     held = append(tag, "held", {.hold = wire::HoldChange::kHold});
     append(cluster.tag_on(1), "held", {.hold = wire::HoldChange::kHold});
@@ -50,13 +51,8 @@ struct FullLaggard : Refills {
     EXPECT_NE(small.disk().folder().file_with("filler/0"), "");
   }
   void await_its_turn() {
-    bool told = false;
-    const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
-      told |= message.type == wire::Refill::kType;
-      return Treatment::kDeliver;
-    });
-    cluster.run_until("its turn", [&] { return told; });
-    network().remove_filter(filter);
+    cluster.run_until("its turn",
+                      [&] { return small.host().health().problem.find("would fit") != std::string::npos; });
   }
 
   const Node& small = cluster.storage(0);
@@ -107,6 +103,22 @@ TEST_F(FullLaggard, HealsThoughItLosesPowerAgainAndAgainWhileItEmptiesItsFolder)
   }
   small.boot();
   expect_it_to_heal();
+}
+
+struct FullLaggardWithoutAScrub : FullLaggard {
+  FullLaggardWithoutAScrub()
+      : FullLaggard(
+            {.segment_bytes = kMiB, .recent_bytes = kMiB, .cache_bytes = kMiB, .scrub_bytes_per_second = 0}) {
+  }
+};
+
+TEST_F(FullLaggardWithoutAScrub, FirstGivesItsPeersARecordThatOnlyItHas) {
+  const std::string late = text("filler/", full_at.value - 100);
+  for (const size_t peer : {1, 2}) corrupt(cluster.storage(peer), late);
+  trim(full_at - 200);
+  expect_it_to_heal();
+  EXPECT_EQ(reboots(small), 1);
+  EXPECT_EQ(read_from(small, late).records.size(), 1);
 }
 
 struct AllFull : Refills {

@@ -48,7 +48,7 @@ Purger::Purger(Context& context, Anchor& anchor, uint64_t loaded) : context_(con
   if (context.log.purge_mark() == kNoPurgeMark) context.log.set_purge_mark(context.purged);
 }
 
-void Purger::poll() {
+void Purger::poll(bool has_unswept) {
   // A mark isn't lowered at the boot, since the files with the count may yet be put back.
   if (stage_ == Stage::kIdle) context_.log.set_purge_mark(context_.purged);
   const uint64_t ordered = context_.state().erasures().count();
@@ -62,7 +62,7 @@ void Purger::poll() {
   if (stage_ == Stage::kIdle && context_.purged < ordered) begin();
   // Neither the zeros nor the count may meet a metalog that was restored to a point before their erasures.
   if (stage_ == Stage::kAnchoring && anchor_.covers(goal_index_)) start_purging();
-  if (stage_ == Stage::kPurging && held_files_are_purged() && !context_.log.is_sweeping() &&
+  if (stage_ == Stage::kPurging && held_files_are_purged() && !context_.log.is_sweeping() && !has_unswept &&
       context_.checkpoints_done >= checkpoint_) {
     mark();
   }

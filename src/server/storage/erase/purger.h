@@ -20,8 +20,9 @@ class Purger {
 
   // Whether the disk may have data of erasures that the metalog no longer lists, and so can't be purged.
   bool has_missed_erasures() const { return context_.purged < context_.state().erasures().compacted(); }
-  // Call it after the replicas' turn, when none has staged entries.
-  void poll();
+  // Call it after the replicas' turn, when none has staged entries. No purge ends while the folder
+  // `has_unswept` files.
+  void poll(bool has_unswept);
   void describe(Health& health) const;
 
  private:

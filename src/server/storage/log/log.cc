@@ -160,6 +160,26 @@ class SegmentedLog final : public Log {
     return result;
   }
 
+  Lookup verify(ShardId shard, Span& range, Time since) override {
+    const Portion* portion = shared_.layout.find(shard, range.begin);
+    CHECK(portion != nullptr && range.begin < range.end && range.end <= durable(shard));
+    const BatchTable* table = maintenance_.table(portion->segment);
+    if (table == nullptr) return Lookup::kWait;
+    const StoredBatch* first = table->containing(shard, range.begin);
+    const StoredBatch* last = table->containing(shard, std::min(range.end, portion->end) - 1);
+    if (first == nullptr || last == nullptr) return Lookup::kDamaged;
+    FreshReads::Blocks blocks{portion->segment, block_of(first->position),
+                              blocks_for(end_of(last->location()))};
+    if (old_tail_.draft_of(blocks.end - 1) != nullptr) --blocks.end;
+    if (!maintenance_.fresh_reads().demand(blocks, since, shared_.env.now)) return Lookup::kWait;
+    for (auto batch = table->from(shard, first->first).begin; range.begin < last->end(); ++batch) {
+      const std::optional<uint64_t> bad = repairs_.next_bad(block_of(batch->position));
+      if (bad && *bad < blocks_for(end_of(batch->location()))) return Lookup::kDamaged;
+      range.begin = batch->end();
+    }
+    return Lookup::kReady;
+  }
+
   bool last_read_failed() const override { return last_read_failed_; }
 
   Lookup find_batch(uint64_t position, Batch& batch) override {
@@ -215,11 +235,6 @@ class SegmentedLog final : public Log {
   bool is_loading(uint64_t block) const override { return cache_.is_loading(block); }
   const std::optional<Failure>& bad_file() const override { return shared_.bad_file; }
   bool has_damage() const override { return repairs_.has_damage(); }
-  bool may_be_damaged(ShardId shard, Offset from) const override {
-    const Portion* portion = shared_.layout.find(shard, from);
-    return next_damage(shard, from, 0) ||
-           (portion != nullptr && has_wide_damage() && repairs_.next_bad(portion->segment));
-  }
   bool has_wide_damage() const override { return repairs_.has_wide_damage(); }
   std::optional<Damage> next_damage(ShardId shard, Offset from, size_t enough_bytes) const override {
     return repairs_.next_damage(shard, from, enough_bytes);

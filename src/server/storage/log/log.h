@@ -118,6 +118,9 @@ class Log {
   // The batch that begins at `first`, which is inside the span. kDamaged also if none begins there.
   // It reads ahead. Once the batch is found, all but its entries are filled in, whatever the result.
   virtual Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) = 0;
+  // Moves `range.begin` past some of these durable batches, once their blocks have been read from the disk at
+  // `since` or later. What is in memory doesn't count, since a restart would lose it.
+  virtual Lookup verify(ShardId shard, Span& range, Time since) = 0;
   // After kDamaged from `read` or `read_batch`: whether a block couldn't be read, and so may be sound.
   virtual bool last_read_failed() const = 0;
   // Fills in all but the entries of the batch that has this position, which is in its shard's span.
@@ -142,8 +145,6 @@ class Log {
   virtual bool has_damage() const = 0;
   // Whether a file is lost, or there is more damage than it lists at a time. Any shard may have some then.
   virtual bool has_wide_damage() const = 0;
-  // Whether damage that is known may reach the shard's batches from this offset on.
-  virtual bool may_be_damaged(ShardId shard, Offset from) const = 0;
   // The first that is listed from this offset on. It ends once it has `enough_bytes`.
   virtual std::optional<Damage> next_damage(ShardId shard, Offset from, size_t enough_bytes) const = 0;
   // Restores a listed batch, at its old position, from a peer's copy. False if this is no copy of one.

@@ -93,7 +93,7 @@ Time Maintenance::poll(bool may_write) {
   };
   if (may_write) try_each({&Maintenance::seal, &Maintenance::save});
   try_each({&Maintenance::count_files, &Maintenance::load_table, &Maintenance::finish_mending,
-            &Maintenance::reread});
+            &Maintenance::reread, &Maintenance::read_afresh});
   if (may_write) try_each({&Maintenance::sweep, &Maintenance::copy_table, &Maintenance::scrub});
   return wake;
 }
@@ -235,6 +235,7 @@ void Maintenance::on_saved(const std::vector<Segment>& unused, std::span<const P
     shared_.tables.erase(segment.id);
     shared_.keys.erase(segment.id);
     repairs_.forget(segment);
+    fresh_reads_.forget(segment.id);
     cache_.close(segment.id);
     space_.recycle(segment.file);
   }
@@ -354,6 +355,18 @@ Time Maintenance::reread() {
   return kNever;
 }
 
+Time Maintenance::read_afresh() {
+  std::optional<FreshReads::Blocks> step = fresh_reads_.wanted();
+  if (!step) return kNever;
+  step->end = std::min(step->end, step->first + kRereadBlocks);
+  const Segment& segment = shared_.catalog.at(step->segment);
+  const uint64_t end = std::min(step->end, written_end(segment));
+  const uint64_t first = std::min(step->first, end);
+  check_blocks(segment, first, end - first,
+               [this, step, started = shared_.env.now] { fresh_reads_.on_read(*step, started); });
+  return kNever;
+}
+
 void Maintenance::start_sweep(Log::Redactor redactor, std::vector<Log::Target> targets) {
   changes_at_sweep_ = changes();
   sweeper_.start(std::move(redactor), std::move(targets));
@@ -381,10 +394,8 @@ Time Maintenance::scrub() {
   const Segment* next = shared_.catalog.at_or_after(scrub_block_);
   scrub_end_ = scrub_end_.value_or(blocks_for(shared_.durable_position));
   if (next == nullptr || scrub_block_ >= *scrub_end_) return end_scrub_round();
-  // A segment that is still open has its blocks in memory, header and all.
-  const Bytes written = next->sealed() ? Bytes() : writer_.written_blocks(next->id);
-  const uint64_t first = std::max(scrub_block_, written.empty() ? next->id + 1 : next->id);
-  const uint64_t end = written.empty() ? next->end_block() : next->id + written.size() / kBlockBytes;
+  const uint64_t first = std::max(scrub_block_, image_of(*next).empty() ? next->id + 1 : next->id);
+  const uint64_t end = written_end(*next);
   if (first >= end) return end_scrub_round();
 
   const size_t rate =
@@ -399,11 +410,7 @@ Time Maintenance::scrub() {
     save_scrub_at_ = shared_.env.now + kScrubSaveGap;
     ++changes_;
   }
-  if (written.empty()) {
-    scrub_closed(*next, first, count);
-  } else {
-    scrub_open(*next, first, written.substr(next->file_offset(first), count * kBlockBytes));
-  }
+  check_blocks(*next, first, count, [] {});
   return kNever;
 }
 
@@ -413,7 +420,13 @@ Time Maintenance::end_scrub_round() {
   return next_scrub_ = shared_.env.now + kScrubRest;
 }
 
-void Maintenance::scrub_closed(const Segment& segment, uint64_t first, size_t count) {
+uint64_t Maintenance::written_end(const Segment& segment) const {
+  const Bytes image = image_of(segment);
+  return image.empty() ? segment.end_block() : segment.id + image.size() / kBlockBytes;
+}
+
+void Maintenance::check_closed(const Segment& segment, uint64_t first, size_t count,
+                               std::function<void()> done) {
   auto bad = std::make_shared<std::vector<uint64_t>>();
   start_reading(
       segment,
@@ -422,21 +435,27 @@ void Maintenance::scrub_closed(const Segment& segment, uint64_t first, size_t co
         const bool has_table = segment.sealed() && first + count == segment.end_block();
         return has_table ? file.check_tables(segment, cluster) : Status();
       },
-      [this, bad] {
+      [this, bad, done = std::move(done)] {
         if (!bad->empty() && !repairs_.is_bad(bad->front())) ++changes_;  // A restart must find them again.
         for (const uint64_t block : *bad) repairs_.report(block);
+        done();
       });
 }
 
-void Maintenance::scrub_open(const Segment& segment, uint64_t first, Bytes blocks) {
+void Maintenance::check_blocks(const Segment& segment, uint64_t first, size_t count,
+                               std::function<void()> done) {
+  const Bytes image = image_of(segment);
+  if (image.empty()) return check_closed(segment, first, count, std::move(done));
+  const Bytes blocks = image.substr(segment.file_offset(first), count * kBlockBytes);
   auto rewritten = std::make_shared<std::vector<uint64_t>>();
   start_on(
       segment,
       [segment, first, rewritten, blocks = std::string(blocks)](SegmentFile& file) {
         return file.restore_blocks(segment, first, blocks, *rewritten);
       },
-      [this, segment, rewritten] {
+      [this, segment, rewritten, done = std::move(done)] {
         for (const uint64_t block : *rewritten) repairs_.on_restored_from_memory(segment, block);
+        done();
       });
 }
 

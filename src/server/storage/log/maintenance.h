@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 
+#include "server/storage/log/fresh_reads.h"
 #include "server/storage/log/sweeper.h"
 
 namespace metalog::wal {
@@ -21,6 +22,8 @@ class Maintenance {
   // Keeps the tables of older segments within `capacity_bytes`, as far as the rounds allow.
   void drop_tables(size_t capacity_bytes);
 
+  FreshReads& fresh_reads() { return fresh_reads_; }
+
   void start_sweep(Log::Redactor redactor, std::vector<Log::Target> targets);
   bool is_purge_mark_durable() const { return saved_purge_mark_ == shared_.purge_mark; }
   Time poll(bool may_write);
@@ -33,14 +36,21 @@ class Maintenance {
   Time load_table();
   Time finish_mending();
   Time reread();
+  Time read_afresh();
   Time sweep();
   Time copy_table();
   Time scrub();
 
   Duration save_gap() const;
   Time end_scrub_round();
-  void scrub_closed(const Segment& segment, uint64_t first, size_t count);
-  void scrub_open(const Segment& segment, uint64_t first, Bytes blocks);
+  // A segment that is still open has its blocks in memory, header and all.
+  Bytes image_of(const Segment& segment) const {
+    return segment.sealed() ? Bytes() : writer_.written_blocks(segment.id);
+  }
+  uint64_t written_end(const Segment& segment) const;
+  // Reports those that are bad, or restores them if the segment is in memory.
+  void check_blocks(const Segment& segment, uint64_t first, size_t count, std::function<void()> done);
+  void check_closed(const Segment& segment, uint64_t first, size_t count, std::function<void()> done);
 
   uint64_t changes() const { return changes_ + shared_.layout.changes(); }
   void on_saved(const std::vector<Segment>& unused, std::span<const Patch> patches);
@@ -58,6 +68,7 @@ class Maintenance {
   BlockCache& cache_;
   Repairs& repairs_;
   Sweeper& sweeper_;
+  FreshReads fresh_reads_;
   bool running_ = false;
   std::shared_ptr<std::atomic<bool>> reading_;  // If that job only reads: whether a thread has begun it.
   std::optional<PendingReads::Id> read_;

@@ -5,6 +5,7 @@
 #include "common/wire/batch.h"
 #include "server/storage/holds/holds.h"
 #include "server/storage/links/link_router.h"
+#include "server/storage/log/log.h"
 #include "server/storage/replica/entry.h"
 #include "server/storage/replica/stamp.h"
 
@@ -237,22 +238,21 @@ struct BackupPull {
   std::variant<Pull, PullMarkers, PullHeld> request;
 };
 
-// From a loop that has booted without some of the shard's ordered entries. See tail_check.h.
-struct AskStored {
+// From a loop that is about to delete these entries. See read_back.h.
+struct Verify {
   static constexpr uint8_t kType = 144;
   ShardId shard = 0;
-  BootId asker{};
-  Offset lacks_from;
-  uint64_t doubtful_bytes = 0;  // So much from there on may still be in the asker's files.
+  uint64_t check = 0;  // A repeat has the same, and doesn't begin the reading anew.
+  Span range;
   Stamp stamp{};
 };
 
-// A replica that knows of damage in what the asker lacks sends none.
-struct TellStored {
+struct Verified {
   static constexpr uint8_t kType = 145;
   ShardId shard = 0;
-  BootId asker{};
-  Offset stored;  // The entries below this are ordered, and the sender has synced them.
+  uint64_t check = 0;
+  Span read;  // So far. These entries are ordered, and the sender has synced them.
+  bool goes_on = false;
   Stamp stamp{};
 };
 

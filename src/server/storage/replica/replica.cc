@@ -5,7 +5,9 @@
 #include "server/storage/catch_up/mender.h"
 #include "server/storage/catch_up/peer_service.h"
 #include "server/storage/catch_up/puller.h"
+#include "server/storage/catch_up/verifier.h"
 #include "server/storage/holds/held_estimate.h"
+#include "server/storage/read_back.h"
 #include "server/storage/reads/fetcher.h"
 #include "server/storage/replica/primary.h"
 
@@ -29,7 +31,9 @@ struct Replica::Parts {
         mender(context, replica_log, reclaimer),
         fetcher(context, replica_log),
         peers(context, replica_log, reclaimer),
-        held_estimate(context, replica_log) {
+        verifier(context, replica_log),
+        held_estimate(context, replica_log),
+        read_back(context.env, context.feed) {
     replica_log.holds().file().set_begin(saved.held_begin_bytes);
   }
 
@@ -39,8 +43,10 @@ struct Replica::Parts {
   Mender mender;
   Fetcher fetcher;
   PeerService peers;
+  Verifier verifier;
   HeldEstimate held_estimate;
   std::optional<Primary> primary;
+  ReadBack read_back;  // Before it starts again from a peer's base.
 };
 
 Replica::Replica(Context& context, ShardId shard, const SavedReplica* saved)
@@ -134,6 +140,8 @@ void Replica::receive(Address from, const Message& message) {
       marker_copy_->on_page(from, *page);
   }
   Parts& parts = *parts_;
+  if (message.type == Verified::kType) return parts.read_back.receive(from, message);
+  if (const auto verify = message.as<Verify>()) return parts.verifier.add(from, *verify);
   // Every replica may be waiting for a batch that only another's disk has.
   if (!loaded_ && (marker_copy_ || (message.type != Pull::kType && message.type != Pulled::kType))) return;
   if (const auto replicate = message.as<Replicate>()) {
@@ -185,8 +193,17 @@ std::optional<TruncationPoint> Replica::base_for_loading(const Pulled& pulled) {
   if (pulled.begin > begin) return pulled.base;
   const auto own = decode<TruncationPoint>(context_.log.note(shard_));
   if (own && own->extent.length >= begin && own->max_seq < context_.state().trims().before) return own;
-  context_.log.reset(shard_, {});
+  if (may_give_up(context_.log.span(shard_).end)) context_.log.reset(shard_, {});
   return std::nullopt;
+}
+
+// It serves its peers meanwhile, so the one that reads can mend its damage from this copy.
+bool Replica::may_give_up(Offset end) {
+  const Span span = context_.log.span(shard_);
+  if (parts_->replica_log.end().length == Offset() && span.begin >= std::min(span.end, end)) return true;
+  parts_->read_back.require(shard_, {Offset(), end});
+  parts_->read_back.poll();
+  return parts_->read_back.has_passed();
 }
 
 void Replica::on_pulled(Address from, const Pulled& pulled) {
@@ -199,6 +216,7 @@ void Replica::on_pulled(Address from, const Pulled& pulled) {
       base->extent.records > context_.state().shard(shard_).ordered.records) {
     return;
   }
+  if (!may_give_up(base->extent.length)) return;
   context_.env.log(Severity::kInfo, text("shard ", shard_, " starts again at offset ", base->extent.length,
                                          ": its peers have trimmed what it lacks"));
   context_.held_disk.add_orphan(parts_->replica_log.holds().file().info().number);
@@ -385,6 +403,8 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   if (!is_running()) return;
   Parts& parts = *parts_;
   parts.peers.poll();
+  if (!parts.verifier.is_idle())
+    parts.verifier.poll(!parts.mender.lacks_markers() && context_.checkpoints_done >= markers_checkpoint_);
   parts.mender.poll();
   if (!loaded_) return;
   parts.fetcher.end_turn();
@@ -395,8 +415,8 @@ void Replica::end_turn(bool thorough, Wait& wait) {
 
   wait.position = parts.replica_log.next_sync_position();
   const bool idle = early_appends_.empty() && parts.fetcher.is_idle() && parts.peers.is_idle() &&
-                    !parts.puller.is_in_line() && !parts.reclaimer.is_copying_forward() &&
-                    (!parts.primary || parts.primary->is_idle());
+                    parts.verifier.is_idle() && !parts.puller.is_in_line() &&
+                    !parts.reclaimer.is_copying_forward() && (!parts.primary || parts.primary->is_idle());
   if (idle) wait.event = Wait::Event::kNone;
 }
 

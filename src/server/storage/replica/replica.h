@@ -85,6 +85,8 @@ class Replica {
   void start(SavedReplica saved);
   void on_pulled(Address from, const Pulled& pulled);
   std::optional<TruncationPoint> base_for_loading(const Pulled& pulled);
+  // Whether all that it has below this offset may go. Call it until it is true.
+  bool may_give_up(Offset end);
   bool copy_markers();
   // How much of its own log is ordered, though the metalog has forgotten its epochs. Nothing while it waits
   // for the disk.
