@@ -1,5 +1,5 @@
 """On cancel, running steps finish and return their results before `Cancelled` is raised. This is the
-example of docs/workflows.md, "Cancelling". The charge is slow, well within the function's timeout. The
+example of docs/cancelling.md. The charge is slow, well within the function's timeout. The
 engine that made the call is killed and started again, and the shipment is cancelled. No run dies. The bank
 honours keys, and a refund of nothing does nothing. The customer must not stay charged: the refund must
 follow the charge, or there must be no charge. --control: the engine isn't killed.
