@@ -50,7 +50,7 @@ class Benchmark {
  public:
   Benchmark(const Plan& plan, const JobType& type) : plan_(plan), job_(type.make(plan)) {
     results_.identity = {
-        .job = type.name,
+        .job = plan.settings.overlap ? "overlapped steps" : type.name,
         .start_unix_ms = plan.unix_ms(plan.begin),
         .window_ns = static_cast<uint64_t>(from_seconds(plan.settings.window_seconds).count()),
         .round_trip_us = static_cast<uint64_t>(plan.settings.round_trip_ms * 1000),

@@ -34,6 +34,7 @@ struct Settings {
   bool sticky = false;
   uint64_t connections = 1;  // At least so many.
   bool connection_per_function = false;
+  bool overlap = false;  // A step sends its reads beside its append, which is then always conditional.
 
   uint64_t record_bytes = 256;
   double conditional_share = 0.2;

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "checker/history/missing.h"
 #include "client/request.h"
 
 namespace metalog::recording {
@@ -40,6 +41,12 @@ client::Callback<T> recorded(HistoryFile& history, std::string_view via, const O
     }
     reply ? history.add(start, via, sent, wire_form(*reply))
           : history.add(start, via, sent, wire_form(reply.error()));
+    if constexpr (std::is_same_v<WireRequest, wire::DatedAppend>) {
+      if (!reply && !reply.error().missing.empty()) {
+        const history::MissingRecords missing(sent, SeqNum(reply.error().seq), reply.error().missing.bytes());
+        history.add(start, via, missing.read, missing.page);
+      }
+    }
     done(reply);
   };
 }

@@ -43,6 +43,62 @@ struct Options {
   Mark mark;
 };
 
+// A record's views are valid as long as its page's, and a copy of the record keeps an owned page alive.
+struct Record {
+  std::vector<std::string_view> also() const;
+
+  uint64_t seq = 0;
+  uint64_t time_ms = 0;  // Unix time, for information only.
+  std::string_view tag;
+  std::string_view id;
+  std::string_view data;
+  std::string_view packed_also;  // Each further tag, after a byte with its size.
+  std::shared_ptr<const std::string> storage;
+  bool batch_continues =
+      false;  // With Read::batches: a later record of this scan is of the same atomic batch.
+};
+
+// A range of Records, in the order of reading.
+class Page {
+ public:
+  class Iterator {
+   public:
+    const Record& operator*() const { return record_; }
+    const Record* operator->() const { return &record_; }
+    Iterator& operator++();
+    bool operator==(std::default_sentinel_t) const { return ended_; }
+
+   private:
+    friend class Page;
+    std::string_view rest_;
+    Record record_;
+    bool ended_ = false;
+  };
+
+  Page() = default;
+  // `items` are `count` records in the wire format.
+  Page(std::string_view items, size_t count) : items_(items), count_(count) {}
+
+  Iterator begin() const;
+  static std::default_sentinel_t end() { return {}; }
+  size_t size() const { return count_; }
+  bool empty() const { return count_ == 0; }
+  std::optional<Record> first() const;
+  // The records in the wire format.
+  std::string_view bytes() const { return items_; }
+  // A copy that holds its own bytes.
+  Page owned() const;
+
+  uint64_t upto = 0;  // The snapshot.
+  uint64_t next = 0;  // The next page's `after`, or going backward its `upto`.
+  bool more = false;  // Forward: the snapshot has more. Backward: it may have.
+
+ private:
+  std::string_view items_;
+  size_t count_ = 0;
+  std::shared_ptr<const std::string> storage_;
+};
+
 enum class ErrorCode : uint8_t {
   kInvalid = 1,
   kTooLarge,
@@ -73,6 +129,9 @@ struct Error {
   bool retry = false;  // Whether the same request may succeed later.
   uint64_t seq = 0;
   std::string message;
+  // If `if_last` didn't hold: all of the tag's records after it, oldest first. It holds its own bytes. It is
+  // empty if they are many, some are gone, or the token may not read them.
+  Page missing{};
 };
 
 // How `describe` ends if the outcome is unknown.
@@ -274,62 +333,6 @@ struct ApiAnswer {
   unsigned status = 0;
   std::string body;
   uint64_t reach = 0;  // The body shows no later record.
-};
-
-// A record's views are valid as long as its page's, and a copy of the record keeps an owned page alive.
-struct Record {
-  std::vector<std::string_view> also() const;
-
-  uint64_t seq = 0;
-  uint64_t time_ms = 0;  // Unix time, for information only.
-  std::string_view tag;
-  std::string_view id;
-  std::string_view data;
-  std::string_view packed_also;  // Each further tag, after a byte with its size.
-  std::shared_ptr<const std::string> storage;
-  bool batch_continues =
-      false;  // With Read::batches: a later record of this scan is of the same atomic batch.
-};
-
-// A range of Records, in the order of reading.
-class Page {
- public:
-  class Iterator {
-   public:
-    const Record& operator*() const { return record_; }
-    const Record* operator->() const { return &record_; }
-    Iterator& operator++();
-    bool operator==(std::default_sentinel_t) const { return ended_; }
-
-   private:
-    friend class Page;
-    std::string_view rest_;
-    Record record_;
-    bool ended_ = false;
-  };
-
-  Page() = default;
-  // `items` are `count` records in the wire format.
-  Page(std::string_view items, size_t count) : items_(items), count_(count) {}
-
-  Iterator begin() const;
-  static std::default_sentinel_t end() { return {}; }
-  size_t size() const { return count_; }
-  bool empty() const { return count_ == 0; }
-  std::optional<Record> first() const;
-  // The records in the wire format.
-  std::string_view bytes() const { return items_; }
-  // A copy that holds its own bytes.
-  Page owned() const;
-
-  uint64_t upto = 0;  // The snapshot.
-  uint64_t next = 0;  // The next page's `after`, or going backward its `upto`.
-  bool more = false;  // Forward: the snapshot has more. Backward: it may have.
-
- private:
-  std::string_view items_;
-  size_t count_ = 0;
-  std::shared_ptr<const std::string> storage_;
 };
 
 }  // namespace metalog::client

@@ -1,5 +1,8 @@
 #include "sim/cluster/client.h"
 
+#include "checker/history/missing.h"
+#include "common/wire/watermark.h"
+
 namespace metalog::sim {
 namespace {
 
@@ -83,6 +86,13 @@ Message message_in(Bytes stream) {
   return message;
 }
 
+history::MissingRecords missing_in(const wire::Conflict& conflict, const Message& sent) {
+  if (const auto dated = sent.as<wire::DatedAppend>()) return {*dated, conflict.error.seq, conflict.items};
+  if (const auto releasing = sent.as<wire::ReleasingAppend>())
+    return {releasing->append, conflict.error.seq, conflict.items};
+  return {sent.as<wire::Append>().value(), conflict.error.seq, conflict.items};
+}
+
 }  // namespace
 
 Client::Client(World& world, Evidence& evidence, const State& committed, Host& engine)
@@ -113,6 +123,9 @@ void Client::start(Request request, Duration timeout, Callback done) {
     append->since = append->since.value_or(committed_.trims().before);
   std::visit([&](const auto& held) { encode_request(stream, requests_, to_ms(timeout), held); }, request);
   world_.trace(socket_.name(), "#", requests_, " ", request);
+  if (const auto* append = std::get_if<Append>(&request); append != nullptr && append->if_last)
+    append_message(socket_.env().outbox.stream_to(connected_to_),
+                   wire::Resume{.wishes = wire::Resume::kTellMissing});
   socket_.env().outbox.stream_to(connected_to_).append(stream.view());
   socket_.wake();
   calls_[requests_] = {std::move(request), std::move(done), evidence_.tick(), std::string(stream.view())};
@@ -210,6 +223,18 @@ void Client::receive(const Message& message) {
   if (const auto page = message.as<wire::Page>()) return take(*page);
   if (const auto done = message.as<wire::Done>()) return take(*done);
   if (const auto error = message.as<wire::Error>()) return take(*error);
+  if (message.type == wire::Incarnation::kType) return;
+  if (const auto conflict = message.as<wire::Conflict>();
+      conflict && calls_.contains(conflict->error.request)) {
+    Call& call = calls_[conflict->error.request];
+    const history::MissingRecords missing = missing_in(*conflict, message_in(call.message));
+    evidence_.history.add({call.started, evidence_.tick(), engine_.name()}, missing.read, missing.page);
+    call.done = [done = call.done, records = answer_of(missing.page).records](Answer answer) {
+      answer.records = records;
+      done(answer);
+    };
+    return take(conflict->error);
+  }
   evidence_.problem(engine_.name(), " sent a client a message of type ", int{message.type});
 }
 

@@ -7,19 +7,22 @@
 namespace metalog::client {
 
 // It points into the message.
-inline std::optional<Page> page_of(const Message& answer) {
-  const auto message = answer.as<wire::Page>();
-  if (!message) return std::nullopt;
+inline std::optional<Page> page_of(const wire::Page& message) {
   size_t count = 0;
   Item item;
-  for (Bytes rest = message->items; !rest.empty(); ++count) {
+  for (Bytes rest = message.items; !rest.empty(); ++count) {
     if (!take_item(rest, item)) return std::nullopt;
   }
-  Page page(message->items, count);
-  page.upto = message->upto.value;
-  page.next = message->next.value;
-  page.more = message->more;
+  Page page(message.items, count);
+  page.upto = message.upto.value;
+  page.next = message.next.value;
+  page.more = message.more;
   return page;
+}
+
+inline std::optional<Page> page_of(const Message& answer) {
+  const auto message = answer.as<wire::Page>();
+  return message ? page_of(*message) : std::nullopt;
 }
 
 std::optional<Appended> appended_of(const Message& answer);

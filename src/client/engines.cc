@@ -5,6 +5,7 @@
 #include "common/base/backoff.h"
 #include "common/base/text.h"
 #include "common/wire/client.h"
+#include "common/wire/conflict.h"
 #include "common/wire/watermark.h"
 
 namespace metalog::client {
@@ -22,6 +23,7 @@ SeqNum reach_of(const Message& answer) {
   if (const auto page = answer.as<wire::Page>()) return page->upto;
   if (const auto appended = answer.as<wire::DatedAppended>()) return appended->seq;
   if (const auto appended = answer.as<wire::Appended>()) return appended->seq;
+  if (const auto conflict = answer.as<wire::Conflict>()) return conflict->error.seq;
   const auto error = answer.as<wire::Error>();
   if (!error) return {};
   // The first number that a trim keeps may be the one after the tail.
@@ -117,7 +119,8 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
     append_message(engine.connection->output(), wire::Hello{.token = token_});
     engine.resumed_seq = mark_.seq;
     append_message(engine.connection->output(),
-                   wire::Resume{.wishes = wire::Resume::kTellTrimPoint | wire::Resume::kTellCrowded,
+                   wire::Resume{.wishes = wire::Resume::kTellTrimPoint | wire::Resume::kTellCrowded |
+                                          wire::Resume::kTellMissing,
                                 .incarnation = IncarnationId{mark_.life},
                                 .seq = SeqNum(mark_.seq)});
   }

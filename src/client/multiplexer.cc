@@ -9,7 +9,7 @@
 #include "common/base/backoff.h"
 #include "common/base/check.h"
 #include "common/base/text.h"
-#include "common/wire/client.h"
+#include "common/wire/conflict.h"
 
 namespace metalog::client {
 namespace {
@@ -309,6 +309,16 @@ bool Multiplexer::on_rare_answer(Operation& operation, const Message& answer) {
   if (const auto message = answer.as<wire::Error>()) {
     engines_->note_reach(operation.engine, answer);
     on_error(operation, error_of(*message));
+    return true;
+  }
+  if (const auto conflict = answer.as<wire::Conflict>()) {
+    const SeqNum last = conflict->error.seq;
+    const auto missing = page_of(wire::Page{.upto = last, .next = last, .items = conflict->items});
+    if (!missing) return false;
+    engines_->note_reach(operation.engine, last);
+    Error error = error_of(conflict->error);
+    error.missing = missing->owned();
+    on_error(operation, error);
     return true;
   }
   if (operation.request.needs_tail) {

@@ -75,6 +75,7 @@ TEST(MainJob, PassesInEveryMode) {
   const std::vector<std::function<void(Settings&)>> modes = {
       [](Settings& settings) { settings.rate = 5000; },
       [](Settings& settings) { settings.sticky = true; },
+      [](Settings& settings) { settings.overlap = true; },
       [](Settings& settings) { settings.connection_per_function = true; },
       [](Settings& settings) { settings.connections = 9; },
       [](Settings& settings) { settings.functions = 1; },
@@ -190,10 +191,18 @@ TEST(PlantedLies, AreEachCaught) {
       {Lie::kFalseConflict, "error can't be right"},
   };
   for (const PlantedLie& plant : planted) {
-    const FakeCluster cluster(2, plant.lie);
-    const Results results = run_until(settings_for(cluster, plant.job),
-                                      [](const Results& sofar) { return sofar.totals.wrong_answers >= 10; });
-    EXPECT_THAT(results.wrong_examples, testing::Contains(testing::HasSubstr(plant.complaint)));
+    for (const bool overlap : {false, true}) {
+      if (overlap && plant.job != JobKind::kSteps) continue;
+      const FakeCluster cluster(2, plant.lie);
+      Settings settings = settings_for(cluster, plant.job);
+      settings.overlap = overlap;
+      const Results results = run_until(
+          settings, [&](const Results& sofar) { return sofar.totals.wrong_answers >= (overlap ? 1U : 10U); });
+      // Beside an append, a lie may show as a disagreement with the new record's number.
+      EXPECT_THAT(results.wrong_examples,
+                  testing::Contains(testing::HasSubstr(overlap ? "" : plant.complaint)))
+          << plant.complaint;
+    }
   }
 }
 

@@ -60,6 +60,8 @@ TEST_F(RealCluster, AppendsExactlyOnceAndOnConditions) {
   const Error conflict = other.append(Append{.tag = "shipment", .if_last = 0}).error();
   EXPECT_EQ(std::pair(conflict.code, conflict.seq), std::pair(ErrorCode::kConflict, uint64_t{1}));
   EXPECT_EQ(conflict.outcome, Outcome::kNotApplied);
+  ASSERT_EQ(conflict.missing.size(), 1U);
+  EXPECT_EQ(conflict.missing.begin()->data, "10 EUR");
   EXPECT_EQ(*client.tail(), 1U);
 }
 

@@ -53,6 +53,8 @@ class BenchCommand {
       if (settings.job != JobKind::kSteps) return Failure{"--simple is a job of its own"};
       settings.job = JobKind::kSimple;
     }
+    if (settings.overlap && settings.job != JobKind::kSteps)
+      return Failure{"--overlap is only for the main job"};
     if (settings.job == JobKind::kScan && command_.count("--functions") == 0) settings.functions = 1;
     settings.cluster_trims = command_.count("--retention") > 0;
     if (!settings.cluster_trims && trims_by_default()) {
@@ -110,6 +112,8 @@ class BenchCommand {
     bench::Settings& s = arguments_.settings;
     group_ = "Workload";
     command_.add_flag("--sticky", s.sticky, "Keep each shipment on one engine")->group(group_);
+    command_.add_flag("--overlap", s.overlap, "Send a step's reads beside its append, which is conditional")
+        ->group(group_);
     command_
         .add_flag("--simple", arguments_.simple, "A step is an append and 2.5 latest reads, sent at once")
         ->group(group_);

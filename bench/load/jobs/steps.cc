@@ -61,6 +61,24 @@ class StepFunction final : public Function {
   StepFunction(Generator& generator, StepsJob& job) : Function(generator), job_(job), rules_(job.rules()) {}
 
  private:
+  // One of a step's reads.
+  struct Look {
+    Call call;
+    Prefix seen;  // These two are as in Shipment.
+    uint64_t cursor = 0;
+    size_t depot = 0;
+    SharedTags::Newest depot_newest;
+  };
+
+  // A read beside the append may show the new record or not, but must agree with the number that it gets.
+  struct Overlap {
+    int calls_left = 0;
+    bool failed = false;
+    uint64_t shown_seq = 0;
+    uint64_t absent_upto = 0;
+    uint64_t appended_seq = 0;
+  };
+
   Hand& hand() { return job_.hand(generator_.index(), outlet_.engine); }
 
   bool begin_step(Time due) override {
@@ -76,66 +94,106 @@ class StepFunction final : public Function {
     tag_ = rules_.tag_of(shipment_);
     reads_left_ = random().chance(0.5) ? 2 : 3;
     replays_ = random().chance(kReplayShare);
-    go_on(due);
+    if (!plan_.settings.overlap) return go_on(due), true;
+    overlap_ = {.calls_left = reads_left_ + 1};
+    append(due);
+    while (reads_left_ > 0) read(looks_[reads_left_ - 1], due);
     return true;
   }
 
   void go_on(Time now) {
-    if (reads_left_ == 0) return append(now);
+    if (plan_.settings.overlap) return end_overlapping_call(now);
+    reads_left_ == 0 ? append(now) : read(looks_[0], now);
+  }
+
+  void end_overlapping_call(Time now) {
+    if (--overlap_.calls_left > 0) return;
+    if (overlap_.failed) return give_up(now);
+    const uint64_t seq = overlap_.appended_seq;
+    const bool agree = overlap_.absent_upto < seq && (overlap_.shown_seq == 0 || overlap_.shown_seq == seq);
+    const Flaw flaw = agree ? nullptr : "a read beside the append disagrees with its number";
+    if (passes(flaw, tag_.view(), AppendReply(client::Appended{seq}), now)) end_step(seq, now);
+  }
+
+  void read(Look& look, Time now) {
     --reads_left_;
-    if (random().chance(kDepotReadShare)) return read_depot(now);
-    if (std::exchange(replays_, false)) {
-      shipment_.seen = {};
-      shipment_.cursor = 0;
-      return read_news(now);
-    }
-    random().chance(0.5) ? read_news(now) : read_latest(now);
+    if (random().chance(kDepotReadShare)) return read_depot(look, now);
+    const bool replays = std::exchange(replays_, false);
+    look.seen = replays ? Prefix() : shipment_.seen;
+    look.cursor = replays ? 0 : shipment_.cursor;
+    replays || random().chance(0.5) ? read_news(look, now) : read_latest(look, now);
   }
 
-  void read_latest(Time began) {
-    call_ = send(*outlet_.channel, client::Read::latest(tag_.view()), began, [this](const PageReply& reply) {
-      const Time now = clock_now();
-      Flaw flaw = receive(call_, reply, now, true, [&](const client::Record& record, uint64_t seed) {
-        return rules_.check_latest(shipment_, tag_.view(), record, seed);
-      });
-      if (reply && flaw == nullptr) flaw = ShipmentRules::check_latest(shipment_, *reply);
-      if (passes(flaw, tag_.view(), reply, now)) go_on(now);
+  // If this is the record that is being appended, it becomes part of what its page is checked against.
+  void allow_new_record(Shipment& expected, const client::Record& record) {
+    if (!plan_.settings.overlap || record.seq <= shipment_.last_seq) return;
+    if (overlap_.shown_seq == 0) overlap_.shown_seq = record.seq;
+    expected.last_seq = overlap_.shown_seq;
+    expected.written = shipment_.written.with(overlap_.shown_seq);
+  }
+
+  void note_whole_answer(const Shipment& expected, const client::Page& page) {
+    if (expected.last_seq == shipment_.last_seq)
+      overlap_.absent_upto = std::max(overlap_.absent_upto, page.upto);
+  }
+
+  void read_latest(Look& look, Time began) {
+    look.call = send(*outlet_.channel, client::Read::latest(tag_.view()), began,
+                     [this, &look](const PageReply& reply) { on_latest(look, reply); });
+  }
+
+  void on_latest(const Look& look, const PageReply& reply) {
+    const Time now = clock_now();
+    Shipment expected = shipment_;
+    Flaw flaw = receive(look.call, reply, now, true, [&](const client::Record& record, uint64_t seed) {
+      allow_new_record(expected, record);
+      return rules_.check_latest(expected, tag_.view(), record, seed);
     });
+    if (reply && flaw == nullptr) flaw = ShipmentRules::check_latest(expected, *reply);
+    if (!passes(flaw, tag_.view(), reply, now)) return;
+    note_whole_answer(expected, *reply);
+    go_on(now);
   }
 
-  void read_news(Time began) {
-    call_ = send(*outlet_.channel, client::Read{.tag = tag_.view(), .after = shipment_.cursor}, began,
-                 [this](const PageReply& reply) {
-                   const Time now = clock_now();
-                   Flaw flaw =
-                       receive(call_, reply, now, true, [&](const client::Record& record, uint64_t seed) {
-                         return rules_.check_range(shipment_, tag_.view(), *reply, record, seed);
-                       });
-                   if (reply && flaw == nullptr) flaw = ShipmentRules::check_range(shipment_, *reply);
-                   if (reply && reply->more && reply->next <= shipment_.cursor)
-                     flaw = "the cursor doesn't advance";
-                   if (!passes(flaw, tag_.view(), reply, now)) return;
-                   shipment_.cursor = reply->next;
-                   reply->more ? read_news(now) : go_on(now);
-                 });
+  void read_news(Look& look, Time began) {
+    look.call = send(*outlet_.channel, client::Read{.tag = tag_.view(), .after = look.cursor}, began,
+                     [this, &look](const PageReply& reply) { on_news(look, reply); });
   }
 
-  void read_depot(Time began) {
+  void on_news(Look& look, const PageReply& reply) {
+    const Time now = clock_now();
+    Shipment expected = shipment_;
+    expected.seen = look.seen;
+    Flaw flaw = receive(look.call, reply, now, true, [&](const client::Record& record, uint64_t seed) {
+      allow_new_record(expected, record);
+      return rules_.check_range(expected, tag_.view(), *reply, record, seed);
+    });
+    if (reply && flaw == nullptr) flaw = ShipmentRules::check_range(expected, *reply);
+    if (reply && reply->more && reply->next <= look.cursor) flaw = "the cursor doesn't advance";
+    if (!passes(flaw, tag_.view(), reply, now)) return;
+    shipment_.seen = look.seen = expected.seen;
+    shipment_.cursor = look.cursor = reply->next;
+    if (reply->more) return read_news(look, now);
+    note_whole_answer(expected, *reply);
+    go_on(now);
+  }
+
+  void read_depot(Look& look, Time began) {
     SharedTags& depots = rules_.depots();
-    depot_ = depots.draw(random());
-    depot_newest_ = depots.newest(depot_);
-    const Name name = depots.name(depot_);
-    call_ = send(*outlet_.channel, client::Read::latest(name.view()), began,
-                 [this](const PageReply& reply) { on_depot(reply); });
+    look.depot = depots.draw(random());
+    look.depot_newest = depots.newest(look.depot);
+    const Name name = depots.name(look.depot);
+    look.call = send(*outlet_.channel, client::Read::latest(name.view()), began,
+                     [this, &look](const PageReply& reply) { on_depot(look, reply); });
   }
 
-  void on_depot(const PageReply& reply) {
+  void on_depot(const Look& look, const PageReply& reply) {
     SharedTags& depots = rules_.depots();
     const Time now = clock_now();
-    Flaw flaw = receive(call_, reply, now);
-    if (depots.explains(depot_newest_, reply)) return go_on(now);
-    if (reply && flaw == nullptr) flaw = depots.check_latest(depot_, depot_newest_, *reply, now);
-    if (passes(flaw, depots.name(depot_).view(), reply, now)) go_on(now);
+    Flaw flaw = receive(look.call, reply, now);
+    if (depots.explains(look.depot_newest, reply)) return go_on(now);
+    if (reply && flaw == nullptr) flaw = depots.check_latest(look.depot, look.depot_newest, *reply, now);
+    if (passes(flaw, depots.name(look.depot).view(), reply, now)) go_on(now);
   }
 
   // A waiting shipment is never released, so the trims overtake it.
@@ -165,8 +223,8 @@ class StepFunction final : public Function {
 
   void append(Time began) {
     previous_seq_ = shipment_.last_seq;
-    condition_ =
-        random().chance(plan_.settings.conditional_share) ? std::optional(previous_seq_) : std::nullopt;
+    const bool is_conditional = plan_.settings.overlap || random().chance(plan_.settings.conditional_share);
+    condition_ = is_conditional ? std::optional(previous_seq_) : std::nullopt;
     call_ = send_record(*outlet_.channel, shipment_.written.count, began,
                         [this](const AppendReply& reply) { on_appended(reply); });
   }
@@ -174,8 +232,13 @@ class StepFunction final : public Function {
   void on_appended(const AppendReply& reply) {
     const Time now = clock_now();
     if (!passes(receive(call_, reply, now), tag_.view(), reply, now)) return;
-    shipment_.written = shipment_.written.with(reply->seq);
-    shipment_.last_seq = reply->seq;
+    overlap_.appended_seq = reply->seq;
+    plan_.settings.overlap ? end_overlapping_call(now) : end_step(reply->seq, now);
+  }
+
+  void end_step(uint64_t seq, Time now) {
+    shipment_.written = shipment_.written.with(seq);
+    shipment_.last_seq = seq;
     shipment_.last_sent_unix_ms = plan_.unix_ms(call_.began);
     rules_.note_last_record(shipment_, record_depot_);
     complete_step(now);
@@ -198,6 +261,15 @@ class StepFunction final : public Function {
                 });
   }
 
+  // An engine may leave a conflict's records out.
+  bool is_only_last(const client::Page& missing) {
+    const std::optional<client::Record> record = missing.first();
+    if (!record) return true;
+    const uint64_t seed = seed_of(record->tag, record->id);
+    return missing.size() == 1 && is_data_of(seed, record->data, generator_.scratch()) &&
+           rules_.check_latest(shipment_, tag_.view(), *record, seed) == nullptr;
+  }
+
   // Without this, a server that ignored conditions would pass.
   void append_stale(Time began) {
     ++totals().stale_conditions;
@@ -205,7 +277,8 @@ class StepFunction final : public Function {
     send(generator_.detour(outlet_), append, began, [this](const AppendReply& reply) {
       const Time now = clock_now();
       const bool conflicts = !reply && reply.error().code == client::ErrorCode::kConflict;
-      if (conflicts && reply.error().seq == shipment_.last_seq) return release(now);
+      if (conflicts && reply.error().seq == shipment_.last_seq && is_only_last(reply.error().missing))
+        return release(now);
       const Flaw flaw = reply || conflicts ? "a stale condition didn't conflict with the last record"
                                            : receive(reply.error(), now);
       passes(flaw, tag_.view(), reply, now);
@@ -220,9 +293,14 @@ class StepFunction final : public Function {
       const bool overtaken = tag == tag_.view() && plan_.may_be_trimmed(shipment_.born_unix_ms, now);
       overtaken ? void(++totals().unchecked_steps) : note_wrong(flaw, tag, reply);
     }
+    overlap_.failed = true;
+    overlap_.calls_left > 0 ? end_overlapping_call(now) : give_up(now);
+    return false;
+  }
+
+  void give_up(Time now) {
     shipment_.length = 0;
     release(now);
-    return false;
   }
 
   void release(Time now) {
@@ -234,14 +312,14 @@ class StepFunction final : public Function {
   ShipmentRules& rules_;
   Shipment shipment_;
   Name tag_;
-  Call call_;
+  Call call_;  // The append's.
   int reads_left_ = 0;
   bool replays_ = false;
-  size_t depot_ = 0;
-  SharedTags::Newest depot_newest_;
   std::optional<size_t> record_depot_;  // Of the record that was last sent.
   uint64_t previous_seq_ = 0;
   std::optional<uint64_t> condition_;
+  Overlap overlap_;
+  std::array<Look, 3> looks_;
 };
 
 std::unique_ptr<Function> StepsJob::make_function(Generator& generator) {

@@ -1,4 +1,5 @@
 // Why an operation failed, and what became of it.
+import type { LogRecord } from "./values.js";
 
 /** In the order of their numbers on the wire. */
 export const ERROR_CODES = [
@@ -30,6 +31,7 @@ export interface Failure {
   maybeApplied?: boolean;
   retry?: boolean;
   seq?: bigint;
+  missing?: LogRecord[];
 }
 
 export class MetalogError extends Error {
@@ -40,13 +42,17 @@ export class MetalogError extends Error {
   readonly retry: boolean;
   /** conflict: the tag's last record. id_reused: the ID's. trimmed: the first kept. beyond_tail: the tail. */
   readonly seq: bigint;
+  /** conflict: all of the tag's records after `ifLast`. Empty if they are many, gone or not yours to read. */
+  declare readonly missing: LogRecord[];
 
-  constructor({ code, message, maybeApplied = false, retry = false, seq = 0n }: Failure) {
+  constructor({ code, message, maybeApplied = false, retry = false, seq = 0n, missing = [] }: Failure) {
     super(`${code}: ${message}${maybeApplied ? " (it may or may not have taken effect)" : ""}`);
     this.code = code;
     this.outcome = maybeApplied ? "unknown" : "not_applied";
     this.retry = retry;
     this.seq = seq;
+    // It isn't enumerable, so that logging the error doesn't log records' data.
+    Object.defineProperty(this, "missing", { value: missing });
   }
 }
 

@@ -6,6 +6,7 @@ import type { Writer } from "./writer.js";
 const RESUME_BYTES = 29;
 const TELL_TRIM_POINTS = 1;
 const TELL_CROWDED = 2;
+const TELL_MISSING = 4;
 
 export class Mark {
   #life = 0n;
@@ -15,7 +16,7 @@ export class Mark {
   resume(output: Writer): void {
     const message = Buffer.alloc(RESUME_BYTES);
     message.writeUInt8(RESUME);
-    message.writeUInt32LE(TELL_TRIM_POINTS | TELL_CROWDED, 9);
+    message.writeUInt32LE(TELL_TRIM_POINTS | TELL_CROWDED | TELL_MISSING, 9);
     message.writeBigUInt64LE(this.#life, 13);
     message.writeBigUInt64LE(this.#seq, 21);
     output.u32(RESUME_BYTES);

@@ -147,6 +147,7 @@ export function failureOf(answer: Reader): Failure {
     retry: answer.u8() !== 0,
     seq: answer.u64(),
     message: answer.text(answer.u32()),
+    missing: answer.ended ? [] : recordsOf(answer),
   };
 }
 
@@ -213,8 +214,7 @@ export function keysOf(answer: Reader): Buffer[] {
 export function pageOf(answer: Reader): Page {
   answer.expect(PAGE);
   const page: Page = { records: [], upto: answer.u64(), next: answer.u64(), more: answer.u8() !== 0 };
-  answer.skip(4);
-  while (!answer.ended) page.records.push(recordOf(answer));
+  page.records = recordsOf(answer);
   return page;
 }
 
@@ -224,6 +224,13 @@ export function firstRecordOf(answer: Reader): LogRecord | undefined {
 
 export function tailOf(answer: Reader): bigint {
   return pageOf(answer).upto;
+}
+
+function recordsOf(answer: Reader): LogRecord[] {
+  const records: LogRecord[] = [];
+  answer.skip(4);
+  while (!answer.ended) records.push(recordOf(answer));
+  return records;
 }
 
 function recordOf(answer: Reader): LogRecord {

@@ -36,6 +36,15 @@ const char* seq_field(client::ErrorCode code) {
   }
 }
 
+void append_records(std::string& out, const client::Page& page) {
+  out += '[';
+  for (const client::Record& record : page) {
+    if (out.back() != '[') out += ',';
+    append_record(out, record);
+  }
+  out += ']';
+}
+
 }  // namespace
 
 void append_string(std::string& out, std::string_view text) {
@@ -62,12 +71,9 @@ void append_record(std::string& out, const client::Record& record) {
 }
 
 std::string of(const client::Page& page) {
-  std::string out = R"({"records":[)";
-  for (const client::Record& record : page) {
-    if (out.back() != '[') out += ',';
-    append_record(out, record);
-  }
-  out.append(R"(],"upto":)").append(std::to_string(page.upto));
+  std::string out = R"({"records":)";
+  append_records(out, page);
+  out.append(R"(,"upto":)").append(std::to_string(page.upto));
   out.append(R"(,"next":)").append(std::to_string(page.next));
   out.append(R"(,"more":)").append(literal(page.more)).append("}");
   return out;
@@ -100,6 +106,13 @@ std::string of(const client::Error& error) {
   append_string(out, client::name_of(error.outcome));
   out.append(R"(,"retry":)").append(literal(error.retry)).append("}");
   return out;
+}
+
+std::string with_missing(const client::Error& error) {
+  std::string out = of(error);
+  out.back() = ',';
+  append_records(out += R"("missing":)", error.missing);
+  return out + '}';
 }
 
 }  // namespace metalog::json

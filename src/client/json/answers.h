@@ -28,5 +28,7 @@ std::string of(const client::HeldTag& held, uint64_t now_ms);
 // {"error", "message", "outcome", "retry"}, and "last", "seq", "trimmed_before" or "tail" if the error has
 // one.
 std::string of(const client::Error& error);
+// The same, with its records as "missing".
+std::string with_missing(const client::Error& error);
 
 }  // namespace metalog::json

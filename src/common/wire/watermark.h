@@ -10,6 +10,7 @@ namespace metalog::wire {
 // kRestored.
 struct Resume {
   static constexpr uint8_t kType = 14;
+  static constexpr uint32_t kTellMissing = 4;
   static constexpr uint32_t kTellCrowded = 2;
   static constexpr uint32_t kTellTrimPoint = 1;
   uint64_t request = 0;  // Zero. It gives it the shape of a request.

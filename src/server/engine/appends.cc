@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/wire/workflow.h"
+
 namespace metalog::engine {
 namespace {
 
@@ -171,7 +173,13 @@ void Appends::confirm_end(Append& append) {
 
 void Appends::start_check(const Append& append) {
   const RecordView first = first_of(append.records.view());
-  reads_.check(append.token, first.tag, first.id, append.caller);
+  const Caller& caller = append.caller;
+  // A dispatcher's tag may have other tenants' records.
+  if (append.stage == Stage::kChecking && append.if_last && !append.impossible &&
+      caller.account->wants_missing && !wire::is_dispatchers(first.tag) &&
+      context_.env.may_read(caller.client, first.tag))
+    return reads_.check_after(*append.if_last, append.token, first.tag, first.id, caller);
+  reads_.check(append.token, first.tag, first.id, caller);
 }
 
 void Appends::check_held(Append& append) {
@@ -502,9 +510,12 @@ void Appends::on_check(const Check& check) {
   if (check.last < append->if_last && !append->impossible && !agreed) return back_off(*append);
   ++conflicts_;
   // The read would have missed a record that another copy made, if that is trimmed already.
-  refuse(*append,
-         {ErrorCode::kConflict, text("the tag's last record is ", check.last, ", not ", *append->if_last),
-          check.last, may_have_lost_record(*append, check.trimmed_before)});
+  context_.clients.refuse_as_conflict(
+      append->caller,
+      {ErrorCode::kConflict, text("the tag's last record is ", check.last, ", not ", *append->if_last),
+       check.last, may_have_lost_record(*append, check.trimmed_before)},
+      check.missing.view());
+  close(*append);
 }
 
 [[gnu::flatten]] void Appends::settle_claims(ShardId shard) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/fair_share.h"
+#include "common/wire/conflict.h"
 #include "server/engine/meters.h"
 
 namespace metalog::engine {
@@ -196,6 +197,7 @@ void Clients::on_resume(Address client, const wire::Resume& resume) {
   turn_to(client);
   if ((resume.wishes & wire::Resume::kTellTrimPoint) != 0) latest_account_->told_trim_point = {};
   if ((resume.wishes & wire::Resume::kTellCrowded) != 0) latest_account_->period_ends = {};
+  if ((resume.wishes & wire::Resume::kTellMissing) != 0) latest_account_->wants_missing = true;
 }
 
 void Clients::tell_trim_point(const Caller& caller) {
@@ -210,6 +212,16 @@ void Clients::refuse(const Caller& caller, const Refusal& refusal) {
                      refusal.code == ErrorCode::kUnavailable || refusal.code == ErrorCode::kDiskFull;
   answer(caller, wire::Error{caller.request, refusal.code, refusal.maybe_applied, retry, refusal.seq,
                              refusal.message});
+}
+
+void Clients::refuse_as_conflict(const Caller& caller, const Refusal& refusal, Bytes missing) {
+  if (missing.empty() || unread_bytes(caller.client) > kMaxUnreadBytes ||
+      !fits_in_turn(caller, missing.size()))
+    return refuse(caller, refusal);
+  if (Meter* meter = caller.account->tenant->meter) meter->add_transfer(missing.size());
+  answer(caller, wire::Conflict{{caller.request, refusal.code, refusal.maybe_applied, false, refusal.seq,
+                                 refusal.message},
+                                missing});
 }
 
 void Clients::abandon(const Caller& caller, const std::optional<Refusal>& refusal, bool maybe_applied) {

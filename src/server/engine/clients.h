@@ -85,6 +85,7 @@ struct Account : Usage {
   Tenant* tenant = nullptr;
   RequestLists::List requests{};
   Time greedy_until;
+  bool wants_missing = false;  // As in wire::Conflict.
   // The requests that came, and those that queued, in a period that ends no sooner than this.
   uint64_t arrivals = 0;
   uint64_t queued = 0;
@@ -177,6 +178,8 @@ class Clients {
     if (may_send(caller, result.size())) answer(caller, wire::Done{caller.request, result});
   }
   void refuse(const Caller& caller, const Refusal& refusal);
+  // The `missing` items are left out if there is no room for them.
+  void refuse_as_conflict(const Caller& caller, const Refusal& refusal, Bytes missing);
   void release(const Caller& caller) {
     if (caller.held_bytes == 0) return;
     CHECK(caller.account->held_by(caller) >= caller.held_bytes);

@@ -1,9 +1,24 @@
 #include "server/engine/reads.h"
 
+#include <algorithm>
+
+#include "common/wire/conflict.h"
 #include "common/wire/workflow.h"
 #include "server/engine/foreign_notes.h"
 
 namespace metalog::engine {
+namespace {
+
+Buffer reversed(Bytes valid_items) {
+  std::vector<Item> items;
+  for (Item item; take_item(valid_items, item);) items.push_back(item);
+  std::ranges::reverse(items);
+  Buffer out;
+  for (const Item& item : items) append_item(out, item.seq, item.time_ms, item.record.bytes);
+  return out;
+}
+
+}  // namespace
 
 Reads::Reads(const Context& context, size_t early_answer_bytes)
     : context_(context),
@@ -38,13 +53,28 @@ void Reads::name(Read& read, Bytes tag) {
   if (!context_.founded() || context_.hasher().is_forgeable()) read.text = std::make_unique<std::string>(tag);
 }
 
-void Reads::check(Token append, Bytes tag, Bytes id, const Caller& caller, std::optional<SeqNum> upto) {
+Reads::Read& Reads::make_check(Token append, Bytes tag, const Caller& caller) {
   Read& read = slots_.acquire();
   read.caller = {.tenant = caller.tenant, .deadline = caller.deadline};
-  read.query = {.upto = upto, .limit = 1, .backward = true};
+  read.query = {.limit = 1, .backward = true};
   name(read, tag);
   read.append = append;
   read.follows = false;
+  return read;
+}
+
+void Reads::check(Token append, Bytes tag, Bytes id, const Caller& caller, std::optional<SeqNum> upto) {
+  Read& read = make_check(append, tag, caller);
+  read.query.upto = upto;
+  begin(read, id);
+}
+
+void Reads::check_after(SeqNum known, Token append, Bytes tag, Bytes id, const Caller& caller) {
+  CHECK(known <= context_.state().tail());
+  Read& read = make_check(append, tag, caller);
+  read.query.after = known;
+  read.query.limit = wire::kMaxMissingRecords + 1;  // A full page may have more behind it.
+  read.follows = known != SeqNum();
   begin(read, id);
 }
 
@@ -124,7 +154,7 @@ void Reads::fetch(Read& read) {
   request.upto = query.upto.value_or(SeqNum::max());
   request.min_through = may_wait ? query.least : SeqNum();
   request.limit = read.is_by_id() ? 0 : query.limit;
-  request.limit_bytes = large ? uint32_t{wire::kPageBytes} : kSmallPageBytes;
+  request.limit_bytes = large && !read.seeks_missing() ? uint32_t{wire::kPageBytes} : kSmallPageBytes;
   request.backward = query.backward;
   request.follows = read.follows;
   request.id = read.id ? Bytes(*read.id) : Bytes();
@@ -181,7 +211,8 @@ void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
 
 void Reads::judge(Read& read, const wire::FetchReply& reply) {
   CHECK(read.stage == Stage::kFetching);
-  // A check has no client, and asks for a large page anyway.
+  if (reply.status == wire::FetchStatus::kTooLarge && read.seeks_missing()) return check_only_last(read);
+  // Any other check asks for a large page anyway.
   if (reply.status == wire::FetchStatus::kTooLarge && read.append == 0) return fetch_large_page(read);
   const State& state = context_.state();
   const Query& query = read.query;
@@ -204,17 +235,8 @@ void Reads::judge(Read& read, const wire::FetchReply& reply) {
 void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt,
                    const Validity& validity, SeqNum snapshot) {
   CHECK(snapshot >= read.query.least);  // An older snapshot could lack an acknowledged record.
-  const bool is_trimmed = reply.status == wire::FetchStatus::kTrimmed;
-  if (read.append != 0) {
-    checks_.push_back({read.append, is_trimmed ? reply.last_trimmed : excerpt.last, reply.id_seq != SeqNum(),
-                       reply.trimmed_before, reply.kept_from});
-    Bytes items = excerpt.items;
-    if (Item item; pool_of(read.append) == Pool::kCommands && take_item(items, item))
-      append_record(checks_.back().record, item.record.tag, item.record.id, {},
-                    item.record.data.substr(0, 1));
-    return close(read);
-  }
-  if (is_trimmed) return refuse_as_trimmed(read, reply);
+  if (read.append != 0) return end_check(read, reply, excerpt);
+  if (reply.status == wire::FetchStatus::kTrimmed) return refuse_as_trimmed(read, reply);
   if (read.text && has_foreign_record(excerpt, *read.text))
     return refuse(read, {wire::ErrorCode::kInvalid, std::string(kForeignKeyRefusal)});
   if (excerpt.more && !read.caller.large_page && read.query.limit > 1 && excerpt.count < read.query.limit)
@@ -234,6 +256,27 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
       read.caller, read.peeks ? query.page(read.caller, snapshot, {}, start, excerpt.count > 0)
                               : query.page(read.caller, snapshot, items, excerpt.last, excerpt.more));
   close(read);
+}
+
+void Reads::end_check(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt) {
+  if (read.seeks_missing() && excerpt.count == 0) return check_only_last(read);
+  const SeqNum last = reply.status == wire::FetchStatus::kTrimmed ? reply.last_trimmed : excerpt.newest;
+  checks_.push_back({read.append, last, reply.id_seq != SeqNum(), reply.trimmed_before, reply.kept_from});
+  Bytes items = excerpt.items;
+  if (read.seeks_missing() && !excerpt.more && items.size() <= wire::kMaxMissingBytes &&
+      !(read.text && has_foreign_record(excerpt, *read.text)))
+    checks_.back().missing = reversed(items);
+  if (Item item; pool_of(read.append) == Pool::kCommands && take_item(items, item))
+    append_record(checks_.back().record, item.record.tag, item.record.id, {}, item.record.data.substr(0, 1));
+  close(read);
+}
+
+// A range that is empty, or has a record that is gone or large, doesn't tell which is the tag's last.
+void Reads::check_only_last(Read& read) {
+  read.query.after = {};
+  read.query.limit = 1;
+  read.follows = false;
+  fetch_afresh(read);
 }
 
 void Reads::refuse_as_trimmed(Read& read, const wire::FetchReply& reply) {

@@ -28,6 +28,7 @@ struct Check {
   SeqNum kept_from;       // The tag's own trim point.
   // Only for an erasure: the last record with a byte of its data at most, unless that record is trimmed.
   Buffer record{};
+  Buffer missing{};  // As in wire::Conflict, or nothing.
 };
 
 class Reads {
@@ -38,6 +39,8 @@ class Reads {
   void start(Address client, const wire::Read& request, bool follows = false);
   // The outcome appears in checks(), unless the caller's deadline comes first.
   void check(Token append, Bytes tag, Bytes id, const Caller& caller, std::optional<SeqNum> upto = {});
+  // The same, and it also gives the records after `known`, if they are few and none is gone.
+  void check_after(SeqNum known, Token append, Bytes tag, Bytes id, const Caller& caller);
   std::vector<Check>& checks() { return checks_; }
 
   // Takes a bundle of replies, and passes on those that are for other kinds of request.
@@ -63,6 +66,7 @@ class Reads {
 
   struct Read {
     bool is_by_id() const { return id && append == 0; }
+    bool seeks_missing() const { return append != 0 && query.limit > 1; }
 
     Token token = 0;
     Caller caller;
@@ -91,6 +95,7 @@ class Reads {
 
   // reads.cc
   void name(Read& read, Bytes tag);
+  Read& make_check(Token append, Bytes tag, const Caller& caller);
   void begin(Read& read, Bytes id);
   bool is_fenced(const Read& read) const { return read.ticket <= context_.feed.fenced(); }
   // False if that has ended the read.
@@ -105,6 +110,8 @@ class Reads {
   void judge(Read& read, const wire::FetchReply& reply);
   void accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, const Validity& validity,
               SeqNum snapshot);
+  [[gnu::noinline]] void end_check(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt);
+  [[gnu::noinline]] void check_only_last(Read& read);
   [[gnu::noinline]] void refuse_as_trimmed(Read& read, const wire::FetchReply& reply);
   [[gnu::noinline]] void fetch_again(Read& read);
   [[gnu::noinline]] void fetch_large_page(Read& read);

@@ -70,6 +70,15 @@ client::Error may_be_late() {
               "Send it again, best with the log's tail as the parameter upto"};
 }
 
+// Other routes' conflicts are about records that their callers never see.
+Respond showing_missing(const Respond& respond) {
+  return [respond](Response response) {
+    if (response.error && !response.error->missing.empty())
+      response.body = json::with_missing(*response.error);
+    respond(std::move(response));
+  };
+}
+
 void append(Exchange& exchange) {
   QueryString& query = exchange.query;
   const std::string tag = query.take_needed("tag");
@@ -87,7 +96,8 @@ void append(Exchange& exchange) {
   const bool releases = append.hold == client::Hold::kRelease || append.hold == client::Hold::kEndWorkflow;
   if (releases) append.passed->upto = query.take_number("upto");
   if (client::Session* session = exchange.begin_dated(!releases || append.if_last || append.passed->upto))
-    session->append(append, exchange.answer(answer_to_append));
+    session->append(append,
+                    Exchange::answer_through(session, showing_missing(exchange.respond), answer_to_append));
 }
 
 client::Share take_share(QueryString& query) {

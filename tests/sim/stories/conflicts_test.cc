@@ -1,4 +1,5 @@
 // A primary's conflict is only a hint, and a strong read decides.
+#include "common/wire/conflict.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -21,6 +22,13 @@ class Conflicts : public Story {
     network().remove_filter(no_copies);
     cluster.run_until("the record", [&] { return cluster.state().tail() == SeqNum(1); });
     return pending;
+  }
+
+  std::vector<SeqNum> missing_after(SeqNum known, SeqNum last) {
+    const Answer answer = engine(1).insist(append_of(tag, "stale", {.if_last = known}), ErrorCode::kConflict);
+    EXPECT_EQ(answer.error, ErrorCode::kConflict);
+    EXPECT_EQ(answer.seq, last);
+    return answer.seqs();
   }
 
   size_t no_replies = 0;
@@ -63,6 +71,40 @@ TEST_F(Conflicts, OneWithItsOwnTrimmedRecordHasAnUnknownOutcome) {
   const Answer answer = engine(0).await(pending);
   EXPECT_EQ(answer.error, ErrorCode::kConflict);
   EXPECT_TRUE(answer.maybe_applied);
+}
+
+TEST_F(Conflicts, OneBringsAllTheMissingRecordsOrNone) {
+  const std::vector<SeqNum> seqs = append_many(tag, wire::kMaxMissingRecords + 1);
+  EXPECT_EQ(missing_after(seqs[0], seqs.back()), std::vector(seqs.begin() + 1, seqs.end()));
+  EXPECT_THAT(missing_after({}, seqs.back()), IsEmpty());
+}
+
+TEST_F(Conflicts, OneBringsNoLargeRecord) {
+  SeqNum known;
+  for (const size_t size_bytes : {wire::kMaxMissingBytes, 3 * wire::kMaxMissingBytes}) {
+    const SeqNum last = append_many(tag, 1, size_bytes)[0];
+    EXPECT_THAT(missing_after(std::exchange(known, last), last), IsEmpty());
+  }
+}
+
+TEST_F(Conflicts, OneBringsNoRecordsWithAGapBeforeThem) {
+  const std::vector<SeqNum> seqs = append_many(tag, 3);
+  trim(seqs[2]);
+  EXPECT_THAT(missing_after(seqs[0], seqs[2]), IsEmpty());
+  EXPECT_THAT(missing_after(seqs[1], seqs[2]), ElementsAre(seqs[2]));
+  engine(0).erase({tag, seqs[2]});
+  const SeqNum last = append(tag, "after the erasure");
+  EXPECT_THAT(missing_after(seqs[1], last), IsEmpty());
+  EXPECT_THAT(missing_after(seqs[2], last), ElementsAre(last));
+}
+
+TEST_F(Conflicts, OneDoesNotHideAForgetting) {
+  const std::vector<SeqNum> seqs = append_many(tag, 2);
+  engine(0).forget(seqs[1] + 1);
+  EXPECT_THAT(missing_after(seqs[0], {}), IsEmpty());
+  const SeqNum last = append(tag, "new again");
+  EXPECT_THAT(missing_after(seqs[0], last), IsEmpty());
+  EXPECT_THAT(missing_after({}, last), ElementsAre(last));
 }
 
 }  // namespace

@@ -6,7 +6,7 @@ from . import _wire
 
 _RESUME = Struct("<IBQIQQ")
 _LIFE = Struct("<9xQQ")
-_TELL_TRIM_POINTS, _TELL_CROWDED = 1, 2
+_TELL_TRIM_POINTS, _TELL_CROWDED, _TELL_MISSING = 1, 2, 4
 
 
 class Mark:
@@ -21,7 +21,7 @@ class Mark:
             _RESUME.size - _wire.U32.size,
             _wire.RESUME,
             0,
-            _TELL_TRIM_POINTS | _TELL_CROWDED,
+            _TELL_TRIM_POINTS | _TELL_CROWDED | _TELL_MISSING,
             *self._life_and_seq,
         )
 

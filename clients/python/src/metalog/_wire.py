@@ -5,7 +5,7 @@ import struct
 from struct import Struct
 from typing import Any
 
-from .errors import MetalogError, error_for
+from .errors import MetalogError, error_for, with_missing
 from .values import Appended, ContinuedRecord, HeldPage, HeldTag, Page, Record
 
 HELLO, WELCOME, READ, PAGE, TRIM, ADMIN, DONE, ERROR = 1, 2, 5, 6, 7, 8, 9, 10
@@ -81,10 +81,12 @@ def queued_seconds_of(message: bytes) -> float:
 
 
 def error_of(message: bytes) -> MetalogError:
-    code, maybe_applied, retry, seq, _ = _ERROR.unpack_from(message)
-    text = message[_ERROR.size :].decode(errors="replace")
+    code, maybe_applied, retry, seq, size = _ERROR.unpack_from(message)
+    end = _ERROR.size + size
+    text = message[_ERROR.size : end].decode(errors="replace")
     name = _ERROR_CODES.get(code, "unknown")
-    return error_for(name, text, "unknown" if maybe_applied else "not_applied", retry, seq)
+    error = error_for(name, text, "unknown" if maybe_applied else "not_applied", retry, seq)
+    return with_missing(error, _records(message, end + U32.size) if end < len(message) else [])
 
 
 def reach_of(answer: bytes, result: object) -> int:
@@ -153,7 +155,13 @@ def keys_of(message: bytes) -> list[bytes]:
 
 def page_of(message: bytes) -> Page:
     upto, next_seq, more, size = _PAGE.unpack_from(message)
-    at, end = _PAGE.size, len(message)
+    if message[0] != PAGE or size != len(message) - _PAGE.size:
+        raise ValueError("not a whole page")
+    return _new(Page, (_records(message, _PAGE.size), upto, next_seq, more))
+
+
+def _records(message: bytes, at: int) -> list[Record]:
+    end = len(message)
     records = []
     while at < end:
         seq, time, tag_size, id_size, also_count, data_size = _ITEM.unpack_from(message, at)
@@ -169,9 +177,9 @@ def page_of(message: bytes) -> Page:
         if time >= _BATCH_CONTINUES:
             kind, time = ContinuedRecord, time - _BATCH_CONTINUES
         records.append(_new(kind, (seq, tag, request_id, also, time, message[data_at:at])))
-    if message[0] != PAGE or at != end or size != end - _PAGE.size:
-        raise ValueError("not a whole page")
-    return _new(Page, (records, upto, next_seq, more))
+    if at != end:
+        raise ValueError("not whole records")
+    return records
 
 
 def first_record_of(message: bytes) -> Record | None:

@@ -1,6 +1,9 @@
 """Why an operation failed, and what became of it."""
 
+from collections.abc import Sequence
 from typing import Any, Literal
+
+from .values import Record
 
 Outcome = Literal["not_applied", "unknown"]
 
@@ -23,11 +26,14 @@ class MetalogError(Exception):
         self.seq = seq
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return type(self), (self.code, self.message, self.outcome, self.retry, self.seq)
+        return type(self), (self.code, self.message, self.outcome, self.retry, self.seq), self.__dict__
 
 
 class Conflict(MetalogError):
     """`if_last` didn't hold. `seq` is the tag's last record."""
+
+    missing: Sequence[Record] = ()
+    """All of the tag's records after `if_last`. Empty if they are many, gone or not yours to read."""
 
 
 class IdReused(MetalogError):
@@ -57,6 +63,12 @@ _CLASSES = {
 
 def error_for(code: str, message: str, outcome: Outcome, retry: bool, seq: int) -> MetalogError:
     return _CLASSES.get(code, MetalogError)(code, message, outcome, retry, seq)
+
+
+def with_missing(error: MetalogError, records: Sequence[Record]) -> MetalogError:
+    if isinstance(error, Conflict):
+        error.missing = records
+    return error
 
 
 def invalid(message: str) -> MetalogError:

@@ -11,7 +11,7 @@ from typing import Any, Generic, TypeVar
 from urllib.parse import quote_from_bytes
 
 from . import _wire
-from .errors import BeyondTail, MetalogError, Outcome, error_for, invalid
+from .errors import BeyondTail, MetalogError, Outcome, error_for, invalid, with_missing
 from .values import Appended, Entry, HeldPage, Hold, Page, Record, Release
 
 T = TypeVar("T")
@@ -107,7 +107,8 @@ class Request(Generic[T]):
     def failure(self, error: MetalogError) -> MetalogError:
         """Even a definite refusal speaks only for its own attempt. An earlier one may still be on its way."""
         outcome: Outcome = "unknown" if self.open_attempts else "not_applied"
-        return error_for(error.code, error.message, outcome, error.retry, error.seq)
+        final = error_for(error.code, error.message, outcome, error.retry, error.seq)
+        return with_missing(final, getattr(error, "missing", ()))
 
     def may_advance_to(self, date: int) -> bool:
         """An append's date must not pass a record that its own attempts can have made."""
