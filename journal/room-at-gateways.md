@@ -12,7 +12,7 @@ Every replica must write every record, but about half of a loop's work is a gate
 | The leader deals gateways, in the metalog | It knows only how late reports are, and it needs a new stored entry. Not built. |
 | Each engine chooses | That is what suspicion does. An engine has few samples, and when a rack's engines disagree, their relay writes to every loop and all its frames get rarer. |
 | The relay passes requests to another member, unseen | Engines would blame the wrong loop for a silence. Not built. |
-| **The relay judges, and tells its engines** | It has a rack's samples, and its peers stay as few. Built: `relay/gateway_watch.cc`. |
+| **The relay judges, and tells its engines** | It has a rack's samples, and its peers stay as few. Built: `routing/gateway_watch.cc`. |
 
 A relay sees only the member that it uses, so it can't compare. It leaves a full one by chance, in proportion to how slow it is, and one member of a group always remains.
 

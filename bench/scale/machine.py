@@ -12,7 +12,7 @@ import time
 import tomllib
 import urllib.request
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -124,14 +124,18 @@ class Machine:
         return [node for node in self.nodes if node.role == role]
 
     def endpoint_of(self, engine: Node) -> str:
-        if engine.host == self.host:
+        if engine.host == self.host and not self.arguments.function_hosts:
             return f"unix:{engine.name}.sock"
         return f"tls://{engine.address}" if self._trust else engine.address
+
+    def _command(self, words: Sequence[str]) -> list[str]:
+        generator = self.arguments.bench_binary
+        return [str(generator.resolve()) if generator and words[0] == "bench" else self.binary, *words]
 
     def spawn(self, log_name: str, words: list[str]) -> subprocess.Popen[bytes]:
         with (self.out / f"{log_name}.log").open("ab") as log:
             return subprocess.Popen(
-                [self.binary, *words], cwd=self.folder, env=self.environment, stdout=log, stderr=log
+                self._command(words), cwd=self.folder, env=self.environment, stdout=log, stderr=log
             )
 
     def last_words(self, log_name: str) -> str:
@@ -140,7 +144,7 @@ class Machine:
     def ask(self, *words: str) -> subprocess.CompletedProcess[str]:
         """Runs a command of the binary to its end."""
         return subprocess.run(
-            [self.binary, *words], cwd=self.folder, env=self.environment, text=True, capture_output=True
+            self._command(words), cwd=self.folder, env=self.environment, text=True, capture_output=True
         )
 
     def start(self, node: Node, seed: Node | None = None) -> None:

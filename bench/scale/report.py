@@ -64,6 +64,9 @@ def _judge(report: Json, what: str, steps: Trouble) -> list[Verdict]:
             return verdicts + steps.near_calm("other tags", "p99", times=UNMOVED)
         case "leader killed" | "leader paused" | "leader cut off":
             return steps.lost_leader()
+        case "engine stopped" | "engine killed" | "engine paused":
+            own_rack = replace(steps, load=report["loads"]["steps-hit"])
+            return [own_rack.short_waits(), *steps.near_calm("other racks", "p99")]
         case "leader stutters":
             return steps.slow_node()
         case "flood":

@@ -1,11 +1,13 @@
 """What happens to the cluster under load. Every machine runs the same function, and does its own part."""
 
 import json
+import math
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 
 from machine import OWN_SHARD, Machine, Node, wait_until
@@ -17,6 +19,11 @@ _OUTAGE_S = 2
 _STRAIN_S = 6
 _HOT_TAG_RECORDS = 100_000
 _READERS = 8
+
+
+def _send(nodes: list[Node], number: signal.Signals) -> None:
+    for node in nodes:
+        node.signal(number)
 
 
 @dataclass
@@ -61,6 +68,8 @@ class Run:
             "window": 1 if arguments.scenario != "calm" else 10,
             "out": f"out/{name}{'-hit' if machine.host in hit else ''}.result",
         }
+        if arguments.function_hosts > 0:
+            options["connections"] = math.ceil(arguments.function_hosts / len(hosts))
         if rate > 0:
             options["rate"] = rate / len(hosts)
         if arguments.history_sample > 0:
@@ -97,12 +106,8 @@ class Run:
         self.at(second + length)
 
     def pause(self, nodes: list[Node], second: float, what: str, length: float = _OUTAGE_S) -> None:
-        def send(number: signal.Signals) -> None:
-            for node in nodes:
-                node.signal(number)
-
-        self.during(second, length, what, lambda: send(signal.SIGSTOP))
-        send(signal.SIGCONT)
+        self.during(second, length, what, lambda: _send(nodes, signal.SIGSTOP))
+        _send(nodes, signal.SIGCONT)
 
     def split(self, side: list[str], second: float, what: str, length: float = _OUTAGE_S) -> None:
         if not self.can_cut_off:
@@ -231,6 +236,23 @@ def partition(run: Run) -> None:
     run.split(side, 6, "a third cut off")
 
 
+def lost_engine(run: Run) -> None:
+    """A rack's engines are stopped, killed and paused in turn, and its functions use the next rack's."""
+    machine = run.machine
+    host = machine.hosts_with("engine")[-1]
+    engines = machine.of_role("engine") if machine.host == host else []
+    run.start_steps(hit=[host])
+    for second, number, what in (
+        (4, signal.SIGTERM, "engine stopped"),
+        (10, signal.SIGKILL, "engine killed"),
+    ):
+        run.during(second, _OUTAGE_S, what, partial(_send, engines, number))
+        for engine in engines:
+            engine.kill()
+            machine.start(engine)
+    run.pause(engines, 16, "engine paused")
+
+
 def lost_relay(run: Run) -> None:
     """A relay's machine is lost for most of the run."""
     host = run.machine.hosts_with("relay")[-1]
@@ -313,6 +335,7 @@ SCENARIOS: dict[str, Callable[[Run], None]] = {
         flood,
         lost_storage,
         partition,
+        lost_engine,
         lost_relay,
         lost_hub,
         joining,

@@ -78,7 +78,8 @@ void print(const char* phase, const Window& window) {
               steps.spanning_appends.quantile_ms(0.5), steps.reads.quantile_ms(0.5),
               steps.reads.quantile_ms(0.99), static_cast<double>(window.longest_wait / 1.0ms), steps.errors);
   for (const Role role : kServerRoles) {
-    const Usage& usage = window.busiest_of(role);
+    const bool is_absent = role == Role::kRelay && window.busiest_of(role).peers == 0;
+    const Usage& usage = window.busiest_of(is_absent ? Role::kEngine : role);
     std::printf("%9.0f%5lu%6.1f", window.per_second(usage.packets), usage.peers,
                 window.per_second(usage.bytes) / 1e6);
   }
@@ -154,6 +155,7 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.seed);
   app.add_option("--racks", options.racks)->check(CLI::Range(3, 1000));
   app.add_option("--engines", options.engines_in_rack, "In each rack")->check(CLI::PositiveNumber);
+  app.add_flag("!--no-relays", options.relays, "The relay's columns then show the engine");
   app.add_option("--storage", options.storage_for_rack, "For each rack")->check(CLI::PositiveNumber);
   app.add_option("--shards", options.shards_for_rack, "For each rack")->check(CLI::PositiveNumber);
   app.add_option("--rate", options.steps_per_second_in_rack, "Steps a second in each rack");
@@ -179,6 +181,7 @@ int main(int argc, char** argv) {
   app.add_flag("--messages", plan.messages, "Also counts each kind of message");
   app.add_option("--fan-out", options.tuning.fan_out, "More relays than this have hubs")
       ->check(CLI::PositiveNumber);
+  app.add_option("--frames-of-reports", options.tuning.frames_of_reports)->check(CLI::PositiveNumber);
   app.add_option("--gateways-from-relays", options.tuning.gateways_from_relays);
   app.add_option("--peers-without-grid", options.tuning.most_peers_without_grid, "The most of a relay");
   app.add_option("--peers-in-grid", options.tuning.peers_in_grid)->check(CLI::PositiveNumber);

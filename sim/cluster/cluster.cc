@@ -100,10 +100,13 @@ ActorFactory SimCluster::factory(const Member& member) const {
       case Role::kRelay:
         return make_relay(env, {.seeds = members});
       default:
-        return make_engine(env, {.seeds = members,
-                                 .self = member,
-                                 .memory_bytes = options_.engine_memory_bytes,
-                                 .network_repeats = options_.network_repeats});
+        return make_engine(env,
+                           {.seeds = members,
+                            .self = member,
+                            .rack = {std::stoul(member.name.substr(member.name.find_first_of("0123456789"))),
+                                     options_.engines},
+                            .memory_bytes = options_.engine_memory_bytes,
+                            .network_repeats = options_.network_repeats});
     }
   };
 }

@@ -11,11 +11,12 @@ namespace {
 ClusterOptions shape_of(const ScaleOptions& options) {
   return {.seed = options.seed,
           .sequencers = 5,
-          .storage_nodes = options.racks * options.storage_for_rack,
+          .storage_nodes =
+              static_cast<size_t>(std::lround(static_cast<double>(options.racks) * options.storage_for_rack)),
           .shards = static_cast<ShardId>(options.racks * options.shards_for_rack),
           .engines = options.racks * options.engines_in_rack,
-          .relays = options.racks,
-          .racks = true,
+          .relays = options.relays ? options.racks : 0,
+          .racks = options.relays,
           .snapshot_every_entries = 50'000,
           .metalog_file_bytes = 8 * kMiB,
           .log = {.segment_bytes = 4 * kMiB, .recent_bytes = 16 * kMiB},
@@ -41,13 +42,15 @@ uint64_t count_refetches(SimCluster& cluster) {
 ScaleRun::ScaleRun(const ScaleOptions& options) : options_(options), cluster_(shape_of(options)) {
   const std::vector<Host*> relays = cluster_.hosts(Role::kRelay);
   const std::vector<Host*> engines = cluster_.hosts(Role::kEngine);
-  for (size_t i = 0; i < engines.size(); ++i) engines[i]->options.beside = relays[i % relays.size()];
+  for (size_t i = 0; i < engines.size() && options.relays; ++i)
+    engines[i]->options.beside = relays[i % relays.size()];
   cluster_.network().options.min_delay = options.round_trip / 4;
   cluster_.network().options.max_delay = options.round_trip * 3 / 4;
   cluster_.settle();
   for (const Node& node : cluster_.nodes()) equip(node);
   for (const Node& node : cluster_.nodes()) {
-    if (options.stalls_per_second > 0 && node.role() != Role::kEngine) stall_now_and_then(node.host());
+    if (options.stalls_per_second > 0 && node.host().options.beside == nullptr)
+      stall_now_and_then(node.host());
   }
   functions_.emplace(cluster_, options.several_tags, options.shared_tags);
 }
@@ -85,7 +88,7 @@ std::vector<Node*> ScaleRun::a_third() {
     taken.insert(replicas.front());
     nodes.push_back(&cluster_.node_at(replicas.front()));
   }
-  for (size_t i = 0; i < options_.racks; i += 3) nodes.push_back(&cluster_.relay(i));
+  for (size_t i = 0; i < cluster_.options().relays; i += 3) nodes.push_back(&cluster_.relay(i));
   return nodes;
 }
 

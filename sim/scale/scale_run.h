@@ -15,7 +15,8 @@ struct ScaleOptions {
   uint64_t seed = 1;
   size_t racks = 24;
   size_t engines_in_rack = 2;
-  size_t storage_for_rack = 2;
+  bool relays = true;  // Without them, each engine is a machine.
+  double storage_for_rack = 2;
   size_t shards_for_rack = 4;
   double steps_per_second_in_rack = 2000;
   size_t most_functions_in_rack = 16'000;

@@ -92,6 +92,16 @@ TEST(HostList, SequencersAreSpreadOverDomains) {
   EXPECT_EQ(config.count(Role::kEngine), 4);
 }
 
+TEST(HostList, ALargeClusterGetsAnEngineInEachRack) {
+  std::string hosts;
+  for (int i = 0; i < 30; ++i) hosts += text("h", i, " domain=rack", i / 5, "\n");
+  std::vector<std::string> engines;
+  for (const NodeConfig& node : laid_out(hosts).nodes) {
+    if (node.role == Role::kEngine) engines.push_back(node.address.host);
+  }
+  EXPECT_THAT(engines, ElementsAre("h4", "h9", "h14", "h19", "h24", "h29"));
+}
+
 TEST(HostList, NamedRolesAreKept) {
   const Config config =
       laid_out("a sequencer storage\nb storage=2 engine=3\n", {.loops = {{Role::kStorage, 4}}});

@@ -131,12 +131,29 @@ size_t default_count(Role role, size_t hosts, size_t f) {
   return role == Role::kEngine ? hosts : 0;
 }
 
+// The last host of each rack of a large cluster. One engine there batches far better than one on each host.
+std::vector<Host*> hosts_for_racks(std::vector<Host>& hosts) {
+  std::map<std::string, Host*> last_of;
+  for (Host& host : hosts) last_of[spelling_key(host.domain)] = &host;
+  if (const Tuning tuning; hosts.size() <= tuning.fan_out || last_of.size() < tuning.gateways_from_relays)
+    return {};
+  std::vector<Host*> chosen;
+  chosen.reserve(last_of.size());
+  for (const auto& [domain, host] : last_of) chosen.push_back(host);
+  return chosen;
+}
+
 void spread_roles(std::vector<Host>& hosts, const HostPlan& layout, size_t f) {
   const std::vector<Host*> order = across_domains(hosts);
+  const std::vector<Host*> racks = hosts_for_racks(hosts);
   size_t next = 0;
   for (const Role role : kRoles) {
     const auto given = layout.nodes.find(role);
     const bool chosen = given != layout.nodes.end() && given->second;
+    if (role == Role::kEngine && !chosen && !racks.empty()) {
+      for (Host* host : racks) ++host->nodes[role];
+      continue;
+    }
     for (size_t left = chosen ? *given->second : default_count(role, hosts.size(), f); left > 0; --left) {
       ++order[next++ % order.size()]->nodes[role];
     }

@@ -43,7 +43,7 @@ class Engine final : public Actor, Feed::Listener {
                .keeps_seq_ranges = false},
               *this),
         clients_(env, options.memory_bytes / 4),
-        router_(env, feed_, env.peers),
+        router_(env, feed_, options.rack),
         context_{env, feed_, clients_, router_, seq_ranges_},
         reads_(context_, options.memory_bytes / 4),
         appends_(context_, reads_, options.network_repeats),
@@ -55,12 +55,15 @@ class Engine final : public Actor, Feed::Listener {
     if (role_of(from) == Role::kClient) return on_request(from, message);
     switch (message.type) {
       case wire::FetchReply::kType:
-        return reads_.on_replies(message, [this](const wire::FetchReply& reply) {
+        return reads_.on_replies(from, message, [this](const wire::FetchReply& reply) {
           pool_of(reply.route.token) == Pool::kHeldLists ? held_lists_.on_reply(reply)
                                                          : scans_.on_reply(reply);
         });
       case wire::ShardAppendReply::kType:
         return appends_.on_replies(message);
+      case wire::Report::kType:
+        if (role_of(from) == Role::kStorage) feed_.pass_up(message);
+        return;
       case wire::AvoidGateways::kType:
         if (auto avoid = message.as<wire::AvoidGateways>()) router_.on_avoid(from, std::move(*avoid));
         return;

@@ -8,12 +8,14 @@
 #include "common/actor/actor.h"
 #include "common/actor/env.h"
 #include "common/wire/client.h"
+#include "server/routing/gateways.h"
 
 namespace metalog {
 
 struct EngineOptions {
   std::vector<Member> seeds;
   Member self;                       // For status, and to find a relay of its own domain.
+  Rack rack{};                       // Its first loop's.
   size_t memory_bytes = 256 * kMiB;  // For this loop: its cache, hints and requests in flight.
   // Whether a message that is sent once may arrive twice. If it can't, as on TCP, a shard's refusal of an
   // append that was sent once proves that it wasn't applied.

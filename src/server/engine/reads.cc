@@ -169,17 +169,20 @@ void Reads::fetch(Read& read) {
   set_timer(read, retry_at + context_.env.tuning.longest_timeout);
 }
 
-[[gnu::flatten]] void Reads::on_replies(const Message& message,
+[[gnu::flatten]] void Reads::on_replies(Address from, const Message& message,
                                         const std::function<void(const wire::FetchReply&)>& pass_on) {
+  size_t congested = 0;
   message.for_each<wire::FetchReply>([&](const wire::FetchReply& reply) { expect(reply); },
                                      [&](const wire::FetchReply& reply) {
                                        if (reply.route.engine != context_.env.self) return;
+                                       congested += shows_no_room(reply) ? 1 : 0;
                                        if (pool_of(reply.route.token) != Pool::kReads) return pass_on(reply);
                                        if (!reply.from_disk) context_.router.note_answer(reply.route);
                                        merger_.on_reply(reply,
                                                         [&](const wire::FetchReply& copy) { on_copy(copy); });
                                        on_reply(reply);
                                      });
+  context_.router.note_room(from, message.count(), congested);
 }
 
 void Reads::on_reply(const wire::FetchReply& reply) {

@@ -44,7 +44,8 @@ class Reads {
   std::vector<Check>& checks() { return checks_; }
 
   // Takes a bundle of replies, and passes on those that are for other kinds of request.
-  void on_replies(const Message& message, const std::function<void(const wire::FetchReply&)>& pass_on);
+  void on_replies(Address from, const Message& message,
+                  const std::function<void(const wire::FetchReply&)>& pass_on);
   void on_entry(const Change& change);
   void on_snapshot();
   void abandon(Token token, const std::optional<Refusal>& refusal);

@@ -18,11 +18,12 @@ bool Router::poll() {
   const State& state = feed_.state();
   const Address before = std::exchange(relay_, relay());
   if (std::exchange(members_index_, state.members_index()) != members_index_ || before != relay_) {
-    gateways_ = Gateways(state, relay_, env_.tuning.gateways_from_relays);
+    const uint32_t least = env_.tuning.gateways_from_relays;
+    gateways_ = relay_ == Address() ? Gateways(state, rack_, least) : Gateways(state, relay_, least);
     partners_.lay_out(state, relay_);
     list_avoided();
   }
-  if (partners_.poll()) list_avoided();
+  if (partners_.poll() || (has_own_gateways() && watch_.poll(state))) list_avoided();
   if (relay_ == Address()) {
     hang_up_at_ = kNever;
   } else if (before == Address()) {
@@ -43,7 +44,7 @@ void Router::on_avoid(Address from, wire::AvoidGateways message) {
 }
 
 void Router::list_avoided() {
-  avoided_.clear();
+  avoided_ = has_own_gateways() ? watch_.avoided() : std::vector<Address>();
   for (const auto& [relay, loops] : avoided_by_) {
     if (relay == relay_ || partners_.uses(relay)) avoided_.insert(avoided_.end(), loops.begin(), loops.end());
   }
@@ -139,6 +140,9 @@ bool Router::may_hedge(Tries& tries) {
 
 void Router::describe(Health& health) const {
   health.counter("engine_fetches_total", "Fetches sent to replicas.", fetches_);
+  health.gauge("engine_has_gateways",
+               "1 if it has no relay, and reaches storage through gateways of its own.",
+               has_own_gateways() ? 1 : 0);
   health.counter("engine_hedges_total", "Fetches sent again because a replica was slow.", hedges_);
   health.gauge("engine_slow_replicas", "Storage loops and relays that requests avoid.",
                peers_.suspects() + partners_.suspects());

@@ -7,7 +7,7 @@
 #include "server/engine/partners.h"
 #include "server/engine/slots.h"
 #include "server/ordering/feed.h"
-#include "server/routing/gateways.h"
+#include "server/routing/gateway_watch.h"
 
 namespace metalog::engine {
 
@@ -29,6 +29,9 @@ class Router {
 
   Router(Env& env, const Feed& feed, PeerHealth& peers, Path path = Path::kByRelay)
       : env_(env), feed_(feed), peers_(peers), path_(path) {}
+  Router(Env& env, const Feed& feed, Rack rack) : Router(env, feed, env.peers) {
+    rack_ = {rack.rank + loop_of(env.self), rack.count};
+  }
 
   // The relay that first tries go through, or zero.
   Address relay() const { return feed_.upstream().gateway(); }
@@ -57,6 +60,10 @@ class Router {
   }
 
   void on_avoid(Address from, wire::AvoidGateways message);
+  // For each bundle of fetches' answers, as in GatewayWatch.
+  void note_room(Address from, size_t answers, size_t congested) {
+    if (has_own_gateways()) watch_.note_answers(from, answers, congested);
+  }
 
   // The replica that the first copy of an append goes to: the primary, or a gateway to it.
   // A request that is late already shouldn't `probe` a suspect.
@@ -164,6 +171,7 @@ class Router {
     Address replica{};
   };
 
+  bool has_own_gateways() const { return relay_ == Address() && gateways_.any(); }
   const Turn& turn() {
     if (turn_.began != env_.now)
       turn_ = {env_.now, wire::Timestamp::of(env_.now), peers_.timeout(Role::kStorage)};
@@ -183,10 +191,12 @@ class Router {
   const Path path_;
   Address relay_{};  // As of the last poll.
   MetaIndex members_index_;
+  Rack rack_;
   Gateways gateways_;
+  GatewayWatch watch_{env_};
   Partners partners_{env_, peers_};
   std::map<Address, std::vector<Address>> avoided_by_;
-  std::vector<Address> avoided_;  // By `relay_` and the partners in use.
+  std::vector<Address> avoided_;  // By `relay_` and the partners in use, or else by `watch_`.
   std::vector<Choice> choices_;   // By shard.
   Time left_relay_at_;
   Time hang_up_at_ = kNever;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <set>
 
 #include "server/http/server.h"
 #include "server/node/dispatcher_thread.h"
@@ -25,6 +26,20 @@ constexpr Duration kFileInterval = 1s;  // Between looks at what an operator may
 constexpr size_t kBytesForAClient = 4 * kKiB;
 constexpr size_t kLeastClients = 16'384;
 
+// On one machine, a gateway would add a hop and save no packet.
+Rack rack_of(const Config& config, const NodeConfig& engine) {
+  std::set<std::string> domains;
+  std::optional<size_t> rank;
+  size_t loops = 0;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kEngine || is_loopback(node.address.host)) continue;
+    if (node.name == engine.name) rank = loops;
+    loops += node.loops;
+    domains.insert(node.domain);
+  }
+  return rank ? Rack{*rank, domains.size()} : Rack();
+}
+
 ActorFactory factory_for(const Config& config, const NodeConfig& node, const std::vector<Member>& members,
                          Mailbox<bool>& trims, const std::atomic<bool>& has_replaced_data) {
   switch (node.role) {
@@ -45,6 +60,7 @@ ActorFactory factory_for(const Config& config, const NodeConfig& node, const std
       options.memory_bytes /= node.loops;
       options.network_repeats = false;
       options.on_trim = [&trims] { trims.post(true); };
+      options.rack = rack_of(config, node);
       return [options](Env& env) { return make_engine(env, options); };
     }
     default:

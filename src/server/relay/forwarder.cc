@@ -97,7 +97,7 @@ void Forwarder::on_replies(Address from, const Message& message) {
   message.for_each<wire::ShardAppendReply>(pass);
   size_t congested = 0;
   message.for_each<wire::FetchReply>([&](const auto& reply) {
-    congested += reply.route.congested || reply.status == wire::FetchStatus::kUnavailable ? 1 : 0;
+    congested += shows_no_room(reply) ? 1 : 0;
     if (pass(reply)) merger_.on_reply(reply, [&](const auto& copy) { pass_reply(from, copy); });
   });
   if (!from_partner && message.type == wire::FetchReply::kType)
@@ -149,7 +149,7 @@ void Forwarder::poll() {
 
 void Forwarder::describe(Health& health) const {
   health.gauge("relay_avoided_gateways", "Storage loops that it has left for lack of room.",
-               gateways_.avoided());
+               gateways_.avoided().size());
   health.counter("relay_requests_total", "Appends and fetches passed on to replicas.", passed_);
   health.counter("relay_partner_requests_total", "Appends and fetches passed on for other relays, in a grid.",
                  passed_for_relays_);

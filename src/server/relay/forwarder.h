@@ -7,10 +7,10 @@
 #include <deque>
 
 #include "server/ordering/feed.h"
-#include "server/relay/gateway_watch.h"
 #include "server/relay/large_requests.h"
 #include "server/routing/fetch_merger.h"
 #include "server/routing/forward.h"
+#include "server/routing/gateway_watch.h"
 
 namespace metalog::relay {
 

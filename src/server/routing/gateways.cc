@@ -19,6 +19,12 @@ Gateways::Gateways(const State& state, Address relay, uint32_t from_relays) {
   if (found != relays.end() && relays.size() >= from_relays) rank_ = found - relays.begin();
 }
 
+Gateways::Gateways(const State& state, Rack rack, uint32_t from_racks) {
+  if (rack.count >= from_racks && loops_of(state, Role::kRelay).empty() &&
+      loops_of(state, Role::kStorage).size() >= 2 * from_racks)
+    rank_ = rack.rank;
+}
+
 // A group's shards list its members in different orders, and must all get the same gateway.
 Address Gateways::to(const ShardState& shard, std::span<const Address> avoided) const {
   const std::vector<Address>& replicas = shard.replicas;

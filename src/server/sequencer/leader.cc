@@ -52,7 +52,7 @@ void Leader::receive(Address from, const Message& message) {
   if (message.type == wire::Report::kType) {
     Bytes body = message.body;
     if (take(body, report_) && body.empty())
-      on_report(report_, role_of(from) == Role::kRelay ? from : Address());
+      on_report(report_, role_of(from) == Role::kStorage ? Address() : from);
   } else if (const auto request = message.as<wire::AdminRequest>()) {
     admin_.on_request(from, *request);
   } else if (auto told = message.as<wire::TellBoundary>();

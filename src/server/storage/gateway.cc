@@ -9,7 +9,9 @@ constexpr Duration kIdleAfter = 10s;
 }  // namespace
 
 void Gateway::pass_append(Address from, const wire::ShardAppend& append) {
-  if (role_of(from) != Role::kRelay || role_of(append.primary) != Role::kStorage) return;
+  if ((role_of(from) != Role::kRelay && from != append.route.engine) ||
+      role_of(append.primary) != Role::kStorage)
+    return;
   // Engines come and go. An answer that finds no way back is only a lost message.
   if (relay_of_.size() == kMaxEngines) relay_of_.clear();
   relay_of_[append.route.engine] = from;
@@ -17,6 +19,12 @@ void Gateway::pass_append(Address from, const wire::ShardAppend& append) {
   env_.trace.request("door", append.route.engine, append.route.token, env_.now);
   ++passed_;
   in_use_until_ = env_.now + kIdleAfter;
+}
+
+bool Gateway::carries_reports(Address asker) const {
+  if (role_of(asker) == Role::kRelay) return true;
+  const auto way = relay_of_.find(asker);
+  return way != relay_of_.end() && way->second == asker;
 }
 
 void Gateway::pass_reply(const wire::ShardAppendReply& reply) {

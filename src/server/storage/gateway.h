@@ -1,4 +1,4 @@
-// Passes relays' appends on to their primaries, and the answers back (see server/routing/gateways.h), and
+// Passes racks' appends on to their primaries, and the answers back (see server/routing/gateways.h), and
 // other groups' messages about links. It judges nothing.
 #pragma once
 
@@ -18,6 +18,8 @@ class Gateway {
   void pass_reply(const wire::ShardAppendReply& reply);
   void pass_forward(Address from, const wire::Forward& forward);
 
+  // Whether it is a relay, or an engine that takes this loop for its own gateway.
+  bool carries_reports(Address asker) const;
   // While it is, fetches come to followers as much as to primaries.
   bool in_use() const { return env_.now < in_use_until_; }
   uint64_t passed() const { return passed_; }

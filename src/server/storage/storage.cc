@@ -167,7 +167,7 @@ class Storage final : public Actor, private Feed::Listener {
     health.gauge("storage_lag_entries", "Ordered entries that are not settled here yet.", lag);
     health.counter("storage_appended_records_total", "Records given an offset.", counters.appended);
     health.counter("storage_refused_appends_total", "Appends refused for load or space.", counters.refused);
-    health.counter("storage_passed_appends_total", "Relays' appends passed on to primaries.",
+    health.counter("storage_passed_appends_total", "Appends passed on to primaries, as a gateway.",
                    gateway_.passed());
     health.counter("storage_deferred_requests_total", "Requests of a flood that waited for other tenants.",
                    intake_.deferred());
@@ -275,7 +275,7 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void on_bundle(Address from, const Message& message) {
-    if (role_of(from) == Role::kRelay && message.type == wire::Fetch::kType) {
+    if (message.type == wire::Fetch::kType && gateway_.carries_reports(from)) {
       asking_relay_ = from;
       context_.link_router.note_asker(from);
     }

@@ -1,71 +1,78 @@
-// Each relay stands in a rack with its engines, a long way from the other machines.
-#include "sim/stories/load.h"
+// In a large cluster without relays, each rack's engine has gateways and passes reports on.
+#include <set>
+
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
 namespace {
 
+constexpr size_t kRacks = 6;
+constexpr ShardId kShards = 12;
+
 class Racks : public Story {
  protected:
-  static constexpr size_t kRacks = 6;
-  static constexpr size_t kEnginesInEach = 4;
+  Racks() : Story({.storage_nodes = 12, .shards = kShards, .engines = kRacks}) { cluster.run_for(3s); }
 
-  static ClusterOptions racked() {
-    ClusterOptions options = large_cluster(kRacks * kEnginesInEach, kRacks);
-    options.racks = true;
-    return options;
-  }
-
-  Racks() : Story(racked()) {
-    network().options.min_delay = 500us;
-    network().options.max_delay = 1500us;
-    load.run_for(300ms, 10);
-  }
-
-  // What engines sent to other racks' relays, for each step, during this much load.
-  double strays_in(Duration duration) {
-    size_t strays = 0;
-    const size_t filter = network().add_filter([&](const Host& from, const Host& to, const Message& message) {
-      if (message.type == wire::Fetch::kType && role_of(from.address()) == Role::kEngine) {
-        const size_t rack = std::stoul(from.name().substr(Bytes("engine").size())) % kRacks;
-        strays += &to == &cluster.relay(rack).host() ? 0 : 1;
+  // Each of the first racks appends to every shard, with a read beside each append.
+  void work(size_t racks, int rounds) {
+    std::vector<std::pair<size_t, Pending>> calls;
+    for (int round = 0; round < rounds; ++round) {
+      for (size_t rack = 0; rack < racks; ++rack) {
+        for (ShardId id = 0; id < kShards; ++id) {
+          const std::string home = cluster.tag_on(id);
+          calls.emplace_back(rack, engine(rack).start(append_of(home, text("id ", ++ids_))));
+          calls.emplace_back(rack, engine(rack).start(Read{.tag = home, .limit = 1, .backward = true}));
+        }
+        cluster.run_for(200us);
       }
-      return Treatment::kDeliver;
-    });
-    const size_t before = load.started();
-    load.run_for(duration, 10);
-    network().remove_filter(filter);
-    return static_cast<double>(strays) / static_cast<double>(load.started() - before);
+    }
+    for (const auto& [rack, call] : calls) EXPECT_TRUE(engine(rack).await(call).ok());
   }
 
-  Load load{cluster};
+ private:
+  int ids_ = 0;
 };
 
-TEST_F(Racks, AnEngineUsesItsOwnRacksRelayAndReturnsSoonAfterAHiccup) {
-  EXPECT_EQ(strays_in(200ms), 0);
-  cluster.relay(0).pause();
-  EXPECT_GT(strays_in(400ms), 0.5 / kRacks);
-  cluster.relay(0).resume();
-  load.run_for(600ms, 10);
-  EXPECT_EQ(strays_in(200ms), 0);
-  EXPECT_LT(load.finish(), 250ms);
-}
-
-TEST_F(Racks, JitterMovesNoRequestOffItsGateway) {
-  std::set<std::pair<const Host*, const Host*>> pairs;
-  network().add_filter([&](const Host& from, const Host& to, const Message& message) {
-    if (message.type == wire::Fetch::kType && role_of(from.address()) == Role::kRelay)
-      pairs.emplace(&from, &to);
+TEST_F(Racks, AnEngineWritesToOneMemberOfEachGroupAndTheRacksLoadAllAlike) {
+  std::map<Address, std::set<Address>> askers;
+  std::set<std::pair<Address, uint64_t>> sent;
+  const size_t filter = network().add_filter([&](const Host& from, const Host& to, const Message& message) {
+    message.for_each<wire::ShardAppend>([&](const wire::ShardAppend& append) {
+      if (sent.emplace(append.route.engine, append.route.token).second)
+        askers[to.address()].insert(from.address());
+    });
     return Treatment::kDeliver;
   });
-  load.run_for(500ms, 20);
-  EXPECT_EQ(pairs.size(), kRacks * 2);
+  work(kRacks, 1);
+  network().remove_filter(filter);
+  EXPECT_EQ(askers.size(), 12);
+  for (const auto& [loop, engines] : askers) EXPECT_EQ(engines.size(), kRacks / 3);
 }
 
-TEST_F(Racks, AShardWhoseReplicasCannotReachTheLeaderGoesOnThroughItsRelays) {
-  cluster.drop({.from = cluster.hosts(Role::kStorage), .to = cluster.leader()->loops});
-  load.run_for(300ms, 10);
-  EXPECT_LT(load.finish(), 150ms);
+TEST_F(Racks, ReportsRideThroughEnginesAndNoAppendDependsOnThat) {
+  network().options.min_delay = 500us;
+  network().options.max_delay = 1ms;
+  size_t passed = 0;
+  const size_t filter =
+      network().add_filter([&](const Host& from, const Host& /*to*/, const Message& message) {
+        if (role_of(from.address()) != Role::kEngine || message.type != wire::Report::kType)
+          return Treatment::kDeliver;
+        ++passed;
+        return Treatment::kDrop;
+      });
+  work(kRacks, 20);
+  network().remove_filter(filter);
+  EXPECT_GT(passed, 0);
+}
+
+TEST_F(Racks, TheOthersGoOnWhileAnEngineAndAGatewayArePaused) {
+  work(kRacks, 2);
+  const std::array paused{cluster.nodes(Role::kEngine).back(), cluster.followers(0)[0]};
+  for (const Node* node : paused) node->pause();
+  work(kRacks - 1, 2);
+  for (const Node* node : paused) node->resume();
+  ASSERT_TRUE(cluster.settle());
+  work(kRacks, 2);
 }
 
 }  // namespace

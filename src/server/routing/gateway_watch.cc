@@ -1,8 +1,8 @@
-#include "server/relay/gateway_watch.h"
+#include "server/routing/gateway_watch.h"
 
 #include <algorithm>
 
-namespace metalog::relay {
+namespace metalog {
 namespace {
 
 constexpr Duration kPeriod = 100ms;
@@ -23,11 +23,16 @@ void GatewayWatch::note_answers(Address loop, size_t answers, size_t congested) 
   of_loop.congested += congested;
 }
 
+std::vector<Address> GatewayWatch::avoided() const {
+  std::vector<Address> loops;
+  loops.reserve(avoided_until_.size());
+  for (const auto& [loop, until] : avoided_until_) loops.push_back(loop);
+  return loops;
+}
+
 void GatewayWatch::inform(Address asker) {
   if (!informed_.insert(asker).second) return;
-  wire::AvoidGateways message{env_.self};
-  for (const auto& [loop, until] : avoided_until_) message.loops.push_back(loop);
-  env_.send(asker, message);
+  env_.send(asker, wire::AvoidGateways{env_.self, avoided()});
   if (role_of(asker) != Role::kEngine) return;
   for (const auto& [partner, passed_on] : of_partners_) env_.send(asker, passed_on);
 }
@@ -71,8 +76,8 @@ void GatewayWatch::leave(Address loop, const State& state) {
   informed_.clear();
 }
 
-void GatewayWatch::poll(const State& state) {
-  if (env_.now < period_ends_) return;
+bool GatewayWatch::poll(const State& state) {
+  if (env_.now < period_ends_) return false;
   period_ends_ = env_.now + kPeriod;
   if (std::erase_if(avoided_until_, [&](const auto& item) { return item.second <= env_.now; }) > 0 ||
       env_.now >= inform_again_at_) {
@@ -87,6 +92,7 @@ void GatewayWatch::poll(const State& state) {
   }
   were_full_ = std::move(full);
   answers_.clear();
+  return true;
 }
 
-}  // namespace metalog::relay
+}  // namespace metalog

@@ -1,5 +1,6 @@
-// Turns a relay away from gateways that have no room, so that the slowest machine doesn't set the cluster's
-// rate. Any member of a group can be its gateway, and that work is about half of a storage loop's.
+// Turns a relay, or a rack's engine, away from gateways that have no room, so that the slowest machine
+// doesn't set the cluster's rate. Any member of a group can be its gateway, and that work is about half of a
+// storage loop's.
 //
 // A gateway has no room if it refuses many fetches or marks them as congested, or is much further away than
 // the others. Each relay decides by itself and by chance, so only as many leave as it takes. They come back
@@ -10,9 +11,14 @@
 #include <map>
 
 #include "common/actor/env.h"
+#include "common/wire/shard.h"
 #include "server/routing/gateways.h"
 
-namespace metalog::relay {
+namespace metalog {
+
+inline bool shows_no_room(const wire::FetchReply& reply) {
+  return reply.route.congested || reply.status == wire::FetchStatus::kUnavailable;
+}
 
 class GatewayWatch {
  public:
@@ -24,8 +30,9 @@ class GatewayWatch {
   void inform(Address asker);
   // What a partner avoids is passed on to this relay's engines.
   void on_avoid(wire::AvoidGateways message);
-  void poll(const State& state);
-  size_t avoided() const { return avoided_until_.size(); }
+  // True if `avoided` may have changed.
+  bool poll(const State& state);
+  std::vector<Address> avoided() const;
 
  private:
   struct Answers {
@@ -47,4 +54,4 @@ class GatewayWatch {
   Time period_ends_;
 };
 
-}  // namespace metalog::relay
+}  // namespace metalog
