@@ -72,10 +72,6 @@ void HeldDisk::track(const std::shared_ptr<const HeldFileState>& file) {
   orphans_.erase(file->number);
 }
 
-void HeldDisk::add_orphan(uint64_t number) {
-  if (files_.contains(number)) orphans_.insert(number);
-}
-
 void HeldDisk::track_uncopied(const std::shared_ptr<const uint64_t>& bytes) {
   std::erase_if(uncopied_, [](const auto& tracked) { return tracked.expired(); });
   uncopied_.push_back(bytes);

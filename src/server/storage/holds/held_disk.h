@@ -57,7 +57,7 @@ class HeldDisk {
 
   // An orphan is a file that its replica has lost without having a newer one. It may have the last sound copy
   // of a record, so it doesn't count as unused. Every file is one from the boot until it is tracked.
-  void add_orphan(uint64_t number);
+  void add_orphan(uint64_t number) { orphans_.insert(number); }
   bool has_orphans() const { return !orphans_.empty(); }
   void give_up_orphans() { orphans_.clear(); }
 

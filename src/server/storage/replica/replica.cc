@@ -219,7 +219,10 @@ void Replica::on_pulled(Address from, const Pulled& pulled) {
   if (!may_give_up(base->extent.length)) return;
   context_.env.log(Severity::kInfo, text("shard ", shard_, " starts again at offset ", base->extent.length,
                                          ": its peers have trimmed what it lacks"));
-  context_.held_disk.add_orphan(parts_->replica_log.holds().file().info().number);
+  if (const HeldFile& file = parts_->replica_log.holds().file(); !file.empty()) {
+    context_.held_disk.add_orphan(file.info().number);
+    unwritable_copies_ = 0;  // What a peer read before this file was written says nothing of it.
+  }
   drop_from_index(context_.index, shard_);
   // What it has past the base may be the only sound copy.
   if (context_.log.span(shard_).end <= base->extent.length) context_.log.reset(shard_, {});
