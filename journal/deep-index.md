@@ -20,3 +20,21 @@ Whether a part does so is fixed before anyone uses it, because merges read summa
 
 What still grows is about a byte for each 60 markers (computed), beside 1,500 bytes of disk. The story with 1.2 million markers and tables of 4,096 postings keeps under 900 KiB, and a new tag takes at most two reads (simulated).
 No real cluster has been run that deep.
+
+## What the window of request IDs cost
+`bench --simple --trim 1` [lost a quarter of its rate](cost-of-the-new-rules.md) to the window. The guess was that hot tags probe many runs for their IDs. A profile put that at a third of the loss.
+The rest was *reads*: the latest record of an idle tag is trimmed, so the read needs the tag's marker. A million markers used to fit in the block cache, and now lay among ten times as many bytes of postings.
+
+- **A cache of tags' last numbers** answers those. Each posting updates it, but only on a shard that has had to get such a number from a run, so followers and loads of new tags pay nothing.
+- **An ID's probes overlap.** For a tag that is in memory, one pass prefetches every run's filter of IDs. Before, the filters of tags were asked twice, and then those of IDs in turn.
+- **Read buffers are used again.** Aligned allocations took 5% of the loop.
+
+These are measured once each on three cores of a very busy machine, with one storage loop and 4,000 functions. The engine did the same work in each, so it shows the noise. The changes weren't timed singly.
+
+| | seconds | steps/s | storage's CPU for a step | the engine's | index reads for 1,000 steps |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 70 | 78,000 | 4.7 µs | 4.6 | 1 |
+| the window | 130 | 69,000 | 6.6 | 5.2 | 47 |
+| with these changes | 130 | 79,000 | 5.0 | 4.5 | 19 |
+
+That one loop had all the million tags, which is as many as the cache has slots. Keeping trimmed IDs apart, as bare hashes that are never merged, wasn't tried: rebuilds and late appends need them by tag and number.

@@ -71,16 +71,5 @@ In return a pass no longer copies the IDs of released records out of the log, si
 
 An ID can't be used again right after a trim, and a forgotten workflow's ID is free two minutes later than before.
 
-## Open: a short retention at full speed
-On a quiet machine with 32 cores, `metalog bench --simple --functions 40000 --threads 6 --trim 1` keeps a second of records and now two minutes of IDs (measured, by turns, on `up --cores 24`):
-
-| | steps a second | storage's CPU for a step |
-| --- | --- | --- |
-| 0.3.0, 25 s | 1.14, 1.09 and 1.09 million | 5.7 µs |
-| the window, 25 s | 0.85 and 0.81 million | 7.5 µs |
-| the window, 300 s | 0.56 million | 11.0 µs |
-
-The later build has this release's other changes too, and no profile was taken. By reading, there are two causes. Runs used to expire within seconds, mostly unmerged, and now they live long enough to be merged several times.
-And an append to a hot tag asks the filters of every run that has the tag, and reads a block for each false positive. The same run with `retention.ids = "1s"` would show how much is the window's.
-
-A likely cure is to keep the IDs of wholly trimmed runs apart, as bare hashes with one filter for each slice of the window, which expire whole and are never merged.
+## A short retention at full speed
+A load that keeps a second of records [lost a quarter of its rate](cost-of-the-new-rules.md) to two minutes of IDs. By reading, merges and the probes of hot tags were to blame. [A profile](deep-index.md#what-the-window-of-request-ids-cost) found a larger cause.

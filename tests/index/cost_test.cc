@@ -201,6 +201,24 @@ TEST(IndexCost, TrimmedTagsTakeBoundedMemoryAndANewTagFewReads) {
   EXPECT_EQ(rig.markers(SeqNum(rig.tail + 1)).size(), rig.tail);
 }
 
+TEST(IndexCost, TheLastNumbersOfIdleTagsRarelyNeedTheDisk) {
+  constexpr uint64_t kTags = 4000;
+  IndexRig rig({.table_postings = 256, .cache_bytes = 512 * kKiB});
+  const auto expect_last_numbers = [&] {
+    for (uint64_t last = rig.tail - kTags + 1; last <= rig.tail; ++last) {
+      SeqNum seq;
+      rig.await([&] { return rig.index->find_newest(0, tag_number(last % kTags), {}, SeqNum::max(), seq); });
+      ASSERT_EQ(seq, SeqNum(last));
+    }
+  };
+  for (int round = 0; round < 2; ++round) {
+    rig.fill(kTags, [](uint64_t seq) { return seq % kTags; });
+    rig.waits = 0;
+    expect_last_numbers();
+  }
+  EXPECT_LT(rig.waits, kTags / 12);
+}
+
 TEST(IndexUnderLoad, CheckpointsThatCanWaitDoNotOutrunTheMerges) {
   IndexRig rig({.table_postings = 4096});
   double most_files = 0;

@@ -316,6 +316,15 @@ class Scenario {
       EXPECT_TRUE(found.empty() || history.contains(marker));
       EXPECT_EQ(effective_marker(marker, history, trims), true_marker(history, trims));
     }
+    for (const SeqNum upto : {floor, somewhere(), SeqNum::max()}) {
+      SeqNum seq;
+      if (!answered([&] { return rig_.index->find_newest(shard, tag, {}, upto, seq); })) return;
+      if (const auto kept = select(history, {floor, upto, 1, true}); !kept.empty()) {
+        EXPECT_EQ(seq, kept.front().seq);
+      } else {
+        EXPECT_EQ(effective_marker(seq, history, trims), true_marker(history, trims));
+      }
+    }
     const auto known = history.lower_bound(somewhere());
     const uint32_t id_hash = known == history.end() ? random_id() : known->second.id_hash;
     if (answered([&] { return rig_.index->find_id(shard, tag, id_hash, found); })) {

@@ -4,6 +4,8 @@ namespace metalog::tag_index {
 namespace {
 
 constexpr size_t kMaxReadsInFlight = 256;
+// The allocator is slow for aligned memory.
+constexpr size_t kLargestSpareBytes = 16 * kKiB;
 constexpr uint64_t kProtectedRounds = 4;
 
 }  // namespace
@@ -98,12 +100,15 @@ void BlockCache::start_gathered() {
 
 // The last attempt follows a mending.
 void BlockCache::start_read(Run& run, Region region, std::function<Status(const Mirror&)> use, int attempt) {
-  auto mirror = std::make_shared<Mirror>();
+  if (spare_mirrors_.empty()) spare_mirrors_.push_back(std::make_shared<Mirror>());
+  const std::shared_ptr<Mirror> mirror = std::move(spare_mirrors_.back());
+  spare_mirrors_.pop_back();
   mirror->cover(region);
   const PendingReads::Id id = reads_.begin();
   auto done = [=, this, held = run.shared_from_this(), use = std::move(use)](Status status) {
     reads_.end(id);
     if (status) status = use(*mirror);
+    if (mirror->memory().size() <= kLargestSpareBytes) spare_mirrors_.push_back(mirror);
     if (!status && attempt <= kReadAttempts) return start_read(*held, region, use, attempt + 1);
     ++loads_finished_;
     if (!status) on_damage_(status.failure());

@@ -74,6 +74,7 @@ class BlockCache {
   boost::unordered_flat_map<Key, std::list<Block>::iterator> blocks_;
   size_t size_bytes_ = 0;  // With those that are loading.
   Neighbours gathered_;
+  std::vector<std::shared_ptr<Mirror>> spare_mirrors_;
   bool admitted_ = false;
   PendingReads reads_;
   uint64_t loads_finished_ = 0;

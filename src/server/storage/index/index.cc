@@ -1,5 +1,6 @@
 #include "server/storage/index/index.h"
 
+#include "server/storage/index/last_numbers.h"
 #include "server/storage/index/run_set.h"
 #include "server/storage/index/search.h"
 
@@ -10,6 +11,9 @@ namespace {
 struct Shard : ShardView {
   std::shared_ptr<const Trims> trims;
   SeqNum id_checks_from;
+  SeqNum max_seq;
+  // That costs a cache miss for each posting, so it begins when such a number has had to come from a run.
+  bool caches_last_numbers = false;
 };
 
 struct Frozen {
@@ -23,7 +27,8 @@ class FileIndex final : public Index {
       : recent_(env.disk(), options.table_postings),
         files_(env, options, std::move(recovered)),
         cache_(env.disk(), options.cache_bytes, [this](const Failure& damage) { files_.fail(damage); }),
-        search_(recent_, cache_) {
+        search_(recent_, cache_),
+        last_numbers_(options.cache_bytes) {
     restore_shards(files_.durable());
     rebuild_views();
   }
@@ -33,7 +38,7 @@ class FileIndex final : public Index {
   void add(ShardId id, const TagKey& tag, const Posting& posting) override {
     Shard& shard = enter(id);
     shard.min_unfrozen = std::min(shard.min_unfrozen, posting.seq);
-    recent_.add(shard.space, tag, posting);
+    if (recent_.add(shard.space, tag, posting)) note_number(shard, tag, posting.seq);
   }
 
   void add_pending(ShardId id, const TagKey& tag, const PendingPosting& posting) override {
@@ -52,7 +57,13 @@ class FileIndex final : public Index {
                      std::vector<TaggedPosting>& ordered) override {
     Shard& shard = enter(id);
     recent_.order_pending(shard, end, numbers, ordered);
-    if (!ordered.empty()) shard.min_unfrozen = std::min(shard.min_unfrozen, ordered.front().posting.seq);
+    if (ordered.empty()) return;
+    shard.min_unfrozen = std::min(shard.min_unfrozen, ordered.front().posting.seq);
+    if (shard.caches_last_numbers) {
+      for (const TaggedPosting& next : ordered) last_numbers_.prefetch(shard.space, next.tag);
+      for (const auto& [tag, posting] : ordered) note_number(shard, tag, posting.seq);
+    }
+    shard.max_seq = std::max(shard.max_seq, ordered.back().posting.seq);
   }
 
   Offset first_pending(ShardId id, const TagKey& tag) override {
@@ -93,6 +104,22 @@ class FileIndex final : public Index {
     return look_up(id, found, [&](const Shard& shard) { return search_.find(shard, tag, range, found); });
   }
 
+  Lookup find_newest(ShardId id, const TagKey& tag, SeqNum after, SeqNum upto, SeqNum& seq) override {
+    if (known(id) && shards_[id].caches_last_numbers && !files_.failed()) {
+      const SeqNum last = last_numbers_.find(shards_[id].space, tag);
+      seq = last > after ? last : SeqNum();
+      if (last != SeqNum() && last <= upto) return Lookup::kReady;
+    }
+    const Lookup lookup = find(id, tag, {after, upto, 1, true}, newest_);
+    seq = newest_.empty() ? SeqNum() : newest_.front().seq;
+    if (seq == SeqNum()) return lookup;
+    if (Shard& shard = shards_[id]; upto >= shard.cold_max_seq && recent_.newest(shard.space, tag) == 0) {
+      shard.caches_last_numbers = true;
+      last_numbers_.note(shard.space, tag, seq, true);
+    }
+    return lookup;
+  }
+
   bool glance(ShardId id, const TagKey& tag, const PostingRange& range, Glance& glance) override {
     return known(id) && !files_.failed() && search_.glance(shards_[id], tag, range, glance);
   }
@@ -119,7 +146,9 @@ class FileIndex final : public Index {
   }
 
   void prefetch(ShardId id, const TagKey& tag, const PostingRange& range) override {
-    if (known(id)) recent_.chains().announce(shards_[id].space, tag, 0, range);
+    if (!known(id)) return;
+    recent_.chains().announce(shards_[id].space, tag, 0, range);
+    if (shards_[id].caches_last_numbers) last_numbers_.prefetch(shards_[id].space, tag);
   }
 
   void on_upcoming(Upcoming upcoming) override { recent_.chains().on_upcoming(std::move(upcoming)); }
@@ -201,6 +230,11 @@ class FileIndex final : public Index {
     return shards_[id];
   }
 
+  void note_number(Shard& shard, const TagKey& tag, SeqNum seq) {
+    shard.max_seq = std::max(shard.max_seq, seq);
+    if (shard.caches_last_numbers) last_numbers_.note(shard.space, tag, seq, seq == shard.max_seq);
+  }
+
   template <class Found, class Ask>
   Lookup look_up(ShardId id, std::vector<Found>& found, Ask ask) {
     found.clear();
@@ -272,12 +306,15 @@ class FileIndex final : public Index {
     std::ranges::stable_sort(shard.cold, std::greater(),
                              [](const Part* part) { return part->stats.max_seq; });
     shard.cold_max_seq = shard.cold.empty() ? SeqNum() : shard.cold.front()->stats.max_seq;
+    shard.max_seq = std::max(shard.max_seq, shard.cold_max_seq);
   }
 
   Recent recent_;
   RunSet files_;
   BlockCache cache_;
   Search search_;
+  LastNumbers last_numbers_;
+  std::vector<Posting> newest_;
 
   std::vector<Shard> shards_;  // By ID.
   Space last_space_ = 0;

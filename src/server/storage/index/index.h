@@ -118,8 +118,11 @@ class Index {
   // These replace the content of `found`. A new tag or a new request ID almost never waits.
   virtual Lookup find(ShardId shard, const TagKey& tag, const PostingRange& range,
                       std::vector<Posting>& found) = 0;
-  // The same, and much cheaper, for the usual tag: its postings came in order, and those in the range are few
-  // and in memory. False for any other. Going forward, it ignores the limit.
+  // The number of the tag's newest posting in (after, upto], or zero. It often needs no disk where `find`
+  // does.
+  virtual Lookup find_newest(ShardId shard, const TagKey& tag, SeqNum after, SeqNum upto, SeqNum& seq) = 0;
+  // As `find`, and much cheaper, for the usual tag: its postings came in order, and those in the range are
+  // few and in memory. False for any other. Going forward, it ignores the limit.
   virtual bool glance(ShardId shard, const TagKey& tag, const PostingRange& range, Glance& glance) = 0;
   // Whether the tag surely has no posting with this hash, pending or not. That is cheap to tell of a new ID.
   virtual bool lacks_id(ShardId shard, const TagKey& tag, uint32_t id_hash) = 0;

@@ -21,11 +21,12 @@ Recent::Recent(Disk& disk, size_t generation_postings)
       ring_(disk, std::max(std::bit_ceil(generation_postings_) / kChunksPerGeneration, kLeastChunkNodes)),
       chains_(ring_, generations_, generation_postings_) {}
 
-void Recent::add(Space space, const TagKey& tag, const Posting& posting) {
+bool Recent::add(Space space, const TagKey& tag, const Posting& posting) {
   // No record has such a number, but a peer's bytes may say so.
-  if (posting.seq == SeqNum() || posting.seq.value >= Node::kPendingBit) return;
+  if (posting.seq == SeqNum() || posting.seq.value >= Node::kPendingBit) return false;
   chains_.push(space, tag, posting);
   ++ordered_count_;
+  return true;
 }
 
 void Recent::add_pending(RecentShard& shard, const TagKey& tag, const PendingPosting& posting) {

@@ -34,7 +34,8 @@ class Recent {
   Recent(Disk& disk, size_t generation_postings);
 
   // These are as in Index.
-  void add(Space space, const TagKey& tag, const Posting& posting);
+  // False if no record can have its number.
+  bool add(Space space, const TagKey& tag, const Posting& posting);
   void add_pending(RecentShard& shard, const TagKey& tag, const PendingPosting& posting);
   void place_pending(RecentShard& shard, Offset from, uint64_t position);
   void drop_pending(RecentShard& shard, Offset from);

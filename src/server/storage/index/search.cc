@@ -68,6 +68,28 @@ bool Search::ask_filters(const ShardView& shard, const TagKey& tag, Number newes
   return !candidates_.empty();
 }
 
+// A tag that is both in memory and cold is in many runs, so their filters of tags would rule out few.
+bool Search::ask_id_filters(const ShardView& shard, const TagKey& tag, Number newest, uint32_t id_hash) {
+  if (newest == 0 && !ask_filters(shard, tag, newest, {})) return false;
+  if (newest != 0) {
+    candidates_.resize(shard.cold.size());
+    for (size_t i = 0; i < candidates_.size(); ++i) candidates_[i].part = shard.cold[i];
+  }
+  const uint64_t hash = tag_hash(tag);
+  const uint64_t request = request_hash(hash, id_hash);
+  const Place place = Place::of_id(tag, id_hash, true);
+  // Each pass leads to a cache miss for each part, and so they overlap.
+  for (auto& [part, summary] : candidates_) {
+    summary = &part->sections[std::max<size_t>(part->sections_upto(place), 1) - 1].summary;
+    prefetch_memory(&summary->ids);
+  }
+  for (const Candidate& candidate : candidates_) candidate.summary->ids.prefetch(request);
+  std::erase_if(candidates_, [&](const Candidate& candidate) {
+    return !candidate.summary->ids.may_hold(request) || !candidate.summary->tags.may_hold(hash);
+  });
+  return !candidates_.empty();
+}
+
 // The source that the page begins in comes first, since it may leave nothing for the others.
 bool Search::find(const ShardView& shard, const TagKey& tag, PostingRange range,
                   std::vector<Posting>& found) {
@@ -109,7 +131,7 @@ bool Search::find_id(const ShardView& shard, const TagKey& tag, uint32_t id_hash
   if (!has_id(tag, {.id_hash = id_hash})) return true;
   const Number newest = recent_.newest(shard.space, tag);
   recent_.collect_id(newest, id_hash, found);
-  if (!locate_cold(shard, tag, newest, {})) candidates_.clear();
+  if (!locate_cold_id(shard, tag, newest, id_hash)) candidates_.clear();
   bool ready = true;
   for (const auto& [part, summary] : candidates_) ready = parts_.find_id(*part, tag, id_hash, found) && ready;
   if (found.size() > 1) sort_by_seq(found);

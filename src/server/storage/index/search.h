@@ -32,7 +32,7 @@ class Search {
     const Number newest = recent_.newest(shard.space, tag);
     bool found = false;
     recent_.chains().for_each_with_id(shard.space, tag, id_hash, [&](Number) { found = true; });
-    return !found && !locate_cold(shard, tag, newest, {});
+    return !found && !locate_cold_id(shard, tag, newest, id_hash);
   }
   bool markers(const ShardView& shard, SeqNum before, std::optional<TagKey>& cursor,
                std::vector<Marker>& found);
@@ -49,6 +49,12 @@ class Search {
            ask_filters(shard, tag, newest, after);
   }
   bool ask_filters(const ShardView& shard, const TagKey& tag, Number newest, SeqNum after);
+  // The same for postings with this hash.
+  bool locate_cold_id(const ShardView& shard, const TagKey& tag, Number newest, uint32_t id_hash) {
+    return !shard.cold.empty() && recent_.chains().may_be_cold(shard.space, tag, newest) &&
+           ask_id_filters(shard, tag, newest, id_hash);
+  }
+  bool ask_id_filters(const ShardView& shard, const TagKey& tag, Number newest, uint32_t id_hash);
   bool find_cold(const TagKey& tag, PostingRange& range, std::vector<Posting>& found);
   bool lone_marker(const ShardView& shard, SeqNum before, std::optional<TagKey>& cursor,
                    std::vector<Marker>& found);

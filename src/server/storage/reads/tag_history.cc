@@ -44,6 +44,8 @@ Lookup TagHistory::find(const TagKey& tag, const PostingRange& range, std::vecto
 }
 
 Lookup TagHistory::find_one(const TagKey& tag, const PostingRange& range, SeqNum& seq) {
+  if (range.backward && range.after < range.upto && replica_log_.links().of_tag(tag) == nullptr)
+    return context_.index.find_newest(replica_log_.shard(), tag, range.after, range.upto, seq);
   const Lookup lookup = find(tag, range, scratch_);
   seq = lookup == Lookup::kReady && !scratch_.empty() ? scratch_.front().seq : SeqNum();
   return lookup;
