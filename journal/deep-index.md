@@ -38,3 +38,10 @@ These are measured once each on three cores of a very busy machine, with one sto
 | with these changes | 130 | 79,000 | 5.0 | 4.5 | 19 |
 
 That one loop had all the million tags, which is as many as the cache has slots. Keeping trimmed IDs apart, as bare hashes that are never merged, wasn't tried: rebuilds and late appends need them by tag and number.
+
+## A herd at the disk
+After a crash every function replays at once, and a read of one record waited as long as they did. Now each tag's fetch begins in a short queue, where it may read the index and two records, and moves on if it lacks more.
+Only the index can tell how much a fetch lacks, so choosing its queue on arrival would need the very loads that flooded the index's cache. Scans wait with the later pages of long reads.
+
+Beside 4,000 cold replays, the median of such a read was 7 ms against the herd's 1,409 (measured once, on a busy machine). The ratio had been 0.7 to 1.3.
+A resume of 20 records still takes 19 reads after a crash. A file of the live records would help only if all replicas crash, since a follower takes over otherwise, and purges would have to cover it. It wasn't built.

@@ -76,9 +76,10 @@ class ColdLongTag : public Story {
 
 using ColdHerd = ColdLongTag;
 
-TEST_F(ColdHerd, IsPassedByAScan) {
+TEST_F(ColdHerd, IsPassedByASmallReadAndByAScan) {
   constexpr size_t kTags = 1200;
   constexpr size_t kRecords = 4;
+  append("small", "only");
   for (size_t i = 0; i < kRecords * kTags; ++i)
     append(text("old", i % kTags), text(i), {.data = std::string(4 * kKiB, 'd')});
   append_many(tag, 40, 64 * kKiB);
@@ -98,6 +99,7 @@ TEST_F(ColdHerd, IsPassedByAScan) {
   ASSERT_TRUE(cluster.run_until(
       "the herd's beginning", [&] { return served >= kTags / 10; }, 60s));
   const Pending scan = engine(1).start(Read{.after = SeqNum(kTags), .limit = 20}, 60s);
+  EXPECT_EQ(engine(1).call(Read{.tag = "small"}, 60s).records.size(), 1);
   EXPECT_EQ(engine(1).await(scan).records.size(), 20);
   EXPECT_LT(served, kTags * 3 / 4);
   EXPECT_TRUE(cluster.run_until(

@@ -13,7 +13,9 @@ constexpr uint64_t kProtectedRounds = 4;
 BlockCache::BlockCache(Disk& disk, size_t capacity_bytes, std::function<void(const Failure&)> on_damage)
     : disk_(disk), capacity_bytes_(capacity_bytes), on_damage_(std::move(on_damage)) {}
 
-void BlockCache::begin_lookup() { admitted_ = reads_.size() == 0 || size_bytes_ < capacity_bytes_; }
+void BlockCache::begin_lookup(bool may_load) {
+  admitted_ = may_load && (reads_.size() == 0 || size_bytes_ < capacity_bytes_);
+}
 
 bool BlockCache::may_load() const { return admitted_ && reads_.size() < kMaxReadsInFlight; }
 

@@ -21,7 +21,7 @@ class BlockCache {
   BlockCache(Disk& disk, size_t capacity_bytes, std::function<void(const Failure&)> on_damage);
 
   // Every lookup's misses lie between these two calls.
-  void begin_lookup();
+  void begin_lookup(bool may_load);
   void end_lookup() { start_gathered(); }
   // These give nothing if they need the disk. Then `loads_finished` will change. Pointers stay until `poll`.
   const Summary* summary(Part& part, Section& section);

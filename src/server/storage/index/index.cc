@@ -153,6 +153,7 @@ class FileIndex final : public Index {
 
   void on_upcoming(Upcoming upcoming) override { recent_.chains().on_upcoming(std::move(upcoming)); }
 
+  void allow_loads(bool allowed) override { allows_loads_ = allowed; }
   const PendingReads& pending_reads() const override { return cache_.pending_reads(); }
   uint64_t loads_finished() const override { return cache_.loads_finished(); }
 
@@ -240,7 +241,7 @@ class FileIndex final : public Index {
     found.clear();
     if (files_.failed()) return Lookup::kDamaged;
     if (!known(id)) return Lookup::kReady;
-    cache_.begin_lookup();
+    cache_.begin_lookup(allows_loads_);
     if (ask(shards_[id])) return Lookup::kReady;
     cache_.end_lookup();
     found.clear();
@@ -322,6 +323,7 @@ class FileIndex final : public Index {
   std::shared_ptr<const Trims> last_trims_ = no_trims_;
   std::optional<Frozen> frozen_;
   bool markers_unsorted_ = false;
+  bool allows_loads_ = true;
 
   Runs viewed_;  // Keeps alive what the views point to.
   uint64_t seen_version_ = 0;

@@ -139,6 +139,8 @@ class Index {
   // Before an announced `find`, this is told of the records that it will probably lead to.
   using Upcoming = std::function<void(std::span<const Location>)>;
   virtual void on_upcoming(Upcoming upcoming) = 0;
+  // While it is off, a lookup that waits has started no load, so nothing says when to ask again.
+  virtual void allow_loads(bool allowed) = 0;
   virtual const PendingReads& pending_reads() const = 0;
   virtual uint64_t loads_finished() const = 0;
 

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kSamplePostings = 256;
 constexpr size_t kMaxUsualBytes = 32 * kKiB;
 constexpr size_t kPrefetchedPostings = 3;
+constexpr size_t kFewRecords = 2;
 // A longer page would push many workflows' records out of memory.
 constexpr size_t kMaxKeptRecords = 4096;
 // A page that lacks so many comes from the disk anyway, and looking for the rest would only slow it.
@@ -26,13 +27,17 @@ bool may_be_behind_forgetting(const wire::Fetch& fetch, const Trims& trims) {
 
 }  // namespace
 
-Lookup Answerer::answer(const wire::Fetch& fetch, bool may_load, wire::FetchReply& reply) {
-  may_load_ = may_load;
+Lookup Answerer::answer(const wire::Fetch& fetch, Loads loads, wire::FetchReply& reply) {
+  loads_ = loads;
+  lacks_records_ = false;
+  context_.index.allow_loads(loads != Loads::kNone);
   items_.clear();
   const SeqNum snapshot = std::min(fetch.upto, reply.through);
-  const Lookup lookup = fetch.lists_held           ? list_held(context_, history_, fetch, items_, reply)
-                        : fetch.tag == kWholeShard ? scanner_.answer(fetch, snapshot, may_load, items_, reply)
-                                                   : answer_tag(fetch, snapshot, reply);
+  const Lookup lookup = fetch.lists_held ? list_held(context_, history_, fetch, items_, reply)
+                        : fetch.tag == kWholeShard
+                            ? scanner_.answer(fetch, snapshot, loads != Loads::kNone, items_, reply)
+                            : answer_tag(fetch, snapshot, reply);
+  context_.index.allow_loads(true);
   if (reply.status == wire::FetchStatus::kOk) reply.items = items_.view();
   return lookup;
 }
@@ -203,6 +208,7 @@ Lookup Answerer::read_postings(const wire::Fetch& fetch) {
   stored_.clear();
   from_log_.clear();
   size_t total_bytes = 0;
+  size_t lacking = 0;
   for (const Posting& posting : postings_) {
     if (total_bytes > fetch.limit_bytes) break;
     const Location location = posting.location;
@@ -216,7 +222,10 @@ Lookup Answerer::read_postings(const wire::Fetch& fetch) {
       if (!is_old) stored = context_.log.read_recent(location);
     }
     if (!stored.empty()) continue;
-    if (!may_load_ && (is_copy(location) || !context_.log.in_memory(location))) return Lookup::kWait;
+    if (loads_ != Loads::kAny && (is_copy(location) || !context_.log.in_memory(location))) {
+      lacks_records_ = loads_ == Loads::kNone || ++lacking > kFewRecords;
+      if (lacks_records_) return Lookup::kWait;
+    }
     from_log_.push_back(stored_.size() - 1);
   }
   Lookup all = Lookup::kReady;

@@ -7,13 +7,21 @@
 
 namespace metalog::storage {
 
+// What an answer may start to read from the disk.
+enum class Loads : uint8_t {
+  kNone,
+  kFew,  // The index, and a tag's records if it lacks one or two.
+  kAny,
+};
+
 class Answerer {
  public:
   Answerer(Context& context, TagHistory& history) : context_(context), history_(history) {}
 
-  // Fills in a reply whose `through` is set. Its items stay until the next call. Without `may_load` it
-  // waits for a page's records instead of starting to read them.
-  Lookup answer(const wire::Fetch& fetch, bool may_load, wire::FetchReply& reply);
+  // Fills in a reply whose `through` is set. Its items stay until the next call.
+  Lookup answer(const wire::Fetch& fetch, Loads loads, wire::FetchReply& reply);
+  // Whether the last answer waits for more records than it was allowed to load.
+  bool lacks_records() const { return lacks_records_; }
   // Gives the same answer for far less, if nothing about the tag's page is unusual: it is short and in
   // memory, and no trim, hold or erasure touches it. `glance` is of the fetch's range, up to the snapshot.
   [[nodiscard]] bool answer_usual(const wire::Fetch& fetch, const Glance& glance, wire::FetchReply& reply);
@@ -41,7 +49,8 @@ class Answerer {
   Context& context_;
   TagHistory& history_;
   Scanner scanner_{context_, history_};
-  bool may_load_ = true;
+  Loads loads_{};
+  bool lacks_records_ = false;
   Hold hold_;  // The fetched tag's.
   std::vector<Posting> postings_;
   std::vector<Bytes> stored_;

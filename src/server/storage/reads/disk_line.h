@@ -13,8 +13,10 @@ namespace metalog::storage {
 
 class DiskLine {
  public:
-  // A long read would wait out the whole line for each of its pages, so its later ones have their own lane.
-  enum Lane : uint8_t { kFirstPages, kLaterPages, kLanes };
+  // A tag's fetch begins in the short lane, and leaves it if the index shows that it lacks many records. So a
+  // small read doesn't wait for a herd of replays. A long read would wait out the whole line for each of its
+  // pages, so its later ones have their own lane, which scans share.
+  enum Lane : uint8_t { kShort, kFirstPages, kLaterPages, kLanes };
 
   struct Place {};
 
@@ -37,14 +39,14 @@ class DiskLine {
     const auto* own = lanes_[lane].find(tenant);
     return sizes_[lane] + (own == nullptr ? 0 : own->size()) >= 2 * kMaxPlaces;
   }
-  size_t size() const { return sizes_[kFirstPages] + sizes_[kLaterPages]; }
+  size_t size() const { return sizes_[kShort] + sizes_[kFirstPages] + sizes_[kLaterPages]; }
 
   void join(Member& member, Place& place, Lane lane, TenantId tenant) {
     lanes_[lane][tenant].push_back({&member, &place});
     ++sizes_[lane];
   }
   void leave(const Member& member) {
-    for (const Lane lane : {kFirstPages, kLaterPages})
+    for (const Lane lane : {kShort, kFirstPages, kLaterPages})
       sizes_[lane] -= lanes_[lane].erase_if([&](const Entry& entry) { return entry.member == &member; });
   }
   void begin_load() { ++loading_; }
@@ -56,14 +58,13 @@ class DiskLine {
   // Lets in as many as there is room for. False if it needs another turn for that.
   bool advance() {
     while (size() > 0 && has_room()) {
-      const bool later_is_due = first_pages_in_a_row_ >= kFirstPagesPerLater || lanes_[kFirstPages].empty();
-      const Lane lane = later_is_due && !lanes_[kLaterPages].empty() ? kLaterPages : kFirstPages;
+      const Lane lane = next_lane();
       const auto take_turn = [](TenantId /*tenant*/, const std::deque<Entry>& entries) {
         return entries.front().member->take_turn(*entries.front().place);
       };
       if (!lanes_[lane].serve(take_turn)) return false;
       --sizes_[lane];
-      first_pages_in_a_row_ = lane == kFirstPages ? first_pages_in_a_row_ + 1 : 0;
+      --turns_left_[lane];
     }
     return true;
   }
@@ -73,8 +74,8 @@ class DiskLine {
   static constexpr size_t kMaxLoading = 128;
   static constexpr size_t kMaxLoadingBlocks = 384;
   static constexpr size_t kBusyBlocks = 128;
-  // Most tags are short, so this gives each lane about half of the disk.
-  static constexpr size_t kFirstPagesPerLater = 32;
+  // In each round. A page of a long read costs as much as dozens of short tags.
+  static constexpr std::array<size_t, kLanes> kTurns{64, 32, 1};
   // For one tenant, some seconds of work. A longer line would serve only those who have given up.
   static constexpr size_t kMaxPlaces = 8192;
 
@@ -84,11 +85,18 @@ class DiskLine {
   };
 
   bool has_room() const { return loading_ < kMaxLoading && log_.loading_blocks() < kMaxLoadingBlocks; }
+  Lane next_lane() {
+    for (;; turns_left_ = kTurns) {
+      for (const Lane lane : {kShort, kFirstPages, kLaterPages}) {
+        if (sizes_[lane] > 0 && turns_left_[lane] > 0) return lane;
+      }
+    }
+  }
 
   const Log& log_;
   std::array<RoundRobin<TenantId, std::deque<Entry>>, kLanes> lanes_;
   std::array<size_t, kLanes> sizes_{};
-  size_t first_pages_in_a_row_ = 0;
+  std::array<size_t, kLanes> turns_left_ = kTurns;
   size_t loading_ = 0;
 };
 

@@ -115,7 +115,8 @@ bool Fetcher::serve_usual(const Request& request) {
 void Fetcher::check_usual(const Request& request, const wire::FetchReply& usual) {
   const std::string expected = encoded(usual);
   wire::FetchReply general = reply_to(request, history_.coverage(request.fetch.tag));
-  CHECK(answerer_.answer(request.fetch, false, general) == Lookup::kReady && encoded(general) == expected);
+  CHECK(answerer_.answer(request.fetch, Loads::kNone, general) == Lookup::kReady &&
+        encoded(general) == expected);
 }
 
 // Whether a tag is forgotten depends on all its records up to the newest trim.
@@ -158,7 +159,7 @@ bool Fetcher::may_load_at_once(const wire::Fetch& fetch) const {
 
 void Fetcher::begin(Request& request) {
   const bool may_load = may_load_at_once(request.fetch);
-  const Awaits awaits = serve(request, may_load);
+  const Awaits awaits = serve(request, may_load ? Loads::kAny : Loads::kNone);
   if (awaits == Awaits::kNothing) return;
   context_.counters.fetches_held += std::exchange(request.counted, true) ? 0 : 1;
   awaits == Awaits::kCut ? wait_for_cut(request) : wait_for_disk(request, may_load);
@@ -189,10 +190,9 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
   const TenantId tenant = request.fetch.tenant;
   const Question question{request.fetch.tag, request.fetch.after, request.fetch.backward, tenant};
   auto place = places_.find(question);
-  // A flood of tags' reads may keep their lane full for as long as the load lasts.
   const bool is_long =
       request.fetch.tag == kWholeShard || std::ranges::count(long_reads_, request.fetch.tag) > 0;
-  const auto lane = is_long ? DiskLine::kLaterPages : DiskLine::kFirstPages;
+  const auto lane = is_long ? DiskLine::kLaterPages : DiskLine::kShort;
   const bool may_queue = is_primary() && !context_.disk_line.is_full(lane, tenant);
   if (context_.reads_hang || placed_requests_ >= kMaxRequests ||
       (place == places_.end() && !may_load && !may_queue)) {
@@ -201,12 +201,7 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
   }
   if (place == places_.end()) {
     place = places_.try_emplace(question).first;
-    if (may_load) {
-      begin_loading(place);
-    } else {
-      place->second.question = question;
-      context_.disk_line.join(*this, place->second, lane, tenant);
-    }
+    may_load ? begin_loading(place) : join_line(place, lane);
   }
   place->second.asked_at = context_.env.now;
   if (!may_load && request.fetch.tag != kWholeShard)
@@ -228,6 +223,12 @@ void Fetcher::wait_for_disk(Request& request, bool may_load) {
     ++placed_requests_;
     requests.push_back(std::move(request));
   }
+}
+
+void Fetcher::join_line(Places::iterator place, DiskLine::Lane lane) {
+  place->second.question = place->first;
+  place->second.loads = lane == DiskLine::kShort ? Loads::kFew : Loads::kAny;
+  context_.disk_line.join(*this, place->second, lane, std::get<TenantId>(place->first));
 }
 
 bool Fetcher::take_turn(DiskLine::Place& queued) {
@@ -256,6 +257,7 @@ bool Fetcher::resume(Places::iterator place, bool look) {
   // A look costs as much as an answer, and loads finish in nearly every turn.
   if (!abandoned && (!look || context_.log.is_loading(requests.front().awaited_block))) return false;
   auto request = abandoned ? requests.end() : requests.begin();
+  Awaits awaits = Awaits::kNothing;
   for (; request != requests.end(); ++request) {
     // What the first has loaded is still in memory in the next turn.
     if (request != requests.begin() && turn_bytes_ >= kMaxTurnBytes) {
@@ -263,19 +265,24 @@ bool Fetcher::resume(Places::iterator place, bool look) {
       context_.wake_at(context_.env.now);
       continue;
     }
-    const Awaits awaits = serve(*request, true);
+    awaits = serve(*request, place->second.loads);
     if (awaits == Awaits::kDisk) break;
+    if (awaits == Awaits::kLongerLane) {
+      if (!context_.disk_line.is_full(DiskLine::kFirstPages, request->fetch.tenant)) break;
+      refuse(context_, request->from, request->fetch);
+    }
     if (awaits == Awaits::kCut) wait_for_cut(*request);
   }
   CHECK(placed_requests_ >= requests.size());
   placed_requests_ -= request - requests.begin();
   requests.erase(requests.begin(), request);
-  if (!requests.empty()) return false;
-  places_.erase(place);
+  if (awaits == Awaits::kDisk) return false;
+  requests.empty() ? void(places_.erase(place)) : join_line(place, DiskLine::kFirstPages);
   return true;
 }
 
-Fetcher::Awaits Fetcher::serve(Request& request, bool may_load) {
+Fetcher::Awaits Fetcher::serve(Request& request, Loads loads) {
+  const bool may_load = loads != Loads::kNone;
   if (replica_log_.through() < least_through(request.fetch)) return Awaits::kCut;
   wire::Fetch fetch = request.fetch;
   fetch.id = Bytes(request.id);
@@ -283,8 +290,9 @@ Fetcher::Awaits Fetcher::serve(Request& request, bool may_load) {
   if (coverage.through < least_through(fetch)) return Awaits::kCut;
   wire::FetchReply reply = reply_to(request, coverage);
   if (may_load) context_.log.take_awaited_block();
-  const Lookup lookup = answerer_.answer(fetch, may_load, reply);
+  const Lookup lookup = answerer_.answer(fetch, loads, reply);
   if (lookup == Lookup::kWait) {
+    if (may_load && answerer_.lacks_records()) return Awaits::kLongerLane;
     const uint64_t block = may_load ? context_.log.take_awaited_block() : 0;
     request.awaited_block = block != 0 && ++request.looks <= kMaxLazyLooks ? block : 0;
     return Awaits::kDisk;

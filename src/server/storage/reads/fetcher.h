@@ -33,7 +33,7 @@ class Fetcher final : private DiskLine::Member {
   static void refuse(Context& context, Address from, const wire::Fetch& fetch);
 
  private:
-  enum class Awaits : uint8_t { kNothing, kCut, kDisk };
+  enum class Awaits : uint8_t { kNothing, kCut, kDisk, kLongerLane };
 
   struct Request {
     Request(Address asker, const wire::Fetch& asked, Time now) : from(asker), fetch(asked), arrived(now) {}
@@ -53,6 +53,7 @@ class Fetcher final : private DiskLine::Member {
   using Question = std::tuple<TagKey, SeqNum, bool, TenantId>;  // With whether it goes backward.
   struct Place : DiskLine::Place {
     Question question;
+    Loads loads = Loads::kAny;
     std::vector<Request> requests;
     Time asked_at;
   };
@@ -66,14 +67,16 @@ class Fetcher final : private DiskLine::Member {
   wire::FetchReply reply_to(const Request& request, const Coverage& coverage) const;
   void send(const Request& request, const wire::FetchReply& reply);
   bool may_load_at_once(const wire::Fetch& fetch) const;
-  Awaits serve(Request& request, bool may_load);
+  Awaits serve(Request& request, Loads loads);
   void wait_for_cut(Request& request);
   void resume_held(bool advanced);
   void wait_for_disk(Request& request, bool may_load);
   bool take_turn(DiskLine::Place& queued) override;
   void note_long_read(const TagKey& tag);
   void begin_loading(Places::iterator place);
-  // Removes the place if nobody is left waiting in it, and says so.
+  void join_line(Places::iterator place, DiskLine::Lane lane);
+  // False if the place is loading. Otherwise it has joined another lane, or is removed since nobody waits in
+  // it.
   bool resume(Places::iterator place, bool look);
   bool is_primary() const { return replica_log_.ordering().primary == context_.env.self; }
 
