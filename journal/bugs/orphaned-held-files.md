@@ -9,7 +9,7 @@ The rule keeps no state on the disk, so a restart in the middle of a copy change
 | question | answer |
 | --- | --- |
 | Why wait for all the loop's shards? | Only the lost index said whose file it is. |
-| What if the disk has no room for both files? | The copy goes on reading without writing. Once the peer has sent its last page, the orphans go, and the next attempt fits. |
+| What if the disk has no room for both files? | The orphans go, and the next attempt fits. No copy begins before [a peer has read its own file](../read-only-boot.md). |
 | How does a purge reach an orphan? | It waits until the orphan has gone. The peer's own purge waits for the same bad block. Zeroing in place was rejected, since a power loss could tear the neighbouring chunks, which are the ones that it is kept for. |
 
 **Not built.** An orphan doesn't lend its records to the damaged peer, so the loss has become a wait. Its chunks name their tags and numbers, so a scan could answer the peer's requests.

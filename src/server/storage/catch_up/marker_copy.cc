@@ -45,12 +45,11 @@ void MarkerCopy::on_page(Address from, const PulledHeld& page) {
       context_.state().trims().before)
     return;
   // If the peer has rewritten its file meanwhile, this copy runs out of patience.
-  if (page.from != held_bytes_) return;
+  HeldFile& file = holds_.file();
   std::string redacted;
-  if (!is_unwritable_ &&
-      !holds_.file().add_chunks(context_.redactor().clean_chunks(page.chunks, page.from, redacted)))
+  if (page.from != file.end() ||
+      !file.add_chunks(context_.redactor().clean_chunks(page.chunks, page.from, redacted)))
     return;
-  held_bytes_ += page.chunks.size();
   source_holds_ = page.holds;
   outcomes_ = page.outcomes;
   has_held_ = page.is_last();
@@ -74,10 +73,8 @@ MarkerCopy::Stage MarkerCopy::poll() {
   if (const Status status = file.poll(context_.log.reserve_bytes() / 2); !status) {
     context_.env.log(Severity::kWarning,
                      text("shard ", shard_, " can't copy its held records: ", status.failure().message));
-    is_unwritable_ = true;
+    return Stage::kUnwritable;
   }
-  // The orphans may take the room that it needs, and can go only once the source has proved to be sound.
-  if (is_unwritable_ && (has_held_ || !context_.held_disk.has_orphans())) return Stage::kUnwritable;
   if (has_held_) {
     if (!file.flushed()) return Stage::kRunning;
     finish_copied_markers(context_.index, shard_, std::min(ids_from_, source_holds_.points.copied_forward),
@@ -93,7 +90,7 @@ MarkerCopy::Stage MarkerCopy::poll() {
       context_.send(source_,
                     PullMarkers{shard_, base_.extent.length, *cursor_, {}, ids_after_, base_.max_seq});
     } else {
-      context_.send(source_, PullHeld{shard_, base_.extent.length, source_holds_.file.number, held_bytes_});
+      context_.send(source_, PullHeld{shard_, base_.extent.length, source_holds_.file.number, file.end()});
     }
     ask_at_ = context_.env.now + kResendTime + way;
     context_.wake_at(ask_at_);

@@ -13,7 +13,6 @@ void finish_copied_markers(Index& index, ShardId shard, SeqNum ids_from, SeqNum 
 
 class MarkerCopy {
  public:
-  // While the loop has orphans, kUnwritable also says that the source has read all of its held file.
   enum class Stage { kRunning, kDone, kFailed, kUnwritable };
 
   MarkerCopy(Context& context, ShardId shard, Address source, const TruncationPoint& base, Holds& holds)
@@ -45,9 +44,7 @@ class MarkerCopy {
   SavedOutcomes outcomes_;
   SeqNum forgotten_before_;
   SeqNum ids_from_;
-  uint64_t held_bytes_ = 0;  // That have come.
   bool has_held_ = false;
-  bool is_unwritable_ = false;  // The rest is then only read.
   std::optional<TagKey> cursor_ = TagKey{};
   SeqNum ids_after_;
   Time heard_at_;

@@ -45,7 +45,7 @@ class Replica {
   bool is_primary() const;
   // How many ordered entries it has yet to settle.
   uint64_t lag() const;
-  // False once it has the held records below the trim point, or a peer has read them all for it.
+  // False once it has the held records below the trim point, or has found no room for a peer's.
   bool may_need_orphans() const;
   size_t kept_outcomes() const;
   size_t open_links() const;
