@@ -28,6 +28,10 @@ since a first touch stalled the loop for 10 ms. Now a job touches the next segme
 **Link-time optimisation gained nothing**, as it shouldn't if misses are the cost: 15.1–16.1 µs with it and
 15.0–17.4 without at peak, and 13.9–14.2 against 13.9–14.1 at 800k steps/s. It is off.
 
+**Nor did a profile help.** At 5e0fd371, g++ 12 built the program with `-fprofile-use` and link-time optimisation, after training on a plain and a held run. In four runs by turns on a quiet
+32-core EPYC, a step at the peak took 10.4–10.9 µs against 10.6–11.1, and the peak was 1.04–1.09M against 1.02–1.07M (measured). I had guessed a tenth. 3% is inside the spread, and not worth
+a build that takes three times as long and runs a cluster.
+
 ## The tail: every loop wrote its index at the same moment
 At 600k steps/s the median append took 5 ms and p99 took 24. The worst append of each 100 ms was 12 ms,
 except for a spike of 35 to 55 ms every 0.75 s, which is the benchmark's period for trimming. A trim asks each
