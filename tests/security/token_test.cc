@@ -137,6 +137,14 @@ TEST(Rights, TheWholeLogNeedsTheEmptyPrefixButAnyoneGetsTheTail) {
   EXPECT_TRUE(allows({.read = {""}}, wire::Read{.limit = 1}));
 }
 
+TEST(Rights, ARefusedReadNamesItsTagIfThatIsText) {
+  const auto refusal_of = [](Bytes tag) {
+    return refusal({}, {wire::Read::kType, encoded(wire::Read{.limit = 1, .tag = tag})});
+  };
+  EXPECT_EQ(refusal_of("stock/leeds"), "the token may not read the tag 'stock/leeds'");
+  EXPECT_EQ(refusal_of("\xff"), "the token may not read the tag");
+}
+
 TEST(Rights, TrimsAndCommandsNeedAdmin) {
   for (const bool admin : {false, true}) {
     const Rights rights{.read = {""}, .append = {""}, .admin = admin};

@@ -51,6 +51,9 @@ bool covers(const std::vector<std::string>& prefixes, Bytes tag) {
   return std::ranges::any_of(prefixes, [&](const std::string& prefix) { return tag.starts_with(prefix); });
 }
 
+// A tag that isn't text can't be shown.
+std::string the_tag(Bytes tag) { return broken_tag_limit(tag) ? "the tag" : text("the tag '", tag, "'"); }
+
 std::optional<std::string> append_refusal(const Rights& rights, Bytes records, wire::HoldChange hold) {
   if (rights.may_append("")) return std::nullopt;
   std::optional<Bytes> denied;
@@ -69,8 +72,7 @@ std::optional<std::string> append_refusal(const Rights& rights, Bytes records, w
     record.for_each_also(check);
   }
   if (!denied) return std::nullopt;
-  // A tag that isn't text can't be shown.
-  return "the token may not append to the tag" + (broken_tag_limit(*denied) ? "" : text(" '", *denied, "'"));
+  return "the token may not append to " + the_tag(*denied);
 }
 
 std::optional<std::string> unless(bool allowed, const char* reason) {
@@ -80,7 +82,7 @@ std::optional<std::string> unless(bool allowed, const char* reason) {
 std::optional<std::string> read_refusal(const Rights& rights, const wire::Read& read) {
   const bool only_tail = read.tag.empty() && read.limit == 0 && read.id.empty();
   if (only_tail || rights.may_read(read.tag)) return std::nullopt;
-  return read.tag.empty() ? "the token may not read the whole log" : "the token may not read this tag";
+  return "the token may not read " + (read.tag.empty() ? "the whole log" : the_tag(read.tag));
 }
 
 }  // namespace
