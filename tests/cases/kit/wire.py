@@ -106,7 +106,7 @@ class Wire:
 
 
 def table_piece(as_of, rows):
-    """A saved table of one piece, as docs/formats/workflows.md has it. A row is (ID, state, start's number,
+    """A saved table of one piece, as saved_table.cc reads it. A row is (ID, state, start's number,
     packed parents).
     """
     this_piece = (1 << 64) - 1

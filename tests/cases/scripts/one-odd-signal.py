@@ -1,4 +1,4 @@
-"""docs/formats/workflows.md: only "any record but a signal or its copy" can ask for a newer format. Before
+"""clients/workflow-format.md: only "any record but a signal or its copy" can ask for a newer format. Before
 a workflow with checkpoints starts, it gets one signal that it never waits for, whose data has the field
 "workflow_format". It must finish, and list that signal as untaken. Nothing fails, and nothing is trimmed.
 --control: the field is called "format".

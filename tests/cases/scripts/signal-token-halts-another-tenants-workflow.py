@@ -1,5 +1,5 @@
 """The request ID of a workflow's own signal can be worked out from public names
-(docs/formats/workflows.md). A token with only `--signal ship/` sends ship/1 a signal with the ID that
+(clients/workflow-format.md). A token with only `--signal ship/` sends ship/1 a signal with the ID that
 billing/1 will use later. Right: that is refused, or else billing/1 still ends, and ship/1 gets its signal.
 The control uses another ID.
 """

@@ -1,4 +1,4 @@
-// A record's data as JSON. Both SDKs accept and refuse the same bytes: docs/formats/workflows.md.
+// A record's data as JSON. Both SDKs accept and refuse the same bytes: clients/workflow-format.md.
 
 export type Content = Record<string, unknown>;
 
