@@ -19,6 +19,9 @@ constexpr size_t kCacheBytes = 16 * kMiB;
 constexpr Duration kCrowdedLoadLifetime = 100ms;
 constexpr Duration kMeasureInterval = 1s;
 constexpr Duration kDiscardRetryDelay = 10s;
+// No loop writes so many bytes in so short a time.
+constexpr uint64_t kAmpleRoomBytes = 256 * kMiB;
+constexpr Duration kRoomyLifetime = 20ms;
 
 // Nothing if the bytes are lost. A file that is there and can't be opened may well be sound, so that fails.
 using Loaded = Result<std::optional<std::string>>;
@@ -70,19 +73,6 @@ HeldDisk::HeldDisk(Env& env, uint64_t capacity_bytes) : env_(env), capacity_byte
 void HeldDisk::track(const std::shared_ptr<const HeldFileState>& file) {
   files_[file->number] = file;
   orphans_.erase(file->number);
-}
-
-void HeldDisk::track_uncopied(const std::shared_ptr<const uint64_t>& bytes) {
-  std::erase_if(uncopied_, [](const auto& tracked) { return tracked.expired(); });
-  uncopied_.push_back(bytes);
-}
-
-uint64_t HeldDisk::uncopied_bytes() const {
-  uint64_t total = 0;
-  for (const auto& tracked : uncopied_) {
-    if (const auto bytes = tracked.lock()) total += *bytes;
-  }
-  return total;
 }
 
 Lookup HeldDisk::read(const HeldFileInfo& file, Location location, Bytes& bytes) {
@@ -207,10 +197,15 @@ uint64_t HeldDisk::sum(uint64_t HeldFileState::*field) const {
 
 uint64_t HeldDisk::live_bytes() const { return sum(&HeldFileState::live_bytes); }
 
+// Every new hold asks this, and the sums visit every shard's file. So a clear "no" is kept for a moment.
 bool HeldDisk::is_crowded(uint64_t log_bytes) const {
+  if (env_.now < roomy_until_) return false;
   const uint64_t room = free_bytes_ + log_bytes + used_bytes();
-  return live_bytes() + uncopied_bytes() >
-         (capacity_bytes_ == 0 ? room : std::min(room, capacity_bytes_)) / 2;
+  const uint64_t limit_bytes = (capacity_bytes_ == 0 ? room : std::min(room, capacity_bytes_)) / 2;
+  const uint64_t held_bytes = live_bytes() + uncopied_bytes_;
+  if (free_bytes_ != kUnmeasured && held_bytes + kAmpleRoomBytes < limit_bytes)
+    roomy_until_ = env_.now + kRoomyLifetime;
+  return held_bytes > limit_bytes;
 }
 
 void HeldDisk::drop_loads() {
@@ -229,7 +224,7 @@ Time HeldDisk::measure() {
   start_job(
       env_.disk(), [disk = &env_.disk()] { return std::optional(disk->free_bytes()); },
       [this](const std::optional<Result<uint64_t>>& free) {
-        if (*free) free_bytes_ = std::min(**free, UINT64_MAX / 2);
+        if (*free) free_bytes_ = std::min(**free, kUnmeasured);
       });
   return measure_at_ = env_.now + kMeasureInterval;
 }

@@ -41,9 +41,9 @@ class HeldDisk {
 
   // A file isn't removed while its info is alive.
   void track(const std::shared_ptr<const HeldFileState>& file);
-  // A replica's estimate of the held bytes that are still in its log. It counts while it is alive.
-  void track_uncopied(const std::shared_ptr<const uint64_t>& bytes);
-  uint64_t uncopied_bytes() const;
+  // The sum of the replicas' estimates of the held bytes that are still in their logs.
+  uint64_t uncopied_bytes() const { return uncopied_bytes_; }
+  void revise_estimate(uint64_t old_bytes, uint64_t new_bytes) { uncopied_bytes_ += new_bytes - old_bytes; }
   // The bytes aren't checked, and stay until the next `poll`.
   Lookup read(const HeldFileInfo& file, Location location, Bytes& bytes);
   const PendingReads& pending_reads() const { return reads_; }
@@ -80,6 +80,8 @@ class HeldDisk {
   void describe(Health& health) const;
 
  private:
+  static constexpr uint64_t kUnmeasured = UINT64_MAX / 2;
+
   struct Load {
     Lookup state = Lookup::kWait;
     std::string bytes;
@@ -103,13 +105,14 @@ class HeldDisk {
   std::set<uint64_t> orphans_;
   std::set<uint64_t> removing_;
   std::set<uint64_t> stale_;
-  std::vector<std::weak_ptr<const uint64_t>> uncopied_;
+  uint64_t uncopied_bytes_ = 0;
+  mutable Time roomy_until_{};
   std::map<Range, Load> loads_;
   size_t loaded_bytes_ = 0;
   PendingReads reads_;
   uint64_t loads_finished_ = 0;
   Time drop_at_{};
-  uint64_t free_bytes_ = UINT64_MAX / 2;
+  uint64_t free_bytes_ = kUnmeasured;
   Time measure_at_{};
   uint64_t written_bytes_ = 0;
 };

@@ -28,10 +28,7 @@ void sample_for_holds(const Log& log, Holds& holds, const TagKey& tag, SeqNum se
 
 void HeldEstimate::poll() {
   const Holds& holds = history_.holds();
-  if (!holds.any()) {
-    *bytes_ = 0;
-    return;
-  }
+  if (!holds.any()) return set(0);
   const uint64_t position = context_.log.end_position();
   if (position < due_position_ && holds.copied_forward() < due_copied_forward_ &&
       context_.env.now < due_time_)
@@ -46,7 +43,7 @@ void HeldEstimate::poll() {
     bytes += hold.state() == HoldState::kHeld && seq >= hold.floor() ? size_bytes : 0;
   }
   if (lookup != Lookup::kReady) return;
-  *bytes_ = bytes;
+  set(bytes);
   due_time_ = context_.env.now + kInterval;
   due_position_ = position + (uint64_t{1} << spacing_bits(context_.log));
   due_copied_forward_ = holds.copied_forward() + 1;

@@ -12,16 +12,18 @@ void sample_for_holds(const Log& log, Holds& holds, const TagKey& tag, SeqNum se
 class HeldEstimate {
  public:
   HeldEstimate(Context& context, const ReplicaLog& replica_log)
-      : context_(context), history_(context, replica_log) {
-    context.held_disk.track_uncopied(bytes_);
-  }
+      : context_(context), history_(context, replica_log) {}
+  HeldEstimate(const HeldEstimate&) = delete;
+  ~HeldEstimate() { set(0); }
 
   void poll();
 
  private:
+  void set(uint64_t bytes) { context_.held_disk.revise_estimate(std::exchange(bytes_, bytes), bytes); }
+
   Context& context_;
   TagHistory history_;
-  const std::shared_ptr<uint64_t> bytes_ = std::make_shared<uint64_t>();
+  uint64_t bytes_ = 0;
   // It counts again once any of these is reached.
   Time due_time_{};
   uint64_t due_position_ = 0;
