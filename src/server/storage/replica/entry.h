@@ -96,6 +96,7 @@ struct Entry {
   Numbering numbering;
   HoldEntry hold;
   ForgettingEntry forgetting;
+  const TagKey* home_key = nullptr;  // Of the record's tag, if it has been computed already. It isn't stored.
 };
 
 [[nodiscard]] bool take_entry(Bytes& in, Entry& entry);

@@ -116,6 +116,7 @@ ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold,
       writer_.add({.kind = EntryKind::kHold, .hold = hold});
     Entry entry{.kind = EntryKind::kRecord, .record = proposal.records[i]};
     entry.continues = i + 1 < proposal.records.size();
+    entry.home_key = &proposal.tag;
     if (linking != nullptr) {
       entry.kind = EntryKind::kLinkedRecord;
       entry.link.attempt = linking->attempt(i);

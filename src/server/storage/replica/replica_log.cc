@@ -140,7 +140,7 @@ void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) 
     context_.index.add_pending(shard_, tag, {end_.length, end_.records, at, id.hash, id.check});
     if (hints != nullptr) hints->add_tag(tag.fingerprint());
   };
-  const TagKey home_tag = context_.key_of(record.tag);
+  const TagKey home_tag = entry.home_key != nullptr ? *entry.home_key : context_.key_of(record.tag);
   staged_keys_.push_back(sweep_key(home_tag));
   post(home_tag, id_hashes(context_.env.cluster, record.id));
   const bool is_linked = entry.kind == EntryKind::kLinkedRecord;
