@@ -65,6 +65,7 @@ struct ShardAppend {
   QuotaRoom room{};
   Holder holder{};       // Of a kHold.
   bool guarded = false;  // A Guard precedes the records in `records`.
+  TagKey tag;            // Of the records' home tag.
 };
 
 // Keeps an append out of a tag that belongs to someone else. That is so if a program isn't the tag's holder,

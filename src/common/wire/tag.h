@@ -34,6 +34,8 @@ struct TagKey {
 
 struct TagHasher {
   TagKey operator()(Bytes tag) const;
+  // Catches a key and a tag that have been mixed up, for a small part of the cost of hashing.
+  bool seems_to_give(Bytes tag, const TagKey& key) const;
   // Then a key proves nothing, and the texts must be compared.
   bool is_forgeable() const { return version == kForgeableTagHash; }
 

@@ -244,6 +244,7 @@ void Appends::send(Append& append) {
   request.tenant = append.caller.tenant;
   request.room = append.room;
   request.shard = append.shard;
+  request.tag = append.tag;
   request.epoch = shard.epoch;
   request.since = append.since;
   request.forgotten_before = context_.state().trims().forgotten_before();

@@ -70,14 +70,15 @@ void Puller::rely_on(Address keeper) {
   keeper_heard_at_ = context_.env.now;
 }
 
-void Puller::on_replicate(const Batch& batch) {
+void Puller::on_replicate(const Replicate& message) {
+  const Batch& batch = message.batch;
   if (std::pair(batch.epoch, batch.end()) > std::pair(announced_.epoch, announced_.length)) {
     if (more_ && batch.epoch == announced_.epoch)
       context_.pull_window.on_growth((batch.end() - announced_.length) * entry_bytes_);
     announced_ = {batch.epoch, batch.end()};
   }
   // The stream is whole, however late it is. What was pulled now would only come twice.
-  if (has_room(batch) && replica_log_.add_batch(batch, Offset())) rest();
+  if (has_room(batch) && replica_log_.add_batch(batch, Offset(), std::nullopt, message.home_keys)) rest();
 }
 
 size_t Puller::take_batches(const Pulled& pulled, bool is_paced) {

@@ -27,7 +27,7 @@ class Puller {
   // The markers were copied from this peer, so it keeps the log that goes with them. Others may have trimmed
   // it.
   void rely_on(Address keeper);
-  void on_replicate(const Batch& batch);
+  void on_replicate(const Replicate& message);
   // Returns the peer's base if this log ends below it, and so must start again from there.
   std::optional<TruncationPoint> on_pulled(Address from, const Pulled& pulled);
   void poll();

@@ -17,20 +17,18 @@ bool lacks_id(HeldFile& file, const TagKey& tag, uint32_t id_hash) {
 
 }  // namespace
 
-bool Proposal::parse(const Context& context, ShardId shard, Bytes packed, const Conditions& wanted) {
-  conditions = wanted;
+bool Proposal::parse(const Context& context, ShardId shard, Bytes packed) {
   bytes = packed;
   records.clear();
-  if (wanted.guarded && !take(packed, guard)) return false;
-  if (packed.empty() || packed.size() > kMaxAppendBytes || wanted.hold > wire::HoldChange::kGiveUp ||
-      wanted.holder > wire::Holder::kStartedWorkflow)
+  if (conditions.guarded && !take(packed, guard)) return false;
+  if (packed.empty() || packed.size() > kMaxAppendBytes || conditions.hold > wire::HoldChange::kGiveUp ||
+      conditions.holder > wire::Holder::kStartedWorkflow)
     return false;
   while (!packed.empty()) {
     if (records.size() == kMaxAppendRecords || !take_record(packed, records.emplace_back())) return false;
     if (records.size() > 1 && records.back().tag != records.front().tag) return false;
   }
-  tag = context.key_of(records.front().tag);
-  return context.state().home_of(tag) == shard;
+  return context.hasher().seems_to_give(records.front().tag, tag) && context.state().home_of(tag) == shard;
 }
 
 Ruling Admission::rule(const Proposal& proposal) {

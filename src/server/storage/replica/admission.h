@@ -28,8 +28,9 @@ struct Conditions {
 
 // Views of a request's records, which share a home tag.
 struct Proposal {
-  // False if they are malformed, or not at home on this shard.
-  [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes packed, const Conditions& wanted);
+  // Takes the records, once the fields before `bytes` are set. False if they are malformed, or not at home on
+  // this shard.
+  [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes packed);
   // Whether it begins a workflow that the cluster runs.
   bool is_start() const;
 

@@ -29,6 +29,7 @@ void BatchWriter::add(const Entry& entry) {
   if (count_++ == 0) hints_.begin(replica_log_.shard(), epoch_, replica_log_.end().length);
   const size_t at = entries_.size();
   append_entry(entries_, entry);
+  if (entry.is_record()) encode(home_keys_, *entry.home_key);
   replica_log_.add_entry(entry, {at, static_cast<uint32_t>(entries_.size() - at)}, hints_);
 }
 
@@ -41,6 +42,7 @@ void BatchWriter::flush() {
   replicate(batch);
   context_.feed.send_hints(hints_);
   entries_.clear_and_shrink();
+  home_keys_.clear_and_shrink();
   count_ = 0;
 }
 
@@ -48,8 +50,9 @@ void BatchWriter::replicate(const Batch& batch) {
   for (const Address replica : replica_log_.ordering().replicas) {
     if (replica == context_.env.self) continue;
     const bool is_paused = context_.paused_streams.is_paused(batch.shard, replica, context_.env.now);
-    context_.send(replica, Replicate{is_paused ? Batch{batch.shard, batch.epoch, batch.end()} : batch,
-                                     context_.state().erasures().count()});
+    context_.send(replica,
+                  Replicate{is_paused ? Batch{batch.shard, batch.epoch, batch.end()} : batch,
+                            context_.state().erasures().count(), is_paused ? Bytes() : home_keys_.view()});
   }
 }
 

@@ -23,6 +23,7 @@ class BatchWriter {
 
   // Entries of up to this size in all, added next, will share a batch, and so one outcome.
   void make_room(size_t size_bytes);
+  // A record must have its `home_key`.
   void add(const Entry& entry);
   void flush();
   // Ends a turn: adds the outcomes and numbers that are due, and flushes.
@@ -39,6 +40,7 @@ class BatchWriter {
   ReplicaLog& replica_log_;
   const Epoch epoch_;
   Buffer entries_;
+  Buffer home_keys_;
   uint32_t count_ = 0;
   HintBatch hints_;
   Time number_at_ = kNever;

@@ -44,6 +44,7 @@ struct Replicate {
   static constexpr uint8_t kType = 48;
   Batch batch;
   uint64_t erasures = 0;  // How many the sender knows of.
+  Bytes home_keys;        // The TagKey of each record's home tag, which spares the followers the hashing.
   Stamp stamp{};
 };
 

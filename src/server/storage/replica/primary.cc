@@ -34,7 +34,8 @@ void Primary::on_append(Address from, const wire::ShardAppend& request) {
   const Conditions conditions{
       request.since, request.forgotten_before, request.ordered, request.if_last, request.hold, request.upto,
       request.room,  request.holder,           request.guarded};
-  arrivals_.push_back({{from, request.route}, conditions, request.records.size(), request.tenant});
+  arrivals_.push_back(
+      {{from, request.route}, conditions, request.records.size(), request.tenant, request.tag});
   arrived_bytes_.append(request.records);
 }
 
@@ -48,7 +49,9 @@ size_t Primary::announce(size_t limit) {
     const Bytes records = arrived_bytes_.view().substr(next_byte_, arrival.size_bytes);
     next_byte_ += arrival.size_bytes;
     Proposal& proposal = announced_ < proposals_.size() ? proposals_[announced_] : proposals_.emplace_back();
-    if (!proposal.parse(context_, replica_log_.shard(), records, arrival.conditions)) continue;
+    proposal.tag = arrival.tag;
+    proposal.conditions = arrival.conditions;
+    if (!proposal.parse(context_, replica_log_.shard(), records)) continue;
     const uint32_t id = id_hash(context_.env.cluster, proposal.records.front().id);
     context_.index.prefetch(replica_log_.shard(), proposal.tag, id);
     replica_log_.holds().file().prefetch_id(proposal.tag, id);
@@ -163,8 +166,8 @@ void Primary::add_pending(const Asker& asker, const Proposal& proposal) {
   pending.askers = {asker};
   pending.age = age;
   pending.expires = context_.env.now + kPendingLifetime;
-  CHECK(pending.proposal.parse(context_, replica_log_.shard(), pending.bytes, proposal.conditions));
-  pending.proposal.tenant = proposal.tenant;
+  pending.proposal = proposal;
+  CHECK(pending.proposal.parse(context_, replica_log_.shard(), pending.bytes));
   active_.insert(pending.id());
   pending_by_hash_[hash] = &pending;
   pending_bytes_ += pending.bytes.size();

@@ -50,6 +50,7 @@ class Primary {
     Conditions conditions;
     size_t size_bytes = 0;
     TenantId tenant{};
+    TagKey tag;
   };
 
   struct PendingAppend {

@@ -146,8 +146,7 @@ void Replica::receive(Address from, const Message& message) {
   if (!loaded_ && (marker_copy_ || (message.type != Pull::kType && message.type != Pulled::kType))) return;
   if (const auto replicate = message.as<Replicate>()) {
     context_.note_peers_work(message.body.size() / 2);
-    if (!parts.primary && !erasures.outdates(replicate->erasures))
-      parts.puller.on_replicate(replicate->batch);
+    if (!parts.primary && !erasures.outdates(replicate->erasures)) parts.puller.on_replicate(*replicate);
   } else if (const auto pause = message.as<PauseStream>()) {
     context_.paused_streams.set(shard_, from, pause->is_paused, context_.env.now);
   } else if (const auto link = message.as<AddLink>()) {

@@ -59,21 +59,24 @@ bool ReplicaLog::is_alive(const Batch& batch, Offset vouched) const {
   return batch.epoch == shard.epoch_at(batch.first) && batch.end() <= shard.end_of(batch.epoch);
 }
 
-bool ReplicaLog::add_batch(const Batch& batch, Offset vouched, std::optional<uint64_t> position) {
+bool ReplicaLog::add_batch(const Batch& batch, Offset vouched, std::optional<uint64_t> position,
+                           Bytes home_keys) {
   if (batch.first != end_.length || batch.count == 0 || batch.entries.size() > kMaxBatchBytes ||
       !is_alive(batch, vouched)) {
     return false;
   }
   if (!pending_.empty()) prefetch_memory(&pending_.back());
   Entry entry;
+  TagKey home_key;
   bool sound = true;
   bool may_be_erased =
       context_.state().erasures().boundary_of(batch.shard).follows_entry(batch.epoch, batch.first);
   for (Bytes rest = batch.entries; sound && !rest.empty();) {
     const size_t before = rest.size();
-    sound =
-        take_entry(rest, entry) &&
-        note(entry, {batch.entries.size() - before, static_cast<uint32_t>(before - rest.size())}, nullptr);
+    sound = take_entry(rest, entry);
+    entry.home_key = entry.is_record() && take(home_keys, home_key) ? &home_key : nullptr;
+    sound = sound && note(entry, {batch.entries.size() - before, static_cast<uint32_t>(before - rest.size())},
+                          nullptr);
     may_be_erased |=
         sound && (entry.erased || (entry.kind == EntryKind::kLink && context_.redactor().covers_link(entry)));
   }

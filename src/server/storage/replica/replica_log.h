@@ -60,8 +60,10 @@ class ReplicaLog {
   // source is known to be ordered.
   bool is_alive(const Batch& batch, Offset vouched) const;
   // Holds a batch if it comes next and is alive. A batch from a peer is
-  // added to the log. One that was read from the log comes with its position.
-  bool add_batch(const Batch& batch, Offset vouched, std::optional<uint64_t> position = std::nullopt);
+  // added to the log. One that was read from the log comes with its position. `home_keys` are as in
+  // Replicate.
+  bool add_batch(const Batch& batch, Offset vouched, std::optional<uint64_t> position = std::nullopt,
+                 Bytes home_keys = {});
 
   // The primary's way: entries count at once, and `close_batch` logs them together. `at` is the place of
   // the entry in its batch.
