@@ -28,7 +28,34 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed) {
     if (records.size() == kMaxAppendRecords || !take_record(packed, records.emplace_back())) return false;
     if (records.size() > 1 && records.back().tag != records.front().tag) return false;
   }
+  first_id_hash = id_hash(context.env.cluster, records.front().id);
   return context.hasher().seems_to_give(records.front().tag, tag) && context.state().home_of(tag) == shard;
+}
+
+bool Admission::admits_as_usual(const Proposal& proposal) {
+  const auto& [since, forgotten_before, ordered, if_last, change, upto, room, holder, guarded] =
+      proposal.conditions;
+  const Trims& trims = context_.state().trims();
+  const TagKey& tag = proposal.tag;
+  if (proposal.records.size() > 1 || !proposal.records.front().also.empty() ||
+      change != wire::HoldChange::kNone || room != wire::QuotaRoom::kSome || guarded ||
+      since > trims.before || (since < trims.before && since < ids_lost_before()) ||
+      forgotten_before > trims.forgotten_before() || context_.hasher().is_forgeable() || !ending_.empty() ||
+      replica_log_.through() < trims.at || replica_log_.hold_changes().first_command(tag) != Offset::max() ||
+      !is_new_id(tag, proposal.first_id_hash))
+    return false;
+  Glance& last = context_.glance;
+  if (if_last && (*if_last < trims.before || replica_log_.links().of_tag(tag) != nullptr ||
+                  !context_.index.glance(replica_log_.shard(), tag, {.limit = 1, .backward = true}, last) ||
+                  last.first_pending != Offset::max() || last.count == 0 || last.postings[0].seq != if_last))
+    return false;
+  CHECK(!context_.checks_short_paths || rule(proposal).kind != Ruling::Kind::kAnswer);
+  return true;
+}
+
+bool Admission::is_new_id(const TagKey& tag, uint32_t id_hash) {
+  return context_.index.lacks_id(replica_log_.shard(), tag, id_hash) &&
+         lacks_id(replica_log_.holds().file(), tag, id_hash);
 }
 
 Ruling Admission::rule(const Proposal& proposal) {
@@ -160,14 +187,18 @@ Ruling Admission::rule_on_window(const Proposal& proposal, SeqNum trimmed) {
   return refuse_for_trim(AppendStatus::kTrimmed, trimmed);
 }
 
+SeqNum Admission::ids_lost_before() const {
+  return std::max({context_.state().ids_before(), context_.index.reclaimed(replica_log_.shard()).before,
+                   replica_log_.holds().points().ids_lost_before});
+}
+
 // An attempt that is older than the window may repeat a record whose ID is gone. But the tag's marker still
 // shows whether it has lost any since. A record that released it counts, since that took all the older ones.
 Ruling Admission::rule_on_date(const TagKey& tag, SeqNum since) {
   const State& state = context_.state();
   if (since == state.trims().before) return {};
   const Trims& reclaimed = context_.index.reclaimed(replica_log_.shard());
-  const SeqNum lost_before =
-      std::max({state.ids_before(), reclaimed.before, replica_log_.holds().points().ids_lost_before});
+  const SeqNum lost_before = ids_lost_before();
   CHECK(lost_before <= state.trims().before);  // No ID of a kept record is dropped.
   if (since >= lost_before) return {};
   bool lost = false;
@@ -194,8 +225,7 @@ Ruling Admission::refuse_for_trim(AppendStatus status, SeqNum seq) const {
 Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
                           std::optional<wire::ShardAppendReply>& earlier, SeqNum& trimmed) {
   const uint32_t hash = id_hash(context_.env.cluster, id);
-  const bool is_new = context_.index.lacks_id(replica_log_.shard(), tag, hash) &&
-                      lacks_id(replica_log_.holds().file(), tag, hash);
+  const bool is_new = is_new_id(tag, hash);
   if (is_new && !context_.checks_short_paths) return Lookup::kReady;
   const auto status_of = [&](const Entry& entry) {
     return same_content(entry.record, record) ? AppendStatus::kDuplicate : AppendStatus::kIdReused;

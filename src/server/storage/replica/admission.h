@@ -38,6 +38,7 @@ struct Proposal {
   TenantId tenant{};
   Conditions conditions;
   Bytes bytes;
+  uint32_t first_id_hash = 0;
   wire::Guard guard;  // If it is guarded.
   boost::container::small_vector<RecordView, 1> records;
 };
@@ -67,6 +68,9 @@ class Admission {
 
   // It holds only until the next entry is added.
   Ruling rule(const Proposal& proposal);
+  // Whether it is the usual append, which `rule` would admit: one record with one tag and a new ID, whose
+  // date and condition no trim has reached. That is much cheaper to tell.
+  bool admits_as_usual(const Proposal& proposal);
   // A ruling has waited long for a disk that has finished no read since.
   bool stuck() const;
   // Whether a ruling since `begin_review` has waited for something that a new record could bring, too.
@@ -79,6 +83,8 @@ class Admission {
   void note_release_written(const TagKey& tag) { ending_.erase(tag); }
 
  private:
+  // False if that can't be told cheaply.
+  bool is_new_id(const TagKey& tag, uint32_t id_hash);
   // If the ID is taken, `earlier` says by which record, and whether its content is the same.
   // Otherwise `trimmed` rises to the newest trimmed record that may have had it, if the index still knows
   // one.
@@ -91,6 +97,8 @@ class Admission {
   Ruling rule_on_ids(const Proposal& proposal);
   // For IDs that no kept record has. `trimmed` is the newest record that had one, or zero.
   Ruling rule_on_window(const Proposal& proposal, SeqNum trimmed);
+  // The replica has every ID that a call with this date or a later one may repeat.
+  SeqNum ids_lost_before() const;
   Ruling rule_on_date(const TagKey& tag, SeqNum since);
   // `lost` is false if no command has taken a record from the tag since this date.
   Lookup find_loss_by_command(const TagKey& tag, SeqNum since, bool& lost);

@@ -10,6 +10,8 @@ constexpr size_t kMaxPendingAppends = 10'000;
 constexpr size_t kMaxPendingBytes = 64 * kMiB;
 constexpr size_t kMaxAskers = 8;
 constexpr size_t kMaxKeptLinkBytes = kMiB;
+// One look at the room for appends does for so many bytes of them.
+constexpr size_t kUncheckedBytes = 4 * kKiB;
 // An append that no engine has asked about for this long is dropped.
 constexpr Duration kPendingLifetime = 3s;
 
@@ -30,12 +32,19 @@ size_t cost_of(const Proposal& proposal) {
 
 }  // namespace
 
+Primary::Arrival::Arrival(Address from, const wire::ShardAppend& request)
+    : asker{from, request.route},
+      conditions{request.since,   request.forgotten_before,
+                 request.ordered, request.if_last,
+                 request.hold,    request.upto,
+                 request.room,    request.holder,
+                 request.guarded},
+      size_bytes(request.records.size()),
+      tenant(request.tenant),
+      tag(request.tag) {}
+
 void Primary::on_append(Address from, const wire::ShardAppend& request) {
-  const Conditions conditions{
-      request.since, request.forgotten_before, request.ordered, request.if_last, request.hold, request.upto,
-      request.room,  request.holder,           request.guarded};
-  arrivals_.push_back(
-      {{from, request.route}, conditions, request.records.size(), request.tenant, request.tag});
+  arrivals_.emplace_back(from, request);
   arrived_bytes_.append(request.records);
 }
 
@@ -52,7 +61,7 @@ size_t Primary::announce(size_t limit) {
     proposal.tag = arrival.tag;
     proposal.conditions = arrival.conditions;
     if (!proposal.parse(context_, replica_log_.shard(), records)) continue;
-    const uint32_t id = id_hash(context_.env.cluster, proposal.records.front().id);
+    const uint32_t id = proposal.first_id_hash;
     context_.index.prefetch(replica_log_.shard(), proposal.tag, id);
     replica_log_.holds().file().prefetch_id(proposal.tag, id);
     proposal.tenant = arrival.tenant;
@@ -65,21 +74,46 @@ size_t Primary::announce(size_t limit) {
 }
 
 void Primary::admit_announced() {
-  for (size_t i = 0; i < announced_; ++i) {
-    const Ruling ruling = admission(proposals_[i], false);
-    if (ruling.kind == Ruling::Kind::kAnswer) {
-      // A repeat of a pending append adds no load, and the load may be that of its own links.
-      if (ruling.reply.status == AppendStatus::kOverloaded && !pending_appends_.empty() &&
-          join_twin(arrivals_[i].asker, proposals_[i], hash64(proposals_[i].bytes)))
-        continue;
-      reply(arrivals_[i].asker, ruling.reply);
-    } else if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposals_[i])) {
-      reply(arrivals_[i].asker, write(proposals_[i], ruling.hold, nullptr));
-    } else {
-      add_pending(arrivals_[i].asker, proposals_[i]);
+  if (announced_ == 0) return;
+  // These are the same for all the usual appends of a group, and large enough to be worth clearing only once.
+  Entry entry{.kind = EntryKind::kRecord};
+  ShardAppendReply answer{.status = AppendStatus::kAppended};
+  bool has_room = false;
+  for (size_t i = 0, unchecked_bytes = kUncheckedBytes; i < announced_; ++i) {
+    const Proposal& proposal = proposals_[i];
+    if (unchecked_bytes >= kUncheckedBytes) {
+      has_room = !context_.log.full() && !writer_.overloaded();
+      unchecked_bytes = 0;
     }
+    unchecked_bytes += proposal.bytes.size();
+    if (!has_room || !admission_.admits_as_usual(proposal)) {
+      admit(arrivals_[i].asker, proposal);
+      continue;
+    }
+    entry.record = proposal.records.front();
+    entry.home_key = &proposal.tag;
+    answer.ordinal = replica_log_.end().records;
+    writer_.make_room(proposal.bytes.size());
+    writer_.add(entry);
+    ++context_.counters.appended;
+    answer.claim = writer_.claim();
+    reply(arrivals_[i].asker, answer);
   }
   announced_ = 0;
+}
+
+void Primary::admit(const Asker& asker, const Proposal& proposal) {
+  Ruling ruling = admission(proposal, false);
+  if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposal)) {
+    ruling.reply = write(proposal, ruling.hold, nullptr);
+  } else if (ruling.kind != Ruling::Kind::kAnswer) {
+    return add_pending(asker, proposal);
+  }
+  // A repeat of a pending append adds no load, and the load may be that of its own links.
+  if (ruling.reply.status == AppendStatus::kOverloaded && !pending_appends_.empty() &&
+      join_twin(asker, proposal, hash64(proposal.bytes)))
+    return;
+  reply(asker, ruling.reply);
 }
 
 Ruling Primary::admission(const Proposal& proposal, bool under_way) {
@@ -130,7 +164,7 @@ ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold,
   return {.status = AppendStatus::kAppended, .claim = writer_.claim(), .ordinal = first};
 }
 
-void Primary::reply(const Asker& asker, ShardAppendReply answer) {
+void Primary::reply(const Asker& asker, ShardAppendReply& answer) {
   answer.route = asker.route;
   context_.env.trace.request("primary", asker.route.engine, asker.route.token, context_.env.now);
   context_.env.send(asker.via, answer);
@@ -157,7 +191,8 @@ void Primary::add_pending(const Asker& asker, const Proposal& proposal) {
   if (join_twin(asker, proposal, hash)) return;
   if (pending_appends_.size() >= kMaxPendingAppends || pending_bytes_ > kMaxPendingBytes) {
     ++context_.counters.refused;
-    return reply(asker, {.status = AppendStatus::kOverloaded});
+    ShardAppendReply refusal{.status = AppendStatus::kOverloaded};
+    return reply(asker, refusal);
   }
   const Age age{context_.state().tail(), {replica_log_.shard(), epoch(), next_attempt_++}};
   PendingAppend& pending = pending_appends_[age.first_attempt.counter];

@@ -46,6 +46,8 @@ class Primary {
   };
 
   struct Arrival {
+    Arrival(Address from, const wire::ShardAppend& request);
+
     Asker asker;
     Conditions conditions;
     size_t size_bytes = 0;
@@ -73,12 +75,14 @@ class Primary {
     uint64_t ticket = 0;
   };
 
+  [[gnu::noinline]] void admit(const Asker& asker, const Proposal& proposal);
   // Either the ruling, or a refusal in place of an admission.
   Ruling admission(const Proposal& proposal, bool under_way);
   std::optional<wire::AppendStatus> refuse_if_no_room(bool under_way);
   bool needs_links(const Proposal& proposal) const;
   wire::ShardAppendReply write(const Proposal& proposal, const HoldEntry& hold, const Linking* linking);
-  void reply(const Asker& asker, wire::ShardAppendReply answer);
+  // Fills in the route.
+  void reply(const Asker& asker, wire::ShardAppendReply& answer);
 
   // False if no pending append is the same.
   bool join_twin(const Asker& asker, const Proposal& proposal, uint64_t hash);
