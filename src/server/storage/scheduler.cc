@@ -3,12 +3,6 @@
 #include "common/base/memory.h"
 
 namespace metalog::storage {
-namespace {
-
-// Enough lookups to overlap their misses. What many more had prefetched would leave the cache unused.
-constexpr size_t kGroupSize = 64;
-
-}  // namespace
 
 void Scheduler::assign(const std::vector<Replica*>& replicas) {
   static_assert(kSlots < kNowhere);
@@ -26,16 +20,20 @@ void Scheduler::choose_awake() {
   all_ |= std::exchange(seen_checkpoints_, context_.checkpoints_done) != context_.checkpoints_done;
   all_ |= context_.log.has_damage();
   const uint64_t durable = context_.log.durable_position();
-  awake_.clear();
   for (Slot& slot : slots_) {
     const Replica::Wait& wait = slot.wait;
     const bool may_change = all_ || wait.position <= durable || wait.event == Event::kTurn;
     if (!may_change && !context_.due(wait.time)) continue;
     slot.changed |= may_change;
-    slot.wait = {};
-    prefetch_memory(slot.replica);
-    awake_.push_back(&slot);
+    add_awake(slot);
   }
+}
+
+void Scheduler::add_awake(Slot& slot) {
+  slot.wait = {};
+  slot.is_awake = true;
+  prefetch_memory(slot.replica);
+  awake_.push_back(&slot);
 }
 
 template <class Call>
@@ -46,33 +44,46 @@ void Scheduler::run(Slot& slot, Call call) {
   context_.wake_at(others);
 }
 
-void Scheduler::run_in_groups(Replica::Stage stage) {
-  for (size_t first = 0; first < awake_.size();) {
+void Scheduler::run_in_groups(std::span<Slot* const> slots, Replica::Stage stage) {
+  for (size_t first = 0; first < slots.size();) {
     size_t end = first;
     size_t announced = 0;
-    for (; end < awake_.size() && announced < kGroupSize; ++end) {
-      announced += awake_[end]->replica->announce(stage, kGroupSize - announced);
+    for (; end < slots.size() && announced < kGroupSize; ++end) {
+      announced += slots[end]->replica->announce(stage, kGroupSize - announced);
     }
     for (size_t i = first; announced > 0 && i < end; ++i) {
-      run(*awake_[i], [&](Replica& replica) { replica.serve(stage); });
+      run(*slots[i], [&](Replica& replica) { replica.serve(stage); });
     }
     // The replica that filled the group may have more.
     first = announced < kGroupSize ? end : end - 1;
   }
 }
 
-void Scheduler::poll() {
+void Scheduler::prepare() {
   using Stage = Replica::Stage;
-  choose_awake();
-  const bool all = std::exchange(all_, false);
-  for (const Slot* slot : awake_) slot->replica->prefetch();
+  const auto slots = std::span(awake_).subspan(std::exchange(prepared_, awake_.size()));
+  for (const Slot* slot : slots) slot->replica->prefetch();
   for (const Stage stage : {Stage::kSettle, Stage::kAppend, Stage::kFetch}) {
-    for (Slot* slot : awake_) run(*slot, [&](Replica& replica) { replica.prepare(stage); });
-    if (stage != Stage::kSettle) run_in_groups(stage);
+    for (Slot* slot : slots) run(*slot, [&](Replica& replica) { replica.prepare(stage); });
+    if (stage == Stage::kAppend) run_in_groups(slots, stage);
   }
+}
+
+void Scheduler::begin_turn() {
+  choose_awake();
+  is_thorough_ = std::exchange(all_, false);
+  prepare();
+}
+
+void Scheduler::end_turn() {
+  prepare();
+  run_in_groups(awake_, Replica::Stage::kFetch);
   for (Slot* slot : awake_) {
-    run(*slot, [&](Replica& replica) { replica.end_turn(all, slot->wait); });
+    run(*slot, [&](Replica& replica) { replica.end_turn(is_thorough_, slot->wait); });
+    slot->is_awake = false;
   }
+  awake_.clear();
+  prepared_ = 0;
 }
 
 }  // namespace metalog::storage

@@ -6,6 +6,9 @@
 
 namespace metalog::storage {
 
+// Enough lookups to overlap their misses. What many more had prefetched would leave the cache unused.
+inline constexpr size_t kGroupSize = 64;
+
 class Scheduler {
  public:
   explicit Scheduler(Context& context) : context_(context) {}
@@ -21,7 +24,15 @@ class Scheduler {
   }
   // The next turn polls every replica, and they do the work that isn't urgent too.
   void wake_all() { all_ = true; }
-  void poll();
+
+  // Settles what is ordered, and admits appends.
+  void begin_turn();
+  // The replica has been given a fetch since then.
+  void join_turn(ShardId shard) {
+    if (Slot& slot = slots_[places_[shard]]; !slot.is_awake) add_awake(slot);
+  }
+  // Answers the replicas' fetches, and does the rest of their work.
+  void end_turn();
 
   // Visits the places, in the list that was assigned, of the replicas whose durable length or epoch may have
   // changed since the last call.
@@ -39,20 +50,26 @@ class Scheduler {
     Replica* replica = nullptr;
     Replica::Wait wait;
     bool changed = false;
+    bool is_awake = false;
   };
 
   bool has(ShardId shard) const { return shard < places_.size() && places_[shard] != kNowhere; }
   void choose_awake();
+  void add_awake(Slot& slot);
+  // Takes those that have woken since the last call up to their fetches.
+  void prepare();
   // Notes when the replica asks for its next turn.
   template <class Call>
   void run(Slot& slot, Call call);
-  void run_in_groups(Replica::Stage stage);
+  void run_in_groups(std::span<Slot* const> slots, Replica::Stage stage);
 
   Context& context_;
   std::vector<Slot> slots_;
   std::vector<uint16_t> places_;  // In `slots_`, by shard.
   std::vector<Slot*> awake_;
+  size_t prepared_ = 0;  // At the front of `awake_`.
   bool all_ = false;
+  bool is_thorough_ = false;  // This turn has all.
   uint64_t seen_checkpoints_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include "server/storage/checkpointer.h"
 #include "server/storage/congestion.h"
 #include "server/storage/erase/purger.h"
+#include "server/storage/fetch_batch.h"
 #include "server/storage/gateway.h"
 #include "server/storage/given_up.h"
 #include "server/storage/intake.h"
@@ -279,21 +280,22 @@ class Storage final : public Actor, private Feed::Listener {
       asking_relay_ = from;
       context_.link_router.note_asker(from);
     }
-    const auto offer = [&](const auto& request) {
-      if (!intake_.defers(from, request)) on_request(from, request);
-    };
-    message.for_each<wire::Fetch>(offer);
+    if (message.type == wire::Fetch::kType) {
+      return fetches_.add(from, message, [&](const wire::Fetch& fetch) {
+        if (is_current(fetch) && find(fetch.shard) != nullptr) return !intake_.defers(from, fetch);
+        Fetcher::refuse(context_, from, fetch);
+        return false;
+      });
+    }
     message.for_each<wire::ShardAppend>([&](const wire::ShardAppend& append) {
-      append.primary == env_.self ? offer(append) : gateway_.pass_append(from, append);
+      if (append.primary != env_.self) return gateway_.pass_append(from, append);
+      if (!intake_.defers(from, append)) on_request(from, append);
     });
     if (role_of(from) == Role::kStorage)
       message.for_each<wire::ShardAppendReply>([&](const auto& reply) { gateway_.pass_reply(reply); });
   }
 
-  void on_request(Address from, const wire::Fetch& fetch) {
-    Replica* replica = find_for(fetch);
-    replica != nullptr ? replica->on_fetch(from, fetch) : Fetcher::refuse(context_, from, fetch);
-  }
+  void on_request(Address from, const wire::Fetch& fetch) { fetches_.add(from, fetch); }
 
   void on_request(Address from, const wire::ShardAppend& append) {
     if (Replica* replica = find_for(append)) return replica->on_append(from, append);
@@ -301,10 +303,10 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   // An engine that has outlived a restore would read the answer against a history that is gone.
-  Replica* find_for(const auto& request) {
-    return request.incarnation == feed_.state().incarnations().current_in_short() ? wake(request.shard)
-                                                                                  : nullptr;
+  bool is_current(const auto& request) const {
+    return request.incarnation == feed_.state().incarnations().current_in_short();
   }
+  Replica* find_for(const auto& request) { return is_current(request) ? wake(request.shard) : nullptr; }
 
   // Cuts ride for free on the frames that such a relay sends here anyway.
   bool is_gateway_of(const Member& /*relay*/, Address loop) const {
@@ -494,7 +496,9 @@ class Storage final : public Actor, private Feed::Listener {
     if (has_more) context_.wake_at(env_.now);
     if (report_at_ <= env_.now) scheduler_.wake_all();
     context_.pull_window.poll(log_->durable_position(), env_.now);
-    scheduler_.poll();
+    scheduler_.begin_turn();
+    fetches_.serve();
+    scheduler_.end_turn();
     context_.wake_at(context_.link_router.poll());
     if (context_.pull_window.has_room()) context_.wake_at(env_.now);
     if (context_.link_line.advance()) context_.wake_at(env_.now);
@@ -595,6 +599,7 @@ class Storage final : public Actor, private Feed::Listener {
   bool leaving_ = false;
   std::vector<Hosted> hosted_;
   Scheduler scheduler_{context_};
+  FetchBatch fetches_{context_, scheduler_};
   Buffer from_self_;
   wire::Report report_;
   Time report_at_{};

@@ -44,12 +44,13 @@ void Fetcher::refuse(Context& context, Address from, const wire::Fetch& fetch) {
   context.env.send(from, wire::FetchReply{.route = fetch.route, .status = wire::FetchStatus::kUnavailable});
 }
 
+bool Fetcher::is_far_behind() const {
+  return replica_log_.end().length + kFarBehindEntries < replica_log_.ordering().ordered.length;
+}
+
 void Fetcher::add(Address from, const wire::Fetch& fetch) {
-  ++context_.counters.fetches;
-  const bool far_behind =
-      replica_log_.end().length + kFarBehindEntries < replica_log_.ordering().ordered.length;
   if (fresh_.size() + waiting_.size() >= kMaxRequests ||
-      (far_behind && fetch.upto > replica_log_.through())) {
+      (is_far_behind() && fetch.upto > replica_log_.through())) {
     return refuse(context_, from, fetch);
   }
   Request& request = fresh_.emplace_back(from, fetch, context_.env.now);
@@ -76,47 +77,46 @@ void Fetcher::begin_turn() {
 size_t Fetcher::announce(size_t limit) {
   if (turn_bytes_ >= kMaxTurnBytes) return 0;
   const size_t first = announced_;
-  for (; announced_ - first < limit && announced_ < fresh_.size(); ++announced_) {
-    const wire::Fetch& fetch = fresh_[announced_].fetch;
-    context_.index.prefetch(replica_log_.shard(), fetch.tag,
-                            {fetch.after, fetch.upto, fetch.limit, fetch.backward});
-    // A read that begins below the trim point looks for a hold.
-    if (!fetch.backward && fetch.after < context_.state().trims().before)
-      replica_log_.holds().file().prefetch_hold(fetch.tag);
-  }
+  for (; announced_ - first < limit && announced_ < fresh_.size(); ++announced_)
+    prefetch(fresh_[announced_].fetch);
   return announced_ - first;
 }
 
 void Fetcher::serve_announced() {
+  wire::FetchReply reply;
   for (; served_ < announced_ && turn_bytes_ < kMaxTurnBytes; ++served_) {
-    if (!serve_usual(fresh_[served_])) begin(fresh_[served_]);
+    Request& request = fresh_[served_];
+    if (request.id.empty() && !request.waited_for_disk && serve_usual(request.from, request.fetch, reply)) {
+      turn_bytes_ += reply.items.size();
+    } else {
+      begin(request);
+    }
   }
 }
 
-bool Fetcher::serve_usual(const Request& request) {
-  const wire::Fetch& fetch = request.fetch;
-  const PostingRange range{fetch.after, std::min(fetch.upto, replica_log_.through()), fetch.limit,
-                           fetch.backward};
+[[gnu::flatten]] bool Fetcher::serve_usual(Address from, const wire::Fetch& fetch, wire::FetchReply& reply) {
+  const SeqNum through = replica_log_.through();
   Glance& glance = context_.glance;
-  if (fetch.lists_held || fetch.tag == kWholeShard || !request.id.empty() || fetch.limit == 0 ||
-      request.waited_for_disk || replica_log_.through() < least_through(fetch) ||
+  if (fetch.lists_held || fetch.tag == kWholeShard || !fetch.id.empty() || fetch.limit == 0 ||
+      through < least_through(fetch) || (through < fetch.upto && is_far_behind()) ||
       replica_log_.links().of_tag(fetch.tag) != nullptr ||
-      !context_.index.glance(replica_log_.shard(), fetch.tag, range, glance)) {
+      !context_.index.glance(replica_log_.shard(), fetch.tag,
+                             {fetch.after, std::min(fetch.upto, through), fetch.limit, fetch.backward},
+                             glance)) {
     return false;
   }
-  wire::FetchReply reply = reply_to(request, history_.unlinked_coverage(fetch.tag, glance.first_pending));
+  begin_reply(fetch, history_.unlinked_coverage(fetch.tag, glance.first_pending), reply);
   if (!answerer_.answer_usual(fetch, glance, reply)) return false;
-  turn_bytes_ += reply.items.size();
-  send(request, reply);
-  if (context_.checks_short_paths) check_usual(request, reply);
+  send(from, fetch.tenant, reply);
+  if (context_.checks_short_paths) check_usual(fetch, reply);
   return true;
 }
 
-void Fetcher::check_usual(const Request& request, const wire::FetchReply& usual) {
+void Fetcher::check_usual(const wire::Fetch& fetch, const wire::FetchReply& usual) {
   const std::string expected = encoded(usual);
-  wire::FetchReply general = reply_to(request, history_.coverage(request.fetch.tag));
-  CHECK(answerer_.answer(request.fetch, Loads::kNone, general) == Lookup::kReady &&
-        encoded(general) == expected);
+  wire::FetchReply general;
+  begin_reply(fetch, history_.coverage(fetch.tag), general);
+  CHECK(answerer_.answer(fetch, Loads::kNone, general) == Lookup::kReady && encoded(general) == expected);
 }
 
 // Whether a tag is forgotten depends on all its records up to the newest trim.
@@ -124,24 +124,23 @@ SeqNum Fetcher::least_through(const wire::Fetch& fetch) const {
   return std::max(fetch.min_through, context_.state().trims().at);
 }
 
-wire::FetchReply Fetcher::reply_to(const Request& request, const Coverage& coverage) const {
+void Fetcher::begin_reply(const wire::Fetch& fetch, const Coverage& coverage, wire::FetchReply& reply) const {
   CHECK(coverage.through <= replica_log_.through() && coverage.clear <= replica_log_.end().length);
   const Trims& trims = context_.state().trims();
-  return {.route = request.fetch.route,
-          .through = coverage.through,
-          .clear = {replica_log_.ordering().epoch, coverage.clear},
-          .open_links = coverage.open_links,
-          .trim_index = trims.index,
-          .trimmed_before = trims.before,
-          .from_disk = request.waited_for_disk};
+  reply.route = fetch.route;
+  reply.through = coverage.through;
+  reply.clear.epoch = replica_log_.ordering().epoch;
+  reply.clear.length = coverage.clear;
+  reply.open_links = coverage.open_links;
+  reply.trim_index = trims.index;
+  reply.trimmed_before = trims.before;
 }
 
-void Fetcher::send(const Request& request, const wire::FetchReply& reply) {
+void Fetcher::send(Address to, TenantId tenant, const wire::FetchReply& reply) {
   context_.env.trace.request("replica", reply.route.engine, reply.route.token, context_.env.now);
   // The request was counted when it came, but a large answer is most of its work.
-  if (reply.items.size() > kRequestCost)
-    context_.env.marks(request.fetch.tenant, reply.route.engine, reply.items.size());
-  context_.env.send(request.from, reply);
+  if (reply.items.size() > kRequestCost) context_.env.marks(tenant, reply.route.engine, reply.items.size());
+  context_.env.send(to, reply);
 }
 
 void Fetcher::end_turn() {
@@ -288,7 +287,8 @@ Fetcher::Awaits Fetcher::serve(Request& request, Loads loads) {
   fetch.id = Bytes(request.id);
   const Coverage coverage = history_.coverage(fetch.lists_held ? kWholeShard : fetch.tag);
   if (coverage.through < least_through(fetch)) return Awaits::kCut;
-  wire::FetchReply reply = reply_to(request, coverage);
+  wire::FetchReply reply{.from_disk = request.waited_for_disk};
+  begin_reply(fetch, coverage, reply);
   if (may_load) context_.log.take_awaited_block();
   const Lookup lookup = answerer_.answer(fetch, loads, reply);
   if (lookup == Lookup::kWait) {
@@ -304,7 +304,7 @@ Fetcher::Awaits Fetcher::serve(Request& request, Loads loads) {
   if (lookup != Lookup::kReady || (large && unsent_bytes(context_.env, request.from) > kMaxBacklogBytes)) {
     refuse(context_, request.from, fetch);
   } else {
-    send(request, reply);
+    send(request.from, fetch.tenant, reply);
   }
   return Awaits::kNothing;
 }

@@ -21,6 +21,18 @@ class Fetcher final : private DiskLine::Member {
   Fetcher& operator=(const Fetcher&) = delete;
   ~Fetcher() override;
 
+  // Announces that the fetch will be served shortly.
+  void prefetch(const wire::Fetch& fetch) const {
+    context_.index.prefetch(replica_log_.shard(), fetch.tag,
+                            {fetch.after, fetch.upto, fetch.limit, fetch.backward});
+    // A read that begins below the trim point looks for a hold.
+    if (!fetch.backward && fetch.after < context_.state().trims().before)
+      replica_log_.holds().file().prefetch_hold(fetch.tag);
+  }
+  // Answers at once if nothing about the fetch is unusual, and needs no turn for that. `reply` must be new,
+  // or as an earlier call left it.
+  [[nodiscard]] bool serve_usual(Address from, const wire::Fetch& fetch, wire::FetchReply& reply);
+  // Takes any fetch, for the replica's turn.
   void add(Address from, const wire::Fetch& fetch);
   // A turn calls these in this order, and the middle two until nothing more is announced.
   void begin_turn();
@@ -59,13 +71,13 @@ class Fetcher final : private DiskLine::Member {
   };
   using Places = std::map<Question, Place>;
 
-  bool serve_usual(const Request& request);
-  void check_usual(const Request& request, const wire::FetchReply& usual);
+  bool is_far_behind() const;
+  [[gnu::noinline]] void check_usual(const wire::Fetch& fetch, const wire::FetchReply& usual);
   void begin(Request& request);
   // An answer must reach this far.
   SeqNum least_through(const wire::Fetch& fetch) const;
-  wire::FetchReply reply_to(const Request& request, const Coverage& coverage) const;
-  void send(const Request& request, const wire::FetchReply& reply);
+  void begin_reply(const wire::Fetch& fetch, const Coverage& coverage, wire::FetchReply& reply) const;
+  void send(Address to, TenantId tenant, const wire::FetchReply& reply);
   bool may_load_at_once(const wire::Fetch& fetch) const;
   Awaits serve(Request& request, Loads loads);
   void wait_for_cut(Request& request);

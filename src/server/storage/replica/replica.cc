@@ -252,12 +252,10 @@ void Replica::retry_early_appends() {
   });
 }
 
-void Replica::on_fetch(Address from, const wire::Fetch& fetch) {
-  if (loaded_) {
-    parts_->fetcher.add(from, fetch);
-  } else {
-    Fetcher::refuse(context_, from, fetch);
-  }
+Fetcher* Replica::fetcher() {
+  if (!loaded_) return nullptr;
+  parts_->replica_log.follow_tail();
+  return &parts_->fetcher;
 }
 
 void Replica::on_ask_boundary(Address asker, const wire::AskBoundary& ask) {

@@ -19,6 +19,8 @@ inline SavedReplica replica_at(ShardId shard, const TruncationPoint& base) {
 // Whether the index's checkpoint, which has `saved`, fits the log. If not, the log is indexed again.
 bool matches_log(const Log& log, const SavedReplica& saved);
 
+class Fetcher;
+
 class Replica {
  public:
   // A turn's lookups, in their order.
@@ -58,7 +60,8 @@ class Replica {
 
   void receive(Address from, const Message& message);
   void on_append(Address from, const wire::ShardAppend& request);
-  void on_fetch(Address from, const wire::Fetch& fetch);
+  // Null while it loads. It knows of the newest cut, whether or not the replica is in this turn.
+  Fetcher* fetcher();
   void on_ask_boundary(Address asker, const wire::AskBoundary& ask);
   void on_backup_pull(Address from, const BackupPull& pull);
   // The metalog may have given the shard a new epoch.

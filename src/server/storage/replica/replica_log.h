@@ -81,6 +81,12 @@ class ReplicaLog {
   void prefetch() const;
   // Notes what is durable, and settles what is ordered. `on_settled` is told of each batch at once.
   void poll(const std::function<void(Location)>& on_settled);
+  // Takes in the cuts that have ordered nothing of this shard's. `poll` does so too.
+  void follow_tail() {
+    if (through_ >= context_.state().tail() || !complete()) return;
+    through_ = context_.state().tail();
+    links_.learn(through_, true);
+  }
   // No more is durable until the loop's log is up to this position.
   uint64_t next_sync_position() const { return unsynced_.empty() ? UINT64_MAX : unsynced_.front().position; }
 
