@@ -22,11 +22,27 @@ void Scheduler::choose_awake() {
   const uint64_t durable = context_.log.durable_position();
   for (Slot& slot : slots_) {
     const Replica::Wait& wait = slot.wait;
-    const bool may_change = all_ || wait.position <= durable || wait.event == Event::kTurn;
-    if (!may_change && !context_.due(wait.time)) continue;
-    slot.changed |= may_change;
-    add_awake(slot);
+    const bool is_busy = all_ || wait.event == Event::kTurn;
+    const bool has_synced = wait.position <= durable;
+    const bool has_progress = std::exchange(slot.has_progress, false) || has_synced;
+    slot.changed |= is_busy || has_synced;
+    if (is_busy || (has_progress && !wait.only_follows) || context_.due(wait.time)) {
+      add_awake(slot);
+    } else if (has_progress) {
+      prefetch_memory(slot.replica);
+      following_.push_back(&slot);
+    }
   }
+}
+
+// Among many shards a batch has a record or two, and a whole turn would cost a follower more than those do.
+void Scheduler::follow() {
+  for (const Slot* slot : following_) slot->replica->prefetch_log();
+  for (const Slot* slot : following_) slot->replica->prefetch_batches();
+  for (Slot* slot : following_) {
+    if (!slot->replica->follow(slot->wait)) add_awake(*slot);
+  }
+  following_.clear();
 }
 
 void Scheduler::add_awake(Slot& slot) {
@@ -71,6 +87,7 @@ void Scheduler::prepare() {
 
 void Scheduler::begin_turn() {
   choose_awake();
+  follow();
   is_thorough_ = std::exchange(all_, false);
   prepare();
 }

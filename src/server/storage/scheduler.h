@@ -18,7 +18,11 @@ class Scheduler {
   // The shard's replica, or null.
   Replica* find(ShardId shard) const { return has(shard) ? slots_[places_[shard]].replica : nullptr; }
 
-  // The shard has a message, or a cut has ordered more of it.
+  // The shard's primary has sent a batch, or a cut has ordered more of it or a record that has a link here.
+  void note_progress(ShardId shard) {
+    if (has(shard)) slots_[places_[shard]].has_progress = true;
+  }
+  // The shard has any other message.
   void wake(ShardId shard) {
     if (has(shard)) slots_[places_[shard]].wait.time = {};
   }
@@ -51,11 +55,13 @@ class Scheduler {
     Replica::Wait wait;
     bool changed = false;
     bool is_awake = false;
+    bool has_progress = false;
   };
 
   bool has(ShardId shard) const { return shard < places_.size() && places_[shard] != kNowhere; }
   void choose_awake();
   void add_awake(Slot& slot);
+  void follow();
   // Takes those that have woken since the last call up to their fetches.
   void prepare();
   // Notes when the replica asks for its next turn.
@@ -66,6 +72,7 @@ class Scheduler {
   Context& context_;
   std::vector<Slot> slots_;
   std::vector<uint16_t> places_;  // In `slots_`, by shard.
+  std::vector<Slot*> following_;
   std::vector<Slot*> awake_;
   size_t prepared_ = 0;  // At the front of `awake_`.
   bool all_ = false;

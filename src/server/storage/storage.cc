@@ -87,6 +87,7 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void receive(Address from, const Message& message) override {
+    if (message.type == Replicate::kType && !standstill_) return on_replicate(from, message.body);
     if (tell_what_it_has_seen(env_, feed_.state(), anchor_.seen(), from, message)) return;
     if (standstill_) return receive_while_stopped(from, message);
     if (is_bundle(message.type)) return on_bundle(from, message);
@@ -259,6 +260,15 @@ class Storage final : public Actor, private Feed::Listener {
     return std::min(next, feed_.poll());
   }
 
+  void on_replicate(Address from, Bytes body) {
+    Replicate message;
+    if (role_of(from) != Role::kStorage || !take(body, message) || !body.empty() ||
+        message.stamp != stamp_of(feed_.state()))
+      return;
+    if (Replica* replica = find(message.batch.shard)) replica->on_replicate(message);
+    scheduler_.note_progress(message.batch.shard);
+  }
+
   void pass_to_replica(Address from, const Message& message) {
     ShardId shard = 0;
     Bytes body = message.body;
@@ -321,8 +331,8 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void on_entry(const Change& change) override {
-    for (const entry::Advance& advance : change.advances) scheduler_.wake(advance.shard);
-    for (const LinkedRecords& linked : change.linked) scheduler_.wake(linked.shard);
+    for (const entry::Advance& advance : change.advances) scheduler_.note_progress(advance.shard);
+    for (const LinkedRecords& linked : change.linked) scheduler_.note_progress(linked.shard);
     if (!change.only_cut || !replaces_) follow_metalog();
   }
   void on_snapshot() override { follow_metalog(); }

@@ -31,6 +31,11 @@ class Puller {
   // Returns the peer's base if this log ends below it, and so must start again from there.
   std::optional<TruncationPoint> on_pulled(Address from, const Pulled& pulled);
   void poll();
+  // It has all that it has heard of, and so needs no poll.
+  bool is_in_step() const {
+    return source_ == Address() &&
+           replica_log_.end().length >= std::max(announced_.length, replica_log_.ordering().ordered.length);
+  }
   // If so, it needs a poll in every turn.
   bool is_in_line() const { return in_line_; }
 

@@ -144,10 +144,7 @@ void Replica::receive(Address from, const Message& message) {
   if (const auto verify = message.as<Verify>()) return parts.verifier.add(from, *verify);
   // Every replica may be waiting for a batch that only another's disk has.
   if (!loaded_ && (marker_copy_ || (message.type != Pull::kType && message.type != Pulled::kType))) return;
-  if (const auto replicate = message.as<Replicate>()) {
-    context_.note_peers_work(message.body.size() / 2);
-    if (!parts.primary && !erasures.outdates(replicate->erasures)) parts.puller.on_replicate(*replicate);
-  } else if (const auto pause = message.as<PauseStream>()) {
+  if (const auto pause = message.as<PauseStream>()) {
     context_.paused_streams.set(shard_, from, pause->is_paused, context_.env.now);
   } else if (const auto link = message.as<AddLink>()) {
     if (context_.env.is_congested())
@@ -227,6 +224,13 @@ void Replica::on_pulled(Address from, const Pulled& pulled) {
   if (context_.log.span(shard_).end <= base->extent.length) context_.log.reset(shard_, {});
   start({});
   marker_copy_ = std::make_unique<MarkerCopy>(context_, shard_, from, *base, parts_->replica_log.holds());
+}
+
+void Replica::on_replicate(const Replicate& message) {
+  if (!loaded_) return;
+  context_.note_peers_work(message.batch.entries.size() / 2);
+  if (!parts_->primary && !context_.state().erasures().outdates(message.erasures))
+    parts_->puller.on_replicate(message);
 }
 
 void Replica::on_append(Address from, const wire::ShardAppend& request) {
@@ -360,6 +364,28 @@ bool Replica::load() {
   return true;
 }
 
+void Replica::prefetch_log() const {
+  prefetch_memory(&parts_->replica_log, sizeof(ReplicaLog));
+  prefetch_memory(&parts_->reclaimer);
+  prefetch_memory(&parts_->puller);
+  prefetch_memory(&context_.state().shard(shard_), sizeof(ShardState));
+}
+
+void Replica::prefetch_batches() const { parts_->replica_log.prefetch(); }
+
+void Replica::settle() {
+  Parts& parts = *parts_;
+  parts.replica_log.poll([&](Location batch) { parts.reclaimer.on_settled(batch); });
+}
+
+bool Replica::follow(Wait& wait) {
+  Parts& parts = *parts_;
+  settle();
+  parts.replica_log.links().forget_unlogged();
+  wait.position = parts.replica_log.next_sync_position();
+  return parts.puller.is_in_step() && !parts.reclaimer.has_grown();
+}
+
 void Replica::prefetch() const {
   prefetch_memory(parts_.get(), sizeof(Parts));
   prefetch_memory(&context_.state().shard(shard_), sizeof(ShardState));
@@ -372,9 +398,9 @@ void Replica::prepare(Stage stage) {
     case Stage::kSettle:
       loaded_ = loaded_ || load();
       CHECK(!parts.primary || (is_primary() && parts.primary->epoch() == epoch_));
-      return parts.replica_log.prefetch();
+      return prefetch_batches();
     case Stage::kAppend:
-      parts.replica_log.poll([&](Location batch) { parts.reclaimer.on_settled(batch); });
+      settle();
       take_over();
       if (!parts.primary) parts.replica_log.links().forget_unlogged();
       return retry_early_appends();
@@ -418,6 +444,7 @@ void Replica::end_turn(bool thorough, Wait& wait) {
                     parts.verifier.is_idle() && !parts.puller.is_in_line() &&
                     !parts.reclaimer.is_copying_forward() && (!parts.primary || parts.primary->is_idle());
   if (idle) wait.event = Wait::Event::kNone;
+  wait.only_follows = idle && !is_primary();
 }
 
 }  // namespace metalog::storage

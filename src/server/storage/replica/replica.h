@@ -7,6 +7,7 @@
 #include "server/ordering/copies.h"
 #include "server/storage/catch_up/marker_copy.h"
 #include "server/storage/replica/context.h"
+#include "server/storage/replica/messages.h"
 #include "server/storage/replica/saved_replica.h"
 
 namespace metalog::storage {
@@ -34,6 +35,7 @@ class Replica {
     Time time = kNever;
     uint64_t position = UINT64_MAX;  // The log is durable up to here.
     Event event = Event::kNone;
+    bool only_follows = false;  // For a batch, a sync or a cut, `follow` may do in place of a turn.
   };
 
   // Unless `saved` matches the log, that is indexed again. A trimmed one first needs a peer's markers.
@@ -59,6 +61,7 @@ class Replica {
   Offset peers_begin() const;
 
   void receive(Address from, const Message& message);
+  void on_replicate(const Replicate& message);
   void on_append(Address from, const wire::ShardAppend& request);
   // Null while it loads. It knows of the newest cut, whether or not the replica is in this turn.
   Fetcher* fetcher();
@@ -66,6 +69,13 @@ class Replica {
   void on_backup_pull(Address from, const BackupPull& pull);
   // The metalog may have given the shard a new epoch.
   void follow_epoch();
+
+  // Notes what is durable and settles what is ordered, and moves `wait.position`. False if it needs a turn
+  // too.
+  [[nodiscard]] bool follow(Wait& wait);
+  // What that reads first, and what that leads to.
+  void prefetch_log() const;
+  void prefetch_batches() const;
 
   // A turn calls these in this order, and those with a stage for each stage.
   void prefetch() const;
@@ -96,6 +106,7 @@ class Replica {
   std::optional<Offset> vouched_length();
   bool load();
   bool is_running() const { return !marker_copy_; }
+  void settle();
   void take_over();
   void retry_early_appends();
 
