@@ -36,7 +36,7 @@ class Ruin {
         !std::ranges::all_of(ranges, std::bind_front(&Ruin::has_other_copy, this)))
       return;
     lost_.insert(lost_.end(), ranges.begin(), ranges.end());
-    ruined_.emplace_back(&host, segment.id);
+    ruined_.emplace_back(&host, segment.salt);
     cluster_.world().trace("FAULT", "ruin ", host.name(), " ", name);
     if (!may_leave_a_file || random_.chance(0.3)) {
       host.disk().set_aside(name);
@@ -85,13 +85,13 @@ class Ruin {
     });
   }
 
-  bool is_sound(Host& host, wal::SegmentId id) const {
+  bool is_sound(Host& host, uint64_t salt) const {
     const wal::Manifest manifest = manifest_of(host);
-    const auto segment = std::ranges::find(manifest.segments, id, &wal::Segment::id);
+    const auto segment = std::ranges::find(manifest.segments, salt, &wal::Segment::salt);
     if (segment == manifest.segments.end()) return manifest.position > 0;
     const std::string content = content_of(host, wal::file_name(segment->file));
     if (content.size() < segment->size_bytes()) return false;
-    for (uint64_t block = id + 1; block < segment->end_block(); ++block) {
+    for (uint64_t block = segment->id + 1; block < segment->end_block(); ++block) {
       if (!wal::is_readable(&content[segment->file_offset(block)], segment->salt, block)) return false;
     }
     return true;
@@ -101,7 +101,7 @@ class Ruin {
   Random& random_;
   const ClusterId id_;
   std::vector<LostRange> lost_;
-  std::vector<std::pair<Host*, wal::SegmentId>> ruined_;
+  std::vector<std::pair<Host*, uint64_t>> ruined_;  // By salt, since an emptied folder gives IDs out again.
 };
 
 }  // namespace
