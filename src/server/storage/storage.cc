@@ -16,6 +16,7 @@
 #include "server/storage/leftovers.h"
 #include "server/storage/log/recovery.h"
 #include "server/storage/reads/fetcher.h"
+#include "server/storage/returned_files.h"
 #include "server/storage/scheduler.h"
 #include "server/storage/tail_check.h"
 #include "server/storage/trim/footprint.h"
@@ -118,6 +119,7 @@ class Storage final : public Actor, private Feed::Listener {
       checkpointer_.note_progress();
       context_.anchored_erasures = std::max(anchor_.erasures(), context_.purged);
       if (tail_check_ && tail_check_->poll()) allow_writes();
+      if (is_stuck_read_only()) context_.wake_at(returned_files_.poll());
       // A segment that was given up is being fetched again, and its batches have not been read back.
       if (given_up_.any() && !log_->is_read_only() && !log_->has_wide_damage()) given_up_.remove();
       poll_replicas();
@@ -605,6 +607,7 @@ class Storage final : public Actor, private Feed::Listener {
                                   }};
   std::optional<BootId> replaces_;
   GivenUpFiles given_up_{env_};
+  ReturnedFiles returned_files_{env_};
   bool registered_ = false;
   bool leaving_ = false;
   std::vector<Hosted> hosted_;

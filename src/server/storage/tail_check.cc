@@ -32,7 +32,7 @@ bool TailCheck::poll() {
 std::string TailCheck::problem() const {
   return text("its log lacks ordered entries, so it writes nothing", read_back_.problem(),
               read_back_.is_stuck() ? ". They may be in a damaged or missing file: start that shard's other "
-                                      "replicas, or put the file back and restart this node"
+                                      "replicas, or put the missing file back"
                                     : "");
 }
 

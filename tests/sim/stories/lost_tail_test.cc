@@ -73,6 +73,18 @@ TEST_F(LostTail, ASegmentThatNoManifestListsYetCanBePutBack) {
   expect_all_once_put_back();
 }
 
+TEST_F(LostTail, ASegmentThatIsPutBackNeedsNoRestart) {
+  append_mark("fresh mark");
+  cluster.run_for(20ms);
+  crash_all();
+  forget_the_newest_writes();
+  for (Host* host : hosts) set_aside(*host, host->disk().folder().file_with("fresh mark"));
+  boot_all();
+  cluster.run_for(5s);
+  for (Host* host : hosts) EXPECT_THAT(host->reboot_reasons(), IsEmpty());
+  expect_all_once_put_back();
+}
+
 TEST_F(LostTail, TheDraftsCanBePutBackThoughTheAnchorWentWithThem) {
   append_mark("in a segment");
   cluster.run_for(2s);
