@@ -88,6 +88,31 @@ TEST_F(CatchingUp, EndsUnderALoadThatKeepsThePeersBusy) {
   load.finish();
 }
 
+TEST_F(CatchingUp, ThePeersFreeWhatIsTrimmedAsItIsCopied) {
+  load.finish();
+  trim(SeqNum(500));
+  cluster.run_for(17s);
+  const auto peers_bytes = [&] {
+    return std::max(cluster.storage(0).host().metric("log_stored_bytes"),
+                    cluster.storage(1).host().metric("log_stored_bytes"));
+  };
+  const double log_bytes = peers_bytes();
+  const auto await_copy_of = [&](double share) {
+    return cluster.run_until(
+        "the copy", [&] { return lost.host().metric("storage_pulled_bytes_total") > share * log_bytes; });
+  };
+  lost.host().options.link.bytes_per_second = 10 * kMiB;
+  lost.boot();
+  ASSERT_TRUE(await_copy_of(0.1));
+  const size_t filter = cluster.drop({.types = {storage::PullMarkers::kType}});
+  trim(cluster.state().tail());
+  append_many(tag, 10);
+  ASSERT_TRUE(await_copy_of(0.8));
+  EXPECT_LT(peers_bytes(), 0.6 * log_bytes);
+  EXPECT_TRUE(cluster.settle()) << "no shard has had to start again";
+  network().remove_filter(filter);
+}
+
 TEST_F(CatchingUp, AReadOfThePeersDisksDoesNotWaitForIt) {
   load.finish();
   for (const size_t peer : {0, 1}) cluster.storage(peer).disk().options.cost = 2ms;

@@ -44,7 +44,6 @@ bool PeerService::serve(Address from, const Pull& pull) {
     context_.send(from, pulled);
     return true;
   }
-  keep_log_for_rebuild(from, next);
   const size_t limit_bytes = std::min<size_t>(pull.limit_bytes, kMaxPullBytes);
   std::deque<std::string> redacted;
   for (size_t size_bytes = 0; next < end && size_bytes <= limit_bytes;) {
@@ -60,6 +59,7 @@ bool PeerService::serve(Address from, const Pull& pull) {
     size_bytes += batch.entries.size();
     next = batch.end();
   }
+  if (!pulled.batches.empty()) keep_log_for_rebuild(from, pull.from);
   pulled.more = next < end;
   if (!pulled.more) rebuilds_.erase(from);
   context_.send(from, pulled);
@@ -78,7 +78,7 @@ bool PeerService::keep_base(Address asker, Offset base) {
     return true;
   }
   if (base < context_.log.span(replica_log_.shard()).begin) return false;
-  reclaimer_.hold();
+  reclaimer_.keep_for_peer(asker, Offset());
   rebuilds_[asker] = {};
   return true;
 }
@@ -92,7 +92,8 @@ void PeerService::keep_log_for_rebuild(Address asker, Offset from) {
   if (rebuild.first_lag && from <= rebuild.pulled_from) return;
   const uint64_t lag = std::max(replica_log_.end().length, from) - from;
   rebuild = {from, rebuild.first_lag.value_or(lag)};
-  if (lag <= kMostLagGrowth * *rebuild.first_lag && !context_.log.full()) reclaimer_.hold();
+  if (lag <= kMostLagGrowth * *rebuild.first_lag && !context_.log.full())
+    reclaimer_.keep_for_peer(asker, from);
 }
 
 bool PeerService::serve(Address from, const PullHeld& pull) {

@@ -55,7 +55,16 @@ void Reclaimer::on_settled(Location batch) {
   add_truncation_point(replica_log_.truncation_point());
 }
 
-void Reclaimer::hold() { held_until_ = context_.env.now + kHoldTime; }
+void Reclaimer::keep_for_peer(Address peer, Offset from) {
+  kept_for_peers_[peer] = {from, context_.env.now + kHoldTime};
+}
+
+Offset Reclaimer::needed_by_peers() {
+  std::erase_if(kept_for_peers_, [&](const auto& item) { return item.second.until <= context_.env.now; });
+  Offset from = Offset::max();
+  for (const auto& [peer, kept] : kept_for_peers_) from = std::min(from, kept.from);
+  return from;
+}
 
 void Reclaimer::keep_for_backup(Offset from) {
   backup_from_ = from;
@@ -177,11 +186,13 @@ void Reclaimer::add_truncation_point(const TruncationPoint& truncation_point) {
 // A restart checks the log against the checkpoint's base, so the checkpoint moves first.
 void Reclaimer::move_base() {
   if (release_after_checkpoint_) {
-    if (context_.checkpoints_done < *release_after_checkpoint_ || context_.env.now < held_until_) return;
+    if (context_.checkpoints_done < *release_after_checkpoint_) return;
     if (waits_for_backup()) return;
     CHECK(base().extent.length <= replica_log_.settled().length);
     context_.log.set_note(replica_log_.shard(), encoded(base()));  // In case the index is lost.
-    context_.log.release(replica_log_.shard(), base().extent.length);
+    const Offset needed = needed_by_peers();
+    context_.log.release(replica_log_.shard(), std::min(base().extent.length, needed));
+    if (needed < base().extent.length) return;
     release_after_checkpoint_.reset();
   }
   const HoldPoints& points = replica_log_.holds().points();

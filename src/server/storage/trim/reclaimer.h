@@ -27,8 +27,9 @@ class Reclaimer {
   // A peer has freed the log below `length`, which had no record above `max_seq`. The held file is brought up
   // to there, with or without another trim.
   void note_peers_base(Offset length, SeqNum max_seq);
-  // Deletes nothing for a while, since a peer is copying the markers that go with its present base.
-  void hold();
+  // Keeps the log from this batch on for a while, since the peer's copy of the markers is of no use without
+  // it.
+  void keep_for_peer(Address peer, Offset from);
   // Whether the log has grown by much since the last `poll`. Otherwise that can wait for the next heartbeat.
   bool has_grown() const {
     return replica_log_.settled().length > next_length_ ||
@@ -54,6 +55,11 @@ class Reclaimer {
   };
 
   // Their part of the log may go. The index keeps its IDs until the ID point has reached `due_at`.
+  struct Kept {
+    Offset from;
+    Time until;
+  };
+
   struct Passed {
     Trims trims;
     SeqNum due_at;
@@ -67,6 +73,7 @@ class Reclaimer {
   uint64_t spacing(Offset length) const;
   void add_truncation_point(const TruncationPoint& truncation_point);
   bool waits_for_backup() const;
+  Offset needed_by_peers();
   void move_base();
 
   Context& context_;
@@ -83,7 +90,7 @@ class Reclaimer {
   std::optional<Awaited> awaited_;
   MetaIndex copied_;  // The entry of the last trim that has left `awaited_`.
   std::deque<Passed> passed_;
-  Time held_until_{};
+  std::map<Address, Kept> kept_for_peers_;
   Offset backup_from_;
   Time backup_until_{};
   uint64_t base_moved_at_ = 0;  // The loop's log position then.
