@@ -3,6 +3,7 @@
 namespace metalog::wal {
 
 bool FreshReads::demand(const Blocks& blocks, Time since, Time now) {
+  if (blocks.first >= blocks.end) return true;
   Pass& pass = passes_[blocks.segment];
   if (pass.began < since || blocks.first < pass.first) pass = {now, blocks.first, blocks.first};
   if (pass.next >= blocks.end) return true;
