@@ -23,8 +23,8 @@ await assert.rejects(
 );
 await assert.rejects(clientOf(["127.0.0.2"], { timeoutMs: 100 }).tail(), { outcome: "not_applied" });
 
-const blocked = clientOf(["127.0.0.1"], { timeoutMs: 10_000, silenceLimitMs: 5000, retry: false });
+const blocked = clientOf(["127.0.0.1"], { timeoutMs: 5000, silenceLimitMs: 3000, retry: false });
 const calls = Promise.all([blocked.append("blocked", ""), blocked.read("quiet", { waitMs: 1000 })]);
-Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 15_000);
+Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 6000);
 const [{ duplicate }, { records }] = await calls;
 assert.deepEqual([duplicate, records], [false, []]);

@@ -19,8 +19,8 @@ from test_conformance import COMMANDS, Driver
 
 MEBIBYTE = "x" * 2**20
 REAL_LOOKUP = socket.getaddrinfo
-# Only the ratios matter. A stall that outlasts the silence limit rightly fails a call.
-SILENCE_S, TIMEOUT_S, BLOCKED_S, MEBIBYTE_S = 5, 10, 15, 20
+# A longer stall rightly fails a call. An engine waits only 10 s for a blocked loop's hello.
+SILENCE_S, TIMEOUT_S, BLOCKED_S, MEBIBYTE_S = 3, 5, 6, 10
 LIMITS = {"silence_limit": SILENCE_S, "timeout": TIMEOUT_S}
 
 

@@ -18,9 +18,11 @@ AGE = 6
 def case():
     with Cluster(storage=5, set=f"retention.age={AGE}s") as c, client_of(c) as log:
         tags = [f"shipment/{n}" for n in range(64)]
+        replicas = c.status()["shards"][0]["replicas"]
+        victims = sorted(c.nodes("storage"), key=lambda node: node["name"] not in replicas)
         age = Stopwatch()
         send_all(log, (request.append(tag, b"reserved", id="reserve") for tag in tags))
-        c.kill(*c.nodes("storage")[: 4 if CONTROL else 2])
+        c.kill(*victims[: 4 if CONTROL else 2])
         age.pause()
         time.sleep(1.5)
         results = log.gather(request.append(tag, b"", id="probe", if_last=0, timeout=1) for tag in tags)
