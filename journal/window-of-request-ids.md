@@ -55,6 +55,9 @@ That takes 8 bytes a shard for each of the window's 64 ticks and for each kept f
 - **A second entry that dates the release.** A forgetting can overtake that one too, and a new primary would have to remember the undated releases.
 - **The leader begins a trim's window only when every primary knows of the trim.** One shard that is down would then stop every forgetting.
 
+That a date meets only ID points was not quite true. It also decides whether a trim had passed the tag's last record, and a late replica can think so wrongly. If another hold had prolonged the tag, that replica
+then stored the last record as the marker, and after a forgetting a read across the floor was not told of the trim. A random backup found it. Now an end's date counts only if the hold has really lost that record.
+
 ## Full disks
 For a while (5a143e87) a replica dropped its IDs once it had stayed full for 5 s, if the window had over a quarter as many IDs as the log had records. That assumed that the IDs had filled the disk.
 But one full node of three dropped 40 KB of IDs from a disk of 64 MiB, its peers were later rebuilt from it, and 440 repeats landed about 45 s after their trim (measured). So no disk ends the window now, and one that IDs have filled refuses appends until the window has passed.

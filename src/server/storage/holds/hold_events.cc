@@ -122,9 +122,7 @@ Lookup HoldEvents::find(const TagKey& tag, SeqNum from, Commands& found) const {
   for (const Filing filing : {Filing::kEnd, Filing::kPassedEnd}) {
     append_values(keys.of(filing), found.ends);
     for (const Posting& end : postings_) {
-      if (end.time_ms == 0) continue;
-      found.ended_at = std::max(found.ended_at, SeqNum(end.time_ms));
-      found.ended_last = std::max(found.ended_last, unpack_value(end));
+      if (end.time_ms != 0) found.dated_ends.emplace_back(end.time_ms, unpack_value(end));
     }
   }
   append_values(keys.of(Filing::kGiveUp), found.give_ups);

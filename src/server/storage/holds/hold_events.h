@@ -44,8 +44,7 @@ struct Commands {
   std::vector<SeqNum> ends;      // Their values, rising.
   std::vector<SeqNum> give_ups;  // Likewise.
   bool has_date = false;
-  SeqNum ended_at;    // As Hold::ended_at,
-  SeqNum ended_last;  // and the tag's last record then.
+  std::vector<std::pair<SeqNum, SeqNum>> dated_ends;  // Each one's `ended_at`, and its value.
 };
 
 // A tag of one record, which stands for so many bytes of the log.

@@ -91,7 +91,6 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold,
   Lookup lookup = find_commands(tag, copied_forward());
   if (lookup == Lookup::kReady) lookup = find_changes(tag);
   if (lookup != Lookup::kReady) return lookup;
-  hold.on_passed_end(commands_.ended_at, commands_.ended_last);
   const std::vector<SeqNum>& ends = commands_.ends;
   auto end = ends.begin();
   const HoldEvent* beginning = nullptr;
@@ -104,6 +103,10 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold,
   for (; end != ends.end(); ++end) hold.on_release(*end);
   for (const SeqNum before : commands_.give_ups) hold.on_give_up(before);
   hold.on_trim(trimmed_before);
+  // A replica that settles an end late may date it past a trim that came only after the next hold.
+  for (const auto& [ended_at, last] : commands_.dated_ends) {
+    if (last < hold.lost_below()) hold.on_passed_end(ended_at, last);
+  }
   if (beginning == nullptr || beginning->kind != HoldEvent::Kind::kCrossedHold) return lookup;
   return events_.find_crossed(tag, beginning->seq, crossed);
 }
