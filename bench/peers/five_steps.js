@@ -3,7 +3,8 @@
 //   five_steps.js serve SYSTEM PORT PROCESSES
 //   five_steps.js load SYSTEM ADDRESS IN_FLIGHT WARMUP_SECONDS SECONDS
 //
-// With KEYS=N in its environment, the load adds to N shared counters instead.
+// With KEYS=N in its environment, the load adds to N shared counters instead. With CHILDREN=N, it is one
+// workflow that awaits so many.
 import assert from "node:assert/strict";
 import cluster from "node:cluster";
 import { Agent, createServer, request } from "node:http";
@@ -12,27 +13,36 @@ import { createRequire } from "node:module";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, State, workflow } from "metalog";
+const { Client, State, workflow } = await import(`${process.env.CHECKOUT}/clients/typescript/dist/index.js`);
 
 const STEPS = ["reserve", "charge", "label", "pack", "ship"];
 const KEYS = Number(process.env.KEYS ?? 0);
+const CHILDREN = Number(process.env.CHILDREN ?? 0);
 
 async function fiveSteps(step, number) {
   for (const name of STEPS) number = await step(name, () => number + 1);
   return number;
 }
 
+async function parent(context, count) {
+  const ones = await Promise.all(
+    Array.from({ length: count }, (_, n) => context.child(`order/child/${n}`, 1)),
+  );
+  return ones.reduce((sum, one) => sum + one);
+}
+
 const systems = {
   metalog: {
     server() {
       const order = (context, number) => fiveSteps((name, fn) => context.step(name, fn), number);
-      return createServer(workflow.nodeHandler(new Client(), { "order/": order }));
+      const functions = { "order/": order, "order/parent": parent, "order/child/": async (_, one) => one };
+      return createServer(workflow.nodeHandler(new Client(), functions));
     },
     caller(address) {
       const client = new Client({ endpoints: address });
-      return async (number) => {
-        await workflow.start(client, `order/${number}`, number);
-        return workflow.result(client, `order/${number}`);
+      return async (number, id = `order/${number}`) => {
+        await workflow.start(client, id, number);
+        return workflow.result(client, id);
       };
     },
     adder(address) {
@@ -82,6 +92,7 @@ function post(address, path, number, moreHeaders) {
 function checkedCalls(system, address) {
   if (KEYS === 0) {
     const call = system.caller(address);
+    if (CHILDREN) return async () => assert.equal(await call(CHILDREN, "order/parent"), CHILDREN);
     return async (number) => assert.equal(await call(number), number + STEPS.length);
   }
   const [add, seen] = [system.adder(address), new Set()];
@@ -100,23 +111,25 @@ function serve(system, port, processes) {
 async function load(system, address, inFlight, warmupSeconds, seconds) {
   const call = checkedCalls(system, address);
   let [next, latencies] = [0, []];
-  async function loop() {
-    for (;;) {
-      const [number, began] = [next++, performance.now()];
-      await call(number);
-      latencies.push(performance.now() - began);
-    }
+  async function timedCall() {
+    const [number, began] = [next++, performance.now()];
+    await call(number);
+    latencies.push(performance.now() - began);
   }
-  for (let index = 0; index < inFlight; index++) void loop();
+  async function loop() {
+    for (;;) await timedCall();
+  }
+  for (let index = 0; index < inFlight && !CHILDREN; index++) void loop();
   await sleep(warmupSeconds * 1000);
   console.log("measuring");
   latencies = [];
   const began = performance.now();
-  await sleep(seconds * 1000);
-  const rate = (latencies.length * 1000) / (performance.now() - began);
+  await (CHILDREN ? timedCall() : sleep(seconds * 1000));
+  const workflows = CHILDREN || latencies.length;
+  const rate = (workflows * 1000) / (performance.now() - began);
   const sorted = Float64Array.from(latencies).sort();
   const [p50, p99] = [0.5, 0.99].map((part) => sorted[Math.floor(part * sorted.length)]);
-  console.log(JSON.stringify({ workflows: sorted.length, rate, p50, p99 }));
+  console.log(JSON.stringify({ workflows, rate, p50, p99 }));
 }
 
 const [role, name, ...words] = process.argv.slice(2);

@@ -11,13 +11,16 @@ import subprocess
 import sys
 import tempfile
 import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-from systems import BIN, HOST, PEERS, eventually, free_ports, output
+from systems import HOST, PEERS, ROOT, eventually, free_ports, output
 
-PROGRAM = [PEERS / "node/bin/node", Path(__file__).with_name("five_steps.js")]
+PROGRAMS = {
+    "typescript": [PEERS / "node/bin/node", Path(__file__).with_name("five_steps.js")],
+    "python": [Path(sys.executable), Path(__file__).with_name("five_steps.py")],
+}
 RESTATE_CONFIG = """
 base-dir = "{folder}"
 listen-mode = "tcp"
@@ -31,37 +34,48 @@ admin.bind-port = {ports[1]}
 ingress.bind-port = {ports[2]}
 """
 ONE_COPY = "--f 0 --sequencers 1 --storage 1 --engines 1 --shards 4"
-HEADER = "system   workflows/s  ms p50/p99  CPU us: servers functions   callers"
+HEADER = "system   workflows/s  ms p50/p99  CPU us: servers functions   callers  functions' MB"
 
 
 class Trial(ExitStack):
     """One system, started afresh. All its processes share this one's CPUs."""
 
-    def __init__(self, arguments: argparse.Namespace) -> None:
+    def __init__(self, arguments: argparse.Namespace, checkout: Path) -> None:
         super().__init__()
+        self.checkout = checkout
+        self.program = PROGRAMS[arguments.sdk]
         self.arguments = arguments
         self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(dir=arguments.data)))
         self.function_port, *self.ports = free_ports(4)
 
     def spawn(self, *command: object, heard: bool = False, **variables: str) -> "subprocess.Popen[str]":
+        variables |= {"CHECKOUT": str(self.checkout), "PYTHONPATH": str(self.checkout / "clients/python/src")}
         words, environment = [str(word) for word in command], os.environ | variables
         with (self.folder / "output.log").open("a") as log:
             stdout, stderr = (subprocess.PIPE, None) if heard else (log.fileno(), log.fileno())
-            process = subprocess.Popen(words, env=environment, stdout=stdout, stderr=stderr, text=True)
+            process = subprocess.Popen(
+                words, env=environment, stdout=stdout, stderr=stderr, text=True, process_group=0
+            )
         self.enter_context(process)
-        self.callback(process.kill)
+        self.callback(kill_group, process.pid)
         return process
 
     def serve(self, system: str, **variables: str) -> int:
         functions = self.spawn(
-            *PROGRAM, "serve", system, self.function_port, self.arguments.processes, heard=False, **variables
+            *self.program,
+            "serve",
+            system,
+            self.function_port,
+            self.arguments.processes,
+            heard=False,
+            **variables,
         )
         eventually(lambda: socket.create_connection((HOST, self.function_port))).close()
         return functions.pid
 
     def metalog(self) -> tuple[str, list[int], int]:
         """Gives the callers' address, the servers' processes and that of the functions."""
-        command = BIN / "metalog"
+        command = self.checkout / "build/bin/metalog"
         self.callback(output, command, "down", "--dir", self.folder)
         flags = [f"--function=order/=http://{HOST}:{self.function_port}/", *shlex.split(self.arguments.shape)]
         flags += ["--set", f"dispatcher.concurrency={self.arguments.in_flight}"]
@@ -86,18 +100,19 @@ class Trial(ExitStack):
         return f"{HOST}:{self.ports[2]}", [server.pid], functions
 
     def measure(self, system: str) -> str:
-        address, servers, functions = self.metalog() if system == "metalog" else self.restate()
+        address, servers, functions = self.restate() if system == "restate" else self.metalog()
         arguments = self.arguments
         load = self.spawn(
-            *PROGRAM,
+            *self.program,
             "load",
-            system,
+            "restate" if system == "restate" else "metalog",
             address,
             arguments.in_flight,
             arguments.warmup,
             arguments.seconds,
             heard=True,
             KEYS=str(arguments.keys),
+            CHILDREN=str(arguments.children),
         )
         assert load.stdout
         groups = [servers, [functions], [load.pid]]
@@ -107,7 +122,8 @@ class Trial(ExitStack):
         used = [sum(map(cpu_seconds, group)) - start for group, start in zip(groups, before, strict=True)]
         costs = "".join(f"{seconds * 1e6 / report['workflows']:>10.0f}" for seconds in used)
         latency = f"{report['p50']:.0f}/{report['p99']:.0f}"
-        return f"{system:<8} {report['rate']:>11.0f} {latency:>11} {costs:>36}"
+        peak_mb = peak_bytes(functions) / 1e6
+        return f"{system:<8} {report['rate']:>11.0f} {latency:>11} {costs:>36} {peak_mb:>14.0f}"
 
 
 def post(port: int, path: str, body: object) -> Any:
@@ -118,11 +134,25 @@ def post(port: int, path: str, body: object) -> Any:
         return json.load(response)
 
 
+def kill_group(pid: int) -> None:
+    with suppress(ProcessLookupError):
+        os.killpg(pid, signal.SIGKILL)
+
+
+def children_of(pid: int) -> list[int]:
+    return [int(it) for it in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+
+
+def peak_bytes(pid: int) -> int:
+    """Or a child's, if that is more."""
+    own = int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) << 10
+    return max([own, *map(peak_bytes, children_of(pid))])
+
+
 def cpu_seconds(pid: int) -> float:
     """With its children's."""
     user, system = Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()[11:13]
-    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK") + sum(cpu_seconds(int(it)) for it in children)
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK") + sum(map(cpu_seconds, children_of(pid)))
 
 
 def main() -> None:
@@ -130,6 +160,13 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     parser.add_argument("--only", action="append", choices=["metalog", "restate"], help="may be repeated")
+    parser.add_argument(
+        "--earlier", type=Path, help="another built checkout of Metalog, which takes turns too"
+    )
+    parser.add_argument(
+        "--sdk", choices=PROGRAMS, default="typescript", help="Python is only for Metalog's workflows"
+    )
+    parser.add_argument("--children", type=int, default=0, help="run one workflow with so many instead")
     parser.add_argument("--repeats", type=int, default=3, help="of each system")
     parser.add_argument("--in-flight", type=int, default=512, help="workflows at once")
     parser.add_argument("--keys", type=int, default=0, help="add to so many shared counters instead")
@@ -145,8 +182,10 @@ def main() -> None:
         sys.exit("run this through tests/support/in-own-network, so that it has only loopback")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the servers are stopped.
     print(HEADER.replace("workflows", "  updates") if arguments.keys else HEADER)
-    for system in (arguments.only or ["metalog", "restate"]) * arguments.repeats:
-        with Trial(arguments) as trial:
+    has_peer = arguments.sdk == "typescript" and not arguments.children
+    systems = arguments.only or ["metalog"] + ["restate"] * has_peer
+    for system in (systems + ["earlier"] * bool(arguments.earlier)) * arguments.repeats:
+        with Trial(arguments, arguments.earlier.resolve() if system == "earlier" else ROOT) as trial:
             print(trial.measure(system), flush=True)
 
 
