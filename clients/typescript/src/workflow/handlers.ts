@@ -97,23 +97,36 @@ export function lambdaHandler(
   };
 }
 
-async function bodyOf(request: NodeRequest): Promise<Buffer | Answer> {
-  if (request.readable && request.rawBody === undefined) {
-    // What is left of a call that is too large must not take the connection, and the answer, with it.
-    return await collect(request.iterator({ destroyOnReturn: false })).finally(() => request.resume());
-  }
+function bodyOf(request: NodeRequest): Buffer | Answer | Promise<Buffer | Answer> {
+  if (request.readable && request.rawBody === undefined) return receive(request);
   const body = request.rawBody ?? request.body;
   if (body === undefined) return WAS_READ;
   // The cluster writes JSON as `stringify` does, and the signature shows whether this is the same again.
   return Buffer.from(body instanceof Uint8Array || typeof body === "string" ? body : JSON.stringify(body));
 }
 
-async function collect(stream: AsyncIterable<Uint8Array | string>): Promise<Buffer | Answer> {
+/** As `collect`. A Node stream's iterator costs as much as a step. The rest of a call that is too large is dropped. */
+function receive(request: IncomingMessage): Promise<Buffer | Answer> {
+  return new Promise((resolve) => {
+    const chunks: Buffer[] = [];
+    let size = 0;
+    const finish = (): void => resolve(Buffer.concat(chunks));
+    const fail = (): void => resolve(BROKEN_OFF);
+    request.on("data", (chunk: Buffer | string) => {
+      if (size > MAX_BODY_BYTES) return;
+      chunks.push(typeof chunk === "string" ? Buffer.from(chunk) : chunk);
+      if ((size += chunk.length) > MAX_BODY_BYTES) finish();
+    });
+    request.on("end", finish).on("error", fail).on("close", () => request.readableEnded || fail()).resume();
+  });
+}
+
+async function collect(stream: AsyncIterable<Uint8Array>): Promise<Buffer | Answer> {
   const chunks: Uint8Array[] = [];
   let size = 0;
   try {
     for await (const chunk of stream) {
-      chunks.push(typeof chunk === "string" ? Buffer.from(chunk) : chunk);
+      chunks.push(chunk);
       if ((size += chunk.length) > MAX_BODY_BYTES) break;
     }
   } catch {

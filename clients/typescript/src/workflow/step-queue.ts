@@ -3,10 +3,19 @@ import type { Dispatch } from "./dispatch.js";
 import type { Operation } from "./operations.js";
 import { Step } from "./steps.js";
 
+const NONE: Step[] = [];
+
+/** Most lists have one step, and a first `push` would reserve room for 17. */
+function withStep(steps: Step[], step: Step): Step[] {
+  if (steps.length === 0) return [step];
+  steps.push(step);
+  return steps;
+}
+
 export class StepQueue {
-  #uncalled: Step[] = [];
+  #uncalled = NONE;
   /** They have queued a record, and go on when the history does. */
-  readonly #recording: Step[] = [];
+  #recording = NONE;
 
   constructor(
     private readonly pending: ReadonlyMap<Operation, unknown>,
@@ -14,36 +23,38 @@ export class StepQueue {
   ) {}
 
   add(step: Step): void {
-    this.#uncalled.push(step);
+    this.#uncalled = withStep(this.#uncalled, step);
   }
 
   noteNewRecords(): void {
     for (const step of this.#recording) this.add(step);
-    this.#recording.length = 0;
+    this.#recording = NONE;
   }
 
   /** After `take`: those that are left to another run, or wait for one. */
-  resting(): Step[] {
-    return this.#uncalled.filter((it) => this.pending.has(it));
+  resting(): readonly Step[] {
+    return this.#uncalled.length === 0 ? NONE : this.#uncalled.filter((it) => this.pending.has(it));
   }
 
   /** It throws the error of a step that this run has given up. */
-  take(): Step[] {
-    if (this.#uncalled.length === 0) return [];
+  take(): readonly Step[] {
+    if (this.#uncalled.length === 0) return NONE;
     const { dispatch } = this;
-    const uncalled = this.resting().filter((it) => !it.position());
+    let uncalled = NONE;
+    for (const it of this.#uncalled) if (this.pending.has(it) && !it.position()) uncalled = withStep(uncalled, it);
     const failed = uncalled.find((it) => it.failure);
     if (failed) this.#throwUnlessDelayed(uncalled.find((it) => it.failure && it.inStep) ?? failed);
     // A late run leaves new steps to the next. Each run calls some, however long its replay took.
     const isEnding = !!failed || (dispatch?.hasCalledSteps && dispatch.isLate());
-    const due: Step[] = [];
-    this.#uncalled = [];
+    let due = NONE;
+    this.#uncalled = NONE;
     for (const step of uncalled) {
       const isLeft =
         isEnding && !step.inStep && !step.timer && !(step.limit && !failed) && !step.claims.own();
       if (step.failure || isLeft) this.add(step);
-      else if (step.prepare()) due.push(step);
-      else (step.timer || step.isSuspect || step.lacksPlace ? this.#uncalled : this.#recording).push(step);
+      else if (step.prepare()) due = withStep(due, step);
+      else if (step.timer || step.isSuspect || step.lacksPlace) this.add(step);
+      else this.#recording = withStep(this.#recording, step);
     }
     if (dispatch) dispatch.hasCalledSteps ||= due.length > 0;
     return due;

@@ -22,6 +22,11 @@ export function decode(data: Uint8Array): Content {
   return content;
 }
 
+/** Whether `decode` gives back this very value. */
+export function isScalar(value: unknown): boolean {
+  return typeof value === "string" || typeof value === "boolean" || typeof value === "number" || value == null;
+}
+
 /** Whether two decoded values are equal as JSON. A missing property is null. */
 export function same(first: unknown, second: unknown): boolean {
   if (!isObject(first) || !isObject(second)) {
@@ -104,7 +109,7 @@ function writeNumber(value: number): string {
 }
 
 /** Windows tools save text as UTF-16. JSON begins with an ASCII character, which shows the byte order. */
-function encodingOf([first, second]: Uint8Array): string {
+function encodingOf({ 0: first, 1: second }: Uint8Array): string {
   if ((first === 0xff && second === 0xfe) || second === 0) return "utf-16le";
   return (first === 0xfe && second === 0xff) || first === 0 ? "utf-16be" : "utf-8";
 }
