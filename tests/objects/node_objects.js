@@ -154,3 +154,12 @@ test("a follower goes on after the last page that it has handled", async () => {
     ["012", "234", 1],
   );
 });
+
+test("the undo of an operation in doubt gets its answer", async () => {
+  const [ids, answers] = [[], []];
+  const apply = async (key, op, { id }) => (ids.push(id) === 1 ? assert.fail("its answer is lost") : "taken");
+  const options = { attempts: 1, undo: (key, done) => answers.push(done.value) };
+  const flow = (context) => context.apply("add", { through: () => ({ apply }) }, "k", 5, options);
+  await assert.rejects(workflow.run(client, "undone apply", flow), /used up its attempts/);
+  assert.deepEqual([ids, answers], [[ids[0], ids[0]], ["taken"]]);
+});

@@ -18,6 +18,17 @@ class Crashing(metalog.State):
         raise SystemExit
 
 
+class LosingAnAnswer(metalog.State):
+    """Of its first call, which may or may not have counted."""
+
+    def apply(self, *arguments, **options):
+        if not self.losses:
+            return super().apply(*arguments, **options)
+        if self.losses.pop():
+            self.plain.apply(*arguments, **options)
+        raise TimeoutError
+
+
 class FromWorkflows(ObjectCase):
     def setUp(self):
         self.id = self._testMethodName
@@ -67,6 +78,26 @@ class FromWorkflows(ObjectCase):
 
         self.assertIn("whether it counted", asyncio.run(main()))
         self.assertEqual(self.state.get("k"), 0)
+
+    def test_the_undo_of_an_operation_in_doubt_gets_its_answer(self):
+        losing, answers = LosingAnAnswer(self.client, f"{self.id}/", add, initial=0), []
+        losing.plain = self.state
+
+        def flow(context, _):
+            return context.apply(
+                "add", losing, "k", 5, attempts=1, undo=lambda _, it: answers.append(it.value)
+            )
+
+        async def run_async(id):
+            async with metalog.AsyncClient(self.engines[1]["address"], timeout=PATIENCE_S) as client:
+                await workflow.run_async(client, id, flow, None)
+
+        for counted in True, False:
+            losing.losses = [counted]
+            self.assertRaises(workflow.TerminalError, workflow.run, self.client, f"{self.id} {counted}", flow)
+            losing.losses = [counted]
+            self.assertRaises(workflow.TerminalError, asyncio.run, run_async(f"{self.id} async {counted}"))
+        self.assertEqual(answers, [5, 10, 15, 20])
 
     def test_a_reducers_exception_is_never_recorded_as_the_outcome(self):
         self.assertRaisesRegex(TypeError, "must return its refusal", self.run_with, self.state, -1)

@@ -56,14 +56,14 @@ export class Queue<T = unknown> {
   }
 
   /** Adds a JSON value once for each `id`, to be delivered after `delayMs`. */
-  async put(body: T, options: CallOptions & { id?: string; delayMs?: number } = {}): Promise<Appended> {
+  async put(
+    body: T,
+    options: CallOptions & { id?: string; delayMs?: number } = {},
+  ): Promise<Pick<Appended, "duplicate">> {
     const { id = drawId(), delayMs = 0 } = options;
     const call = { ...options, id, body: jsonOf("the job", body) };
-    const { seq, duplicate } = (await this.#post("put", { delay: delayMs / 1000 }, call)) as {
-      seq: number;
-      duplicate: boolean;
-    };
-    return { seq: BigInt(seq), duplicate };
+    const { duplicate } = (await this.#post("put", { delay: delayMs / 1000 }, call)) as Appended;
+    return { duplicate };
   }
 
   /** Leases up to `max` jobs, by default one. If there is none, it waits up to `waitMs`. */

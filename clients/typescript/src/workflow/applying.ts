@@ -3,6 +3,7 @@ import { hasCode } from "../errors.js";
 import type { State } from "../state.js";
 import { TerminalError } from "./errors.js";
 import type { Recorder } from "./recorder.js";
+import type { Undo } from "./undos.js";
 
 /** The step's function. Its first claim precedes every use of the ID, so no trim can hide a repeat. */
 export function applying<S, Op, Answer>(
@@ -31,4 +32,14 @@ export function applying<S, Op, Answer>(
       throw new TypeError("a reducer must return its refusal as the answer, and not throw it", { cause });
     }
   };
+}
+
+/** An undo can't void an operation's ID. So an operation that is in doubt is finished first. */
+export function withAnswer<Answer>(
+  apply: (id: string) => Promise<Answer>,
+  undo?: Undo<Answer>,
+): Undo<Answer> | undefined {
+  if (typeof undo !== "function") return undo;
+  return async (key, done) =>
+    undo(key, done.hasValue ? done : { key: done.key, value: await apply(done.key), hasValue: true });
 }

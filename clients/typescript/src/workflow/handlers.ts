@@ -117,7 +117,11 @@ function receive(request: IncomingMessage): Promise<Buffer | Answer> {
       chunks.push(typeof chunk === "string" ? Buffer.from(chunk) : chunk);
       if ((size += chunk.length) > MAX_BODY_BYTES) finish();
     });
-    request.on("end", finish).on("error", fail).on("close", () => request.readableEnded || fail()).resume();
+    request
+      .on("end", finish)
+      .on("error", fail)
+      .on("close", () => request.readableEnded || fail())
+      .resume();
   });
 }
 

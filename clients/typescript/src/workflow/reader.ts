@@ -139,7 +139,8 @@ export class Reader {
     for (const record of page.records) {
       if (this.history.get("checkpoint")) return; // What follows is the next round's.
       const { seq, tag, time, data, also } = record;
-      if (seq > this.readUpto) this.add({ seq, tag, id: this.history.localId(record), time, data, also, fields: undefined });
+      if (seq > this.readUpto)
+        this.add({ seq, tag, id: this.history.localId(record), time, data, also, fields: undefined });
     }
     if (page.next > this.readUpto) this.readUpto = page.next;
   }

@@ -41,7 +41,8 @@ export class StepQueue {
     if (this.#uncalled.length === 0) return NONE;
     const { dispatch } = this;
     let uncalled = NONE;
-    for (const it of this.#uncalled) if (this.pending.has(it) && !it.position()) uncalled = withStep(uncalled, it);
+    for (const it of this.#uncalled)
+      if (this.pending.has(it) && !it.position()) uncalled = withStep(uncalled, it);
     const failed = uncalled.find((it) => it.failure);
     if (failed) this.#throwUnlessDelayed(uncalled.find((it) => it.failure && it.inStep) ?? failed);
     // A late run leaves new steps to the next. Each run calls some, however long its replay took.

@@ -24,7 +24,9 @@ export function decode(data: Uint8Array): Content {
 
 /** Whether `decode` gives back this very value. */
 export function isScalar(value: unknown): boolean {
-  return typeof value === "string" || typeof value === "boolean" || typeof value === "number" || value == null;
+  return (
+    typeof value === "string" || typeof value === "boolean" || typeof value === "number" || value == null
+  );
 }
 
 /** Whether two decoded values are equal as JSON. A missing property is null. */
@@ -80,7 +82,8 @@ function write(value: unknown, depth: number): string | undefined {
   }
   if (typeof value === "number") return writeNumber(value);
   if (typeof value === "bigint") {
-    if (Number.isSafeInteger(Number(value))) refuse("bigint below 2^53, which would come back as a number");
+    if (Number.isSafeInteger(Number(value)))
+      refuse("bigint below 2^53, which would come back as a number: convert it with Number or String");
     return Number.isFinite(Number(value)) ? String(value) : refuse("number past 1.8e308");
   }
   if (typeof value === "function" || typeof value === "symbol") refuse(typeof value);

@@ -1,18 +1,21 @@
 """`context.apply` is a step whose key is its operation's ID."""
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 from ..errors import Trimmed
 from ..state import State
 from ._errors import TerminalError
 from ._history import History
-from ._io import AsyncIo, Io
+from ._io import AsyncIo, Io, complete
+from ._steps import Done
 
 
-def applying(io: Io, history: History, name: str, state: State, key: str, op: Any) -> Callable[[str], Any]:
-    """The step's function. Its first claim precedes every use of the ID, so no trim can hide a repeat."""
+def applying(
+    io: Io, history: History, name: str, state: State, key: str, op: Any, options: dict[str, Any]
+) -> dict[str, Any]:
+    """The step's arguments. Its first claim precedes every use of the ID, so no trim can hide a repeat."""
 
     def call(id: str) -> Any:
         claims = history.claims_by_step.get(f"step/{name}")
@@ -31,7 +34,17 @@ def applying(io: Io, history: History, name: str, state: State, key: str, op: An
                 return await call(id)
             return await call(id)
 
-    return apply_async if isinstance(io, AsyncIo) else apply
+    fn = apply_async if isinstance(io, AsyncIo) else apply
+    if not callable(options.get("undo")):
+        return options | {"fn": fn}
+
+    async def undo(undo_key: str, done: Done) -> None:
+        """An undo can't void an operation's ID. So an operation that is in doubt is finished first."""
+        if not done.has_value:
+            done = Done(done.key, await io.resolve(fn(done.key)), True)
+        await io.resolve(options["undo"](undo_key, done))
+
+    return options | {"fn": fn, "undo": undo if fn is apply_async else lambda *given: complete(undo(*given))}
 
 
 @contextlib.contextmanager
