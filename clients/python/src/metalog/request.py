@@ -346,6 +346,8 @@ def checked_number(what: str, value: int) -> int:
 
 
 def _spelling(name: str, value: object) -> str:
+    if type(value) is int:
+        return str(value)
     text = str(value).lower() if isinstance(value, bool) else str(value)
     return quote_from_bytes(_name(f"`{name}`", text, MAX_DATA_BYTES))
 

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from ._entries import CALL_PREFIX, Claim, Entry
 from ._recorder import Recorder
 from ._timer import Timer, timer_fields
-from ._values import Content
+from ._values import Content, encode
 
 # A step that keeps failing must not keep growing its history. So this claim stays open, for all later runs.
 _SHARED_CLAIM = 8
@@ -28,10 +28,18 @@ class Claims:
         self._step = step
         self._attempts = attempts
         self._timer: Timer | None = None
+        self._step_key = ""
+
+    def step_key(self) -> str:
+        self._step_key = self._step_key or self._history.step_key(self._step)
+        return self._step_key
 
     def own(self) -> Claim | None:
         """This run's open one."""
-        return next((it for it in self._all() if it.run == self.run and self._is_open(it)), None)
+        for it in self._all():
+            if it.run == self.run and self._is_open(it):
+                return it
+        return None
 
     def were_made(self) -> bool:
         return any(it.run for it in self._all())
@@ -40,14 +48,22 @@ class Claims:
         return sum(it.seq < seq for it in self._all())
 
     def has_shared(self) -> bool:
-        return any(self._is_shared(it) and self._is_open(it) for it in self._all()[-1:])
+        claims = self._all()
+        return bool(claims) and self._is_shared(claims[-1]) and self._is_open(claims[-1])
 
-    def take(self, fields: Content) -> None:
+    def take(self, cancellable: bool | None, in_step: bool, is_stopping: bool) -> None:
         """Queues the next one."""
+        fields: Content = {"step": self._step, "run": self.run}
+        if cancellable is not None:
+            fields["cancellable"] = bool(cancellable)
+        if in_step:
+            fields["in_step"] = True
+        if is_stopping:
+            fields["stopping"] = True
         if self._attempts or self.has_undo:
             dispatch = self._recorder.dispatch
-            fields = fields | timer_fields(dispatch.timeout_ms if dispatch else _OWN_RUNS_TIMEOUT_MS)
-        self._put({"run": self.run} | fields)
+            fields |= timer_fields(dispatch.timeout_ms if dispatch else _OWN_RUNS_TIMEOUT_MS)
+        self._put(fields)
 
     async def close(self, error: Exception) -> None:
         if (own := self.own()) and not self._is_shared(own):
@@ -56,10 +72,11 @@ class Claims:
 
     def stop(self, has_called: bool) -> None:
         by_others = any(it.run != self.run for it in self._all()) or self._history.may_lack_claims()
-        self._put({"stop": True, "in_doubt": has_called or by_others})
+        self._put({"step": self._step, "stop": True, "in_doubt": has_called or by_others})
 
     def is_stopped(self) -> bool:
-        return any(not it.run for it in self._all()[-1:])
+        claims = self._all()
+        return bool(claims) and not claims[-1].run
 
     def is_in_doubt(self) -> bool:
         """Whether a cancelled step may have had its effect."""
@@ -78,6 +95,8 @@ class Claims:
 
     def are_suspect(self) -> bool:
         """Whether the function may be what kills its process, or a neighbour could take its last attempt."""
+        if not self._all():
+            return False
         count = 1 if self.attempts_left() == 1 else 2
         return sum(map(self._is_open, self._all()[-count:])) == count
 
@@ -119,5 +138,6 @@ class Claims:
         return not self._attempts and claim in self._all()[_SHARED_CLAIM - 1 :]
 
     def _put(self, fields: Content) -> None:
-        id = f"{CALL_PREFIX}{self._history.step_key(self._step)[:16]}/{len(self._all()) + 1}"
-        self._recorder.put(id, {"step": self._step} | fields | self._history.format_field())
+        fields |= self._history.format_field()
+        id = f"{CALL_PREFIX}{self.step_key()[:16]}/{len(self._all()) + 1}"
+        self._recorder.put_known(id, encode(fields), fields)

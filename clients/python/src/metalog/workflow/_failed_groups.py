@@ -50,6 +50,8 @@ class FailedGroups:
 
     def end_turn(self) -> list["Branch"]:
         """Gives the bodies whose cancel lapses."""
+        if not (self._failed or self._resumed or self.emptied):
+            return []
         resumed, self._resumed, self._failed = self._resumed, set(), None
         self.emptied.clear()
         return list(filter(self.forget, resumed))

@@ -12,6 +12,7 @@ from ..async_client import AsyncClient
 from ..client import Client
 from ..errors import Restored
 from ..request import Request
+from ._values import SCALARS
 
 T = TypeVar("T")
 AnyClient = TypeVar("AnyClient", bound=Configured)
@@ -80,7 +81,7 @@ class AsyncIo(_Io[AsyncClient]):
         await asyncio.sleep(seconds)
 
     async def resolve(self, value: Any) -> Any:
-        return await value if inspect.isawaitable(value) else value
+        return await value if is_awaitable(value) else value
 
     async def all(self, works: Iterable[Coroutine[Any, Any, Any]]) -> None:
         """Does them at once. None is still under way when it raises."""
@@ -90,6 +91,10 @@ class AsyncIo(_Io[AsyncClient]):
 
 
 Io = BlockingIo | AsyncIo
+
+
+def is_awaitable(value: object) -> bool:
+    return type(value) not in SCALARS and inspect.isawaitable(value)
 
 
 def complete(coroutine: Coroutine[Any, Any, T]) -> T:

@@ -21,14 +21,22 @@ class StepQueue:
         self._uncalled += self._recording
         self._recording = []
 
+    def has_uncalled(self) -> bool:
+        return bool(self._uncalled)
+
     def resting(self) -> list[Step]:
         """After `take`: those that are left to another run, or wait for one."""
         return [it for it in self._uncalled if it in self._pending]
 
     def take(self) -> list[Step]:
         """It raises the error of a step that this run has given up."""
-        uncalled, dispatch = [it for it in self.resting() if not it.position()], self._dispatch
-        if failed := [it for it in uncalled if it.failure]:
+        uncalled, failed, dispatch = [], [], self._dispatch
+        for it in self._uncalled:
+            if it in self._pending and not it.position():
+                uncalled.append(it)
+                if it.failure:
+                    failed.append(it)
+        if failed:
             self._raise_unless_delayed(max(failed, key=lambda it: it.in_step))
         # A late run leaves new steps to the next. Each run calls some, however long its replay took.
         is_ending = failed or (dispatch and dispatch.has_called_steps and dispatch.is_late())

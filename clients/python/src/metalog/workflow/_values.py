@@ -16,7 +16,7 @@ MAX_DEPTH = 500
 _NESTING = bytes.maketrans(b"[{]}", b"\x01\x01\xff\xff"), bytes(set(range(256)) - set(b'[{]}"'))
 _NUMBERS = bytes.maketrans(b"123456789E", b"000000000e"), b"+"
 _MANY_DIGITS = b"0" * 200
-_SCALARS = frozenset((str, int, float, bool, type(None)))
+SCALARS = frozenset((str, int, float, bool, type(None)))
 
 
 def encode(content: Content) -> bytes:
@@ -70,7 +70,7 @@ def _check(value: Any, depth: int) -> None:
     if depth > MAX_DEPTH:
         raise ValueError(f"a workflow's value contains itself, or is nested over {MAX_DEPTH} deep")
     for item in value:
-        if type(item) not in _SCALARS:
+        if type(item) not in SCALARS:
             _check(item, depth + 1)
 
 
