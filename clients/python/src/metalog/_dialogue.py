@@ -39,7 +39,7 @@ def run(client: Client | AsyncClient, dialogue: Dialogue[Any]) -> Any:
 
 def json_of(what: str, value: Any) -> bytes:
     """Raises TypeError or ValueError for a value that wouldn't come back equal. A tuple becomes a list."""
-    data = _ENCODER.encode(value).encode()
+    data = b"%d" % value if type(value) is int else _ENCODER.encode(value).encode()
     if len(data) > MAX_VALUE_BYTES:
         raise MetalogError("too_large", f"{what} has {len(data)} bytes; the limit is {MAX_VALUE_BYTES}")
     unchecked = [value] if b"{" in data else []

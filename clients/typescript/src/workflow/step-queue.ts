@@ -1,8 +1,12 @@
 // The pending steps whose functions aren't running, and which of them a run may call now.
+import { Start } from "./children.js";
 import type { Dispatch } from "./dispatch.js";
 import type { Operation } from "./operations.js";
+import { Queue } from "./queue.js";
 import { Step } from "./steps.js";
 
+/** Each takes memory while it is under way, and too many would outlast their timeouts in the client's queue. */
+const STARTS_AT_ONCE = 512;
 const NONE: Step[] = [];
 
 /** Most lists have one step, and a first `push` would reserve room for 17. */
@@ -16,6 +20,8 @@ export class StepQueue {
   #uncalled = NONE;
   /** They have queued a record, and go on when the history does. */
   #recording = NONE;
+  #dueStarts: Queue<Step> | undefined;
+  #starting: Set<Step> | undefined;
 
   constructor(
     private readonly pending: ReadonlyMap<Operation, unknown>,
@@ -23,6 +29,7 @@ export class StepQueue {
   ) {}
 
   add(step: Step): void {
+    this.#starting?.delete(step);
     this.#uncalled = withStep(this.#uncalled, step);
   }
 
@@ -38,11 +45,10 @@ export class StepQueue {
 
   /** It throws the error of a step that this run has given up. */
   take(): readonly Step[] {
-    if (this.#uncalled.length === 0) return NONE;
+    if (this.#uncalled.length === 0 && !this.#dueStarts?.first()) return NONE;
     const { dispatch } = this;
     let uncalled = NONE;
-    for (const it of this.#uncalled)
-      if (this.pending.has(it) && !it.position()) uncalled = withStep(uncalled, it);
+    for (const it of this.#uncalled) if (this.#isOpen(it)) uncalled = withStep(uncalled, it);
     const failed = uncalled.find((it) => it.failure);
     if (failed) this.#throwUnlessDelayed(uncalled.find((it) => it.failure && it.inStep) ?? failed);
     // A late run leaves new steps to the next. Each run calls some, however long its replay took.
@@ -53,12 +59,31 @@ export class StepQueue {
       const isLeft =
         isEnding && !step.inStep && !step.timer && !(step.limit && !failed) && !step.claims.own();
       if (step.failure || isLeft) this.add(step);
-      else if (step.prepare()) due = withStep(due, step);
-      else if (step.timer || step.isSuspect || step.lacksPlace) this.add(step);
-      else this.#recording = withStep(this.#recording, step);
+      else if (!step.prepare()) this.#putAside(step);
+      else if (step instanceof Start) (this.#dueStarts ??= new Queue()).push(step);
+      else due = withStep(due, step);
     }
+    if (this.#dueStarts?.first()) due = due.concat(this.#nextStarts(this.#dueStarts));
     if (dispatch) dispatch.hasCalledSteps ||= due.length > 0;
     return due;
+  }
+
+  #isOpen(step: Step): boolean {
+    return this.pending.has(step) && !step.position();
+  }
+
+  #putAside(step: Step): void {
+    if (step.timer || step.isSuspect || step.lacksPlace) this.add(step);
+    else this.#recording = withStep(this.#recording, step);
+  }
+
+  #nextStarts(due: Queue<Step>): Step[] {
+    const earlier = [...(this.#starting ?? NONE)].filter((it) => this.#isOpen(it));
+    const starts: Step[] = [];
+    for (let start; earlier.length + starts.length < STARTS_AT_ONCE && (start = due.first()); due.shift())
+      if (this.#isOpen(start)) starts.push(start);
+    this.#starting = new Set([...earlier, ...starts]);
+    return starts;
   }
 
   #throwUnlessDelayed(step: Step): void {

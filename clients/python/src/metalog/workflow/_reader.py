@@ -19,7 +19,8 @@ class Reader:
         self.history = History(tag)
         self._read_upto = 0
         self._last_read = 0
-        self._reading = asyncio.Lock()  # A blocking run never has to wait for it.
+        self._is_reading = False
+        self._read_ended: asyncio.Event | None = None  # A blocking run never has to wait for it.
         self._reads_begun = self._reads_done = 0
 
     async def open_if_kept(self) -> bool:
@@ -60,11 +61,21 @@ class Reader:
     async def catch_up(self) -> None:
         """Callers that come during a read share the next. Otherwise N of them would read N² records."""
         needed = self._reads_begun + 1
-        async with self._reading:
-            if self._reads_done < needed:
-                self._reads_begun += 1
-                await self._read_on()
-                self._reads_done = self._reads_begun
+        # A lock would wake them one by one, each in a round of the event loop.
+        while self._is_reading and self._reads_done < needed:
+            self._read_ended = self._read_ended or asyncio.Event()
+            await self._read_ended.wait()
+        if self._reads_done >= needed:
+            return
+        self._is_reading = True
+        try:
+            self._reads_begun += 1
+            await self._read_on()
+            self._reads_done = self._reads_begun
+        finally:
+            ended, self._read_ended, self._is_reading = self._read_ended, None, False
+            if ended:
+                ended.set()
 
     async def _read_on(self) -> None:
         """A tag that was trimmed and forgotten would seem to have nothing new, or only what came later. So

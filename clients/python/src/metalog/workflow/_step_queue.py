@@ -1,10 +1,15 @@
 """The pending steps whose functions aren't running, and which of them a run may call now."""
 
+from collections import deque
 from collections.abc import Collection
 
+from ._children import Start
 from ._dispatch import Dispatch
 from ._operations import Operation
 from ._steps import Step
+
+# Each takes memory while it is under way, and too many would outlast their timeouts in the client's queue.
+_STARTS_AT_ONCE = 512
 
 
 class StepQueue:
@@ -13,8 +18,11 @@ class StepQueue:
         self._dispatch = dispatch
         self._uncalled: list[Step] = []
         self._recording: list[Step] = []  # They have queued a record, and go on when the history does.
+        self._due_starts: deque[Step] = deque()
+        self._starting: set[Step] = set()
 
     def add(self, step: Step) -> None:
+        self._starting.discard(step)
         self._uncalled.append(step)
 
     def note_new_records(self) -> None:
@@ -47,13 +55,24 @@ class StepQueue:
             if step.failure or (is_ending and not goes_on):
                 self._uncalled.append(step)
             elif step.prepare():
-                due.append(step)
+                (self._due_starts if isinstance(step, Start) else due).append(step)
             else:
                 waits = step.timer or step.is_suspect or step.lacks_place
                 (self._uncalled if waits else self._recording).append(step)
+        if self._due_starts:
+            due += self._next_starts()
         if dispatch and due:
             dispatch.has_called_steps = True
         return due
+
+    def _next_starts(self) -> list[Step]:
+        self._starting = {it for it in self._starting if it in self._pending and not it.position()}
+        starts = []
+        while self._due_starts and len(self._starting) < _STARTS_AT_ONCE:
+            if (start := self._due_starts.popleft()) in self._pending and not start.position():
+                self._starting.add(start)
+                starts.append(start)
+        return starts
 
     def _raise_unless_delayed(self, step: Step) -> None:
         assert step.failure
