@@ -29,7 +29,7 @@ import type {
   Seq,
   TrimOptions,
 } from "./values.js";
-import { firstRecordOf, RELEASING_APPEND, tailOf } from "./wire.js";
+import { firstRecordOf, tailOf } from "./wire.js";
 
 const PURGE_PAUSE_MS = 200;
 
@@ -208,16 +208,16 @@ export class Client {
 
   #readPage(tag: string | undefined, options: ReadOptions, follows?: boolean): Promise<Page> {
     const paged = options.timeoutMs === undefined;
-    return this.#call(() => ({ ...request.page(tag, options, follows), paged }), options);
+    return this.#call(() => Object.assign(request.page(tag, options, follows), { paged }), options);
   }
 
   #append(make: () => request.Request<Appended>, options: BatchOptions): Promise<Appended> {
-    return options.release ? this.#appendAndRelease(make, options) : this.#call(make, options);
+    const needsTail = options.release && options.ifLast === undefined;
+    return needsTail ? this.#appendAndRelease(make, options) : this.#call(make, options);
   }
 
   async #appendAndRelease(make: () => request.Request<Appended>, options: BatchOptions): Promise<Appended> {
     const append = make();
-    if (append.type !== RELEASING_APPEND) return this.#call(() => append, options);
     const { upto, rest } = await this.#readTail(options);
     request.extendRelease(append, upto);
     return this.#call(() => append, rest);

@@ -52,6 +52,7 @@ export interface Request<T> {
 }
 
 const out = new Writer();
+const NO_TAGS: string[] = [];
 
 export function append(tag: string, data: Data, options: AppendOptions): Request<Appended> {
   const start = beginAppend(options.ifLast);
@@ -98,11 +99,14 @@ export function extendRelease({ type, body }: Request<unknown>, upto: bigint): b
   return true;
 }
 
+const dateBytes = new Uint8Array(8);
+const dateView = new DataView(dateBytes.buffer);
+
 /** What to send for an attempt at the append. It holds until the next call for the same request. */
 export function dated(append: Request<unknown>, since: bigint): Pick<Request<unknown>, "type" | "body"> {
   if (since === 0n) return ASK_DATE;
-  const { body } = append;
-  new DataView(body.buffer, body.byteOffset).setBigUint64(0, since, true);
+  dateView.setBigUint64(0, since, true);
+  append.body.set(dateBytes);
   return append;
 }
 
@@ -315,7 +319,7 @@ function optionalSeq(what: string, value: Seq | undefined): void {
   if (value !== undefined) out.u64(checkedWhole(what, value));
 }
 
-function record(tag: string, data: Data, { id = drawId(), also = [] }: RecordOptions): void {
+function record(tag: string, data: Data, { id = drawId(), also = NO_TAGS }: RecordOptions): void {
   if (typeof also === "string") throw invalid("`also` must be a list of tags, not one string");
   checkLimit("the record", also.length, MAX_ALSO_TAGS, "further tags");
   const payload = data instanceof Uint8Array ? data : utf8("the data", data);

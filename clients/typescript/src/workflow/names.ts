@@ -18,8 +18,9 @@ export class Names {
 
   /** A step's function uses its names again when it is retried. */
   isFree(id: string, caller: Step | undefined): boolean {
-    const [user, call] = this.#users.get(id) ?? [];
-    if (!user) return !this.#hasAnothersRecord(id, caller);
+    const use = this.#users.get(id);
+    if (!use) return !this.#hasAnothersRecord(id, caller);
+    const [user, call] = use;
     return caller !== undefined && user.within === caller.id && call !== caller.call;
   }
 
