@@ -46,6 +46,7 @@ Task<Done> Key::run() {
 
 // A round is for those who came before its read, so the state that they get is current for each of them.
 Task<Done> Key::serve_round() {
+  const Time began = now();
   Waiters waiters;
   for (auto next = waiters_.begin(); next != waiters_.end() && waiters.size() < kMaxTurnOperations; ++next)
     waiters.push_back(&*next);
@@ -61,7 +62,7 @@ Task<Done> Key::serve_round() {
   if (!give_turn(*key, waiters)) co_return Done();
   co_await await_commit(key->last);
   if (committer_) {
-    co_await append(*key, waiters);
+    co_await append(*key, waiters, began);
   } else if (!is_overtaken_) {
     split(*key, waiters);
   }
@@ -138,7 +139,7 @@ Task<Done> Key::watch_for_others(uint64_t last) {
   co_return Done();
 }
 
-Task<Done> Key::append(const KeyState& key, const Waiters& waiters) {
+Task<Done> Key::append(const KeyState& key, const Waiters& waiters, Time began) {
   const Commit commit = std::exchange(commit_, {});
   const CallPtr committer = std::exchange(committer_, nullptr);
   std::map<Bytes, const Operation*> applied;
@@ -151,7 +152,6 @@ Task<Done> Key::append(const KeyState& key, const Waiters& waiters) {
   if (committer->has_ended()) co_return Done();
 
   committer->in_doubt = true;
-  const Time began = now();
   const State state{commit.version, commit.states[0]};
   const Reply<uint64_t> written =
       co_await cell_.write(key.last, value_of(state), records_of(commit.operations));

@@ -49,7 +49,7 @@ class Key final : public Object {
   bool give_turn(const KeyState& key, const Waiters& waiters);
   Task<Done> await_commit(uint64_t last);
   Task<Done> watch_for_others(uint64_t last);
-  Task<Done> append(const KeyState& key, const Waiters& waiters);
+  Task<Done> append(const KeyState& key, const Waiters& waiters, Time began);
   void split(const KeyState& key, const Waiters& waiters);
   static void give_own_turn(const KeyState& key, const Waiter& waiter);
   void drop_ended();

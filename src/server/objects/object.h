@@ -34,10 +34,10 @@ class Object {
   }
 
   // The callers that one append has answered come back one by one. If the first got an append to itself, all
-  // the others would wait for that. So this waits for them, for about as long as the append took.
+  // the others would wait for that. So this waits for them, for about as long as their round took.
   Task<Done> gather(const auto& calls, size_t answered, Duration took) {
     const size_t expected = calls.size() + answered;
-    const Time until = now() + std::min<Duration>(took, 2ms);
+    const Time until = now() + std::min<Duration>(took, 5ms);
     while (calls.size() < expected && now() < until) co_await sleep_until(until);
     co_return Done();
   }
