@@ -245,6 +245,23 @@ TEST_F(Dispatched, AnotherDispatcherTakesOverFromOneThatDied) {
   EXPECT_EQ(std::ranges::count_if(calls, [](const auto& of) { return of.second.size() == 2; }), 40);
 }
 
+TEST_F(Dispatched, AnOverdueDispatchersTablesAreLoadedAheadAndLetGoIfItReturns) {
+  start_many("ship/", 40, {.signals = 1});
+  ASSERT_TRUE(await_waiting(40));
+  const auto loading = [&] { return dispatchers[1].metric("dispatcher_loading_partitions"); };
+  dispatchers[0].host().pause();
+  signal_many("ship/", 40);
+  ASSERT_TRUE(cluster.world().run_until([&] { return loading() == 2; }, 3s));
+  cluster.run_for(200ms);
+  EXPECT_EQ(loading(), 2);
+  EXPECT_LT(ended.size(), 40);
+  dispatchers[0].host().resume();
+  EXPECT_TRUE(await_ends(40));
+  EXPECT_TRUE(cluster.world().run_until([&] { return loading() == 0; }, 3s));
+  EXPECT_EQ(dispatchers[1].metric("dispatcher_partitions"), 2);
+  EXPECT_EQ(std::ranges::count_if(calls, [](const auto& of) { return of.second.size() == 2; }), 40);
+}
+
 TEST_F(Dispatched, ADispatcherThatStopsHandsOverAtOnce) {
   start_many("ship/", 40, {.signals = 1});
   ASSERT_TRUE(await_waiting(40));

@@ -55,31 +55,49 @@ void Dispatcher::ask_for_erasures() {
   });
 }
 
-void Dispatcher::take_seat() {
-  const std::optional<size_t> seat = roster_->seat();
-  const std::vector<std::string>& active = roster_->active();
-  const std::vector<size_t> owners =
-      seat ? assign_partitions(partitions_.size(), active) : std::vector<size_t>();
-  for (size_t shard = 0; shard < partitions_.size(); ++shard)
-    set_owned(shard, seat && owners[shard] == *seat && !layout_.note_tags[shard].empty());
-  if (!seat) return;
-  calls_.set_seats(active.size());
-  context_.report(Severity::kInfo, text("dispatching workflows, with ", std::ranges::count(owners, *seat),
-                                        " of the ", owners.size(), " partitions"));
+std::vector<bool> Dispatcher::share_among(const std::vector<std::string>& members) const {
+  std::vector<bool> share(partitions_.size());
+  if (std::ranges::count(members, context_.options.name) == 0 || leaving_ != Leaving::kNo) return share;
+  const std::vector<size_t> owners = assign_partitions(share.size(), members);
+  for (size_t shard = 0; shard < share.size(); ++shard)
+    share[shard] = members[owners[shard]] == context_.options.name && !layout_.note_tags[shard].empty();
+  return share;
 }
 
-void Dispatcher::set_owned(ShardId shard, bool owned) {
-  std::unique_ptr<Partition>& partition = partitions_[shard];
-  if (owned == (partition != nullptr)) return;
+// A large table takes a second to load, so that begins before its dispatcher is dropped.
+void Dispatcher::take_seat() {
+  const std::vector<bool> owned = share_among(roster_->active());
+  const std::vector<bool> expected = share_among(roster_->expected());
+  bool has_changed = false;
+  for (size_t shard = 0; shard < partitions_.size(); ++shard) {
+    std::unique_ptr<Partition>& partition = partitions_[shard];
+    const bool was_owned = partition && partition->is_owned();
+    has_changed |= owned[shard] != was_owned;
+    if (partition && !owned[shard] && (was_owned || !expected[shard])) {
+      calls_.forget(shard);
+      partition.reset();
+    }
+    if (!partition && (owned[shard] || expected[shard])) load(shard);
+    if (owned[shard]) partition->own();
+  }
+  if (!roster_->seat()) return;
+  calls_.set_seats(roster_->active().size());
+  if (!has_changed) return;
+  context_.report(Severity::kInfo,
+                  text("dispatching workflows, with ", std::count(owned.begin(), owned.end(), true),
+                       " of the ", owned.size(), " partitions"));
+}
+
+void Dispatcher::load(ShardId shard) {
   calls_.forget(shard);
   Partition::Listener& listener = *this;
-  partition = owned ? std::make_unique<Partition>(context_, census_, listener, layout_, shard) : nullptr;
+  partitions_[shard] = std::make_unique<Partition>(context_, census_, listener, layout_, shard);
 }
 
 void Dispatcher::on_left_behind(Partition& partition) {
   const ShardId shard = partition.shard();
-  set_owned(shard, false);
-  set_owned(shard, true);
+  load(shard);
+  partitions_[shard]->own();
 }
 
 Time Dispatcher::poll() {

@@ -30,7 +30,9 @@ class Dispatcher final : Partition::Listener {
   void ask_for_partitions();
   void ask_for_erasures();
   void take_seat();
-  void set_owned(ShardId shard, bool owned);
+  // By shard, whether it would be this dispatcher's if these had the seats.
+  std::vector<bool> share_among(const std::vector<std::string>& members) const;
+  void load(ShardId shard);
   size_t count(Phase phase) const;
   void describe(Beat& beat) const;
   void on_change(Partition& partition, Table::Handle handle, const client::Record& note) override {

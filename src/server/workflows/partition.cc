@@ -39,9 +39,14 @@ void Partition::hold() {
 void Partition::load() {
   reader_.load(lifetime_.guard([this](const Reply<bool>& loaded) {
     if (!loaded) return retry(loaded.error(), &Partition::load);
-    if (!reader_.is_whole()) take_census();
-    begin();
+    is_loaded_ = true;
+    if (is_owned_) begin();
   }));
+}
+
+// Its last dispatcher may have saved a newer table meanwhile.
+void Partition::own() {
+  if (!std::exchange(is_owned_, true) && is_loaded_) load();
 }
 
 // A census reads every held tag, which may take long, so the notes are served meanwhile. If one has ended a
@@ -73,6 +78,7 @@ void Partition::take_census() {
 }
 
 void Partition::begin() {
+  if (!reader_.is_whole()) take_census();
   ready_since_ = context_.now();
   context_.registry_needed = std::max(context_.registry_needed, position());
   erasures_ = saved_erasures_ = reader_.saved_erasures();

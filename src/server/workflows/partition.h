@@ -24,6 +24,9 @@ class Partition {
   Partition(Context& context, Census& census, Listener& listener, const wire::Partitions& layout,
             ShardId shard);
 
+  // Until this call it only loads its table, in case another dispatcher has died.
+  void own();
+  bool is_owned() const { return is_owned_; }
   ShardId shard() const { return shard_; }
   const std::string& note_tag() const { return reader_.note_tag(); }
   // Until then its table is of no use.
@@ -73,6 +76,8 @@ class Partition {
   uint64_t erasures_ = 0;
   uint64_t saved_erasures_ = 0;
   Time ready_since_ = kNever;
+  bool is_owned_ = false;
+  bool is_loaded_ = false;
   bool awaits_census_ = false;
   bool was_away_ = false;
   uint64_t reads_ = 0;

@@ -11,6 +11,8 @@ constexpr Duration kBeatPeriod = 500ms;
 // A member is dropped once another has had this many beats since its last. Counting beats needs no clock, so
 // an outage of the log drops nobody.
 constexpr size_t kMissedBeats = 5;
+// An idle member answers another's second beat.
+constexpr size_t kOverdueBeats = 3;
 constexpr Duration kSilence = 3 * kBeatPeriod;
 constexpr Duration kOutOfTouch = kMissedBeats * kBeatPeriod;
 constexpr client::Milliseconds kWait = 1s;
@@ -134,13 +136,24 @@ void Roster::on_page(const client::Page& page) {
   if (page.more) return;
   read_at_ = context_.now();
   const std::vector<std::string> active = first_members(seats_);
-  if (std::exchange(active_, active) != active) on_change_();
+  const std::vector<std::string> expected = punctual_members();
+  if (std::tie(active, expected) == std::tie(active_, expected_)) return;
+  std::tie(active_, expected_) = std::tie(active, expected);
+  on_change_();
 }
 
-std::vector<std::string> Roster::first_members(size_t count) const {
+std::vector<std::string> Roster::punctual_members() const {
+  uint64_t since = 0;
+  for (const auto& [name, member] : members_) {
+    if (member.beats.size() >= kOverdueBeats) since = std::max(since, *(member.beats.end() - kOverdueBeats));
+  }
+  return first_members(seats_, since);
+}
+
+std::vector<std::string> Roster::first_members(size_t count, uint64_t heard_since) const {
   std::vector<std::string> names;
   for (const auto& [name, member] : members_) {
-    if (names.size() < count) names.push_back(name);
+    if (names.size() < count && member.heard >= heard_since) names.push_back(name);
   }
   return names;
 }

@@ -68,6 +68,8 @@ class Roster {
 
   // Sorted by name.
   const std::vector<std::string>& active() const { return active_; }
+  // Those who will have the seats if the members that are overdue get dropped.
+  const std::vector<std::string>& expected() const { return expected_; }
   // Its place among those.
   std::optional<size_t> seat() const;
   // Whether the log has answered lately. If not, others may have taken over.
@@ -96,7 +98,8 @@ class Roster {
   void take(const client::Record& record, bool first);
   void update_members(const Beat& beat, uint64_t seq);
   void update_pools(const Beat& beat, uint64_t seq);
-  std::vector<std::string> first_members(size_t count) const;
+  std::vector<std::string> first_members(size_t count, uint64_t heard_since = 0) const;
+  std::vector<std::string> punctual_members() const;
   void keep_beating();
   Beat own_beat() const;
   void beat(std::function<void()> done, bool is_early = false);
@@ -113,6 +116,7 @@ class Roster {
   const std::function<void()> on_change_;
   std::map<std::string, Member> members_;
   std::vector<std::string> active_;
+  std::vector<std::string> expected_;
   uint64_t position_ = 0;
   uint64_t erasures_ = 0;
   Time read_at_{};
