@@ -245,6 +245,17 @@ TEST_F(Dispatched, AnotherDispatcherTakesOverFromOneThatDied) {
   EXPECT_EQ(std::ranges::count_if(calls, [](const auto& of) { return of.second.size() == 2; }), 40);
 }
 
+TEST_F(Dispatched, AnIdleClusterTakesOverInTimeWheneverOneDies) {
+  for (int round = 0; round < 8; ++round) {
+    start_many(text("ship/", round, '/'), 20, {.signals = 1});
+    cluster.run_for(5s + round * 130ms);
+    dispatchers[0].crash();
+    signal_many(text("ship/", round, '/'), 20);
+    ASSERT_TRUE(await_ends(ended.size() + 20, 2800ms)) << round;
+    dispatchers[0].boot();
+  }
+}
+
 TEST_F(Dispatched, AnOverdueDispatchersTablesAreLoadedAheadAndLetGoIfItReturns) {
   start_many("ship/", 40, {.signals = 1});
   ASSERT_TRUE(await_waiting(40));

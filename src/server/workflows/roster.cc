@@ -15,7 +15,9 @@ constexpr size_t kMissedBeats = 5;
 constexpr size_t kOverdueBeats = 3;
 constexpr Duration kSilence = 3 * kBeatPeriod;
 constexpr Duration kOutOfTouch = kMissedBeats * kBeatPeriod;
-constexpr client::Milliseconds kWait = 1s;
+// While all are idle, these two come on top of the missed beats.
+constexpr client::Milliseconds kWait = 500ms;
+constexpr Duration kIdlePeriod = 100ms;
 constexpr Duration kCheckPeriod = 4 * kBeatPeriod;
 // Hundreds of engines may stand by, and they are needed only if all active ones have died.
 constexpr size_t kStandbysLooks = 4;
@@ -135,6 +137,10 @@ void Roster::on_page(const client::Page& page) {
   stands_by ? context_.after(kStandbysPause, [this] { follow(); }) : follow();
   if (page.more) return;
   read_at_ = context_.now();
+  if (read_at_ >= look_at_ && !leaving_ && !has_work()) {
+    look_at_ = read_at_ + kWait / 2;
+    notes_.look(seat() ? SIZE_MAX : kStandbysLooks, position_);
+  }
   const std::vector<std::string> active = first_members(seats_);
   const std::vector<std::string> expected = punctual_members();
   if (std::tie(active, expected) == std::tie(active_, expected_)) return;
@@ -207,17 +213,16 @@ void Roster::update_members(const Beat& beat, uint64_t seq) {
 
 void Roster::keep_beating() {
   if (leaving_) return;
-  const auto again = [this] { context_.after(kBeatPeriod, [this] { keep_beating(); }); };
+  const auto again = [this](Duration pause) { context_.after(pause, [this] { keep_beating(); }); };
   // Two beats could overtake each other, and the older claim would then stand.
   is_beat_due_ = beats_under_way_ > 0;
   if (is_beat_due_) return;
   const bool works = has_work();
   if (!works) calm_at_ = context_.now();
   if (seat() ? works || has_news() : active_.size() < seats_ || context_.now() > calm_at_ + kSilence)
-    return beat(again);
-  if (!works) notes_.look(seat() ? SIZE_MAX : kStandbysLooks, position_);
+    return beat([again] { again(kBeatPeriod); });
   if (seat()) check_own_beat();
-  again();
+  again(kIdlePeriod);
 }
 
 Time Roster::hurry() {

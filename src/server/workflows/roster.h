@@ -121,6 +121,7 @@ class Roster {
   uint64_t erasures_ = 0;
   Time read_at_{};
   Time calm_at_{};  // When an active one was last heard, or had no need to be.
+  Time look_at_{};
   Time check_at_{};
   Time hurry_at_{};
   bool has_new_pools_ = false;  // Here or elsewhere, since its last beat.
