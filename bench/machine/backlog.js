@@ -1,4 +1,5 @@
 // backlog.py's function, and its load: `backlog.js serve PORT PROCESSES`, `backlog.js start FIRST END DUE_MS`.
+// `plant` is as `start`, but suspends each workflow itself, which is many times as fast as calling it.
 import cluster from "node:cluster";
 import { createServer } from "node:http";
 
@@ -16,14 +17,26 @@ function serve(port, processes) {
   else createServer(workflow.nodeHandler(new Client(), functions)).listen({ port, host: "127.0.0.1" });
 }
 
-async function start(next, end, due) {
+function plantOne(client, id, due) {
+  const records = {
+    input: { value: due, workflow_format: 5 },
+    "workflow/start": {},
+    "workflow/suspend/0": { until: due },
+  };
+  const entries = Object.entries(records).map(([id, content]) => ({ id, data: JSON.stringify(content) }));
+  return client.appendBatch(id, entries, { hold: true });
+}
+
+async function fill(begin, next, end, due) {
   const client = new Client({ timeoutMs: 120_000 });
   const loop = async () => {
-    while (next < end) await workflow.start(client, `job/sleep/${String(next++).padStart(35, "0")}`, due);
+    while (next < end) await begin(client, `job/sleep/${String(next++).padStart(35, "0")}`, due);
   };
   await Promise.all(Array.from({ length: STARTS_AT_ONCE }, loop));
   await client.close();
 }
 
 const [role, ...words] = process.argv.slice(2);
-await { serve, start }[role](...words.map(Number));
+await { serve, start: fill.bind(null, workflow.start), plant: fill.bind(null, plantOne) }[role](
+  ...words.map(Number),
+);

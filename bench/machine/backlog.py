@@ -47,13 +47,11 @@ class Trial:
     def count(self, state: str) -> float:
         return self.cluster.metrics("engine")[f"dispatcher_{state}_workflows"]
 
-    def fill(self, due_s: float) -> None:
+    def fill(self, how: str, due_s: float) -> None:
         total, parts = self.options.workflows, max(self.options.processes // 4, 1)
         with ExitStack() as stack:
             ends = itertools.pairwise(total * part // parts for part in range(parts + 1))
-            starters = [
-                stack.enter_context(running(*PROGRAM, "start", *it, int(due_s * 1000))) for it in ends
-            ]
+            starters = [stack.enter_context(running(*PROGRAM, how, *it, int(due_s * 1000))) for it in ends]
             assert all(it.wait() == 0 for it in starters)
         wait_until(lambda: self.count("waiting") == total)
         resident = sum(resident_bytes(it["pid"]) for it in nodes_of(self.cluster, "engine"))
@@ -76,7 +74,7 @@ class Trial:
         report("calm", [self.time_signal(self.waiting_probe()) for _ in range(PROBES)])
 
     def takeover(self) -> None:
-        self.fill(time.time() + A_YEAR_S)
+        self.fill("plant", time.time() + A_YEAR_S)
         self.report_calm()
         probes = [self.waiting_probe() for _ in range(PROBES)]
         os.kill(nodes_of(self.cluster, "engine")[-1]["pid"], signal.SIGKILL)
@@ -92,7 +90,7 @@ class Trial:
         self.cluster.run("up")
 
     def timers(self) -> None:
-        self.fill(due_s := time.time() + self.options.due_in)
+        self.fill("start", due_s := time.time() + self.options.due_in)
         self.restart_cold()
         self.report_calm()
         if time.time() > due_s:
