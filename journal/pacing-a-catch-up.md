@@ -62,7 +62,38 @@ Then one of four nodes was lost for good at 70% of the peak, with 500 MiB kept. 
 | bytes read for each byte sent | 1.5, 1.6 | 1.0, 1.0, 1.1 |
 | the fullest survivor's log over `retention.size` | 1.61, 1.54 | 1.72, 1.64, 1.93 |
 
-The aim was a half, and two of three runs missed it. The survivors' overshoot got no smaller, and I didn't find out why.
+The aim was a half, and two of three runs missed it. The survivors' overshoot got no smaller.
+
+## The best page sets the window
+Refills still made only about 100 MB/s, and I had blamed the CPU. But the refilling loop ran for just 2 s of 11. So the window's least size was raised in trial builds (measured, on three cores of a busy machine whose disk others share).
+
+| least window | on disk, MB/s | in memory |
+| --- | --- | --- |
+| 512 KiB, as it is | 89, 87 | 289 |
+| 4 MiB | 200, 171 | 302 |
+| 16 MiB | 178, 214 | 265 |
+
+The window shrank after each slow round, and a shared disk has slow rounds whatever the refill does. A larger least size is no cure, since 4 MiB are 200 ms of queue on a link of 20 MB/s.
+Now each page gives a rate: the bytes that were synced during its round, over that round. The window is the best rate of the last second, times the shortest round plus 4 ms. So its own bytes add about 4 ms of queue, and others' delays don't shrink it.
+
+| `bench/machine/refill.py --records 2500000`, by turns on that machine | before | by the best page |
+| --- | --- | --- |
+| at rest, MB/s | 77, 136, 42 | 142, 224, 203 |
+| at 30,000 steps/s, MB/s | 140, 83 | 193, 226 |
+| append p99 then, over the calm one | 0.9, 1.3 | 1.5, 1.3 |
+
+In memory the loop was running or waiting for a core 92% of the time, and used 1.7 s for each GB. So with a core of its own it would refill at 500 to 600 MB/s (extrapolated). Its profile is flat: copying takes 15%, and SHA-256 13%.
+The peers together spend 2.5 s on each GB, in reads of 14 KB.
+
+## Survivors free what has been copied
+A peer that had given its markers freed nothing until that rebuild ended, so it held the retention plus the whole rebuild's growth. Now it keeps only what has yet to be pulled.
+
+| measured as above, with 500 MiB kept, by turns | before | with both changes |
+| --- | --- | --- |
+| the fullest survivor's log over `retention.size` | 1.92, 2.12, 1.84 | 1.44, 1.48, 1.58 |
+| the rebuild's time over the time that the log is kept | 0.76, 0.96, 0.65 | 0.53, 0.58, 0.86 |
+
+The aim of a half is still missed there, but those three cores were saturated.
 
 ## What is left
 On 77 machines at 2.5M steps/s, a rebuild that began 10 s before the load's end took 15 s (measured, one run). At twice the log's growth, its 8 to 10 s of log couldn't have been copied much sooner than the load ended.

@@ -36,7 +36,7 @@ Only the last was built whole.
 If every copy of a shard's newest entries is away, which takes more than f failures, a loop that restarts without them writes for none of its shards. It can't prove that it never had them.
 Its other shards go on with their other replicas, and it still serves their reads and rebuilds. An operator can end the wait with the permit `may-cut-log`.
 
-The anchor's position stays, though safety no longer needs it. It raises the alert for damage, and a loop that knows which file it misses notices by itself when that is back.
+The anchor's position stays, though safety no longer needs it. It raises the alert for damage, and a loop that knows which file it misses notices by itself when that is back. A read-only loop watches its folder for the same reason.
 
 ## A peer's word must cover its blocks
 At first a peer told only its length. With two replicas, one bad bit in the first one's open segment and an unscrubbed one in a later record of the second then cost that record, in 20 of 20 runs (measured).

@@ -1,7 +1,10 @@
 """A fresh local cluster to measure."""
 
 import json
+import os
+import select
 import shlex
+import signal
 import subprocess
 import sys
 import tempfile
@@ -47,6 +50,17 @@ class Cluster:
 
     def metrics(self, role: str) -> dict[str, float]:
         return watching.metrics(self.urls(role))
+
+    def metrics_of(self, name: str) -> dict[str, float]:
+        return watching.metrics([f"http://{node['http']}" for node in self._nodes() if node["name"] == name])
+
+    def kill(self, name: str) -> None:
+        """Returns once the node has died."""
+        nodes = json.loads(self.run("status --json"))["nodes"]
+        process = os.pidfd_open(next(node["pid"] for node in nodes if node["name"] == name))
+        signal.pidfd_send_signal(process, signal.SIGKILL)
+        select.select([process], [], [])
+        os.close(process)
 
 
 @contextmanager

@@ -17,12 +17,14 @@ constexpr Duration kTolerableQueue = 4ms;
 constexpr uint64_t kTimesTheLogsGrowth = 4;
 // A longer queue means that the way can't carry as much, and a larger window would only lengthen it.
 constexpr Duration kLongestUsefulQueue = 40ms;
+constexpr Duration kPeriod = 500ms;
 constexpr Duration kForgottenAfter = 5s;
 
 }  // namespace
 
 size_t PullWindow::size_bytes() const {
-  return std::clamp(std::max(spare_bytes_, needed_bytes_), kLeastWindowBytes, kMostWindowBytes);
+  return std::clamp(std::max({spare_bytes_[0], spare_bytes_[1], needed_bytes_}), kLeastWindowBytes,
+                    kMostWindowBytes);
 }
 
 std::optional<uint32_t> PullWindow::take_page(ShardId shard, Time now) {
@@ -33,14 +35,15 @@ std::optional<uint32_t> PullWindow::take_page(ShardId shard, Time now) {
   const size_t share_bytes = size_bytes() / (waiting_.size() + asked_.size() + 1);
   const size_t page_bytes = std::clamp(share_bytes, kLeastPageBytes, kMostPageBytes);
   waiting_.pop_front();
-  asked_[shard] = {page_bytes, now, grown_bytes_};
+  asked_[shard] = {page_bytes, now, grown_bytes_, synced_bytes_};
   used_bytes_ += page_bytes;
   return page_bytes;
 }
 
 void PullWindow::on_written(ShardId shard, Address peer, size_t size_bytes, uint64_t position) {
   if (const auto page = asked_.find(shard); page != asked_.end() && size_bytes > 0) {
-    unsynced_.push_back({size_bytes, page->second.asked_at, page->second.grown_bytes, peer, position});
+    const Page& asked = page->second;
+    unsynced_.push_back({size_bytes, asked.asked_at, asked.grown_bytes, asked.synced_bytes, peer, position});
     used_bytes_ += size_bytes;
   }
   leave(shard);
@@ -55,24 +58,26 @@ void PullWindow::poll(uint64_t durable_position, Time now) {
   for (; !unsynced_.empty() && unsynced_.front().position <= durable_position; unsynced_.pop_front()) {
     if (now - std::exchange(synced_at_, now) > kForgottenAfter) {
       shortest_rounds_.clear();
-      spare_bytes_ = needed_bytes_ = 0;
+      spare_bytes_ = {};
+      needed_bytes_ = 0;
+    }
+    if (now - period_began_ > kPeriod) {
+      period_began_ = now;
+      spare_bytes_ = {0, spare_bytes_[0]};
     }
     on_synced(unsynced_.front(), std::max<Duration>(now - unsynced_.front().asked_at, 1us));
   }
 }
 
-// In each round, the size changes by a quarter.
+// A slow round may be due to others, and a smaller window would then help no one. So only the best counts.
 void PullWindow::on_synced(const Page& page, Duration round) {
-  const bool was_in_use = 2 * used_bytes_ >= spare_bytes_;
+  synced_bytes_ += page.size_bytes;
   used_bytes_ -= page.size_bytes;
   Duration& shortest = shortest_rounds_.try_emplace(page.peer, round).first->second;
   shortest = std::min(shortest, round);
-  spare_bytes_ = std::clamp(spare_bytes_, kLeastWindowBytes, kMostWindowBytes);
-  if (round > shortest + std::max(kTolerableQueue, shortest / 2)) {
-    spare_bytes_ -= std::min(spare_bytes_, page.size_bytes) / 4;
-  } else if (was_in_use) {
-    spare_bytes_ += page.size_bytes / 4;
-  }
+  const Duration tolerable = shortest + std::max(kTolerableQueue, shortest / 2);
+  const size_t spare_bytes = (synced_bytes_ - page.synced_bytes) * (tolerable / 1us) / (round / 1us);
+  spare_bytes_[0] = std::max(spare_bytes_[0], spare_bytes);
   const Duration useful = std::min(round, shortest + kLongestUsefulQueue);
   const size_t needed_bytes =
       kTimesTheLogsGrowth * (grown_bytes_ - page.grown_bytes) * (useful / 1us) / (round / 1us);

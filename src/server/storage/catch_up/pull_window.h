@@ -1,10 +1,11 @@
 // Paces all of a loop's replicas that catch up. A page counts from when it is asked for until it is synced
-// here, so the slowest of the peer's disk, both loops, the link and this disk sets the rate. The window grows
-// until pages queue somewhere on that way, since other work would wait in the same queue.
+// here, so the slowest of the peer's disk, both loops, the link and this disk sets the rate. Other work waits
+// behind the pages, so the window has only a few milliseconds' worth more than that way takes at its best.
 //
 // The replicas take turns, which keeps them in step, so that a peer reads each block once for all.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <optional>
@@ -34,7 +35,8 @@ class PullWindow {
   struct Page {
     size_t size_bytes = 0;
     Time asked_at;
-    uint64_t grown_bytes = 0;  // By then.
+    uint64_t grown_bytes = 0;  // These two are as of then.
+    uint64_t synced_bytes = 0;
     Address peer{};
     uint64_t position = 0;
   };
@@ -46,9 +48,11 @@ class PullWindow {
   std::map<ShardId, Page> asked_;
   std::deque<Page> unsynced_;
   size_t used_bytes_ = 0;
-  size_t spare_bytes_ = 0;   // The size at which no page queues for long.
+  std::array<size_t, 2> spare_bytes_{};  // The size that the best page allows, in this period and the last.
+  Time period_began_{};
   size_t needed_bytes_ = 0;  // The size at which the replicas gain on their logs.
   uint64_t grown_bytes_ = 0;
+  uint64_t synced_bytes_ = 0;
   std::map<Address, Duration> shortest_rounds_;
   Time synced_at_{};
 };
