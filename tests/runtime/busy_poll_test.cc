@@ -21,7 +21,7 @@ class BusyPolling : public testing::Test {
   // Returns whether the loop was awake when the answer came.
   bool await(Duration answer_after, Duration look) {
     const Time answered = now_ + answer_after;
-    for (; now_ < answered && poll_.allows(now_); now_ += look)
+    for (; now_ < answered && poll_.allows(now_); now_ += look, polled_ += look)
       poll_.on_polled(now_, now_ + look, now_ + look >= answered);
     if (now_ >= answered) return true;
     poll_.on_slept(std::exchange(now_, answered), answered, true);
@@ -31,18 +31,19 @@ class BusyPolling : public testing::Test {
   // The loop sleeps until a request comes, and then awaits its answer, again and again.
   Outcome run(Duration sleep, Duration answer_after, Duration look = 10us) {
     const Time began = now_;
-    const Duration polled_before = poll_.total();
+    polled_ = {};
     Outcome outcome;
     for (int round = 0; round < kRounds; ++round) {
       poll_.on_slept(now_, now_ + sleep, true);
       now_ += sleep;
       outcome.answers_polled_for += await(answer_after, look) ? 1 : 0;
     }
-    outcome.polled_share = 1.0 * (poll_.total() - polled_before) / (now_ - began);
+    outcome.polled_share = 1.0 * polled_ / (now_ - began);
     return outcome;
   }
 
   BusyPoll poll_;
+  Duration polled_{};
   Time now_ = Time() + 1h;
 };
 
@@ -90,6 +91,31 @@ TEST_F(BusyPolling, SleepAloneDoesNotRenewAWaitThatHasRunOut) {
   run(5ms, 400us);
   poll_.on_slept(now_, now_ + 1s, false);
   EXPECT_FALSE(poll_.allows(now_ + 1s));
+}
+
+// Returns in how many of its waits the loop stayed awake.
+int polled_waits(LoadedPoll& poll, Duration work, Duration wait) {
+  int polled = 0;
+  for (int round = 0; round < kRounds; ++round) {
+    poll.on_worked(work);
+    polled += poll.allows() ? 1 : 0;
+    poll.allows() ? poll.on_polled(wait) : poll.on_slept(wait);
+  }
+  return polled;
+}
+
+TEST(LoadedPolling, LastsWhileTheLoopWorksForAQuarterOfTheTime) {
+  LoadedPoll poll;
+  EXPECT_EQ(polled_waits(poll, 100us, 400us), 0);
+  EXPECT_GT(polled_waits(poll, 200us, 200us), kRounds * 9 / 10);
+  EXPECT_LT(polled_waits(poll, 50us, 400us), kRounds / 10);
+  EXPECT_EQ(polled_waits(poll, 5ms, 1s), 0);
+}
+
+TEST(LoadedPolling, LeavesACoreThatOthersWantUntilItIsFreeAgain) {
+  LoadedPoll poll;
+  EXPECT_LT(polled_waits(poll, 1ms, 2ms), kRounds / 20);
+  EXPECT_GT(polled_waits(poll, 1ms, 500us), kRounds * 9 / 10);
 }
 
 }  // namespace

@@ -18,7 +18,6 @@ class BusyPoll {
 
   // After each look.
   void on_polled(Time began, Time ended, bool heard) {
-    total_ += ended - began;
     credit_ -= ended - began;
     // A slow disk or a distant peer will be slow again. And on a core that others want, a loop that polls
     // waits for its next time slice, where one that sleeps is run at once.
@@ -38,8 +37,6 @@ class BusyPoll {
     if (heard) heard_at_ = ended;
   }
 
-  Duration total() const { return total_; }
-
  private:
   static constexpr Duration kLongestPoll = 1500us;
   static constexpr Duration kLongestLook = 400us;
@@ -52,8 +49,30 @@ class BusyPoll {
 
   Duration credit_{};
   Duration penalty_ = kLeastPenalty;
-  Duration total_{};
   Time heard_at_{};
+};
+
+// On a machine of its own a loaded loop has cores to spare, and each hop between machines waits for one to
+// wake. So a loop that has lately worked for a quarter of the time polls through the rest.
+class LoadedPoll {
+ public:
+  bool allows() const { return credit_ > 0s; }
+
+  void on_worked(Duration took) { add(kIdleForEachBusy * took); }
+  void on_slept(Duration took) { credit_ = std::max(credit_ - took, std::min(credit_, -kMostCredit)); }
+  // After each look. A long one has lost the core to other work, which a sleeper would have preempted.
+  void on_polled(Duration took) { add(took > kLongestLook ? -kPenaltyFactor * took : -took); }
+
+ private:
+  static constexpr int kIdleForEachBusy = 3;
+  static constexpr Duration kMostCredit = 20ms;
+  static constexpr Duration kLongestLook = 1ms;
+  static constexpr int kPenaltyFactor = 50;
+  static constexpr Duration kMostDebt = 500ms;
+
+  void add(Duration credit) { credit_ = std::clamp(credit_ + credit, -kMostDebt, kMostCredit); }
+
+  Duration credit_ = -kMostCredit;
 };
 
 }  // namespace metalog

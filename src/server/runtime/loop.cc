@@ -113,24 +113,29 @@ class Loop::Boot final : public Env {
   // So the events are then gathered again, after the clock is read.
   std::span<const epoll_event> wait(Time due) {
     now = monotonic_now();
-    std::span<const epoll_event> events;
-    if (awaits_answer || (loop_.disk_ && loop_.disk_->queue().is_syncing())) events = poll_briefly(due);
+    std::span<const epoll_event> events = poll_briefly(due);
     if (events.empty()) {
       events = space_.poller.wait(due);
       const Time began = std::exchange(now, monotonic_now());
       busy_poll_.on_slept(began, now, !events.empty());
+      loaded_poll_.on_slept(now - began);
     }
     return now - kOverslept > due ? space_.poller.wait(now) : events;
   }
 
   std::span<const epoll_event> poll_briefly(Time due) {
     std::span<const epoll_event> events;
-    while (events.empty() && now < due && busy_poll_.allows(now)) {
+    const bool awaits = awaits_answer || (loop_.disk_ && loop_.disk_->queue().is_syncing());
+    while (events.empty() && now < due) {
+      const bool is_loaded = loaded_poll_.allows() && !peers_.are_all_near();
+      if (!is_loaded && !(awaits && busy_poll_.allows(now))) break;
       // The kernel often wakes the awaited thread on this very core.
       std::this_thread::yield();
       events = space_.poller.wait(now);
       const Time began = std::exchange(now, monotonic_now());
-      busy_poll_.on_polled(began, now, !events.empty());
+      polling_ += now - began;
+      loaded_poll_.on_polled(now - began);
+      if (!is_loaded) busy_poll_.on_polled(began, now, !events.empty());
     }
     return events;
   }
@@ -223,6 +228,7 @@ class Loop::Boot final : public Env {
   void pause(Time due) {
     const Time ended = monotonic_now();
     busy_ += ended - now;
+    loaded_poll_.on_worked(ended - now);
     slow_turns_ += ended - now > kSlowTurn ? 1 : 0;
     queue_delay.end_turn(now, ended, !space_.input_left, due);
     const auto [until, ended_by] = frames.pause(now, peers_.are_all_near());
@@ -230,6 +236,7 @@ class Loop::Boot final : public Env {
     if (space_.input_left || space_.output_left || due <= now || until - ended < kShortestPause) return;
     ++pauses_;
     peers_.sleep_until(until, ended_by);
+    loaded_poll_.on_slept(monotonic_now() - ended);
   }
 
   Health health() const {
@@ -240,8 +247,7 @@ class Loop::Boot final : public Env {
     health.counter("loop_turns_total", "Turns of the event loop.", turns_);
     health.counter("loop_pauses_total", "Turns that waited for messages to gather.", pauses_);
     health.counter("loop_busy_seconds_total", "Time spent in turns.", busy_);
-    health.counter("loop_polling_seconds_total", "Time spent awake between turns, for a lone request's sake.",
-                   busy_poll_.total());
+    health.counter("loop_polling_seconds_total", "Time spent awake between turns.", polling_);
     health.counter("loop_slow_turns_total", "Turns that took over 3 ms.", slow_turns_);
     health.gauge("loop_queue_seconds", "How long it takes to get round to a message, or has been behind.",
                  queue_delay.get());
@@ -267,6 +273,7 @@ class Loop::Boot final : public Env {
   Peers peers_;
   Clients clients_;
   BusyPoll busy_poll_;
+  LoadedPoll loaded_poll_;
   Buffer to_self_;
   std::vector<std::promise<Health>> health_askers_;
   std::unique_ptr<Actor> actor_;
@@ -277,6 +284,7 @@ class Loop::Boot final : public Env {
   uint64_t pauses_ = 0;
   uint64_t slow_turns_ = 0;
   Duration busy_{};
+  Duration polling_{};
 };
 
 Loop::Loop(LoopOptions options, std::unique_ptr<RealDisk> disk, Dialer& dialer)
