@@ -12,6 +12,7 @@
 #include "server/engine/validate.h"
 #include "server/engine/watermarks.h"
 #include "server/ordering/note_tags.h"
+#include "server/routing/forward.h"
 
 namespace metalog::engine {
 namespace {
@@ -63,6 +64,10 @@ class Engine final : public Actor, Feed::Listener {
         return appends_.on_replies(message);
       case wire::Report::kType:
         if (role_of(from) == Role::kStorage) feed_.pass_up(message);
+        return;
+      case wire::Forward::kType:
+        if (const auto forward = message.as<wire::Forward>(); forward && forward->from == from)
+          pass_on(*forward);
         return;
       case wire::AvoidGateways::kType:
         if (auto avoid = message.as<wire::AvoidGateways>()) router_.on_avoid(from, std::move(*avoid));
@@ -141,6 +146,12 @@ class Engine final : public Actor, Feed::Listener {
   }
 
  private:
+  void pass_on(const wire::Forward& forward) {
+    if (forward.shard >= feed_.state().shard_count()) return;
+    if (const Address gateway = router_.entrance(forward.shard, false); gateway != Address())
+      env_.send(gateway, forward);
+  }
+
   void abandon_requests(Address client, const std::optional<Refusal>& refusal) {
     const auto abandon = [&](Pool pool, auto& requests) {
       while (const Token token = clients_.any_request_of(client, pool)) requests.abandon(token, refusal);

@@ -33,7 +33,8 @@ void Gateway::pass_reply(const wire::ShardAppendReply& reply) {
 }
 
 void Gateway::pass_forward(Address from, const wire::Forward& forward) {
-  if (role_of(from) == Role::kRelay && role_of(forward.to) == Role::kStorage) env_.send(forward.to, forward);
+  const bool is_racks = role_of(from) == Role::kRelay || role_of(from) == Role::kEngine;
+  if (is_racks && role_of(forward.to) == Role::kStorage) env_.send(forward.to, forward);
 }
 
 }  // namespace metalog::storage

@@ -283,8 +283,7 @@ class Storage final : public Actor, private Feed::Listener {
   void on_forward(Address from, const wire::Forward& forward) {
     if (forward.to != env_.self) return gateway_.pass_forward(from, forward);
     if (forward.incarnation != feed_.state().incarnations().current_in_short()) return;
-    if (role_of(from) == Role::kRelay || role_of(from) == Role::kStorage)
-      pass_to_replica(forward.from, {forward.type, forward.body});
+    if (role_of(from) != Role::kClient) pass_to_replica(forward.from, {forward.type, forward.body});
   }
 
   void on_bundle(Address from, const Message& message) {

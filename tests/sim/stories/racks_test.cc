@@ -1,6 +1,7 @@
 // In a large cluster without relays, each rack's engine has gateways and passes reports on.
 #include <set>
 
+#include "server/routing/forward.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -14,13 +15,15 @@ class Racks : public Story {
   Racks() : Story({.storage_nodes = 12, .shards = kShards, .engines = kRacks}) { cluster.run_for(3s); }
 
   // Each of the first racks appends to every shard, with a read beside each append.
-  void work(size_t racks, int rounds) {
+  void work(size_t racks, int rounds, bool has_links = false) {
+    AppendOptions options;
+    if (has_links) options.also = {cluster.tag_on(0, "depot")};
     std::vector<std::pair<size_t, Pending>> calls;
     for (int round = 0; round < rounds; ++round) {
       for (size_t rack = 0; rack < racks; ++rack) {
         for (ShardId id = 0; id < kShards; ++id) {
           const std::string home = cluster.tag_on(id);
-          calls.emplace_back(rack, engine(rack).start(append_of(home, text("id ", ++ids_))));
+          calls.emplace_back(rack, engine(rack).start(append_of(home, text("id ", ++ids_), options)));
           calls.emplace_back(rack, engine(rack).start(Read{.tag = home, .limit = 1, .backward = true}));
         }
         cluster.run_for(200us);
@@ -63,6 +66,23 @@ TEST_F(Racks, ReportsRideThroughEnginesAndNoAppendDependsOnThat) {
   work(kRacks, 20);
   network().remove_filter(filter);
   EXPECT_GT(passed, 0);
+}
+
+TEST_F(Racks, LinksRideThroughEnginesAndNoAppendDependsOnThat) {
+  for (const Treatment treatment : {Treatment::kDeliver, Treatment::kDrop}) {
+    size_t passed = 0;
+    const size_t filter =
+        network().add_filter([&](const Host& from, const Host& /*to*/, const Message& message) {
+          if (role_of(from.address()) != Role::kEngine || message.type != wire::Forward::kType)
+            return Treatment::kDeliver;
+          ++passed;
+          return treatment;
+        });
+    work(kRacks, 3, true);
+    network().remove_filter(filter);
+    EXPECT_GT(passed, 0);
+  }
+  EXPECT_EQ(engine(0).read(cluster.tag_on(0, "depot")).seqs().size(), kRacks * kShards * 2 * 3);
 }
 
 TEST_F(Racks, TheOthersGoOnWhileAnEngineAndAGatewayArePaused) {

@@ -5,6 +5,8 @@ namespace {
 
 // Beyond this, two more copies of the bytes cost more than a write, and hold up the relay's other requests.
 constexpr size_t kLargestRidingBytes = 16 * kKiB;
+// Racks' engines that ask less often than this leave packets to spare.
+constexpr Duration kLongestWaitForEngine = 2ms;
 // A slow answer counts in full for this long, and then for half as much each time that this passes.
 constexpr Duration kSlownessHalfLife = 1s;
 // A longer one has met a pause, which says nothing of the next.
@@ -20,16 +22,20 @@ void LinkRouter::note_asker(Address relay) {
 bool LinkRouter::may_ride(ShardId shard, size_t size_bytes) const {
   const Upstream& upstream = feed_.upstream();
   const State& state = feed_.state();
-  return upstream.in_large_cluster() && upstream.through_relay() && upstream.connected() &&
+  const bool has_relay = upstream.in_large_cluster() && upstream.through_relay() && upstream.connected();
+  return (has_relay || (role_of(asker_) == Role::kEngine && env_.now < asked_at_ + kLongestWaitForEngine)) &&
          size_bytes <= kLargestRidingBytes && shard < state.shard_count() &&
          !state.shard(shard).has_replica(env_.self);
 }
 
 Time LinkRouter::poll() {
   if (waiting_.empty()) return kNever;
-  const Address relay = asked_at_ == env_.now ? asker_ : feed_.upstream().current();
-  if (const Time ready = env_.frames.ready_at(relay); asked_at_ != env_.now && env_.now < ready) return ready;
-  if (role_of(relay) == Role::kRelay) env_.outbox.stream_to(relay).append(waiting_.view());
+  const bool is_asked = asked_at_ == env_.now;
+  const bool by_asker = is_asked || role_of(asker_) == Role::kEngine;
+  const Address carrier = by_asker ? asker_ : feed_.upstream().current();
+  const Time ready = by_asker ? asked_at_ + kLongestWaitForEngine : env_.frames.ready_at(carrier);
+  if (!is_asked && env_.now < ready) return ready;
+  if (by_asker || role_of(carrier) == Role::kRelay) env_.outbox.stream_to(carrier).append(waiting_.view());
   waiting_.clear();
   return kNever;
 }

@@ -1,5 +1,6 @@
 // Any shard may have links in any other. If their loops wrote to each other, each would have all the others
-// as peers, for a trickle of messages. So in a large cluster those messages go through a relay and a gateway.
+// as peers, for a trickle of messages. So in a large cluster those messages go through a relay, or a rack's
+// engine, and a gateway.
 #pragma once
 
 #include "common/wire/timestamp.h"
@@ -24,7 +25,7 @@ class LinkRouter {
     append_message(waiting_, wire::Forward{env_.self, to, shard, incarnation, T::kType, encoded(message)});
     return true;
   }
-  // This relay's requests are answered in this turn, so a frame leaves for it.
+  // This relay's or engine's requests are answered in this turn, so a frame leaves for it.
   void note_asker(Address relay);
   // Call it after the replicas' turn. The messages take the first frame that leaves for any relay.
   Time poll();
