@@ -45,6 +45,7 @@ with Disks() as c:
         return repaired() == before and c.metric(node, "log_bad_blocks") == 0 and c.healthy()
 
     given(until(at_rest, 60), "the repairs didn't end")
+    given(blocks(path)[0] != ZERO, "a round had passed the first block when the damage came")
     left = blocks(path).count(ZERO)
     verdict(
         left == 0,
