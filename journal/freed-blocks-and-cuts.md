@@ -36,3 +36,24 @@ Then the real changes, on a VM whose host was busier. A round in which it took t
 A node also can't know that it owns its cores: functions share the machine.
 
 A log that nobody trims still writes into files that grow. Preparing those would write every byte twice.
+
+## Another search, at 900,000 a second
+The aim was 1.2M steps a second within the limits. A throwaway took [another variant each second](rack-trials.md#settings-changed-within-a-run), with `up --cores 24` on a 32-core VM that ran nothing else.
+Each figure is the median of seven seconds' p99, in ms, for each of three runs (measured). On the disk those reached 880,000, 839,000 and 891,000 of the 900,000 offered.
+
+| | append | read |
+| --- | --- | --- |
+| the defaults | 18, 55, 19 | 4.8, 7.8, 4.5 |
+| **the defaults on a RAM disk** (two seconds each) | **4.9, 4.7, 4.5** | 3.5, 3.0, 2.9 |
+| a core for each loop, with the jobs kept off those | 17, 52, 17 | 3.3, 5.2, 3.2 |
+| jobs as `SCHED_IDLE` | 15, 38, 31 | 6.1, 7.6, 5.3 |
+| one write of cuts in flight on each sequencer | 12, 66, 14 | 4.8, 5.4, 3.9 |
+| cuts 0.3 ms apart, and not 0.8 | 19, 54, 19 | 4.7, 5.2, 4.0 |
+| a second write of the log from 32 KiB on, and not 128 | 24, 44, 13 | 5.4, 6.0, 4.1 |
+| from 4 MiB on | 14, 59, 13 | 4.7, 4.5, 4.1 |
+| loops that never sleep | 9, 42, 27 | 2.8, 3.2, 2.9 |
+| half the pause between turns | 19, 48, 19 | 3.5, 3.6, 3.4 |
+
+So the appends' tail is the disk's. From 4 to 14% of its syncs took over 5 ms, equally for the sequencers' 4 KiB and for the logs, and every variant had a second with a p99 above 40 ms.
+All three replicas share that disk, which takes about 1.1 GB/s here (calculated). Pins again helped only the reads, and one write of cuts won twice and lost once. Nothing was changed.
+The floor wasn't run beside these, so it isn't known whether this VM's disk allowed more. At 100,000 a second this build writes as many bytes as 0.3.0, and makes as many syncs of small files.
