@@ -84,6 +84,7 @@ class Scenario {
       rig_.world.run_for(random_.between(0us, 2ms));
       for (int i = 0; i < 3; ++i) check_tag(random_shard(), random_tag());
       if (random_.chance(0.03)) check_markers(random_shard());
+      if (random_.chance(0.02)) check_scan(random_shard());
       if (!rig_.host.up() || rig_.host.boots() != boots_) recover();
     }
     finish();
@@ -368,6 +369,30 @@ class Scenario {
       if (tag == kWholeShard) continue;
       ASSERT_EQ(effective_marker(listed[tag], history, trims), true_marker(history, trims));
     }
+  }
+
+  void check_scan(ShardId shard) {
+    ShardModel& model = model_.shards[shard];
+    const SeqNum from = model_.trims.before + random_.below(50);
+    const SeqNum before = from + random_.below(1000);
+    std::map<TagKey, SeqNum> expected;
+    for (const auto& [tag, history] : model.tags) {
+      const std::vector<Posting> newest = select(history, {from - 1, before - 1, 1, true});
+      if (tag != kWholeShard && !newest.empty()) expected[tag] = newest.front().seq;
+    }
+    TagPage page;
+    for (std::optional<TagKey> cursor = TagKey{}; cursor;) {
+      if (!answered([&] { return rig_.index->scan(shard, from, before, cursor, page); })) return;
+      for (size_t i = 0; i < page.tags.size(); ++i, expected.erase(expected.begin())) {
+        const auto [tag, seq] = page.tags[i];
+        ASSERT_TRUE(!expected.empty() && expected.begin()->first == tag && expected.begin()->second == seq);
+        const std::span<const Posting> postings = page.postings_of(i);
+        if (postings.empty()) continue;
+        ASSERT_EQ(std::vector(postings.begin(), postings.end()),
+                  select(model.tags[tag], {.after = from - 1, .limit = SIZE_MAX}));
+      }
+    }
+    ASSERT_TRUE(expected.empty());
   }
 
   // Once the faults are over, a checkpoint gets through, and nothing is left behind.

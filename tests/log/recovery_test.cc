@@ -227,6 +227,24 @@ TEST(LogDamage, TheScrubFindsABadBlockAndTheRepairIsDurable) {
   for (const Written& batch : rig.written) EXPECT_EQ(rig.read(batch), Lookup::kReady);
 }
 
+TEST(LogDamage, ABulkCopyLeavesOutABadBlockAndLittleElse) {
+  Rig rig(1, {.segment_bytes = 256 * kKiB, .recent_bytes = 32 * kKiB, .scrub_bytes_per_second = 0});
+  rig.fill(3000, 700);
+  flip(rig, rig.written[500]);
+  std::vector<std::string> entries(rig.written.size(), std::string(700, '\0'));
+  std::vector<Log::Copy> copies(entries.size());
+  std::vector<Log::Copy*> wanted;
+  for (size_t i = 0; i < copies.size(); i += 5)
+    wanted.push_back(&(copies[i] = {rig.written[i].location(), entries[i].data()}));
+  bool has_ended = false;
+  ASSERT_TRUE(rig.log->start_copying(wanted, [&] { has_ended = true; }));
+  ASSERT_TRUE(rig.world.run_until([&] { return has_ended; }));
+  EXPECT_FALSE(copies[500].is_done);
+  EXPECT_GT(std::ranges::count_if(copies, &Log::Copy::is_done), wanted.size() / 2);
+  for (size_t i = 0; i < copies.size(); ++i)
+    EXPECT_TRUE(!copies[i].is_done || entries[i] == rig.written[i].entries);
+}
+
 TEST(LogDamage, OneShardsRepairDoesNotWaitForAnothersPeers) {
   Rig rig;
   rig.fill(600, 200, {0, 1});

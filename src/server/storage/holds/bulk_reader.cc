@@ -1,56 +1,62 @@
 #include "server/storage/holds/bulk_reader.h"
 
 #include <algorithm>
-
-#include "common/base/check.h"
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 namespace metalog::storage {
 namespace {
 
-// Fetches that need the disk wait behind a wave, and a turn copies all of it.
+// Fetches that need the disk wait behind a wave of loads, and a turn copies all of it.
 constexpr uint64_t kWaveBytes = 512 * kKiB;
+constexpr uint64_t kJobBytes = 4 * kMiB;
 // An entry that lies far from the last one costs a block.
 constexpr uint64_t kBlockBytes = 4 * kKiB;
 
 }  // namespace
 
-BulkReader::Request::Request(std::vector<Location> locations) : locations_(std::move(locations)) {
-  std::ranges::sort(locations_, {}, &Location::position);
+BulkReader::Request::Request(std::span<const Location> locations) {
   size_t size_bytes = 0;
-  for (const Location& location : locations_) size_bytes += location.size_bytes;
-  places_.reserve(locations_.size());
-  bytes_.reserve(size_bytes);
-}
-
-std::optional<Bytes> BulkReader::Request::find(Location location) const {
-  CHECK(done());
-  const auto found = std::ranges::lower_bound(locations_, location.position, {}, &Location::position);
-  if (found == locations_.end() || found->position != location.position) return std::nullopt;
-  const size_t place = places_[found - locations_.begin()];
-  if (place == kDamaged) return std::nullopt;
-  return Bytes(bytes_).substr(place, found->size_bytes);
+  for (const Location& location : locations) size_bytes += location.size_bytes;
+  content_->bytes = std::make_unique_for_overwrite<char[]>(size_bytes);
+  std::vector<Log::Copy>& copies = content_->copies;
+  copies.reserve(locations.size());
+  entries_.reserve(locations.size());
+  for (char* to = content_->bytes.get(); const Location& location : locations) {
+    copies.push_back({location, to});
+    entries_.emplace_back(to, location.size_bytes);
+    to += location.size_bytes;
+  }
+  boost::sort::pdqsort_branchless(copies.begin(), copies.end(), [](const Log::Copy& a, const Log::Copy& b) {
+    return a.location.position < b.location.position;
+  });
 }
 
 bool BulkReader::Request::take_loaded(Log& log) {
-  while (places_.size() < started_) {
+  for (; taken_ < started_; ++taken_) {
+    const Log::Copy& copy = content_->copies[taken_];
+    if (copy.is_done) continue;
     Bytes entry;
-    const Lookup lookup = log.read(locations_[places_.size()], entry);
+    const Lookup lookup = log.read(copy.location, entry);
     if (lookup == Lookup::kWait) return false;
-    places_.push_back(lookup == Lookup::kReady ? bytes_.size() : kDamaged);
-    if (lookup == Lookup::kReady) bytes_ += entry;
+    if (lookup == Lookup::kReady) {
+      entry.copy(copy.to, entry.size());
+    } else {
+      const auto lies_before = [&](Bytes other) { return other.data() < copy.to; };
+      std::ranges::partition_point(entries_, lies_before)->remove_suffix(copy.location.size_bytes);
+    }
   }
   return true;
 }
 
-std::shared_ptr<const BulkReader::Request> BulkReader::start(std::vector<Location> locations) {
-  auto request = std::make_shared<Request>(std::move(locations));
+std::shared_ptr<const BulkReader::Request> BulkReader::start(std::span<const Location> locations) {
+  auto request = std::make_shared<Request>(locations);
   requests_.push_back(request);
   return request;
 }
 
 bool BulkReader::poll() {
-  if (awaited_loads_ == log_.loads_finished()) return false;
-  std::vector<std::shared_ptr<Request>> live;
+  if (has_job_ || awaited_loads_ == log_.loads_finished()) return false;
+  Requests live;
   std::erase_if(requests_, [&](const std::weak_ptr<Request>& tracked) {
     const std::shared_ptr<Request> request = tracked.lock();
     if (!request || request->done()) return true;
@@ -62,30 +68,49 @@ bool BulkReader::poll() {
     for (const auto& request : live) all &= request->take_loaded(log_);
     return all;
   };
+  const auto awaits_job = [](const auto& request) { return request->taken_ == request->offered_; };
   bool is_idle = take_loaded();
   if (is_idle) {
-    start_wave(live);
+    for (const Log::Copy* copy : take_lowest(live, false)) {
+      log_.prefetch(copy->location);
+      log_.start_loading(copy->location);
+    }
     is_idle = take_loaded();
   }
+  if (std::ranges::all_of(live, awaits_job)) start_job(live);
   awaited_loads_ = is_idle ? std::nullopt : std::optional(log_.loads_finished());
-  return is_idle || std::ranges::any_of(live, &Request::done);
+  return (is_idle && !has_job_) || std::ranges::any_of(live, &Request::done);
+}
+
+void BulkReader::start_job(const Requests& requests) {
+  std::vector<std::shared_ptr<Request::Content>> in_use;
+  for (const auto& request : requests) in_use.push_back(request->content_);
+  has_job_ = log_.start_copying(take_lowest(requests, true), [this, in_use] { has_job_ = false; });
 }
 
 // The lowest positions go first, so a request that comes late catches up, and then shares the others' blocks.
-void BulkReader::start_wave(const std::vector<std::shared_ptr<Request>>& requests) {
-  const auto next_position = [](const std::shared_ptr<Request>& request) {
-    return request->started_ < request->locations_.size() ? request->locations_[request->started_].position
-                                                          : UINT64_MAX;
+std::vector<Log::Copy*> BulkReader::take_lowest(const Requests& requests, bool is_for_job) {
+  const auto next = is_for_job ? &Request::offered_ : &Request::started_;
+  const auto next_position = [&](Request& request) {
+    const std::vector<Log::Copy>& copies = request.content_->copies;
+    const size_t end = is_for_job ? copies.size() : request.offered_;
+    size_t& at = request.*next;
+    while (at < end && copies[at].is_done) ++at;
+    return at < end ? copies[at].location.position : UINT64_MAX;
   };
-  for (uint64_t size_bytes = 0, last_position = 0; size_bytes < kWaveBytes;) {
-    const auto lowest = std::ranges::min_element(requests, {}, next_position);
-    if (lowest == requests.end() || next_position(*lowest) == UINT64_MAX) return;
-    const Location location = (*lowest)->locations_[(*lowest)->started_++];
-    log_.prefetch(location);
-    log_.start_loading(location);
+  std::vector<uint64_t> positions;
+  for (const auto& request : requests) positions.push_back(next_position(*request));
+  std::vector<Log::Copy*> taken;
+  for (uint64_t size_bytes = 0, last_position = 0; size_bytes < (is_for_job ? kJobBytes : kWaveBytes);) {
+    const auto lowest = std::ranges::min_element(positions);
+    if (lowest == positions.end() || *lowest == UINT64_MAX) break;
+    Request& request = *requests[lowest - positions.begin()];
+    const Location location = taken.emplace_back(&request.content_->copies[(request.*next)++])->location;
+    *lowest = next_position(request);
     const uint64_t distance = location.position - std::exchange(last_position, location.position);
     size_bytes += std::max<uint64_t>(location.size_bytes, std::min(distance, kBlockBytes));
   }
+  return taken;
 }
 
 }  // namespace metalog::storage

@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "server/storage/log/log.h"
@@ -16,36 +15,46 @@ class BulkReader {
   // Dropping it cancels it. Its entries must stay in the log until then.
   class Request {
    public:
-    explicit Request(std::vector<Location> locations);
+    explicit Request(std::span<const Location> locations);
 
-    bool done() const { return places_.size() == locations_.size(); }
-    // Nothing for an entry that was damaged, or wasn't asked for.
-    std::optional<Bytes> find(Location location) const;
+    bool done() const { return taken_ == content_->copies.size(); }
+    // The nth that was asked for. Empty if it was damaged.
+    Bytes entry(size_t index) const { return entries_[index]; }
 
    private:
     friend class BulkReader;
-    static constexpr size_t kDamaged = SIZE_MAX;
+
+    // A job may outlive the request.
+    struct Content {
+      std::unique_ptr<char[]> bytes;  // In the order in which they were asked for, and will be used.
+      std::vector<Log::Copy> copies;  // By rising position.
+    };
 
     // False if some are still loading.
     bool take_loaded(Log& log);
 
-    std::vector<Location> locations_;  // Rising.
-    size_t started_ = 0;               // So many of them are loading or read.
-    std::vector<size_t> places_;       // In `bytes_`, for those that are read.
-    std::string bytes_;
+    const std::shared_ptr<Content> content_ = std::make_shared<Content>();
+    std::vector<Bytes> entries_;
+    size_t offered_ = 0;  // So many of the copies have been offered to a job,
+    size_t started_ = 0;  // so many are at least loading,
+    size_t taken_ = 0;    // and so many have ended.
   };
 
   explicit BulkReader(Log& log) : log_(log) {}
 
-  std::shared_ptr<const Request> start(std::vector<Location> locations);
-  // True if it needs another turn at once, or has finished a request. Otherwise it waits for a load.
+  std::shared_ptr<const Request> start(std::span<const Location> locations);
+  // True if it needs another turn at once, or has finished a request. Otherwise it waits for the disk.
   bool poll();
 
  private:
-  void start_wave(const std::vector<std::shared_ptr<Request>>& requests);
+  using Requests = std::vector<std::shared_ptr<Request>>;
+
+  static std::vector<Log::Copy*> take_lowest(const Requests& requests, bool is_for_job);
+  void start_job(const Requests& requests);
 
   Log& log_;
   std::vector<std::weak_ptr<Request>> requests_;
+  bool has_job_ = false;
   std::optional<uint64_t> awaited_loads_;
 };
 

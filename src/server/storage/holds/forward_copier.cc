@@ -217,7 +217,6 @@ void ForwardCopier::begin_pass(Kind kind, Pass::Goal goal) {
 }
 
 void ForwardCopier::end_pass() {
-  (next_file_ ? *next_file_ : file()).set_live_bytes(pass_->live_bytes());
   switch (kind_) {
     case Kind::kForward: {
       holds_.end_copying_forward(pass_->goal().before, length_);

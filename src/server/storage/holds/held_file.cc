@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxUnwrittenBytes = 2 * kMiB;
 constexpr uint64_t kPageBytes = 256 * kKiB;
 constexpr uint64_t kMaxChunkBytes = 2 * kMiB;
+constexpr size_t kFilterBitsPerTag = 16;
 constexpr size_t kSizeBytes = sizeof(uint32_t);
 
 struct CopyHeader {
@@ -18,7 +19,6 @@ struct CopyHeader {
   uint32_t id_hash = 0;
 };
 
-// A posting has room for one number, so a hold's fields stand under the sequence numbers 1, 2, 3...
 using Fields = std::array<uint64_t, sizeof(StoredHold) / sizeof(uint64_t)>;
 
 // Earlier formats lack the last of them.
@@ -29,18 +29,43 @@ struct OldHold {
 constexpr size_t kFieldsOfFormat2 = 8;
 constexpr size_t kFieldsOfFormat3 = 9;
 
-StoredHold hold_of(std::span<const Posting> postings) {
-  CHECK(postings.size() >= kFieldsOfFormat2);  // One turn adds them all, so a checkpoint has all or none.
+StoredHold hold_of_fields(std::span<const uint64_t> known) {
   Fields fields{};
-  std::ranges::transform(postings, fields.begin(), &Posting::time_ms);
+  std::ranges::copy(known, fields.begin());
   auto hold = std::bit_cast<StoredHold>(fields);
-  if (postings.size() == kFieldsOfFormat2) hold.began_by = hold.newest;
-  if (postings.size() <= kFieldsOfFormat3) hold.ended_at = {};
+  if (known.size() == kFieldsOfFormat2) hold.began_by = hold.newest;
+  if (known.size() <= kFieldsOfFormat3) hold.ended_at = {};
   return hold;
 }
 
-Fields fields_of(const StoredHold& hold) { return std::bit_cast<Fields>(hold); }
-auto fields_of(const auto& old) { return old.fields; }
+StoredHold hold_in(const StoredHold& hold) { return hold; }
+StoredHold hold_in(const auto& old) { return hold_of_fields(old.fields); }
+
+// A posting has room for one field, as its time. A hold's first field stands under the sequence number 1.
+// Some others are XORed with the one that they usually equal, and then field n stands under this number plus
+// n, unless it is zero. The formats 2 and 3 put every field as it is under 1, 2, 3...
+constexpr uint64_t kSparseFields = 16;
+
+// It undoes itself.
+StoredHold xored(StoredHold hold) {
+  hold.forgotten_before.value ^= hold.floor.value;
+  hold.copied_from.value ^= hold.floor.value;
+  hold.began_by.value ^= hold.newest.value;
+  return hold;
+}
+
+// One turn adds a chunk's postings, so a checkpoint has all or none. Those of older chunks may be left over.
+StoredHold hold_of(std::span<const Posting> postings) {
+  Fields fields{};
+  size_t dense_fields = 0;
+  for (const Posting& posting : postings) {
+    if (posting.location.position != postings.front().location.position) continue;
+    const bool is_sparse = posting.seq.value > kSparseFields;
+    fields.at(is_sparse ? posting.seq.value - kSparseFields : dense_fields++) = posting.time_ms;
+  }
+  return dense_fields > 1 ? hold_of_fields({fields.data(), dense_fields})
+                          : xored(std::bit_cast<StoredHold>(fields));
+}
 
 // On disk a u32 size of the whole chunk comes first, and a u64 checksum last.
 struct Chunk {
@@ -49,12 +74,13 @@ struct Chunk {
   Bytes content;
 };
 
-bool take_chunk(Bytes& in, uint64_t position, Chunk& chunk) {
+// Without a position, its checksum is taken on trust.
+bool take_chunk(Bytes& in, std::optional<uint64_t> position, Chunk& chunk) {
   if (in.size() < kSizeBytes) return false;
   const size_t size_bytes = load<uint32_t>(in.data());
   if (size_bytes > in.size() || size_bytes < kSizeBytes + sizeof(uint64_t)) return false;
   const Bytes checked = in.substr(0, size_bytes - sizeof(uint64_t));
-  if (load<uint64_t>(checked.end()) != hash64(checked, position)) return false;
+  if (position && load<uint64_t>(checked.end()) != hash64(checked, *position)) return false;
   in.remove_prefix(size_bytes);
   Bytes body = checked.substr(kSizeBytes);
   return take(body, chunk) && body.empty();
@@ -115,29 +141,36 @@ void HeldFile::set_begin(uint64_t position) {
   info_->begin_bytes = position;
 }
 
-Lookup HeldFile::find_hold(const TagKey& tag, StoredHold& hold, Location& chunk) {
+void HeldFile::set_tags(std::span<const uint64_t> hashes) {
+  tags_ = tag_index::Filter(hashes, (hashes.size() + 1) * kFilterBitsPerTag);
+}
+
+Lookup HeldFile::find_hold(const TagKey& tag, StoredHold& hold, Location& chunk,
+                           std::span<const Posting> scanned) {
   hold = {};
   chunk = {};
-  if (empty()) return Lookup::kReady;
-  const Lookup lookup = index_.find(roster_, tag, {.limit = std::tuple_size_v<Fields>}, scratch_);
-  if (lookup != Lookup::kReady || scratch_.empty()) return lookup;
-  hold = hold_of(scratch_);
-  chunk = scratch_.front().location;
-  return lookup;
+  if (scanned.empty()) {
+    if (!may_have(tag)) return Lookup::kReady;
+    const Lookup lookup = index_.find(roster_, tag, {.limit = SIZE_MAX}, scratch_);
+    if (lookup != Lookup::kReady || scratch_.empty()) return lookup;
+    scanned = scratch_;
+  }
+  hold = hold_of(scanned);
+  chunk = scanned.front().location;
+  return Lookup::kReady;
 }
 
 Lookup HeldFile::find_copies(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found) {
-  return index_.find(copies_, tag, range, found);
+  found.clear();
+  return may_have(tag) ? index_.find(copies_, tag, range, found) : Lookup::kReady;
 }
 
 Lookup HeldFile::find_id(const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) {
+  found.clear();
+  if (!may_have(tag)) return Lookup::kReady;
   const Lookup lookup = index_.find_id(copies_, tag, id_hash, found);
   std::erase_if(found, [&](const Posting& copy) { return position_of(copy.location) < begin(); });
   return lookup;
-}
-
-Lookup HeldFile::tags(std::optional<TagKey>& cursor, std::vector<Marker>& found) {
-  return index_.markers(roster_, SeqNum(2), cursor, found);
 }
 
 Lookup HeldFile::note(Lookup lookup) {
@@ -226,16 +259,20 @@ bool HeldFile::congested() const { return unwritten_.size() > kMaxUnwrittenBytes
 void HeldFile::index_chunks(Bytes chunks) {
   for (Chunk chunk; !chunks.empty();) {
     const size_t before = chunks.size();
-    CHECK(take_chunk(chunks, info_->size_bytes, chunk));
+    CHECK(take_chunk(chunks, std::nullopt, chunk));
     const Location location{kCopyBit + info_->size_bytes, static_cast<uint32_t>(before - chunks.size())};
     info_->size_bytes += location.size_bytes;
+    tags_.add(hash_of(chunk.tag));
     const auto add = [&]<class Header>(const Header& header) {
       if constexpr (std::is_same_v<Header, CopyHeader>) {
         index_.add(copies_, chunk.tag, {header.seq, header.time_ms, location, header.id_hash});
       } else {
-        SeqNum field;
-        for (const uint64_t value : fields_of(header))
-          index_.add(roster_, chunk.tag, {++field, value, location});
+        const auto fields = std::bit_cast<Fields>(xored(hold_in(header)));
+        index_.add(roster_, chunk.tag, {SeqNum(1), fields[0], location});
+        for (size_t n = 1; n < fields.size(); ++n) {
+          if (fields[n] != 0)
+            index_.add(roster_, chunk.tag, {SeqNum(kSparseFields + n), fields[n], location});
+        }
       }
     };
     std::visit(add, chunk.header);

@@ -5,6 +5,7 @@
 #include "server/storage/holds/held_disk.h"
 #include "server/storage/holds/hold.h"
 #include "server/storage/holds/spaces.h"
+#include "server/storage/index/filter.h"
 
 namespace metalog::storage {
 
@@ -53,16 +54,20 @@ class HeldFile {
   bool discard_front() { return disk_.discard_front(info_); }
 
   // `chunk` is where the tag's name is. Both are zero if the file doesn't have the tag.
-  Lookup find_hold(const TagKey& tag, StoredHold& hold, Location& chunk);
-  // These announce that `find_id` or `find_hold` will follow shortly.
-  void prefetch_id(const TagKey& tag, uint32_t id_hash) const {
-    if (!empty()) index_.prefetch(copies_, tag, id_hash);
-  }
-  void prefetch_hold(const TagKey& tag) const { index_.prefetch(roster_, tag, {.limit = UINT32_MAX}); }
+  // `scanned` are its postings, if `scan` has given them.
+  Lookup find_hold(const TagKey& tag, StoredHold& hold, Location& chunk,
+                   std::span<const Posting> scanned = {});
+  // Announces that a lookup of the tag will follow shortly.
+  void prefetch(const TagKey& tag) const { tags_.prefetch(hash_of(tag)); }
+  // Most tags aren't in the file. Once it has been told of all that are, their lookups stop at a filter.
+  static uint64_t hash_of(const TagKey& tag) { return tag_index::tag_hash(tag); }
+  void set_tags(std::span<const uint64_t> hashes);
   Lookup find_copies(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
   Lookup find_id(const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found);
-  // As Index::markers.
-  Lookup tags(std::optional<TagKey>& cursor, std::vector<Marker>& found);
+  // As Index::scan, of the holds.
+  Lookup scan(std::optional<TagKey>& cursor, TagPage& page) {
+    return index_.scan(roster_, {}, SeqNum(2), cursor, page);
+  }
   // A copy's entry, or a hold's name. The bytes stay until the turn ends.
   Lookup read(Location chunk, Bytes& content);
   // Some whole chunks from `position` on, which must be where one begins.
@@ -83,6 +88,7 @@ class HeldFile {
   Status poll(uint64_t spare_bytes, size_t least_bytes = 1);
 
  private:
+  bool may_have(const TagKey& tag) const { return !empty() && tags_.may_hold(hash_of(tag)); }
   Location add_chunk(const TagKey& tag, const auto& header, Bytes content);
   void take_number();
   void index_chunks(Bytes chunks);
@@ -95,6 +101,7 @@ class HeldFile {
   const ShardId roster_;
   const ShardId copies_;
   const std::shared_ptr<HeldFileState> info_;
+  tag_index::Filter tags_;
   std::string unwritten_;
   std::shared_ptr<const std::string> writing_;
   HeldDisk::Outcome outcome_;

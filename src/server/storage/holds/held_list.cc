@@ -63,12 +63,12 @@ class Lister {
 
 Lookup list_held(const Context& context, TagHistory& history, const wire::Fetch& fetch, Buffer& page,
                  wire::FetchReply& reply) {
-  std::optional<TagKey> cursor = fetch.tag;
-  std::vector<ListedTag> tags;
-  Lookup lookup = history.holds().tags(context.state().tail() + 1, cursor, tags);
+  ListedTags listed{fetch.tag};
+  Lookup lookup = history.holds().tags(context.state().tail() + 1, listed);
+  std::optional<TagKey> cursor = listed.cursor;
   Lister lister(history, fetch.id, fetch.upto);
   // It goes on after a lookup that must wait, so that the loads overlap.
-  for (const auto& [tag, is_stored] : tags) {
+  for (const auto& [tag, is_stored, stored, events] : listed.tags) {
     // The rest of a count gets a page of its own, so the engine's page stays bounded too.
     if (lister.is_full() || (fetch.after != SeqNum() && tag != fetch.tag)) {
       cursor = tag;

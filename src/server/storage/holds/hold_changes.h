@@ -1,6 +1,7 @@
 // The entries of a replica's log that change holds, from when they arrive until they settle.
 #pragma once
 
+#include <boost/container/devector.hpp>
 #include <deque>
 #include <span>
 
@@ -53,8 +54,8 @@ class HoldChanges {
   const Context& context_;
   const ShardId shard_;
   Holds& holds_;
-  std::deque<Change> with_records_;
-  std::deque<Change> commands_;
+  boost::container::devector<Change> with_records_;
+  boost::container::devector<Change> commands_;
   std::deque<TrimPoint>
       logged_points_;         // For records that were ordered too long ago for the metalog to tell.
   SeqNum logged_forgetting_;  // The log has all that reach no further.

@@ -152,12 +152,9 @@ Lookup HoldEvents::find_passed_end(const TagKey& tag, SeqNum from, Offset& lengt
   return lookup;
 }
 
-void HoldEvents::prefetch(const TagKey& tag, SeqNum from) const {
-  index_.prefetch(events_, tag, all_from(from));
-}
-
-Lookup HoldEvents::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<Marker>& found) const {
-  return index_.markers(events_, before, cursor, found);
+void HoldEvents::unpack(std::span<const Posting> scanned, std::vector<HoldEvent>& found) {
+  found.resize(scanned.size());
+  std::ranges::transform(scanned, found.begin(), unpack_event);
 }
 
 void HoldEvents::reclaim_events(SeqNum before) { index_.reclaim(events_, all_below(before)); }

@@ -77,10 +77,11 @@ class HoldEvents {
   Lookup find_crossed(const TagKey& tag, SeqNum hold, std::vector<Forgetting>& found) const;
   // The log's length just after the newest of those, or zero.
   Lookup find_passed_end(const TagKey& tag, SeqNum from, Offset& length) const;
-  // Announces that a tag's events will be looked for shortly.
-  void prefetch(const TagKey& tag, SeqNum from) const;
-  // As Index::markers, of the events.
-  Lookup tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<Marker>& found) const;
+  // As Index::scan, of the events.
+  Lookup scan(SeqNum from, SeqNum before, std::optional<TagKey>& cursor, TagPage& page) const {
+    return index_.scan(events_, from, before, cursor, page);
+  }
+  static void unpack(std::span<const Posting> scanned, std::vector<HoldEvent>& found);
 
   // These let the index drop what stands below the point. Samples and crossed forgettings go with commands.
   void reclaim_events(SeqNum before);

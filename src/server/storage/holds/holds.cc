@@ -86,10 +86,17 @@ Lookup Holds::find_commands(const TagKey& tag, SeqNum from) const {
   return Lookup::kReady;
 }
 
-Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold,
+Lookup Holds::add_events(const ListedTag& listed, SeqNum trimmed_before, Hold& hold,
                          std::vector<Forgetting>& crossed) const {
+  const TagKey& tag = listed.tag;
   Lookup lookup = find_commands(tag, copied_forward());
-  if (lookup == Lookup::kReady) lookup = find_changes(tag);
+  if (lookup != Lookup::kReady) return lookup;
+  // A command may be younger than the list, and follow a hold that it lacks.
+  if (!commands_.empty() || listed.events.empty()) {
+    lookup = find_changes(tag);
+  } else {
+    HoldEvents::unpack(listed.events, changes_);
+  }
   if (lookup != Lookup::kReady) return lookup;
   const std::vector<SeqNum>& ends = commands_.ends;
   auto end = ends.begin();
@@ -111,24 +118,33 @@ Lookup Holds::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold,
   return events_.find_crossed(tag, beginning->seq, crossed);
 }
 
-Lookup Holds::tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<ListedTag>& found) const {
-  found.clear();
-  std::vector<Marker> stored;
-  std::vector<Marker> events;
-  std::optional<TagKey> stored_end = cursor;
-  std::optional<TagKey> events_end = cursor;
-  const Lookup lookup = std::max(file_->tags(stored_end, stored), events_.tags(before, events_end, events));
-  if (lookup != Lookup::kReady) return lookup;
-  cursor = stored_end && events_end ? std::min(stored_end, events_end) : std::max(stored_end, events_end);
-  std::erase_if(events, [&](const Marker& event) { return event.seq < copied_forward(); });
-  for (const auto* page : {&stored, &events}) {
-    for (const Marker& marker : *page) {
-      if (!cursor || marker.tag < *cursor) found.push_back({marker.tag, page == &stored});
-    }
+Lookup Holds::tags(SeqNum before, ListedTags& list) const {
+  ListedTags::Scan& stored = list.stored;
+  ListedTags::Scan& events = list.events;
+  const auto needs_page = [](const ListedTags::Scan& scan) { return scan.is_used_up() && scan.cursor; };
+  list.tags.clear();
+  Lookup lookup = Lookup::kReady;
+  if (needs_page(stored)) {
+    stored.next = 0;
+    lookup = file_->scan(stored.cursor, stored.page);
   }
-  std::ranges::stable_sort(found, {}, &ListedTag::tag);
-  const auto same_tag = [](const ListedTag& a, const ListedTag& b) { return a.tag == b.tag; };
-  found.erase(std::unique(found.begin(), found.end(), same_tag), found.end());
+  if (needs_page(events)) {
+    events.next = 0;
+    lookup = std::max(lookup, events_.scan(copied_forward(), before, events.cursor, events.page));
+  }
+  if (lookup != Lookup::kReady) return lookup;
+  list.cursor = stored.cursor && events.cursor ? std::min(stored.cursor, events.cursor)
+                                               : std::max(stored.cursor, events.cursor);
+  while (!stored.is_used_up() || !events.is_used_up()) {
+    const bool is_stored =
+        events.is_used_up() || (!stored.is_used_up() && stored.next_tag() <= events.next_tag());
+    const TagKey& tag = (is_stored ? stored : events).next_tag();
+    if (list.cursor && tag >= *list.cursor) break;
+    ListedTag& listed = list.tags.emplace_back(ListedTag{tag, is_stored});
+    if (is_stored) listed.stored = stored.page.postings_of(stored.next++);
+    if (!events.is_used_up() && events.next_tag() == tag)
+      listed.events = events.page.postings_of(events.next++);
+  }
   return lookup;
 }
 

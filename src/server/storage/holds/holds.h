@@ -28,9 +28,30 @@ struct SavedHolds {
   HeldFileInfo file;
 };
 
+// Its postings spare a lookup, unless they are empty.
 struct ListedTag {
   TagKey tag;
   bool is_stored = false;  // The file has a hold for it, in use or not.
+  std::span<const Posting> stored;
+  std::span<const Posting> events;
+};
+
+// A page of a list, and what it takes to go on from there.
+struct ListedTags {
+  // One scan's pages may be far longer than the other's, so each is kept until it is used up.
+  struct Scan {
+    bool is_used_up() const { return next == page.tags.size(); }
+    const TagKey& next_tag() const { return page.tags[next].tag; }
+
+    std::optional<TagKey> cursor;
+    TagPage page;
+    size_t next = 0;
+  };
+
+  std::optional<TagKey> cursor = TagKey{};  // Where the next page begins. Nothing after the last.
+  std::vector<ListedTag> tags;
+  Scan stored{cursor};
+  Scan events{cursor};
 };
 
 class Holds {
@@ -59,13 +80,10 @@ class Holds {
 
   // Brings `hold`, which is what the file has, up to date, except for the forgettings that were ordered
   // while it was on its way. Those are put into `crossed`.
-  Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold,
+  Lookup add_events(const ListedTag& listed, SeqNum trimmed_before, Hold& hold,
                     std::vector<Forgetting>& crossed) const;
-  // Announces that `add_events` will follow shortly.
-  void prefetch_events(const TagKey& tag) const { events_.prefetch(tag, copied_forward()); }
-  // A page of the tags that the file has, or that have an event below `before`. Advances `cursor`, or resets
-  // it after the last page.
-  Lookup tags(SeqNum before, std::optional<TagKey>& cursor, std::vector<ListedTag>& found) const;
+  // Goes to the next page of the tags that the file has, or that have an event below `before`.
+  Lookup tags(SeqNum before, ListedTags& list) const;
 
   // `maybe` is false if the tag has surely had no command at or after this trim point.
   Lookup find_command_since(const TagKey& tag, SeqNum since, bool& maybe) const;

@@ -3,8 +3,6 @@
 namespace metalog::storage {
 namespace {
 
-constexpr size_t kMaxListedTags = 1 << 18;
-constexpr size_t kListedPagesPerTurn = 2;
 // The tags whose reads are in flight together.
 constexpr size_t kWindowTags = 32;
 constexpr size_t kPagePostings = 256;
@@ -14,7 +12,8 @@ constexpr size_t kMaxParkedBytes = 4 * kMiB;
 constexpr size_t kLoopGatheredBytes = 32 * kMiB;
 // Appends and fetches wait while a turn copies.
 constexpr size_t kLoopTurnBytes = 128 * kKiB;
-constexpr size_t kCostOfATagBytes = 512;
+constexpr size_t kCostOfAListedTagBytes = 64;
+constexpr size_t kCostOfAStoredTagBytes = 256;
 constexpr Duration kRetryDelay = 200ms;
 // Each write is synced, which costs as much as the bytes of a large one.
 constexpr size_t kLeastWriteBytes = 512 * kKiB;
@@ -28,6 +27,7 @@ Pass::Pass(Context& context, ReplicaLog& replica_log, Goal goal, HeldFile& outpu
       goal_(goal),
       output_(output),
       began_at_(context.env.now),
+      began_through_(replica_log.through()),
       loop_shards_(std::max<size_t>(context.log.shards().size(), 1)),
       history_(context, replica_log),
       borrower_(context, replica_log.shard()),
@@ -40,31 +40,22 @@ Pass::Pass(Context& context, ReplicaLog& replica_log, Goal goal, HeldFile& outpu
 
 Result<Pass::Stage> Pass::poll(uint64_t spare_bytes) {
   CHECK(stage_ != Stage::kDone && stage_ != Stage::kAbandoned);
-  if (stage_ == Stage::kListing) list();
   if (stage_ == Stage::kCopying) copy();
   const bool was_congested = output_.congested();
-  const bool adds_more = stage_ == Stage::kListing || stage_ == Stage::kCopying;
+  const bool adds_more = stage_ == Stage::kCopying;
   if (const Status status = output_.poll(spare_bytes, adds_more ? kLeastWriteBytes : 1); !status)
     return status.failure();
   if (was_congested && !output_.congested()) context_.wake_at(context_.env.now);
   if (adds_more || !output_.flushed()) return stage_;
   if (stage_ == Stage::kAbandoning) return stage_ = Stage::kAbandoned;
-  CHECK(!cursor_ && listed_.empty() && window_.empty() && parked_.empty() && gathered_.empty());
+  CHECK(!has_more_tags() && window_.empty() && parked_.empty() && gathered_.empty());
+  output_.set_live_bytes(live_bytes_);
+  output_.set_tags(stored_tags_);
   return stage_ = Stage::kDone;
 }
 
 void Pass::on_copy(const PulledCopy& copy) {
   if (borrower_.on_copy(copy)) awaited_loads_.reset();
-}
-
-void Pass::list() {
-  std::vector<ListedTag> page;
-  for (size_t pages = 0; cursor_ && listed_.size() < kMaxListedTags; ++pages) {
-    if (pages == kListedPagesPerTurn) return context_.wake_at(context_.env.now);
-    if (holds_.tags(goal_.before, cursor_, page) != Lookup::kReady) return;
-    listed_.insert(listed_.end(), page.begin(), page.end());
-  }
-  stage_ = Stage::kCopying;
 }
 
 void Pass::copy() {
@@ -75,16 +66,18 @@ void Pass::copy() {
   }
   turn_bytes_ = 0;
   bool goes_on = true;
+  context_.index.expect_key_order(true);
   while (goes_on && !turn_is_over() && fill_window()) goes_on = advance_window();
+  context_.index.expect_key_order(false);
   // The next pass may go by a later trim, which the peers have followed already.
   if (borrower_.has_timed_out()) stage_ = Stage::kAbandoning;
   if (window_.empty() && gathered_.empty()) {
     const bool was_gathering = std::exchange(records_, nullptr) != nullptr;
-    if (!parked_.empty() && (was_gathering || listed_.empty() || parked_bytes_ >= kMaxParkedBytes))
+    if (!parked_.empty() && (was_gathering || !has_more_tags() || parked_bytes_ >= kMaxParkedBytes))
       begin_gathering();
-    if (!records_ && listed_.empty()) stage_ = cursor_ ? Stage::kListing : Stage::kFlushing;
+    if (!records_ && !has_more_tags()) stage_ = Stage::kFlushing;
   }
-  goes_on |= turn_is_over();
+  goes_on = (goes_on && !awaits_list_) || turn_is_over();
   awaited_loads_ = goes_on ? std::nullopt : std::optional(context_.loads_finished());
   context_.wake_at(look_at_ = context_.env.now + (goes_on ? 0ms : kRetryDelay));
 }
@@ -103,55 +96,69 @@ bool Pass::fill_window() {
     window_.push_back(std::move(gathered_.front()));
   }
   if (records_ || parked_bytes_ >= kMaxParkedBytes) return !window_.empty();
-  for (; window_.size() < kWindowTags && !listed_.empty(); listed_.pop_front()) {
-    window_.push_back({listed_.front()});
-    holds_.prefetch_events(listed_.front().tag);
-    if (listed_.front().is_stored) holds_.file().prefetch_hold(listed_.front().tag);
+  // The tags in the window may still need the page that listed them.
+  const size_t earlier = window_.size();
+  while (window_.size() < kWindowTags && !turn_is_over() &&
+         (window_.empty() ? list() : next_listed_ < listed_.tags.size())) {
+    turn_bytes_ += kCostOfAListedTagBytes;
+    Work work{listed_.tags[next_listed_++]};
+    if (plan(work) != Lookup::kReady || work.is_stored || work.next->state() != HoldState::kUnheld)
+      window_.push_back(std::make_unique<Work>(std::move(work)));
   }
+  for (const auto& work : std::span(window_).subspan(earlier))
+    context_.index.prefetch(replica_log_.shard(), work->tag,
+                            {holds_.copied_forward() - 1, goal_.before, kPagePostings});
   return !window_.empty();
+}
+
+// False if no listed tag is ready.
+bool Pass::list() {
+  while (next_listed_ == listed_.tags.size()) {
+    if (!listed_.cursor || turn_is_over()) return false;
+    next_listed_ = 0;
+    awaits_list_ = holds_.tags(goal_.before, listed_) != Lookup::kReady;
+    if (awaits_list_) return false;
+    if (listed_.cursor) turn_bytes_ += kLoopTurnBytes;
+  }
+  return true;
 }
 
 // False if no tag has left it.
 bool Pass::advance_window() {
-  std::vector<Work> waiting;
-  for (Work& work : window_) {
-    if (advance(work) == Lookup::kReady) continue;
-    if (!work.needs_gathering()) {
-      waiting.push_back(std::move(work));
-      continue;
+  for (std::unique_ptr<Work>& work : window_) {
+    if (advance(*work) == Lookup::kReady) {
+      work.reset();
+    } else if (work->needs_gathering()) {
+      parked_bytes_ += work->memory_bytes();
+      const uint64_t position = std::exchange(work->gather_at, UINT64_MAX);
+      parked_.emplace_back(position, std::move(work));
     }
-    parked_bytes_ += work.memory_bytes();
-    parked_.emplace(std::exchange(work.gather_at, UINT64_MAX), std::move(work));
   }
-  const bool progressed = waiting.size() < window_.size();
-  window_.clear();
-  std::ranges::move(waiting, std::back_inserter(window_));
-  return progressed;
+  return std::erase(window_, nullptr) > 0;
 }
 
 // Tags that began at about one time have their records in one stretch of the log.
 void Pass::begin_gathering() {
   CHECK(!records_ && gathered_.empty() && !is_moving());
   const size_t most_bytes = kLoopGatheredBytes / loop_shards_;
+  std::ranges::stable_sort(parked_, std::greater(), [](const auto& parked) { return parked.first; });
   std::vector<Location> locations;
-  for (size_t size_bytes = 0; !parked_.empty() && size_bytes < most_bytes; parked_.erase(parked_.begin())) {
-    const Work& work = gathered_.emplace_back(std::move(parked_.begin()->second));
+  for (size_t size_bytes = 0; !parked_.empty() && size_bytes < most_bytes; parked_.pop_back()) {
+    Work& work = *gathered_.emplace_back(std::move(parked_.back().second));
     parked_bytes_ -= work.memory_bytes();
+    work.first_gathered = locations.size();
     for (const Posting& posting : work.page) {
-      if (!must_read(work, posting) || is_copy(posting.location)) continue;
+      if (!must_gather(work, posting)) continue;
       locations.push_back(posting.location);
       size_bytes += posting.location.size_bytes;
     }
   }
-  records_ = context_.bulk_reader.start(std::move(locations));
+  records_ = context_.bulk_reader.start(locations);
 }
 
 Lookup Pass::advance(Work& work) {
   if (turn_is_over()) return Lookup::kWait;
-  if (!work.next) {
-    if (const Lookup lookup = plan(work); lookup != Lookup::kReady) return lookup;
-    turn_bytes_ += kCostOfATagBytes;
-  }
+  if (const Lookup lookup = work.next ? Lookup::kReady : plan(work); lookup != Lookup::kReady) return lookup;
   const bool stays = work.next->state() != HoldState::kUnheld;
   while (stays && work.cursor < goal_.before) {
     if (turn_is_over()) return Lookup::kWait;
@@ -160,6 +167,8 @@ Lookup Pass::advance(Work& work) {
   if (const Lookup lookup = work.changed ? store_hold(work) : Lookup::kReady; lookup != Lookup::kReady)
     return lookup;
   borrower_.forget(work.tag);
+  stored_tags_.push_back(HeldFile::hash_of(work.tag));
+  turn_bytes_ += kCostOfAStoredTagBytes;
   if (!stays) return Lookup::kReady;
   note_staying(work.chunk);
   unchanged_tags_ += work.changed ? 0 : 1;
@@ -192,14 +201,15 @@ bool Pass::guards_marker(const Hold& hold) const {
 
 Lookup Pass::plan(Work& work) {
   StoredHold stored;
-  Lookup lookup = work.is_stored ? holds_.file().find_hold(work.tag, stored, work.chunk) : Lookup::kReady;
+  Lookup lookup =
+      work.is_stored ? holds_.file().find_hold(work.tag, stored, work.chunk, work.stored) : Lookup::kReady;
   Hold hold(stored);
   // A peer's file may be ahead of this log, whose part of the events would drop what the rest keeps.
   // A log that began at a peer's base has passed what is copied forward, though `through` may be zero yet.
   const bool is_reached = stored.newest < holds_.copied_forward() || stored.newest <= replica_log_.through();
   const bool judges = goal_.may_judge && is_reached;
-  if (lookup == Lookup::kReady && judges)
-    lookup = history_.add_events(work.tag, holds_.points().decided, hold);
+  if (stored.newest > began_through_) work.events = {};  // They may be from before the log had got there.
+  if (lookup == Lookup::kReady && judges) lookup = history_.add_events(work, holds_.points().decided, hold);
   if (lookup != Lookup::kReady) return lookup;
   // A link that is still open may show that the tag was not forgotten, and the file's word is final.
   if (hold.assumes_through() != SeqNum() && history_.coverage(work.tag).through < hold.assumes_through())
@@ -255,8 +265,8 @@ void Pass::note_staying(Location chunk) {
 Lookup Pass::find_page(Work& work) {
   std::vector<Posting>& page = work.page;
   const Lookup lookup =
-      history_.find_held(work.tag, {work.cursor - 1, goal_.before - 1, kPagePostings}, page);
-  if (lookup != Lookup::kReady) page.clear();
+      history_.find_held(work.tag, {work.cursor - 1, goal_.before - 1, kPagePostings}, found_);
+  if (lookup == Lookup::kReady) page = found_;
   work.loaded = 0;
   work.is_last_page = page.size() < kPagePostings;
   size_t count = 0;
@@ -277,10 +287,6 @@ Lookup Pass::find_page(Work& work) {
 
 Lookup Pass::read(const Work& work, const Posting& posting, Bytes& entry) {
   if (!must_read(work, posting)) return Lookup::kReady;
-  if (const auto gathered = records_ ? records_->find(posting.location) : std::nullopt) {
-    entry = *gathered;
-    return Lookup::kReady;
-  }
   const Lookup lookup = history_.read(posting.location, entry);
   if (lookup != Lookup::kDamaged) return lookup;
   if (work.keeps_data(posting)) return borrower_.get(work.tag, posting.seq, entry);
@@ -298,7 +304,10 @@ Lookup Pass::copy_page(Work& work) {
   }
   if (lookup != Lookup::kReady) return lookup;
   entries_.clear();
-  for (const Posting& posting : page) lookup = std::max(lookup, read(work, posting, entries_.emplace_back()));
+  for (size_t gathered = work.first_gathered; const Posting& posting : page) {
+    Bytes& entry = entries_.emplace_back(must_gather(work, posting) ? records_->entry(gathered++) : Bytes());
+    if (entry.empty()) lookup = std::max(lookup, read(work, posting, entry));
+  }
   if (lookup != Lookup::kReady) return lookup;
 
   for (size_t i = 0; i < page.size(); ++i) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "server/storage/holds/borrower.h"
 #include "server/storage/reads/tag_history.h"
@@ -22,7 +21,6 @@ class Pass {
   };
 
   enum class Stage : uint8_t {
-    kListing,  // The index is slow to list while it is added to, so the two take turns.
     kCopying,
     kFlushing,
     kDone,
@@ -39,10 +37,9 @@ class Pass {
   // Call it in every turn until it fails, or is done or abandoned. Its writes leave `spare_bytes` free.
   Result<Stage> poll(uint64_t spare_bytes);
 
-  // These are known once it is done. The first is the size of the chunks that are still needed.
-  uint64_t live_bytes() const { return live_bytes_; }
+  // These are known once it is done.
   uint64_t unchanged_tags() const { return unchanged_tags_; }
-  // After a move, none of those chunks lies below this, and one begins here or the file ends.
+  // After a move, no chunk that is still needed lies below this, and one begins here or the file ends.
   uint64_t first_live_position() const { return first_live_position_; }
 
  private:
@@ -67,6 +64,7 @@ class Pass {
     size_t loaded = 0;          // So many of them have been in memory.
     bool is_last_page = false;
     uint64_t gather_at = UINT64_MAX;  // The first one's position.
+    size_t first_gathered = 0;        // Its place among the records that were asked for.
     std::string name;                 // Once a record has shown it.
   };
 
@@ -80,13 +78,17 @@ class Pass {
     const bool needs_id = posting.id_hash != 0 && !HeldFile::has_only_id(posting.location);
     return must_copy(work, posting) && (work.keeps_data(posting) || needs_id);
   }
+  bool must_gather(const Work& work, const Posting& posting) const {
+    return must_read(work, posting) && !is_copy(posting.location);
+  }
   void note_staying(Location chunk);
 
-  void list();
+  bool has_more_tags() const { return listed_.cursor || next_listed_ < listed_.tags.size(); }
   void copy();
   bool turn_is_over() const;
   bool is_gathering();
   bool fill_window();
+  bool list();
   void begin_gathering();
   bool advance_window();
   Lookup advance(Work& work);
@@ -104,27 +106,31 @@ class Pass {
   const Goal goal_;
   HeldFile& output_;
   const Time began_at_;
+  const SeqNum began_through_;
   const size_t loop_shards_;  // A trim starts all their passes, so each gets a share of the loop's limits.
   TagHistory history_;
   Borrower borrower_;
-  Stage stage_ = Stage::kListing;
+  Stage stage_ = Stage::kCopying;
 
-  std::optional<TagKey> cursor_ = TagKey{};
   // A tag goes from `listed_` to `window_`. For each page of the log's records it then goes through
-  // `parked_`, which is in the log's order, and `gathered_` back to `window_`.
-  std::deque<ListedTag> listed_;
-  std::vector<Work> window_;
-  std::multimap<uint64_t, Work> parked_;
+  // `parked_` and `gathered_` back to `window_`.
+  ListedTags listed_;
+  size_t next_listed_ = 0;
+  bool awaits_list_ = false;
+  std::vector<std::unique_ptr<Work>> window_;
+  std::vector<std::pair<uint64_t, std::unique_ptr<Work>>> parked_;  // With their places in the log.
   size_t parked_bytes_ = 0;
-  std::deque<Work> gathered_;
+  std::deque<std::unique_ptr<Work>> gathered_;
   std::shared_ptr<const BulkReader::Request> records_;  // Theirs. No listed tag begins while there are any.
   std::optional<uint64_t> awaited_loads_;
   Time look_at_{};  // It tries again then, though no load has finished.
   size_t turn_bytes_ = 0;
 
-  uint64_t live_bytes_ = 0;
+  uint64_t live_bytes_ = 0;            // Of the chunks that are still needed.
+  std::vector<uint64_t> stored_tags_;  // As HeldFile::hash_of.
   uint64_t unchanged_tags_ = 0;
   uint64_t first_live_position_;
+  std::vector<Posting> found_;
   std::vector<Bytes> entries_;
   Buffer entry_;
 };

@@ -29,6 +29,8 @@ class BlockCache {
   // With its checksum, which is right.
   const std::string* block(Run& run, Region region);
 
+  // Or is loading it.
+  bool has(const Run& run, Region region) const { return blocks_.contains({run.info.number, region.offset}); }
   // Whether the filter is known to lack the hash. It loads nothing.
   bool rules_out(const Run& run, const StoredFilter& filter, uint64_t hash);
 

@@ -48,12 +48,15 @@ class Chains {
     if (linked_ < ring_.end()) link_new();
     if (!announced_.empty()) prefetch_announced();
   }
-  // Zero if the tag has none.
-  Number newest(Space space, const TagKey& tag) const {
-    Number at = tags_.head_for(hash_of(space, tag));
-    while (at != 0 && !ring_[at].is_of(space, tag)) at = ring_.back(at, ring_[at].next_tag);
-    return at;
+  // Zero if the tag has none from this number on.
+  Number newest(Space space, const TagKey& tag, Number from = 1) const {
+    for (Number at = tags_.head_for(hash_of(space, tag)); at >= from;
+         at = ring_.back(at, ring_[at].next_tag)) {
+      if (ring_[at].is_of(space, tag)) return at;
+    }
+    return 0;
   }
+  void prefetch_newest(Space space, const TagKey& tag) const { tags_.prefetch(hash_of(space, tag)); }
   // Visits their numbers, newest first, and with those that were rolled back.
   template <class Visit>
   void for_each_with_id(Space space, const TagKey& tag, uint32_t id_hash, Visit visit) const {

@@ -26,17 +26,18 @@ class Filter {
   // One with no bits may hold anything.
   Filter() = default;
   Filter(std::span<const uint64_t> hashes, size_t bits) : lines_((bits + kLineBits - 1) / kLineBits) {
-    if (lines_.empty()) return;
-    for (const uint64_t hash : hashes) {
-      Line& line = lines_[line_of(hash)];
-#pragma GCC unroll 8
-      for (size_t word = 0; word < kWords; ++word) line.words[word] |= uint64_t{1} << bit_of(hash, word);
-    }
+    for (const uint64_t hash : hashes) add(hash);
   }
   explicit Filter(Bytes stored) : lines_(stored.size() / sizeof(Line)) {
     if (!lines_.empty()) std::memcpy(lines_.data(), stored.data(), bytes().size());
   }
 
+  void add(uint64_t hash) {
+    if (lines_.empty()) return;
+    Line& line = lines_[line_of(hash)];
+#pragma GCC unroll 8
+    for (size_t word = 0; word < kWords; ++word) line.words[word] |= uint64_t{1} << bit_of(hash, word);
+  }
   bool may_hold(uint64_t hash) const { return lines_.empty() || lines_[line_of(hash)].may_hold(hash); }
   void prefetch(uint64_t hash) const { prefetch_memory(lines_.data() + line_of(hash)); }
   Bytes bytes() const { return {reinterpret_cast<const char*>(lines_.data()), lines_.size() * sizeof(Line)}; }

@@ -2,7 +2,7 @@
 
 #include "server/storage/index/last_numbers.h"
 #include "server/storage/index/run_set.h"
-#include "server/storage/index/search.h"
+#include "server/storage/index/scan.h"
 
 namespace metalog {
 namespace tag_index {
@@ -12,8 +12,7 @@ struct Shard : ShardView {
   std::shared_ptr<const Trims> trims;
   SeqNum id_checks_from;
   SeqNum max_seq;
-  // That costs a cache miss for each posting, so it begins when such a number has had to come from a run.
-  bool caches_last_numbers = false;
+  LastNumbers::Use last_numbers;
 };
 
 struct Frozen {
@@ -37,7 +36,7 @@ class FileIndex final : public Index {
 
   void add(ShardId id, const TagKey& tag, const Posting& posting) override {
     Shard& shard = enter(id);
-    shard.min_unfrozen = std::min(shard.min_unfrozen, posting.seq);
+    shard.unfrozen.add(tag.high, posting.seq);
     if (recent_.add(shard.space, tag, posting)) note_number(shard, tag, posting.seq);
   }
 
@@ -58,9 +57,10 @@ class FileIndex final : public Index {
     Shard& shard = enter(id);
     recent_.order_pending(shard, end, numbers, ordered);
     if (ordered.empty()) return;
-    shard.min_unfrozen = std::min(shard.min_unfrozen, ordered.front().posting.seq);
-    if (shard.caches_last_numbers) {
-      for (const TaggedPosting& next : ordered) last_numbers_.prefetch(shard.space, next.tag);
+    shard.unfrozen.add(UINT64_MAX, ordered.front().posting.seq);
+    LastNumbers::count_postings(shard.last_numbers, ordered.size());
+    if (shard.last_numbers.is_on()) {
+      for (const TaggedPosting& next : ordered) last_numbers_.prefetch(shard.last_numbers, next.tag);
       for (const auto& [tag, posting] : ordered) note_number(shard, tag, posting.seq);
     }
     shard.max_seq = std::max(shard.max_seq, ordered.back().posting.seq);
@@ -105,17 +105,20 @@ class FileIndex final : public Index {
   }
 
   Lookup find_newest(ShardId id, const TagKey& tag, SeqNum after, SeqNum upto, SeqNum& seq) override {
-    if (known(id) && shards_[id].caches_last_numbers && !files_.failed()) {
-      const SeqNum last = last_numbers_.find(shards_[id].space, tag);
-      seq = last > after ? last : SeqNum();
-      if (last != SeqNum() && last <= upto) return Lookup::kReady;
+    if (known(id) && shards_[id].last_numbers.is_on() && !files_.failed()) {
+      Shard& shard = shards_[id];
+      if (const SeqNum last = last_numbers_.find(shard.last_numbers, tag); last != SeqNum() && last <= upto) {
+        seq = last > after ? last : SeqNum();
+        if (last <= shard.cold_max_seq) last_numbers_.count_demand(shard.last_numbers);
+        return Lookup::kReady;
+      }
     }
     const Lookup lookup = find(id, tag, {after, upto, 1, true}, newest_);
     seq = newest_.empty() ? SeqNum() : newest_.front().seq;
     if (seq == SeqNum()) return lookup;
     if (Shard& shard = shards_[id]; upto >= shard.cold_max_seq && recent_.newest(shard.space, tag) == 0) {
-      shard.caches_last_numbers = true;
-      last_numbers_.note(shard.space, tag, seq, true);
+      last_numbers_.count_demand(shard.last_numbers);
+      if (shard.last_numbers.is_on()) last_numbers_.note(shard.last_numbers, tag, seq, true);
     }
     return lookup;
   }
@@ -133,13 +136,17 @@ class FileIndex final : public Index {
 
   Lookup markers(ShardId id, SeqNum before, std::optional<TagKey>& cursor,
                  std::vector<Marker>& found) override {
-    if (!known(id)) cursor.reset();
-    return look_up(id, found, [&](const Shard& shard) {
-      // Until these postings are in a run, every page has to go through the ring.
-      if (cursor && shard.min_unfrozen < before) markers_unsorted_ = true;
-      return search_.markers(shard, before, cursor, found);
-    });
+    TagPage page;
+    const Lookup lookup = scan(id, {.before = before}, cursor, page);
+    found = std::move(page.tags);
+    return lookup;
   }
+
+  Lookup scan(ShardId id, SeqNum from, SeqNum before, std::optional<TagKey>& cursor, TagPage& page) override {
+    return scan(id, {from, before, true}, cursor, page);
+  }
+
+  void expect_key_order(bool is_expected) override { search_.expect_key_order(is_expected); }
 
   void prefetch(ShardId id, const TagKey& tag, uint32_t id_hash) override {
     if (known(id)) recent_.chains().announce(shards_[id].space, tag, id_hash, {});
@@ -148,10 +155,14 @@ class FileIndex final : public Index {
   void prefetch(ShardId id, const TagKey& tag, const PostingRange& range) override {
     if (!known(id)) return;
     recent_.chains().announce(shards_[id].space, tag, 0, range);
-    if (shards_[id].caches_last_numbers) last_numbers_.prefetch(shards_[id].space, tag);
+    if (shards_[id].last_numbers.is_on()) last_numbers_.prefetch(shards_[id].last_numbers, tag);
   }
 
-  void on_upcoming(Upcoming upcoming) override { recent_.chains().on_upcoming(std::move(upcoming)); }
+  void on_upcoming(Upcoming upcoming) override {
+    recent_.chains().on_upcoming([this, upcoming = std::move(upcoming)](std::span<const Location> records) {
+      if (!search_.expects_key_order()) upcoming(records);
+    });
+  }
 
   void allow_loads(bool allowed) override { allows_loads_ = allowed; }
   const PendingReads& pending_reads() const override { return cache_.pending_reads(); }
@@ -186,7 +197,7 @@ class FileIndex final : public Index {
       if (!shard.pending.empty()) with_pending.push_back(&shard);
     }
     frozen_ = {snapshot(std::move(state)), recent_.freeze(with_pending)};
-    for (Shard& shard : shards_) shard.min_unwritten = std::exchange(shard.min_unfrozen, SeqNum::max());
+    for (Shard& shard : shards_) shard.unwritten = std::exchange(shard.unfrozen, {});
     markers_unsorted_ = false;
   }
 
@@ -233,7 +244,7 @@ class FileIndex final : public Index {
 
   void note_number(Shard& shard, const TagKey& tag, SeqNum seq) {
     shard.max_seq = std::max(shard.max_seq, seq);
-    if (shard.caches_last_numbers) last_numbers_.note(shard.space, tag, seq, seq == shard.max_seq);
+    if (shard.last_numbers.is_on()) last_numbers_.note(shard.last_numbers, tag, seq, seq == shard.max_seq);
   }
 
   template <class Found, class Ask>
@@ -246,6 +257,15 @@ class FileIndex final : public Index {
     cache_.end_lookup();
     found.clear();
     return Lookup::kWait;
+  }
+
+  Lookup scan(ShardId id, const Scan::Goal& goal, std::optional<TagKey>& cursor, TagPage& page) {
+    if (!known(id)) cursor.reset();
+    return look_up(id, page.tags, [&](const Shard& shard) {
+      // Until these postings are in a run, every page has to go through the ring.
+      if (cursor && shard.unfrozen.reaches(*cursor, goal.before)) markers_unsorted_ = true;
+      return scan_.next_page(shard, goal, cursor, page);
+    });
   }
 
   void restore_shards(const Checkpoint& checkpoint) {
@@ -283,7 +303,7 @@ class FileIndex final : public Index {
   bool follow_files() {
     if (std::exchange(seen_flushes_, files_.flushes()) != files_.flushes()) {
       recent_.mark_written();
-      for (Shard& shard : shards_) shard.min_unwritten = SeqNum::max();
+      for (Shard& shard : shards_) shard.unwritten = {};
     }
     recent_.poll();
     if (seen_version_ == files_.version() && seen_oldest_generation_ == oldest_generation()) return false;
@@ -314,6 +334,7 @@ class FileIndex final : public Index {
   RunSet files_;
   BlockCache cache_;
   Search search_;
+  Scan scan_{recent_, cache_, search_};
   LastNumbers last_numbers_;
   std::vector<Posting> newest_;
 

@@ -69,6 +69,22 @@ struct Marker {
   SeqNum seq;
 };
 
+// Some tags in key order, each with its newest posting below a point.
+struct TagPage {
+  // All that the scan asked for of the nth tag, rising. Empty if only `find` can tell.
+  std::span<const Posting> postings_of(size_t tag) const {
+    return std::span(postings).subspan(places[tag].first, places[tag].count);
+  }
+
+  struct Place {
+    uint32_t first = 0;
+    uint32_t count = 0;
+  };
+  std::vector<Marker> tags;
+  std::vector<Place> places;  // As `tags`.
+  std::vector<Posting> postings;
+};
+
 class Index {
  public:
   // What becomes of the old files if it starts empty.
@@ -132,6 +148,12 @@ class Index {
   // `before`, if it has one. Advances `cursor`, or resets it after the last page. A page may be empty.
   virtual Lookup markers(ShardId shard, SeqNum before, std::optional<TagKey>& cursor,
                          std::vector<Marker>& found) = 0;
+  // The same for the tags with a posting in [from, before), and mostly with their postings from `from` on.
+  virtual Lookup scan(ShardId shard, SeqNum from, SeqNum before, std::optional<TagKey>& cursor,
+                      TagPage& page) = 0;
+  // While it is on, lookups go through many tags by rising key, ask for each only once, and read no record
+  // soon.
+  virtual void expect_key_order(bool is_expected) = 0;
   // Announces that lookups of a request ID, or of a range, will follow shortly. They pay when given in
   // batches.
   virtual void prefetch(ShardId shard, const TagKey& tag, uint32_t id_hash) = 0;

@@ -72,7 +72,10 @@ MergePlan plan_merge(const Runs& idle, const Checkpoint& checkpoint, uint64_t ol
   }
   const uint64_t reserve_bytes = table_postings * kReserveBytesPerPosting;
   for (const auto& [kind, runs] : peers) {
-    if (runs.size() >= kFanIn) consider(plan_for(runs, checkpoint, reserve_bytes));
+    if (runs.size() < kFanIn) continue;
+    // Trims make many small runs, and a merge that stays in their tier would soon be merged again.
+    MergePlan plan = plan_for(runs, checkpoint, reserve_bytes);
+    if (runs.size() == kMaxFanIn || plan.postings >= 2 * table_postings) consider(std::move(plan));
   }
   if (const Runs pair = next_markers_to_merge(std::move(of_markers)); !pair.empty())
     consider(plan_for(pair, checkpoint, reserve_bytes));

@@ -3,7 +3,7 @@
 namespace metalog::tag_index {
 namespace {
 
-constexpr size_t kPageBlocks = 16;
+constexpr size_t kBlocksAhead = 16;
 constexpr Place kEndOfPart{{UINT64_MAX, UINT64_MAX}, UINT64_MAX};
 
 // The stretches (sections or blocks) that may hold [low, high], given how many begin at or before each.
@@ -126,19 +126,28 @@ bool PartSearch::find_id(Part& part, const TagKey& tag, uint32_t id_hash, std::v
   return for_blocks(part, low, high, false, visit) && ready;
 }
 
-bool PartSearch::limit_page(Part& part, const TagKey& from, std::optional<TagKey>& end) {
-  size_t blocks = 0;
+// It stops at a multiple, so that the lookups which wait for these blocks don't each add another.
+void PartSearch::read_ahead(Part& part, const TagKey& tag) {
+  const Section& section = *part.section_with(tag);
+  const std::vector<Signpost>& signposts = section.summary.signposts;
+  size_t next = blocks_upto(signposts, Place::end_of(tag));
+  if (next < 2 || !cache_.has(*part.run, section.block(signposts, next - 2))) return;
+  for (; next < signposts.size() && next % kBlocksAhead != 0; ++next)
+    cache_.block(*part.run, section.block(signposts, next));
+}
+
+bool PartSearch::limit_page(Part& part, const TagKey& from, size_t blocks, std::optional<TagKey>& end) {
   return for_blocks(part, Place::start_of(from), kEndOfPart, false,
                     [&](const Summary& /*summary*/, Region /*region*/, const Signpost& signpost) {
-                      if (blocks++ < kPageBlocks) return true;
+                      if (blocks-- > 0) return true;
                       const TagKey& tag = signpost.first.tag;
                       if (!end || tag < *end) end = tag;
                       return false;
                     });
 }
 
-bool PartSearch::markers(Part& part, const TagKey& from, const std::optional<TagKey>& end, SeqNum before,
-                         std::vector<Marker>& found) {
+bool PartSearch::groups(Part& part, const TagKey& from, const std::optional<TagKey>& end,
+                        std::vector<Group>& found) {
   bool ready = true;
   const auto visit = [&](const Summary& /*summary*/, Region region, const Signpost& /*signpost*/) {
     const std::string* block = cache_.block(*part.run, region);
@@ -146,11 +155,7 @@ bool PartSearch::markers(Part& part, const TagKey& from, const std::optional<Tag
     if (!ready) return true;
     BlockReader reader(*block);
     for (Group group; reader.next(group) && (!end || group.tag < *end);) {
-      if (group.tag < from || group.kind == GroupKind::kById) continue;
-      scratch_.clear();
-      group.decode(scratch_);
-      const auto kept = std::ranges::lower_bound(scratch_, before, {}, &Posting::seq);
-      if (kept != scratch_.begin()) found.push_back({group.tag, std::prev(kept)->seq});
+      if (group.tag >= from && group.kind != GroupKind::kById) found.push_back(group);
     }
     return true;
   };

@@ -16,13 +16,14 @@ class PartSearch {
   // In the range's order.
   bool find(Part& part, const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
   bool find_id(Part& part, const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found);
+  // Loads some blocks behind the tag's, if the one before it was wanted too.
+  void read_ahead(Part& part, const TagKey& tag);
 
-  // Markers are listed a few blocks at a time. This lowers `end` to the first tag that the blocks from
-  // `from` on don't hold in full. No `end` means past the last tag.
-  bool limit_page(Part& part, const TagKey& from, std::optional<TagKey>& end);
-  // For the tags in [from, end): their newest postings below `before`, and maybe older ones.
-  bool markers(Part& part, const TagKey& from, const std::optional<TagKey>& end, SeqNum before,
-               std::vector<Marker>& found);
+  // Lowers `end` to the first tag that so many blocks from `from` on don't hold in full. No `end` means past
+  // the last tag.
+  bool limit_page(Part& part, const TagKey& from, size_t blocks, std::optional<TagKey>& end);
+  // Those with the postings of the tags in [from, end). They stay until the cache is polled.
+  bool groups(Part& part, const TagKey& from, const std::optional<TagKey>& end, std::vector<Group>& found);
 
  private:
   template <class Visit>

@@ -76,6 +76,10 @@ class Recent {
     glance.count = count;
     return true;
   }
+  bool has_unwritten(Space space, const TagKey& tag) {
+    chains_.catch_up();
+    return chains_.newest(space, tag, written_) != 0;
+  }
   // Visits the ordered nodes that are in no run yet.
   template <class Visit>
   void for_each_unwritten(Visit visit) const {

@@ -108,7 +108,10 @@ class Ring : public RingView {
     Node& pushed = (*this)[end_] = {};
     pushed.tag = tag;
     pushed.space = space;
-    if ((end_ & (chunk_nodes() - 1)) + kNodesAhead < chunk_nodes()) prefetch_memory(&pushed + kNodesAhead);
+    if ((end_ & (chunk_nodes() - 1)) + kNodesAhead < chunk_nodes()) {
+      prefetch_memory(&pushed + kNodesAhead);
+      prefetch_memory(&id_check(end_) + kNodesAhead);
+    }
     ++end_;
     return pushed;
   }
@@ -117,7 +120,7 @@ class Ring : public RingView {
   void poll();
 
  private:
-  static constexpr size_t kNodesAhead = 8;
+  static constexpr size_t kNodesAhead = 24;
 
   struct Chunk {
     explicit Chunk(size_t count) : nodes(count), id_checks(count) {}

@@ -3,8 +3,6 @@
 namespace metalog::tag_index {
 namespace {
 
-constexpr size_t kPageMarkers = 4096;
-
 // Joins what one source appended at `middle` to what came before. Once there is enough, narrows the
 // range to what could still change the answer.
 void absorb(std::vector<Posting>& found, size_t middle, PostingRange& range) {
@@ -24,33 +22,12 @@ void absorb(std::vector<Posting>& found, size_t middle, PostingRange& range) {
   }
 }
 
-std::optional<TagKey> successor(TagKey tag) {
-  if (++tag.low == 0 && ++tag.high == 0) return std::nullopt;
-  return tag;
-}
-
-// Leaves each tag's newest, in key order.
-void keep_newest(std::vector<Marker>& markers) {
-  std::ranges::sort(markers, [](const Marker& a, const Marker& b) {
-    return std::tie(a.tag, b.seq) < std::tie(b.tag, a.seq);
-  });
-  const auto same_tag = [](const Marker& a, const Marker& b) { return a.tag == b.tag; };
-  markers.erase(std::unique(markers.begin(), markers.end(), same_tag), markers.end());
-}
-
-void cut_to_page(std::vector<Marker>& markers, std::optional<TagKey>& end) {
-  keep_newest(markers);
-  if (markers.size() <= kPageMarkers) return;
-  end = markers[kPageMarkers].tag;
-  markers.resize(kPageMarkers);
-}
-
 }  // namespace
 
 bool Search::ask_filters(const ShardView& shard, const TagKey& tag, Number newest, SeqNum after) {
   candidates_.clear();
   // A tag that isn't in memory is mostly new, and asking all the parts now spares its later lookups.
-  if (newest == 0) after = {};
+  if (newest == 0 && !in_key_order_) after = {};
   // In two passes, so that the filters' cache misses overlap.
   const uint64_t hash = tag_hash(tag);
   for (Part* part : shard.cold) {
@@ -115,6 +92,7 @@ bool Search::find_cold(const TagKey& tag, PostingRange& range, std::vector<Posti
     if (part->stats.max_seq <= range.after || part->stats.min_seq > range.upto) continue;
     const size_t middle = found.size();
     if (!parts_.find(*part, tag, range, found)) {
+      if (in_key_order_) parts_.read_ahead(*part, tag);
       // A single posting is most likely in a part whose filter has it. Otherwise the other parts load
       // meanwhile.
       if (range.limit == 1 && !part->summaries_on_disk) return false;
@@ -136,53 +114,6 @@ bool Search::find_id(const ShardView& shard, const TagKey& tag, uint32_t id_hash
   for (const auto& [part, summary] : candidates_) ready = parts_.find_id(*part, tag, id_hash, found) && ready;
   if (found.size() > 1) sort_by_seq(found);
   return ready;
-}
-
-// The ring isn't in key order, so this goes by the runs, also those that aren't cold.
-bool Search::markers(const ShardView& shard, SeqNum before, std::optional<TagKey>& cursor,
-                     std::vector<Marker>& found) {
-  const TagKey from = std::max(cursor.value_or(kWholeShard), *successor(kWholeShard));
-  std::vector<Part*> parts = shard.parts;
-  std::erase_if(parts, [&](const Part* part) { return part->stats.min_seq >= before; });
-
-  std::optional<TagKey> end;
-  bool ready = true;
-  for (Part* part : parts) ready = parts_.limit_page(*part, from, end) && ready;
-  if (!ready) return false;
-  if (end && *end <= from) {
-    std::optional<TagKey> next = from;
-    if (!lone_marker(shard, before, next, found)) return false;
-    cursor = next;
-    return true;
-  }
-  for (Part* part : parts) ready = parts_.markers(*part, from, end, before, found) && ready;
-  if (!ready) return false;
-  if (std::min(shard.min_unfrozen, shard.min_unwritten) < before) {
-    unwritten_markers(shard.space, from, end, before, found);
-  }
-  cut_to_page(found, end);
-  cursor = end;
-  return true;
-}
-
-// For a tag that fills a page by itself.
-bool Search::lone_marker(const ShardView& shard, SeqNum before, std::optional<TagKey>& cursor,
-                         std::vector<Marker>& found) {
-  std::vector<Posting> newest;
-  if (!find(shard, *cursor, {.upto = before - 1, .limit = 1, .backward = true}, newest)) return false;
-  if (!newest.empty()) found.push_back({*cursor, newest.front().seq});
-  cursor = successor(*cursor);
-  return true;
-}
-
-// It narrows the range as it goes, or each page would sort all that lies past it.
-void Search::unwritten_markers(Space space, const TagKey& from, std::optional<TagKey>& end, SeqNum before,
-                               std::vector<Marker>& found) const {
-  recent_.for_each_unwritten([&](const Node& node) {
-    if (node.space == space && node.seq < before && node.tag >= from && (!end || node.tag < *end))
-      found.push_back({node.tag, node.seq});
-    if (found.size() >= 2 * kPageMarkers) cut_to_page(found, end);
-  });
 }
 
 }  // namespace metalog::tag_index

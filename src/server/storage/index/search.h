@@ -6,12 +6,26 @@
 
 namespace metalog::tag_index {
 
+// Where some postings lie.
+struct Bounds {
+  void add(uint64_t key_high, SeqNum seq) {
+    max_key_high = std::max(max_key_high, key_high);
+    min_seq = std::min(min_seq, seq);
+  }
+  bool reaches(const TagKey& from, SeqNum before) const {
+    return min_seq < before && max_key_high >= from.high;
+  }
+
+  uint64_t max_key_high = 0;
+  SeqNum min_seq = SeqNum::max();
+};
+
 struct ShardView : RecentShard {
-  std::vector<Part*> parts;              // In every run.
-  std::vector<Part*> cold;               // Those whose generation has left memory, newest first.
-  SeqNum cold_max_seq;                   // Of those.
-  SeqNum min_unfrozen = SeqNum::max();   // Of the postings in no checkpoint yet,
-  SeqNum min_unwritten = SeqNum::max();  // and of those in one that `parts` lacks.
+  std::vector<Part*> parts;  // In every run.
+  std::vector<Part*> cold;   // Those whose generation has left memory, newest first.
+  SeqNum cold_max_seq;       // Of those.
+  Bounds unfrozen;           // Of the postings in no checkpoint yet,
+  Bounds unwritten;          // and of those in one that `parts` lacks.
 };
 
 // The calls are as in Index, but return false to wait.
@@ -34,8 +48,8 @@ class Search {
     recent_.chains().for_each_with_id(shard.space, tag, id_hash, [&](Number) { found = true; });
     return !found && !locate_cold_id(shard, tag, newest, id_hash);
   }
-  bool markers(const ShardView& shard, SeqNum before, std::optional<TagKey>& cursor,
-               std::vector<Marker>& found);
+  void expect_key_order(bool is_expected) { in_key_order_ = is_expected; }
+  bool expects_key_order() const { return in_key_order_; }
 
  private:
   struct Candidate {
@@ -56,14 +70,11 @@ class Search {
   }
   bool ask_id_filters(const ShardView& shard, const TagKey& tag, Number newest, uint32_t id_hash);
   bool find_cold(const TagKey& tag, PostingRange& range, std::vector<Posting>& found);
-  bool lone_marker(const ShardView& shard, SeqNum before, std::optional<TagKey>& cursor,
-                   std::vector<Marker>& found);
-  void unwritten_markers(Space space, const TagKey& from, std::optional<TagKey>& end, SeqNum before,
-                         std::vector<Marker>& found) const;
 
   Recent& recent_;
   BlockCache& cache_;
   PartSearch parts_;
+  bool in_key_order_ = false;
   std::vector<Candidate> candidates_;  // Newest first.
 };
 

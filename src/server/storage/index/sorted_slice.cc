@@ -1,6 +1,6 @@
 #include "server/storage/index/sorted_slice.h"
 
-#include <boost/sort/pdqsort/pdqsort.hpp>
+#include "server/storage/index/key_sort.h"
 
 namespace metalog::tag_index {
 namespace {
@@ -9,15 +9,22 @@ constexpr uint32_t kNodesAhead = 32;
 constexpr size_t kGatheredAtOnce = 256;
 constexpr uint32_t kRolledBack = 1U << 31;
 
-struct InRunOrder {
-  bool operator()(const SortedSlice::Tag& a, const SortedSlice::Tag& b) const {
-    const auto top = [](const SortedSlice::Tag& tag) { return __uint128_t{tag.space} << 64 | tag.key.high; };
-    if (top(a) == top(b)) [[unlikely]] {
-      return a.key.low < b.key.low;
-    }
-    return top(a) < top(b);
+void sort_in_run_order(std::span<SortedSlice::Tag> tags) {
+  boost::unordered_flat_map<Space, uint32_t> ranks;
+  std::vector<Space> spaces;
+  for (const SortedSlice::Tag& tag : tags) {
+    if (ranks.try_emplace(tag.space).second) spaces.push_back(tag.space);
   }
-};
+  std::ranges::sort(spaces);
+  for (uint32_t rank = 0; const Space space : spaces) ranks[space] = rank++;
+  std::vector<SortedSlice::Tag> by_space(tags.size());
+  const auto rank_of = [&](const SortedSlice::Tag& tag) { return ranks.find(tag.space)->second; };
+  uint32_t begin = 0;
+  for (const uint32_t end : deal_out(tags, spaces.size(), rank_of, std::span(by_space))) {
+    sort_by_key(std::span(by_space).subspan(begin, end - begin), tags.subspan(begin, end - begin));
+    begin = end;
+  }
+}
 
 }  // namespace
 
@@ -44,7 +51,7 @@ SortedSlice::SortedSlice(const Slice& slice) : slice_(slice) {
   std::vector<uint32_t> places(tags);
   for (const uint32_t tag : tag_of) places[tag & ~kRolledBack] += tag < kRolledBack;
   std::erase_if(tags_, [&](const Tag& tag) { return places[tag.end] == 0; });
-  boost::sort::pdqsort_branchless(tags_.begin(), tags_.end(), InRunOrder{});
+  sort_in_run_order(tags_);
   uint32_t total = 0;
   for (Tag& tag : tags_) {
     total += std::exchange(places[tag.end], total);
@@ -62,8 +69,13 @@ void SortedSlice::gather() {
   size_t last = next_tag_;
   while (last + 1 < tags_.size() && tags_[last].end < first_gathered_ + kGatheredAtOnce) ++last;
   gathered_.resize(tags_[last].end - first_gathered_);
-  for (size_t i = 0; i < gathered_.size(); ++i)
+  for (size_t i = 0; i < gathered_.size(); ++i) {
+    const Number later =
+        slice_.begin + order_[std::min(first_gathered_ + i + kNodesAhead, order_.size() - 1)];
+    prefetch_memory(&slice_.nodes[later]);
+    prefetch_memory(&slice_.nodes.id_check(later));
     slice_.nodes.copy(slice_.begin + order_[first_gathered_ + i], gathered_[i]);
+  }
 }
 
 const SortedSlice::Tag* SortedSlice::next(std::span<Posting>& postings) {

@@ -4,6 +4,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "common/base/memory.h"
+#include "server/storage/log/bulk_copy.h"
 #include "server/storage/log/maintenance.h"
 #include "server/storage/log/scratch.h"
 #include "server/storage/log/shares.h"
@@ -205,6 +206,14 @@ class SegmentedLog final : public Log {
     for (uint64_t block = block_of(location.position); block < blocks_for(end_of(location)); ++block) {
       start_loading_block(block);
     }
+  }
+
+  bool start_copying(std::span<Copy* const> copies, std::function<void()> done) override {
+    std::vector<Copy*> on_disk;
+    std::ranges::copy_if(copies, std::back_inserter(on_disk), [this](const Copy* copy) {
+      return recent_block(blocks_for(end_of(copy->location)) - 1) == nullptr;
+    });
+    return start_bulk_copy(shared_, on_disk, std::move(done));
   }
 
   void prefetch(Location location) const override {

@@ -64,6 +64,13 @@ class Log {
     uint64_t id = 0;  // Names this reason together with those before it in the sweep, also across restarts.
   };
 
+  // A part of a batch, and room for its bytes.
+  struct Copy {
+    Location location;
+    char* to = nullptr;
+    bool is_done = false;
+  };
+
   // Blocks, and reads only the recent tail. Each shard keeps the batches that it holds without a gap, and
   // all of those are durable. Fails with EPROTO for another cluster's or version's files.
   // A lost segment whose table has a copy only counts as damage.
@@ -129,6 +136,10 @@ class Log {
   virtual bool in_memory(Location location) const = 0;
   // Starts the loads that `read` would need.
   virtual void start_loading(Location location) = 0;
+  // Makes those copies whose bytes lie close together on the disk, off the loop and past the cache. They come
+  // by rising position, and aren't touched until `done` runs. The rest, and any that fail, are left to
+  // `read`. False if it starts nothing.
+  virtual bool start_copying(std::span<Copy* const> copies, std::function<void()> done) = 0;
   // A hint that `read` will follow shortly. It pays most for many at once.
   virtual void prefetch(Location location) const = 0;
   virtual void prefetch(std::span<const Location> locations) const = 0;

@@ -27,7 +27,7 @@ class Fetcher final : private DiskLine::Member {
                             {fetch.after, fetch.upto, fetch.limit, fetch.backward});
     // A read that begins below the trim point looks for a hold.
     if (!fetch.backward && fetch.after < context_.state().trims().before)
-      replica_log_.holds().file().prefetch_hold(fetch.tag);
+      replica_log_.holds().file().prefetch(fetch.tag);
   }
   // Answers at once if nothing about the fetch is unusual, and needs no turn for that. `reply` must be new,
   // or as an earlier call left it.

@@ -127,18 +127,19 @@ Lookup TagHistory::find_hold(const TagKey& tag, bool always, Hold& hold) {
     lookup = newest_in(tag, {}, trimmed_before, trimmed);
     if (trimmed == SeqNum()) return lookup;
   }
-  return add_events(tag, trimmed_before, hold);
+  return add_events({tag}, trimmed_before, hold);
 }
 
 // Records and links of the tag may have been on their way with the hold, and only their numbers tell whether
 // a forgetting came before them.
-Lookup TagHistory::add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold) {
+Lookup TagHistory::add_events(const ListedTag& listed, SeqNum trimmed_before, Hold& hold) {
   std::vector<Forgetting> crossed;
-  if (const Lookup lookup = holds().add_events(tag, trimmed_before, hold, crossed); lookup != Lookup::kReady)
+  if (const Lookup lookup = holds().add_events(listed, trimmed_before, hold, crossed);
+      lookup != Lookup::kReady)
     return lookup;
   for (const Forgetting& forgetting : crossed) {
     SeqNum kept;
-    if (const Lookup lookup = newest_in(tag, forgetting.before, forgetting.at + 1, kept);
+    if (const Lookup lookup = newest_in(listed.tag, forgetting.before, forgetting.at + 1, kept);
         lookup != Lookup::kReady)
       return lookup;
     if (kept != SeqNum()) continue;
@@ -172,7 +173,7 @@ Lookup TagHistory::name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name) {
 // The index keeps only the newest of the postings that are copied forward, and none once a forgetting passes
 // them.
 Lookup TagHistory::newest_below(const TagKey& tag, const Hold& hold, SeqNum end, SeqNum& seq) {
-  const Lookup lookup = std::max(newest_in(tag, {}, end, seq),
+  const Lookup lookup = std::max(newest_in(tag, hold.forgotten_before(), end, seq),
                                  holds().file().find_copies(tag, {{}, end - 1, 1, true}, copies_));
   if (!copies_.empty()) seq = std::max(seq, copies_.front().seq);
   if (hold.marker() < end) seq = std::max(seq, hold.marker());

@@ -44,7 +44,7 @@ class TagHistory {
     return Lookup::kReady;
   }
   // Brings `hold`, which is what the held file has, up to date.
-  Lookup add_events(const TagKey& tag, SeqNum trimmed_before, Hold& hold);
+  Lookup add_events(const ListedTag& listed, SeqNum trimmed_before, Hold& hold);
   // For a hold whose tag lacks its record. Returns kDamaged.
   Lookup halt_for_bare_hold();
   // The name of a tag whose hold keeps records.

@@ -124,9 +124,15 @@ Ruling Admission::rule_on_release(const Proposal& proposal) {
   const Ruling admit{.hold = {HoldChange::kRelease, tag}};
   if (proposal.conditions.if_last) return admit;
   if (replica_log_.has_pending(tag) && replica_log_.hold_changes().has_hold(tag)) return wait_for_quiet(tag);
+  // A hold rides on a record, and those are cheaper to look for.
+  const SeqNum upto = proposal.conditions.upto;
+  if (SeqNum newer; upto + 1 >= context_.state().trims().before &&
+                    history_.newest_in(tag, upto + 1, SeqNum::max(), newer) == Lookup::kReady &&
+                    newer == SeqNum())
+    return admit;
   Hold hold;
   if (const Lookup lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
-  const bool is_late = hold.state() == HoldState::kHeld && hold.newest() > proposal.conditions.upto;
+  const bool is_late = hold.state() == HoldState::kHeld && hold.newest() > upto;
   if (!is_late) return admit;
   wait_for_quiet(tag);  // Its caller may send it again, and must then meet no newer hold.
   return refuse_as_late(hold.newest());

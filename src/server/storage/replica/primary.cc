@@ -63,7 +63,7 @@ size_t Primary::announce(size_t limit) {
     if (!proposal.parse(context_, replica_log_.shard(), records)) continue;
     const uint32_t id = proposal.first_id_hash;
     context_.index.prefetch(replica_log_.shard(), proposal.tag, id);
-    replica_log_.holds().file().prefetch_id(proposal.tag, id);
+    replica_log_.holds().file().prefetch(proposal.tag);
     proposal.tenant = arrival.tenant;
     wire::Route& route = arrival.asker.route;
     if (congested && env.load_shares.charge(arrival.tenant, route.engine, cost_of(proposal), env.now))
