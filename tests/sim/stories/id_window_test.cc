@@ -152,6 +152,28 @@ TEST_F(TheWindow, OfAReleaseEndsAsSoonOnAReplicaThatLearnedOfItLate) {
   EXPECT_TRUE(anew.ok() && !anew.duplicate) << anew;
 }
 
+// That trim point is past the tag's last record, though no trim had passed it when the next hold came.
+TEST_F(TheWindow, OfAReleaseThatAHoldUndidCostsALateReplicaNoMarker) {
+  append(tag, "lost");
+  trim_all();
+  append(tag, "held", {.hold = kHold});
+  trim_all();
+  cluster.run_for(kUsualWindow + 10s);
+  const SeqNum last = append(tag, "last");
+  make_primary(0, cluster.storage(0));
+  cluster.storage(1).crash();
+  trim(last);  // The window ticks now, and so not between the next trims.
+  release();
+  append(tag, "held again", {.hold = kHold});
+  const SeqNum tail = append_many("filler", 1).back();
+  for (SeqNum before = last + 1; before <= tail + 1; ++before) trim(before);
+  cluster.storage(1).boot();
+  ASSERT_TRUE(cluster.settle());
+  trim_all(true);
+  keep_trimming_for(2 * kUsualWindow);
+  EXPECT_EQ(read_from(cluster.storage(1), tag).error, ErrorCode::kTrimmed);
+}
+
 TEST_F(TheWindow, OfAReleaseOutlastsAForgettingThatOvertakesTheTagsNextHold) {
   append(tag, "charge", {.hold = kHold});
   trim_all();
