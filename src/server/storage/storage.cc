@@ -69,7 +69,7 @@ class Storage final : public Actor, private Feed::Listener {
                .is_near = std::bind_front(&Storage::is_gateway_of, this),
                .anchored = anchor.seen()},
               *this),
-        live_(env.disk(), *log_, options.log.recent_bytes, options.live_bytes),
+        live_(env, *log_, options.log.recent_bytes, options.live_bytes),
         held_disk_(env, options.log.capacity_bytes),
         context_{env,
                  feed_,

@@ -212,6 +212,24 @@ TEST_F(LongWorkflows, ReplayWithoutTheDiskWhileTheyRunAndThenMakeRoom) {
   EXPECT_GT(disk_reads_to_replay(0), 0);
 }
 
+TEST_F(LongWorkflows, ResumeWithoutTheDiskAfterEachCrashButNotWithErasedData) {
+  while (rounds < 60) {
+    step();
+    disk_reads_to_replay(0);
+  }
+  const Node& node = cluster.primary(0);
+  for (int crashes = 0; crashes < 2; ++crashes) {
+    cluster.run_for(1s);
+    node.restart();
+    ASSERT_TRUE(cluster.settle());
+    make_primary(0, node);
+    EXPECT_LE(disk_reads_to_replay(1 + crashes), 8);
+  }
+  const wire::EraseCommand call{"flow3", cluster.state().tail()};
+  for (int seconds = 0; !engine(0).erase(call); cluster.run_for(1s)) ASSERT_LT(++seconds, 60);
+  EXPECT_EQ(engine(1).read("flow3").error, ErrorCode::kTrimmed);
+}
+
 TEST_F(LongWorkflows, CostNoCopyUntilOneReplaysAndThenOneTripToTheDisk) {
   while (rounds < 30) step();
   EXPECT_EQ(copied_bytes(), 0);

@@ -204,8 +204,8 @@ void BlockCache::start(const Load& load, const std::shared_ptr<File>& file) {
   const std::span<char> into = buffer->span(0, load.last->block - load.first->block + 1);
   const size_t cost = 1 + into.size() / kBlockBytes / kBlocksPerRead;
   running_ += cost;
-  ++reads_total_;
-  read_bytes_total_ += into.size();
+  ++shared_.disk_reads;
+  shared_.disk_read_bytes += into.size();
   // The callback holds the file, which may leave `files_` meanwhile.
   file->start_read(load.segment.file_offset(load.first->block), into,
                    [this, load, buffer, file, cost](const Status& status) {
@@ -254,8 +254,8 @@ void BlockCache::finish(const Load& load) {
 }
 
 void BlockCache::describe(Health& health) const {
-  health.counter("log_disk_reads_total", "Reads of the log that went to disk.", reads_total_);
-  health.counter("log_disk_read_bytes_total", "Bytes in those reads.", read_bytes_total_);
+  health.counter("log_disk_reads_total", "Reads of the log that went to disk.", shared_.disk_reads);
+  health.counter("log_disk_read_bytes_total", "Bytes in those reads.", shared_.disk_read_bytes);
   health.gauge("log_cache_bytes", "Older blocks of the log in memory.", settled_.size() * kBlockBytes);
 }
 

@@ -110,9 +110,6 @@ class BlockCache {
   SegmentId last_compared_ = 0;
   bool opening_ = false;
   bool opening_is_stale_ = false;
-
-  uint64_t reads_total_ = 0;
-  uint64_t read_bytes_total_ = 0;
 };
 
 }  // namespace metalog::wal

@@ -72,6 +72,9 @@ void read(Disk& disk, const std::vector<Stretch>& stretches) {
 bool start_bulk_copy(Shared& shared, std::span<Log::Copy* const> copies, std::function<void()> done) {
   std::vector<Stretch> stretches = plan(shared.catalog, copies);
   if (stretches.empty()) return false;
+  shared.disk_reads += stretches.size();
+  for (const Stretch& each : stretches)
+    shared.disk_read_bytes += (each.end_block - each.first_block) * kBlockBytes;
   Disk& disk = shared.env.disk();
   disk.start_job([&disk, stretches = std::move(stretches)] { read(disk, stretches); }, std::move(done));
   return true;

@@ -49,6 +49,8 @@ struct Shared {
   uint64_t purge_mark = kNoPurgeMark;
   Rounds rounds;
   PendingReads pending_reads;
+  uint64_t disk_reads = 0;  // Of entries.
+  uint64_t disk_read_bytes = 0;
   bool failed = false;
   std::optional<Failure> bad_file;
 };
