@@ -36,6 +36,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--load", type=float, default=0.6, help="the share of that peak to begin with")
     parser.add_argument("--keep", type=int, default=20, help="seconds of the log to keep")
     parser.add_argument("--seconds", type=float, default=10, help="how long the flood and the loss last")
+    parser.add_argument("--limit", type=int, default=900, help="seconds after which it is cut short")
     parser.add_argument("--report", type=path, help="a file for the results, as JSON")
     parser.add_argument("--plot", type=path, help="a file for a picture of them; needs matplotlib")
     many = parser.add_argument_group("many machines")
@@ -55,6 +56,11 @@ def parse() -> argparse.Namespace:
 
 
 def run_part(arguments: argparse.Namespace) -> bool:
+    def cut_short(*_: object) -> None:
+        raise TimeoutError(f"--limit {arguments.limit} has passed")
+
+    signal.signal(signal.SIGALRM, cut_short)
+    signal.alarm(arguments.limit)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     names = names_in(arguments.hosts)
     if arguments.shares_cores:

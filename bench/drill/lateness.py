@@ -81,7 +81,8 @@ def report(
     """Returns whether every answer was right."""
     timeline = Timeline(starts[0][1], results)
     bounds = [*(round((start - starts[0][1]) / _TICK_S) for _, start in starts), timeline.ticks.stop]
-    phases = [timeline.phase(name, range(bounds[i], bounds[i + 1])) for i, (name, _) in enumerate(starts)]
+    spans = ((name, range(bounds[i], bounds[i + 1])) for i, (name, _) in enumerate(starts))
+    phases = [timeline.phase(name, ticks) for name, ticks in spans if ticks]
     print(f"\nThe first hosts' peak is {peak:,.0f} steps a second.")
     print(f"{'phase':<15}{'seconds':>9}{'steps/s':>11}{'late seconds':>14}{'longest wait, ms':>18}")
     for row in [*phases, timeline.phase("all", timeline.ticks)]:

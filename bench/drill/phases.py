@@ -3,6 +3,8 @@
 import argparse
 import json
 import os
+import signal
+import subprocess
 import time
 import tomllib
 from collections.abc import Container, Iterator
@@ -14,6 +16,7 @@ from host import Host
 from meeting import Meeting
 
 _MEETING_PORT = 7399
+_RESULTS_PORT = 7398
 _DOMAINS = 3
 _REST_S = 2
 _FLOOD_IN_PEAKS = 3
@@ -26,6 +29,8 @@ class Drill:
         self._arguments = arguments
         self._host = host
         self._meeting = Meeting(names, host.name, _MEETING_PORT)
+        # A failure leaves the first meeting in the middle of some exchange.
+        self._last_meeting = Meeting(names, host.name, _RESULTS_PORT)
         self._own = names.index(host.name)
         self._all = range(len(names))
         self._first = self._all[: len(names) // 3]
@@ -39,6 +44,27 @@ class Drill:
         behind_s = self._meeting.compare_clocks().behind_s
         self._found()
         peak = arguments.peak or self._measure_peak()
+        failure = None
+        try:
+            self._go_through_phases(peak)
+        except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
+            failure = (time.time() + behind_s, f"{host.name}: {error}")
+        signal.alarm(0)
+        self._meeting.close()
+        host.end_load()
+        for result in host.results:
+            result["start_unix_ms"] += 1000 * behind_s
+        results = [result for of_host in self._last_meeting.share(host.results) for result in of_host]
+        failures = sorted(filter(None, self._last_meeting.share(failure)))
+        if not self._meeting.is_chair:
+            return not failures
+        right = bool(self._phases) and lateness.report(arguments, peak, self._phases, results)
+        if failures:
+            print(f"The drill was cut short, on {failures[0][1]}")
+        return right and not failures
+
+    def _go_through_phases(self, peak: float) -> None:
+        arguments, host = self._arguments, self._host
         rate = arguments.load * peak / len(self._first)
         self._add_load(self._first, rate)
         time.sleep(_REST_S)
@@ -64,11 +90,6 @@ class Drill:
                 host.end_load()
             self._add_load(self._last, rate / 2)
             self._shrink()
-        host.end_load()
-        for result in host.results:
-            result["start_unix_ms"] += 1000 * behind_s
-        results = [result for of_host in self._meeting.share(host.results) for result in of_host]
-        return not self._meeting.is_chair or lateness.report(arguments, peak, self._phases, results)
 
     def _wait_for_all(self) -> None:
         self._meeting.share(None)

@@ -65,6 +65,11 @@ class Meeting:
             peer.settimeout(_PATIENCE_S)
             peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
+    def close(self) -> None:
+        """The others' next call fails."""
+        for peer in self._peers:
+            peer.close()
+
     def gather(self, data: bytes) -> list[bytes]:
         """The chair gets everyone's data, and the others nothing."""
         if self.is_chair:
