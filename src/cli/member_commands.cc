@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "cli/cluster/local_cluster.h"
+#include "cli/host_members.h"
 #include "cli/see_through.h"
 #include "cli/target.h"
 #include "cli/validators.h"
@@ -22,6 +23,7 @@ struct MemberFlags {
   std::string new_name;
   std::string config;
   std::string role;
+  std::vector<std::string> hosts;
 };
 
 Result<Member> member_in(const Config& config, const std::string& name) {
@@ -85,8 +87,7 @@ Status add(const MemberFlags& flags, client::Client& client, std::optional<Role>
                     text(member->name, " takes over from ", flags.old_name, '.'));
     if (!begun) return begun;
   }
-  return see_through(client, wire::DatedChange{.change = wire::AddCommand{*member}},
-                     member->name + " is a member.");
+  return see_through(client, {adding(*member)});
 }
 
 // Fails with ENOENT if there is no such member.
@@ -107,8 +108,7 @@ Status remove_member(const MemberFlags& flags, client::Client& client) {
   if (!is_local) {
     if (const Result<Role> role = role_of_member(client, flags.old_name); !role) return role.failure();
   }
-  Status removed = see_through(client, wire::DatedChange{.change = wire::RemoveCommand{flags.old_name}},
-                               flags.old_name + " is no member.");
+  Status removed = see_through(client, {removing({.name = flags.old_name})});
   if (!removed || !is_local) return removed;
   return change_local(flags.target.local_dir(),
                       [&](LocalCluster& fresh) { return retire_local(fresh, flags.old_name); });
@@ -154,17 +154,24 @@ void add_member_commands(CLI::App& app) {
   const auto command = [&](const char* name, const char* help, auto action) {
     CLI::App* made = member.add_subcommand(name, help);
     flags->target.add_options(*made);
-    on_run(*made, [flags, action] {
+    on_run(*made, [flags, action]() -> Status {
+      if (flags->old_name.empty() && flags->new_name.empty() && flags->hosts.empty())
+        return Failure{"give a node's name"};
       return flags->target.with_client([&](client::Client& client) { return action(*flags, client); });
     });
     return made;
   };
   CLI::App* adding = command("add", "Add a node, give a moved one its new address, or end a drain",
                              [](const MemberFlags& given, client::Client& client) {
-                               return add(given, client, role_named(given.role));
+                               return given.hosts.empty() ? add(given, client, role_named(given.role))
+                                                          : add_hosts(client, given.hosts, given.config);
                              });
   CLI::App* draining = command("drain", "Move a storage node's replicas to the others", drain);
-  CLI::App* removing = command("remove", "Drain a node and take it out of the cluster", remove_member);
+  CLI::App* removing =
+      command("remove", "Drain a node and take it out of the cluster",
+              [](const MemberFlags& given, client::Client& client) {
+                return given.hosts.empty() ? remove_member(given, client) : remove_hosts(client, given.hosts);
+              });
   CLI::App* replacing = command("replace", "Add one node, and then remove another", replace);
   for (CLI::App* each : {draining, removing, replacing}) {
     each->add_option("name", flags->old_name, "The member")->required();
@@ -176,6 +183,11 @@ void add_member_commands(CLI::App& app) {
   }
   adding->add_option("--role", flags->role, "In a local cluster: makes and starts the node")
       ->check(CLI::IsMember({"sequencer", "storage", "relay"}));
+  for (auto [each, name] : {std::pair(adding, "new"), std::pair(removing, "name")}) {
+    each->add_option("--host", flags->hosts, "In place of a name: all the nodes of these hosts")
+        ->excludes(each->get_option(name)->required(false));
+  }
+  adding->get_option("--host")->needs("--config")->excludes("--role");
   add_excuse_command(member);
 }
 

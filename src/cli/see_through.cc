@@ -1,6 +1,7 @@
 #include "cli/see_through.h"
 
 #include <iostream>
+#include <map>
 #include <thread>
 
 #include "cli/target.h"
@@ -44,11 +45,19 @@ client::Reply<wire::Completion> ask(client::Client& client, wire::Command comman
 
 Status see_through(client::Client& client, const wire::Command& command, const std::string& outcome,
                    Patience patience) {
-  std::string shown;
+  return see_through(client, {{command, outcome}}, patience);
+}
+
+Status see_through(client::Client& client, std::vector<Goal> goals, Patience patience) {
+  std::map<std::string, std::string> shown;  // By outcome.
   bool in_doubt = false;
-  for (int failures = 0;; std::this_thread::sleep_for(kPause)) {
-    const client::Reply<wire::Completion> progress = ask(client, command, patience);
-    if (progress && progress->done) break;
+  int failures = 0;
+  for (auto goal = goals.begin(); !goals.empty();) {
+    if (goal == goals.end()) {
+      std::this_thread::sleep_for(kPause);
+      goal = goals.begin();
+    }
+    const client::Reply<wire::Completion> progress = ask(client, goal->command, patience);
     patience.was_accepted |= progress.ok();
     in_doubt |= !progress && progress.error().outcome == client::Outcome::kUnknown;
     failures = progress ? 0 : failures + 1;
@@ -57,10 +66,15 @@ Status see_through(client::Client& client, const wire::Command& command, const s
       if (in_doubt) error.outcome = client::Outcome::kUnknown;
       return failure_of(patience.was_accepted ? client::failure_of_wait(error) : error);
     }
+    if (progress && progress->done) {
+      std::cout << goal->outcome << std::endl;
+      goal = goals.erase(goal);
+      continue;
+    }
     const std::string line = progress ? "Waiting for " + progress->waiting_for : progress.error().message;
-    if (std::exchange(shown, line) != line) std::cout << line << "..." << std::endl;
+    if (std::exchange(shown[goal->outcome], line) != line) std::cout << line << "..." << std::endl;
+    ++goal;
   }
-  std::cout << outcome << std::endl;
   return {};
 }
 

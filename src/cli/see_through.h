@@ -17,4 +17,11 @@ struct Patience {
 Status see_through(client::Client& client, const wire::Command& command, const std::string& outcome,
                    Patience patience = {});
 
+struct Goal {
+  wire::Command command;
+  std::string outcome;
+};
+// The same for several side by side.
+Status see_through(client::Client& client, std::vector<Goal> goals, Patience patience = {});
+
 }  // namespace metalog::cli

@@ -26,6 +26,7 @@ struct ConfigFlags {
   FunctionFlags functions;
   HostPlan layout;
   bool insecure = false;
+  bool add = false;
 };
 
 Status write_secret(const std::string& path) { return create_file(path, Secret::generate() + "\n", 0600); }
@@ -38,11 +39,26 @@ void warn_of_shared_domains(const Config& config) {
   }
 }
 
-Status make_config(const ConfigFlags& flags) {
-  const Result<std::string> list = read_text_file(flags.hosts_file == "-" ? "/dev/stdin" : flags.hosts_file);
-  if (!list) return list.failure();
-  const Result<std::vector<Host>> hosts = parse_hosts(*list, flags.hosts_file);
-  if (!hosts) return hosts.failure();
+// It appends, so the file keeps its comments.
+Status add_to_config(const ConfigFlags& flags, const std::vector<Host>& hosts, const HostPlan& layout) {
+  const Result<std::string> old = read_text_file(flags.out);
+  Result<Config> config = old ? parse_config(*old, flags.out) : old.failure();
+  if (!config) return config.failure();
+  const size_t old_nodes = config->nodes.size();
+  if (Status extended = extend(hosts, layout, *config); !extended) return extended;
+  const std::span<const NodeConfig> added = std::span(config->nodes).subspan(old_nodes);
+  const std::string content = *old + format_nodes(added);
+  if (const Result<Config> parsed = parse_config(content, flags.out); !parsed) return parsed.failure();
+  if (Status written = rewrite_file(flags.out, content); !written) return written;
+  std::cout << "Added " << added.size() << " nodes to " << flags.out
+            << ". Copy it to each host, start the new nodes, and run:\n"
+            << "  metalog member add --config " << flags.out << " --host";
+  for (const Host& host : hosts) std::cout << ' ' << host.name;
+  std::cout << '\n';
+  return {};
+}
+
+Status make_config(const ConfigFlags& flags, const std::vector<Host>& hosts, const HostPlan& layout) {
   Config config{.file = std::filesystem::absolute(flags.out),
                 .cluster = ClusterId{random_id()},
                 .secret_file = flags.insecure ? "" : flags.secret_file};
@@ -50,11 +66,7 @@ Status make_config(const ConfigFlags& flags) {
   const auto functions = flags.functions.parse();
   if (!functions) return functions.failure();
   config.functions = *functions;
-  HostPlan layout = flags.layout;
-  layout.nodes = flags.shape.nodes;
-  layout.loops = flags.shape.loops;
-  layout.cores = flags.shape.cores;
-  if (Status laid = lay_out(*hosts, layout, config); !laid) return laid;
+  if (Status laid = lay_out(hosts, layout, config); !laid) return laid;
   // Again, so that --set has the last word.
   if (Status applied = flags.shape.apply(config); !applied) return applied;
   if (std::filesystem::exists(config.file)) {
@@ -66,11 +78,23 @@ Status make_config(const ConfigFlags& flags) {
   }
   if (Status written = create_file(flags.out, format_config(config)); !written) return written;
   warn_of_shared_domains(config);
-  std::cout << "Wrote " << flags.out << ": " << config.nodes.size() << " nodes on " << hosts->size()
+  std::cout << "Wrote " << flags.out << ": " << config.nodes.size() << " nodes on " << hosts.size()
             << " hosts.\n"
             << "Copy it" << (secret.empty() ? "" : " and " + secret) << " to each host, and run there:\n"
             << "  metalog host --config " << flags.out << (flags.insecure ? " --insecure\n" : "\n");
   return {};
+}
+
+Status configure(const ConfigFlags& flags) {
+  const Result<std::string> list = read_text_file(flags.hosts_file == "-" ? "/dev/stdin" : flags.hosts_file);
+  if (!list) return list.failure();
+  const Result<std::vector<Host>> hosts = parse_hosts(*list, flags.hosts_file);
+  if (!hosts) return hosts.failure();
+  HostPlan layout = flags.layout;
+  layout.nodes = flags.shape.nodes;
+  layout.loops = flags.shape.loops;
+  layout.cores = flags.shape.cores;
+  return (flags.add ? add_to_config : make_config)(flags, *hosts, layout);
 }
 
 void add_config_command(CLI::App& app) {
@@ -97,7 +121,11 @@ void add_config_command(CLI::App& app) {
   command.add_flag("--insecure", flags->insecure, "No secret: the nodes then need --insecure too")
       ->excludes(secret);
   secret->check(not_empty())->capture_default_str();
-  on_run(command, [flags] { return make_config(*flags); });
+  auto* add = command.add_flag("--add", flags->add, "Add the hosts to the cluster that --out describes");
+  for (const char* of_the_cluster : {"--sequencers", "--storage", "--engines", "--relays", "--shards", "--f",
+                                     "--set", "--function", "--secret-file", "--insecure"})
+    add->excludes(of_the_cluster);
+  on_run(command, [flags] { return configure(*flags); });
 }
 
 struct SecretFlags {

@@ -28,6 +28,25 @@ Config laid_out(Bytes list, const HostPlan& layout = {}) {
   return config;
 }
 
+TEST(HostList, ExtendsAClusterByTheNodesThatItLacks) {
+  Config config{.cluster = ClusterId{1}};
+  ASSERT_TRUE(lay_out(*parse_hosts("a domain=r1\nb\nc", "hosts"), {}, config));
+  std::erase_if(config.nodes, [](const NodeConfig& node) { return node.name == "engine0"; });
+  const auto added_by = [&](Bytes list) {
+    std::vector<std::string> added;
+    const size_t before = config.nodes.size();
+    if (const Status status = extend(*parse_hosts(list, "hosts"), {}, config); !status)
+      added.push_back(status.failure().message);
+    for (const NodeConfig& node : std::span(config.nodes).subspan(before))
+      added.push_back(text(node.name, ' ', node.address.text(), ' ', node.domain));
+    return added;
+  };
+  EXPECT_THAT(added_by("a\nb\nc\nd"), ElementsAre("storage3 d:7400 d", "engine3 d:7402 d"));
+  EXPECT_THAT(added_by("D"), ElementsAre());
+  EXPECT_THAT(added_by("a storage=2"), ElementsAre("storage4 a:7404 r1"));
+  EXPECT_THAT(added_by("d.example.com"), ElementsAre(testing::HasSubstr("may be one host")));
+}
+
 TEST(HostList, IsReadAsPeopleSaveIt) {
   for (const Bytes content : {Bytes("a\nb"),
                               Bytes("\xef\xbb\xbf"
@@ -100,6 +119,7 @@ TEST(HostList, ALargeClusterGetsAnEngineInEachRack) {
     if (node.role == Role::kEngine) engines.push_back(node.address.host);
   }
   EXPECT_THAT(engines, ElementsAre("h4", "h9", "h14", "h19", "h24", "h29"));
+  EXPECT_EQ(laid_out(hosts).count(Role::kRelay), 6);
 }
 
 TEST(HostList, NamedRolesAreKept) {

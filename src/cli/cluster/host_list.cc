@@ -91,6 +91,12 @@ std::optional<std::string> find_short_or_full(const std::map<std::string, size_t
   return found->first;
 }
 
+Status check_distinct(const std::map<std::string, size_t>& places, const Host& host) {
+  const auto twin = find_short_or_full(places, spelling_key(host.name));
+  return twin ? Failure{host.name + " and " + *twin + " may be one host: write both names in full"}
+              : Status();
+}
+
 // A host listed twice must not count as two that fail apart. `places` has the hosts' indexes by their keys.
 Status add_host(std::vector<Host>& hosts, std::map<std::string, size_t>& places, Host host) {
   const std::string key = spelling_key(host.name);
@@ -101,9 +107,7 @@ Status add_host(std::vector<Host>& hosts, std::map<std::string, size_t>& places,
       return {};
     return Failure{host.name + " is listed twice, with different roles, domains or cores"};
   }
-  if (const auto twin = find_short_or_full(places, key)) {
-    return Failure{host.name + " and " + *twin + " may be one host: write both names in full"};
-  }
+  if (Status distinct = check_distinct(places, host); !distinct) return distinct;
   if (!hosts.empty() && hosts[0].nodes.empty() != host.nodes.empty()) {
     return Failure{"name the roles of every host, or of none"};
   }
@@ -150,7 +154,7 @@ void spread_roles(std::vector<Host>& hosts, const HostPlan& layout, size_t f) {
   for (const Role role : kRoles) {
     const auto given = layout.nodes.find(role);
     const bool chosen = given != layout.nodes.end() && given->second;
-    if (role == Role::kEngine && !chosen && !racks.empty()) {
+    if ((role == Role::kEngine || role == Role::kRelay) && !chosen && !racks.empty()) {
       for (Host* host : racks) ++host->nodes[role];
       continue;
     }
@@ -168,6 +172,58 @@ uint8_t loops_of(Role role, const Host& host, const HostPlan& layout) {
   size_t others = 0;
   for (const auto& [kind, count] : host.nodes) (kind == Role::kSequencer ? sequencers : others) += count;
   return loops_for_each(host_loops(*host.cores, sequencers), others);
+}
+
+bool runs_on(const NodeConfig& node, const Host& host) {
+  return spelling_key(node.address.host) == spelling_key(host.name);
+}
+
+size_t first_free_port(const Host& host, const HostPlan& layout, const Config& config) {
+  size_t port = layout.first_port;
+  for (const NodeConfig& node : config.nodes) {
+    if (!runs_on(node, host)) continue;
+    for (const Endpoint& used : {node.address, node.http.value_or(node.address)})
+      port = std::max<size_t>(port, used.port + 1);
+  }
+  return port;
+}
+
+// Past the highest in use, since a gap may be the name of a node that has been removed.
+uint64_t first_free_number(Role role, const Config& config) {
+  const Bytes prefix = name_of(role);
+  uint64_t free = 0;
+  for (const NodeConfig& node : config.nodes) {
+    if (!node.name.starts_with(prefix)) continue;
+    if (const auto number = parse_quantity(node.name.substr(prefix.size()), Unit::kCount))
+      free = std::max(free, *number + 1);
+  }
+  return free;
+}
+
+Status add_nodes(std::vector<Host>& hosts, const HostPlan& layout, Config& config) {
+  std::vector<size_t> next_port;
+  for (Host& host : hosts) {
+    if (!host.cores) host.cores = layout.cores;
+    next_port.push_back(first_free_port(host, layout, config));
+  }
+  for (const Role role : kRoles) {
+    uint64_t number = first_free_number(role, config);
+    for (size_t i = 0; i < hosts.size(); ++i) {
+      for (size_t left = hosts[i].nodes[role]; left > 0; --left, next_port[i] += 2) {
+        if (next_port[i] >= UINT16_MAX) return Failure{hosts[i].name + " runs out of ports: lower --port"};
+        NodeConfig node{.name = text(name_of(role), number++),
+                        .role = role,
+                        .address = {hosts[i].name, static_cast<uint16_t>(next_port[i])},
+                        .http = Endpoint{hosts[i].name, static_cast<uint16_t>(next_port[i] + 1)},
+                        .domain = hosts[i].domain,
+                        .loops = loops_of(role, hosts[i], layout)};
+        if (node.keeps_data()) node.dir = layout.data_dir + "/" + node.name;
+        config.nodes.push_back(std::move(node));
+      }
+    }
+  }
+  unify_domains(config.nodes);
+  return {};
 }
 
 void raise_shards(Config& config) {
@@ -201,30 +257,28 @@ Status lay_out(std::vector<Host> hosts, const HostPlan& layout, Config& config) 
   } else if (std::ranges::any_of(layout.nodes, [](const auto& entry) { return entry.second.has_value(); })) {
     return Failure{"the list names the hosts' roles, so leave out the flags that count nodes"};
   }
-  for (Host& host : hosts) {
-    if (!host.cores) host.cores = layout.cores;
-  }
-  std::vector<size_t> next_port(hosts.size(), layout.first_port);
-  for (const Role role : kRoles) {
-    size_t made = 0;
-    for (size_t i = 0; i < hosts.size(); ++i) {
-      for (size_t left = hosts[i].nodes[role]; left > 0; --left, next_port[i] += 2) {
-        if (next_port[i] >= UINT16_MAX) return Failure{hosts[i].name + " runs out of ports: lower --port"};
-        NodeConfig node{.name = text(name_of(role), made++),
-                        .role = role,
-                        .address = {hosts[i].name, static_cast<uint16_t>(next_port[i])},
-                        .http = Endpoint{hosts[i].name, static_cast<uint16_t>(next_port[i] + 1)},
-                        .domain = hosts[i].domain,
-                        .loops = loops_of(role, hosts[i], layout)};
-        if (node.keeps_data()) node.dir = layout.data_dir + "/" + node.name;
-        config.nodes.push_back(std::move(node));
-      }
-    }
-  }
+  if (Status added = add_nodes(hosts, layout, config); !added) return added;
   if (std::ranges::any_of(hosts, [](const Host& host) { return host.cores.has_value(); }))
     raise_shards(config);
-  unify_domains(config.nodes);
   return check_config(config);
+}
+
+Status extend(std::vector<Host> hosts, const HostPlan& layout, Config& config) {
+  for (Host& host : hosts) {
+    const bool is_new =
+        std::ranges::none_of(config.nodes, [&](const auto& node) { return runs_on(node, host); });
+    if (is_new && host.nodes.empty()) host.nodes = {{Role::kStorage, 1}, {Role::kEngine, 1}};
+    std::map<std::string, size_t> known;
+    for (const NodeConfig& node : config.nodes) {
+      known.try_emplace(spelling_key(node.address.host));
+      if (!runs_on(node, host)) continue;
+      host.domain = node.domain;
+      if (size_t& lacking = host.nodes[node.role]; lacking > 0) --lacking;
+    }
+    if (Status distinct = check_distinct(known, host); is_new && !distinct) return distinct;
+  }
+  const Status added = add_nodes(hosts, layout, config);
+  return added ? check_config(config) : added;
 }
 
 }  // namespace metalog

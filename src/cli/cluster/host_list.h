@@ -30,5 +30,8 @@ struct HostPlan {
 // Adds the hosts' nodes to `config`. Roles that the list doesn't name are spread over domains and hosts.
 // Cores decide the loops that the plan leaves open, and may raise the number of shards.
 Status lay_out(std::vector<Host> hosts, const HostPlan& layout, Config& config);
+// The same for a cluster that exists. A host gets only the nodes that it lacks, and by default it should have
+// a storage node and an engine. The new nodes follow the old ones.
+Status extend(std::vector<Host> hosts, const HostPlan& layout, Config& config);
 
 }  // namespace metalog

@@ -311,7 +311,12 @@ std::string format_config(const Config& config) {
         << setting.key.substr(dot + 1) << " = " << quote << setting.format(config) << quote << '\n';
   }
   for (const dispatcher::Function& function : config.functions) write_function(out, function);
-  for (const NodeConfig& node : config.nodes) write_node(out, node);
+  return out.str() + format_nodes(config.nodes);
+}
+
+std::string format_nodes(std::span<const NodeConfig> nodes) {
+  std::ostringstream out;
+  for (const NodeConfig& node : nodes) write_node(out, node);
   return out.str();
 }
 

@@ -1,6 +1,8 @@
 // The configuration as TOML.
 #pragma once
 
+#include <span>
+
 #include "server/node/config.h"
 
 namespace metalog {
@@ -11,5 +13,6 @@ Result<Config> load_config(const std::string& file);
 
 // Settings that have their default values are written as comments.
 std::string format_config(const Config& config);
+std::string format_nodes(std::span<const NodeConfig> nodes);
 
 }  // namespace metalog
