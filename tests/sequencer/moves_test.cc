@@ -74,6 +74,110 @@ TEST(Domains, ANewOneGetsAReplicaOfEveryShard) {
   for (ShardId shard = 0; shard < 8; ++shard) EXPECT_THAT(nodes_of(rig, shard), testing::Contains("store4"));
 }
 
+Member in_domain(Member member, size_t number) {
+  member.domain = text("rack", number);
+  return member;
+}
+
+TEST(Growth, MovesAQuarterOfTheShardsAtOnceAndKeepsNodesInGroups) {
+  Rig rig({.shards = 24});
+  rig.load();
+  std::vector<Member> fresh;
+  while (fresh.size() < 6) {
+    fresh.push_back(rig.start(Role::kStorage, text("fresh", fresh.size())));
+    rig.knobs(*rig.stores.back()).catches_up = false;
+  }
+  rig.world.run_for(1s);
+  for (const Member& member : fresh) rig.command(wire::AddCommand{member});
+  rig.world.run_for(3s);
+  EXPECT_EQ(std::ranges::count(rig.status().shards, 6, [](const auto& one) { return one.replicas.size(); }),
+            6);
+
+  for (const Host* store : rig.stores) rig.knobs(*store).catches_up = true;
+  ASSERT_TRUE(rig.complete(wire::AddCommand{fresh[0]}));
+  std::map<std::set<Address>, int> shards_of_group;
+  for (ShardId shard = 0; shard < 24; ++shard) {
+    const std::vector<Address>& replicas = rig.state().shard(shard).replicas;
+    ++shards_of_group[{replicas.begin(), replicas.end()}];
+  }
+  EXPECT_THAT(shards_of_group, testing::Each(testing::Pair(testing::_, 8)));
+}
+
+TEST(ADrain, MovesAQuarterOfTheShardsAtOnceUnlessTheyLackAReplica) {
+  Rig rig({.stores = 4, .shards = 16});
+  rig.load();
+  rig.world.run_for(1s);
+  for (const Host* store : rig.stores) rig.knobs(*store).catches_up = false;
+  const auto moving = [&] {
+    rig.world.run_for(2s);
+    return std::ranges::count(rig.status().shards, 4, [](const auto& one) { return one.replicas.size(); });
+  };
+  rig.command(wire::DrainCommand{"store0"});
+  EXPECT_EQ(moving(), 4);
+  rig.stores[0]->crash();
+  EXPECT_EQ(moving(), 12);
+}
+
+TEST(Growth, EvensOutADomainThoughAnotherHasLighterNodes) {
+  Rig rig({.shards = 16});
+  for (size_t i = 0; i < 3; ++i)
+    ASSERT_TRUE(
+        rig.complete(wire::AddCommand{in_domain(*rig.state().member_at(rig.stores[i]->address()), i)}));
+  for (size_t i = 0; i < 4; ++i)
+    ASSERT_TRUE(
+        rig.complete(wire::AddCommand{in_domain(rig.start(Role::kStorage, text("fresh", i)), i / 3)}));
+  EXPECT_EQ(rig.status_of("fresh2").replicas, 4);
+  EXPECT_EQ(rig.status_of("fresh3").replicas, 8);
+}
+
+class AHotShard : public testing::Test {
+ protected:
+  // Shard 0 gets 2,500 entries a second, which is as much as five others count for.
+  void heat_for(Duration duration) {
+    rig.load(100ms);
+    for (const Host* store : rig.stores) rig.knobs(*store).more_records[0] = 249;
+    rig.world.run_for(duration);
+  }
+  wire::NodeStatus its_primary() { return rig.status_of(rig.primary(0).name()); }
+
+  Rig rig{{.stores = 6, .shards = 12}};
+};
+
+TEST_F(AHotShard, GetsItsPrimaryToItselfUnlessItIsOnlyABurst) {
+  rig.world.run_for(3s);
+  const uint64_t epochs = rig.epochs();
+  heat_for(3s);
+  EXPECT_EQ(rig.epochs(), epochs);
+  heat_for(6s);
+  EXPECT_EQ(its_primary().primaries, 1);
+  EXPECT_EQ(its_primary().replicas, 6);
+}
+
+TEST_F(AHotShard, SharesItsNodesWithFewerShardsWhichANewLeaderLeavesSo) {
+  heat_for(40s);
+  EXPECT_EQ(its_primary().replicas, 4);
+  const uint64_t epochs = rig.epochs();
+  restart(rig.leader());
+  heat_for(40s);
+  EXPECT_EQ(rig.epochs(), epochs);
+}
+
+TEST(ARestartedNode, WarmsUpUntilItHasItsPrimariesBackIfTheClusterIsBusy) {
+  Rig rig;
+  const auto warms_up_after_restart = [&] {
+    restart(*rig.stores[0]);
+    rig.world.run_for(1s);
+    return rig.status_of("store0").learner;
+  };
+  rig.load();
+  EXPECT_FALSE(warms_up_after_restart());
+  for (const Host* store : rig.stores) rig.knobs(*store).more_records = {{0, 20}, {1, 20}, {2, 20}};
+  EXPECT_TRUE(warms_up_after_restart());
+  rig.world.run_for(5s);
+  EXPECT_FALSE(rig.status_of("store0").learner);
+  EXPECT_EQ(rig.status_of("store0").primaries, 1);
+}
+
 TEST(Pins, ThatChangeMoveTheReplicas) {
   Rig rig({.stores = 6, .shards = 2});
   const std::vector<std::string> first = nodes_of(rig, 0);

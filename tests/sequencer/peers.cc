@@ -104,7 +104,7 @@ void FakeStore::append(ShardId shard, Replica& replica) {
   const ShardState& state = metalog_.state.shard(shard);
   EXPECT_GE(replica.written, state.ordered.length) << "a primary lacks ordered entries";
   if (knobs_.disk_full) return;
-  ++replica.written;
+  replica.written += 1 + (knobs_.more_records.contains(shard) ? knobs_.more_records.at(shard) : 0);
   for (const Address other : state.replicas) {
     if (other != env_.self) env_.send(other, Replicate{shard, replica.epoch, replica.written});
   }

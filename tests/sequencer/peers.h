@@ -32,6 +32,7 @@ class Subscriber {
 // What a test may change on a FakeStore, across its boots.
 struct StoreKnobs {
   Duration append_every{};  // How often a primary gives each of its shards a record. Zero for never.
+  std::map<ShardId, uint64_t> more_records;  // That these shards get each time.
   Duration sync = 200us;
   bool catches_up = true;
   bool damaged = false;

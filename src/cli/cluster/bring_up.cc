@@ -82,7 +82,8 @@ class Starter {
     if (!status) return status.failure().message;
     if (status->shards.empty()) return "it isn't founded";
     for (const wire::NodeStatus& node : status->nodes) {
-      if (node.learner) straggler = node.member.name + " is still a learner";
+      if (node.learner && node.member.role == Role::kSequencer)
+        straggler = node.member.name + " is still a learner";
       const bool configured = cluster_.config().find(node.member.name) != nullptr;
       if (configured && !node.up) straggler = node.member.name + " hasn't reached the leading sequencer";
     }

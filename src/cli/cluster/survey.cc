@@ -133,7 +133,8 @@ std::vector<std::string> Survey::problems() const {
   for (const wire::Unreachable& unreachable : cluster.additions.unreachable)
     found.push_back(describe(unreachable));
   count(
-      nodes, [](const auto& node) { return node.status.up && node.status.learner; }, "nodes still learning");
+      nodes, [](const auto& node) { return node.status.up && node.status.learner; },
+      "nodes still learning or warming up");
   count(
       nodes, [](const auto& node) { return node.status.is_catching_up(); }, "nodes still catching up");
   count(

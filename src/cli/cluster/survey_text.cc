@@ -40,7 +40,7 @@ std::string state_of(const NodeSurvey& node, bool heard) {
   Row states;
   if (node.unreachable) states.emplace_back("unreachable");
   if (status.leader) states.emplace_back("leader");
-  if (status.learner) states.emplace_back("learner");
+  if (status.learner) states.emplace_back(status.member.role == Role::kStorage ? "warming up" : "learner");
   if (status.draining) states.emplace_back("draining");
   if (status.disk_full) states.emplace_back("disk full");
   return states.empty() ? "up" : boost::join(states, ", ");

@@ -182,7 +182,10 @@ Admin::Answer Admin::run(const wire::AddCommand& command) {
   }
   if (member.role != Role::kStorage) return done();
   for (uint8_t loop = 0; loop < member.loops; ++loop) {
-    if (!progress_.live(member.address(loop))) return waiting_for(text(member.name, " to start"));
+    const LoopProgress& known = progress_.loop(member.address(loop));
+    if (!progress_.live(member.address(loop)) || known.leaving)
+      return waiting_for(text(member.name, " to start"));
+    if (known.disk_hangs) return waiting_for(text(member.name, "'s disk to answer"));
   }
   if (survey().settled()) return done();
   return waiting_for(text("replicas to be copied: ", member.name, " has ",

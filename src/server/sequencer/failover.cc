@@ -56,7 +56,7 @@ entry::ShardChanges Failover::review(MetaIndex commit) {
   reviewed_ = clock_.now();
   loop_primaries_.clear();
   node_primaries_.clear();
-  for (ShardId id = 0; id < tip_.shard_count(); ++id) add_load(tip_.shard(id).primary, 1);
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) add_load(tip_.shard(id).primary, weight_of(id));
 
   entry::ShardChanges entry;
   for (ShardId id = 0; id < tip_.shard_count(); ++id) {
@@ -75,8 +75,8 @@ entry::ShardChanges Failover::review(MetaIndex commit) {
 }
 
 void Failover::move_primary(ShardId shard, const entry::Boot& primary, entry::ShardChanges& entry) {
-  add_load(tip_.shard(shard).primary, -1);
-  add_load(primary.address, 1);
+  add_load(tip_.shard(shard).primary, -weight_of(shard));
+  add_load(primary.address, weight_of(shard));
   entry.changes.push_back({.shard = shard, .primary = primary});
 }
 
@@ -214,7 +214,7 @@ std::optional<entry::Boot> Failover::remedy(ShardId shard, Fault fault) {
       const bool fit =
           !unfit(shard, replica) && complaints(replica) <= complaints(state.primary) &&
           (fault != Fault::kSlow || progress_.delays().count_quicker(state.primary, {&replica, 1}) > 0);
-      return load_of(replica).loop + 1 >= load_of(state.primary).loop || !fit;
+      return load_of(replica).loop + weight_of(shard) >= load_of(state.primary).loop || !fit;
     });
     Time& relieved_at = relieved_at_[state.primary];
     if (const auto other = watches_[shard].heavy ? std::nullopt : choose(shard, lighter)) {
@@ -291,7 +291,8 @@ void Failover::spread(entry::ShardChanges& entry) {
     std::vector<Address> lighter = state.replicas;
     std::erase_if(lighter, [&](Address replica) {
       const Load to = load_of(replica);
-      const bool evens = to.loop + 1 < from.loop || (to.loop < from.loop && to.node + 1 < from.node);
+      const int weight = weight_of(id);
+      const bool evens = std::pair(to.loop + weight, to.node + weight) < std::pair(from.loop, from.node);
       return !evens || !may_take_over(id, replica) || on_probation(replica) ||
              now - progress_.loop(replica).steady_since < kSteady;
     });
@@ -382,9 +383,9 @@ Failover::Load Failover::load_of(Address loop) const {
           on_node == node_primaries_.end() ? 0 : on_node->second};
 }
 
-void Failover::add_load(Address loop, int primaries) {
-  loop_primaries_[loop] += primaries;
-  node_primaries_[with_loop(loop, 0)] += primaries;
+void Failover::add_load(Address loop, int weight) {
+  loop_primaries_[loop] += weight;
+  node_primaries_[with_loop(loop, 0)] += weight;
 }
 
 }  // namespace metalog

@@ -39,6 +39,7 @@ class Failover {
     Time until{};
     Duration length{};
   };
+  // The weights of the shards that a loop, and its node, are the primary of.
   struct Load {
     int loop = 0;
     int node = 0;
@@ -80,7 +81,8 @@ class Failover {
   bool may_take_over(ShardId shard, Address replica) const;
   bool on_probation(Address loop) const;
   Load load_of(Address loop) const;
-  void add_load(Address loop, int primaries);
+  void add_load(Address loop, int weight);
+  int weight_of(ShardId shard) const { return progress_.primary_weights().of(shard); }
 
   Env& env_;
   const AwakeClock& clock_;

@@ -89,6 +89,7 @@ void Leader::on_report(const wire::Report& report, Address relay) {
     const bool goes_by_relay = clock_.now() - progress_.loop(report.replica).relayed_at < Progress::kSilence;
     if (progress_.live(report.replica) && goes_by_relay) return;
     raft_.propose(entry::Registration{{report.replica, report.boot}});
+    if (registered != BootId{}) progress_.note_restart(report.replica);
   }
   progress_.on_report(report, relay);
   // A loop whose relay has stalled can't tell that from a quiet log, and would soon lose its primaries.

@@ -10,6 +10,16 @@ namespace {
 // A loop paces its copies together, and its peers read shared blocks once for all of them.
 constexpr int kMaxCopiesPerLoop = 32;
 constexpr Duration kSteady = 500ms;
+// A copy runs at several times its shard's rate, so all at once would overload the nodes at either end. But
+// shards share blocks, so each round reads the sources' whole logs.
+constexpr size_t kRoundsToMoveAll = 4;
+// Each begins an epoch, so its shard's pending appends are sent again.
+constexpr size_t kMostRemovalsAtOnce = 8;
+
+std::vector<Address> without(std::vector<Address> replicas, Address replica) {
+  std::erase(replicas, replica);
+  return replicas;
+}
 
 }  // namespace
 
@@ -17,33 +27,58 @@ Mover::Mover(const AwakeClock& clock, const State& tip, const Progress& progress
     : clock_(clock), tip_(tip), progress_(progress), placement_(tip.members(), tip.policy().pins) {
   for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
     for (const Address replica : tip.shard(shard).replicas) {
-      placement_.add(replica);
+      placement_.add(replica, weight_of(shard));
       if (!progress.grade(shard, replica).is_healthy()) ++copying_[with_loop(replica, 0)];
     }
   }
 }
 
 entry::ShardChanges Mover::plan(const Failover& failover) {
-  entry::ShardChanges entry;
-  bool calm = true;
+  entry::ShardChanges entry = removals(failover);
+  if (!entry.changes.empty()) return entry;
+  size_t filling = 0;
+  for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) filling += is_filling(shard) ? 1 : 0;
+  bool calm = progress_.replica_weights().are_measured();
   for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
     if (whole(shard)) continue;
     // A newcomer that has filled its disk may get room only through further moves.
     const std::span<const Address> replicas = tip_.shard(shard).replicas;
-    calm &= replicas.size() > wanted_count(shard) && full_laggard(shard, replicas.last(1)) != Address{};
-    if (auto change = removal(shard, failover)) {
-      // Alone, since the choice of the next depends on the loads that this one leaves.
-      return entry.changes.empty() ? entry::ShardChanges{{std::move(*change)}} : entry;
-    }
+    const size_t wanted = wanted_count(shard);
+    calm &= replicas.size() > wanted && full_laggard(shard, replicas.subspan(wanted)) != Address{};
+    const bool begins = !is_filling(shard);
+    // A repair can't wait, but a drain can.
+    if (begins && filling >= shards_in_a_round() && count_spread(shard, healthy(shard)) >= wanted) continue;
     const Address replica = replacement(shard, open_nodes(kSteady));
     if (replica == Address{}) continue;
-    placement_.add(replica);
+    filling += begins ? 1 : 0;
+    placement_.add(replica, weight_of(shard));
     ++copying_[with_loop(replica, 0)];
-    entry.changes.push_back(addition(shard, replica));
+    entry.changes.push_back(addition(shard, {&replica, 1}));
   }
-  if (!calm || !entry.changes.empty()) return entry;
-  if (auto change = move_for_balance(open_nodes(kSteady))) entry.changes.push_back(std::move(*change));
+  return calm && entry.changes.empty() ? moves_for_balance(open_nodes(kSteady)) : entry;
+}
+
+entry::ShardChanges Mover::removals(const Failover& failover) {
+  entry::ShardChanges entry;
+  for (ShardId shard = 0; shard < tip_.shard_count() && entry.changes.size() < kMostRemovalsAtOnce; ++shard) {
+    if (auto change = removal(shard, failover)) entry.changes.push_back(std::move(*change));
+  }
   return entry;
+}
+
+size_t Mover::shards_in_a_round() const {
+  return (tip_.shard_count() + kRoundsToMoveAll - 1) / kRoundsToMoveAll;
+}
+
+bool Mover::is_filling(ShardId shard) const {
+  return progress_.count(shard, [](const Grade& grade) { return !grade.is_healthy() && !grade.is_stuck(); }) >
+         0;
+}
+
+std::vector<Address> Mover::healthy(ShardId shard) const {
+  std::vector<Address> replicas = tip_.shard(shard).replicas;
+  std::erase_if(replicas, [&](Address replica) { return !progress_.grade(shard, replica).is_healthy(); });
+  return replicas;
 }
 
 bool Mover::moving() const {
@@ -58,7 +93,7 @@ bool Mover::settled() const {
   for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
     if (!settled(shard, open)) return false;
   }
-  return !move_for_balance(open);
+  return Mover(*this).moves_for_balance(open).changes.empty();
 }
 
 Address Mover::full_laggard(ShardId shard, std::span<const Address> replicas) const {
@@ -130,13 +165,16 @@ bool Mover::whole(ShardId shard) const {
   return count == wanted_count(shard) && count_spread(shard, staying(shard)) == count;
 }
 
+bool Mover::may_copy_more(const Member& node) const {
+  const auto copying = copying_.find(node.address());
+  return copying == copying_.end() || copying->second < kMaxCopiesPerLoop * node.loops;
+}
+
 // Nodes that can take a replica now.
 std::vector<const Member*> Mover::open_nodes(Duration steady_for) const {
   std::vector<const Member*> nodes;
   for (const Member& member : tip_.members()) {
-    const auto copying = copying_.find(member.address());
-    bool open = member.role == Role::kStorage &&
-                (copying == copying_.end() || copying->second < kMaxCopiesPerLoop * member.loops);
+    bool open = member.role == Role::kStorage && may_copy_more(member);
     for (uint8_t i = 0; open && i < member.loops; ++i) {
       const LoopProgress& loop = progress_.loop(member.address(i));
       open = progress_.live(member.address(i)) && !loop.leaving && !loop.disk_full && !loop.disk_hangs &&
@@ -147,7 +185,8 @@ std::vector<const Member*> Mover::open_nodes(Duration steady_for) const {
   return nodes;
 }
 
-Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open, Address instead_of) const {
+Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open,
+                        std::span<const Address> others) const {
   const std::vector<Address>& replicas = tip_.shard(shard).replicas;
   std::vector<const Member*> nodes = nodes_for(shard);
   std::erase_if(nodes, [&](const Member* node) {
@@ -156,16 +195,15 @@ Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open, A
     };
     return !std::ranges::binary_search(open, node) || std::ranges::any_of(replicas, on_it);
   });
-  std::vector<Address> others = staying(shard);
-  std::erase(others, instead_of);
   return placement_.best_addition(others, nodes);
 }
 
 Address Mover::relief_for(ShardId shard, Address laggard, const std::vector<const Member*>& open) const {
   std::vector<Address> replicas = tip_.shard(shard).replicas;
   if (progress_.count(shard, &Grade::is_healthy) + 1 < replicas.size()) return {};
-  const Address replica = newcomer(shard, open, laggard);
-  if (replica == Address{} || !placement_.improves({&laggard, 1}, replica)) return {};
+  const Address replica = newcomer(shard, open, without(staying(shard), laggard));
+  if (replica == Address{} || !placement_.improves({&laggard, 1}, laggard, replica, weight_of(shard)))
+    return {};
   replicas.push_back(replica);
   return is_dispensable(shard, replicas, laggard) ? replica : Address{};
 }
@@ -173,32 +211,56 @@ Address Mover::relief_for(ShardId shard, Address laggard, const std::vector<cons
 Address Mover::replacement(ShardId shard, const std::vector<const Member*>& open) const {
   std::vector<Address> replicas = staying(shard);
   const size_t before = count_spread(shard, replicas);
-  const Address replica = before < wanted_count(shard) ? newcomer(shard, open) : Address{};
+  const Address replica = before < wanted_count(shard) ? newcomer(shard, open, replicas) : Address{};
   if (replica == Address{}) return {};
   replicas.push_back(replica);
   return count_spread(shard, replicas) > before ? replica : Address{};
 }
 
-std::optional<entry::ShardChange> Mover::move_for_balance(const std::vector<const Member*>& open) const {
-  const bool uneven = placement_.uneven();
-  for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
-    const std::vector<Address>& replicas = tip_.shard(shard).replicas;
-    if (!uneven && !placement_.share_a_domain(replicas)) continue;
-    // It can't catch up before some of its shards have left it.
-    if (const Address laggard = full_laggard(shard, replicas); laggard != Address{}) {
-      if (const Address relief = relief_for(shard, laggard, open); relief != Address{})
-        return addition(shard, relief);
-    }
-    if (progress_.count(shard, &Grade::is_healthy) < replicas.size()) continue;
-    const Address replica = newcomer(shard, open);
-    if (replica != Address{} && placement_.improves(replicas, replica)) return addition(shard, replica);
+entry::ShardChanges Mover::moves_for_balance(std::vector<const Member*> open) {
+  entry::ShardChanges entry;
+  for (ShardId shard = 0; shard < tip_.shard_count() && entry.changes.size() < shards_in_a_round(); ++shard) {
+    const std::vector<Address> newcomers = newcomers_for_balance(shard, open);
+    if (!newcomers.empty()) entry.changes.push_back(addition(shard, newcomers));
   }
-  return std::nullopt;
+  return entry;
 }
 
-entry::ShardChange Mover::addition(ShardId shard, Address replica) const {
+// All of a shard's replicas move in one round, so that new nodes fall into groups as the first did. No node
+// both gives and takes in a round, or the removals, which go by the loads alone, could undo it.
+std::vector<Address> Mover::newcomers_for_balance(ShardId shard, std::vector<const Member*>& open) {
+  std::vector<Address> replicas = tip_.shard(shard).replicas;
+  std::vector<Address> newcomers;
+  const auto move = [&](Address from, Address to) {
+    placement_.add(from, -weight_of(shard));
+    placement_.add(to, weight_of(shard));
+    takers_.insert(with_loop(to, 0));
+    ++copying_[with_loop(to, 0)];
+    std::erase_if(open, [&](const Member* node) {
+      return node->address() == with_loop(from, 0) || !may_copy_more(*node);
+    });
+    std::ranges::replace(replicas, from, to);
+    newcomers.push_back(to);
+  };
+  const std::vector<Address> candidates = placement_.worth_moving(replicas);
+  if (candidates.empty()) return {};
+  // It can't catch up before some of its shards have left it.
+  if (const Address laggard = full_laggard(shard, replicas); laggard != Address{}) {
+    if (const Address relief = relief_for(shard, laggard, open); relief != Address{}) move(laggard, relief);
+  }
+  if (progress_.count(shard, &Grade::is_healthy) < replicas.size()) return newcomers;
+  for (const Address old : candidates) {
+    if (takers_.contains(with_loop(old, 0))) continue;
+    const Address replica = newcomer(shard, open, without(replicas, old));
+    if (replica != Address{} && placement_.improves(replicas, old, replica, weight_of(shard)))
+      move(old, replica);
+  }
+  return newcomers;
+}
+
+entry::ShardChange Mover::addition(ShardId shard, std::span<const Address> newcomers) const {
   entry::ShardChange change{.shard = shard, .replicas = tip_.shard(shard).replicas};
-  change.replicas.push_back(replica);
+  change.replicas.insert(change.replicas.end(), newcomers.begin(), newcomers.end());
   return change;
 }
 
@@ -213,13 +275,15 @@ Address Mover::surplus(ShardId shard) const {
   });
 }
 
-std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& failover) const {
+std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& failover) {
   const ShardState& state = tip_.shard(shard);
   if (state.replicas.size() <= wanted_count(shard)) return std::nullopt;
   const std::vector<Address> going = this->going(shard);
   const auto is_healthy = [&](Address replica) { return progress_.grade(shard, replica).is_healthy(); };
   const Address victim = going.empty() ? surplus(shard) : std::ranges::min(going, {}, is_healthy);
   if (progress_.count(shard, &Grade::is_healthy, victim) < wanted_count(shard)) return std::nullopt;
+  // Of several newcomers, the one in its domain may be the last to catch up.
+  if (!is_dispensable(shard, healthy(shard), victim)) return std::nullopt;
   // One that is to go stays while its successor has no room.
   if (!going.empty() && progress_.grade(shard, victim).is_writable() &&
       progress_.count(shard, &Grade::is_writable) <= wanted_count(shard))
@@ -234,7 +298,9 @@ std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& 
   // The new epoch makes the removed replica's reports useless, should it ever be added again.
   const bool keeps_primary = state.primary != victim && state.primary != Address{};
   change.primary = failover.choose(shard, keeps_primary ? std::span(&state.primary, 1) : change.replicas);
-  return change.primary ? std::optional(change) : std::nullopt;
+  if (!change.primary) return std::nullopt;
+  placement_.add(victim, -weight_of(shard));
+  return change;
 }
 
 }  // namespace metalog

@@ -1,10 +1,12 @@
 // Moves replicas: off nodes that are draining, stay away or full, or are ruled out by a pin, and onto nodes
-// that have too few or add a failure domain. A move adds a replica, waits for it to catch up, and then
-// removes one. It keeps no plan, so a new leader carries on.
+// that have too little load or add a failure domain. A move adds a replica, waits for it to catch up, and
+// then removes one. It keeps no plan, so a new leader carries on.
 //
 // Replicas beyond their domain's limit don't count toward a shard's number. Absent nodes count toward that
 // limit, so the replicas of a domain that is away stay where they are.
 #pragma once
+
+#include <set>
 
 #include "server/sequencer/failover.h"
 #include "server/sequencer/placement.h"
@@ -30,6 +32,10 @@ class Mover {
   bool settled() const;
 
  private:
+  size_t shards_in_a_round() const;
+  // Whether one of its replicas is catching up.
+  bool is_filling(ShardId shard) const;
+  std::vector<Address> healthy(ShardId shard) const;
   std::vector<Address> staying(ShardId shard) const;
   bool settled(ShardId shard, const std::vector<const Member*>& open) const;
   bool whole(ShardId shard) const;
@@ -37,18 +43,26 @@ class Mover {
   Address full_laggard(ShardId shard, std::span<const Address> replicas) const;
   // Whether the others among `replicas` are spread as well without this one.
   bool is_dispensable(ShardId shard, std::vector<Address> replicas, Address replica) const;
-  Address newcomer(ShardId shard, const std::vector<const Member*>& open, Address instead_of = {}) const;
+  // The best of `open` to join `others`.
+  Address newcomer(ShardId shard, const std::vector<const Member*>& open,
+                   std::span<const Address> others) const;
   // One of `open` that has less to carry than the laggard, and can take its place. Zero if there is none.
   Address relief_for(ShardId shard, Address laggard, const std::vector<const Member*>& open) const;
   // Zero unless the shard lacks a replica, and one of `open` can be that.
   Address replacement(ShardId shard, const std::vector<const Member*>& open) const;
   // Those that aren't staying, and whose removal would leave no domain crowded.
   std::vector<Address> going(ShardId shard) const;
-  std::optional<entry::ShardChange> move_for_balance(const std::vector<const Member*>& open) const;
+  // The next round of them. It leaves `placement_` as it will be when they have ended.
+  entry::ShardChanges moves_for_balance(std::vector<const Member*> open);
+  // Those that join the shard in that round. It takes the nodes that they relieve out of `open`.
+  std::vector<Address> newcomers_for_balance(ShardId shard, std::vector<const Member*>& open);
   // The replica to drop from a shard that has too many, though none has to go.
   Address surplus(ShardId shard) const;
-  std::optional<entry::ShardChange> removal(ShardId shard, const Failover& failover) const;
-  entry::ShardChange addition(ShardId shard, Address replica) const;
+  std::optional<entry::ShardChange> removal(ShardId shard, const Failover& failover);
+  entry::ShardChange addition(ShardId shard, std::span<const Address> newcomers) const;
+  entry::ShardChanges removals(const Failover& failover);
+  int weight_of(ShardId shard) const { return progress_.replica_weights().of(shard); }
+  bool may_copy_more(const Member& node) const;
   std::vector<const Member*> open_nodes(Duration steady_for) const;
 
   const AwakeClock& clock_;
@@ -56,6 +70,7 @@ class Mover {
   const Progress& progress_;
   Placement placement_;
   std::map<Address, int> copying_;  // Replicas that each node is still filling.
+  std::set<Address> takers_;        // The nodes that get replicas in this round.
 };
 
 }  // namespace metalog

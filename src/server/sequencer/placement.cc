@@ -16,21 +16,12 @@ Placement::Placement(const std::vector<Member>& members, const std::vector<Pin>&
   }
 }
 
-void Placement::add(Address replica) {
+void Placement::add(Address replica, int weight) {
   const auto found = nodes_.find(with_loop(replica, 0));
   if (found == nodes_.end() || loop_of(replica) >= found->second.on_loop.size()) return;
-  ++found->second.on_loop[loop_of(replica)];
-  ++found->second.total;
-}
-
-bool Placement::uneven() const {
-  double heaviest = 0;
-  double lightest = std::numeric_limits<double>::max();
-  for (const auto& [address, node] : nodes_) {
-    heaviest = std::max(heaviest, load(address, 0));
-    lightest = std::min(lightest, load(address, 1));
-  }
-  return heaviest > lightest;
+  found->second.on_loop[loop_of(replica)] += weight;
+  found->second.total += weight;
+  lightest_.reset();
 }
 
 bool Placement::admits(const Member& node, ShardId shard) const {
@@ -113,13 +104,25 @@ Address Placement::best_removal(std::span<const Address> replicas,
   });
 }
 
-bool Placement::improves(std::span<const Address> replicas, Address newcomer) const {
-  std::vector<Address> all(replicas.begin(), replicas.end());
-  all.push_back(newcomer);
-  const std::tuple cost(neighbours(newcomer, all), load(newcomer, 1));
-  return std::ranges::any_of(replicas, [&](Address replica) {
-    return std::tuple(neighbours(replica, all), load(replica, 0)) > cost;
-  });
+bool Placement::improves(std::span<const Address> replicas, Address old, Address newcomer, int weight) const {
+  std::vector<Address> others(replicas.begin(), replicas.end());
+  std::erase(others, old);
+  return std::tuple(neighbours(newcomer, others), load(newcomer, weight)) <
+         std::tuple(neighbours(old, others), load(old, 0));
+}
+
+std::vector<Address> Placement::worth_moving(std::span<const Address> replicas) const {
+  if (!lightest_) {
+    lightest_ = std::numeric_limits<double>::max();
+    for (const auto& [address, node] : nodes_) lightest_ = std::min(*lightest_, load(address, 1));
+  }
+  const auto cost = [&](Address replica) {
+    return std::pair(neighbours(replica, replicas), load(replica, 0));
+  };
+  std::vector<Address> found(replicas.begin(), replicas.end());
+  std::erase_if(found, [&](Address replica) { return cost(replica) <= std::pair(size_t{0}, *lightest_); });
+  std::ranges::stable_sort(found, std::greater(), cost);
+  return found;
 }
 
 Status check_founding(const SequencerOptions& options) {
@@ -149,7 +152,7 @@ entry::Founding plan_founding(const SequencerOptions& options, uint64_t nonce) {
     std::vector<Address>& replicas = founding.replicas.emplace_back();
     while (replicas.size() < std::min(nodes.size(), full_replica_count(options.f))) {
       replicas.push_back(placement.best_addition(replicas, nodes));
-      placement.add(replicas.back());
+      placement.add(replicas.back(), 1);
     }
     std::iter_swap(replicas.begin(), std::ranges::min_element(replicas, {}, [&](Address replica) {
                      return std::tuple(loop_primaries[replica], node_primaries[with_loop(replica, 0)]);

@@ -1,5 +1,5 @@
 // Which storage loops hold which shards. A shard's replicas are on different nodes, in as many failure
-// domains as there are, and every loop gets about as many as any other.
+// domains as there are, and every loop gets about as much load as any other.
 #pragma once
 
 #include <functional>
@@ -16,9 +16,8 @@ class Placement {
   // Both must outlive this.
   Placement(const std::vector<Member>& members, const std::vector<Pin>& pins);
 
-  void add(Address replica);
-  // Whether some node has a whole replica's share more than another.
-  bool uneven() const;
+  // `weight` is its shard's. A negative one takes the replica away.
+  void add(Address replica, int weight);
   // The storage nodes that may hold this shard.
   std::vector<const Member*> nodes_for(ShardId shard) const;
   bool may_hold(Address replica, ShardId shard) const;
@@ -35,8 +34,11 @@ class Placement {
   // The replica that is best dropped from a shard that has too many: one that shares a domain, then one
   // that is full, and then the most loaded.
   Address best_removal(std::span<const Address> replicas, const std::function<bool(Address)>& is_full) const;
-  // Whether adding `newcomer` and then dropping another would give more domains or a more even load.
-  bool improves(std::span<const Address> replicas, Address newcomer) const;
+  // Whether `newcomer` in place of `old`, which is among the replicas, gives more domains or a more even
+  // load.
+  bool improves(std::span<const Address> replicas, Address old, Address newcomer, int weight) const;
+  // The replicas that might be better elsewhere, with the one that is best dropped first.
+  std::vector<Address> worth_moving(std::span<const Address> replicas) const;
 
  private:
   struct Node {
@@ -47,7 +49,7 @@ class Placement {
   };
 
   bool admits(const Member& node, ShardId shard) const;
-  // Replicas for each loop, with `extra` more on the node.
+  // The weight on each loop, with `extra` more on the node.
   double load(Address node, int extra) const;
   // How many of the replicas on other nodes share this one's domain.
   size_t neighbours(Address node, std::span<const Address> replicas) const;
@@ -55,6 +57,7 @@ class Placement {
   const std::vector<Pin>& pins_;
   std::map<Address, Node> nodes_;
   std::vector<const Member*> order_;
+  mutable std::optional<double> lightest_;  // The least load that a node would have with one more replica.
 };
 
 // Why these options can't found a cluster, if they can't.

@@ -19,6 +19,9 @@ constexpr Duration kLongestUsualAbsence = 1s;
 constexpr Duration kSampleInterval = 250ms;
 constexpr Duration kCommitGrain = 5ms;
 constexpr Duration kTwinShownFor = 10min;
+constexpr Duration kWarmUp = 5s;
+// Any cluster that gets fewer has capacity to spare.
+constexpr uint64_t kBusyRecordsPerMs = 10;
 constexpr size_t kMaxCommits = 2000;
 // Once their reports' lists have this size, further shards wait for the next cut.
 constexpr size_t kEnoughLinkedBytes = 256 * kKiB;
@@ -71,6 +74,12 @@ void Progress::on_report(const wire::Report& report, Address relay) {
   loop.has_replaced_data = report.has_replaced_data;
   if (report.kept) std::tie(loop.kept, loop.kept_as_of) = std::tie(*report.kept, report.kept_as_of);
   for (const wire::ShardReport& shard : report.shards) on_shard_report(report, shard);
+  if (restarts_.contains(report.replica)) {
+    const auto is_behind = [&](const wire::ShardReport& one) {
+      return one.shard < shards_.size() && grade(one.shard, report.replica).copy == Copy::kBehind;
+    };
+    if (std::ranges::any_of(report.shards, is_behind)) note_restart(report.replica);
+  }
   // That holds for good, whichever replica says it.
   for (const wire::ClosedLinks& closed : report.closed) {
     if (closed.shard >= shards_.size() || closed.through > tip_.tail()) continue;
@@ -109,6 +118,15 @@ void Progress::on_shard_report(const wire::Report& sender, const wire::ShardRepo
   }
 }
 
+void Progress::note_restart(Address loop) { restarts_[loop] = {clock_.now(), tip_.tail()}; }
+
+bool Progress::warms_up(Address loop) const {
+  const auto found = restarts_.find(loop);
+  if (found == restarts_.end()) return false;
+  const auto passed_ms = static_cast<uint64_t>((clock_.now() - found->second.behind_at) / 1ms);
+  return tip_.tail() - found->second.tail > kBusyRecordsPerMs * (passed_ms + 1);
+}
+
 void Progress::lost(Address loop, bool relayed) {
   attendance_.forget(loop);
   const auto found = loops_.find(loop);
@@ -137,6 +155,9 @@ void Progress::observe(MetaIndex commit) {
   if (now < sample_at_) return;
   sample_at_ = now + kSampleInterval;
   attendance_.expire();
+  std::erase_if(restarts_, [&](const auto& item) { return now - item.second.behind_at > kWarmUp; });
+  primary_weights_.observe(now);
+  replica_weights_.observe(now);
   for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     auto& samples = shards_[id].lately_ordered;
     samples[0] = std::exchange(samples[1], tip_.shard(id).ordered.length);

@@ -10,6 +10,7 @@
 #include "server/sequencer/attendance.h"
 #include "server/sequencer/delays.h"
 #include "server/sequencer/grade.h"
+#include "server/sequencer/shard_weights.h"
 
 namespace metalog {
 
@@ -46,6 +47,10 @@ class Progress {
 
   // The report is from the boot that `tip` names. `relay` is zero if it came directly.
   void on_report(const wire::Report& report, Address relay);
+  void note_restart(Address loop);
+  // Whether it has restarted under load, and has had too little time since it caught up to take its primaries
+  // back and fill its caches. The next restart would then find the cluster still short of capacity.
+  bool warms_up(Address loop) const;
   // `relayed`: the connection was to one of its relays.
   void lost(Address loop, bool relayed = false);
   void note_twin(Address loop, const std::string& host) { twins_[with_loop(loop, 0)] = {host, clock_.now()}; }
@@ -69,6 +74,9 @@ class Progress {
   const Attendance& attendance() const { return attendance_; }
   // How late each loop's reports come, and how far they trail the metalog.
   const Delays& delays() const { return delays_; }
+  // Moving a replica costs much more than moving a primary, so it waits longer for a load to pass.
+  const ShardWeights& primary_weights() const { return primary_weights_; }
+  const ShardWeights& replica_weights() const { return replica_weights_; }
   const LoopProgress& loop(Address address) const;
   // For how long it has been silent, or has trailed the metalog.
   Duration absence(Address loop) const;
@@ -119,6 +127,10 @@ class Progress {
     std::string host;
     Time seen;
   };
+  struct Restart {
+    Time behind_at;  // When the loop last lacked entries,
+    SeqNum tail;     // and the tail then.
+  };
   struct Commit {
     MetaIndex index;
     Time at;
@@ -138,9 +150,12 @@ class Progress {
   const LoopProgress unheard_;
   Attendance attendance_{clock_};
   Delays delays_;
+  ShardWeights primary_weights_{tip_, 5s, clock_.now()};
+  ShardWeights replica_weights_{tip_, 5min, clock_.now()};
   boost::unordered_flat_map<Address, LoopProgress> loops_;
   std::map<Address, Time> inherited_;
   std::map<Address, Twin> twins_;
+  std::map<Address, Restart> restarts_;
   std::vector<Shard> shards_;
   std::vector<ShardId> advanced_;
   std::vector<LinkedRecords> linked_;  // Kept for its memory.

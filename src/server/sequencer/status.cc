@@ -67,6 +67,7 @@ wire::NodeStatus storage_status(const State& state, const Progress& progress, co
   for (uint8_t i = 0; i < member.loops; ++i) {
     const Address loop = with_loop(node, i);
     status.up &= progress.seems_up(loop);
+    status.learner |= progress.warms_up(loop);
     status.disk_full |= progress.loop(loop).disk_full;
     status.stored_bytes += progress.loop(loop).stored_bytes;
   }
