@@ -66,6 +66,22 @@ TEST_F(IntakeTest, AFloodWaitsInOrderAndIsMarkedWhileAQuietTenantPasses) {
   EXPECT_TRUE(marks.back());
 }
 
+TEST_F(IntakeTest, BackgroundWorkDoesNotStarveALine) {
+  congest();
+  offer(kQuiet, 1);
+  offer(kLoud, 1000);
+  intake.make_up_for(1ms);
+  turn();
+  EXPECT_EQ(marks.size(), 500);
+}
+
+TEST_F(IntakeTest, DefersNothingOfASteadyTenant) {
+  for (int ms = 0; ms < 3000; ++ms, turn()) env.marks(kLoud, Address{1}, kRequestCost);
+  congest();
+  EXPECT_EQ(offer(kQuiet, 1), 0);
+  EXPECT_EQ(offer(kLoud, 1000), 0);
+}
+
 TEST_F(IntakeTest, SlowTurnsKeepNoRequestForLong) {
   congest();
   offer(kQuiet, 1);

@@ -59,5 +59,44 @@ TEST(LoadShares, ALoneTenantIsSparedOnlyIfPeersBringNearlyAllTheWork) {
   EXPECT_EQ(marks_of({{}}, 10 * kRequestCost)[0], 0);
 }
 
+class Steadiness : public testing::Test {
+ protected:
+  // Returns whether the tenant is steady afterwards.
+  bool after(Duration duration, int requests_per_ms, bool blamed = false) {
+    for (const Time end = now + duration; now < end; now += 1ms) {
+      for (int i = 0; i < requests_per_ms; ++i) {
+        loads.count({}, kRequestCost, now);
+        if (blamed) loads.count_blame({}, kRequestCost);
+      }
+    }
+    return loads.is_steady({});
+  }
+
+  UsualLoads loads;
+  Time now;
+};
+
+TEST_F(Steadiness, IsEarnedInSecondsAndOutlastsAStall) {
+  EXPECT_FALSE(after(500ms, 30));
+  EXPECT_TRUE(after(5s, 30));
+  after(500ms, 0);
+  EXPECT_TRUE(after(750ms, 50, true));
+}
+
+TEST_F(Steadiness, OutlastsATakeoverWhichGivesAFloodNone) {
+  loads.expect_rise(now);
+  EXPECT_TRUE(after(5s, 30, true));
+  EXPECT_FALSE(after(5s, 30, true));
+  loads.expect_rise(now);
+  EXPECT_FALSE(after(2s, 30, true));
+}
+
+TEST_F(Steadiness, EndsSoonInAFloodAndReturnsOnlyAfterIt) {
+  EXPECT_TRUE(after(5s, 5));
+  EXPECT_FALSE(after(300ms, 50, true));
+  EXPECT_FALSE(after(60s, 50, true));
+  EXPECT_TRUE(after(15s, 5));
+}
+
 }  // namespace
 }  // namespace metalog

@@ -38,8 +38,9 @@ class Env {
   // Whether requests queue here for so long that their engines should send fewer.
   bool is_congested() const { return queue_delay.get() > tuning.tolerable_queue; }
   // Counts a request, and says whether its sender is among those that should.
-  bool marks(TenantId tenant, Address sender, size_t cost) {
-    return is_congested() && load_shares.charge(tenant, sender, cost, now);
+  bool marks(TenantId tenant, Address sender, size_t cost, bool waits_elsewhere = false) {
+    load_shares.usual().count(tenant, cost, now);
+    return (is_congested() || waits_elsewhere) && load_shares.charge(tenant, sender, cost, now);
   }
 
   // Says where a member listens. The first message to one of its loops then opens a connection.

@@ -8,6 +8,8 @@ constexpr Duration kHalfLife = 50ms;
 constexpr uint64_t kMostPeersWork = 3;
 // It keeps the squares far from overflowing.
 constexpr size_t kUnitBytes = 64;
+// No more, or a tenant that fills a loop would shut newcomers out.
+constexpr uint64_t kSharesOfASteadyTenant = 4;
 
 }  // namespace
 
@@ -49,6 +51,10 @@ void LoadShares::age(Time now) {
   for (auto& [id, part] : tenants_.parts) part.detail.halve();
 }
 
+uint64_t LoadShares::discounted(TenantId tenant, uint64_t work) const {
+  return usual_.is_steady(tenant) ? 1 + work / kSharesOfASteadyTenant : work;
+}
+
 void LoadShares::charge_peer(size_t cost, Time now) {
   age(now);
   peers_work_ += cost / kUnitBytes;
@@ -56,17 +62,18 @@ void LoadShares::charge_peer(size_t cost, Time now) {
 
 void LoadShares::charge_link(TenantId tenant, size_t cost, Time now) {
   charge_peer(cost, now);
-  tenants_.add(tenant, cost / kUnitBytes);
+  tenants_.add(tenant, discounted(tenant, cost / kUnitBytes));
 }
 
 bool LoadShares::charge(TenantId tenant, Address sender, size_t cost, Time now) {
   age(now);
   const uint64_t work = 1 + cost / kUnitBytes;
   own_work_ += work;
-  auto& of_tenant = tenants_.add(tenant, work);
+  auto& of_tenant = tenants_.add(tenant, discounted(tenant, work));
   const auto& of_sender = of_tenant.detail.add(sender, work);
-  return kMostPeersWork * own_work_ >= peers_work_ && tenants_.is_heavy(of_tenant) &&
-         of_tenant.detail.is_heavy(of_sender);
+  if (kMostPeersWork * own_work_ < peers_work_ || !tenants_.is_heavy(of_tenant)) return false;
+  usual_.count_blame(tenant, cost);
+  return of_tenant.detail.is_heavy(of_sender);
 }
 
 }  // namespace metalog

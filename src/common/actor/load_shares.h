@@ -1,11 +1,13 @@
 // Whose work congests a loop. Only their requests are marked, so only they slow down: the tenants with the
 // most work, and of each one's engines those with the most. Work is counted only during congestion, so a calm
-// loop pays nothing for this.
+// loop pays nothing for this. A steady tenant's work counts for less, so a large one keeps what it had when
+// another begins to flood.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <variant>
 
+#include "common/actor/usual_loads.h"
 #include "common/base/types.h"
 #include "common/wire/address.h"
 #include "common/wire/tenant.h"
@@ -23,6 +25,7 @@ class LoadShares {
   void charge_peer(size_t cost, Time now);
   // The same, but it also counts toward its tenant's share.
   void charge_link(TenantId tenant, size_t cost, Time now);
+  UsualLoads& usual() { return usual_; }
 
  private:
   template <class Key, class Detail>
@@ -42,7 +45,9 @@ class LoadShares {
   };
 
   void age(Time now);
+  uint64_t discounted(TenantId tenant, uint64_t work) const;
 
+  UsualLoads usual_;
   Tally<TenantId, Tally<Address, std::monostate>> tenants_;
   uint64_t own_work_ = 0;
   uint64_t peers_work_ = 0;

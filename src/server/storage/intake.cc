@@ -9,6 +9,8 @@ constexpr Duration kMemory = 1s;
 constexpr size_t kTurnsForALine = 32;
 // By then an engine would soon take the request for lost.
 constexpr int kLongestWaitInTolerableQueues = 10;
+// About what a request takes, so a line gets as much time as the background does.
+constexpr Duration kBackgroundForARequest = 2us;
 
 Bytes& text_of(wire::Fetch& fetch) { return fetch.id; }
 Bytes& text_of(wire::ShardAppend& append) { return append.records; }
@@ -19,7 +21,8 @@ bool Intake::keeps(TenantId tenant, Address from, const Request& request) {
   if (tenant == kDispatcherTenant) return false;
   Line& line = lines_[tenant];
   line.used_at = env_.now;
-  if (line.waiting.empty() && (line.served < turn_requests_ || lines_.size() == 1)) {
+  if (line.waiting.empty() &&
+      (line.served < turn_requests_ || lines_.size() == 1 || env_.load_shares.usual().is_steady(tenant))) {
     ++line.served;
     return false;
   }
@@ -29,12 +32,15 @@ bool Intake::keeps(TenantId tenant, Address from, const Request& request) {
   return true;
 }
 
+void Intake::make_up_for(Duration background) { extra_requests_ = background / kBackgroundForARequest; }
+
 bool Intake::serve(const std::function<void(Address, const Request&)>& take) {
   if (env_.is_congested()) flooded_until_ = env_.now + kMemory;
   const Duration tolerable = env_.tuning.tolerable_queue;
   bool has_more = false;
   for (auto& [tenant, line] : lines_) {
-    const size_t part = std::max(turn_requests_, line.waiting.size() / kTurnsForALine);
+    const size_t turns = env_.load_shares.usual().is_steady(tenant) ? 1 : kTurnsForALine;
+    const size_t part = std::max(turn_requests_, line.waiting.size() / turns) + extra_requests_;
     for (size_t served = std::exchange(line.served, 0); !line.waiting.empty(); line.waiting.pop_front()) {
       Waiting& next = line.waiting.front();
       const Duration waited = env_.now - next.since;

@@ -2,7 +2,8 @@
 // loops, so a quiet tenant would otherwise wait many times for all that a flood has sent.
 //
 // Each tenant gets a bounded part of a turn. The rest of its requests wait here, and are marked as congested
-// if they wait for long. A loop that is calm, or has one tenant, defers nothing.
+// if they wait for long. A loop that is calm, or has one tenant, defers nothing. Nor is a steady tenant
+// deferred: short turns cost capacity, which it needs to make up for a stall.
 #pragma once
 
 #include <deque>
@@ -25,6 +26,8 @@ class Intake {
   bool defers(Address from, const auto& request) {
     return is_flooded_ && keeps(request.tenant, from, request);
   }
+  // Background work has taken so long. That lengthens turns, so with fixed parts it would starve the lines.
+  void make_up_for(Duration background);
   // Call it once in each turn, after the arrivals. True if it needs another turn at once.
   bool serve(const std::function<void(Address, const Request&)>& take);
   uint64_t deferred() const { return deferred_; }
@@ -46,6 +49,7 @@ class Intake {
 
   Env& env_;
   const size_t turn_requests_;
+  size_t extra_requests_ = 0;  // For each line, in this turn.
   bool is_flooded_ = false;
   Time flooded_until_ = Time::min();
   std::map<TenantId, Line> lines_;

@@ -501,6 +501,7 @@ class Storage final : public Actor, private Feed::Listener {
       receive(env_.self, message);
     }
     from_self_.clear();
+    intake_.make_up_for(std::exchange(context_.background_time, {}));
     const bool has_more = intake_.serve([this](Address from, const Intake::Request& deferred) {
       std::visit([&](const auto& request) { on_request(from, request); }, deferred);
     });

@@ -181,6 +181,23 @@ TEST_F(Floods, SoDoesOneThatSharesItsEngineWithAFloodOfLinks) {
   EXPECT_LT(quiet_beside_flood(), 150ms);
 }
 
+TEST_F(Floods, ASteadyTenantKeepsItsRateThoughThatIsOverHalfOfThePeak) {
+  Load& large = quiet;
+  connect(loud, kLoud, {0, 1, 2});
+  connect(large, kQuiet, {0, 1, 2});
+  constexpr double kStepsPerMs = 3.3;
+  large.run_for(3s, kStepsPerMs);
+  const Time began = cluster.world().now();
+  while (cluster.world().now() < began + 6s) {
+    loud.start(500 - loud.unfinished());
+    large.run_for(1ms, kStepsPerMs);
+  }
+  EXPECT_GT(loud.started(), 500 + 6000 / 2);
+  loud.finish();
+  large.finish();
+  EXPECT_LT(large.p99(began + 5s), 250ms);
+}
+
 TEST_F(Floods, MoreEnginesBuyATenantLittle) {
   Load& rival = quiet;
   connect(loud, kLoud, {0, 1, 2});

@@ -87,6 +87,13 @@ struct Context {
     if (env.is_congested()) env.load_shares.charge_peer(cost, env.now);
   }
 
+  // For work that takes its part of each turn, however few requests the turn serves.
+  void in_background(auto work) {
+    const Time began = env.read_clock();
+    work();
+    background_time += env.read_clock() - began;
+  }
+
   // Asks for a turn no later than `time`. It holds for one turn.
   void wake_at(Time time) { next_turn = std::min(next_turn, time); }
   // Whether `time` has come. If not, asks for a turn then.
@@ -124,6 +131,7 @@ struct Context {
   Buffer items;                        // and for the records of one answer.
   std::vector<TaggedPosting> settled_postings;  // Room for those of one batch.
   Time next_turn = kNever;
+  Duration background_time{};  // Since the intake was last served.
   // These shards can free space once they have logged some outcomes, or copied their held records.
   std::set<ShardId> trims_awaiting_writes;
   // How far each shard must copy its held records forward before any more of its log can go.

@@ -52,7 +52,7 @@ size_t Primary::announce(size_t limit) {
   CHECK(announced_ == 0);
   if (next_arrival_ == arrivals_.size()) return 0;
   Env& env = context_.env;
-  const bool congested = env.is_congested() || writer_.congested();
+  const bool congested = writer_.congested();
   for (; announced_ < limit && next_arrival_ < arrivals_.size(); ++next_arrival_) {
     Arrival& arrival = arrivals_[next_arrival_];
     const Bytes records = arrived_bytes_.view().substr(next_byte_, arrival.size_bytes);
@@ -66,8 +66,7 @@ size_t Primary::announce(size_t limit) {
     replica_log_.holds().file().prefetch(proposal.tag);
     proposal.tenant = arrival.tenant;
     wire::Route& route = arrival.asker.route;
-    if (congested && env.load_shares.charge(arrival.tenant, route.engine, cost_of(proposal), env.now))
-      route.congested = true;
+    route.congested |= env.marks(arrival.tenant, route.engine, cost_of(proposal), congested);
     arrivals_[announced_++] = arrival;
   }
   return announced_;

@@ -163,7 +163,7 @@ void Replica::receive(Address from, const Message& message) {
   } else if (const auto ended = message.as<TellEnded>()) {
     if (parts.primary) parts.replica_log.links().on_ended(*ended);
   } else if (const auto pulled = message.as<Pulled>()) {
-    if (!erasures.outdates(pulled->erasures)) on_pulled(from, *pulled);
+    if (!erasures.outdates(pulled->erasures)) context_.in_background([&] { on_pulled(from, *pulled); });
   } else if (const auto pull = message.as<Pull>()) {
     parts.peers.add(from, *pull);
   } else if (const auto pull_markers = message.as<PullMarkers>()) {
@@ -288,8 +288,9 @@ void Replica::follow_epoch() {
 void Replica::take_over() {
   if (parts_->primary || !loaded_ || !is_primary() || context_.log.is_read_only()) return;
   ReplicaLog& replica_log = parts_->replica_log;
-  if (replica_log.end().length == replica_log.ordering().ordered.length)
-    parts_->primary.emplace(context_, replica_log);
+  if (replica_log.end().length != replica_log.ordering().ordered.length) return;
+  parts_->primary.emplace(context_, replica_log);
+  if (epoch_ > Epoch(1)) context_.env.load_shares.usual().expect_rise(context_.env.now);
 }
 
 bool Replica::copy_markers() {
@@ -396,7 +397,7 @@ void Replica::prepare(Stage stage) {
   Parts& parts = *parts_;
   switch (stage) {
     case Stage::kSettle:
-      loaded_ = loaded_ || load();
+      if (!loaded_) context_.in_background([&] { loaded_ = load(); });
       CHECK(!parts.primary || (is_primary() && parts.primary->epoch() == epoch_));
       return prefetch_batches();
     case Stage::kAppend:
@@ -428,7 +429,7 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   wait.event = Wait::Event::kTurn;
   if (!is_running()) return;
   Parts& parts = *parts_;
-  parts.peers.poll();
+  if (!parts.peers.is_idle()) context_.in_background([&] { parts.peers.poll(); });
   if (!parts.verifier.is_idle())
     parts.verifier.poll(!parts.mender.lacks_markers() && context_.checkpoints_done >= markers_checkpoint_);
   parts.mender.poll();
@@ -437,7 +438,8 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   parts.puller.poll();
   if (thorough) parts.replica_log.outcomes().drop_closed();
   if (thorough || parts.reclaimer.has_grown()) parts.held_estimate.poll();
-  if (thorough || parts.reclaimer.has_grown() || parts.reclaimer.is_copying_forward()) parts.reclaimer.poll();
+  if (thorough || parts.reclaimer.has_grown() || parts.reclaimer.is_copying_forward())
+    context_.in_background([&] { parts.reclaimer.poll(); });
 
   wait.position = parts.replica_log.next_sync_position();
   const bool idle = early_appends_.empty() && parts.fetcher.is_idle() && parts.peers.is_idle() &&
