@@ -65,8 +65,9 @@ def run_part(arguments: argparse.Namespace) -> bool:
     names = names_in(arguments.hosts)
     if arguments.shares_cores:
         cores = sorted(os.sched_getaffinity(0))
-        each = len(cores) // len(names)
-        os.sched_setaffinity(0, cores[each * names.index(arguments.host) :][:each] or cores)
+        parts = len(names) if len(cores) >= len(names) else len(names) // 3
+        each = len(cores) // parts
+        os.sched_setaffinity(0, cores[each * (names.index(arguments.host) % parts) :][:each] or cores)
     with Host(arguments) as host:
         return Drill(arguments, names, host).run()
 

@@ -15,6 +15,9 @@ from typing import Any, Self
 _PATIENCE_S = 200
 _TENANTS = {"large": 0.7, "medium": 0.25, "small": 0.05}
 _CONNECTIONS = 32  # Of each tenant on each host.
+# An open loop takes what CPU it can get, and batches its calls when that is less. At the nodes' priority, it
+# would leave them a third less than the closed loop does, with which the peak is measured.
+_BEHIND_THE_NODES = ["nice", "-n", "5"]
 
 
 class Host:
@@ -55,23 +58,23 @@ class Host:
             raise RuntimeError(done.stderr)
         return done.stdout.strip()
 
-    def _spawn(self, name: str, binary: Path, *words: object) -> subprocess.Popen[bytes]:
+    def _spawn(self, name: str, *command: object) -> subprocess.Popen[bytes]:
         with (
             (self._folder / f"{name}.out").open("wb") as out,
             (self._folder / f"{name}.log").open("ab") as log,
         ):
             child = subprocess.Popen(
-                [binary, *map(str, words)], cwd=self._folder, env=self._environment, stdout=out, stderr=log
+                list(map(str, command)), cwd=self._folder, env=self._environment, stdout=out, stderr=log
             )
         self._children.append(child)
         return child
 
-    def make_config(self, hosts: list[str]) -> str:
-        (self._folder / "hosts").write_text("\n".join(hosts))
-        made = self._folder / f"{len(hosts)}.toml"
-        keep = f"retention.age={self._arguments.keep}s"
-        self.run("config", "hosts", "--out", made, "--data-dir", "data", "--set", keep, *self._secret)
-        return made.read_text()
+    def make_config(self, first_hosts: list[str], later_hosts: list[str]) -> str:
+        founding = ["--set", f"retention.age={self._arguments.keep}s", *self._secret]
+        for hosts, flags in (first_hosts, founding), (later_hosts, ["--add"]):
+            (self._folder / "hosts").write_text("\n".join(hosts))
+            self.run("config", "hosts", "--out", "all.toml", "--data-dir", "data", *flags)
+        return (self._folder / "all.toml").read_text()
 
     def install_config(self, text: str) -> None:
         (self._folder / "cluster.toml").write_text(text)
@@ -126,7 +129,9 @@ class Host:
         target = ["--endpoint", engines[0], "--fallback", ",".join(engines[1:]), "--token", token]
         work = ["--hold", "--retention", self._arguments.keep, "--connections", _CONNECTIONS, "--json"]
         seed = ["--seed", time.time_ns()]
-        self._loads[name] = self._spawn(name, self._arguments.binary, "bench", *target, *work, *seed, *flags)
+        self._loads[name] = self._spawn(
+            name, *_BEHIND_THE_NODES, self._arguments.binary, "bench", *target, *work, *seed, *flags
+        )
         return name
 
     def finish_functions(self, name: str) -> dict[str, Any]:
@@ -135,6 +140,16 @@ class Host:
             raise RuntimeError((self._folder / f"{name}.log").read_text())
         self.results.append({"tenant": name.partition("-")[0], "host": self.name, **json.loads(output)})
         return self.results[-1]
+
+    def measure_peak(self, engines: list[str]) -> float:
+        """The rate that it can keep up: with the load's own connections, and once the retention trims."""
+        functions = 1000 * len(os.sched_getaffinity(0))
+        times = ["--warmup", self._arguments.keep + 4, "--seconds", 8]
+        runs = [
+            self.start_functions("peak", engines, "--functions", round(functions * share), *times)
+            for share in _TENANTS.values()
+        ]
+        return sum(float(self.finish_functions(run)["steps_per_s"]) for run in runs)
 
     def add_load(self, engines: list[str], rate: float) -> None:
         for tenant, share in _TENANTS.items():

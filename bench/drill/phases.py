@@ -31,6 +31,7 @@ class Drill:
         self._meeting = Meeting(names, host.name, _MEETING_PORT)
         # A failure leaves the first meeting in the middle of some exchange.
         self._last_meeting = Meeting(names, host.name, _RESULTS_PORT)
+        self._names = names
         self._own = names.index(host.name)
         self._all = range(len(names))
         self._first = self._all[: len(names) // 3]
@@ -55,7 +56,7 @@ class Drill:
         for result in host.results:
             result["start_unix_ms"] += 1000 * behind_s
         results = [result for of_host in self._last_meeting.share(host.results) for result in of_host]
-        failures = sorted(filter(None, self._last_meeting.share(failure)))
+        failures = sorted(one for one in self._last_meeting.share(failure) if one)
         if not self._meeting.is_chair:
             return not failures
         right = bool(self._phases) and lateness.report(arguments, peak, self._phases, results)
@@ -114,13 +115,11 @@ class Drill:
         cores = len(os.sched_getaffinity(0))
         own_line = f"{self._host.name} {roles} cores={cores} domain=zone{self._own % _DOMAINS}"
         lines = [line for _, line in sorted(self._meeting.share([self._own, own_line]))]
-        texts = [
-            self._host.make_config(lines[: len(hosts)])
-            for hosts in (self._first, self._all)
-            if self._meeting.is_chair
-        ]
-        first, full = (text.split("[[node]]") for text in self._meeting.share(texts)[0])
-        return first[0], {tomllib.loads(section)["name"]: section for section in full[1:]}
+        text = ""
+        if self._meeting.is_chair:
+            text = self._host.make_config(lines[: len(self._first)], lines[len(self._first) :])
+        header, *sections = self._meeting.share(text)[0].split("[[node]]")
+        return header, {tomllib.loads(section)["name"]: section for section in sections}
 
     def _configure(self, hosts: range, sequencers: range) -> None:
         nodes = [f"sequencer{number}" for number in sequencers]
@@ -147,12 +146,7 @@ class Drill:
         self._command([0], "status", "--check")
 
     def _measure_peak(self) -> float:
-        rate = 0.0
-        if self._own in self._first:
-            flags = ["--functions", 1000 * len(os.sched_getaffinity(0)), "--warmup", 2, "--seconds", 4]
-            rate = self._host.finish_functions(self._host.start_functions("peak", self._engines(), *flags))[
-                "steps_per_s"
-            ]
+        rate = self._host.measure_peak(self._engines()) if self._own in self._first else 0
         return float(sum(self._meeting.share(rate)))
 
     def _roll(self, binary: Path) -> None:
@@ -167,7 +161,7 @@ class Drill:
         new = self._all[len(self._first) :]
         if self._own in new:
             self._host.start(f"storage{self._own}", f"engine{self._own}")
-        self._command(new, "member", "add", f"storage{self._own}", "--config", "cluster.toml")
+        self._command([0], "member", "add", "--config", "cluster.toml", "--host", *self._names[new.start :])
         self._command([0], "status", "--check")
 
     def _flood(self, rate: float) -> None:
@@ -206,7 +200,6 @@ class Drill:
 
     def _shrink(self) -> None:
         leaving = self._all[: -len(self._last)]
-        self._command(leaving, "member", "remove", f"storage{self._own}")
         for old in range(_DOMAINS):
             new = old + _DOMAINS
             self._configure(self._last, range(old, new + 1))
@@ -214,6 +207,7 @@ class Drill:
                 self._host.start(f"sequencer{new}")
             replace = ["member", "replace", f"sequencer{old}", f"sequencer{new}", "--config", "cluster.toml"]
             self._command([self._sequencer_hosts[new]], *replace)
+        self._command(self._last[:1], "member", "remove", "--host", *self._names[: leaving.stop])
         if self._own in leaving:
             self._host.stop()
         self._command(self._last, "status", "--check")
