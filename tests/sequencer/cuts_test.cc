@@ -38,7 +38,7 @@ class Script {
   }
 
   void send(const wire::Report& report) {
-    for (const Host* sequencer : rig.sequencers) rig.probe->send(sequencer->address(), report);
+    for (const Host* sequencer : rig.sequencers) reporter.send(sequencer->address(), report);
   }
 
   void run_for(Duration duration) {
@@ -51,6 +51,8 @@ class Script {
   }
 
   Rig rig;
+  // Reports from any other role count as relayed.
+  Host& reporter = rig.world.add_host("reporter", make_address(Role::kStorage, 1));
   std::vector<wire::Report> reports;
   std::set<size_t> silent;
 
