@@ -223,7 +223,7 @@ TEST_F(LongWorkflows, ResumeWithoutTheDiskAfterEachCrashButNotWithErasedData) {
     node.restart();
     ASSERT_TRUE(cluster.settle());
     make_primary(0, node);
-    EXPECT_LE(disk_reads_to_replay(1 + crashes), 8);
+    EXPECT_LE(disk_reads_to_replay(1 + crashes), 2);
   }
   const wire::EraseCommand call{"flow3", cluster.state().tail()};
   for (int seconds = 0; !engine(0).erase(call); cluster.run_for(1s)) ASSERT_LT(++seconds, 60);

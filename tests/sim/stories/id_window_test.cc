@@ -159,6 +159,7 @@ TEST_F(TheWindow, OfAReleaseThatAHoldUndidCostsALateReplicaNoMarker) {
   append(tag, "held", {.hold = kHold});
   trim_all();
   cluster.run_for(kUsualWindow + 10s);
+  append_many("filler", 1);
   const SeqNum last = append(tag, "last");
   make_primary(0, cluster.storage(0));
   cluster.storage(1).crash();
