@@ -44,4 +44,10 @@ After a crash every function replays at once, and a read of one record waited as
 Only the index can tell how much a fetch lacks, so choosing its queue on arrival would need the very loads that flooded the index's cache. Scans wait with the later pages of long reads.
 
 Beside 4,000 cold replays, the median of such a read was 7 ms against the herd's 1,409 (measured once, on a busy machine). The ratio had been 0.7 to 1.3.
-A resume of 20 records still takes 19 reads after a crash. A file of the live records would help only if all replicas crash, since a follower takes over otherwise, and purges would have to cover it. It wasn't built.
+
+A resume of 20 records took 19 reads after a crash, since the live records were only in memory. A file of the records themselves would double their writes, and purges would have to cover it.
+So `live-places` has only their positions, at 16 bytes for each copy, unsynced, and a boot reads them from the log in bulk. Whatever the file says, the bytes come from the log under its checksums.
+10,000 such resumes then took under 0.05 reads each (measured once, with their records close together in the log). The boot's own bulk reads came before that count.
+
+It is a partial cure. Records that lie more than 32 KiB from their neighbours aren't loaded, and a herd that comes before the load has ended still goes to the disk.
+A follower that takes over has no list unless it was read before. It could keep the positions without the records, for about one more cache miss for each record, and load them in the same way. That wasn't built.

@@ -72,7 +72,7 @@ These are three runs by turns on 32 AMD cores, with `--cores 24`, 8 threads and 
 | held, 6e0f18f2 | 665, 655, 634 | 16.0, 16.2, 16.7 | 76, 83, 79 |
 
 So on this processor a step that isn't held is no cheaper than in 0.3.0. The later passes gain a quarter, and yet held runs are a quarter slower than 0.3.0's, with far slower reads at the tail.
-That loss hasn't been profiled. The window of request IDs is the first suspect, since these runs keep only 3 s of the log.
+[A later profile](a-cheaper-pass.md) looked for the cause.
 
 ## Not built
 - **Links in rings.** All the code of links and pending appends has 3% of the samples, so rings could save half of that at most.
