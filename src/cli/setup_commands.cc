@@ -39,6 +39,16 @@ void warn_of_shared_domains(const Config& config) {
   }
 }
 
+// An engine's port depends on what else its host runs.
+std::string endpoints_of(const Config& config) {
+  std::string list;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::kEngine)
+      list += text(list.empty() ? "" : ",", config.secret_file.empty() ? "" : "tls://", node.address.text());
+  }
+  return list;
+}
+
 // It appends, so the file keeps its comments.
 Status add_to_config(const ConfigFlags& flags, const std::vector<Host>& hosts, const HostPlan& layout) {
   const Result<std::string> old = read_text_file(flags.out);
@@ -82,6 +92,8 @@ Status make_config(const ConfigFlags& flags, const std::vector<Host>& hosts, con
             << " hosts.\n"
             << "Copy it" << (secret.empty() ? "" : " and " + secret) << " to each host, and run there:\n"
             << "  metalog host --config " << flags.out << (flags.insecure ? " --insecure\n" : "\n");
+  if (const std::string endpoints = endpoints_of(config); !endpoints.empty())
+    std::cout << "Clients then reach it with:\n  METALOG_ENDPOINT=" << endpoints << '\n';
   return {};
 }
 
@@ -277,7 +289,7 @@ void add_token_command(CLI::App& app) {
   auto* signal =
       command.add_option("--signal", flags->rights.signal, "Only send signals to workflows with this prefix");
   for (auto* option : {read, append, signal}) option->type_name("PREFIX")->allow_extra_args(false);
-  command.add_flag("--admin", flags->rights.admin, "Trim, status and membership");
+  command.add_flag("--admin", flags->rights.admin, "Trim, erase, and see and change the cluster");
   command.add_flag("--all", flags->all, "Every right")->excludes(read, append, signal);
   command.add_option("--expires", flags->lifetime, "After this long, such as 12h or 30d. Default: never");
   command.add_option("--tenant", flags->tenant, "Tokens with one name count as one tenant")

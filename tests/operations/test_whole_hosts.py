@@ -42,7 +42,8 @@ class WholeHosts(unittest.TestCase):
     def test_one_takes_the_place_of_another(self) -> None:
         config = ["config", "-", "--data-dir", "data"]
         small = ["--shards", "4", "--set", "storage.segment=1MiB", "--set", "sequencer.file=1MiB"]
-        self.do(*config, "--insecure", *small, hosts="127.0.2.1\n127.0.2.2\n127.0.2.3")
+        advice = self.do(*config, "--insecure", *small, hosts="127.0.2.1\n127.0.2.2\n127.0.2.3")
+        self.assertIn("METALOG_ENDPOINT=127.0.2.1:7404,127.0.2.2:7404,127.0.2.3:7404\n", advice)
         for number in range(3):
             self.start_host(number)
         eventually("it serves", lambda: self.run_command("status", "--check").returncode == 0)
