@@ -12,6 +12,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [way-of-a-step](way-of-a-step.md): Where a step's time goes on many machines.
 - [layout-and-names](layout-and-names.md): The source layout, and a table from old words to new ones.
 - [the-manual](the-manual.md): What belongs in the manual, and where its detailed rules went.
+- [following-the-manual](following-the-manual.md): Where a newcomer stumbled while deploying, upgrading and operating 0.4.0, and what was mended.
 
 ## Ordering and failover
 - [cut-timing](cut-timing.md): Whether cuts follow a fixed interval or each other.
