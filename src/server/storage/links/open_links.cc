@@ -8,6 +8,7 @@ constexpr Duration kReviewInterval = 100ms;
 // does under load, or the questions would keep that load up.
 constexpr Duration kPatience = 500ms;
 constexpr size_t kUnlistedQuestionsForHome = 256;  // In one review.
+constexpr size_t kMaxSpares = 4;
 
 }  // namespace
 
@@ -33,7 +34,14 @@ void OpenLinks::place(Offset first, uint64_t position) {
 void OpenLinks::count(const OpenLink& link) {
   undecided_ += link.outcome ? 0 : 1;
   if (link.outcome && link.outcome->given_up()) return;
-  for (const TagKey& tag : link.tags) by_tag_[tag].add(link);
+  for (const TagKey& tag : link.tags) {
+    const auto [found, is_new] = by_tag_.try_emplace(tag);
+    if (is_new && !spares_.empty()) {
+      found->second = std::move(spares_.back());
+      spares_.pop_back();
+    }
+    found->second.add(link);
+  }
 }
 
 void OpenLinks::uncount(const OpenLink& link) {
@@ -43,7 +51,9 @@ void OpenLinks::uncount(const OpenLink& link) {
     const auto found = by_tag_.find(tag);
     CHECK(found != by_tag_.end());
     found->second.remove(link);
-    if (found->second.empty()) by_tag_.erase(found);
+    if (!found->second.empty()) continue;
+    if (spares_.size() < kMaxSpares) spares_.push_back(std::move(found->second));
+    by_tag_.erase(found);
   }
 }
 

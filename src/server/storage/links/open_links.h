@@ -77,6 +77,7 @@ class OpenLinks {
   const ShardId shard_;
   std::map<Offset, OpenLink> links_;
   boost::unordered_flat_map<TagKey, TagLinks> by_tag_;
+  std::vector<TagLinks> spares_;  // Empty ones, kept for their memory.
   ByAttempt by_attempt_;
   size_t undecided_ = 0;
   std::vector<Offset> unlogged_;  // It may name links that no longer belong in it.

@@ -8,7 +8,7 @@ void TagLinks::add(const OpenLink& link) {
     postings_.insert(later - postings().begin(), link.posting());
   }
   if (link.outcome) return;
-  undecided_.insert(undecided_.end(), link.offset);
+  undecided_.insert(undecided_below(link.offset), link.offset);
   if (link.header.conditional) conditions_.insert(link.header.age);
   maybe_unlisted_ += link.maybe_unlisted ? 1 : 0;
 }
@@ -22,14 +22,20 @@ void TagLinks::remove(const OpenLink& link) {
     postings_.erase(place, place + 1);
   }
   if (link.outcome) return;
-  CHECK(undecided_.erase(link.offset) == 1);
+  CHECK(first_undecided(link.offset) == link.offset);
+  const size_t place = undecided_below(link.offset);
+  undecided_.erase(place, place + 1);
   if (link.header.conditional) conditions_.erase(conditions_.find(link.header.age));
   maybe_unlisted_ -= link.maybe_unlisted ? 1 : 0;
 }
 
 Offset TagLinks::first_undecided(Offset from) const {
-  const auto found = undecided_.lower_bound(from);
-  return found == undecided_.end() ? Offset::max() : *found;
+  const size_t place = undecided_below(from);
+  return place == undecided_.size() ? Offset::max() : undecided_.items()[place];
+}
+
+size_t TagLinks::undecided_below(Offset end) const {
+  return std::ranges::lower_bound(undecided_.items(), end) - undecided_.items().begin();
 }
 
 std::optional<Age> TagLinks::oldest_condition() const {

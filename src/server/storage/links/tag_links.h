@@ -36,20 +36,22 @@ class TagLinks {
   // A link must be removed as it was added.
   void add(const OpenLink& link);
   void remove(const OpenLink& link);
-  bool empty() const { return postings().empty() && undecided_.empty(); }
+  bool empty() const { return postings().empty() && !has_undecided(); }
 
   // Of the records that have a number, rising.
   std::span<const Posting> postings() const { return postings_.items(); }
   // These go by the links without an outcome.
-  bool has_undecided() const { return !undecided_.empty(); }
+  bool has_undecided() const { return undecided_.size() > 0; }
   // The first from this offset on, or Offset::max().
   Offset first_undecided(Offset from = {}) const;
   bool maybe_unlisted() const { return maybe_unlisted_ > 0; }
   std::optional<Age> oldest_condition() const;
 
  private:
+  size_t undecided_below(Offset end) const;
+
   SlidingVector<Posting> postings_;
-  std::set<Offset> undecided_;
+  SlidingVector<Offset> undecided_;  // Rising.
   std::multiset<Age> conditions_;
   size_t maybe_unlisted_ = 0;
 };
