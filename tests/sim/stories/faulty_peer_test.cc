@@ -55,6 +55,16 @@ class FaultyPeer : public Story {
   bool altered = false;
 };
 
+TEST_F(FaultyPeer, AnAppendWithAnotherTagsKeyIsDropped) {
+  alter_first<wire::ShardAppend>([](wire::ShardAppend& request) {
+    request.tag.low ^= 1;
+    return true;
+  });
+  const SeqNum seq = append(tag, "charge");
+  EXPECT_TRUE(altered);
+  EXPECT_EQ(engine(0).read(tag).seqs(), std::vector{seq});
+}
+
 TEST_F(FaultyPeer, ANumberingThatEndsInsideASeqRangeHaltsTheNextPrimary) {
   const Answer appended = engine(0).await(engine(0).start(Append{tag, {{"one"}, {"two"}}}));
   ASSERT_TRUE(appended.ok());
