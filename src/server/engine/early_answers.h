@@ -18,7 +18,10 @@ class EarlyAnswers {
   [[nodiscard]] bool add(FenceTicket ticket, const wire::FetchReply& reply) {
     if (size_bytes_ + reply.items.size() > capacity_bytes_) return false;
     const auto [found, fresh] = answers_.try_emplace(ticket);
-    if (fresh) found->second = std::move(spare_);
+    if (fresh && !spares_.empty()) {
+      found->second = std::move(spares_.back());
+      spares_.pop_back();
+    }
     found->second.replies.push_back(reply);
     found->second.items.append(reply.items);
     size_bytes_ += sizeof reply + reply.items.size();
@@ -39,13 +42,15 @@ class EarlyAnswers {
       }
       replies.clear();
       items.clear();
-      if (items.capacity() + replies.capacity() * sizeof(wire::FetchReply) <= kMiB)
-        spare_ = std::move(answers);
+      if (items.capacity() + replies.capacity() * sizeof(wire::FetchReply) <= kMiB &&
+          spares_.size() < kMaxSpares)
+        spares_.push_back(std::move(answers));
     }
   }
 
  private:
   static constexpr size_t kAhead = 4;
+  static constexpr size_t kMaxSpares = 4;
 
   struct Answers {
     std::vector<wire::FetchReply> replies;
@@ -55,7 +60,7 @@ class EarlyAnswers {
   const size_t capacity_bytes_;
   size_t size_bytes_ = 0;
   std::map<FenceTicket, Answers> answers_;
-  Answers spare_;
+  std::vector<Answers> spares_;  // Kept for their memory.
 };
 
 }  // namespace metalog::engine
