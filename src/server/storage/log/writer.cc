@@ -20,6 +20,8 @@ constexpr uint64_t kBusyBytesPerSecond = 1536 * kKiB;
 constexpr size_t kPaddingShare = 12;
 // The scrub doesn't read drafts, so a block that stays part-filled for so long is padded and written.
 constexpr Duration kLongestDraft = 10min;
+// An image's memory is cold, and a store that misses the cache holds up all the stores after it.
+constexpr size_t kPrefetchedBytes = 4 * kKiB;
 constexpr size_t kHugePageBlocks = 2 * kMiB / kBlockBytes;
 
 }  // namespace
@@ -42,6 +44,9 @@ SegmentId Writer::append(StoredBatch& batch, Bytes entries) {
   image.blocks.put(image.used, header);
   image.blocks.put(image.used + header.size(), entries);
   image.used += size;
+  const size_t ahead_bytes = std::min(size, kPrefetchedBytes);
+  if (image.used + kPrefetchedBytes < image.capacity_blocks * kPayloadBytes)
+    prefetch_memory(image.blocks.payload_at(image.used + kPrefetchedBytes - ahead_bytes), ahead_bytes);
   end_position_ = image.segment.id * kPayloadBytes + image.used;
   batch.position = end_position_ - entries.size();
   image.table->add(batch);
