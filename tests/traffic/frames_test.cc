@@ -207,7 +207,11 @@ TEST(Pauses, ALongRoundTripEndsThemOnANetworkAndLengthensThemOnOneMachine) {
   EXPECT_EQ(frames.pause(now, true).until, now + tuning.longest_period);
   hear(5ms);
   EXPECT_EQ(frames.pause(now, false).until, now);
-  EXPECT_GT(frames.pause(now, true).until, now + tuning.longest_period);
+  EXPECT_GT(frames.pause(now, true).until, now + 2ms);
+  // Once the queues are gone, the round trip is at most both ends' pauses.
+  hear(50ms);
+  for (int i = 0; i < 15; ++i) hear(2 * (frames.pause(now, true).until - now));
+  EXPECT_EQ(frames.pause(now, true).until, now + tuning.longest_period);
 }
 
 // A relay that is busy with storage, and engines on its machine that have something to send all the time.

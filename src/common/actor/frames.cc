@@ -24,6 +24,13 @@ bool serves(Address server, Address asker) {
   return std::ranges::find(kOrder, role_of(asker)) < std::ranges::find(kOrder, role_of(server));
 }
 
+// On one machine a long round trip is all queues, and fewer, larger turns leave more of the cores for those.
+// The pauses at its two ends are part of it. Together they stay shorter than it, so they can't keep it long.
+Duration period_in_queues(Duration round_trip, const Tuning& tuning) {
+  const Duration least = tuning.longest_period * 3 / 2;
+  return std::clamp((round_trip - 2 * least) * 3 / 5, least, 5 * least);
+}
+
 }  // namespace
 
 Frames::Lane& Frames::lane_to(Address peer) {
@@ -171,15 +178,13 @@ void Frames::fade(Time now) {
 
 Frames::Pause Frames::pause(Time now, bool all_near) {
   recent_messages_ /= 1 + (now - std::exchange(faded_at_, now)) / (1.0 * kMessageMemory);
+  Duration round_trip{};
+  for (const Totals& totals : totals_)
+    round_trip = std::max(round_trip, totals.weight > 0 ? totals.round_trip : 0s);
+  Duration longest = tuning_.longest_period;
   // Far peers' messages have gathered already.
-  const auto is_far = [&](const Totals& totals) {
-    return totals.weight > 0 && totals.round_trip / tuning_.frames_per_peer > tuning_.longest_period;
-  };
-  const bool are_slow = std::ranges::any_of(totals_, is_far);
-  // On one machine a long round trip is all queues, and fewer turns leave more of the cores for those.
-  const Duration longest = !are_slow  ? tuning_.longest_period
-                           : all_near ? tuning_.longest_period * 3 / 2
-                                      : 0s;
+  if (round_trip / tuning_.frames_per_peer > longest)
+    longest = all_near ? period_in_queues(round_trip, tuning_) : 0s;
   const Time until =
       now + std::min(static_cast<int64_t>(recent_messages_) * tuning_.period_for_each_message, longest);
   // Whatever an engine took in sooner would only wait for its frame.
