@@ -40,6 +40,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [cpu-of-storage](cpu-of-storage.md): What a step costs in storage beside the floor, and what each change gained.
 - [a-cheaper-pass](a-cheaper-pass.md): Why the window of request IDs slowed held steps, and a pass that looks nothing up for a released tag.
 - [hashes-and-held-steps](hashes-and-held-steps.md): A missing vector instruction, why tags keep SHA-256, and why held steps were dear.
+- [batches-keys-and-longer-turns](batches-keys-and-longer-turns.md): Why longer turns made a step cheaper and batches hardly did, and what many shards cost.
 - [storage-turns](storage-turns.md): Making a storage loop's turn cost only what changed.
 - [ordered-only-answers](ordered-only-answers.md): Why replicas answer with ordered records only.
 - [cold-reads](cold-reads.md): Serving a flood of reads from disk after a power cut.
