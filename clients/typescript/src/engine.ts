@@ -81,6 +81,7 @@ export class Engine {
   /** Until the connection is established these are held back, so they can't have taken effect. */
   #operations = new Map<number, Operation>();
   #lastNumber = TRIAL;
+  #copyAt = 0;
   readonly #rotation: Rotation = { hasOthers: false };
   /** Since it last served a call that needs storage. */
   #failures = 0;
@@ -117,8 +118,18 @@ export class Engine {
     const connection = this.#connectionForRequest(now);
     operation.engine = this;
     operation.number = ++this.#lastNumber;
+    if (operation.number >= this.#copyAt) this.#copyOperations();
     this.#operations.set(operation.number, operation);
     if (connection.established) this.#send(connection, operation.number, operation, now);
+  }
+
+  /**
+   * V8 links each of a Map's old tables to the next. Once one has been promoted, every later operation would
+   * therefore outlive the young generation. A copy ends that chain.
+   */
+  #copyOperations(): void {
+    this.#operations = new Map(this.#operations);
+    this.#copyAt = this.#lastNumber + 256 + 4 * this.#operations.size;
   }
 
   /** Removes its attempt, if that is still here. */
