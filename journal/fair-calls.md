@@ -58,4 +58,17 @@ The price is that the neighbours of a crashing step go through one at a time: 20
 | 50,000 cold timers end at once | 48 ms | 59 ms, during 24 s | 87 |
 | a dispatcher is killed, with 300,000 waiting | 33 ms | 2.6 s | 90 |
 
-Nearly all of a takeover is the five missed heartbeats. Loading a table takes under a second for each million, so ten million among four dispatchers would take a little over 3 s (extrapolated). That hasn't been run, and nor has a million timers.
+A million timers haven't been run. With 10,000 and a function of one process that they saturate, the p99 rose from 23 to 276 ms, since a woken workflow gets the next place but then waits inside the function.
+
+## Takeovers
+The target is 3 s with ten million waiting. Even 20,000 took 3.2 s (measured), because an idle cluster let up to three periods pass before its first heartbeat. It now looks at the notes twice a second, and beats within 100 ms of a find.
+A takeover of small tables then takes under 2.8 s whenever the dispatcher dies (simulated).
+
+| to hide the loading of large tables | verdict |
+| --- | --- |
+| Drop a dispatcher after three heartbeats, not five. | Every stall of a second would make twins, and exceed the limits. |
+| Keep a copy of each table in a second dispatcher. | It doubles the memory and the reading of notes. |
+| **Begin to load after three, and to call after five.** | It gains a second, and a false alarm costs only that reading. |
+
+With ten million among four dispatchers, the tables took 89 bytes for each, with IDs of 45 bytes, and the engines 933 MiB. The slowest signal took 5.2 s, and with one million 1.9 s. These are single measured runs with one copy of the log,
+in which the three successors shared four busy cores with everything else.

@@ -29,6 +29,7 @@ The engine runs no user's code, so a caller runs the reducer for the others. The
   A workflow's twin could too, so `context.apply` doesn't take a reducer's `TerminalError` as an outcome. Recording failures would have closed all three, but then a mended reducer could never be retried with the same ID.
 - **A claim is an append with no condition.** An optimistic transaction could otherwise lose to a busy key for ever.
 - **A round waits briefly for the callers that the last one answered.** In the simulator, 32 consumers then do 26 times the jobs of one, and 18 times without it.
+  The wait was at most 2 ms, and is now as long as the round, up to 5 ms. That is reasoned from 64 writers taking four times as long as one. On busy cores it made no difference that could be measured.
 - **When to release a key's history** was first left to chance, in proportion to the bytes written, since no engine knows what others wrote. That gave no bound, and could release a tiny key's records while a workflow's step still needed them. Now each value's ID carries the count.
 - **A cancelled `take` is withdrawn from the engine.** At first the client only forgot it, as it does a blocking read. The engine then gave it the next job.
 - **Delayed jobs have a lane of their own.** With one cursor, 4,096 reminders for tomorrow stopped the whole queue until then. Both lanes read one tag, so one ID is one job, but each item is read twice and a long delay keeps the items behind it.
