@@ -13,7 +13,7 @@ No function of the SDK took over 3%. A workflow allocated about 120 KB, and the 
 | change | the function's CPU for a workflow, µs, before and after |
 | --- | --- |
 | A plain step needs no promise or turn of its own. A run doesn't parse the scalar that it has just written. Keys are hashed in one call, the call's body is read by events, and short lists aren't grown. | 717, 607 |
-| The same, with fewer objects for each append | 571, 472 |
+| Those together with fewer objects for each append | 571, 472 |
 | The client copies its Map of operations now and then. | 526, 497; 556, 534; 597, 576 |
 | No promise hook. This wasn't kept, since a recorded failure would end the process. | 515, 499; 499, 447 |
 
