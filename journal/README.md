@@ -47,6 +47,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [pacing-a-catch-up](pacing-a-catch-up.md): Rebuilding a replica under load, at a pace that its peers can spare.
 - [salvaging-the-metalog](salvaging-the-metalog.md): How sequencers with damaged files mend each other, and overwrite nothing.
 - [rolling-upgrades](rolling-upgrades.md): The cluster version, and how formats are pinned.
+- [the-drill](the-drill.md): Why a cluster at 60% of its peak never made up for a restart: steady tenants, paced moves and a warm-up.
 - [destroying-nothing](destroying-nothing.md): Every place where a node deletes data of its own accord, and the one rule for them.
 - [purging-by-filters](purging-by-filters.md): A purge reads only the segments whose filters match, and the scrub keeps to a period.
 - [repair-in-place](repair-in-place.md): A lost segment is only many bad blocks, once its table has a copy.

@@ -35,8 +35,4 @@ With the gate taken off its entry, or off its anchor, the fault run failed as it
 Each host runs the same script and does its own share, so one machine and many take the same path. A domain is lost by freezing its processes, which needs no root and breaks no connection.
 The load generator had to gain two things: a run that lasts until a signal, since no phase has a known length, and counts by the time at which steps were *due*, so that shed and failed steps count as late.
 
-It has run only with nine hosts on three cores of a machine whose load average was 100 to 240. Three such runs from 1,200 to 1,800 steps a second cost 4.4, 31 and 33 late seconds, most of them in the flood, with no wrong answer (measured).
-Two had waits of 250 ms even while calm, so the figures say little about the product. The third's plot gives two leads for a quiet machine. At each restart about a third of the steps were late, which is the share of the functions that must connect to another engine.
-And nearly all steps were late from the moment that the load doubled, before the flood began, until a third of the hosts were lost.
-
-On a quiet machine of 32 cores, three runs of 9a91f6db with default settings were cut off after 200 s, and so gave no figure. Two were still adding hosts, and the third was ending its load. Growth is therefore the first phase to look at.
+[What it found](the-drill.md) has an entry of its own.
