@@ -34,6 +34,9 @@ void QuotaChanges::lift() {
     } while (answer.error == wire::ErrorCode::kConflict);
     if (!answer.ok()) return cluster_.evidence().problem("a quota can't be removed: ", answer);
   }
+  // An engine goes by the old quotas until it has applied those entries, which a strong read waits for.
+  for (size_t engine = 0; engine < cluster_.options().engines; ++engine)
+    cluster_.engine(engine).insist(Read{.limit = 0});
 }
 
 }  // namespace metalog::sim
