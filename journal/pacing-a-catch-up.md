@@ -96,6 +96,9 @@ A peer that had given its markers freed nothing until that rebuild ended, so it 
 The aim of a half is still missed there, but those three cores were saturated.
 
 ## What is left
+When one of eight nodes is lost, the survivors read 2.3 bytes for each that they send, against an aim of 2. Before the new window that was 2.2 and 2.4, so the 1.9 above was a lucky run (measured, two runs each).
+Reading through gaps of one block and not three gave 1.7 to 2.5, in about twice as many requests, so it was dropped. Small batches share their blocks with shards that nobody asks for.
+
 On 77 machines at 2.5M steps/s, a rebuild that began 10 s before the load's end took 15 s (measured, one run). At twice the log's growth, its 8 to 10 s of log couldn't have been copied much sooner than the load ended.
 But it was slower than that: trims overtook some shards several times. The peers' loops were 95% busy and their disks nearly idle, and without load the copy made only about 100 MB/s, beside a log that grew by 47.
 So I take the network for the limit. That was before streams were paused.
