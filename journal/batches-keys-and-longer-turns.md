@@ -37,6 +37,7 @@ So a loop whose peers are all on its machine now lets its period follow the roun
 
 The pauses at both ends are part of a round trip, so a period of half of it could keep itself long. The period is therefore three fifths of what exceeds 1.2 ms, and two such pauses are always shorter than the round trip that caused them.
 At 700,000 steps/s nothing changes: appends' p99 is 7.0 to 7.3 ms against 7.1 to 7.3, and reads' 2.8 to 3.3 in both.
+After a stall of 100 ms in an open loop, the median read was back at its usual 1.4 to 2.0 ms in the next half second, in four runs on the busy machine. That wasn't tried at full size.
 
 The price is the median read at the peak. **The rate doesn't rise**, since a closed loop now waits in pauses for about as long as it used to wait in queues. The gain is two free cores, and a shorter tail of appends.
 A throwaway with a quarter of the round trip, up to 2 ms, took 9.3 to 9.6 µs against 10.2 to 10.5. Letting sequencers pause as long too gave 8.0 to 8.6 against 8.3 to 8.6, and a worse p99 at 700,000 in two runs of three, so they don't.
