@@ -25,6 +25,24 @@ Two faults of the listing grow with the data, and so barely show in a short, sma
 | admission and fetches | 0.55 | 0.15 | Each pass leaves a filter of the stored tags. A release first looks for a newer record, and only then for a newer hold. |
 | all that holds add | 4.1 | 1.85 | A stored hold also takes four postings in place of twelve. |
 
+## At full size: still missed
+These are three runs by turns on 32 quiet AMD cores and one real disk, with `--cores 24`, 8 threads and 36,000 functions (measured). The last two rows are `--simple --trim 1` with 40,000.
+
+| | thousand steps/s | servers' µs a step | reads' p99, ms | a sync's mean, ms |
+| --- | --- | --- | --- | --- |
+| not held, 0.3.0 (one figure was lost) | 976, 1,094 | 12.0, 10.5 | 25, 17 | 2.7, 2.6 |
+| not held, 74293abd | 1,064, 1,094, 1,145 | 10.8, 10.4, 10.0 | 18, 16, 15 | 2.9, 2.9, 3.5 |
+| held, 0.3.0 | 513, 524, 558 | 21.0, 20.6, 19.3 | 56, 49, 41 | 4.2, 4.3, 5.1 |
+| held, 74293abd | 381, 334, 619 | 17.4, 20.4, 15.9 | 208, 231, 42 | 7.2, 7.5, 7.2 |
+| simple, 0.3.0 (one run had a wrong answer) | 896, 1,058 | 12.7, 10.9 | 95, 101 | 2.9, 3.1 |
+| simple, 74293abd | 921, 729, 853 | 11.9, 14.4, 12.4 | 112, 149, 107 | 3.1, 5.5, 4.4 |
+
+So **CPU was not what limits a held run there.** It keeps only 7 to 10 cores busy, its syncs take over twice as long, and some appends wait for a second. A RAM disk hides all that.
+Two causes are suspected, and neither is confirmed:
+
+- Every loop's pass begins at the same trim, and reads its log again as fast as the one disk allows. Spreading those reads over the time until the next pass wasn't tried.
+- The window's many runs give about 2% of new tags a false positive (calculated), so their calls need a read of the index. A pass's reads could take all the cache's room for loads. They are now limited to eight at a time, which came after these runs.
+
 ## Wrong guesses
 - **The scan of the ring for unwritten events** was blamed for the tail. It had no samples: a pass comes long after its events were written. It did follow the pass's own new holds, which lie behind its cursor, and now skips those.
 - **The cache of last numbers** was switched on for good by one cold lookup, and then cost a held run 0.26. A shard now uses it only while one posting in 32 is matched by a lookup that it helps.
@@ -32,7 +50,7 @@ Two faults of the listing grow with the data, and so barely show in a short, sma
 
 ## Flushes and merges
 A flush now deals its tags out by their top bits, and prefetches the postings that it gathers. Small runs wait to be merged until they leave their tier, or there are sixteen.
-Together the jobs took 0.76 before and 0.89 afterwards, so **no gain shows** in this noise. They make about five dependent passes over 64 bytes for each posting on each replica, where the floor writes no index at all.
+Together the jobs took 0.76 before and 0.89 afterwards, so **no gain shows** in this noise. They make about five dependent passes over 64 bytes for each posting on each replica.
 
 ## What is left
 The separate store is not the cause. Each hold and release is a posting under a key of its own, which costs about 0.4 in all, and could ride on its record's posting in a new format.

@@ -8,6 +8,9 @@ namespace metalog {
 namespace tag_index {
 namespace {
 
+// Lookups in key order read ahead. Unbounded, they would take all the cache's room for loads from the others.
+constexpr size_t kMaxReadsInKeyOrder = 8;
+
 struct Shard : ShardView {
   std::shared_ptr<const Trims> trims;
   SeqNum id_checks_from;
@@ -252,7 +255,8 @@ class FileIndex final : public Index {
     found.clear();
     if (files_.failed()) return Lookup::kDamaged;
     if (!known(id)) return Lookup::kReady;
-    cache_.begin_lookup(allows_loads_);
+    const bool yields = search_.expects_key_order() && cache_.pending_reads().size() >= kMaxReadsInKeyOrder;
+    cache_.begin_lookup(allows_loads_ && !yields);
     if (ask(shards_[id])) return Lookup::kReady;
     cache_.end_lookup();
     found.clear();
