@@ -43,6 +43,9 @@ Two causes are suspected, and neither is confirmed:
 - Every loop's pass begins at the same trim, and reads its log again as fast as the one disk allows. Spreading those reads over the time until the next pass wasn't tried.
 - The window's many runs give about 2% of new tags a false positive (calculated), so their calls need a read of the index. A pass's reads could take all the cache's room for loads. They are now limited to eight at a time, which came after these runs.
 
+On four cores and a shared real disk, held runs did 146 and 146 thousand steps/s without that limit, and 148 and 173 with it, which is within the noise.
+One earlier run there, beside other load, had reads of over a second although it read nothing from the log. So the log's reads are not the only cause. Reads of a held file wait for the same four threads as its syncs, which is a third suspect.
+
 ## Wrong guesses
 - **The scan of the ring for unwritten events** was blamed for the tail. It had no samples: a pass comes long after its events were written. It did follow the pass's own new holds, which lie behind its cursor, and now skips those.
 - **The cache of last numbers** was switched on for good by one cold lookup, and then cost a held run 0.26. A shard now uses it only while one posting in 32 is matched by a lookup that it helps.
