@@ -583,3 +583,13 @@ The same model's own changes are in [tests-under-stalls](tests-under-stalls.md#a
 | --- | --- | --- |
 | `SlowMachines.StallsAllOver...` | Its limit of 2 applies to the mean of four seeds, and not to one. | The test was wrong: 2 of 12 seeds exceeded it, both before and after the changes under which it failed, with means of 1.53 and 1.58. Without the rules that it guards, the mean is 4.41 (all simulated). It doesn't notice the loss of the rule on late answers alone. A second model read the change. |
 | `sim_seeds_beyond_f` | Seed 344 was left out for a while, and a story of its bug was expected to fail. | The test was right. [The bug is fixed](window-of-request-ids.md#a-trim-that-overtakes-a-release), and the seed is back. |
+
+## Margins against a slow machine (1796e316, 71001e1b, 0b6c272c)
+[The reasons](tests-under-stalls.md#a-third-search). Another model read these changes.
+
+| test | change | verdict |
+| --- | --- | --- |
+| Five cases in which a crowd locks others out | The bystander's call has 10 s, and not 1 or 3. | `tokenless-connections-lock-out-http` was weaker, since its silent connections expire after 10 s. It now has 5 s. The other crowds never expire. |
+| `signal-ids-crowd-out-a-checkpoints-state` | A workflow that hangs gives no verdict. | Slightly weaker. `test_the_ids_of_signals_leave_a_checkpoint_room_for_its_state` covers the bug. |
+| `scrub-forgets-damage` | A scrub that leaves the first block gives no verdict. | Slightly weaker. `Scrub.ForgetsNoneOfManyBadBlocks` covers the bug. |
+| The rest | They wait for conditions. | As strict. |

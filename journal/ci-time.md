@@ -18,8 +18,8 @@ The figures below were measured on a busy machine.
 - **`-O1` for the tests' own code** saved 22% of one file's compile time. Headers' inline functions would then differ from the released ones.
 - **Overlapping the builds with tests** would add their gigabytes of writes to every sync that a test waits for. Not tried.
 - **More real-process tests at once** would make failures by chance more likely, and those cost far more than minutes.
-- **A fixed seed for the fuzzers** doesn't make them repeat. Of 12, five took another path from the start, and at least four more did so later. So CI's ten seconds can still find an old bug by chance. A longer run
-  after each change to a parser keeps that unlikely. One such run failed within seconds: a hold's entry could claim an end of zero, which no writer makes, and was written back shorter. The reader now refuses it.
+- **A fixed seed for the fuzzers** doesn't make them repeat. Of 12, five took another path from the start, and at least four more did so later. [More was needed](tests-under-stalls.md#a-third-search).
+  One longer run failed within seconds: a hold's entry could claim an end of zero, which no writer makes, and was written back shorter. The reader now refuses it.
 
 Work at idle priority can starve, so nothing in it may go by the wall clock. The simulator's limit for a seed that hangs now counts CPU time.
 

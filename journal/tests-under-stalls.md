@@ -45,3 +45,27 @@ Stalls found nothing in the fault runs, or in the suites in C++, where 786 sanit
 
 Two kinds of test remain a new experiment each time, since their seed fixes the steps and not the races: the workflows' property tests and the fault runs. Some hundred clean runs bound their rate of failure
 only loosely. When one fails, read its history, since it has found either a bug or a wrong check.
+
+## A third search
+CI failed twice more by chance. So every case that it runs was read, and the tests on real processes ran about 7,900 times, 450 of them sanitized, on a machine of 32 cores whose load was mostly 100 to 250.
+Three of those runs failed. So did three of 990 runs under stalls of up to 2 s (all measured).
+
+| what failed | cause | now |
+| --- | --- | --- |
+| a slowed replica wasn't whole after 60 s | The verdict was a rate. It had begun its copy only once, as it should. | The case is among the timed ones, and a story covers the bug. |
+| the scrub left 765 of 900 blocks | Probably a round was under way when the damage came, and the case judged before the next. | If the first block is unrepaired, there is no verdict. |
+| a polling loop wasn't stopped | After half of its timeout the run rightly suspended, and the case took that for the end. | Its function has ten minutes. |
+| a late append got no new date | 21,000 other appends had to fit in the client's 10 s. | The case no longer needs them, and still fails if the client takes no new date. |
+| a blocked loop lost its connection | A repair from this very search blocked it for 15 s, and an engine waits 10 s for a hello. | It blocks for 6 s. A longer time isn't always a wider margin. |
+| `member add` ended before any replica had moved | Not reproduced. A newcomer whose disk seems to hang is left out of the balance, so the cluster may have looked settled. | The test is unchanged. |
+
+In other runs, the sanitized `Scale.hot-tag` failed once: it offers a fixed rate, and with appends already taking seconds, three calls timed out. It needs about one core, and CI reserves three.
+
+Reading found about 25 verdicts with a margin of 0.2 to 5 s, none of which had failed in those runs. They now wait for a condition, have a longer timeout, or give no verdict when a case is too slow.
+The limits on memory had a margin of two times or more.
+
+Most tests ran only 5 to 8 times, and 74 racy cases about 25 times. That bounds the sum of all rates only loosely: a test that fails once in a hundred runs would probably have been missed.
+
+### Fuzzers that repeat
+A seed and a number of inputs weren't enough, because libFuzzer takes hints from comparisons, and those include addresses. Without the hints, 9 of 12 fuzzers built the same corpus twice. With fixed addresses,
+so did the index's. Those of HTTP and the handshake have threads, and still differ. They passed 120,000 and 1.3 million fresh inputs, and CI gives each 3,500.

@@ -10,6 +10,8 @@ from kit.case import CONTROL, verdict
 from kit.secured import SecuredCluster
 from kit.wire import Wire
 
+TIMEOUT_S = 5  # It must run out before the engine drops the silent connections, after 10 s.
+
 
 def main():
     with SecuredCluster(open_files=4096) as c:
@@ -22,7 +24,9 @@ def main():
             # It goes on opening them, so that no place stays free.
             silent += [socket.create_connection(("127.0.0.1", c.engine.port)) for _ in range(5)]
             time.sleep(0.05)
-            statuses.append(c.engine.http(token).call("POST", "/v1/records", b"x", tag="b/1")[0])
+            statuses.append(
+                c.engine.http(token).call("POST", "/v1/records", b"x", tag="b/1", timeout=TIMEOUT_S)[0]
+            )
             kept.append(Wire(c.engine.port, token))
             binary += kept[-1].refusal is not None
         failed = [status for status in statuses if status != 201]
