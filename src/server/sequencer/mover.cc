@@ -269,6 +269,10 @@ Address Mover::surplus(ShardId shard) const {
   // The last is the newcomer, which would only be added again.
   const Address laggard = full_laggard(shard, std::span(replicas).first(replicas.size() - 1));
   if (laggard != Address{} && is_dispensable(shard, replicas, laggard)) return laggard;
+  return best_removal(shard, replicas);
+}
+
+Address Mover::best_removal(ShardId shard, std::span<const Address> replicas) const {
   return placement_.best_removal(replicas, [&](Address replica) {
     const Grade grade = progress_.grade(shard, replica);
     return grade.is_healthy() && !grade.is_writable();
@@ -279,11 +283,17 @@ std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& 
   const ShardState& state = tip_.shard(shard);
   if (state.replicas.size() <= wanted_count(shard)) return std::nullopt;
   const std::vector<Address> going = this->going(shard);
-  const auto is_healthy = [&](Address replica) { return progress_.grade(shard, replica).is_healthy(); };
-  const Address victim = going.empty() ? surplus(shard) : std::ranges::min(going, {}, is_healthy);
+  const std::vector<Address> healthy = this->healthy(shard);
+  const auto is_needed = [&](Address replica) { return !is_dispensable(shard, healthy, replica); };
+  const auto worth = [&](Address replica) {
+    return std::pair(progress_.grade(shard, replica).is_healthy(), is_needed(replica));
+  };
+  Address victim = going.empty() ? surplus(shard) : std::ranges::min(going, {}, worth);
+  // Of several newcomers, the one in its domain may be the last to catch up. The other domains don't wait for
+  // that, since their old and new replicas together could be a cut's whole quorum.
+  if (is_needed(victim)) victim = best_removal(shard, healthy);
+  if (is_needed(victim)) return std::nullopt;
   if (progress_.count(shard, &Grade::is_healthy, victim) < wanted_count(shard)) return std::nullopt;
-  // Of several newcomers, the one in its domain may be the last to catch up.
-  if (!is_dispensable(shard, healthy(shard), victim)) return std::nullopt;
   // One that is to go stays while its successor has no room.
   if (!going.empty() && progress_.grade(shard, victim).is_writable() &&
       progress_.count(shard, &Grade::is_writable) <= wanted_count(shard))

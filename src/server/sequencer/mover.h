@@ -58,6 +58,7 @@ class Mover {
   std::vector<Address> newcomers_for_balance(ShardId shard, std::vector<const Member*>& open);
   // The replica to drop from a shard that has too many, though none has to go.
   Address surplus(ShardId shard) const;
+  Address best_removal(ShardId shard, std::span<const Address> replicas) const;
   std::optional<entry::ShardChange> removal(ShardId shard, const Failover& failover);
   entry::ShardChange addition(ShardId shard, std::span<const Address> newcomers) const;
   entry::ShardChanges removals(const Failover& failover);

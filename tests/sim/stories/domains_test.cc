@@ -97,6 +97,37 @@ TEST_F(TwoDomains, WithAThirdAreCrowdedAndHealInParallel) {
   EXPECT_THAT(status().supplement.crowded_shards, IsEmpty());
 }
 
+// Each domain gets a second node. The parameters are the domain whose new node copies nothing, and whether
+// the old nodes are drained.
+struct GrowingDomains : Domains, testing::WithParamInterface<std::tuple<size_t, bool>> {
+  GrowingDomains() : Domains(1, 3) {}
+};
+
+TEST_P(GrowingDomains, NoneAcknowledgesAloneWhileAnotherStillCopies) {
+  const auto [slow, drains] = GetParam();
+  for (int i = 0; i < 3; ++i) cluster.add_node(Role::kStorage);
+  const std::vector<Host*> hosts = cluster.hosts(Role::kStorage);
+  cluster.drop({.types = kEntries, .to = {hosts[3 + slow]}});
+  const size_t until_all_have_joined = cluster.drop({.types = {storage::Pulled::kType}});
+  cluster.run_for(1s);
+  for (size_t i = 0; i < 3; ++i) engine(0).insist(wire::AddCommand{cluster.storage(3 + i).member});
+  for (size_t i = 0; drains && i < 3; ++i) engine(0).insist(wire::DrainCommand{text("store", i)});
+  cluster.run_for(3s);
+  network().remove_filter(until_all_have_joined);
+  cluster.run_for(3s);
+
+  for (size_t from = 0; from < hosts.size(); ++from) {
+    for (size_t to = 0; to < hosts.size(); ++to) {
+      if (from % 3 != to % 3) cluster.drop({kEntries, {hosts[from]}, {hosts[to]}});
+    }
+  }
+  for (ShardId id = 0; id < 8; ++id)
+    EXPECT_FALSE(engine(0).call(append_of(cluster.tag_on(id), "alone"), 200ms).ok()) << id;
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, GrowingDomains,
+                         testing::Combine(testing::Range<size_t>(0, 3), testing::Bool()));
+
 TEST_F(Domains, OneIsSafeToStopOnlyWhileTheOthersAreWhole) {
   const auto unsafe = [&] {
     cluster.run_for(500ms);
