@@ -158,5 +158,6 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [faults-on-separate-machines](faults-on-separate-machines.md): Both checks under real power loss.
 - [judging-erasures](judging-erasures.md): Making both checkers strict about erasures.
 - [changed-fault-tests](changed-fault-tests.md): A second reading of each fault test that was changed after it failed.
+- [reading-the-shortcuts](reading-the-shortcuts.md): A second reading of the fast paths, and a move that let one domain acknowledge alone.
 - [tests-under-stalls](tests-under-stalls.md): Making tests independent of the machine's speed.
 - [ci-time](ci-time.md): Overlapping the stages of CI, and a faster linter.
