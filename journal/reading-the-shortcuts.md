@@ -11,8 +11,9 @@ A cut counts replicas and not domains, so one domain could acknowledge an append
 
 In the simulator, five of the six stories `GrowingDomains` got such an acknowledgement. The mover now passes over a replica that is still needed, and removes one whose domain has two in step.
 
-The other option was to count domains in a cut. That would also close what remains: the moments between a newcomer's catching up and the removal, and a move
-during which another domain's replica is down, so that no replica can be spared. It would change the rule of every cut and of the status, so it was not tried.
+That left the moments between a newcomer's catching up and the removal, and a move during which another domain's replica is down, so that no replica can be spared.
+The story `AMovingReplicaAndItsSuccessorAreNoQuorum` showed the second. So while a shard has more replicas than usual, a cut now counts at most f in each domain, and so does the status.
+That ends the family, and the mover's change only shortens the time with extra copies. A shard with too few domains counts replicas as before, or it would stall whenever one of them is down.
 
 ## What held
 

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "server/ordering/tree.h"
+#include "server/sequencer/quorum.h"
 
 namespace metalog {
 namespace {
@@ -193,11 +194,12 @@ const wire::ShardReport* Progress::report_of_quorum(ShardId shard) const {
     if (candidate.report.epoch != state.epoch ||
         !leads_to(best != nullptr ? best->durable : state.ordered, durable))
       continue;
-    const size_t copies = std::ranges::count_if(replicas, [&](const Replica& replica) {
-      return replica.report.epoch == state.epoch && replica.report.durable.length >= durable.length &&
-             replica.boot == tip_.boot_of(replica.address) && state.has_replica(replica.address);
-    });
-    if (copies > tip_.f()) best = &candidate.report;
+    const auto has_copy = [&](Address address) {
+      const auto replica = std::ranges::find(replicas, address, &Replica::address);
+      return replica != replicas.end() && replica->report.epoch == state.epoch &&
+             replica->report.durable.length >= durable.length && replica->boot == tip_.boot_of(address);
+    };
+    if (is_quorum(tip_, shard, has_copy)) best = &candidate.report;
   }
   return best;
 }
@@ -341,9 +343,8 @@ bool Progress::serves(ShardId shard) const {
   const auto works = [&](Address replica) {
     return grade(shard, replica).is_working() && !attendance_.complains(state.primary, replica);
   };
-  const size_t working = std::ranges::count_if(state.replicas, works);
-  return working > tip_.f() && state.primary_boot == tip_.boot_of(state.primary) && works(state.primary) &&
-         attendance_.gets_requests(state.primary);
+  return is_quorum(tip_, shard, works) && state.primary_boot == tip_.boot_of(state.primary) &&
+         works(state.primary) && attendance_.gets_requests(state.primary);
 }
 
 }  // namespace metalog

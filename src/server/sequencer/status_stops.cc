@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <set>
 
+#include "server/sequencer/quorum.h"
 #include "server/sequencer/status.h"
 
 namespace metalog {
@@ -28,7 +29,7 @@ bool elects_without(const raft::Raft& raft, const Attendance& attendance, const 
 class Mainstays {
  public:
   Mainstays(const State& state, const Progress& progress, const std::vector<wire::NodeStatus>& nodes)
-      : f_(state.f()), by_shard_(state.shard_count()) {
+      : state_(state), by_shard_(state.shard_count()) {
     Nodes catching_up;
     for (const wire::NodeStatus& node : nodes) {
       if (node.is_catching_up()) catching_up.insert(node.member.address());
@@ -46,17 +47,19 @@ class Mainstays {
   }
 
   bool suffice_without(const Nodes& stopped) const {
-    const auto stays = [&](Address node) { return !stopped.contains(node); };
     return std::ranges::all_of(stopped, [&](Address node) {
       const auto [begin, end] = shards_.equal_range(node);
       return std::all_of(begin, end, [&](const auto& item) {
-        return static_cast<size_t>(std::ranges::count_if(by_shard_[item.second], stays)) > f_;
+        return is_quorum(state_, item.second, [&](Address replica) {
+          const Address host = with_loop(replica, 0);
+          return !stopped.contains(host) && std::ranges::count(by_shard_[item.second], host) > 0;
+        });
       });
     });
   }
 
  private:
-  const size_t f_;
+  const State& state_;
   std::vector<std::vector<Address>> by_shard_;
   std::multimap<Address, ShardId> shards_;  // By the nodes of all their replicas.
 };

@@ -128,6 +128,33 @@ TEST_P(GrowingDomains, NoneAcknowledgesAloneWhileAnotherStillCopies) {
 INSTANTIATE_TEST_SUITE_P(Each, GrowingDomains,
                          testing::Combine(testing::Range<size_t>(0, 3), testing::Bool()));
 
+struct OneNodeInEachDomain : Domains {
+  OneNodeInEachDomain() : Domains(1, 3) {}
+};
+
+// With a replica down, the old one of a move can't be spared, and so stays beside its successor.
+TEST_F(OneNodeInEachDomain, AMovingReplicaAndItsSuccessorAreNoQuorum) {
+  cluster.add_node(Role::kStorage);
+  const size_t until_one_is_down = cluster.drop({.types = {storage::Pulled::kType}});
+  cluster.run_for(1s);
+  engine(0).insist(wire::AddCommand{cluster.storage(3).member});
+  engine(0).insist(wire::DrainCommand{"store0"});
+  cluster.run_for(3s);
+  in_domain(2, &Node::crash);
+  cluster.run_for(1s);
+  network().remove_filter(until_one_is_down);
+  cluster.run_for(3s);
+  expect_every_shard_to_serve();
+  ShardId moving = 0;
+  while (cluster.state().shard(moving).replicas.size() == 3) ASSERT_LT(++moving, 8);
+
+  in_domain(1, &Node::crash);
+  EXPECT_FALSE(engine(0).call(append_of(cluster.tag_on(moving), "alone"), 2s).ok());
+  in_domain(1, &Node::boot);
+  cluster.run_for(3s);
+  expect_every_shard_to_serve();
+}
+
 TEST_F(Domains, OneIsSafeToStopOnlyWhileTheOthersAreWhole) {
   const auto unsafe = [&] {
     cluster.run_for(500ms);
