@@ -68,3 +68,47 @@ and over loopback each also pays for its receiver's kernel work.
 ## Wrong guesses
 - That the leg to the cut could be halved by dropping its hop through an engine. The wait for one of the leader's scarce frames is as long.
 - That bytes, or BBR's pacing, held frames back.
+
+## The finished build, on a second cluster
+The question was what dd0efbdd gets by turns with 0.3.0, and whether its history has a breach when an engine is lost. The shape was the same, but the hosts were busier: they took up to 1.3 cores from a rack,
+a bare datagram's round trip had a p99 of 13 to 28 ms, and a commit took 3.4 to 7.4 ms against 1.9. Runs took 5 s, by turns, each release with its own generator. None had a wrong answer or a failed call.
+
+| 40,000 functions | sequencers | M steps a second | servers' µs a step |
+| --- | --- | --- | --- |
+| 0.3.0, with 594 engines and a relay in each rack | 5 | 0.64, 0.67, 0.64 | 115 to 118 |
+| this build in that shape | 5 | 0.65, 0.72, 0.67 | 126 to 135 |
+| an engine in each rack, and 612 TLS connections | 3 | 0.55, 0.73, 0.70 | 60 to 77 |
+| the same | 5 | 0.65, 0.74, 0.63 | 59 to 69 |
+| held | 3 | 0.73, 0.71, 0.62 | 64 to 74 |
+| overlapped, one run of 60 s | 3 | 1.09 | 37 |
+| later, on Unix sockets: 0.3.0, with an engine and a relay in each rack | 3 | 0.81, 0.78, 0.89 | 41 to 46 |
+| and this build, with no relay | 3 | 0.79, 0.88, 0.92 | 46 to 53 |
+
+**Both aims are missed by far.** By the medians the serial step gets 1.08 times 0.3.0, which is within the noise, and the overlapped one about half of 2M. Holds and two more sequencers cost nothing that shows.
+
+Polling gained less here: 6% ± 5 by the rule, −2% ± 5 when loops always polled, and 2% ± 2 with 594 engines. It counts as CPU, which is probably why a step costs storage 36 to 39 µs with 594 engines, against 29 with 0.3.0.
+It stays on the strength of the first cluster, and is the first thing to remove if cores matter more than a few percent of latency.
+
+These variants gained nothing beyond a standard error of 4 to 5%, and none was kept:
+
+| variant | serial | overlapped |
+| --- | --- | --- |
+| an engine writes to only 2, 4 or 8 clients in a turn, so that its turns are short | −8%; −6%; −1% | +1%; 0%; +3% |
+| it writes its frames to nodes before its answers to clients | −4% | +9% |
+| half the frames between engines and sequencers | −7% | |
+| reports go straight to the leader | −2% | |
+
+So on neither cluster did reports gain clearly by riding through engines, and that rule could probably go.
+
+### Faults
+Each ran once, and recorded one tag in 200. **No history had a breach.** The first was a closed loop with three sequencers. The others had five, and were offered 600,000 steps a second, with at most 288,000 functions.
+
+| fault | result |
+| --- | --- |
+| a rack's engine is stopped; killed; paused | No call failed. That rack's longest wait was 279; 324; 1,175 ms, against 163 in calm, so all three miss 250. Other racks kept twice calm's p99. |
+| the leader is killed; paused | Steps were back at once; after 200 ms. The generator shed 2.7% of the run's steps. Cutting the leader off was left out, since the machines offered no firewall. |
+| a shard is paused (with relays, since it adds three loops) | Other work kept twice calm's p99 and p99.9 in every second. With only its primary paused, its work waited 308 ms, against 386 in calm. |
+| a hot tag, while a sixth of the engines pause | Other tags' worst second had 1.8 times calm's append p99, and 2.5 times its read p99. |
+| 4.5M a second are offered for 16 s | 1.4M to 2.1M ended in each second, and 1,838 calls failed as `overloaded`. The generator shed the rest. The mean step was back after 1 s, but the p99 was still over twice calm's in the tenth second. |
+
+Even before the flood only 91 to 94% of the steps were timely, so this cluster was too noisy to judge such bounds well.
