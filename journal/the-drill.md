@@ -18,6 +18,19 @@ All figures are measured, unless they say otherwise. The table's are from a quie
 Round 1 is 661b21bd. Its third run, in which the virtual machine had to wait for its cores, cost 85 before it was cut short. Round 2 has the sustained peak, steady tenants and parallel growth. No run gave a wrong answer.
 The changes went in together, so their single gains are known only where this page gives one.
 
+Round 3 has everything on this page. Both runs had data in memory and 60% load, and were cut short by a limit of time, so there is still no complete run at 60%.
+
+| late seconds | 16 shards, the default | 256 shards |
+| --- | --- | --- |
+| peak, steps/s | 241k | 199k |
+| nine restarts, and finalizing | 0.20 | 24.6 |
+| grow (and its seconds) | 0.03 (40) | 41 (over 87) |
+| flood | 4.7 | - |
+| lose a third, and get it back | 0.35 | - |
+| shrink | 22 in 47 s | - |
+
+The shrink is late from about its ninth second on, while the busiest storage loop uses 70 to 90% of a core. Nearly all late steps are still the largest tenant's. Neither that nor the flood's cost is explained yet.
+
 ## Two mistakes in the drill
 - **Its peak was a burst.** It came from four seconds on an empty log, with a third of the load's connections. With all of those, and once trims and passes over held tags run, the hosts sustain two thirds of that. So "60%" was 90%.
   The peak is still measured under one tenant, which gives the higher figure.
@@ -71,3 +84,5 @@ Each host had one storage loop and two busy cores, with TLS and held shipments. 
 | --- | --- | --- | --- |
 | an idle storage node: percent of a core; MB | 0.7; 41 | 0.9; 44 | 1.5; 46 |
 | storage's CPU a step, µs | 14.7 | 14.5 | 19.6 |
+
+With 256 shards, the drill's three hosts also couldn't make up for a restart. So `metalog config` doesn't yet choose that many, though 10M steps a second would need them.
