@@ -15,7 +15,7 @@ What failed:
 - **A probation that doubled with each relapse, from 100 ms.** It passed every story. On virtual machines, whose round trips have a p99 of five times their median,
   each engine soon suspected most of its doors. A relay then wrote to all 48 storage nodes and not 16, which lengthened the round trips and made more suspects:
   0.62M steps/s, against 0.86M with suspicion turned off (one run each, at similar gaps and 18 against 24 racks). A peer is now avoided for twice as long as it was late.
-  A stuttering one is found anew each time, within a few round trips, which costs less than it seemed. `Racks.JitterMovesNoRequestOffItsDoor` is the story.
+  A stuttering one is found anew each time, within a few round trips, which costs less than it seemed. `RelayRacks.JitterMovesNoRequestOffItsGateway` is the story.
 - **Starting the estimator from its first sample,** as TCP does. The first fence waits for an election, so idle engines had a timeout of 50 ms for good.
 - **Counting every answer in the estimator.** A relay that came back delivered 40 old answers at once, and the timeout rose to its limit. Only the slowest answer of a turn counts now.
 - **Choosing the spare relay by suspicion.** After an election relays recover a few milliseconds apart, each overtakes another, and 96 of 160 engines dialed a third relay.
