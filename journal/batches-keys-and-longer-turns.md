@@ -89,3 +89,18 @@ A third of it is that a tag with links has an unsorted chain in the index, so no
 240 shards cost 19% more than 12, as in the first table. With the throwaway's turns of up to 2 ms they cost 13% more: 10.5 to 10.8 against 9.3 to 9.6.
 Shards with the same replicas already share frames and reports. What they don't share is a batch's row in the segment's table, its posting for scans, its place in two queues and its advance in the cut. No line of those has over 1% of the profile.
 One batch for several shards would remove them, but epochs, truncation, repair and moves all go by shard, so it is a new format of the log. It wasn't built.
+
+## All of it together
+These are three runs by turns of 55288b54 and 9b1d7b06 on a quiet 32-core EPYC, with `--cores 24` and `--trim 3` (measured). The peaks lasted 8 s, and the open loop 30 s.
+
+| | 0.3.0 | now |
+| --- | --- | --- |
+| the peak, M steps/s | 1.12, 1.07, 1.12 | 1.09, 1.07, 1.02 |
+| its µs a step | 10.3, 10.4, 10.1 | 8.4, 8.9, 9.0 |
+| 240 shards, M steps/s | 0.87, 0.91, 1.05 | 0.92, 0.88, 0.88 |
+| their µs a step | 13.3, 12.7, 11.3 | 10.6, 11.4, 11.3 |
+| 750,000 a second: append p99, ms | 11.7, 12.2, 9.4 | 16.1, 17.6, 15.2 |
+| its windows within the limits, of nine | 3 | 1 |
+
+So a step at the peak costs 0.86 times as much, which is less of a gain than the separate pairs suggested, and the peak has not risen. 240 shards cost 27% more.
+The tail at 750,000 is worse in every run, with the same median. Its cause is not known.

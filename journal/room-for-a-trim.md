@@ -20,7 +20,7 @@ writes checkpoints sooner.
 A program that keeps writing while the trim runs can still take the ballast's room first. Then someone has to free space.
 
 ## The ballast took the room of its own checkpoint
-A restore onto the smallest disk that it accepts sometimes never served: about one run in three of `restore-with-no-room-for-the-index` on a busy machine (measured, three runs).
+A restore onto the smallest disk that it accepts sometimes never served: in one of three runs of `restore-with-no-room-for-the-index` on a busy machine.
 At the first start the whole log's postings were in no file yet, so the ballast grew to half of the free room, 4.3 MB, and the checkpoint no longer fitted in the other half.
 A simulated disk that takes 10 ms for each job shows it every time.
 
