@@ -593,3 +593,7 @@ The same model's own changes are in [tests-under-stalls](tests-under-stalls.md#a
 | `signal-ids-crowd-out-a-checkpoints-state` | A workflow that hangs gives no verdict. | Slightly weaker. `test_the_ids_of_signals_leave_a_checkpoint_room_for_its_state` covers the bug. |
 | `scrub-forgets-damage` | A scrub that leaves the first block gives no verdict. | Slightly weaker. `Scrub.ForgetsNoneOfManyBadBlocks` covers the bug. |
 | The rest | They wait for conditions. | As strict. |
+
+## The simulator's guard against endless loops
+It gave a seed 120 s on a core, also for both runs of `--twice`. Seed 100009 takes 1.5 s in the plain build and 37 s under the sanitizers, and passes in both (measured).
+Beside the other stages of CI its two runs passed that limit once, so the verdict depended on the machine's speed. The guard is now 900 s. No seed, workload or simulated deadline changed.

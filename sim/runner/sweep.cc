@@ -15,8 +15,9 @@ namespace metalog::sim {
 namespace {
 
 constexpr size_t kMaxJobs = 1024;
-// In time on a core, so that a busy machine doesn't make a seed seem to hang.
-constexpr itimerval kHangLimit{.it_value = {.tv_sec = 120}};
+// This only ends an endless loop, since a run's deadlines are in simulated time. It counts time on a core, of
+// which a heavy seed needs two minutes if it runs twice, under the sanitizers, on a busy machine.
+constexpr itimerval kHangLimit{.it_value = {.tv_sec = 900}};
 
 // In memory that the workers share.
 struct Tally {
