@@ -39,6 +39,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [wider-id-hashes](wider-id-hashes.md): Keeping 64 bits of a request ID's hash, without indexing old logs again.
 - [cpu-of-storage](cpu-of-storage.md): What a step costs in storage beside the floor, and what each change gained.
 - [a-cheaper-pass](a-cheaper-pass.md): A pass that looks nothing up for a released tag, and why held runs still wait for the disk.
+- [why-held-runs-stall](why-held-runs-stall.md): What a held step reads and writes, a disk that slows down as a log grows, and changes that didn't help.
 - [hashes-and-held-steps](hashes-and-held-steps.md): A missing vector instruction, why tags keep SHA-256, and why held steps were dear.
 - [batches-keys-and-longer-turns](batches-keys-and-longer-turns.md): Why longer turns made a step cheaper and batches hardly did, and what many shards cost.
 - [storage-turns](storage-turns.md): Making a storage loop's turn cost only what changed.

@@ -38,7 +38,7 @@ These are three runs by turns on 32 quiet AMD cores and one real disk, with `--c
 | simple, 74293abd | 921, 729, 853 | 11.9, 14.4, 12.4 | 112, 149, 107 | 3.1, 5.5, 4.4 |
 
 So **CPU was not what limits a held run there.** It keeps only 7 to 10 cores busy, its syncs take over twice as long, and some appends wait for a second. A RAM disk hides all that.
-Two causes are suspected, and neither is confirmed:
+Two causes were suspected, but [counting found another](why-held-runs-stall.md):
 
 - Every loop's pass begins at the same trim, and reads its log again as fast as the one disk allows. Spreading those reads over the time until the next pass wasn't tried.
 - The window's many runs give about 2% of new tags a false positive (calculated), so their calls need a read of the index. A pass's reads could take all the cache's room for loads. They are now limited to eight at a time, which came after these runs.
