@@ -185,6 +185,7 @@ class Bank:
 class World(Cluster):
     def __init__(self, engines=1, **flags):
         self.bank, self.routes, self.processes, self.calls = Bank(), {}, [], Counter()
+        self._single_runs = {}
         super().__init__(
             **{"cores": 2, "engines": engines, "shards": 4, "function": "=" + _serve(self._balance), **flags}
         )
@@ -246,9 +247,26 @@ class World(Cluster):
         self.routes[prefix or sdk] = process
         return process
 
+    def allow_one_run(self, id):
+        """The workflow's next call gets through, and later ones wait at the balancer until this gate is
+        opened. It is reached when that one run has ended.
+
+        A workflow that shows as "retrying" may be in its next run already, where a kill or a pause would
+        leave a claim open. At this gate, no run is under way.
+        """
+        self._single_runs[id] = (gate := Gate()), threading.Semaphore(1)
+        return gate
+
     def _balance(self, headers, body):
         id = json.loads(body)["id"]
         self.calls[id] += 1
+        if id in self._single_runs:
+            gate, permit = self._single_runs[id]
+            if permit.acquire(blocking=False):
+                answer = self.route(id, headers, body)
+                gate.reached.set()
+                return answer
+            gate.opened.wait()
         return self.route(id, headers, body)
 
     def route(self, id, headers, body):

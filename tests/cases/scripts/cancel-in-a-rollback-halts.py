@@ -37,16 +37,19 @@ with World() as w:
         source, id = TS if sdk == "ts" else PYTHON, f"{sdk}/ship/1"
         old_code, new_code = w.serve(sdk, source % 0), w.serve(sdk, source % 1)
         w.bank.fail("fee", id, 10**6)
+        retries = w.allow_one_run(id)
         w.start(id)
-        given(until(lambda id=id: w.show(id).state == "retrying", 30), "the fee didn't fail")
+        retries.await_it("the first run's end")
+        given(until(lambda id=id: w.show(id).state == "retrying", 30), "the run didn't fail")
+        given(any(it.startswith("called/") for it in w.ids(id)), "the run didn't give the fee up")
         new_code.kill()
         new_code.wait()
+        w.routes[sdk] = old_code
         if CONTROL:
-            w.routes[sdk] = old_code
+            retries.open()
             w.await_waiting(id)
         given(workflow.cancel(w.client, id), "the cancel was refused")
-        w.routes[sdk] = old_code
-        w.cli("workflows", "retry", id)
+        retries.open()
         is_settled = until(lambda id=id: w.has_ended(id) or "HistoryMismatch" in w.describe(id), 60)
         given(is_settled, w.describe(id))
         booked = w.bank.effects(id)

@@ -3,8 +3,6 @@ no call is repeated. The bank declines the charge, the run fails, and the workfl
 works again, and must book no charge. --control: the host takes 0.1 s.
 """
 
-import json
-import threading
 import time
 
 from kit.case import CONTROL, finish, given, until
@@ -20,18 +18,13 @@ async function ship(context) {
   await context.step("charge", (key) => bank("charge", key, context.id), { cancellable: true });
 }
 """
-first_calls = {}  # By workflow: "its run has failed" and "it is cancelled".
 
 
 class Cold(World):
-    def _balance(self, headers, body):
-        if not (events := first_calls.pop(json.loads(body)["id"], None)):
-            return World._balance(self, headers, body)
-        time.sleep(0.1 if CONTROL else 1.2)
-        answer = World._balance(self, headers, body)
-        events[0].set()
-        events[1].wait()
-        return answer
+    def route(self, id, headers, body):
+        if self.calls[id] == 1:
+            time.sleep(0.1 if CONTROL else 1.2)
+        return super().route(id, headers, body)
 
 
 with Cold() as w:
@@ -39,13 +32,14 @@ with Cold() as w:
     for sdk in sdks("py", "aio", "ts"):
         w.serve(sdk, TS if sdk == "ts" else PYTHON)
         id = f"{sdk}/ship/1"
-        failed, cancelled = first_calls[id] = threading.Event(), threading.Event()
+        retries = w.allow_one_run(id)
         w.bank.fail("charge", id, 1000)
         w.start(id)
-        given(failed.wait(30), "the run didn't fail")
+        retries.await_it("the first run's end", 30)
+        given(any(it.startswith("called/") for it in w.ids(id)), "the run didn't give the charge up")
         given(workflow.cancel(w.client, id), "the cancel was refused")
         w.bank.fail("charge", id, 0)
-        cancelled.set()
+        retries.open()
         given(until(lambda id=id: w.has_ended(id)), f"{w.describe(id)}")
         booked = w.bank.effects(id)
         findings.append((sdk, not booked, f"{w.describe(id)}, and the bank booked {booked}"))
