@@ -3,7 +3,10 @@ Without `attempts`, it must keep no more than three of a WSGI server's threads. 
 workflow must end. --control: the step raises instead.
 """
 
-from kit.case import CONTROL, finish, given, until
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+
+from kit.case import CONTROL, PATIENCE_S, finish, given, until
 from kit.workflows import World
 
 SOURCE = """
@@ -15,7 +18,27 @@ async def order(context, attempts):
     await context.step("fetch", fetch, attempts=attempts, retries=0)
 """
 PLAIN, COUNTED = "py/order/plain", "py/order/counted"
-with World(set="dispatcher.timeout=1s") as w:
+TIMEOUT_S = 1
+
+
+class InTurn(World):
+    """A function counts a call's timeout from its arrival, so after a delay on the way, later than the
+    dispatcher does. Here each call waits until the one before has ended, or has hung for a whole timeout."""
+
+    turn = threading.Lock()
+
+    def route(self, id, headers, body):
+        if id != PLAIN:
+            return super().route(id, headers, body)
+        with self.turn:
+            hung = self.bank.calls["hang", id]
+            answer = ThreadPoolExecutor(1).submit(super().route, id, headers, body)
+            until(lambda: answer.done() or self.bank.calls["hang", id] > hung, PATIENCE_S)
+            wait([answer], TIMEOUT_S)
+        return answer.result()
+
+
+with InTurn(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
     w.serve("py", SOURCE % CONTROL)
     w.start(PLAIN)
     w.start(COUNTED, 2)
