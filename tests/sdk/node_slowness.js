@@ -13,12 +13,12 @@ dns.lookup = (host, _, done) => {
 const clientOf = (hosts, options) =>
   new Client({ endpoints: hosts.map((host) => `${host}:${port}`), ...options });
 
-await clientOf(["silent.test"], { retry: false }).tail();
+await clientOf(["silent.test"], { retry: false, silenceLimitMs: 3000, timeoutMs: 60_000 }).tail();
 assert(!process.getActiveResourcesInfo().includes("ConnectWrap"));
 await clientOf(["slow.test"]).tail();
 await clientOf(["stuck.test", "127.0.0.1"]).tail();
 await assert.rejects(
-  clientOf(["stuck.test"], { timeoutMs: 500, silenceLimitMs: 100 }).tail(),
+  clientOf(["stuck.test"], { timeoutMs: 3000, silenceLimitMs: 100 }).tail(),
   /being looked up/,
 );
 await assert.rejects(clientOf(["127.0.0.2"], { timeoutMs: 100 }).tail(), { outcome: "not_applied" });

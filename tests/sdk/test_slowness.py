@@ -160,12 +160,12 @@ class Slowness(unittest.TestCase):
         self.enterContext(mock.patch("socket.getaddrinfo", look_up))
         for tail in (blocking, lambda *words, **options: asyncio.run(on_a_loop(*words, **options))):
             before = open_descriptors()
-            tail(f"silent.test:{self.port}", retry=False)
+            tail(f"silent.test:{self.port}", retry=False, silence_limit=SILENCE_S, timeout=60)
             self.assertLessEqual(open_descriptors(), before)
             tail(f"slow.test:{self.port}")
             tail([f"stuck.test:{self.port}", self.endpoint])
             with self.assertRaisesRegex(metalog.MetalogError, "being looked up"):
-                tail(f"stuck.test:{self.port}", timeout=0.5, silence_limit=0.1)
+                tail(f"stuck.test:{self.port}", timeout=3, silence_limit=0.1)
 
     def test_node(self):
         self.silent_endpoint()

@@ -1,7 +1,7 @@
 """Drawn workflows give one result, whichever runs crash, overlap or are in the other language.
 
-The seed fixes the workflow, its crashes and its runs' languages. Steps' values and times differ from call to
-call on purpose. WORKFLOW_SEEDS=FIRST:END runs other seeds.
+The seed fixes the workflow, its crashes, its runs' languages, and each call's value, length and failure.
+The order of overlapping runs is left to chance. WORKFLOW_SEEDS=FIRST:END runs other seeds.
 """
 
 import random

@@ -155,7 +155,8 @@ async def perform(do, client, **arguments):
     if do == "workflow":
         return await Script(client, arguments.pop("script")).run(**arguments)
     if do in ("program", "call"):
-        run = Run(client, BLOCKING, arguments.pop("crash_at"), arguments.pop("aborts_groups", False))
+        seed = arguments.pop("seed", arguments.get("id"))
+        run = Run(client, BLOCKING, arguments.pop("crash_at"), arguments.pop("aborts_groups", False), seed)
         return await (run.report if do == "program" else run.answer)(**arguments)
     if do == "story":
         return await Story(client, BLOCKING, **arguments).tell()
