@@ -14,6 +14,7 @@ import urllib.request
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from http.client import HTTPException
 from pathlib import Path
 
 OWN_SHARD = 0  # With --own-shard, it has three storage processes to itself.
@@ -186,7 +187,7 @@ class Machine:
         try:
             with urllib.request.urlopen(url, timeout=2, context=self._trust) as answer:
                 return str(answer.read().decode())
-        except OSError:
+        except (OSError, HTTPException):  # A node may be killed in the middle of its answer.
             return None
 
     def is_healthy(self, node: Node) -> bool:

@@ -14,7 +14,8 @@ from machine import OWN_SHARD, Machine, Node, wait_until
 from meeting import Meeting
 
 _GENERATOR_PORT = 7300
-_LOOKS = 3
+_LOOKS = 300
+_LOOK_GAP_S = 0.05
 _OUTAGE_S = 2
 _STRAIN_S = 6
 _HOT_TAG_RECORDS = 100_000
@@ -91,11 +92,12 @@ class Run:
         self.at(second - 0.7)
         machine = self.machine
         nodes = [node for node in machine.of_role(role) if node.pinned or role != "storage"]
-        # The nodes are asked one by one, so a look can miss a role that is moving, or a busy node.
+        # A look can miss a busy node, and a stall can begin an election, in which nobody has the role.
         for _ in range(_LOOKS):
             names = [node.name for node in nodes if machine.metrics(node).get(metric, 0) > 0]
             if chosen := min((name for shared in self.meeting.share(names) for name in shared), default=None):
                 return next(node for node in machine.all_nodes if node.name == chosen)
+            time.sleep(_LOOK_GAP_S)
         raise RuntimeError(f"no node has {metric} at {second} s: the cluster failed before its fault")
 
     def during(self, second: float, length: float, what: str, do: Callable[[], None]) -> None:

@@ -108,8 +108,9 @@ class Caller:
                 self._call(deed, getattr(job, deed), job=job.body)
 
     def drain(self) -> None:
+        """A stall can lose the answer to a take. Its jobs then come back only when their lease ends."""
         for queue, kind in (self._queue, "take"), (self._queue.dead_letters, "take dead"):
-            queue = metalog.Queue(self._client, queue.name, lease=600, attempts=queue.attempts)
+            queue = metalog.Queue(self._client, queue.name, lease=10, attempts=queue.attempts)
             while queue.size().depth:
                 with ThreadPoolExecutor(16) as pool:
                     for job in self._take(queue, kind, 100):

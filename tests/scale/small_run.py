@@ -19,6 +19,7 @@ import sandbox  # noqa: E402
 from launch import launch  # noqa: E402
 
 SKIPPED = 77
+LATE = "--start-at passed"
 SMALL_CLUSTER = "3*engine=2 relay,3*sequencer,3*storage"
 LOAD = (
     "--shards 6 --own-shard --rate 600 --hot-rate 600 --functions 30 --warmup 1 --trim 30 --history-sample 1"
@@ -33,6 +34,13 @@ def slowing(binary: str, factor: int) -> str:
     return shlex.join(
         ["env", f"LD_PRELOAD={library}", f"SLOW_CLOCK={factor} {time.monotonic_ns()} {time.time_ns()}"]
     )
+
+
+def only_began_late(folder: Path, report: Path) -> bool:
+    """The generators have 4 s to connect, before a start that all machines have agreed on."""
+    was_late = any(LATE in log.read_text(errors="replace") for log in folder.glob("*/*/out/*.log"))
+    failures = json.loads(report.read_text())["failures"] if report.exists() else []
+    return was_late and all(LATE in failure for failure in failures)
 
 
 def main() -> int:
@@ -61,7 +69,7 @@ def main() -> int:
         words += ["--secret-file", str(secret), "--report", str(report), *others]
         start = f"nsenter --net=/run/netns/{{host}} {slowing(arguments.binary, arguments.slow)} sh -c"
         if not launch(hosts, start, words):
-            return 1
+            return SKIPPED if only_began_late(Path(name), report) else 1
         result = json.loads(report.read_text())
     assert arguments.scenario == "calm" or (result["history"] and result["events"])
     assert all(load["steps"] > 0 for load in result["loads"].values())

@@ -1,13 +1,16 @@
 """What every case needs: its verdict, waiting, and programs that it runs."""
 
+import contextlib
 import os
 import random
 import runpy
+import signal
 import socket
 import subprocess
 import sys
 import tempfile
 import time
+from pathlib import Path
 
 BIN = os.path.abspath(os.environ.get("METALOG_BINARY", "build/bin/metalog"))
 PYTHON_SDK = os.path.abspath("clients/python/src")
@@ -121,6 +124,28 @@ def spawn(*words, **more):
     process = subprocess.Popen(list(map(str, words)), **more)
     later(lambda: (process.kill(), process.wait()))
     return process
+
+
+def _thread_states(pid):
+    states = set()
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError):
+                states.add(Path(f"/proc/{pid}/task/{thread}/stat").read_text().rpartition(") ")[2][:1])
+    return states
+
+
+def await_stop(*pids):
+    """After SIGSTOP, a process serves on until the thread that takes the signal has got a core."""
+    stopped = until(lambda: not any(_thread_states(pid) & {"R", "S"} for pid in pids), gap=0.001)
+    given(stopped, f"{pids} didn't stop")
+
+
+def send_signal(number, *processes):
+    for process in processes:
+        process.send_signal(number)
+    if number == signal.SIGSTOP:
+        await_stop(*(process.pid for process in processes))
 
 
 def vary(case, *flags):

@@ -9,7 +9,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from kit.case import BIN, later, must_run, run, spawn, until
+from kit.case import BIN, later, must_run, run, send_signal, spawn, until
 from kit.local import Engine
 
 
@@ -125,8 +125,7 @@ class Hosts:
                 )
 
     def send(self, number, *names):
-        for name in names or self.processes:
-            self.processes[name].send_signal(number)
+        send_signal(number, *(self.processes[name] for name in names or self.processes))
 
     def stop(self, *names, number=signal.SIGKILL):
         self.send(number, *names)

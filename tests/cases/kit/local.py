@@ -16,7 +16,7 @@ from urllib.parse import urlencode, urlsplit
 
 import metalog
 
-from kit.case import BIN, PATIENCE_S, given
+from kit.case import BIN, PATIENCE_S, await_stop, given
 
 
 class Engine:
@@ -99,6 +99,7 @@ class Cluster:
         for node in nodes:
             self.paused.add(node["pid"])
             os.kill(node["pid"], signal.SIGSTOP)
+        await_stop(*(node["pid"] for node in nodes))
 
     def resume(self):
         while self.paused:

@@ -12,7 +12,7 @@ import tempfile
 import time
 
 from kit.callers import cli, output
-from kit.case import BIN, SetupFailed, given, sh, until
+from kit.case import BIN, SetupFailed, given, send_signal, sh, until
 from kit.local import Engine
 
 
@@ -173,7 +173,7 @@ class Net:
             return log.read()
 
     def send(self, name, number):
-        self.procs[name].send_signal(number)
+        send_signal(number, self.procs[name])
 
     def stop(self, name, number=signal.SIGKILL):
         self.send(name, number)

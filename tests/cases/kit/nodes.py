@@ -12,7 +12,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from kit.case import BIN, given, later, until
+from kit.case import BIN, given, later, send_signal, until
 from kit.local import Engine
 
 
@@ -88,8 +88,7 @@ class Nodes:
                 )
 
     def send(self, number, *names):
-        for name in names or self.processes:
-            self.processes[name].send_signal(number)
+        send_signal(number, *(self.processes[name] for name in names or self.processes))
 
     def stop(self, *names, how=signal.SIGKILL):
         self.send(how, *names)
