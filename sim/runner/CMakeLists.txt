@@ -1,2 +1,5 @@
 add_executable(metalog-sim main.cc sweep.cc)
 target_link_libraries(metalog-sim PRIVATE metalog_simrun)
+if(METALOG_SANITIZE)
+  target_compile_definitions(metalog-sim PRIVATE METALOG_SANITIZED)
+endif()

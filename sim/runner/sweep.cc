@@ -17,7 +17,11 @@ namespace {
 constexpr size_t kMaxJobs = 1024;
 // This only ends an endless loop, since a run's deadlines are in simulated time. It counts time on a core, of
 // which a heavy seed needs two minutes if it runs twice, under the sanitizers, on a busy machine.
+#ifdef METALOG_SANITIZED
 constexpr itimerval kHangLimit{.it_value = {.tv_sec = 900}};
+#else
+constexpr itimerval kHangLimit{.it_value = {.tv_sec = 120}};
+#endif
 
 // In memory that the workers share.
 struct Tally {
