@@ -25,7 +25,7 @@ class Ruin {
       : cluster_(cluster), random_(random), id_(cluster.leader()->host().env().cluster) {}
 
   void strike(Host& host, bool may_leave_a_file) {
-    const wal::Manifest manifest = manifest_of(host);
+    const wal::Manifest manifest = manifest_of(host).value_or(wal::Manifest());
     if (manifest.segments.empty()) return;
     const wal::Segment segment = pick(random_, manifest.segments);
     const std::string name = wal::file_name(segment.file);
@@ -55,10 +55,10 @@ class Ruin {
   }
 
  private:
-  wal::Manifest manifest_of(Host& host) const {
+  std::optional<wal::Manifest> manifest_of(Host& host) const {
     const std::string bytes = content_of(host, "manifest-a");
     const Result<Bytes> content = wal::unwrap(wal::Magic::kManifest, id_, bytes);
-    return content ? *wal::parse_manifest(*content) : wal::Manifest();
+    return content ? wal::parse_manifest(*content) : std::nullopt;
   }
 
   static std::vector<LostRange> ranges_in(const Host& host, const wal::Manifest& manifest,
@@ -86,9 +86,11 @@ class Ruin {
   }
 
   bool is_sound(Host& host, uint64_t salt) const {
-    const wal::Manifest manifest = manifest_of(host);
-    const auto segment = std::ranges::find(manifest.segments, salt, &wal::Segment::salt);
-    if (segment == manifest.segments.end()) return manifest.position > 0;
+    const std::optional<wal::Manifest> manifest = manifest_of(host);
+    if (!manifest) return false;
+    const auto segment = std::ranges::find(manifest->segments, salt, &wal::Segment::salt);
+    // A folder that was emptied gets no batch again if its shards are wholly trimmed.
+    if (segment == manifest->segments.end()) return manifest->position > 0 || cluster_.unsettled().empty();
     const std::string content = content_of(host, wal::file_name(segment->file));
     if (content.size() < segment->size_bytes()) return false;
     for (uint64_t block = segment->id + 1; block < segment->end_block(); ++block) {
