@@ -230,6 +230,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   void allow_writes() {
     tail_check_.reset();
+    for (const Hosted& hosted : hosted_) hosted.replica->drop_unvouched();
     log_->allow_writes();
     scheduler_.wake_all();
   }

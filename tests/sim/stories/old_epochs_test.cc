@@ -91,5 +91,27 @@ TEST_F(OldEpochs, ADamagedBatchOfAForgottenEpochIsRepaired) {
   EXPECT_EQ(read_from(node, tag).seqs(), seqs);
 }
 
+TEST_F(OldEpochs, AReplicaThatCannotJudgeItsLastBatchesStillMendsItsPeersWithThem) {
+  const Node& sleeper = *cluster.followers(0)[0];
+  // It is long, so that the damaged block has no part of a batch that the sleeper lacks.
+  seqs.push_back(append(tag, "old", {.data = "needle" + std::string(10'000, '.')}));
+  cluster.settle();
+  sleeper.crash();
+  const std::vector<SeqNum> later = append_many(tag, 100, 4000);
+  seqs.insert(seqs.end(), later.begin(), later.end());
+  outlive_this_epoch();
+  cluster.run_for(1s);
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    if (node == &sleeper) continue;
+    node->crash();
+    corrupt(*node, "needle");
+    node->boot();
+  }
+
+  sleeper.boot();
+  ASSERT_TRUE(cluster.settle());
+  expect_on_every_replica(tag, seqs);
+}
+
 }  // namespace
 }  // namespace metalog::sim

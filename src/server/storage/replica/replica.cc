@@ -358,11 +358,19 @@ bool Replica::load() {
       return false;
     }
     if (lookup == Lookup::kDamaged || !replica_log.add_batch(batch, *vouched, position)) {
+      // A batch of a compacted epoch may be ordered although nobody vouches for it, and peers may need this
+      // copy to mend theirs. The log is read-only until one of them has read its own back.
+      if (context_.log.is_read_only() && replica_log.end().length < replica_log.ordering().known_from())
+        break;
       context_.log.truncate(shard_, replica_log.end().length);
     }
     size_bytes += batch.entries.size();
   }
   return true;
+}
+
+void Replica::drop_unvouched() {
+  if (loaded_) context_.log.truncate(shard_, parts_->replica_log.end().length);
 }
 
 void Replica::prefetch_log() const {

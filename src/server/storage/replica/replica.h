@@ -69,6 +69,8 @@ class Replica {
   void on_backup_pull(Address from, const BackupPull& pull);
   // The metalog may have given the shard a new epoch.
   void follow_epoch();
+  // Drops the batches that loading kept only for the peers' repairs. Call it before the log takes writes.
+  void drop_unvouched();
 
   // Notes what is durable and settles what is ordered, and moves `wait.position`. False if it needs a turn
   // too.
