@@ -81,7 +81,9 @@ class Ruin {
         return lost.replica == replica && lost.shard == range.shard && lost.span.begin < range.span.end &&
                range.span.begin < lost.span.end;
       };
-      return replica != range.replica && std::ranges::none_of(lost_, overlaps);
+      // A settled cluster may still have entries on their way to being ordered, which a replica may lack.
+      return replica != range.replica && std::ranges::none_of(lost_, overlaps) &&
+             cluster_.watcher().holds(cluster_.host_at(replica), range.shard, range.span.end);
     });
   }
 
