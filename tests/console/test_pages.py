@@ -29,6 +29,12 @@ const framed = new Promise((resolve) => (frame.onload = resolve));
 document.body.append(frame);
 return Promise.allSettled([...sent, framed]).then(() => frame);
 """
+# Gives how many were closed. A page may get further rows after it has shown the first.
+OPEN_ROWS = """
+const closed = document.querySelectorAll("tr.opens:has([aria-expanded=false])");
+for (const row of closed) row.click();
+return closed.length;
+"""
 
 
 class Pages(unittest.TestCase):
@@ -193,8 +199,7 @@ class Pages(unittest.TestCase):
         for name, query in ("workflow", "id"), ("workflows", "prefix"), ("state", "prefix"), ("log", "tag"):
             page = self.open(name, **{query: markup})
             page.see(markup, within="tr")
-            page.script("for (const row of document.querySelectorAll('tr.opens')) row.click()")
-            page.until("all rows are open", lambda: not self.browser.texts("[aria-expanded=false]"))
+            page.until("all rows are open", lambda: not self.browser.script(OPEN_ROWS))
             page.see(markup, within="tr")
             self.assertEqual(page.texts("#planted"), [])
 

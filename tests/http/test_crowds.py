@@ -58,7 +58,12 @@ class Crowds(unittest.TestCase):
         )
 
     def assert_others_are_served(self):
-        self.assertEqual(fetch(self.url + "/healthz")[0], 200)
+        def is_healthy():
+            """After a stall of any node, the engine may lack a leader for a moment."""
+            self.assertIn(status := fetch(self.url + "/healthz")[0], (200, 503))
+            return status == 200
+
+        eventually("it is healthy", is_healthy)
         self.assertEqual(self.append("ours", bytes(MIB)), 201)
 
     def assert_callers_hold(self, most_bytes):

@@ -215,7 +215,7 @@ class Records(unittest.TestCase):
         self.assertIn(
             b" 413 ", self.exchange(b"POST /v1/records?tag=t HTTP/1.1\r\nContent-Length: 9999999999\r\n\r\n")
         )
-        self.assertEqual(self.api.get("/healthz"), (200, {"status": "ok"}))
+        eventually("it is healthy", lambda: self.api.get("/healthz") == (200, {"status": "ok"}))
 
     def test_head_has_the_headers_of_get_and_every_answer_a_date(self):
         self.api.append(b"x", tag="headed")

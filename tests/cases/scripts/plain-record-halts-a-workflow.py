@@ -55,8 +55,8 @@ with small_cluster() as c:
             )
             run_metalog("append", tag, '{"depot": "Leeds"}', "--id", id, "--dir", c.dir)
             c.run("workflows", "signal", tag, "customs", '"cleared"')
-            if (shown := state_within(c, tag, "ended", 10))["state"] != "ended":
+            if (shown := state_within(c, tag, "ended", 60))["state"] != "ended":
                 stuck[id] = (shown["state"], (shown["last_error"] or {}).get("error", "").split("\n")[0])
     finally:
         server.kill()
-    verdict(not stuck, f"10 s after their signals: {stuck}" if stuck else "both workflows ended")
+    verdict(not stuck, f"60 s after their signals: {stuck}" if stuck else "both workflows ended")

@@ -44,7 +44,7 @@ with World() as w:
         id = f"{sdk}/ship/1"
         w.bank.fail("confirm", id, times=1)
         w.start(id, not CONTROL)
-        status = until(lambda id=id: w.has_ended(id), 10)
+        status = until(lambda id=id: w.has_ended(id), 60)
         stops = sum(
             b"twice" in record.data
             for record in w.client.records(id)

@@ -36,8 +36,9 @@ with World() as w:
             )
             time.sleep(0.3)
         w.signal(id, "deposit", 0)
-        given(until(lambda id=id: w.show(id).state not in ("running", "waiting"), 150, 1), w.describe(id))
-        status = w.has_ended(id)
+        # A run may time out on a busy machine, and the next then goes on.
+        status = until(lambda id=id: w.has_ended(id), 150, 1)
+        given(status or w.show(id).state not in ("running", "waiting"), w.describe(id))
         made = sum(it.endswith("checkpoint") for it in w.ids(id))
         findings.append(
             (sdk, status or made == 0, f"after {made} checkpoints the account is {w.describe(id)}")

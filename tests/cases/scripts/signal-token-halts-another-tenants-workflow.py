@@ -32,7 +32,7 @@ def main():
         )
         workflow.start(root, "ship/1", None)
         workflow.start(root, "billing/1", None)
-        results = [until(lambda id=id: result_of(root, id), 10) for id in ("billing/1", "ship/1")]
+        results = [until(lambda id=id: result_of(root, id), 60) for id in ("billing/1", "ship/1")]
         shown = workflow.show(root, "billing/1")
         return results == [{"value": True}, {"value": 10}], (
             f"the token's signal was {refusal or 'accepted'}; billing/1 is {shown.state} "

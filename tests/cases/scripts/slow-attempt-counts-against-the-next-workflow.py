@@ -4,6 +4,7 @@ started again. Then the old call fails. The new shipment's charge has not failed
 No process is paused. --control: the old call succeeds instead.
 """
 
+import json
 import time
 
 from kit.case import CONTROL, finish, given, until
@@ -32,6 +33,10 @@ with World(set="dispatcher.timeout=2s") as w:
         hung[sdk].await_it("the charge")
         given(until(lambda: w.has_ended(id)), f"the first shipment didn't end: {w.describe(id)}")
     w.trim(forget=True)
+    # Within the short timeout, a stall would use up the new shipment's only attempt.
+    (function,) = json.loads(w.run("functions", "list", "--json"))["functions"]
+    for sdk in hung:
+        w.run("functions", "register", f"{sdk}/", function["url"], "--call-timeout", 60)
     time.sleep(2)
     findings = []
     for sdk, call in hung.items():

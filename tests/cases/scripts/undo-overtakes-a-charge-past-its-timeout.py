@@ -3,6 +3,8 @@ undo must wait for the charge. Another process can't know of it, so there the un
 late charge must have no effect.
 """
 
+import threading
+
 from kit.case import finish, given, until
 from kit.workflows import World, sdks
 
@@ -29,8 +31,18 @@ def try_with(sdk, name, expected):
     source, id = TS if sdk == "ts" else PYTHON, f"{sdk}/{name}/1"
     first = w.serve(sdk, source)
     later = w.serve(sdk, source) if name == "fencing" else first
-    gate = w.bank.delay("charge", id)
-    w.route = lambda called, *call: w.forward(later if gate.reached.is_set() else first, *call)
+    gate, idle = w.bank.delay("charge", id), threading.Semaphore()
+
+    def route(_, *call):
+        """A cold start may outlast the timeout, and no twin may run before the charge is at the bank."""
+        while not gate.reached.is_set():
+            if idle.acquire(timeout=0.05) and not gate.reached.is_set():
+                answer = w.forward(first, *call)
+                idle.release()
+                return answer
+        return w.forward(later, *call)
+
+    w.route = route
     w.start(id)
     given(until(lambda: w.has_ended(id) or w.show(id).step == "$undo charge", 120), w.describe(id))
     gate.open()
