@@ -20,6 +20,7 @@ if not CONTROL:
     time.sleep(0.05)
     first.send_signal(signal.SIGINT)
     given(first.wait() != 0, "the first run finished before the interrupt")
+    given("relay0" in [n["name"] for n in nodes_of(c.file)], "the first run had done all its work")
     time.sleep(1)
 status, out = c.run(*words)
 left = "relay0" in [n["name"] for n in nodes_of(c.file)]

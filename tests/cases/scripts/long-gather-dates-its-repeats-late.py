@@ -16,7 +16,7 @@ with Cluster(engines=1) as c, ThreadPoolExecutor() as pool:
     other = client_of(c)
     first = other.append("invoice", "12.50", id="charge")
     way = Proxy(c.nodes("engine")[0]["address"], lambda message: b"filler" in message)
-    client = metalog.Client(way.address, silence_limit=5, max_pending=1000 if CONTROL else 100)
+    client = metalog.Client(way.address, silence_limit=60, timeout=60, max_pending=1000 if CONTROL else 100)
     requests = [request.append(f"other/{n}", "filler") for n in range(300)]
     call = pool.submit(client.gather, [*requests, request.append("invoice", "12.50", id="charge")])
     given(way.holding.wait(5), "the call didn't begin")

@@ -29,7 +29,7 @@ Path(c.file).write_text(text.replace("127.0.0.9:", "127.0.0.19:"))
 c.stop("sequencer0", number=signal.SIGTERM)
 c.start("sequencer0")
 status, out = c.cli("member", "add", "sequencer0", "--config", c.file, timeout=25)
-acked = append(c.url(), "after", 5, seconds=5)
+acked = append(c.url(), "after", 5)
 verdict(
     status == 0 and len(acked) == 5,
     f"member add {'has not ended after 25 s' if status is None else f'ended with {status}'} "

@@ -2,6 +2,7 @@
 between two pages. The control trims without --forget.
 """
 
+import select
 import time
 
 import metalog
@@ -33,7 +34,7 @@ def main():
         for reader in readers.values():
             given(reader.stdout.readline().strip() == "begun", "a reader didn't begin")
         first = http.get(tag="history", limit=3)[1]
-        time.sleep(1)
+        given(select.select([command.stdout], [], [], 30)[0], "the command didn't begin")
         client.trim(31, forget=not CONTROL)
         time.sleep(2)
         seen = {}
