@@ -13,7 +13,7 @@ from gate import Gate
 from local_cluster import LocalCluster
 from test_conformance import COMMANDS
 from test_late_calls import CommandLine, Sdk
-from watching import PATIENCE_S, eventually
+from watching import PATIENCE_S, eventually, pause
 
 REDATING_S = 9
 READ, ERROR, DATED_APPEND = 5, 10, 16
@@ -138,7 +138,7 @@ class ForgottenTags(WithAWindow):
     def test_so_is_one_whose_engine_slept_through_the_trim(self):
         def check(caller, gate, tag):
             first = self.log.append(tag, "charge", id="once").seq
-            os.kill(self.engine["pid"], signal.SIGSTOP)
+            pause(self.engine["pid"])
             try:
                 self.forget(first)
                 call = caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once")

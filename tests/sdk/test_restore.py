@@ -10,7 +10,7 @@ import urllib.request
 
 from local_cluster import METALOG, LocalCluster
 from test_conformance import COMMANDS, Driver
-from watching import PATIENCE_S, fetch
+from watching import PATIENCE_S, fetch, pause
 
 
 class Restore(unittest.TestCase):
@@ -121,7 +121,7 @@ class Restore(unittest.TestCase):
                 self.restart()
                 self.append("lost", 1)
                 self.assertEqual([follower.stdout.readline().split()[0] for _ in range(7)], list("1234567"))
-                follower.send_signal(signal.SIGSTOP)
+                pause(follower.pid)
                 self.restore()
                 self.append("new", 5)
                 follower.send_signal(signal.SIGCONT)

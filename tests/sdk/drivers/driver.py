@@ -171,8 +171,9 @@ async def answer(line):
         result = plain(await perform(**call))
     except Exception as error:
         result = described(error)
-    with printing:
-        print(json.dumps([number, result]), flush=True)
+    # With PYTHONUNBUFFERED, sys.stdout drops the rest of a write that a stop of the process has cut short.
+    with printing, open(sys.stdout.fileno(), "w", closefd=False) as output:
+        print(json.dumps([number, result]), file=output)
 
 
 async def serve():
