@@ -18,7 +18,7 @@ KEPT_SETTINGS = ("METALOG_BINARY", "METALOG_OLD_BINARY")
 
 def listed(name):
     lines = (HERE / name).read_text().splitlines()
-    return {line for line in lines if line and not line.startswith("#")}
+    return {line.split()[0] for line in lines if line and not line.startswith("#")}
 
 
 def run(name, flags):
@@ -39,7 +39,7 @@ def main():
     parser.add_argument("name", choices=names, metavar="NAME")
     parser.add_argument("flags", nargs=argparse.REMAINDER, help="for the case, such as --control")
     arguments = parser.parse_args()
-    if unknown := (listed("expected-failures") | listed("timed")) - set(names):
+    if unknown := (listed("expected-failures") | listed("timed") | listed("covered")) - set(names):
         sys.exit(f"these are listed, and are no cases: {sorted(unknown)}")
     if subprocess.run([*ISOLATED, "true"], stderr=subprocess.DEVNULL).returncode:
         print("it needs root, for its namespaces")
