@@ -35,13 +35,13 @@ Generator::Generator(const Plan& plan, Job& job, size_t index, HistoryFile* hist
       context_(std::make_unique<boost::asio::io_context>(1)),
       alarm_(*context_, [this] { on_alarm(); }),
       detours_(plan.settings.client.endpoints.size()),
-      max_functions_(share_of(most_functions(plan.settings))) {
+      max_functions_(part_of(most_functions(plan.settings))) {
   // A thread uses as few engines as still loads them all evenly, since that makes its batches larger.
   const size_t engines = plan.settings.client.endpoints.size();
   const size_t groups = std::gcd(engines, plan.threads);
   const size_t to_each = 1 + (plan.settings.connections - 1) / (plan.threads * engines / groups);
   const size_t count =
-      plan.settings.connection_per_function ? share_of(plan.settings.functions) : to_each * engines / groups;
+      plan.settings.connection_per_function ? part_of(plan.settings.functions) : to_each * engines / groups;
   for (size_t i = 0; i < count; ++i) {
     const size_t engine = (index + i * groups) % engines;
     outlets_.push_back({engine, &open_channel(engine)});
@@ -50,7 +50,7 @@ Generator::Generator(const Plan& plan, Job& job, size_t index, HistoryFile* hist
 
 Generator::~Generator() = default;
 
-size_t Generator::share_of(uint64_t total) const {
+size_t Generator::part_of(uint64_t total) const {
   return (total + plan_.threads - 1 - index_) / plan_.threads;
 }
 
@@ -95,7 +95,7 @@ Function& Generator::add_function() {
 void Generator::on_alarm() {
   const bool open_loop = plan_.settings.rate > 0;
   if (functions_.empty()) {
-    while (functions_.size() < share_of(plan_.settings.functions)) {
+    while (functions_.size() < part_of(plan_.settings.functions)) {
       Function& function = add_function();
       open_loop ? idle_.push_back(&function) : start_step(function, client::clock_now());
     }

@@ -59,7 +59,7 @@ class Generator {
   void on_idle(Function& function, Time now);
 
  private:
-  size_t share_of(uint64_t total) const;
+  size_t part_of(uint64_t total) const;
   Channel& open_channel(size_t first_engine);
   Function& add_function();
   void start_step(Function& function, Time due);

@@ -37,16 +37,16 @@ struct Settings {
   bool overlap = false;  // A step sends its reads beside its append, which is then always conditional.
 
   uint64_t record_bytes = 256;
-  double conditional_share = 0.2;
-  double several_tag_share = 0.02;
-  double resend_share = 0.01;
-  double stale_share = 0.001;
-  double write_share = 0.001;  // Of the hot tag's steps.
+  double conditional_fraction = 0.2;
+  double several_tag_fraction = 0.02;
+  double resend_fraction = 0.01;
+  double stale_fraction = 0.001;
+  double write_fraction = 0.001;  // Of the hot tag's steps.
 
-  bool hold = false;             // Each shipment holds its tag from its first record to its last.
-  double waiting_share = 0.1;    // Of those, this share stays held.
-  double trim_keep_seconds = 0;  // Zero means no trimming.
-  bool cluster_trims = false;    // Its retention does that trimming, so the benchmark need not.
+  bool hold = false;              // Each shipment holds its tag from its first record to its last.
+  double waiting_fraction = 0.1;  // Of those, this share stays held.
+  double trim_keep_seconds = 0;   // Zero means no trimming.
+  bool cluster_trims = false;     // Its retention does that trimming, so the benchmark need not.
 
   // The data set of fill, replay and the hot tag.
   std::string name = "default";

@@ -15,7 +15,7 @@ Passings = dict[int, dict[str, list[float]]]
 WAYS = {
     "a read": ["fetch sent", "relay out", "replica", "relay back", "fetched", "read done"],
     "a read's fence": ["fetch sent", "fenced"],
-    "an append's claim": ["append sent", "relay out", "door", "primary", "relay back", "claimed"],
+    "an append's acceptance": ["append sent", "relay out", "door", "primary", "relay back", "accepted"],
     "an append": ["sent", "written", "copied", "synced", "cut", "committed", "at relay", "done"],
 }
 # Only some operations pass these. For the others they take no time.

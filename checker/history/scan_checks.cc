@@ -9,10 +9,10 @@ void ScanChecks::learn_scan(const Operation& op) {
   if (!op.prefix.empty()) with_prefix_[op.prefix];
   if (op.shares == 1) return;
   for (const Sighting& record : op.records) {
-    Claims& claims = claims_[{op.shares, record.tag}];
-    if (!claims.owner) claims = {op.share, op.place};
-    if (claims.owner != op.share) {
-      return findings_.add(Promise::kExactReads, {claims.place, op.place},
+    Sightings& sightings = sightings_[{op.shares, record.tag}];
+    if (!sightings.owner) sightings = {op.share, op.place};
+    if (sightings.owner != op.share) {
+      return findings_.add(Promise::kExactReads, {sightings.place, op.place},
                            "two shares have the tag of record ", record.seq);
     }
   }
@@ -60,9 +60,9 @@ void ScanChecks::check(const Operation& op) {
 }
 
 void ScanChecks::check_left_out(const Operation& op, const KnownRecord& record) {
-  Claims& claims = claims_[{op.shares, record.tag}];
-  claims.left_out_by.insert(op.share);
-  if (claims.owner == op.share || claims.left_out_by.size() == op.shares) {
+  Sightings& sightings = sightings_[{op.shares, record.tag}];
+  sightings.left_out_by.insert(op.share);
+  if (sightings.owner == op.share || sightings.left_out_by.size() == op.shares) {
     findings_.add(Promise::kExactReads, {record.place, op.place}, "a scan left out record ", record.seq,
                   ", which no other share has");
   }

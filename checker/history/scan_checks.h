@@ -21,7 +21,7 @@ class ScanChecks {
 
  private:
   // What the shares of one count have shown of one home tag.
-  struct Claims {
+  struct Sightings {
     std::optional<uint64_t> owner;
     LinePosition place;
     std::set<uint64_t> left_out_by;
@@ -34,7 +34,7 @@ class ScanChecks {
   const KnownLog& log_;
   Findings& findings_;
   std::map<std::string_view, std::set<uint64_t>> with_prefix_;
-  std::map<std::pair<uint64_t, uint64_t>, Claims> claims_;  // By the count and the tag.
+  std::map<std::pair<uint64_t, uint64_t>, Sightings> sightings_;  // By the count and the tag.
 };
 
 }  // namespace metalog::history

@@ -197,7 +197,7 @@ void Network::send(Host& from, Address to_address, Bytes stream) {
     CHECK(take_message(rest, message) == Framing::kWhole);
     const Bytes whole = before.substr(0, before.size() - rest.size());
     if (message.type ==
-        wire::Stamp::kType) {  // It is part of the frame, and shares the fate of its last message.
+        wire::FrameTrailer::kType) {  // It is part of the frame, and shares the fate of its last message.
       if (!cut && (!together.bytes.empty() || before.size() == stream.size())) together.bytes += whole;
       continue;
     }

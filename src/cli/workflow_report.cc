@@ -21,7 +21,7 @@ using dispatcher::Phase;
 using dispatcher::Summary;
 using dispatcher::Workflow;
 
-std::string date_of(uint64_t time_ms) {
+std::string format_time(uint64_t time_ms) {
   const auto seconds = static_cast<time_t>(time_ms / 1000);
   tm parts{};
   gmtime_r(&seconds, &parts);
@@ -69,7 +69,7 @@ std::string lines_on_errors(const Summary& summary) {
     out += text("its error", in_step(summary.failed_step), ":\n", indented(summary.error));
   if (summary.failure) {
     out += text("last error", in_step(summary.failure->step), " (attempt ", summary.failure->attempt, ", ",
-                date_of(summary.failed_at_ms), "):\n", indented(summary.failure->error));
+                format_time(summary.failed_at_ms), "):\n", indented(summary.failure->error));
   }
   for (const auto& [end, step] : summary.blocking_claims)
     out += text("halts at an open claim: the step ", escaped(step),
@@ -89,7 +89,7 @@ std::string as_text(const Summary& summary, bool is_unserved, const std::vector<
     out += text("label ", escaped(name), '=', escaped(value), '\n');
   if (!summary.traits.fair_key.empty()) out += text("fair key ", escaped(summary.traits.fair_key), '\n');
   for (const std::string& event : summary.events) out += text("waits for the event ", escaped(event), '\n');
-  if (summary.until_ms != Workflow::kNoTime) out += text("waits until ", date_of(summary.until_ms), '\n');
+  if (summary.until_ms != Workflow::kNoTime) out += text("waits until ", format_time(summary.until_ms), '\n');
   if (!summary.limit.empty()) out += text("waits for the limit ", escaped(summary.limit), '\n');
   if (!summary.restarted_as.empty()) out += text("was restarted as ", escaped(summary.restarted_as), '\n');
   for (const std::string& step : summary.pending_steps)
@@ -104,7 +104,7 @@ std::string as_text(const Summary& summary, bool is_unserved, const std::vector<
     out += text("never took ", summary.untaken_count - summary.untaken.size(), " further signals\n");
   out += '\n';
   for (const client::Record& record : records) {
-    out += text(record.seq, '\t', date_of(record.time_ms), '\t',
+    out += text(record.seq, '\t', format_time(record.time_ms), '\t',
                 record.tag == id ? "" : "to " + escaped(record.tag) + ": ", escaped(record.id), '\t',
                 escaped(record.data), '\n');
   }
@@ -131,19 +131,19 @@ std::string line_for(Bytes id, Bytes state, uint64_t until_ms, bool as_json) {
     return R"({"id":)" + json::quoted(id) + R"(,"state":)" + json::quoted(state) +
            (has_timer ? R"(,"until":)" + std::to_string(until_ms) : "") + "}\n";
   }
-  return (escaped(id) + '\t').append(state) + (has_timer ? "\tuntil " + date_of(until_ms) : "") + '\n';
+  return (escaped(id) + '\t').append(state) + (has_timer ? "\tuntil " + format_time(until_ms) : "") + '\n';
 }
 
 std::string line_for(const json::View& row, bool as_json) {
   if (as_json) return text(row.spelling(), '\n');
   std::string out = text(escaped(row["id"].text()), '\t',
                          row["halted"].spelling() == "true" ? "halted" : row["state"].text(), "\tactive ",
-                         date_of(row["active"].count()));
+                         format_time(row["active"].count()));
   row["labels"].for_each_member([&](const json::View& name, const json::View& value) {
     out += text('\t', escaped(name.text()), '=', escaped(value.text()));
   });
   row["events"].for_each_element([&](const json::View& event) { out += "\tevent " + escaped(event.text()); });
-  if (row["until"].number()) out += "\tuntil " + date_of(row["until"].count());
+  if (row["until"].number()) out += "\tuntil " + format_time(row["until"].count());
   if (const std::string limit = row["limit"].text(); !limit.empty()) out += "\tlimit " + escaped(limit);
   if (const std::string id = row["restarted_as"].text(); !id.empty()) out += "\trestarted as " + escaped(id);
   if (const std::string step = row["step"].text(); !step.empty()) out += "\tstep " + escaped(step);

@@ -398,7 +398,7 @@ class OldBackups : public BackupsOfSeparateShards {
     cluster.network().remove_filter(stalled);
     cluster.network().add_filter([](const Host&, const Host&, const Message& message) {
       const auto added = message.as<storage::LinkAdded>();
-      return added && added->claim.length > Offset(1) ? Treatment::kDrop : Treatment::kDeliver;
+      return added && added->epoch_offset.length > Offset(1) ? Treatment::kDrop : Treatment::kDeliver;
     });
     linked = cluster.engine(1).await(pending).seq;
     back_up();

@@ -57,7 +57,7 @@ class Writer {
   Status step() {
     switch (done_) {
       case 0:
-        return folder_.claim();
+        return folder_.take_over();
       case 1:
         resumes_ &= folder_.unfinished().has_value();
         manifest_ = resumes_ ? *folder_.unfinished() : *folder_.finished();

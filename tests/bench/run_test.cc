@@ -23,8 +23,8 @@ Settings settings_for(const FakeCluster& cluster, JobKind job = JobKind::kSteps)
           .seconds = 0.3,
           .warmup_seconds = 0,
           .threads = 2,
-          .several_tag_share = 0.2,
-          .stale_share = 0.01,
+          .several_tag_fraction = 0.2,
+          .stale_fraction = 0.01,
           .records = 2000};
 }
 

@@ -9,7 +9,7 @@
 namespace metalog {
 namespace {
 
-using wire::Standing;
+using wire::Authority;
 
 // Publishes what it is told to, and only collects fence requests.
 struct Sequencer {
@@ -68,10 +68,10 @@ class FeedTest : public testing::Test, Feed::Listener {
     world.run_for(1ms);
     return ticket;
   }
-  void reply(size_t from, Standing standing, uint64_t term, std::optional<wire::FenceRequest> to = {}) {
+  void reply(size_t from, Authority authority, uint64_t term, std::optional<wire::FenceRequest> to = {}) {
     Sequencer& sequencer = sequencers[from];
     const wire::FenceRequest request = to.value_or(sequencer.asked);
-    sequencer.host.send(node.address(), wire::FenceReply{request.boot, request.round, standing, Term(term),
+    sequencer.host.send(node.address(), wire::FenceReply{request.boot, request.round, authority, Term(term),
                                                          boots[from], sequencer.state.index(), boots});
     world.run_for(500us);
   }
@@ -140,35 +140,35 @@ TEST_F(FeedTest, AFenceBelowWhatWasAppliedHaltsTheNode) {
   sequencers[0].commit(entry::TermStart{});
   world.run_for(1ms);
   begin_round();
-  reply(1, Standing::kLeader, 2);
-  reply(2, Standing::kVoter, 2);
+  reply(1, Authority::kLeader, 2);
+  reply(2, Authority::kVoter, 2);
   EXPECT_TRUE(node.halt_reason());
 }
 
 TEST_F(FeedTest, AFenceNeedsTheLeader) {
   const FenceTicket ticket = begin_round();
-  reply(1, Standing::kVoter, 1);
-  reply(2, Standing::kVoter, 1);
+  reply(1, Authority::kVoter, 1);
+  reply(2, Authority::kVoter, 1);
   EXPECT_LT(feed->fenced(), ticket);
-  reply(0, Standing::kLeader, 1);
+  reply(0, Authority::kLeader, 1);
   EXPECT_GE(feed->fenced(), ticket);
 }
 
 TEST_F(FeedTest, LearnersAndHigherTermsCountForNothing) {
   const FenceTicket ticket = begin_round();
-  reply(0, Standing::kLeader, 1);
-  reply(0, Standing::kLeader, 1);
-  reply(1, Standing::kLearner, 1);
-  reply(2, Standing::kVoter, 2);
+  reply(0, Authority::kLeader, 1);
+  reply(0, Authority::kLeader, 1);
+  reply(1, Authority::kLearner, 1);
+  reply(2, Authority::kVoter, 2);
   EXPECT_LT(feed->fenced(), ticket);
-  reply(1, Standing::kVoter, 1);
+  reply(1, Authority::kVoter, 1);
   EXPECT_GE(feed->fenced(), ticket);
 }
 
 TEST_F(FeedTest, RepliesToAnotherBootCountForNothing) {
   const FenceTicket ticket = begin_round();
-  reply(0, Standing::kLeader, 1);
-  reply(1, Standing::kVoter, 1, wire::FenceRequest{BootId{1}, ticket.value});
+  reply(0, Authority::kLeader, 1);
+  reply(1, Authority::kVoter, 1, wire::FenceRequest{BootId{1}, ticket.value});
   EXPECT_LT(feed->fenced(), ticket);
 }
 
@@ -176,8 +176,8 @@ TEST_F(FeedTest, AReadNeverJoinsARoundInFlight) {
   const FenceTicket first = begin_round();
   const wire::FenceRequest request = sequencers[0].asked;
   const FenceTicket second = begin_round();
-  reply(0, Standing::kLeader, 1, request);
-  reply(1, Standing::kVoter, 1, request);
+  reply(0, Authority::kLeader, 1, request);
+  reply(1, Authority::kVoter, 1, request);
   EXPECT_EQ(feed->fenced(), first);
   EXPECT_LT(first, second);
 }
@@ -186,8 +186,8 @@ TEST_F(FeedTest, AFenceWaitsForItsEntries) {
   const size_t filter = drop_updates();
   cut();
   const FenceTicket ticket = begin_round();
-  reply(0, Standing::kLeader, 1);
-  reply(1, Standing::kVoter, 1);
+  reply(0, Authority::kLeader, 1);
+  reply(1, Authority::kVoter, 1);
   EXPECT_LT(feed->fenced(), ticket);
   world.network().remove_filter(filter);
   ASSERT_TRUE(world.run_until([&] { return feed->fenced() >= ticket; }));
@@ -196,8 +196,8 @@ TEST_F(FeedTest, AFenceWaitsForItsEntries) {
 
 TEST_F(FeedTest, OnlyTheQuickestMajorityIsAskedUntilItFails) {
   begin_round();
-  reply(0, Standing::kLeader, 1);
-  reply(2, Standing::kVoter, 1);
+  reply(0, Authority::kLeader, 1);
+  reply(2, Authority::kVoter, 1);
   const FenceTicket ticket = begin_round();
   EXPECT_EQ(sequencers[2].asked.round, ticket.value);
   EXPECT_LT(sequencers[1].asked.round, ticket.value);

@@ -2,8 +2,8 @@
 // added here, since a fuzzer would never find them.
 #include "common/actor/small_file.h"
 #include "fuzz.h"
-#include "server/storage/index/block.h"
-#include "server/storage/index/checkpoint.h"
+#include "server/storage/index/files/block.h"
+#include "server/storage/index/files/checkpoint.h"
 #include "sim/world/world.h"
 
 namespace metalog::tag_index {

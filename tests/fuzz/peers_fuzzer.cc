@@ -27,8 +27,8 @@ class Spoiler {
     cluster.network().add_filter([this](const sim::Host& from, const sim::Host& to, const Message& message) {
       if (!between_nodes(from, to)) return sim::Treatment::kDeliver;
       strike(from, to, message);
-      // Filters aren't shown the stamps that end frames.
-      strike(from, to, {wire::Stamp::kType, stamp_});
+      // Filters aren't shown the trailers that end frames.
+      strike(from, to, {wire::FrameTrailer::kType, trailer_});
       return sim::Treatment::kDeliver;
     });
   }
@@ -75,7 +75,7 @@ class Spoiler {
   }
 
   sim::SimCluster& cluster_;
-  const std::string stamp_ = encoded(wire::Stamp{.echo = wire::Timestamp(), .gap_us = 1});
+  const std::string trailer_ = encoded(wire::FrameTrailer{.echo = wire::Timestamp(), .gap_us = 1});
   std::multimap<std::pair<uint8_t, uint8_t>, Spoil> spoils_;
   std::array<uint8_t, 256> seen_{};
 };
@@ -107,7 +107,7 @@ void tell_story(sim::SimCluster& cluster, uint8_t seed) {
 
 // A list would miss each new type, so this watches the story. It gives each type a seed that sends it.
 std::map<uint8_t, uint8_t> seeds_by_type() {
-  std::map<uint8_t, uint8_t> seeds{{wire::Stamp::kType, 0}};
+  std::map<uint8_t, uint8_t> seeds{{wire::FrameTrailer::kType, 0}};
   for (const uint8_t seed : {0, 1, 2, 3, 4, 5}) {
     sim::SimCluster cluster(options_for(seed));
     cluster.network().add_filter(

@@ -2,7 +2,7 @@
 
 #include "common/actor/small_file.h"
 #include "index/rig.h"
-#include "server/storage/index/block.h"
+#include "server/storage/index/files/block.h"
 
 namespace metalog {
 namespace {

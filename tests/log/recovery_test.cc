@@ -59,7 +59,7 @@ TEST(LogRecovery, BlocksBehindATornOneNeverComeBack) {
   rig.truncate(0, Offset(1));
   const Written again = rig.append(0, 100);
   EXPECT_GT(again.position, rig.written[4].position);
-  EXPECT_NE(again.stamp, rig.written[1].stamp);
+  EXPECT_NE(again.copy_id, rig.written[1].copy_id);
   ASSERT_TRUE(rig.sync());
   rig.restart();
   EXPECT_TRUE(rig.holds_all());

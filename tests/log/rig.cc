@@ -48,7 +48,7 @@ Written Rig::append(ShardId shard, size_t size_bytes, uint32_t count) {
   for (char& byte : batch.entries) byte = static_cast<char>(world.random().next());
   if (!live[shard].empty()) batch.parent = live[shard].back();
   batch.position = log->append(batch.batch(), std::array{key_of(batch.epoch)});
-  batch.stamp = log->stamp(shard, batch.first);
+  batch.copy_id = log->copy_id(shard, batch.first);
   live[shard].push_back(batch.epoch);
   return written.emplace_back(std::move(batch));
 }
@@ -108,7 +108,7 @@ Lookup Rig::read_batch(ShardId shard, Offset first, Epoch& found) {
   const Written& expected = written.at(found.value);
   EXPECT_TRUE(expected.shard == shard && expected.first == first && expected.count == batch.count &&
               expected.position == position && expected.entries == batch.entries &&
-              expected.stamp == log->stamp(shard, first))
+              expected.copy_id == log->copy_id(shard, first))
       << "wrong answer for batch " << found;
   return result;
 }

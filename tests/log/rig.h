@@ -29,7 +29,7 @@ struct Written {
   uint32_t count = 0;
   std::string entries;
   uint64_t position = 0;
-  uint64_t stamp = 0;
+  uint64_t copy_id = 0;
   std::optional<Epoch> parent;  // The batch that it was appended to.
 };
 

@@ -57,7 +57,7 @@ TEST(Config, TwoSpellingsOfOneHostOrDomainAreOneDomain) {
   EXPECT_THAT(domains("a.example", "localhost"), testing::Pair("localhost", "localhost"));
 }
 
-TEST(Config, TwoSpellingsOfOnePortOrFolderAreOneClaim) {
+TEST(Config, TwoSpellingsOfOnePortOrFolderAreOneUse) {
   EXPECT_THAT(mistake_with("[::1]:2", "A.example.:1"), HasSubstr("the port 1 on a.example is already taken"));
   EXPECT_THAT(mistake_with("[::1]:2\"\ndir = \"/data/s", "A.example:2\"\ndir = \"./s/../q/"),
               HasSubstr("/q on a.example is already taken"));

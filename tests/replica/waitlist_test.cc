@@ -33,7 +33,7 @@ class TwoShards : public testing::Test {
   Waitlist waitlist;
 };
 
-TEST_F(TwoShards, AWaitEndsWhenItsOwnClaimIsOrderedOrDead) {
+TEST_F(TwoShards, AWaitEndsWhenItsOwnOffsetIsOrderedOrDead) {
   waitlist.add(1, {0, {Epoch(1), Offset::max()}});
   waitlist.add(2, {0, {Epoch(1), Offset(5)}});
   waitlist.add(3, {0, {Epoch(2), Offset(1)}});
@@ -50,7 +50,7 @@ TEST_F(TwoShards, AWaitEndsWhenItsOwnClaimIsOrderedOrDead) {
 }
 
 TEST_F(TwoShards, AWaitEndsOnTimeUnlessItIsRemoved) {
-  const Claim pending{Epoch(1), Offset(1)};
+  const EpochOffset pending{Epoch(1), Offset(1)};
   waitlist.add(1, {0, pending, Time() + 1s});
   waitlist.add(2, {0, pending, Time() + 2s});
   waitlist.add(3, {0, pending, Time() + 3s});

@@ -129,7 +129,7 @@ void RawClient::send_bytes(Bytes bytes) {
 
 bool RawClient::take_next() {
   const auto gather = [&](const Message& message) {
-    if (message.type != wire::Stamp::kType) received_.emplace_back(message.type, message.body);
+    if (message.type != wire::FrameTrailer::kType) received_.emplace_back(message.type, message.body);
     return true;
   };
   EXPECT_TRUE(eventually([&] {

@@ -13,12 +13,13 @@ constexpr TenantId kTheirs{2};
 class HttpBudget : public testing::Test {
  protected:
   bool take(TenantId tenant, size_t size) {
-    Budget::Claim& claim = claims.emplace_back([this, index = claims.size()] { evicted.push_back(index); });
-    return claim.take(budget, tenant, size, now);
+    Budget::Reservation& reservation =
+        reservations.emplace_back([this, index = reservations.size()] { evicted.push_back(index); });
+    return reservation.take(budget, tenant, size, now);
   }
 
   Budget budget{{.limit = 100, .held_for_each_free = 4, .patience = 2s}};
-  std::deque<Budget::Claim> claims;
+  std::deque<Budget::Reservation> reservations;
   std::vector<size_t> evicted;
   Time now;
 };
@@ -27,26 +28,26 @@ TEST_F(HttpBudget, ATenantLeavesRoomForOthers) {
   while (take(kTheirs, 10)) continue;
   EXPECT_EQ(budget.held(), 80);
   EXPECT_TRUE(take(kOurs, 16));
-  claims.clear();
+  reservations.clear();
   EXPECT_EQ(budget.held(), 0);
 }
 
-TEST_F(HttpBudget, ATenantTakesOnlyFromItsOwnOldClaimsThatAreNotPinned) {
+TEST_F(HttpBudget, ATenantTakesOnlyFromItsOwnOldReservationsThatAreNotPinned) {
   ASSERT_TRUE(take(kOurs, 10) && take(kTheirs, 30) && take(kTheirs, 20) && take(kTheirs, 20));
-  claims[1].pin();
+  reservations[1].pin();
   EXPECT_FALSE(take(kTheirs, 20));
   now += 2s;
   EXPECT_TRUE(take(kTheirs, 20));
   EXPECT_EQ(evicted, std::vector<size_t>{2});
-  EXPECT_FALSE(claims[0].take(budget, kOurs, 40, now));
+  EXPECT_FALSE(reservations[0].take(budget, kOurs, 40, now));
   EXPECT_EQ(budget.held(), 80);
 }
 
 TEST(HttpBudgets, ThirtyTenantsThatTakeAllTheyCanLeaveRoomForAnother) {
   Budget calls({.limit = 11'000, .held_for_each_free = 16, .patience = 2s});
-  std::deque<Budget::Claim> claims;
+  std::deque<Budget::Reservation> reservations;
   const auto take = [&](uint64_t tenant) {
-    return claims.emplace_back([] {}).take(calls, TenantId{tenant}, 1, {});
+    return reservations.emplace_back([] {}).take(calls, TenantId{tenant}, 1, {});
   };
   while (take(0)) continue;
   EXPECT_GT(calls.held(), 10'300);
@@ -58,14 +59,14 @@ TEST(HttpBudgets, ThirtyTenantsThatTakeAllTheyCanLeaveRoomForAnother) {
 
 TEST(HttpBudgets, HoweverManyTenantsHaveFilledItAnotherTakesItsFewFromTheLargest) {
   Budget calls({.limit = 11'000, .held_for_each_free = 16, .patience = 2s, .assured = 40});
-  std::deque<Budget::Claim> claims;
+  std::deque<Budget::Reservation> reservations;
   std::vector<uint64_t> losers;
   const auto take_all = [&](uint64_t tenant) {
     size_t taken = 0;
-    for (;
-         claims.emplace_back([&, tenant] { losers.push_back(tenant); }).take(calls, TenantId{tenant}, 1, {});
+    for (; reservations.emplace_back([&, tenant] { losers.push_back(tenant); })
+               .take(calls, TenantId{tenant}, 1, {});
          ++taken)
-      claims.back().offer();
+      reservations.back().offer();
     return taken;
   };
   for (uint64_t tenant = 0; tenant < 200; ++tenant) EXPECT_GE(take_all(tenant), 40);

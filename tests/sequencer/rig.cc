@@ -163,10 +163,10 @@ void Rig::on_fence_reply(const wire::FenceReply& reply) {
     const wire::FenceReply& leading = item.second;
     const size_t agree = std::ranges::count_if(leading.sequencers, [&](BootId sequencer) {
       const auto other = replies.find(sequencer);
-      return other != replies.end() && other->second.standing != wire::Standing::kLearner &&
+      return other != replies.end() && other->second.authority != wire::Authority::kLearner &&
              other->second.term <= leading.term;
     });
-    if (leading.standing != wire::Standing::kLeader || 2 * agree <= leading.sequencers.size()) continue;
+    if (leading.authority != wire::Authority::kLeader || 2 * agree <= leading.sequencers.size()) continue;
     EXPECT_GE(leading.commit, round->second.at_least) << "a stale fence";
     ++fences;
     rounds_.erase(round);

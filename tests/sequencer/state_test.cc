@@ -31,7 +31,7 @@ TEST(State, NumbersACutsRecordsShardByShard) {
   EXPECT_EQ(state.shard(0).seq_range_of(Ordinal(3)), nullptr);
 }
 
-TEST(State, JudgesClaimsByWhereTheirEpochEnded) {
+TEST(State, JudgesOffsetsByWhereTheirEpochEnded) {
   State state = founded();
   for (const Entry& entry : std::vector<Entry>{next_epoch(0), entry::Cut{1, {{0, 5}}}, next_epoch(0),
                                                next_epoch(0), entry::Cut{1, {{0, 2}}}}) {
@@ -56,7 +56,7 @@ TEST(State, KeepsNoEpochThatOrderedNothing) {
   EXPECT_EQ(State::from_snapshot(state.snapshot())->shard(0).epoch, Epoch(100));
 }
 
-TEST(State, ConfirmsNoClaimOfAForgottenEpoch) {
+TEST(State, ConfirmsNoOffsetOfAForgottenEpoch) {
   State state = founded();
   for (int i = 0; i < 5; ++i) ASSERT_TRUE(add(state, next_epoch(0)) && add(state, entry::Cut{1, {{0, 10}}}));
   EXPECT_FALSE(add(state, entry::EpochLimit{1}));

@@ -139,10 +139,11 @@ TEST_F(FramesTest, ATimeoutOutlastsTheSlowestAnswerAndDoubles) {
   EXPECT_GT(frames.timeout(storage.address()), 500ms);
 }
 
-TEST_F(FramesTest, AFalseStampDelaysAConnectionOnlyUntilTheNext) {
+TEST_F(FramesTest, AFalseTrailerDelaysAConnectionOnlyUntilTheNext) {
   sim::Host& relay = add(Role::kRelay);
-  const std::string stamp = encoded(wire::Stamp{.gap_us = UINT32_MAX});
-  ASSERT_TRUE(relay.env().frames.take(storage.address(), {wire::Stamp::kType, stamp}, relay.env().now));
+  const std::string trailer = encoded(wire::FrameTrailer{.gap_us = UINT32_MAX});
+  ASSERT_TRUE(
+      relay.env().frames.take(storage.address(), {wire::FrameTrailer::kType, trailer}, relay.env().now));
   for (int i = 0; i < 10; ++i) {
     relay.send(storage.address(), Ping{true});
     world.run_for(100us);
@@ -195,10 +196,10 @@ TEST(Pauses, ALongRoundTripEndsThemOnANetworkAndLengthensThemOnOneMachine) {
   const auto hear = [&](Duration round_trip) {
     for (int turn = 0; turn < 500; ++turn) {
       now += 1ms;
-      const std::string stamp =
-          encoded(wire::Stamp{wire::Timestamp::of(now), wire::Timestamp::of(now - round_trip)});
+      const std::string trailer =
+          encoded(wire::FrameTrailer{wire::Timestamp::of(now), wire::Timestamp::of(now - round_trip)});
       for (int i = 0; i < 2000; ++i) EXPECT_FALSE(frames.take(peer, {Ping::kType, {}}, now));
-      EXPECT_TRUE(frames.take(peer, {wire::Stamp::kType, stamp}, now));
+      EXPECT_TRUE(frames.take(peer, {wire::FrameTrailer::kType, trailer}, now));
       frames.pause(now);
     }
   };

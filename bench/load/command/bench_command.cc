@@ -122,16 +122,17 @@ class BenchCommand {
         ->group(group_);
     whole("--record-bytes", s.record_bytes, bench::kLeastDataBytes, kMaxDataBytes, "A record's data")
         ->capture_default_str();
-    real("--conditional", s.conditional_share, 0, 1, "Share of appends with a condition")
+    real("--conditional", s.conditional_fraction, 0, 1, "Fraction of appends with a condition")
         ->capture_default_str();
-    real("--several-tags", s.several_tag_share, 0, 1, "Share of appends with a depot's tag")
+    real("--several-tags", s.several_tag_fraction, 0, 1, "Fraction of appends with a depot's tag")
         ->capture_default_str();
-    real("--resend", s.resend_share, 0, 1, "Share of appends that are sent again")->capture_default_str();
-    real("--stale", s.stale_share, 0, 1, "Share followed by an append that must conflict")
+    real("--resend", s.resend_fraction, 0, 1, "Fraction of appends that are sent again")
+        ->capture_default_str();
+    real("--stale", s.stale_fraction, 0, 1, "Fraction followed by an append that must conflict")
         ->capture_default_str();
     command_.add_flag("--hold", s.hold, "Hold each shipment from its first record to its last")
         ->group(group_);
-    real("--waiting", s.waiting_share, 0, 1, "Share of the held shipments that are never released")
+    real("--waiting", s.waiting_fraction, 0, 1, "Fraction of the held shipments that are never released")
         ->capture_default_str()
         ->needs("--hold");
     real("--trim", s.trim_keep_seconds, 0, kMostSeconds,
@@ -195,7 +196,7 @@ class BenchCommand {
     }
     fill->add_flag("--common-tag", s.common_tag, "Every record also carries the tag bench/all/NAME");
     count(replay, "--replays", s.replays, "How many. Default: each tag once");
-    hot->add_option("--writes", s.write_share, "Share of steps that append")
+    hot->add_option("--writes", s.write_fraction, "Fraction of steps that append")
         ->check(between(0, 1))
         ->capture_default_str();
     CLI::App* scan = add_job("scan", JobKind::kScan, "Read the whole log");

@@ -97,7 +97,7 @@ class HotTagFunction final : public SharedTagFunction {
  private:
   bool begin_step(Time due) override {
     // An engine would know of an append that went through itself, however far it lagged.
-    if (random().chance(plan_.settings.write_share)) append(generator_.detour(outlet_), due);
+    if (random().chance(plan_.settings.write_fraction)) append(generator_.detour(outlet_), due);
     read_latest(due);
     return true;
   }

@@ -35,7 +35,7 @@ class ShipmentRules {
   // The depot whose tag the record with this seed carries too, if any.
   std::optional<size_t> depot_of(uint64_t seed) const {
     Random random(~seed);
-    if (!random.chance(plan_.settings.several_tag_share)) return std::nullopt;
+    if (!random.chance(plan_.settings.several_tag_fraction)) return std::nullopt;
     return depots_.draw(random);
   }
   SharedTags& depots() { return depots_; }

@@ -7,8 +7,8 @@ namespace metalog::bench {
 namespace {
 
 constexpr size_t kLivePerFunction = 10;
-constexpr double kDepotReadShare = 0.1;
-constexpr double kReplayShare = 0.05;
+constexpr double kDepotReadFraction = 0.1;
+constexpr double kReplayFraction = 0.05;
 // A shipment takes no more steps once this share of the time that trimming keeps has passed.
 constexpr double kRetirementAge = 0.7;
 
@@ -93,7 +93,7 @@ class StepFunction final : public Function {
     generator_.note_ordered(std::max(shipment_.last_seq, shipment_.cursor));
     tag_ = rules_.tag_of(shipment_);
     reads_left_ = random().chance(0.5) ? 2 : 3;
-    replays_ = random().chance(kReplayShare);
+    replays_ = random().chance(kReplayFraction);
     if (!plan_.settings.overlap) return go_on(due), true;
     overlap_ = {.calls_left = reads_left_ + 1};
     append(due);
@@ -117,7 +117,7 @@ class StepFunction final : public Function {
 
   void read(Look& look, Time now) {
     --reads_left_;
-    if (random().chance(kDepotReadShare)) return read_depot(look, now);
+    if (random().chance(kDepotReadFraction)) return read_depot(look, now);
     const bool replays = std::exchange(replays_, false);
     look.seen = replays ? Prefix() : shipment_.seen;
     look.cursor = replays ? 0 : shipment_.cursor;
@@ -201,7 +201,8 @@ class StepFunction final : public Function {
     const Settings& settings = plan_.settings;
     if (!settings.hold) return client::Hold::kUnchanged;
     if (index == 0) return client::Hold::kHold;
-    const bool ends = index + 1 == shipment_.length && !Random(shipment_.id).chance(settings.waiting_share);
+    const bool ends =
+        index + 1 == shipment_.length && !Random(shipment_.id).chance(settings.waiting_fraction);
     return ends ? client::Hold::kRelease : client::Hold::kUnchanged;
   }
 
@@ -223,7 +224,8 @@ class StepFunction final : public Function {
 
   void append(Time began) {
     previous_seq_ = shipment_.last_seq;
-    const bool is_conditional = plan_.settings.overlap || random().chance(plan_.settings.conditional_share);
+    const bool is_conditional =
+        plan_.settings.overlap || random().chance(plan_.settings.conditional_fraction);
     condition_ = is_conditional ? std::optional(previous_seq_) : std::nullopt;
     call_ = send_record(*outlet_.channel, shipment_.written.count, began,
                         [this](const AppendReply& reply) { on_appended(reply); });
@@ -243,8 +245,8 @@ class StepFunction final : public Function {
     rules_.note_last_record(shipment_, record_depot_);
     complete_step(now);
     const double draw = random().fraction();
-    if (draw < plan_.settings.resend_share) return resend(now);
-    if (draw < plan_.settings.resend_share + plan_.settings.stale_share) return append_stale(now);
+    if (draw < plan_.settings.resend_fraction) return resend(now);
+    if (draw < plan_.settings.resend_fraction + plan_.settings.stale_fraction) return append_stale(now);
     release(now);
   }
 

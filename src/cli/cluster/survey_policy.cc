@@ -53,14 +53,14 @@ std::vector<std::string> policy_disputes(const std::vector<wire::DeclaredPolicy>
   std::vector<std::string> disputes;
   for (const Setting& setting : kSettings) {
     std::set<std::string> values;
-    std::vector<std::string> claims;
+    std::vector<std::string> stated;
     for (const auto& [source, policy] : declared) {
       if (!policy) continue;
       values.insert(setting.format(*policy));
-      claims.push_back(text(source, " has ", setting.format(*policy)));
+      stated.push_back(text(source, " has ", setting.format(*policy)));
     }
     if (values.size() < 2) continue;
-    disputes.push_back(text(setting.key, " differs (", boost::join(claims, ", "), "), and ",
+    disputes.push_back(text(setting.key, " differs (", boost::join(stated, ", "), "), and ",
                             setting.meanwhile, " until all are restarted with the same"));
   }
   const auto limits = [](const wire::DeclaredPolicy& one) {

@@ -6,10 +6,10 @@
 
 #include "common/actor/disk.h"
 #include "common/actor/frames.h"
-#include "common/actor/load_shares.h"
 #include "common/actor/outbox.h"
 #include "common/actor/peer_health.h"
 #include "common/actor/queue_delay.h"
+#include "common/actor/tenant_loads.h"
 #include "common/actor/trace.h"
 #include "common/base/random.h"
 #include "common/base/release.h"
@@ -39,8 +39,8 @@ class Env {
   bool is_congested() const { return queue_delay.get() > tuning.tolerable_queue; }
   // Counts a request, and says whether its sender is among those that should.
   bool marks(TenantId tenant, Address sender, size_t cost, bool waits_elsewhere = false) {
-    load_shares.usual().count(tenant, cost, now);
-    return (is_congested() || waits_elsewhere) && load_shares.charge(tenant, sender, cost, now);
+    tenant_loads.usual().count(tenant, cost, now);
+    return (is_congested() || waits_elsewhere) && tenant_loads.charge(tenant, sender, cost, now);
   }
 
   // Says where a member listens. The first message to one of its loops then opens a connection.
@@ -94,7 +94,7 @@ class Env {
   Frames frames{self, tuning};
   PeerHealth peers{now, tuning};
   QueueDelay queue_delay;
-  LoadShares load_shares;
+  TenantLoads tenant_loads;
   Trace trace;
 };
 

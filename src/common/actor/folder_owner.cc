@@ -56,9 +56,9 @@ Result<FolderOwner> FolderOwner::read(Env& env) {
   return FolderOwner(env, version);
 }
 
-void FolderOwner::claim(const std::string& node_name, ClusterVersion version) {
-  if (env_->now < claim_at_) return;
-  const bool is_first = std::exchange(claim_at_, kNever) == Time{};
+void FolderOwner::write_label(const std::string& node_name, ClusterVersion version) {
+  if (env_->now < label_at_) return;
+  const bool is_first = std::exchange(label_at_, kNever) == Time{};
   auto status = std::make_shared<Status>();
   Env& env = *env_;
   std::string label = encoded(Label{env.self, node_name});
@@ -67,7 +67,7 @@ void FolderOwner::claim(const std::string& node_name, ClusterVersion version) {
                         status] { *status = replace_small_file(disk, kFile, format, label); },
                        [this, &env, status, is_first, version] {
                          if (*status) version_ = version;
-                         claim_at_ = env.now + kRetryDelay;
+                         label_at_ = env.now + kRetryDelay;
                          if (!*status && is_first)
                            env.log(Severity::kWarning,
                                    "can't label its folder: " + status->failure().message);

@@ -19,14 +19,14 @@ class FolderOwner {
   // The cluster's version as the label has it, or zero.
   ClusterVersion version() const { return version_; }
   // Labels the folder in the background. If that fails, a call a while later tries again.
-  void claim(const std::string& node_name, ClusterVersion version);
+  void write_label(const std::string& node_name, ClusterVersion version);
 
  private:
   FolderOwner(Env& env, ClusterVersion version) : env_(&env), version_(version) {}
 
   Env* env_;
   ClusterVersion version_;
-  Time claim_at_{};  // It is kNever during an attempt.
+  Time label_at_{};  // It is kNever during an attempt.
 };
 
 }  // namespace metalog

@@ -80,18 +80,18 @@ void Frames::add_messages(Lane& lane, uint32_t count) {
   lane.messages += count;
 }
 
-void Frames::on_stamp(Address from, const Message& message, Time now) {
-  const auto stamp = message.as<wire::Stamp>();
-  if (!stamp || role_of(from) == Role::kClient) return;
+void Frames::on_trailer(Address from, const Message& message, Time now) {
+  const auto trailer = message.as<wire::FrameTrailer>();
+  if (!trailer || role_of(from) == Role::kClient) return;
   Lane& lane = lane_to(from);
-  lane.heard = stamp->sent;
-  lane.peers_gap = std::min<Duration>(stamp->gap_us * 1us, tuning_.longest_timeout);
-  add_messages(lane, std::exchange(unstamped_messages_, 0));
-  if (stamp->echo) measure(lane, stamp->echo->age(now), now);
+  lane.heard = trailer->sent;
+  lane.peers_gap = std::min<Duration>(trailer->gap_us * 1us, tuning_.longest_timeout);
+  add_messages(lane, std::exchange(messages_before_trailer_, 0));
+  if (trailer->echo) measure(lane, trailer->echo->age(now), now);
   lane.heard_at = now;
   const Duration gap = own_gap(lane);
   lane.ready_at = std::min(lane.ready_at, now + std::max(gap, lane.peers_gap) * 3 / 2);
-  // A peer that is sent nothing still needs its round trip and its gap, so it gets a bare stamp.
+  // A peer that is sent nothing still needs its round trip and its gap, so it gets a bare trailer.
   const bool misled = gap >= 2 * lane.told_gap || lane.told_gap > 2 * gap;
   if (++lane.unanswered >= (misled ? 2 : kMostUnanswered)) list(lane);
 }
@@ -128,9 +128,10 @@ bool Frames::is_due(const Lane& lane, size_t size_bytes, Time now) const {
 
 void Frames::send(Lane& lane, Buffer& frame, Time now, const Write& write) {
   lane.told_gap = own_gap(lane);
-  wire::Stamp stamp{.sent = wire::Timestamp::of(now), .gap_us = static_cast<uint32_t>(lane.told_gap / 1us)};
-  if (lane.heard) stamp.echo = *lane.heard + (now - lane.heard_at);
-  append_message(frame, stamp);
+  wire::FrameTrailer trailer{.sent = wire::Timestamp::of(now),
+                             .gap_us = static_cast<uint32_t>(lane.told_gap / 1us)};
+  if (lane.heard) trailer.echo = *lane.heard + (now - lane.heard_at);
+  append_message(frame, trailer);
   write(lane.peer, frame.view());
   // After a quiet time two frames may leave in a row. Answers may run half a gap into debt, so that what
   // rides with them doesn't leave just before the next one.

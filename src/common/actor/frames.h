@@ -2,7 +2,7 @@
 //
 // A write costs its sender, its receiver and the network about the same whatever it carries. So a connection
 // has only a few frames in flight, and what is sent meanwhile gathers. A loop's connections to one role also
-// share a bound, at either end, and the busier ones get more of it. Frames carry stamps that measure the
+// share a bound, at either end, and the busier ones get more of it. Frames carry trailers that measure the
 // round trip, queues included, so frames grow by themselves with distance, with the size of the cluster, and
 // when a machine runs short of packets.
 //
@@ -29,7 +29,7 @@ namespace metalog {
 namespace wire {
 
 // Ends every frame between nodes.
-struct Stamp {
+struct FrameTrailer {
   static constexpr uint8_t kType = 245;
   Timestamp sent;
   std::optional<Timestamp> echo;  // That of the receiver's newest frame, plus how long ago it came.
@@ -61,9 +61,9 @@ class Frames {
   // The rest is for drivers. They show it every message from a node, and don't pass on one for which it
   // returns true.
   [[nodiscard]] bool take(Address from, const Message& message, Time now) {
-    if (message.type == wire::Stamp::kType) return on_stamp(from, message, now), true;
+    if (message.type == wire::FrameTrailer::kType) return on_trailer(from, message, now), true;
     recent_messages_ += static_cast<double>(message.count());
-    unstamped_messages_ += message.count();
+    messages_before_trailer_ += message.count();
     return false;
   }
   void count_message() { ++recent_messages_; }
@@ -87,7 +87,7 @@ class Frames {
     std::optional<wire::Timestamp> heard;  // Of the peer's newest frame.
     uint32_t unanswered = 0;               // The peer's frames since this side's last.
     uint32_t messages = 0;                 // Lately, both ways.
-    Duration told_gap{};                   // This side's, in its last stamp.
+    Duration told_gap{};                   // This side's, in its last trailer.
     Duration peers_gap{};
     bool listed = false;  // In `waiting_`.
   };
@@ -102,7 +102,7 @@ class Frames {
   Lane& lane_to(Address peer);
   void add_messages(Lane& lane, uint32_t count);
   void measure(Lane& lane, Duration sample, Time now);
-  void on_stamp(Address from, const Message& message, Time now);
+  void on_trailer(Address from, const Message& message, Time now);
   void list(Lane& lane);
   bool owes_answer(const Lane& lane) const;
   bool is_due(const Lane& lane, size_t size_bytes, Time now) const;
@@ -118,8 +118,8 @@ class Frames {
   std::vector<Lane*> waiting_;
   std::array<Totals, kRoles> totals_{};
   Time fade_at_;
-  Address relay_{};                  // The last that an engine wrote to.
-  uint32_t unstamped_messages_ = 0;  // Of the frame that is being read.
+  Address relay_{};                       // The last that an engine wrote to.
+  uint32_t messages_before_trailer_ = 0;  // Of the frame that is being read.
   double recent_messages_ = 0;
   Time faded_at_;
 };

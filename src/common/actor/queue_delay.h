@@ -16,26 +16,16 @@ class QueueDelay {
     const Time since = std::min(began, wanted_since_);
     wanted_since_ = drained ? std::max(next_due, ended) : since;
     earlier_ = std::exchange(last_, ended - since);
-    worked_ += ended - began;
-    if (ended - period_began_ < kPeriod) return;
-    busy_ = 2 * std::exchange(worked_, 0s) > ended - std::exchange(period_began_, ended);
   }
 
   // A message waits for one turn and is served in the next. A single long turn, as after a pause of the
   // process, leaves no queue, so only the shorter of the last two counts.
   Duration get() const { return 2 * std::min(earlier_, last_); }
-  // Whether it has lately worked for more than half of the time.
-  bool is_busy() const { return busy_; }
 
  private:
-  static constexpr Duration kPeriod = 20ms;
-
   Time wanted_since_ = kNever;
   Duration earlier_{};
   Duration last_{};
-  Time period_began_;
-  Duration worked_{};
-  bool busy_ = false;
 };
 
 }  // namespace metalog

@@ -55,7 +55,7 @@ struct Tuning {
   uint32_t most_peers_without_grid = 96;
   uint32_t peers_in_grid = 48;
   uint32_t cuts_in_flight = 6;
-  // An append whose claim comes more sequence ranges late than this is sent again, to learn its number.
+  // An append whose answer comes more sequence ranges late than this is sent again, to learn its number.
   uint32_t recent_seq_ranges = 8192;
 };
 

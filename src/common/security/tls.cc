@@ -108,7 +108,7 @@ NodeKey::NodeKey(const Secret& secret)
     : key(secret.key_for("TLS between nodes, version 1")),
       name(text("metalog node ", std::bit_cast<std::array<uint64_t, 4>>(sign(key, "name"))[0])) {}
 
-bool ClaimedSizes::take(Bytes stream) {
+bool AnnouncedSizes::take(Bytes stream) {
   for (const char byte : stream) {
     if (record_left_ == 0) {
       if (record_header_.size() == SSL3_RT_HEADER_LENGTH) record_header_.clear();
@@ -155,7 +155,7 @@ std::string TlsChannel::proof_of(const NodeKey& key, bool by_this_side) const {
 
 Status TlsChannel::open(Bytes sealed, Buffer& plain, Buffer& reply) {
   if (Status valid = check_key(); !valid) return valid;
-  if (!established() && !claimed_sizes_.take(sealed))
+  if (!established() && !announced_sizes_.take(sealed))
     return Failure{"TLS failed: the hello is too large", EPROTO};
   pipes_ = {sealed, &reply};
   // SSL_get_error would take anything in this thread's queue for this connection's failure.

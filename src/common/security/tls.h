@@ -24,11 +24,11 @@ struct NodeKey {
   std::atomic<bool> retired = false;
 };
 
-// Reads the sizes that a handshake's plain messages claim. OpenSSL makes room for one at its fourth byte, and
-// has no setting for how much.
-class ClaimedSizes {
+// Reads the sizes that a handshake's plain messages announce. OpenSSL makes room for one at its fourth byte,
+// and has no setting for how much.
+class AnnouncedSizes {
  public:
-  // False once a message claims more than any real hello has.
+  // False once a message announces more than any real hello has.
   [[nodiscard]] bool take(Bytes stream);
 
  private:
@@ -79,7 +79,7 @@ class TlsChannel {
   std::shared_ptr<const NodeKey> node_key_;  // The one that the other side has proved,
   std::shared_ptr<const NodeKey> own_key_;   // and the one that this side has.
   Pipes pipes_;
-  ClaimedSizes claimed_sizes_;
+  AnnouncedSizes announced_sizes_;
   uint64_t records_with_key_ = 0;
 };
 

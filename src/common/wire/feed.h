@@ -83,7 +83,7 @@ struct WholeFenceRequest {
   FenceRequest request;
 };
 
-enum class Standing : uint8_t {
+enum class Authority : uint8_t {
   kLearner,  // Counts toward no majority.
   kVoter,    // A leader too, until it has committed an entry of its own term.
   kLeader,
@@ -94,7 +94,7 @@ struct FenceReply {
   static constexpr uint8_t kType = 71;
   BootId boot{};  // The request's two fields.
   uint64_t round = 0;
-  Standing standing{};
+  Authority authority{};
   Term term;
   BootId voter{};  // A sequencer's own boot. Two may run under one name, and the leader says which counts.
   // Only from a leader: its commit index, and the boots of which it needs a majority, its own included.
@@ -107,7 +107,7 @@ struct FenceReply {
 inline FenceReply whole_fence(const FenceRequest& request, MetaIndex commit, IncarnationId incarnation) {
   return {.boot = request.boot,
           .round = request.round,
-          .standing = Standing::kWhole,
+          .authority = Authority::kWhole,
           .commit = commit,
           .incarnation = incarnation,
           .asked = request.sent};

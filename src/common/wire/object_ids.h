@@ -8,7 +8,7 @@ namespace metalog {
 inline constexpr Bytes kStateKind = "$state/";
 inline constexpr Bytes kOperationKind = "$op/";
 inline constexpr Bytes kMarkKind = "$mark/";
-inline constexpr Bytes kClaimKind = "$claim/";
+inline constexpr Bytes kPriorityKind = "$priority/";
 inline constexpr Bytes kFenceKind = "$fence/";
 
 }  // namespace metalog

@@ -73,7 +73,7 @@ struct Allowance {
   static constexpr uint32_t kWholeRate = 1 << 20;
 
   TenantId tenant{};
-  uint32_t rate_share = 0;  // That loop's.
+  uint32_t allowed_rate = 0;  // That loop's.
   uint64_t stored_bytes = 0;
 };
 

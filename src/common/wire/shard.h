@@ -13,7 +13,7 @@
 namespace metalog {
 
 // "This epoch's log is at least this long." The metalog confirms it or kills it.
-struct Claim {
+struct EpochOffset {
   Epoch epoch;
   Offset length;
 };
@@ -57,7 +57,7 @@ struct ShardAppend {
   // The engine's, in short. A replica in another incarnation of the log refuses the request.
   uint32_t incarnation = 0;
   // A command has one record that is never appended, whose data is a kGiveUp's point. It is answered with
-  // kAppended and a claim.
+  // kAppended and an epoch and offset.
   HoldChange hold{};
   // For a command, or a release without a condition: the tail at some moment before it began.
   SeqNum upto;
@@ -80,7 +80,7 @@ enum class AppendStatus : uint8_t {
   kAppended,
   kDuplicate,
   kIdReused,
-  // Only a hint. Once the claim is settled, a strong read decides. `seq` is the tag's last record as the
+  // Only a hint. Once its offset is settled, a strong read decides. `seq` is the tag's last record as the
   // primary saw it, or SeqNum::max() if that has no number yet.
   kConflict,
   kNotPrimary,
@@ -90,7 +90,7 @@ enum class AppendStatus : uint8_t {
   kTooOld,   // The primary no longer knows all IDs that the tag has had since the call's date.
   kTooMuchHeld,
   kErased,       // `seq` is the erased record that had one of the IDs.
-  kEnded,        // As ErrorCode::kEnded. The claim only names the primary's epoch.
+  kEnded,        // As ErrorCode::kEnded. `epoch_offset` only names the primary's epoch.
   kLate,         // The release would touch a hold or a record past `upto`. `seq` is such a record.
   kOvertaken,    // The same, but it would have changed nothing by coming before that hold.
   kForeignKey,   // One of the tags has the key of another.
@@ -103,9 +103,9 @@ struct ShardAppendReply {
   static constexpr uint8_t kType = 33;
   Route route;
   AppendStatus status{};
-  SeqNum seq;       // The record's, if it is ordered already. That is a fact, and needs no claim.
-  Claim claim;      // Otherwise the status holds if this gets ordered,
-  Ordinal ordinal;  // and this is the record.
+  SeqNum seq;                // The record's, if it is ordered already. That is a fact, and needs no verdict.
+  EpochOffset epoch_offset;  // Otherwise the status holds if this gets ordered,
+  Ordinal ordinal;           // and this is the record.
   // With kTrimmed, kTooOld and kEnded: how far the primary knew the log to be trimmed, and tags forgotten.
   SeqNum trimmed_before;
   SeqNum forgotten_before;
@@ -155,8 +155,8 @@ struct FetchReply {
   FetchStatus status{};
   SeqNum through;
   // Unless `open_links`, the tag gains no record past `through` from the entries below this length. So
-  // the answer also holds at any later cut that the part of this claim that isn't dead reaches.
-  Claim clear;
+  // the answer also holds at any later cut that the part of this log that isn't dead reaches.
+  EpochOffset clear;
   bool open_links = false;  // The tag may gain a record by another shard's cut, with no fingerprint here.
   MetaIndex trim_index;     // The newest trim that the answer reflects,
   SeqNum trimmed_before;    // and its point.

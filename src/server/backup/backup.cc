@@ -22,11 +22,11 @@ class Backup final : public Actor, private Feed::Listener {
         options_(std::move(options)),
         feed_(env, {options_.seeds}, *this),
         folder_(env.disk(), env.random.next()) {
-    // The fence follows the claim, so the cut is no older than that of any backup which has finished here.
-    if (const Status claimed = folder_.claim(); !claimed) {
-      const int error = claimed.failure().error_number;
-      error == EBADMSG || error == EPROTO ? refuse_folder(claimed.failure().message)
-                                          : shared_.fail(claimed.failure());
+    // The fence follows the takeover, so the cut is no older than that of any backup which has finished here.
+    if (const Status taken = folder_.take_over(); !taken) {
+      const int error = taken.failure().error_number;
+      error == EBADMSG || error == EPROTO ? refuse_folder(taken.failure().message)
+                                          : shared_.fail(taken.failure());
     }
     ticket_ = feed_.request_fence();
   }

@@ -8,7 +8,7 @@
 namespace metalog::backup {
 namespace {
 
-constexpr Bytes kClaimSuffix = ".metalog-claim";
+constexpr Bytes kTicketSuffix = ".metalog-claim";
 // The first format's name for the unfinished manifest. A user's file may have it too.
 constexpr const char* kOldUnfinishedName = "draft";
 
@@ -17,7 +17,7 @@ Status remove_if_there(Disk& disk, const std::string& name) {
   return status || status.failure().error_number == ENOENT ? Status() : status;
 }
 
-Failure about_claim(const Failure& failure) {
+Failure about_ticket(const Failure& failure) {
   if (failure.error_number != ENOENT && failure.error_number != ESTALE) return failure;
   return {"another backup has taken the folder over, so this one stops", EWOULDBLOCK};
 }
@@ -34,11 +34,11 @@ std::vector<std::string> pieces_of(const std::optional<Manifest>& manifest) {
 
 }  // namespace
 
-std::string Folder::claim_name() const { return text(std::hex, id_, '-', claims_, kClaimSuffix); }
+std::string Folder::ticket_name() const { return text(std::hex, id_, '-', tickets_, kTicketSuffix); }
 
-Status Folder::claim() {
-  if (const auto file = disk_.open(claim_name(), {.create = true}); !file) return file.failure();
-  if (Status removed = remove_other_claims(); !removed) return removed;
+Status Folder::take_over() {
+  if (const auto file = disk_.open(ticket_name(), {.create = true}); !file) return file.failure();
+  if (Status removed = remove_other_tickets(); !removed) return removed;
   Result<Manifest> finished = read_manifest(disk_, kManifestName);
   if (!finished && finished.failure().error_number != ENOENT) return finished.failure();
   if (finished) finished_ = std::move(*finished);
@@ -50,13 +50,13 @@ Status Folder::claim() {
   return {};
 }
 
-// A backup makes its next claim before it uses one up, so one listing may not show all.
-Status Folder::remove_other_claims() {
+// A backup makes its next ticket before it uses one up, so one listing may not show all.
+Status Folder::remove_other_tickets() {
   for (;;) {
     Result<std::vector<std::string>> names = disk_.list();
     if (!names) return names.failure();
-    std::erase_if(*names, [](const std::string& name) { return !name.ends_with(kClaimSuffix); });
-    if (std::erase(*names, claim_name()) == 0) return about_claim({"", ENOENT});
+    std::erase_if(*names, [](const std::string& name) { return !name.ends_with(kTicketSuffix); });
+    if (std::erase(*names, ticket_name()) == 0) return about_ticket({"", ENOENT});
     if (names->empty()) return {};
     for (const std::string& name : *names) {
       if (Status removed = remove_if_there(disk_, name); !removed) return removed;
@@ -64,7 +64,7 @@ Status Folder::remove_other_claims() {
   }
 }
 
-void Folder::release() { std::ignore = disk_.remove(claim_name()); }
+void Folder::release() { std::ignore = disk_.remove(ticket_name()); }
 
 Status Folder::remove_unnamed_pieces() {
   const Result<std::vector<std::string>> names = disk_.list();
@@ -99,27 +99,27 @@ Status Folder::finish(Manifest manifest) {
 Status Folder::replace_manifest(const std::string& name, const Manifest& manifest) {
   // The pieces' names must outlast a power cut that the manifest outlasts.
   if (Status synced = disk_.sync_folder(); !synced) return synced;
-  const std::string used = claim_name();
+  const std::string used = ticket_name();
   const auto file = disk_.open(used, {});
-  if (!file) return about_claim(file.failure());
+  if (!file) return about_ticket(file.failure());
   Status status = (*file)->resize(0);
   if (status) status = (*file)->write(0, encode_manifest(manifest));
   if (status) status = (*file)->sync();
-  if (!status) return about_claim(status.failure());
-  // The next claim counts only if this one is still there to be renamed.
-  ++claims_;
-  const auto next = disk_.open(claim_name(), {.create = true});
+  if (!status) return about_ticket(status.failure());
+  // The next ticket counts only if this one is still there to be renamed.
+  ++tickets_;
+  const auto next = disk_.open(ticket_name(), {.create = true});
   status = next ? disk_.rename(used, name) : next.failure();
   if (status) return disk_.sync_folder();
   release();
-  --claims_;
-  return about_claim(status.failure());
+  --tickets_;
+  return about_ticket(status.failure());
 }
 
-// If the claim is still there after the names were listed, none of them is a later backup's. Such a backup
+// If the ticket is still there after the names were listed, none of them is a later backup's. Such a backup
 // will start from these two manifests, so it can't come to need a piece that they lack.
 Status Folder::remove_unless_named(const std::vector<std::string>& names) {
-  if (const auto claim = disk_.open(claim_name(), {}); !claim) return about_claim(claim.failure());
+  if (const auto ticket = disk_.open(ticket_name(), {}); !ticket) return about_ticket(ticket.failure());
   std::set<std::string> needed;
   for (const auto* manifest : {&finished_, &unfinished_}) {
     for (std::string& name : pieces_of(*manifest)) needed.insert(std::move(name));

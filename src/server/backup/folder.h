@@ -1,8 +1,8 @@
 // A backup's folder, for the one backup that may change it. docs/protocol/backup.md has the rules.
 //
 // A network file system may ignore a lock, or take it from a host that has paused. So the right to change the
-// folder is a file, the *claim*. The newest backup deletes all others' claims, and a manifest gets its name
-// only by the renaming of a claim. All calls block.
+// folder is a file, the *ticket*. The newest backup deletes all others' tickets, and a manifest gets its name
+// only by the renaming of a ticket. All calls block.
 #pragma once
 
 #include <optional>
@@ -18,7 +18,7 @@ class Folder {
 
   // Takes the folder over, and reads its manifests. If the finished one is damaged or of a later version,
   // that is the failure, with EBADMSG or EPROTO.
-  Status claim();
+  Status take_over();
   void release();
 
   const std::optional<Manifest>& finished() const { return finished_; }
@@ -32,14 +32,14 @@ class Folder {
   Status finish(Manifest manifest);
 
  private:
-  std::string claim_name() const;
-  Status remove_other_claims();
+  std::string ticket_name() const;
+  Status remove_other_tickets();
   Status replace_manifest(const std::string& name, const Manifest& manifest);
   Status remove_unless_named(const std::vector<std::string>& names);
 
   Disk& disk_;
   const uint64_t id_;
-  uint64_t claims_ = 0;  // Each manifest uses one up.
+  uint64_t tickets_ = 0;  // Each manifest uses one up.
   std::optional<Manifest> finished_;
   std::optional<Manifest> unfinished_;
 };

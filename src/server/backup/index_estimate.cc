@@ -6,7 +6,7 @@
 namespace metalog::backup {
 namespace {
 
-// As storage/index/block.cc writes them, with their part of the filters.
+// As storage/index/files/block.cc writes them, with their part of the filters.
 constexpr uint64_t kPostingBytes = 14;
 constexpr uint64_t kIdBytes = 14;
 constexpr uint64_t kTagBytes = 20;

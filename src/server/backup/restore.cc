@@ -102,7 +102,7 @@ class StorageRestore final : public Restore {
     if (stage_ == Stage::kCheckpointing && !index_->checkpoint_running()) stage_ = Stage::kAnchoring;
     // With an anchor, the loop halts under sequencers that weren't restored from this backup.
     if (stage_ == Stage::kAnchoring && anchor_.known() && !ended()) end(check_room_for_index());
-    if (log_->full()) end(Failure{"a storage node's disk has no room for its share of the backup"});
+    if (log_->full()) end(Failure{"a storage node's disk has no room for its part of the backup"});
     const Time next = std::min(log_->poll(), index_->poll());
     if (stage_ == Stage::kAnchoring) return std::min(next, anchor_.poll(options_.state, log_->synced()));
     // The log and the index take in finished work when they are polled, which was too late for this turn.
@@ -186,12 +186,12 @@ class StorageRestore final : public Restore {
   Status check_room_for_index() {
     const uint64_t own_bytes = estimate_.size_bytes();
     const uint64_t needed_bytes =
-        log_->reserve_bytes() + (options_.claim_room ? options_.claim_room(own_bytes) : own_bytes);
+        log_->reserve_bytes() + (options_.reserve_room ? options_.reserve_room(own_bytes) : own_bytes);
     const Result<uint64_t> free_bytes = env_.disk().free_bytes();
     if (!free_bytes) return free_bytes.failure();
     if (*free_bytes >= needed_bytes) return {};
     return Failure{
-        text("a storage node's disk has no room for the index of its share of the backup: it lacks about ",
+        text("a storage node's disk has no room for the index of its part of the backup: it lacks about ",
              (needed_bytes - *free_bytes) / kMiB + 1, " MiB")};
   }
 

@@ -31,7 +31,7 @@ struct RestoreOptions {
   std::function<void(Status)> on_end;
   // For loops that share a disk. It is given the room that this one will need at its first start, and returns
   // the sum for all that have said so.
-  std::function<uint64_t(uint64_t size_bytes)> claim_room;
+  std::function<uint64_t(uint64_t size_bytes)> reserve_room;
 };
 
 // The Env has the address of the sequencer or the storage loop, and an empty folder.

@@ -17,12 +17,12 @@ constexpr unsigned kQuietDoublings = 3;
 constexpr uint64_t kTimesTheLogsGrowth = 3;
 constexpr unsigned kMaxOvertaken = 16;
 // A short answer may have cost as much as a long one: a page of the index, or a read of the disk.
-constexpr uint32_t kLeastShareOfChunk = 8;
+constexpr uint32_t kLeastPartOfChunk = 8;
 // The folder drops what is trimmed in whole pieces, so they are a small part of their shard.
 constexpr uint64_t kPiecesPerShard = 8;
 constexpr uint64_t kLeastFullPieceBytes = kMiB;
 // New markers are added to the folder's, until this share of those is outdated, or they have so many pieces.
-constexpr uint64_t kOutdatedMarkersShare = 8;
+constexpr uint64_t kOutdatedMarkersDivisor = 8;
 constexpr size_t kMaxMarkerPieces = 100;
 
 Address replica_after(const ShardState& shard, Address previous) {
@@ -200,7 +200,7 @@ void ShardCopy::try_elsewhere() {
 
 void ShardCopy::charge(Address from, size_t size_bytes, bool was_read) {
   const BackupOptions& options = shared_.options;
-  const uint64_t least_bytes = was_read ? options.chunk_bytes / kLeastShareOfChunk : 0;
+  const uint64_t least_bytes = was_read ? options.chunk_bytes / kLeastPartOfChunk : 0;
   const uint64_t cost = shared_.chase.lifts_rate() ? 0 : std::max<uint64_t>(size_bytes, least_bytes);
   const unsigned doublings = options.speeds_up ? overtaken_ + (shared_.quiet ? kQuietDoublings : 0) : 0;
   const uint64_t needed = options.speeds_up ? kTimesTheLogsGrowth * shared_.growth_bytes_per_second : 0;
@@ -262,7 +262,7 @@ void ShardCopy::begin_all_markers() {
 bool ShardCopy::has_many_outdated_markers() const {
   uint64_t size_bytes = markers_.unwritten.size() * sizeof(Marker);
   for (const Piece& piece : markers_.next.markers) size_bytes += piece.size_bytes;
-  return size_bytes / sizeof(Marker) > markers_.count + markers_.count / kOutdatedMarkersShare;
+  return size_bytes / sizeof(Marker) > markers_.count + markers_.count / kOutdatedMarkersDivisor;
 }
 
 void ShardCopy::on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes) {

@@ -13,7 +13,7 @@ using wire::ErrorCode;
 // More would only queue behind what the path hasn't taken yet.
 constexpr size_t kMaxBacklogBytes = 8 * kMiB;
 constexpr Duration kTimeForEachKiB = 20us;
-// A record with links gets its claim only after a cut has ordered those.
+// A record with links is accepted only after a cut has ordered those.
 constexpr Duration kLinkingTime = 16ms;
 constexpr int kWaysWithLinks = 3;
 constexpr int kMostSendsInOverload = 6;
@@ -161,7 +161,7 @@ void Appends::on_fence(Append& append) {
 // A primary that was cut off, or had missed a forgetting, may have spoken of an earlier workflow of that ID.
 void Appends::confirm_end(Append& append) {
   const Answer& answer = append.answer;
-  if (answer.claim.epoch != context_.state().shard(append.shard).epoch ||
+  if (answer.epoch_offset.epoch != context_.state().shard(append.shard).epoch ||
       answer.forgotten_before < context_.state().trims().forgotten_before())
     return back_off(append);
   refuse(append,
@@ -295,9 +295,9 @@ void Appends::send_to_new_primary(Append& append) {
 
 void Appends::on_reply(const wire::ShardAppendReply& reply) {
   Append* append = slots_.find(reply.route.token);
-  // While it holds a claim, another answer could only say the same, or call its own record a duplicate.
+  // Once it is accepted, another answer could only say the same, or call its own record a duplicate.
   if (append == nullptr || append->stage != Stage::kSent || append->sends == 0) return;
-  context_.env.trace.request("claimed", context_.env.self, append->token, context_.env.now);
+  context_.env.trace.request("accepted", context_.env.self, append->token, context_.env.now);
   // One with links may be late through no fault of its gateway.
   if (append->gateway != Address() && reply.route.replica != append->gateway && append->further_tags == 0)
     context_.env.peers.failed(append->gateway);
@@ -307,16 +307,16 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
   append->keep(reply);
   if (ended) return on_numbered(*append);
   if (reply.seq != SeqNum() && reply.status != AppendStatus::kConflict) return on_numbered(*append);
-  append->stage = Stage::kClaimed;
+  append->stage = Stage::kAccepted;
   set_timer(*append, kNever);
   if (settle(*append)) return;
-  std::vector<Claimed>& claims = claims_[append->shard];
-  if (claims.size() > 2 * slots_.size()) {  // A stalled shard keeps the claims of requests that timed out.
-    claim_count_ -=
-        std::erase_if(claims, [&](const Claimed& claimed) { return !slots_.find(claimed.token); });
+  std::vector<Accepted>& of_shard = accepted_[append->shard];
+  if (of_shard.size() > 2 * slots_.size()) {  // A stalled shard keeps the entries of requests that timed out.
+    accepted_count_ -=
+        std::erase_if(of_shard, [&](const Accepted& accepted) { return !slots_.find(accepted.token); });
   }
-  claims.push_back({append->token, reply.claim});
-  ++claim_count_;
+  of_shard.push_back({append->token, reply.epoch_offset});
+  ++accepted_count_;
 }
 
 // Its credit is its home's, and appends with links to other shards need that.
@@ -444,11 +444,11 @@ void Appends::refuse_as_erased(Append& append, SeqNum record) {
                   context_.state().trims().before, may_have_made(append, record)});
 }
 
-// False while the claim is pending.
+// False while the verdict is pending.
 bool Appends::settle(Append& append) {
   const ShardState& shard = context_.state().shard(append.shard);
   Answer& answer = append.answer;
-  const Verdict verdict = shard.judge(answer.claim);
+  const Verdict verdict = shard.judge(answer.epoch_offset);
   if (verdict == Verdict::kPending) return false;
 
   if (answer.status == AppendStatus::kConflict) {
@@ -457,7 +457,7 @@ bool Appends::settle(Append& append) {
     return true;
   }
   if (verdict != Verdict::kOrdered) {
-    // An earlier copy's claim may come after the new primary has been sent its own.
+    // An earlier copy's answer may come after the new primary has been sent its own.
     append.epoch == shard.epoch ? await_answer(append) : send_to_new_primary(append);
     return true;
   }
@@ -474,8 +474,10 @@ bool Appends::settle(Append& append) {
   answer.seq = seq_range->seq_of(answer.ordinal);
   if (answer.status == AppendStatus::kAppended) {
     Env& env = context_.env;
-    env.trace.entries("sent", append.shard, answer.claim.length - 1, answer.claim.length, append.sent_at);
-    env.trace.entries("done", append.shard, answer.claim.length - 1, answer.claim.length, env.now);
+    env.trace.entries("sent", append.shard, answer.epoch_offset.length - 1, answer.epoch_offset.length,
+                      append.sent_at);
+    env.trace.entries("done", append.shard, answer.epoch_offset.length - 1, answer.epoch_offset.length,
+                      env.now);
   }
   on_numbered(append);
   return true;
@@ -506,8 +508,9 @@ void Appends::on_check(const Check& check) {
   }
   // A forgetting lowers a tag's last record. A primary that hadn't seen it may have admitted another copy of
   // this request, which the read can't see yet. So the primary must have found the same, in an ordered log.
-  const bool agreed = append->answer.seq < append->if_last &&
-                      context_.state().shard(append->shard).judge(append->answer.claim) == Verdict::kOrdered;
+  const bool agreed =
+      append->answer.seq < append->if_last &&
+      context_.state().shard(append->shard).judge(append->answer.epoch_offset) == Verdict::kOrdered;
   if (check.last < append->if_last && !append->impossible && !agreed) return back_off(*append);
   ++conflicts_;
   // The read would have missed a record that another copy made, if that is trimmed already.
@@ -519,14 +522,14 @@ void Appends::on_check(const Check& check) {
   close(*append);
 }
 
-[[gnu::flatten]] void Appends::settle_claims(ShardId shard) {
+[[gnu::flatten]] void Appends::settle_accepted(ShardId shard) {
   const ShardState& ordered = context_.state().shard(shard);
-  for (const Claimed& claimed : claims_[shard]) {
-    if (claimed.claim.length <= ordered.ordered.length) slots_.prefetch_slot(claimed.token);
+  for (const Accepted& accepted : accepted_[shard]) {
+    if (accepted.epoch_offset.length <= ordered.ordered.length) slots_.prefetch_slot(accepted.token);
   }
-  claim_count_ -= std::erase_if(claims_[shard], [&](const Claimed& claimed) {
-    if (ordered.judge(claimed.claim) == Verdict::kPending) return false;
-    if (Append* append = slots_.find(claimed.token)) settle(*append);
+  accepted_count_ -= std::erase_if(accepted_[shard], [&](const Accepted& accepted) {
+    if (ordered.judge(accepted.epoch_offset) == Verdict::kPending) return false;
+    if (Append* append = slots_.find(accepted.token)) settle(*append);
     return true;
   });
 }
@@ -534,25 +537,25 @@ void Appends::on_check(const Check& check) {
 void Appends::on_entry(const Change& change) {
   if (!change.only_cut) notice_epochs();
   for (const entry::Advance& advance : change.advances) {
-    if (!claims_[advance.shard].empty()) settle_claims(advance.shard);
+    if (!accepted_[advance.shard].empty()) settle_accepted(advance.shard);
   }
 }
 
 void Appends::on_snapshot() {
   notice_epochs();
-  for (size_t shard = 0; shard < claims_.size(); ++shard) settle_claims(static_cast<ShardId>(shard));
+  for (size_t shard = 0; shard < accepted_.size(); ++shard) settle_accepted(static_cast<ShardId>(shard));
 }
 
 void Appends::notice_epochs() {
   const State& state = context_.state();
-  claims_.resize(state.shard_count());
+  accepted_.resize(state.shard_count());
   epochs_.resize(state.shard_count());
   const auto has_changed = [&](ShardId shard) { return epochs_[shard] != state.shard(shard).epoch; };
   slots_.for_each([&](Append& append) {
     if (append.stage == Stage::kSent && has_changed(append.shard)) send_to_new_primary(append);
   });
   for (size_t shard = 0; shard < state.shard_count(); ++shard) {
-    if (has_changed(shard)) settle_claims(shard);
+    if (has_changed(shard)) settle_accepted(shard);
     epochs_[shard] = state.shard(shard).epoch;
   }
 }
@@ -648,7 +651,7 @@ void Appends::poll() {
   slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
   for (Credits* credits : {&plain_credits_, &linked_credits_, &batch_credits_})
     credits->grant(slots_, [&](Append& append) { send(append); });
-  if (claim_count_ > 0 && slots_.size() > 0) context_.feed.expect_entry();
+  if (accepted_count_ > 0 && slots_.size() > 0) context_.feed.expect_entry();
 }
 
 void Appends::describe(Health& health) const {

@@ -1,5 +1,5 @@
-// Appends. A primary's answer is only a claim, which is released once the metalog has ordered it. Whatever
-// dies or goes unanswered is sent again: the request ID makes that safe.
+// Appends. A primary's answer only names an epoch and offset, and is released once the metalog has ordered
+// those. Whatever dies or goes unanswered is sent again: the request ID makes that safe.
 #pragma once
 
 #include <vector>
@@ -54,7 +54,7 @@ class Appends {
     kFencing,  // The engine has yet to learn of the shards, of `if_last`, or of the caller's trim point.
     kWantsCredit,
     kSent,        // Or waiting for a primary to send it to.
-    kClaimed,     // Waiting for the claim's verdict.
+    kAccepted,    // Waiting for the metalog's verdict.
     kChecking,    // A strong read decides whether it conflicts.
     kConfirming,  // The ID is taken, or its workflow has ended. A fence shows that this engine may say so.
     kConfirmingHeld,  // Its record lies below the trim point. A strong read shows whether it is still held.
@@ -65,7 +65,7 @@ class Appends {
   struct Progress {
     Stage stage{};
     bool impossible = false;  // `if_last` was beyond the tail.
-    bool appended = false;    // One of its own kAppended claims was ordered.
+    bool appended = false;    // One of its own kAppended answers was ordered.
     bool met_failover = false;
     bool met_stalled_link = false;
     bool resting = false;  // Its timer is a pause after an answer, and no timeout.
@@ -84,7 +84,7 @@ class Appends {
     wire::AppendStatus status{};
     bool congested = false;
     SeqNum seq;
-    Claim claim;
+    EpochOffset epoch_offset;
     Ordinal ordinal;
     SeqNum trimmed_before;
     SeqNum forgotten_before;
@@ -92,8 +92,9 @@ class Appends {
 
   struct Append : Progress {
     void keep(const wire::ShardAppendReply& reply) {
-      new (&answer) Answer{reply.status,         reply.route.congested, reply.seq, reply.claim, reply.ordinal,
-                           reply.trimmed_before, reply.forgotten_before};
+      new (&answer)
+          Answer{reply.status,         reply.route.congested, reply.seq, reply.epoch_offset, reply.ordinal,
+                 reply.trimmed_before, reply.forgotten_before};
     }
 
     Token token = 0;
@@ -101,7 +102,7 @@ class Appends {
     Form form;
     wire::HoldChange hold{};
     WorkflowTerms terms;
-    uint16_t further_tags = 0;  // With any it may have links, and then its claim waits for a cut.
+    uint16_t further_tags = 0;  // With any it may have links, and then its answer waits for a cut.
     uint32_t cost = 0;
     Loan loan;
     Answer answer;
@@ -113,9 +114,9 @@ class Appends {
     std::optional<SeqNum> if_last;
   };
 
-  struct Claimed {
+  struct Accepted {
     Token token = 0;
-    Claim claim;
+    EpochOffset epoch_offset;
   };
 
   // An append with links keeps its loan while it waits for other shards, which may be slow. It must not use
@@ -154,7 +155,7 @@ class Appends {
     return has_other_copies(append) && trimmed_before > append.tail_at_start + 1;
   }
   bool settle(Append& append);
-  void settle_claims(ShardId shard);
+  void settle_accepted(ShardId shard);
   void notice_epochs();
   void on_numbered(Append& append);
   bool is_stranded(const Append& append) const;
@@ -173,9 +174,9 @@ class Appends {
   Credits plain_credits_;
   Credits linked_credits_;
   Credits batch_credits_;  // For those with so many links that they wait in line at their primaries.
-  std::vector<std::vector<Claimed>> claims_;  // By shard.
+  std::vector<std::vector<Accepted>> accepted_;  // By shard.
   std::vector<Epoch> epochs_;
-  size_t claim_count_ = 0;
+  size_t accepted_count_ = 0;
 
   wire::ShardAppend request_;  // Reused, since clearing one costs more than filling it.
   std::string guarded_records_;

@@ -95,7 +95,7 @@ bool Clients::is_within_rate(const Caller& caller, size_t request_bytes) {
   return false;
 }
 
-bool Clients::is_within_share(const Caller& caller, size_t size_bytes) {
+bool Clients::is_within_budget(const Caller& caller, size_t size_bytes) {
   const size_t own_bytes = caller.account->held_by(caller);
   const size_t tenant_bytes = caller.account->tenant->held_by(caller);
   const size_t all_bytes = total_.held_by(caller);

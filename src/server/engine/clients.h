@@ -124,7 +124,7 @@ class Clients {
   // Reserves more for a request that was admitted, if its client's share allows.
   [[nodiscard]] bool reserve(Caller& caller, size_t size_bytes) {
     // No share binds while half of the budget is free.
-    if (total_.held_by(caller) + size_bytes > budget_bytes_ / 2 && !is_within_share(caller, size_bytes))
+    if (total_.held_by(caller) + size_bytes > budget_bytes_ / 2 && !is_within_budget(caller, size_bytes))
       return false;
     for_each_usage(caller, [&, kind = caller.blocking](Usage& usage) { usage.bytes[kind] += size_bytes; });
     caller.held_bytes += static_cast<uint32_t>(size_bytes);
@@ -213,7 +213,7 @@ class Clients {
   void turn_to(Address client);
   bool turn_away(const Caller& caller);                                               // Always false.
   [[gnu::noinline]] bool is_within_rate(const Caller& caller, size_t request_bytes);  // Refuses it if not.
-  bool is_within_share(const Caller& caller, size_t size_bytes);
+  bool is_within_budget(const Caller& caller, size_t size_bytes);
   size_t bytes_on_the_way(const Caller& caller);
   bool fits_in_turn(const Caller& caller, size_t page_bytes);
   bool has_neighbours(Address client) const;

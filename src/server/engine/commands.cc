@@ -14,7 +14,7 @@ constexpr uint8_t kMaxChecks = 4;
 // Only clearing a key, or finding it lost, leaves an empty state as its last record.
 bool shows_key_in_use(const RecordView& last) {
   if (last.id.starts_with(kStateKind)) return !last.data.empty();
-  return std::ranges::any_of(std::array{kOperationKind, kMarkKind, kClaimKind, kFenceKind},
+  return std::ranges::any_of(std::array{kOperationKind, kMarkKind, kPriorityKind, kFenceKind},
                              [&](Bytes kind) { return last.id.starts_with(kind); });
 }
 

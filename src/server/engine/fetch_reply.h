@@ -78,7 +78,7 @@ inline bool may_have_outlived_erasure(const wire::FetchReply& reply, const Erasu
   return compacted != erasures.compacted() && reply.through <= erasures.upto() && !reply.items.empty();
 }
 
-// Counts only the part of the reply's claim that is ordered.
+// Counts only the part of the reply's `clear` that is ordered.
 inline Validity validity_of(const wire::FetchReply& reply, ShardId id, const Context& context) {
   const ShardState& shard = context.state().shard(id);
   Offset clear = std::min(reply.clear.length, shard.ordered.length);

@@ -25,16 +25,16 @@ class Meter {
   const wire::Quota& quota() const { return quota_; }
   void set_quota(const wire::Quota& quota) {
     quota_ = quota;
-    set_rate_share(rate_share_);
+    set_allowed_rate(allowed_rate_);
   }
   // The debt stays the same in seconds, so a new share gives no new burst, and takes none back.
-  void set_rate_share(uint32_t share) {
-    rate_share_ = std::clamp(share, 1U, wire::Allowance::kWholeRate);
-    const double rate = static_cast<double>(quota_.rate) * rate_share_ / wire::Allowance::kWholeRate;
+  void set_allowed_rate(uint32_t share) {
+    allowed_rate_ = std::clamp(share, 1U, wire::Allowance::kWholeRate);
+    const double rate = static_cast<double>(quota_.rate) * allowed_rate_ / wire::Allowance::kWholeRate;
     if (rate != rate_) debt_ = rate_ == 0 ? 0 : rate * std::min(debt_ / rate_, kMostSecondsOwed);
     rate_ = rate;
   }
-  bool is_held_back() const { return rate_share_ < wire::Allowance::kWholeRate; }
+  bool is_held_back() const { return allowed_rate_ < wire::Allowance::kWholeRate; }
 
   uint64_t stored_bytes() const {
     return known_bytes + reported_bytes + unreported.appended_bytes + pending_bytes;
@@ -60,7 +60,7 @@ class Meter {
   }
 
   wire::Quota quota_;
-  uint32_t rate_share_ = wire::Allowance::kWholeRate;
+  uint32_t allowed_rate_ = wire::Allowance::kWholeRate;
   double rate_ = 0;  // This loop's.
   double debt_ = 0;  // In calls.
   Time paid_until_{};

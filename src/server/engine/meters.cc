@@ -80,7 +80,7 @@ bool Meters::on_reply(const wire::AdminReply& reply) {
   for (const wire::Allowance& allowance : *allowances) {
     Meter* meter = find(allowance.tenant);
     if (meter == nullptr) continue;
-    meter->set_rate_share(allowance.rate_share);
+    meter->set_allowed_rate(allowance.allowed_rate);
     meter->known_bytes = allowance.stored_bytes;
     meter->told_at = env_.now;
     meter->reported_bytes = 0;

@@ -72,7 +72,7 @@ class Router {
     route.engine = env_.self;
     route.replica = replica;
     route.token = token;
-    route.sent = turn().stamp;
+    route.sent = turn().timestamp;
     route.partner = partners_.take(replica, timeouts);
   }
   // For a replica's answer.
@@ -161,7 +161,7 @@ class Router {
   // What all first tries of a turn have in common.
   struct Turn {
     Time began = kNever;
-    wire::Timestamp stamp;
+    wire::Timestamp timestamp;
     Duration timeout{};
   };
 

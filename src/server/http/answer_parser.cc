@@ -35,7 +35,7 @@ Answer AnswerParser::answer(uint64_t now_ms) const {
                                : Answer::Kind::kFailed,
           .error = text("HTTP ", status_, redirects ? " (redirects aren't followed) to " + location_ : "",
                         body.empty() ? "" : ": ", body),
-          .retry_after = is_busy ? retry_after(retry_after_, date_, now_ms) : 0s,
+          .retry_after = is_busy ? retry_after(retry_after_, http_date_, now_ms) : 0s,
           .step = step_,
           .claims = claims_};
 }
@@ -47,7 +47,7 @@ void AnswerParser::on_response_impl(int status, Text /*reason*/, int /*version*/
 void AnswerParser::on_header_field(Field field, Text name, Text value, Error& /*error*/) {
   if (field == Field::location) location_ = value.substr(0, kBodyBytes);
   if (field == Field::retry_after) retry_after_ = value;
-  if (field == Field::date) date_ = value;
+  if (field == Field::date) http_date_ = value;
   const Bytes content(value.data(), value.size());
   if (boost::beast::iequals(name, "Metalog-Step")) step_ = decoded_path(content).substr(0, kMaxIdBytes);
   if (boost::beast::iequals(name, "Metalog-Claim")) {

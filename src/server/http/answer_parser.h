@@ -28,7 +28,7 @@ class AnswerParser final : public GuardedParser<false> {
   std::vector<std::string> claims_;
   std::string location_;
   std::string retry_after_;
-  std::string date_;
+  std::string http_date_;
   std::string body_;
 };
 

@@ -4,7 +4,7 @@
 
 namespace metalog::http {
 
-bool Budget::Claim::take(Budget& budget, TenantId tenant, size_t size, Time now) {
+bool Budget::Reservation::take(Budget& budget, TenantId tenant, size_t size, Time now) {
   if (size == 0 || budget_ != &budget || tenant_ != tenant) release();
   if (size == size_) return true;
   while (size > size_ && !budget.has_room(tenant, size - size_)) {
@@ -12,7 +12,7 @@ bool Budget::Claim::take(Budget& budget, TenantId tenant, size_t size, Time now)
     if (!budget.take_back(tenant, size - size_, now)) return false;
     break;
   }
-  // For a claim that shrinks the difference wraps round, and so does the sum.
+  // For a reservation that shrinks the difference wraps round, and so does the sum.
   budget.held_ += size - size_;
   budget.accounts_[tenant].held += size - size_;
   size_ = size;
@@ -21,7 +21,7 @@ bool Budget::Claim::take(Budget& budget, TenantId tenant, size_t size, Time now)
   return true;
 }
 
-void Budget::Claim::release() {
+void Budget::Reservation::release() {
   if (budget_ == nullptr) return;
   unlink();
   Account& account = budget_->accounts_.at(tenant_);
@@ -32,14 +32,14 @@ void Budget::Claim::release() {
   budget_ = nullptr;
 }
 
-void Budget::Claim::renew(Time now) {
+void Budget::Reservation::renew(Time now) {
   if (budget_ == nullptr) return;
   unlink();
   since_ = now;
   budget_->accounts_.at(tenant_).evictable.push_back(*this);
 }
 
-void Budget::Claim::offer() {
+void Budget::Reservation::offer() {
   if (budget_ == nullptr) return;
   unlink();
   budget_->accounts_.at(tenant_).offered.push_back(*this);
@@ -54,7 +54,7 @@ bool Budget::take_back(TenantId tenant, size_t size, Time now) {
   const size_t wanted = held_by(tenant) + size;
   if (wanted > options_.assured) return false;
   for (const size_t before = held_; held_ + size > before;) {
-    Claim* victim = nullptr;
+    Reservation* victim = nullptr;
     size_t most = 2 * wanted;
     for (auto& [other, account] : accounts_) {
       const bool has_old =
@@ -77,14 +77,14 @@ bool Budget::has_room(TenantId tenant, size_t size) const {
          leaves_enough(own, options_.limit - all, options_.limit, options_.held_for_each_free);
 }
 
-bool Budget::evict_oldest(TenantId tenant, Time now, const Claim* spared) {
+bool Budget::evict_oldest(TenantId tenant, Time now, const Reservation* spared) {
   const auto found = accounts_.find(tenant);
   if (found == accounts_.end()) return false;
-  for (Claim& claim : found->second.evictable) {
-    if (&claim == spared) continue;
-    if (now < claim.since_ + options_.patience) return false;
-    claim.release();
-    claim.evict_();
+  for (Reservation& reservation : found->second.evictable) {
+    if (&reservation == spared) continue;
+    if (now < reservation.since_ + options_.patience) return false;
+    reservation.release();
+    reservation.evict_();
     return true;
   }
   return false;

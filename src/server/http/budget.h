@@ -21,18 +21,18 @@ class Budget {
   struct Options {
     size_t limit = 0;
     double held_for_each_free = INFINITY;  // As in `leaves_enough`.
-    Duration patience{};                   // How long a claim is safe from eviction.
+    Duration patience{};                   // How long a reservation is safe from eviction.
     size_t assured = 0;  // Up to this much, a tenant may take from one that has over twice as much.
   };
 
   // One caller's part of a budget, which must outlive it.
-  class Claim : public Hook {
+  class Reservation : public Hook {
    public:
-    // `evict` is called once the claim has been taken away.
-    explicit Claim(std::function<void()> evict) : evict_(std::move(evict)) {}
-    Claim(const Claim&) = delete;
-    Claim& operator=(const Claim&) = delete;
-    ~Claim() { release(); }
+    // `evict` is called once the reservation has been taken away.
+    explicit Reservation(std::function<void()> evict) : evict_(std::move(evict)) {}
+    Reservation(const Reservation&) = delete;
+    Reservation& operator=(const Reservation&) = delete;
+    ~Reservation() { release(); }
 
     // Sets its size. Only growing can fail, and leaves it as it was, unless the budget or tenant is another.
     [[nodiscard]] bool take(Budget& budget, TenantId tenant, size_t size, Time now);
@@ -56,8 +56,8 @@ class Budget {
 
   explicit Budget(const Options& options) : options_(options) {}
 
-  // False if the tenant has no claim but `spared` that may be evicted.
-  bool evict_oldest(TenantId tenant, Time now, const Claim* spared = nullptr);
+  // False if the tenant has no reservation but `spared` that may be evicted.
+  bool evict_oldest(TenantId tenant, Time now, const Reservation* spared = nullptr);
   // Any thread may call it.
   size_t held() const { return held_; }
 
@@ -65,7 +65,7 @@ class Budget {
   struct Account {
     size_t held = 0;
     // Oldest first.
-    boost::intrusive::list<Claim, boost::intrusive::constant_time_size<false>> evictable, offered;
+    boost::intrusive::list<Reservation, boost::intrusive::constant_time_size<false>> evictable, offered;
   };
 
   size_t held_by(TenantId tenant) const;

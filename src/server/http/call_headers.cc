@@ -30,10 +30,10 @@ bool is_token(Bytes name) {
 bool is_control(unsigned char letter) { return (letter < ' ' && letter != '\t') || letter == 0x7f; }
 
 // In Unix seconds. RFC 9110 has three forms, of which two are obsolete.
-std::optional<int64_t> parse_date(Bytes date) {
+std::optional<int64_t> parse_http_date(Bytes http_date) {
   for (const char* form : {"%a, %d %b %Y %T GMT", "%a, %d-%b-%y %T GMT", "%a %b %d %T %Y"}) {
     tm parts{};
-    if (strptime(std::string(date).c_str(), form, &parts) != nullptr) return timegm(&parts);
+    if (strptime(std::string(http_date).c_str(), form, &parts) != nullptr) return timegm(&parts);
   }
   return std::nullopt;
 }
@@ -67,11 +67,11 @@ std::string header_lines(Bytes authority, const Headers& configured) {
   return lines;
 }
 
-Duration retry_after(Bytes value, Bytes date, uint64_t now_ms) {
+Duration retry_after(Bytes value, Bytes http_date, uint64_t now_ms) {
   int64_t seconds = 0;
-  if (const std::optional<int64_t> until = parse_date(value)) {
+  if (const std::optional<int64_t> until = parse_http_date(value)) {
     // The two machines' clocks may differ.
-    seconds = *until - parse_date(date).value_or(now_ms / 1000);
+    seconds = *until - parse_http_date(http_date).value_or(now_ms / 1000);
   } else if (std::from_chars(value.begin(), value.end(), seconds).ec == std::errc::result_out_of_range) {
     seconds = value.starts_with('-') ? 0 : kLongestSeconds;
   }

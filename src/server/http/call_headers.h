@@ -15,7 +15,7 @@ using Headers = std::map<std::string, std::string>;
 Status check_headers(const Headers& configured);
 // Those that all calls of a function have. A configured one replaces a usual one.
 std::string header_lines(Bytes authority, const Headers& configured);
-// What an answer's Retry-After asks for, or zero. `date` is its Date, which may be empty.
-Duration retry_after(Bytes value, Bytes date, uint64_t now_ms);
+// What an answer's Retry-After asks for, or zero. `http_date` is its Date, which may be empty.
+Duration retry_after(Bytes value, Bytes http_date, uint64_t now_ms);
 
 }  // namespace metalog::http

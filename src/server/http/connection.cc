@@ -30,15 +30,16 @@ constexpr size_t kUncountedBytes = 8 * kKiB;
 // About what OpenSSL holds meanwhile.
 constexpr size_t kHandshakeBytes = 64 * kKiB;
 
-const std::string& date_now() {
+const std::string& http_date_now() {
   thread_local time_t formatted_at = 0;
-  thread_local std::string date;
+  thread_local std::string http_date;
   const time_t now = std::time(nullptr);
-  if (std::exchange(formatted_at, now) == now) return date;
+  if (std::exchange(formatted_at, now) == now) return http_date;
   tm parts{};
-  date.resize(64);
-  date.resize(std::strftime(date.data(), date.size(), "%a, %d %b %Y %H:%M:%S GMT", gmtime_r(&now, &parts)));
-  return date;
+  http_date.resize(64);
+  http_date.resize(
+      std::strftime(http_date.data(), http_date.size(), "%a, %d %b %Y %H:%M:%S GMT", gmtime_r(&now, &parts)));
+  return http_date;
 }
 
 // Beast's serializer costs more than all the rest of a small request.
@@ -48,8 +49,8 @@ std::string header_of(const Response& response, bool old_client, bool closing) {
   const auto add = [&](const auto&... parts) { (out.append(parts), ...); };
   add(old_client ? "HTTP/1.0 " : "HTTP/1.1 ", std::to_string(response.status), " ",
       beast::http::obsolete_reason(beast::http::int_to_status(response.status)));
-  add("\r\nDate: ", date_now(), "\r\nContent-Type: ", response.content_type, "\r\nCache-Control: no-store",
-      response.headers);
+  add("\r\nDate: ", http_date_now(), "\r\nContent-Type: ", response.content_type,
+      "\r\nCache-Control: no-store", response.headers);
   if (!response.allow.empty()) add("\r\nAllow: ", response.allow);
   if (response.mark.life != 0) add("\r\nMetalog-Mark: ", text_of(response.mark));
   if (!response.since.empty()) add("\r\nMetalog-Since: ", response.since);
@@ -374,7 +375,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // An operation that is under way keeps its buffer until its handler has run.
   void close() {
     stage_ = Stage::kClosed;
-    for (Budget::Claim* claim : {&place_, &slot_, &memory_}) claim->release();
+    for (Budget::Reservation* reservation : {&place_, &slot_, &memory_}) reservation->release();
     Error ignored;
     socket_.close(ignored);
     timer_.cancel();
@@ -389,9 +390,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Arrival arrival_;
   ListenerWatch& listener_;
   bool has_answered_ = false;
-  Budget::Claim place_{[this] { close(); }};
-  Budget::Claim slot_{[this] { on_evicted(); }};
-  Budget::Claim memory_{[this] { close(); }};
+  Budget::Reservation place_{[this] { close(); }};
+  Budget::Reservation slot_{[this] { on_evicted(); }};
+  Budget::Reservation memory_{[this] { close(); }};
   std::unique_ptr<TlsChannel> tls_;
 
   Stage stage_ = Stage::kHeader;

@@ -86,10 +86,10 @@ Result<uint64_t> parse_choice(Bytes word, std::span<const Bytes> choices) {
   return Failure{message};
 }
 
-// Remembers who has what, to find two claims on one thing.
-class Claims {
+// Remembers who has what, to find two uses of one thing.
+class Uses {
  public:
-  explicit Claims(const Config& config) : config_(config) {}
+  explicit Uses(const Config& config) : config_(config) {}
 
   void add(size_t node, const char* key, const std::string& thing) {
     const auto [found, fresh] = owners_.try_emplace(thing, node);
@@ -126,19 +126,19 @@ class Claims {
   std::map<std::string, size_t> owners_;
 };
 
-std::optional<Mistake> find_double_claim(const Config& config) {
-  Claims claims(config);
+std::optional<Mistake> find_double_use(const Config& config) {
+  Uses uses(config);
   for (size_t i = 0; i < config.nodes.size(); ++i) {
     const NodeConfig& node = config.nodes[i];
-    claims.add(i, "name", "the name " + node.name);
-    claims.add(i, "name", text("the name's hash ", address_of(Role::kNone, node.name)));
-    claims.add_port(i, "address", node.address);
-    if (node.http) claims.add_port(i, "http", *node.http);
-    claims.add_path(i, "dir", node.dir);
-    claims.add_path(i, "socket", node.socket);
-    claims.add_path(i, "pid_file", node.pid_file);
+    uses.add(i, "name", "the name " + node.name);
+    uses.add(i, "name", text("the name's hash ", address_of(Role::kNone, node.name)));
+    uses.add_port(i, "address", node.address);
+    if (node.http) uses.add_port(i, "http", *node.http);
+    uses.add_path(i, "dir", node.dir);
+    uses.add_path(i, "socket", node.socket);
+    uses.add_path(i, "pid_file", node.pid_file);
   }
-  return claims.mistake;
+  return uses.mistake;
 }
 
 std::optional<Mistake> find_node_mistake(const Config& config, size_t index) {
@@ -296,7 +296,7 @@ std::optional<Mistake> find_mistake(const Config& config) {
   }
   if (const std::string flaw = flaw_of_path(config.secret_file); !flaw.empty())
     return Mistake{{}, "cluster.secret_file", flaw};
-  if (auto mistake = find_double_claim(config)) return mistake;
+  if (auto mistake = find_double_use(config)) return mistake;
   if (auto mistake = find_function_mistake(config)) return mistake;
   if (config.count(Role::kSequencer) == 0) return Mistake{{}, "node", "no node has the role \"sequencer\""};
   if (const Status founding = check_founding(config.sequencer_options()); !founding) {

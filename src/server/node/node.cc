@@ -78,7 +78,7 @@ class Node {
 
   Status run() {
     using Step = Status (Node::*)();
-    for (const Step step : {&Node::secure, &Node::claim, &Node::look_for_twin, &Node::join, &Node::start_http,
+    for (const Step step : {&Node::secure, &Node::lock, &Node::look_for_twin, &Node::join, &Node::start_http,
                             &Node::serve, &Node::dispatch, &Node::serve_http}) {
       if (Status status = (this->*step)(); !status) return status;
     }
@@ -118,11 +118,11 @@ class Node {
     return {};
   }
 
-  Status claim() {
+  Status lock() {
     if (!node_.pid_file.empty()) {
-      Result<Fd> claimed = claim_pid_file(config_.path_to(node_.pid_file), kPatience);
-      if (!claimed) return claimed.failure();
-      pid_file_ = std::move(*claimed);
+      Result<Fd> locked = lock_pid_file(config_.path_to(node_.pid_file), kPatience);
+      if (!locked) return locked.failure();
+      pid_file_ = std::move(*locked);
     }
     if (dir_.empty()) return {};
     if (Status made = make_folders(dir_); !made) return made;

@@ -39,7 +39,7 @@ namespace {
 
 }  // namespace
 
-Result<Fd> claim_pid_file(const std::string& path, Duration patience) {
+Result<Fd> lock_pid_file(const std::string& path, Duration patience) {
   if (const Status made = make_folders(std::filesystem::path(path).parent_path()); !made)
     return made.failure();
   Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));

@@ -14,7 +14,7 @@ namespace metalog {
 
 // A running node keeps its pid file locked. So the kernel says which process it is, and the number in the
 // file, which may be stale, is only for people.
-Result<Fd> claim_pid_file(const std::string& path, Duration patience);
+Result<Fd> lock_pid_file(const std::string& path, Duration patience);
 // Zero if it runs in another PID namespace. Never call this in the process that holds the file.
 std::optional<pid_t> pid_file_holder(const std::string& path);
 

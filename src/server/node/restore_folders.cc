@@ -70,7 +70,7 @@ Result<std::string> set_aside(const std::string& dir) {
   return fs::exists(aside) ? aside : "";
 }
 
-uint64_t share_of(Address loop, const backup::Manifest& manifest, const State& state) {
+uint64_t part_of(Address loop, const backup::Manifest& manifest, const State& state) {
   uint64_t bytes = 0;
   for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
     if (state.shard(shard).has_replica(loop)) bytes += manifest.shards[shard].size_bytes();
@@ -92,7 +92,7 @@ bool has_replaced_data(const std::string& dir) {
 Status FolderRestore::build(Disk& folder, const backup::Manifest& manifest, const Progress& progress) {
   CHECK(config_.cluster == manifest.cluster);
   Status status;
-  for (auto node = nodes_.begin(); status && node != nodes_.end(); ++node) status = claim(*node);
+  for (auto node = nodes_.begin(); status && node != nodes_.end(); ++node) status = take_folder(*node);
   // A storage loop sees whether its disk has room left, so it comes after a sequencer that may share that.
   for (const Role role : {Role::kSequencer, Role::kStorage}) {
     if (status) status = fill(role, folder, manifest, progress);
@@ -102,7 +102,7 @@ Status FolderRestore::build(Disk& folder, const backup::Manifest& manifest, cons
   return status;
 }
 
-Status FolderRestore::claim(const NodeConfig& node) {
+Status FolderRestore::take_folder(const NodeConfig& node) {
   const std::string dir = dir_of(node);
   if (Status made = make_owned_folders(dir); !made) return made;
   Result<Fd> lock = lock_folder(dir, 0s);
@@ -125,7 +125,7 @@ Status FolderRestore::fill(Role role, Disk& folder, const backup::Manifest& mani
   for (const NodeConfig& node : nodes_) {
     for (uint8_t loop = 0; node.role == role && loop < node.loops; ++loop) {
       waiting.emplace_back(&node, loop);
-      total += share_of(node.member().address(loop), manifest, state_);
+      total += part_of(node.member().address(loop), manifest, state_);
     }
   }
   std::mutex mutex;
@@ -134,7 +134,7 @@ Status FolderRestore::fill(Role role, Disk& folder, const backup::Manifest& mani
     const std::lock_guard lock(mutex);
     progress(done += bytes, total);
   };
-  std::map<dev_t, uint64_t> claimed_bytes;
+  std::map<dev_t, uint64_t> reserved_bytes;
 
   Mailbox<std::pair<size_t, Status>> endings;
   Dialer dialer(nullptr);
@@ -149,12 +149,12 @@ Status FolderRestore::fill(Role role, Disk& folder, const backup::Manifest& mani
       };
       struct stat found {};
       if (stat(dir_of(*node).c_str(), &found) != 0) return system_failure("can't find " + dir_of(*node));
-      const auto claim_room = [&, device = found.st_dev](uint64_t size_bytes) {
+      const auto reserve_room = [&, device = found.st_dev](uint64_t size_bytes) {
         const std::lock_guard lock(mutex);
-        return claimed_bytes[device] += size_bytes;
+        return reserved_bytes[device] += size_bytes;
       };
       const RestoreOptions options{folder,          manifest,    state_, config_.sequencer,
-                                   config_.storage, on_progress, end,    claim_room};
+                                   config_.storage, on_progress, end,    reserve_room};
       running.try_emplace(waiting.size(),
                           LoopOptions{config_.cluster, node->member(), loop,
                                       [options](Env& env) { return make_restore(env, options); }, end},

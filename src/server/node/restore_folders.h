@@ -35,7 +35,7 @@ class FolderRestore {
 
  private:
   std::string dir_of(const NodeConfig& node) const { return config_.path_to(node.dir); }
-  Status claim(const NodeConfig& node);
+  Status take_folder(const NodeConfig& node);
   Status fill(Role role, Disk& folder, const backup::Manifest& manifest, const Progress& progress) const;
 
   const Config config_;

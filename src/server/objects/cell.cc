@@ -5,7 +5,7 @@
 //   $op/ID               {"op", "answer"}, in one batch with the state that follows.
 //   $mark/RANDOM         It commits a transaction's offers.
 //   $fence/RANDOM        It breaks another writer's condition.
-//   $claim/RANDOM        A writer that keeps losing races asks the others to give way.
+//   $priority/RANDOM     A writer that keeps losing races asks the others to give way.
 #include "server/objects/cell.h"
 
 #include <charconv>
@@ -48,7 +48,7 @@ Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
       const bool is_own = record.tag == tag_;
       if (snapshot.last == 0) {
         snapshot.last = record.seq;
-        snapshot.is_claimed = is_own && record.id.starts_with(kClaimKind);
+        snapshot.has_priority_record = is_own && record.id.starts_with(kPriorityKind);
       }
       if (is_own && record.id.starts_with(kind_)) {
         snapshot.seq = record.seq;
@@ -59,7 +59,7 @@ Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
       }
       if (!is_own && (record.id.starts_with(kMarkKind) || record.id == kErasedId))
         snapshot.marks.push_back({std::string(record.tag), std::string(record.id)});
-      has_other_use |= is_own && !record.id.starts_with(kClaimKind) && !record.id.starts_with(kFenceKind);
+      has_other_use |= is_own && !record.id.starts_with(kPriorityKind) && !record.id.starts_with(kFenceKind);
     }
     const bool is_crowded = (passed += page->size()) > kMostPassedOver;
     has_other_use |= is_crowded;
@@ -85,8 +85,8 @@ Task<Reply<Snapshot>> Cell::look(std::optional<uint64_t> upto) {
   }
 }
 
-Task<Reply<Snapshot>> Cell::open(bool claims) {
-  for (uint64_t own_claim = 0;;) {
+Task<Reply<Snapshot>> Cell::open(bool asks_priority) {
+  for (uint64_t own_priority = 0;;) {
     const Reply<Snapshot> snapshot = co_await look();
     if (!snapshot) co_return snapshot;
     if (snapshot->is_lost) {
@@ -96,14 +96,14 @@ Task<Reply<Snapshot>> Cell::open(bool claims) {
       if (failed_with(written, ErrorCode::kConflict) && written.error().seq < snapshot->last)
         written = co_await write(written.error().seq, "");
       if (!written && !failed_with(written, ErrorCode::kConflict)) co_return written.error();
-    } else if (snapshot->is_claimed && snapshot->last != own_claim) {
+    } else if (snapshot->has_priority_record && snapshot->last != own_priority) {
       const Reply<bool> changed = co_await await_change(snapshot->last, kCourtesy);
       if (!changed) co_return changed.error();
       if (!*changed) co_return snapshot;
-    } else if (std::exchange(claims, false)) {
-      const Reply<client::Appended> claim = co_await note(kClaimKind, std::nullopt);
-      if (!claim) co_return claim.error();
-      own_claim = claim->seq;
+    } else if (std::exchange(asks_priority, false)) {
+      const Reply<client::Appended> priority = co_await note(kPriorityKind, std::nullopt);
+      if (!priority) co_return priority.error();
+      own_priority = priority->seq;
     } else {
       co_return snapshot;
     }

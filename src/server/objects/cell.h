@@ -22,7 +22,7 @@ struct Snapshot {
   std::string value;        // Empty if there is none.
   std::vector<Mark> marks;  // Those that follow that record.
   bool is_lost = false;     // The value was erased, or released and trimmed. `last` may then be too high.
-  bool is_claimed = false;  // The last record is a claim.
+  bool has_priority_record = false;  // The last record asks for priority.
 };
 
 // A record that is appended together with a value.
@@ -34,8 +34,8 @@ struct Companion {
 
 class Cell {
  public:
-  // A writer that has lost this many races in a row claims the next.
-  static constexpr unsigned kLossesForAClaim = 4;
+  // A writer that has lost this many races in a row asks for priority in the next.
+  static constexpr unsigned kLossesForPriority = 4;
 
   // `kind` begins the request IDs of its values, as in "$state/".
   Cell(World& world, Bytes kind, std::string tag) : world_(world), kind_(kind), tag_(std::move(tag)) {}
@@ -48,8 +48,8 @@ class Cell {
   // A strong read. With `upto`, it fails as `trimmed` if that snapshot is too old: take a newer one.
   Task<Reply<Snapshot>> look(std::optional<uint64_t> upto = {});
   // A strong read by a writer, which is never `is_lost`. Other writers give way for a moment to one that
-  // `claims`, so that a busy writer can't keep a slower one out for ever.
-  Task<Reply<Snapshot>> open(bool claims = false);
+  // `asks_priority`, so that a busy writer can't keep a slower one out for ever.
+  Task<Reply<Snapshot>> open(bool asks_priority = false);
   // Whether the tag got a record after `last` in that time.
   Task<Reply<bool>> await_change(uint64_t last, Milliseconds wait);
 
@@ -80,7 +80,7 @@ class Cell {
   Task<Done> tidying_;
 };
 
-// How long a writer waits for another that has claimed the tag, or has a transaction under way.
+// How long a writer waits for another that has asked for priority, or has a transaction under way.
 inline constexpr Milliseconds kCourtesy{50};
 
 }  // namespace metalog::objects

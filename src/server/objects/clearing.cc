@@ -10,8 +10,8 @@ constexpr const char* kClearing = R"("$clear")";
 // `seq` is the number of the empty state, which follows the operation's record.
 Answer cleared_at(uint64_t seq) { return {200, R"({"upto":)" + std::to_string(seq) + "}"}; }
 
-Task<Reply<Answer>> try_to_clear(Cell& cell, const std::string& id, bool claims, Call& call) {
-  const Reply<KeyState> key = co_await settle(cell, claims);
+Task<Reply<Answer>> try_to_clear(Cell& cell, const std::string& id, bool asks_priority, Call& call) {
+  const Reply<KeyState> key = co_await settle(cell, asks_priority);
   if (!key) co_return key.error();
   uint64_t floor = 0;
   const Reply<Search> found = co_await search(cell, id, std::nullopt, floor);

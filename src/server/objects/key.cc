@@ -50,7 +50,7 @@ Task<Done> Key::serve_round() {
   Waiters waiters;
   for (auto next = waiters_.begin(); next != waiters_.end() && waiters.size() < kMaxTurnOperations; ++next)
     waiters.push_back(&*next);
-  const Task<Reply<KeyState>> reading = settle(cell_, losses_ > 0 && losses_ % Cell::kLossesForAClaim == 0);
+  const Task<Reply<KeyState>> reading = settle(cell_, losses_ > 0 && losses_ % Cell::kLossesForPriority == 0);
   co_await look_for_repeats(waiters);
   const Reply<KeyState> key = co_await reading;
   if (!key) {

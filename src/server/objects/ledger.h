@@ -127,7 +127,7 @@ class Ledger : public Object {
 
   Task<Reply<uint64_t>> read_and_write(const Round& round) {
     const Reply<Snapshot> snapshot =
-        co_await cell_.open(losses_ > 0 && losses_ % Cell::kLossesForAClaim == 0);
+        co_await cell_.open(losses_ > 0 && losses_ % Cell::kLossesForPriority == 0);
     if (!snapshot) co_return snapshot.error();
     const Reply<Value> before = value_in<Value>(*snapshot);
     if (!before) co_return before.error();

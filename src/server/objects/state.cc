@@ -109,9 +109,9 @@ std::vector<Companion> records_of(const std::vector<Operation>& operations) {
   return records;
 }
 
-Task<Reply<KeyState>> settle(Cell& cell, bool claims) {
+Task<Reply<KeyState>> settle(Cell& cell, bool asks_priority) {
   for (;;) {
-    const Reply<Snapshot> snapshot = co_await cell.open(std::exchange(claims, false));
+    const Reply<Snapshot> snapshot = co_await cell.open(std::exchange(asks_priority, false));
     if (!snapshot) co_return snapshot.error();
     const Reply<KeyState> key = state_in(cell, *snapshot);
     if (!key || !key->open_offer) co_return key;

@@ -66,7 +66,7 @@ std::string value_of(const State& state, const Offer* offer = nullptr);
 std::vector<Companion> records_of(const std::vector<Operation>& operations);
 
 // Reads the key for a writer. It has no open offer: one that stays open for a moment is aborted.
-Task<Reply<KeyState>> settle(Cell& cell, bool claims);
+Task<Reply<KeyState>> settle(Cell& cell, bool asks_priority);
 // With `after`, it fails as `trimmed` unless it can tell that no later record had the ID. `floor` remembers
 // between calls how far the tag is trimmed.
 Task<Reply<Search>> search(Cell& cell, std::string id, std::optional<uint64_t> after, uint64_t& floor);

@@ -151,10 +151,10 @@ Task<Done> get_states(World& world, std::vector<std::string> keys, CallPtr call)
 Task<Done> begin_transaction(World& world, Transact transact, CallPtr call) {
   Cells cells = cells_of(world, transact.keys);
   const size_t home = home_among(transact.keys);
-  const bool claims = transact.losses > 0 && transact.losses % Cell::kLossesForAClaim == 0;
+  const bool asks_priority = transact.losses > 0 && transact.losses % Cell::kLossesForPriority == 0;
   uint64_t floor = 0;
   const Task<Reply<KeyStates>> reading =
-      for_all(cells.size(), [&](size_t i) { return settle(cells[i], claims); });
+      for_all(cells.size(), [&](size_t i) { return settle(cells[i], asks_priority); });
   Reply<Search> found = co_await search(cells[home], transact.id, transact.after, floor);
   const Reply<KeyStates> keys = co_await reading;
   if (keys && found && !found->applied && found->upto < (*keys)[home].last)

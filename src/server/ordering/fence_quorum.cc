@@ -5,8 +5,8 @@
 namespace metalog {
 
 void FenceQuorum::count(Address from, wire::FenceReply reply) {
-  using wire::Standing;
-  if (reply.standing != Standing::kVoter && reply.standing != Standing::kLeader) return;
+  using wire::Authority;
+  if (reply.authority != Authority::kVoter && reply.authority != Authority::kLeader) return;
   // Each reply was made after the round began, so a voter's lowest term is the one that says most.
   const auto known = std::ranges::find(votes_, reply.voter, &Vote::boot);
   if (known == votes_.end()) {
@@ -14,7 +14,7 @@ void FenceQuorum::count(Address from, wire::FenceReply reply) {
   } else {
     known->term = std::min(known->term, reply.term);
   }
-  if (reply.standing == Standing::kLeader && (leader_ == Address() || reply.term > leaders_reply_.term)) {
+  if (reply.authority == Authority::kLeader && (leader_ == Address() || reply.term > leaders_reply_.term)) {
     leaders_reply_ = std::move(reply);
     leader_ = from;
   }

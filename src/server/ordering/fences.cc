@@ -5,7 +5,7 @@
 namespace metalog {
 namespace {
 
-using wire::Standing;
+using wire::Authority;
 
 // A sequencer that has become slow would stay in the quickest majority if no other were ever asked.
 constexpr uint64_t kRoundsForEachWideOne = 64;
@@ -22,7 +22,7 @@ std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
   CHECK(round->ticket.value == reply.round);
   Fence fence{round->ticket, reply.commit, round->applied, from, reply.incarnation};
   const wire::Timestamp asked = reply.asked;
-  const bool is_whole = reply.standing == Standing::kWhole;
+  const bool is_whole = reply.authority == Authority::kWhole;
   const bool is_sequencers = role_of(from) == Role::kSequencer;
   if (!is_whole) {
     if (is_sequencers) round->quorum.count(from, std::move(reply));

@@ -16,9 +16,11 @@ Epoch ShardState::epoch_at(Offset offset) const {
   return next == epochs.begin() ? epoch : std::prev(next)->epoch;
 }
 
-Verdict ShardState::judge(const Claim& claim) const {
-  if (claim.epoch < epoch) return claim.length <= end_of(claim.epoch) ? Verdict::kOrdered : Verdict::kDead;
-  return claim.epoch == epoch && claim.length <= ordered.length ? Verdict::kOrdered : Verdict::kPending;
+Verdict ShardState::judge(const EpochOffset& epoch_offset) const {
+  if (epoch_offset.epoch < epoch)
+    return epoch_offset.length <= end_of(epoch_offset.epoch) ? Verdict::kOrdered : Verdict::kDead;
+  return epoch_offset.epoch == epoch && epoch_offset.length <= ordered.length ? Verdict::kOrdered
+                                                                              : Verdict::kPending;
 }
 
 const SeqRange* ShardState::seq_range_of(Ordinal record) const {

@@ -12,7 +12,7 @@ namespace {
 
 // Far beyond any real log, and low enough that no sum over all shards overflows.
 constexpr uint64_t kMaxLength = uint64_t{1} << 47;
-constexpr uint64_t kDatingGrainMs = 100;
+constexpr uint64_t kTimelineGrainMs = 100;
 
 // Sequence ranges outlive their numbering by one step of `numbered`, for answers that are still on their way.
 void drop_numbered_seq_ranges(ShardState& shard) {
@@ -143,8 +143,8 @@ void State::add_completions(const entry::Cut& cut) {
 bool State::take_in(const entry::Cut& cut) {
   if (keeps_seq_ranges_) prefetch_shards(shards_, cut);
   if (!fits(cut)) return false;
-  // Metalogs of the formats 1 and 2 have no ticks. Until the first, the cuts date the records.
-  if (!served_ms_ && cut.time_ms / kDatingGrainMs > time_ms_ / kDatingGrainMs)
+  // Metalogs of the formats 1 and 2 have no ticks. Until the first, the cuts give the records' ages.
+  if (!served_ms_ && cut.time_ms / kTimelineGrainMs > time_ms_ / kTimelineGrainMs)
     timeline_.add({time_ms_, tail_});
   time_ms_ = std::max(time_ms_, cut.time_ms);
   add_completions(cut);

@@ -52,8 +52,8 @@ struct ShardState {
   Offset end_of(Epoch ended) const;
   // The epoch of the entry at this offset, from `known_from` on. Past the ordered length, the current one.
   Epoch epoch_at(Offset offset) const;
-  // A claim of an epoch that hasn't begun yet is pending. One of a compacted epoch counts as dead.
-  Verdict judge(const Claim& claim) const;
+  // An offset of an epoch that hasn't begun yet is pending. One of a compacted epoch counts as dead.
+  Verdict judge(const EpochOffset& epoch_offset) const;
   // The sequence range with this record. Null if it isn't ordered, or was ordered too long ago.
   const SeqRange* seq_range_of(Ordinal record) const;
   bool has_replica(Address replica) const;

@@ -16,7 +16,7 @@ bool FetchMerger::join(const Sent& sent, const wire::Fetch& fetch, Time now) {
     return false;
   Joined& joined = joined_[sent.key];
   joined.at = now;
-  joined.joiners.push_back({fetch.route, sent.stamp});
+  joined.joiners.push_back({fetch.route, sent.timestamp});
   return true;
 }
 

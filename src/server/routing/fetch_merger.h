@@ -56,7 +56,7 @@ class FetchMerger {
           replica(fetch.route.replica),
           partner(fetch.route.partner),
           key(fetch.route.engine, fetch.route.token),
-          stamp(fetch.route.sent),
+          timestamp(fetch.route.sent),
           limit(fetch.limit),
           limit_bytes(fetch.limit_bytes),
           incarnation(fetch.incarnation),
@@ -76,7 +76,7 @@ class FetchMerger {
     Address replica;
     Address partner;
     Key key;
-    wire::Timestamp stamp;
+    wire::Timestamp timestamp;
     uint32_t limit;
     uint32_t limit_bytes;
     uint32_t incarnation;

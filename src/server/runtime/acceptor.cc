@@ -251,7 +251,7 @@ bool Acceptor::admit_client(Visitor& visitor, const Message& message) {
   }
   if (grant && !leaves_enough(tenant.use_count() - 1, places - 1, all_places(), kConnectionsForAFreePlace)) {
     return refuse_client(visitor, kOverloaded,
-                         "this token's tenant has its share of the engine's connections");
+                         "this token's tenant has its part of the engine's connections");
   }
   return let_in(visitor, std::move(grant), std::move(tenant));
 }

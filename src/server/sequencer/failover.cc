@@ -192,7 +192,7 @@ bool Failover::is_only_behind(ShardId shard, Fault fault) const {
 }
 
 // Whether it has its part already of what the shard's other replicas would carry without the primary.
-bool Failover::has_its_share(ShardId shard, Address replica) const {
+bool Failover::has_enough_primaries(ShardId shard, Address replica) const {
   const ShardState& state = tip_.shard(shard);
   int primaries = 0;
   int heirs = 0;
@@ -239,7 +239,7 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
   if (fault == Fault::kUnfit) std::erase_if(others, [&](Address other) { return unfit(shard, other); });
   // Under overload, whichever loop keeps up for the moment would get all the primaries.
   if (is_only_behind(shard, fault))
-    std::erase_if(others, [&](Address other) { return has_its_share(shard, other); });
+    std::erase_if(others, [&](Address other) { return has_enough_primaries(shard, other); });
   // An engine that can reach none of them must not chase the primary round.
   if (fault == Fault::kUnreachable) {
     std::erase_if(others, [&](Address other) {

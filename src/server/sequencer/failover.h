@@ -62,7 +62,7 @@ class Failover {
   Fault diagnose(ShardId shard) const;
   Duration allowance_for_load(const ShardState& shard) const;
   bool is_only_behind(ShardId shard, Fault fault) const;
-  bool has_its_share(ShardId shard, Address replica) const;
+  bool has_enough_primaries(ShardId shard, Address replica) const;
   bool stalled(ShardId shard, Duration timeout) const;
   std::optional<entry::Boot> remedy(ShardId shard, Fault fault);
   std::optional<entry::Boot> replace(ShardId shard, Fault fault);

@@ -61,7 +61,7 @@ class Sequencer final : public Actor {
     clock_.advance(env_.now);
     raft_.step();
     follow_role();
-    claim_folder();
+    label_folder();
     seekers_.poll(raft_.sequencers());
     if (const wire::Presence* own = presence_.poll(); own != nullptr && leader_)
       leader_->receive(env_.self, {wire::Presence::kType, encoded(*own)});
@@ -134,10 +134,10 @@ class Sequencer final : public Actor {
   }
 
   // Another sequencer's files are no worse than an old disk. But a node that isn't a member may be misnamed.
-  void claim_folder() {
+  void label_folder() {
     const State& state = log_.committed();
     if (owner_->version() >= state.version() || !raft_.voter()) return;
-    if (const Member* self = state.member_at(env_.self)) owner_->claim(self->name, state.version());
+    if (const Member* self = state.member_at(env_.self)) owner_->write_label(self->name, state.version());
   }
 
   Time give_up() {

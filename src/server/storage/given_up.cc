@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "server/storage/index/job.h"
+#include "server/storage/index/upkeep/job.h"
 #include "server/storage/permit.h"
 
 namespace metalog::storage {

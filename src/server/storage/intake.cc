@@ -22,7 +22,7 @@ bool Intake::keeps(TenantId tenant, Address from, const Request& request) {
   Line& line = lines_[tenant];
   line.used_at = env_.now;
   if (line.waiting.empty() &&
-      (line.served < turn_requests_ || lines_.size() == 1 || env_.load_shares.usual().is_steady(tenant))) {
+      (line.served < turn_requests_ || lines_.size() == 1 || env_.tenant_loads.usual().is_steady(tenant))) {
     ++line.served;
     return false;
   }
@@ -39,7 +39,7 @@ bool Intake::serve(const std::function<void(Address, const Request&)>& take) {
   const Duration tolerable = env_.tuning.tolerable_queue;
   bool has_more = false;
   for (auto& [tenant, line] : lines_) {
-    const size_t turns = env_.load_shares.usual().is_steady(tenant) ? 1 : kTurnsForALine;
+    const size_t turns = env_.tenant_loads.usual().is_steady(tenant) ? 1 : kTurnsForALine;
     const size_t part = std::max(turn_requests_, line.waiting.size() / turns) + extra_requests_;
     for (size_t served = std::exchange(line.served, 0); !line.waiting.empty(); line.waiting.pop_front()) {
       Waiting& next = line.waiting.front();
@@ -49,7 +49,7 @@ bool Intake::serve(const std::function<void(Address, const Request&)>& take) {
         flooded_until_ = env_.now + kMemory;
         wire::Route& route = std::visit([](auto& kept) -> wire::Route& { return kept.route; }, next.request);
         route.congested |=
-            env_.load_shares.charge(tenant, route.engine, kRequestCost + next.text.size(), env_.now);
+            env_.tenant_loads.charge(tenant, route.engine, kRequestCost + next.text.size(), env_.now);
       }
       take(next.from, next.request);
     }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "server/storage/index/job.h"
+#include "server/storage/index/upkeep/job.h"
 #include "server/storage/log/drafts.h"
 #include "server/storage/log/format.h"
 

@@ -5,7 +5,7 @@
 
 #include "server/storage/anchor.h"
 #include "server/storage/given_up.h"
-#include "server/storage/index/job.h"
+#include "server/storage/index/upkeep/job.h"
 
 namespace metalog::storage {
 namespace {

@@ -115,7 +115,7 @@ class Storage final : public Actor, private Feed::Listener {
     context_.next_turn = kNever;
     context_.followers_are_read = gateway_.in_use();
     if (registered_) {
-      if (owner_.version() < feed_.state().version()) claim_folder();
+      if (owner_.version() < feed_.state().version()) label_folder();
       checkpointer_.note_progress();
       context_.anchored_erasures = std::max(anchor_.erasures(), context_.purged);
       if (tail_check_ && tail_check_->poll()) allow_writes();
@@ -219,9 +219,9 @@ class Storage final : public Actor, private Feed::Listener {
     return find(shard);
   }
 
-  void claim_folder() {
+  void label_folder() {
     if (const Member* member = feed_.state().member_at(env_.self))
-      owner_.claim(member->name, feed_.state().version());
+      owner_.write_label(member->name, feed_.state().version());
   }
 
   AtStake at_stake() const { return at_stake_in(owner_, anchor_); }

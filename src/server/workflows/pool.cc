@@ -13,7 +13,7 @@ constexpr Duration kTurn = 100ms;
 
 void Pool::set_limit(uint32_t limit) {
   limit_ = limit;
-  compute_share();
+  compute_allotment();
 }
 
 void Pool::set_demand(uint32_t busy, size_t demand, Time now) {
@@ -29,11 +29,11 @@ void Pool::set_demand(uint32_t busy, size_t demand, Time now) {
 
 uint32_t Pool::left_by_others(const auto& taken) const {
   uint64_t sum = 0;
-  for (const auto& [name, claim] : others_) sum += claim ? taken(*claim) : limit_;
+  for (const auto& [name, bid] : others_) sum += bid ? taken(*bid) : limit_;
   return limit_ - std::min<uint64_t>(sum, limit_);
 }
 
-bool Pool::knows_all_claims() const {
+bool Pool::knows_all_bids() const {
   return std::ranges::all_of(others_, [](const auto& other) { return other.second.has_value(); });
 }
 
@@ -47,81 +47,81 @@ void Pool::set_members(const std::vector<std::string>& members, size_t seats) {
   seats_ = std::min(seats, members.size());
   // The others have dropped it, and may have taken its places.
   if (seat_ >= seats_) seats_ = granted_ = 0;
-  compute_share();
+  compute_allotment();
 }
 
-void Pool::apply(const std::string& name, const Claim& claim, uint64_t seq) {
-  const auto held = [](const Claim& other) { return other.has; };
+void Pool::apply(const std::string& name, const Bid& bid, uint64_t seq) {
+  const auto held = [](const Bid& other) { return other.has; };
   if (name == own_name_) {
     const uint32_t before = granted_;
-    granted_ = std::min({claim.asks, claimed_.asks, std::max(granted_, left_by_others(held))});
-    logged_ = std::max(claim.has, std::min(claim.asks, left_by_others(held)));
+    granted_ = std::min({bid.asks, bid_.asks, std::max(granted_, left_by_others(held))});
+    logged_ = std::max(bid.has, std::min(bid.asks, left_by_others(held)));
     if (before == 0 && granted_ > 0) {
       ticket_ = seq;
       has_turn_ = true;
       turn_ends_ = kNever;
     }
   } else {
-    Claim& kept = others_.at(name).emplace();
+    Bid& kept = others_.at(name).emplace();
     const uint32_t left = left_by_others(held);
     const uint32_t free = left - std::min(left, logged_);
-    kept = claim;
-    kept.has = std::max(claim.has, knows_all_claims() ? std::min(claim.asks, free) : claim.asks);
+    kept = bid;
+    kept.has = std::max(bid.has, knows_all_bids() ? std::min(bid.asks, free) : bid.asks);
   }
-  compute_share();
+  compute_allotment();
 }
 
-void Pool::assume(const std::string& name, Claim claim, uint64_t seq) {
-  claim.has = std::max(claim.has, claim.asks);
-  others_.at(name) = claim;
+void Pool::assume(const std::string& name, Bid bid, uint64_t seq) {
+  bid.has = std::max(bid.has, bid.asks);
+  others_.at(name) = bid;
   ticket_ = std::max(ticket_, seq);
-  compute_share();
+  compute_allotment();
 }
 
 // Max-min fairness: it may have N places if each other one can still have N - 1, or what it has already.
-void Pool::compute_share() {
+void Pool::compute_allotment() {
   // It keeps what it has until it has heard from everyone.
-  if (!knows_all_claims()) {
-    share_ = granted_;
+  if (!knows_all_bids()) {
+    allotment_ = granted_;
     return;
   }
   const auto may_have = [&](uint32_t places) {
-    return places <= left_by_others([&](const Claim& other) {
+    return places <= left_by_others([&](const Bid& other) {
              const bool is_ahead = granted_ > 0 || other.ticket < ticket_;
              return std::max(other.has, std::min(other.wants, std::max(places - 1, is_ahead ? 1U : 0U)));
            });
   };
-  share_ = 0;
+  allotment_ = 0;
   for (uint32_t bit = std::bit_floor(limit_); bit > 0 && seats_ > 0; bit /= 2) {
-    if (may_have(share_ + bit)) share_ += bit;
+    if (may_have(allotment_ + bit)) allotment_ += bit;
   }
 }
 
-Claim Pool::next_claim() const {
+Bid Pool::next_bid() const {
   const uint32_t wants = std::max(demand_, std::min(recent_demand_, room()));
-  uint32_t asks = std::min(wants, fair_share());
-  if (const uint32_t unwanted = left_by_others([](const Claim& other) { return other.wants; });
+  uint32_t asks = std::min(wants, fair_places());
+  if (const uint32_t unwanted = left_by_others([](const Bid& other) { return other.wants; });
       idle_ == Idle::kSpread && seats_ > 0 && unwanted > wants) {
-    const uint32_t free = left_by_others([](const Claim& other) { return std::max(other.has, other.wants); });
-    asks = std::max(asks, std::min<uint32_t>(wants + share_of(unwanted - wants, seat_, seats_), free));
+    const uint32_t free = left_by_others([](const Bid& other) { return std::max(other.has, other.wants); });
+    asks = std::max(asks, std::min<uint32_t>(wants + allotment_of(unwanted - wants, seat_, seats_), free));
   }
   asks = std::max(asks, busy_);
   return {std::clamp(granted_, busy_, asks), asks, wants, asks == 0 && wants > 0 ? ticket_ : 0};
 }
 
-Claim Pool::make_claim() {
-  claimed_ = next_claim();
-  granted_ = std::min(granted_, claimed_.has);
-  return claimed_;
+Bid Pool::make_bid() {
+  bid_ = next_bid();
+  granted_ = std::min(granted_, bid_.has);
+  return bid_;
 }
 
 bool Pool::is_pressing() const {
   const bool another_waits = std::ranges::any_of(
       others_, [](const auto& other) { return other.second && other.second->wants > other.second->has; });
   if (!another_waits && demand_ <= granted_) return false;
-  const Claim next = next_claim();
-  if (demand_ > granted_ && (next.asks > next.has || claimed_.wants <= granted_)) return true;
-  return another_waits && (next.has < logged_ || (next.wants <= next.has && claimed_.wants > logged_));
+  const Bid next = next_bid();
+  if (demand_ > granted_ && (next.asks > next.has || bid_.wants <= granted_)) return true;
+  return another_waits && (next.has < logged_ || (next.wants <= next.has && bid_.wants > logged_));
 }
 
 }  // namespace metalog::dispatcher

@@ -1,4 +1,4 @@
-// A limit on concurrent calls that all dispatchers share. Each states a *claim* in its heartbeats, and the
+// A limit on concurrent calls that all dispatchers share. Each states a *bid* in its heartbeats, and the
 // order of the log decides who gets a free place. A dispatcher gives up only idle places, and before it says
 // so. So the places in use never exceed the limit while the dispatchers agree on who is alive.
 #pragma once
@@ -12,8 +12,8 @@
 
 namespace metalog::dispatcher {
 
-struct Claim {
-  bool operator==(const Claim&) const = default;
+struct Bid {
+  bool operator==(const Bid&) const = default;
 
   uint32_t has = 0;     // It keeps these places,
   uint32_t asks = 0;    // and takes free ones until it has this many.
@@ -31,44 +31,44 @@ class Pool {
 
   void set_limit(uint32_t limit);
   // It may start a call while it has fewer than this.
-  uint32_t room() const { return std::min(granted_, fair_share()); }
+  uint32_t room() const { return std::min(granted_, fair_places()); }
   // `demand` includes the `busy` places.
   void set_demand(uint32_t busy, size_t demand, Time now);
 
-  // Call these for each heartbeat, in the log's order. `members` are sorted, and include the claim's writer.
+  // Call these for each heartbeat, in the log's order. `members` are sorted, and include the bid's writer.
   void set_members(const std::vector<std::string>& members, size_t seats);
-  void apply(const std::string& name, const Claim& claim, uint64_t seq);
+  void apply(const std::string& name, const Bid& bid, uint64_t seq);
   // For a pool that is made after that heartbeat, and can't know which of its places the other one has got.
-  void assume(const std::string& name, Claim claim, uint64_t seq);
+  void assume(const std::string& name, Bid bid, uint64_t seq);
 
   // For this dispatcher's next heartbeat. The places that it leaves out are given up at once.
-  Claim make_claim();
-  bool has_news() const { return next_claim() != claimed_; }
+  Bid make_bid();
+  bool has_news() const { return next_bid() != bid_; }
   // Whether a workflow is waiting for that heartbeat, here or elsewhere.
   bool is_pressing() const;
-  bool is_asking() const { return demand_ > granted_ && next_claim().asks > granted_; }
-  // Then nobody has been told of a claim, so it may go.
-  bool is_unused() const { return claimed_ == Claim() && logged_ == 0 && !has_news(); }
+  bool is_asking() const { return demand_ > granted_ && next_bid().asks > granted_; }
+  // Then nobody has been told of a bid, so it may go.
+  bool is_unused() const { return bid_ == Bid() && logged_ == 0 && !has_news(); }
 
  private:
-  Claim next_claim() const;
-  uint32_t fair_share() const { return std::max<uint32_t>(share_, has_turn_ ? 1 : 0); }
-  bool knows_all_claims() const;
-  void compute_share();
-  // What the others leave if each takes so many. One whose claim is unknown leaves nothing.
+  Bid next_bid() const;
+  uint32_t fair_places() const { return std::max<uint32_t>(allotment_, has_turn_ ? 1 : 0); }
+  bool knows_all_bids() const;
+  void compute_allotment();
+  // What the others leave if each takes so many. One whose bid is unknown leaves nothing.
   uint32_t left_by_others(const auto& taken) const;
 
   const std::string own_name_;
   const Idle idle_;
   uint32_t limit_;
-  // Their last claims, where `has` includes what they took.
-  std::map<std::string, std::optional<Claim>> others_;
+  // Their last bids, where `has` includes what they took.
+  std::map<std::string, std::optional<Bid>> others_;
   size_t seat_ = 0;
   size_t seats_ = 0;  // Zero unless it has one.
-  Claim claimed_;
+  Bid bid_;
   uint32_t granted_ = 0;
-  uint32_t logged_ = 0;  // What the others take it to have.
-  uint32_t share_ = 0;   // The most that it may have, given what the others have and want.
+  uint32_t logged_ = 0;     // What the others take it to have.
+  uint32_t allotment_ = 0;  // The most that it may have, given what the others have and want.
   uint32_t busy_ = 0;
   uint32_t demand_ = 0;
   uint32_t recent_demand_ = 0;
@@ -83,7 +83,7 @@ class Pool {
 using Pools = std::map<std::string, Pool>;
 
 // A seat's part of something that is shared out evenly.
-constexpr size_t share_of(size_t total, size_t seat, size_t seats) {
+constexpr size_t allotment_of(size_t total, size_t seat, size_t seats) {
   return total / seats + (seat < total % seats ? 1 : 0);
 }
 

@@ -30,7 +30,7 @@ constexpr int kEarlyBeatsInABurst = 8;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, running, waiting, retrying)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, notes, erasures, due_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Claim, has, asks, wants, ticket)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Bid, has, asks, wants, ticket)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beat, name, members, counts, progress, claims, functions,
                                                 paused, is_early)
 
@@ -181,9 +181,9 @@ void Roster::update_pools(const Beat& beat, uint64_t seq) {
   const std::vector<std::string> names = first_members(SIZE_MAX);
   for (auto& [name, pool] : pools_) {
     pool.set_members(names, seats_);
-    const auto claim = beat.claims.find(name);
+    const auto bid = beat.claims.find(name);
     if (members_.contains(beat.name))
-      pool.apply(beat.name, claim == beat.claims.end() ? Claim() : claim->second, seq);
+      pool.apply(beat.name, bid == beat.claims.end() ? Bid() : bid->second, seq);
   }
 }
 
@@ -191,8 +191,8 @@ void Roster::introduce(const std::string& name, Pool& pool) const {
   pool.set_members(first_members(SIZE_MAX), seats_);
   for (const auto& [other, member] : members_) {
     if (other == context_.options.name || member.last.name != other) continue;
-    const auto claim = member.last.claims.find(name);
-    pool.assume(other, claim == member.last.claims.end() ? Claim() : claim->second, member.heard);
+    const auto bid = member.last.claims.find(name);
+    pool.assume(other, bid == member.last.claims.end() ? Bid() : bid->second, member.heard);
   }
 }
 
@@ -214,7 +214,7 @@ void Roster::update_members(const Beat& beat, uint64_t seq) {
 void Roster::keep_beating() {
   if (leaving_) return;
   const auto again = [this](Duration pause) { context_.after(pause, [this] { keep_beating(); }); };
-  // Two beats could overtake each other, and the older claim would then stand.
+  // Two beats could overtake each other, and the older bid would then stand.
   is_beat_due_ = beats_under_way_ > 0;
   if (is_beat_due_) return;
   const bool works = has_work();
@@ -226,9 +226,9 @@ void Roster::keep_beating() {
 }
 
 Time Roster::hurry() {
-  // Its last claim may yet be granted.
+  // Its last bid may yet be granted.
   if (!seat() || beats_under_way_ > 0 || position_ < newest_beat_) return kNever;
-  // A newcomer takes no place until it knows everyone's claims.
+  // A newcomer takes no place until it knows everyone's bids.
   const auto self = members_.find(context_.options.name);
   const bool has_newcomer = self != members_.end() && self->second.last.members != active_;
   if (!has_newcomer && !has_new_pools_ &&
@@ -294,7 +294,7 @@ void Roster::beat(std::function<void()> done, bool is_early) {
   Beat beat = own_beat();
   beat.is_early = is_early;
   for (auto& [name, pool] : pools_) {
-    if (const Claim claim = pool.make_claim(); claim != Claim()) beat.claims[name] = claim;
+    if (const Bid bid = pool.make_bid(); bid != Bid()) beat.claims[name] = bid;
   }
   has_new_pools_ = false;
   ++beats_under_way_;
@@ -324,7 +324,7 @@ std::vector<size_t> assign_partitions(size_t partitions, const std::vector<std::
   while (owners.size() < partitions) {
     std::optional<std::pair<uint64_t, size_t>> best;
     for (size_t seat = 0; seat < active.size(); ++seat) {
-      if (loads[seat] == share_of(partitions, seat, active.size())) continue;
+      if (loads[seat] == allotment_of(partitions, seat, active.size())) continue;
       best = std::max(best, std::optional(std::pair(hash64(active[seat], owners.size()), seat)));
     }
     CHECK(best);

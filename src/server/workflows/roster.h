@@ -42,10 +42,10 @@ struct Beat {
   std::vector<std::string> members;  // As its writer sees them. It is leaving unless it is among them.
   Counts counts;                     // Its writer's, for `metalog status`.
   Progress progress;
-  std::map<std::string, Claim> claims;  // By pool. Empty ones are left out.
-  std::vector<std::string> functions;   // Their prefixes,
-  std::vector<std::string> paused;      // and those of the paused ones.
-  bool is_early = false;                // It came before its period had passed, so it is no measure of time.
+  std::map<std::string, Bid> claims;   // The bids, by pool. Empty ones are left out.
+  std::vector<std::string> functions;  // Their prefixes,
+  std::vector<std::string> paused;     // and those of the paused ones.
+  bool is_early = false;               // It came before its period had passed, so it is no measure of time.
 };
 
 // What the dispatchers at work last said.

@@ -175,7 +175,7 @@ TEST_F(Engines, AnEarlierAnswerDoesNotVouchForOffsetsThatDie) {
   for (int i = 0; i < 5; ++i) engine(0).start(append_of(cluster.tag_on(0, "neighbour"), text(i)));
   cluster.run_for(1ms);
   restart_engine(0);
-  EXPECT_THAT(engine(1).latest(tag).seqs(), IsEmpty());  // The primary's claim covers the five.
+  EXPECT_THAT(engine(1).latest(tag).seqs(), IsEmpty());  // The primary's answer covers the five.
   fail_over(0);
   network().remove_filter(filter);
   const SeqNum seq = append(tag, "in their place");
@@ -192,7 +192,7 @@ TEST_F(Engines, AFetchDoesNotVouchForOffsetsThatDieBeforeItsFence) {
   const size_t filter = cluster.drop({.types = {wire::Update::kType}, .to = host_of(1)});
   fail_over(0);
   const SeqNum seq = append(tag, "in their place");
-  // The engine still asks the deposed primary, whose claim reaches further than the new epoch's log.
+  // The engine still asks the deposed primary, whose answer reaches further than the new epoch's log.
   const Answer answer = read_around(1, {.tag = tag}, [&] { network().remove_filter(filter); });
   EXPECT_THAT(answer.seqs(), ElementsAre(seq));
 }

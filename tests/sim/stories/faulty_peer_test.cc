@@ -157,7 +157,7 @@ TEST_F(FaultyPeer, AFenceOfNoEntryIsAskedForAgain) {
   EXPECT_TRUE(altered);
 }
 
-TEST_F(FaultyPeer, AClaimOfNoEntryLeavesTheEnginesCacheAlone) {
+TEST_F(FaultyPeer, AnOffsetOfNoEntryLeavesTheEnginesCacheAlone) {
   const SeqNum first = engine(0).append(tag, "one").seq;
   engine(0).append(cluster.tag_on(1), "other");
   for (int i = 0; i < 100; ++i) engine(0).latest(tag);
@@ -172,7 +172,7 @@ TEST_F(FaultyPeer, AClaimOfNoEntryLeavesTheEnginesCacheAlone) {
   network().remove_filter(filter);
   cluster.run_for(1ms);
   ASSERT_TRUE(reply);
-  reply->claim.length = {};
+  reply->epoch_offset.length = {};
   cluster.primary(0).host().send(reply->route.engine, *reply);
   const SeqNum second = engine(0).await(pending).seq;
   EXPECT_THAT(engine(0).await(engine(0).start(Read{.tag = tag})).seqs(), ElementsAre(first, second));

@@ -98,11 +98,11 @@ wire::FenceReply Raft::fence(const wire::FenceRequest& request) const {
                          .voter = env_.boot,
                          .asked = request.sent};
   if (!serving() || !log_.committed().in_use()) {
-    reply.standing = voter_ ? wire::Standing::kVoter : wire::Standing::kLearner;
+    reply.authority = voter_ ? wire::Authority::kVoter : wire::Authority::kLearner;
     return reply;
   }
   CHECK(voter_ && log_.committed().term() == log_.term());
-  reply.standing = wire::Standing::kLeader;
+  reply.authority = wire::Authority::kLeader;
   reply.commit = log_.commit();
   reply.incarnation = log_.committed().incarnations().current();
   reply.sequencers.reserve(sequencers_.size());

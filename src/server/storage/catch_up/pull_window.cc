@@ -32,8 +32,8 @@ std::optional<uint32_t> PullWindow::take_page(ShardId shard, Time now) {
   if (std::ranges::find(waiting_, shard) == waiting_.end()) waiting_.push_back(shard);
   if (waiting_.front() != shard || used_bytes_ >= size_bytes()) return std::nullopt;
   // A shard asks for one page at a time, while its last is being synced.
-  const size_t share_bytes = size_bytes() / (waiting_.size() + asked_.size() + 1);
-  const size_t page_bytes = std::clamp(share_bytes, kLeastPageBytes, kMostPageBytes);
+  const size_t part_bytes = size_bytes() / (waiting_.size() + asked_.size() + 1);
+  const size_t page_bytes = std::clamp(part_bytes, kLeastPageBytes, kMostPageBytes);
   waiting_.pop_front();
   asked_[shard] = {page_bytes, now, grown_bytes_, synced_bytes_};
   used_bytes_ += page_bytes;

@@ -57,7 +57,7 @@ class Puller {
   Context& context_;
   ReplicaLog& replica_log_;
   Reclaimer& reclaimer_;
-  Claim announced_;  // The longest log that a primary has shown.
+  EpochOffset announced_;  // The longest log that a primary has shown.
   Offset seen_end_;
   std::array<Offset, 2> peers_begins_;
   Time stalled_at_ = kNever;

@@ -43,7 +43,7 @@ Boundaries::Progress Boundaries::advance(Search& search) {
   Erasure& erasure = search.erasure;
   if (!search.last) {
     using Kind = KeyOwners::Finding::Kind;
-    if (const Kind kind = owners_.claim(search.tag).kind; kind != Kind::kOwn)
+    if (const Kind kind = owners_.bind(search.tag).kind; kind != Kind::kOwn)
       return kind == Kind::kWait ? Progress::kWaiting : Progress::kForeign;
     bool erased = false;
     if (was_erased(context_, erasure.tag, erasure.upto, erased) != Lookup::kReady) return Progress::kWaiting;

@@ -5,7 +5,7 @@
 #include "common/actor/small_file.h"
 #include "common/base/hash.h"
 #include "server/storage/erase/erased_tags.h"
-#include "server/storage/index/job.h"
+#include "server/storage/index/upkeep/job.h"
 #include "server/storage/replica/saved_replica.h"
 
 namespace metalog::storage {

@@ -4,7 +4,7 @@
 #include <cerrno>
 #include <charconv>
 
-#include "server/storage/index/job.h"
+#include "server/storage/index/upkeep/job.h"
 
 namespace metalog::storage {
 namespace {

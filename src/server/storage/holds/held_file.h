@@ -5,7 +5,7 @@
 #include "server/storage/holds/held_disk.h"
 #include "server/storage/holds/hold.h"
 #include "server/storage/holds/spaces.h"
-#include "server/storage/index/filter.h"
+#include "server/storage/index/files/filter.h"
 
 namespace metalog::storage {
 

@@ -1,1 +1,1 @@
-metalog_library(index metalog_actor)
+metalog_library(index metalog_actor FOLDERS files lookup memory upkeep)

@@ -1,8 +1,8 @@
 #include "server/storage/index/index.h"
 
-#include "server/storage/index/last_numbers.h"
-#include "server/storage/index/run_set.h"
-#include "server/storage/index/scan.h"
+#include "server/storage/index/lookup/scan.h"
+#include "server/storage/index/memory/last_numbers.h"
+#include "server/storage/index/upkeep/run_set.h"
 
 namespace metalog {
 namespace tag_index {

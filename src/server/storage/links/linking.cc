@@ -49,9 +49,9 @@ void Linking::on_added(const LinkAdded& added) {
   const size_t record = added.attempt.counter - first_.attempt.counter;
   for (auto link = std::ranges::lower_bound(links_, record, {}, &Link::record);
        link != links_.end() && link->record == record; ++link) {
-    if (link->shard != added.shard || link->claim) continue;
+    if (link->shard != added.shard || link->epoch_offset) continue;
     if (added.status == wire::AppendStatus::kAppended) {
-      link->claim = added.claim;
+      link->epoch_offset = added.epoch_offset;
     } else if (added.status == wire::AppendStatus::kNotPrimary) {
       // A new primary may get the link before it hears of its epoch.
       link->unanswered = false;
@@ -84,7 +84,7 @@ bool Linking::poll() {
   for (Link& link : links_) {
     if (link.ordered) continue;
     const ShardState& shard = context_.state().shard(link.shard);
-    const Verdict verdict = link.claim ? shard.judge(*link.claim) : Verdict::kPending;
+    const Verdict verdict = link.epoch_offset ? shard.judge(*link.epoch_offset) : Verdict::kPending;
     if (verdict == Verdict::kOrdered) {
       link.ordered = true;
       ordered_at_ = context_.env.now;
@@ -93,8 +93,8 @@ bool Linking::poll() {
       continue;
     }
     ordered = false;
-    if (verdict == Verdict::kDead) link.claim.reset();
-    if (!link.claim && (shard.epoch != link.sent_in || context_.due(link.sending.next()))) send(link);
+    if (verdict == Verdict::kDead) link.epoch_offset.reset();
+    if (!link.epoch_offset && (shard.epoch != link.sent_in || context_.due(link.sending.next()))) send(link);
     watch_for_stall(link);
   }
   // On this answer the engine sends the append again, for a new attempt.
@@ -121,10 +121,11 @@ void Linking::watch_for_stall(Link& link) {
     link.still_since = context_.env.now;
   }
   // What moved the log may have been this link, whose answer got lost. So several repeats get their chance.
-  const Duration least = link.has_seen_movement && !link.claim ? kLongestStandstill : Duration();
+  const Duration least = link.has_seen_movement && !link.epoch_offset ? kLongestStandstill : Duration();
   LinkStalls& stalls = context_.link_stalls;
   const Duration patience = stalls.patience(link.shard);
-  const Time asked_at = link.claim ? kNever : std::max(stalls.silent_since(link.shard), link.first_sent_at);
+  const Time asked_at =
+      link.epoch_offset ? kNever : std::max(stalls.silent_since(link.shard), link.first_sent_at);
   const bool silent = asked_at != kNever && context_.due(asked_at + std::max(kLongestStandstill, patience));
   if (!silent && !context_.due(link.still_since + std::max(least, patience))) return;
   stalls.note_stall(link.shard, context_.env.now, silent);
@@ -136,7 +137,7 @@ std::optional<Waitlist::Wait> Linking::wait() const {
   const auto link = std::ranges::find(links_, false, &Link::ordered);
   if (link == links_.end()) return std::nullopt;
   // One that has no answer is sent again when its shard's epoch ends.
-  return Waitlist::Wait{link->shard, link->claim.value_or(Claim{link->sent_in, Offset::max()})};
+  return Waitlist::Wait{link->shard, link->epoch_offset.value_or(EpochOffset{link->sent_in, Offset::max()})};
 }
 
 void Linking::send(Link& link) {

@@ -36,14 +36,14 @@ class Linking {
 
  private:
   struct Link {
-    bool is_taken() const { return claim.has_value(); }
+    bool is_taken() const { return epoch_offset.has_value(); }
 
     size_t record = 0;
     Bytes bytes;
     ShardId shard = 0;
     Epoch sent_in;
     Time first_sent_at = kNever;
-    std::optional<Claim> claim;
+    std::optional<EpochOffset> epoch_offset;
     bool unanswered = false;  // The last copy has had no answer that asks for another.
     bool met_overload = false;
     bool ordered = false;

@@ -4,14 +4,14 @@ namespace metalog::storage {
 
 void Waitlist::add(Id id, const Wait& wait) {
   CHECK(waits_.emplace(id, wait).second);
-  by_claim_.insert(key_of(id, wait));
+  by_offset_.insert(key_of(id, wait));
   by_time_.emplace(wait.until, id);
 }
 
 void Waitlist::remove(Id id) {
   const auto found = waits_.find(id);
   if (found == waits_.end()) return;
-  by_claim_.erase(key_of(id, found->second));
+  by_offset_.erase(key_of(id, found->second));
   by_time_.erase({found->second.until, id});
   waits_.erase(found);
 }
@@ -23,10 +23,10 @@ void Waitlist::take_ended(const State& state, Time now, std::set<Id>& ended) {
   };
   while (next_time() <= now) end_wait(by_time_.begin()->second);
   if (std::exchange(seen_index_, state.index()) == state.index()) return;
-  for (auto next = by_claim_.begin(); next != by_claim_.end();) {
+  for (auto next = by_offset_.begin(); next != by_offset_.end();) {
     const auto [shard, epoch, length, id] = *next++;
     if (state.shard(shard).judge({epoch, length}) == Verdict::kPending) {
-      next = by_claim_.upper_bound({shard, Epoch::max(), Offset::max(), UINT64_MAX});
+      next = by_offset_.upper_bound({shard, Epoch::max(), Offset::max(), UINT64_MAX});
     } else {
       end_wait(id);
     }

@@ -15,10 +15,10 @@ class Waitlist {
  public:
   using Id = uint64_t;
 
-  // It ends when the metalog orders or kills the shard's claim, and at `until` at the latest.
+  // It ends when the metalog orders or kills the shard's offset, and at `until` at the latest.
   struct Wait {
     ShardId shard = 0;
-    Claim claim;
+    EpochOffset epoch_offset;
     Time until = kNever;
   };
 
@@ -30,14 +30,14 @@ class Waitlist {
   Time next_time() const { return by_time_.empty() ? kNever : by_time_.begin()->first; }
 
  private:
-  using ClaimKey = std::tuple<ShardId, Epoch, Offset, Id>;
+  using OffsetKey = std::tuple<ShardId, Epoch, Offset, Id>;
 
-  static ClaimKey key_of(Id id, const Wait& wait) {
-    return {wait.shard, wait.claim.epoch, wait.claim.length, id};
+  static OffsetKey key_of(Id id, const Wait& wait) {
+    return {wait.shard, wait.epoch_offset.epoch, wait.epoch_offset.length, id};
   }
 
   std::map<Id, Wait> waits_;
-  std::set<ClaimKey> by_claim_;  // The metalog decides a shard's claims in this order.
+  std::set<OffsetKey> by_offset_;  // The metalog decides a shard's offsets in this order.
   std::set<std::pair<Time, Id>> by_time_;
   MetaIndex seen_index_;
 };

@@ -7,7 +7,7 @@
 #include "server/storage/log/bulk_copy.h"
 #include "server/storage/log/maintenance.h"
 #include "server/storage/log/scratch.h"
-#include "server/storage/log/shares.h"
+#include "server/storage/log/usages.h"
 #include "server/storage/touch.h"
 
 namespace metalog::wal {
@@ -47,7 +47,7 @@ class SegmentedLog final : public Log {
   Span span(ShardId shard) const override { return shared_.layout.span(shard); }
   Offset durable(ShardId shard) const override { return shared_.layout.durable(shard); }
 
-  uint64_t stamp(ShardId shard, Offset offset) const override {
+  uint64_t copy_id(ShardId shard, Offset offset) const override {
     const Portion* portion = shared_.layout.find(shard, offset);
     if (portion == nullptr) return 0;
     const Segment* segment = shared_.catalog.find(portion->segment);
@@ -272,8 +272,8 @@ class SegmentedLog final : public Log {
   uint64_t reserve_bytes() const override { return space_.reserve_bytes(); }
   uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }
 
-  std::vector<LogShare> shares() override { return shares_.live(); }
-  uint64_t measured_bytes() const override { return shares_.measured_bytes(); }
+  std::vector<LogUsage> usages() override { return usages_.live(); }
+  uint64_t measured_bytes() const override { return usages_.measured_bytes(); }
   void limit_segments(size_t size_bytes) override { space_.limit_segments(size_bytes); }
 
   Time poll() override {
@@ -284,7 +284,7 @@ class SegmentedLog final : public Log {
     wake = std::min(wake, advance_round());
     warm_tail_.poll(writer_.added_bytes());
     cache_.poll(writer_.unsynced_bytes() > 0);
-    wake = std::min(wake, shares_.poll());
+    wake = std::min(wake, usages_.poll());
     wake = std::min(wake, maintenance_.poll(may_write));
     return may_write ? std::min(wake, space_.poll()) : wake;
   }
@@ -396,7 +396,7 @@ class SegmentedLog final : public Log {
   Repairs repairs_;
   Sweeper sweeper_;
   Maintenance maintenance_;
-  Shares shares_{shared_, maintenance_};
+  Usages usages_{shared_, maintenance_};
   Scratch scratch_;
   std::vector<const char*> payloads_;
   mutable std::vector<Bytes> wanted_;

@@ -45,7 +45,7 @@ struct Damage {
 };
 
 // The room that some of a shard's batches in a row take on the disk, with their part of the padding.
-struct LogShare {
+struct LogUsage {
   ShardId shard = 0;
   Offset first_batch_end;
   uint64_t size_bytes = 0;
@@ -95,7 +95,7 @@ class Log {
   virtual Offset durable(ShardId shard) const = 0;
   // Names the copy of the entry at `offset`, or is zero outside the span. It outlasts restarts and repairs.
   // If it has changed, the span was shortened and refilled, and positions saved earlier are void.
-  virtual uint64_t stamp(ShardId shard, Offset offset) const = 0;
+  virtual uint64_t copy_id(ShardId shard, Offset offset) const = 0;
   // Of the last batch in a span that isn't empty. Nothing while a load is awaited.
   virtual std::optional<Epoch> last_epoch(ShardId shard) = 0;
 
@@ -192,7 +192,7 @@ class Log {
   virtual uint64_t room_bytes() const = 0;
   // Of the batches in the spans, but for the newest. The first call starts the measuring, which takes a
   // while. It takes time in proportion to their number.
-  virtual std::vector<LogShare> shares() = 0;
+  virtual std::vector<LogUsage> usages() = 0;
   // How much of what is stored that measuring has covered.
   virtual uint64_t measured_bytes() const = 0;
   // Segments that begin from now on are no larger than this, unless one batch is.

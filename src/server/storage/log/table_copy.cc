@@ -4,7 +4,7 @@
 
 #include "common/actor/small_file.h"
 #include "common/wire/codec.h"
-#include "server/storage/index/filter.h"
+#include "server/storage/index/files/filter.h"
 #include "server/storage/log/inventory.h"
 
 namespace metalog::wal {

@@ -17,7 +17,7 @@ constexpr size_t kOverlapBytes = 128 * kKiB;
 // A slower log doesn't wait for a block to fill.
 constexpr uint64_t kBusyBytesPerSecond = 1536 * kKiB;
 // Padding spares a write, while it stays within one part in this many.
-constexpr size_t kPaddingShare = 12;
+constexpr size_t kPaddingDivisor = 12;
 // The scrub doesn't read drafts, so a block that stays part-filled for so long is padded and written.
 constexpr Duration kLongestDraft = 10min;
 // An image's memory is cold, and a store that misses the cache holds up all the stores after it.
@@ -53,7 +53,7 @@ SegmentId Writer::append(StoredBatch& batch, Bytes entries) {
 
   unsynced_.push_back({end_position_, batch.end(), static_cast<uint32_t>(size), batch.shard});
   unsynced_bytes_ += size;
-  padding_credit_bytes_ = std::min(padding_credit_bytes_ + size / kPaddingShare, 4 * kBlockBytes);
+  padding_credit_bytes_ = std::min(padding_credit_bytes_ + size / kPaddingDivisor, 4 * kBlockBytes);
   space_.on_append(size);
   return image.segment.id;
 }

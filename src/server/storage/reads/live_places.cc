@@ -5,7 +5,7 @@
 
 #include "common/actor/small_file.h"
 #include "common/base/hash.h"
-#include "server/storage/index/job.h"
+#include "server/storage/index/upkeep/job.h"
 
 namespace metalog::storage {
 namespace {

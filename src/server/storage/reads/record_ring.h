@@ -6,7 +6,7 @@
 
 #include "common/base/buffer.h"
 #include "common/base/types.h"
-#include "server/storage/index/lazy_array.h"
+#include "server/storage/index/memory/lazy_array.h"
 
 namespace metalog::storage {
 

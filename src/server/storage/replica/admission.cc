@@ -91,7 +91,7 @@ std::optional<Ruling> Admission::rule_on_keys(const Proposal& proposal) {
   using Kind = KeyOwners::Finding::Kind;
   if (!context_.hasher().is_forgeable()) return std::nullopt;
   KeyOwners::Finding finding;
-  for (const RecordView& record : proposal.records) finding.add(owners_.claim(record));
+  for (const RecordView& record : proposal.records) finding.add(owners_.bind(record));
   if (finding.kind == Kind::kOwn) return std::nullopt;
   if (finding.kind == Kind::kWait) return Ruling{.kind = Ruling::Kind::kWait, .ticket = finding.ticket};
   return Ruling{Ruling::Kind::kAnswer, {.status = AppendStatus::kForeignKey}};
@@ -154,7 +154,7 @@ Ruling Admission::rule_on_ids(const Proposal& proposal) {
   }
   if (!first) return rule_on_window(proposal, trimmed);
   // An answer names a record that is kept, or one that has no number yet.
-  CHECK(first->seq == SeqNum() ? first->claim.length <= replica_log_.end().length
+  CHECK(first->seq == SeqNum() ? first->epoch_offset.length <= replica_log_.end().length
                                : first->seq >= kept_from());
   // A trim may cut through a batch, and its retry must not be told that it has other content.
   met_trimmed_ |= first_index > 0;
@@ -242,7 +242,7 @@ Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
     if (const Lookup lookup = history_.read(posting.location, entry); lookup != Lookup::kReady) return lookup;
     if (entry.record.id != id) continue;
     earlier = {.status = status_of(entry),
-               .claim = {writer_.epoch(), posting.offset + 1},
+               .epoch_offset = {writer_.epoch(), posting.offset + 1},
                .ordinal = posting.ordinal};
     return Lookup::kReady;
   }
@@ -265,8 +265,9 @@ Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
 
 Ruling Admission::rule_on_condition(const TagKey& tag, SeqNum if_last, const Conditions& conditions) {
   const SeqNum forgotten_before = conditions.forgotten_before;
-  Ruling conflict{Ruling::Kind::kAnswer,
-                  {.status = AppendStatus::kConflict, .seq = SeqNum::max(), .claim = writer_.claim()}};
+  Ruling conflict{
+      Ruling::Kind::kAnswer,
+      {.status = AppendStatus::kConflict, .seq = SeqNum::max(), .epoch_offset = writer_.epoch_offset()}};
   if (if_last == SeqNum::max()) return conflict;
   // The caller may have seen a cut that is still on its way here.
   if (replica_log_.through() < if_last) return {Ruling::Kind::kWait};

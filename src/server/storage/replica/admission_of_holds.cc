@@ -190,7 +190,8 @@ Ruling Admission::rule_on_command(const Proposal& proposal) {
   // first.
   if (last < trims.before && replica_log_.has_pending(tag)) return wait_for_quiet(tag);
 
-  const Ruling nothing{Ruling::Kind::kAnswer, {.status = AppendStatus::kAppended, .claim = writer_.claim()}};
+  const Ruling nothing{Ruling::Kind::kAnswer,
+                       {.status = AppendStatus::kAppended, .epoch_offset = writer_.epoch_offset()}};
   if (proposal.conditions.hold == HoldChange::kEnd) {
     if (hold.state() != HoldState::kHeld) return nothing;
     if (hold.newest() > upto) return rule_on_overtaken_end(tag, hold, upto, last);

@@ -13,7 +13,7 @@ Ruling Admission::refuse_as_ended(SeqNum result) const {
   return {Ruling::Kind::kAnswer,
           {.status = wire::AppendStatus::kEnded,
            .seq = result,
-           .claim = writer_.claim(),
+           .epoch_offset = writer_.epoch_offset(),
            .forgotten_before = context_.state().trims().forgotten_before()}};
 }
 

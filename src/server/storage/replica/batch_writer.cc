@@ -12,9 +12,9 @@ constexpr Duration kReminderInterval = 15ms;
 
 }  // namespace
 
-bool BatchWriter::holds_more_than(double share_of_limit) const {
+bool BatchWriter::holds_more_than(double part_of_limit) const {
   const auto exceeds = [&](uint64_t pending, double limit) {
-    return static_cast<double>(pending) > share_of_limit * limit;
+    return static_cast<double>(pending) > part_of_limit * limit;
   };
   return exceeds(replica_log_.pending_bytes(), kMaxHeldBytes) ||
          exceeds(replica_log_.end().length - replica_log_.settled().length, kMaxHeldEntries) ||

@@ -15,7 +15,7 @@ class BatchWriter {
 
   Epoch epoch() const { return epoch_; }
   // All that was added so far.
-  Claim claim() const { return {epoch_, replica_log_.end().length}; }
+  EpochOffset epoch_offset() const { return {epoch_, replica_log_.end().length}; }
   // Whether records and links should be refused for now.
   bool overloaded() const { return holds_more_than(1); }
   // Whether engines should send fewer, so that it doesn't come to that.
@@ -30,7 +30,7 @@ class BatchWriter {
   void poll();
 
  private:
-  bool holds_more_than(double share_of_limit) const;
+  bool holds_more_than(double part_of_limit) const;
   void log_outcomes();
   void log_numbers();
   void remind_followers();

@@ -84,7 +84,7 @@ struct Context {
   }
 
   void note_peers_work(size_t cost) const {
-    if (env.is_congested()) env.load_shares.charge_peer(cost, env.now);
+    if (env.is_congested()) env.tenant_loads.charge_peer(cost, env.now);
   }
 
   // For work that takes its part of each turn, however few requests the turn serves.

@@ -11,18 +11,18 @@ constexpr Duration kDiskPatience = 500ms;
 
 }  // namespace
 
-KeyOwners::Finding KeyOwners::claim(const RecordView& record) {
+KeyOwners::Finding KeyOwners::bind(const RecordView& record) {
   Finding finding;
   if (!context_.hasher().is_forgeable()) return finding;
-  const auto claim_if_here = [&](Bytes tag) {
-    if (context_.home_of(tag) == replica_log_.shard()) finding.add(claim(tag));
+  const auto bind_if_here = [&](Bytes tag) {
+    if (context_.home_of(tag) == replica_log_.shard()) finding.add(bind(tag));
   };
-  claim_if_here(record.tag);
-  record.for_each_also(claim_if_here);
+  bind_if_here(record.tag);
+  record.for_each_also(bind_if_here);
   return finding;
 }
 
-KeyOwners::Finding KeyOwners::claim(Bytes tag) {
+KeyOwners::Finding KeyOwners::bind(Bytes tag) {
   using enum Finding::Kind;
   if (!context_.hasher().is_forgeable()) return {kOwn};
   const TagKey key = context_.key_of(tag);

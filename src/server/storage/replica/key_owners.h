@@ -25,9 +25,9 @@ class KeyOwners {
       : context_(context), replica_log_(replica_log), history_(context, replica_log) {}
 
   // A key that has no text yet gets this one. The finding holds until the turn ends.
-  Finding claim(Bytes tag);
+  Finding bind(Bytes tag);
   // The same for those of the record's tags that are at home on this shard.
-  Finding claim(const RecordView& record);
+  Finding bind(const RecordView& record);
 
   // Keys whose text is on the disk wait in line, so that no burst of them loses its loads from the cache.
   void poll();

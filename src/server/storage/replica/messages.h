@@ -177,7 +177,7 @@ struct LinkAdded {
   ShardId shard = 0;
   Attempt attempt;
   wire::AppendStatus status{};  // kAppended, kOverloaded, kDiskFull or kNotPrimary.
-  Claim claim;                  // If it was appended. The link is the last entry that this covers.
+  EpochOffset epoch_offset;     // If it was appended. The link is the last entry that this covers.
   Way way = Way::kDirect;       // The request's two fields.
   wire::Timestamp sent;
   Stamp stamp{};

@@ -95,7 +95,7 @@ void Primary::admit_announced() {
     writer_.make_room(proposal.bytes.size());
     writer_.add(entry);
     ++context_.counters.appended;
-    answer.claim = writer_.claim();
+    answer.epoch_offset = writer_.epoch_offset();
     reply(arrivals_[i].asker, answer);
   }
   announced_ = 0;
@@ -142,7 +142,7 @@ ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold,
   writer_.make_room(proposal.bytes.size());
   if (is_command(hold.change)) {
     writer_.add({.kind = EntryKind::kHold, .hold = hold});
-    return {.status = AppendStatus::kAppended, .claim = writer_.claim()};
+    return {.status = AppendStatus::kAppended, .epoch_offset = writer_.epoch_offset()};
   }
   if (hold.change == wire::HoldChange::kRelease) admission_.note_release_written(proposal.tag);
   // A hold goes with a batch's first record, and a release with its last.
@@ -160,7 +160,7 @@ ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold,
     writer_.add(entry);
   }
   context_.counters.appended += proposal.records.size();
-  return {.status = AppendStatus::kAppended, .claim = writer_.claim(), .ordinal = first};
+  return {.status = AppendStatus::kAppended, .epoch_offset = writer_.epoch_offset(), .ordinal = first};
 }
 
 void Primary::reply(const Asker& asker, ShardAppendReply& answer) {
@@ -279,7 +279,7 @@ void Primary::on_link(Address from, const AddLink& request) {
   // It has been on its way for so long that an erasure which covers it may no longer be listed.
   if (context_.state().erasures().outdates(request.erasures)) return;
 
-  const KeyOwners::Finding finding = owners_.claim(entry.record);
+  const KeyOwners::Finding finding = owners_.bind(entry.record);
   if (finding.kind == KeyOwners::Finding::Kind::kWait || admission_.holds_back(entry.record))
     return keep_link(from, request, finding.ticket);
 
@@ -292,8 +292,8 @@ void Primary::on_link(Address from, const AddLink& request) {
   if (finding.kind == KeyOwners::Finding::Kind::kForeign) {
     added.status = AppendStatus::kForeignKey;
   } else if (const OpenLink* first = replica_log_.links().find(attempt)) {
-    // It may be of an earlier epoch. Then it is ordered, and so is this claim.
-    added.claim = {epoch(), first->offset + 1};
+    // It may be of an earlier epoch. Then it is ordered, and so is this offset.
+    added.epoch_offset = {epoch(), first->offset + 1};
   } else if (const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way)) {
     added.status = *refusal;
   } else {
@@ -301,7 +301,7 @@ void Primary::on_link(Address from, const AddLink& request) {
     ++context_.counters.links;
     writer_.make_room(request.record.size());
     writer_.add(entry);
-    added.claim = writer_.claim();
+    added.epoch_offset = writer_.epoch_offset();
   }
   context_.send(from, attempt.home, request.way, added);
 }
@@ -383,7 +383,7 @@ bool Primary::advance_and_park(Waitlist::Id id) {
   std::optional<ShardAppendReply> answer = advance(pending);
   if (!answer && !context_.due(pending.expires)) {
     const std::optional<Waitlist::Wait> wait = pending.linking ? pending.linking->wait() : std::nullopt;
-    if (wait) waitlist_.add(id, {wait->shard, wait->claim, context_.next_turn});
+    if (wait) waitlist_.add(id, {wait->shard, wait->epoch_offset, context_.next_turn});
     if (!wait) advance_at_ = std::min(advance_at_, context_.next_turn);
     return wait.has_value();
   }

@@ -28,7 +28,7 @@ class Primary {
   // Prefetches for up to `limit` of those, and returns how many. They must be admitted before the next call.
   size_t announce(size_t limit);
   void admit_announced();
-  // While a link is open, a repeat gets the first one's claim and writes nothing.
+  // While a link is open, a repeat gets the first one's offset and writes nothing.
   void on_link(Address from, const AddLink& request);
   void on_link_added(const LinkAdded& added);
   void on_ask_ended(Address from, const AskEnded& ask);

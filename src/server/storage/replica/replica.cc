@@ -77,14 +77,14 @@ bool matches_log(const Log& log, const SavedReplica& saved) {
   const Offset base = saved.truncation_points.front().extent.length;
   const Offset settled = saved.replica_log.settled.length;
   if (span.begin > base) return false;
-  return settled == base || (settled <= span.end && log.stamp(saved.shard, settled - 1) == saved.stamp);
+  return settled == base || (settled <= span.end && log.copy_id(saved.shard, settled - 1) == saved.copy_id);
 }
 
 std::optional<SavedReplica> Replica::save() const {
   if (marker_copy_) return std::nullopt;
   const ReplicaLog& replica_log = parts_->replica_log;
   return SavedReplica{{shard_, replica_log.save(), parts_->reclaimer.truncation_points(),
-                       context_.log.stamp(shard_, replica_log.settled().length - 1)},
+                       context_.log.copy_id(shard_, replica_log.settled().length - 1)},
                       replica_log.holds().save(),
                       replica_log.outcomes().save(),
                       replica_log.holds().file().begin()};
@@ -148,8 +148,8 @@ void Replica::receive(Address from, const Message& message) {
     context_.paused_streams.set(shard_, from, pause->is_paused, context_.env.now);
   } else if (const auto link = message.as<AddLink>()) {
     if (context_.env.is_congested())
-      context_.env.load_shares.charge_link(link->tenant, kRequestCost + message.body.size(),
-                                           context_.env.now);
+      context_.env.tenant_loads.charge_link(link->tenant, kRequestCost + message.body.size(),
+                                            context_.env.now);
     if (parts.primary) return parts.primary->on_link(from, *link);
     const Attempt& attempt = link->header.attempt;
     context_.send(from, attempt.home, link->way,
@@ -290,7 +290,7 @@ void Replica::take_over() {
   ReplicaLog& replica_log = parts_->replica_log;
   if (replica_log.end().length != replica_log.ordering().ordered.length) return;
   parts_->primary.emplace(context_, replica_log);
-  if (epoch_ > Epoch(1)) context_.env.load_shares.usual().expect_rise(context_.env.now);
+  if (epoch_ > Epoch(1)) context_.env.tenant_loads.usual().expect_rise(context_.env.now);
 }
 
 bool Replica::copy_markers() {

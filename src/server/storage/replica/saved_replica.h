@@ -9,7 +9,7 @@ struct SavedLog {
   ShardId shard = 0;
   SavedReplicaLog replica_log;
   std::vector<TruncationPoint> truncation_points{TruncationPoint{}};
-  uint64_t stamp = 0;  // Of the last settled entry.
+  uint64_t copy_id = 0;  // Of the last settled entry.
 };
 
 struct SavedReplica : SavedLog {

@@ -3,11 +3,11 @@
 namespace metalog::storage {
 namespace {
 
-constexpr uint64_t kSegmentsPerShare = 16;
+constexpr uint64_t kSegmentsPerUsage = 16;
 // Smaller files would come and go faster than the disk can name them.
 constexpr uint64_t kLeastSegmentBytes = kMiB;
 // A longer log takes longer to measure, and changes by a smaller part meanwhile.
-constexpr Duration kMeasureGapPerShare = 10us;
+constexpr Duration kMeasureGapPerUsage = 10us;
 
 struct Use {
   SeqNum trimmed_from;
@@ -34,23 +34,23 @@ std::vector<wire::KeptBytes> kept_after_trims(std::vector<Use> uses) {
 
 size_t segment_limit(const State& state, size_t replicas) {
   const uint64_t size_bytes = state.policy().retention.size_bytes;
-  const uint64_t share_bytes = size_bytes / state.shard_count() * replicas;
-  return size_bytes == 0 ? SIZE_MAX : std::max(kLeastSegmentBytes, share_bytes / kSegmentsPerShare);
+  const uint64_t part_bytes = size_bytes / state.shard_count() * replicas;
+  return size_bytes == 0 ? SIZE_MAX : std::max(kLeastSegmentBytes, part_bytes / kSegmentsPerUsage);
 }
 
 const std::vector<wire::KeptBytes>& Footprint::kept() {
   if (context_.state().policy().retention.size_bytes == 0) {
     kept_.clear();
   } else if (context_.env.now >= measure_at_) {
-    const std::vector<LogShare> shares = context_.log.shares();
+    const std::vector<LogUsage> usages = context_.log.usages();
     std::vector<Use> uses;
-    for (const LogShare& share : shares) {
-      const SeqNum trimmed_from = trimmed_from_(share.shard, share.first_batch_end);
-      if (trimmed_from > context_.state().trims().before) uses.push_back({trimmed_from, share.size_bytes});
+    for (const LogUsage& usage : usages) {
+      const SeqNum trimmed_from = trimmed_from_(usage.shard, usage.first_batch_end);
+      if (trimmed_from > context_.state().trims().before) uses.push_back({trimmed_from, usage.size_bytes});
     }
     kept_ = kept_after_trims(std::move(uses));
     measured_at_ = context_.state().index();
-    measure_at_ = context_.env.now + std::ssize(shares) * kMeasureGapPerShare;
+    measure_at_ = context_.env.now + std::ssize(usages) * kMeasureGapPerUsage;
   }
   return kept_;
 }

@@ -8,7 +8,7 @@ namespace {
 constexpr uint64_t kTruncationPointDensity = 64;
 constexpr Duration kHoldTime = 2s;
 // A backup holds up the freeing of space while the log grows by this share, or by so many bytes.
-constexpr uint64_t kBackupShare = 8;
+constexpr uint64_t kBackupDivisor = 8;
 constexpr uint64_t kLeastBackupBytes = 128 * kMiB;
 constexpr Duration kLongestCopyDelay = 15s;
 // Copying all of a log this short takes too little time to be worth a longer wait.
@@ -78,7 +78,7 @@ bool Reclaimer::waits_for_backup() const {
   const Log& log = context_.log;
   const uint64_t free_bytes = log.room_bytes() - std::min(log.room_bytes(), log.stored_bytes());
   const uint64_t allowed_bytes =
-      std::min(std::max(log.stored_bytes() / kBackupShare, kLeastBackupBytes), free_bytes);
+      std::min(std::max(log.stored_bytes() / kBackupDivisor, kLeastBackupBytes), free_bytes);
   return backup_from_ < base().extent.length && !log.full() &&
          log.end_position() - base_moved_at_ < allowed_bytes && context_.env.now < backup_until_;
 }

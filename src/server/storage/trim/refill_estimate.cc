@@ -33,8 +33,8 @@ uint64_t RefillEstimate::needed_bytes() const {
   Log& log = context_.log;
   uint64_t kept_bytes = log.stored_bytes() - std::min(log.stored_bytes(), log.measured_bytes());
   uint64_t trimmed_bytes = 0;
-  for (const LogShare& share : log.shares())
-    (share.end > peers_begin_(share.shard) ? kept_bytes : trimmed_bytes) += share.size_bytes;
+  for (const LogUsage& usage : log.usages())
+    (usage.end > peers_begin_(usage.shard) ? kept_bytes : trimmed_bytes) += usage.size_bytes;
 
   uint64_t entries = 0;
   uint64_t lacking_entries = 0;
