@@ -166,6 +166,17 @@ TEST_F(Erasing, AnAttemptThatIsOlderThanATrimOfItsTagDoesNothing) {
   EXPECT_EQ(cluster.state().erasures().count(), 0);
 }
 
+// The erasure of a key begins with such a call, to try its token.
+TEST_F(Erasing, ACallThatNamesNoRecordIsNeverTooOld) {
+  append(tag, "kept", {.hold = wire::HoldChange::kHold});
+  for (const bool forgets : {false, true}) {
+    trim(cluster.state().tail() + 1, forgets);
+    EXPECT_TRUE(engine(0).call(wire::EraseCommand{tag, SeqNum()}).ok());
+  }
+  lap();
+  EXPECT_THAT(ids_of(engine(0).read(tag)), testing::Contains("kept"));
+}
+
 // The earlier one is trimmed at home, and its further tag's hold keeps it. That tag may be on either shard.
 TEST_F(Erasing, ALaterRecordWithTheSameBytesDoesNotSpareAnEarlierOne) {
   for (const ShardId shard : {0, 1}) {

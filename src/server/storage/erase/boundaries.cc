@@ -32,7 +32,9 @@ void Boundaries::poll() {
     wire::TellBoundary told{context_.state().incarnations().current_in_short(), commander};
     std::ranges::sort(search.erasure.spared);
     if (progress == Progress::kDone) told.erasure = std::move(search.erasure);
-    if (progress == Progress::kErased) told.erased = search.erasure.tag;
+    // A key's erasure tries its token with a call that names no record, and that is never too late.
+    const bool names_nothing = progress == Progress::kTooOld && search.erasure.upto == SeqNum();
+    if (progress == Progress::kErased || names_nothing) told.erased = search.erasure.tag;
     told.is_foreign = progress == Progress::kForeign;
     context_.env.send(search.asker, told);
     next = searches_.erase(next);
