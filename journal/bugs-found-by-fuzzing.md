@@ -1,6 +1,9 @@
 # Bugs found by fuzzing
 
-None so far. [The targets](#the-targets) ran on one core each of a busy machine, under ASan and UBSan (measured):
+One so far. A snapshot of the metalog could give a shard nearly 2^64 records, so that the next cut overflowed the count and failed a `CHECK`. It takes a forged checksum, since no cluster writes such a snapshot.
+The snapshot is now refused, and so is a cut of a shard whose length is past the limit. The `metalog` target found it within 70 s, through a hint from a comparison. CI's repeatable run has those hints turned off.
+
+The first runs found nothing. [The targets](#the-targets) ran on one core each of a busy machine, under ASan and UBSan (measured):
 
 | target | seconds | inputs | edges covered |
 | --- | --- | --- | --- |

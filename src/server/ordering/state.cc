@@ -121,7 +121,7 @@ bool State::fits(const entry::Cut& cut) const {
       if (linked->first + linked->count > records || linked->shard >= shards_.size()) return false;
     }
     const Extent& ordered = shards_[advance.shard].ordered;
-    return advance.length > 0 && advance.length <= kMaxLength - ordered.length.value &&
+    return advance.length > 0 && advance.length <= kMaxLength - std::min(kMaxLength, ordered.length.value) &&
            advance.records <= advance.length &&
            advance.numbered <= ordered.records + advance.records - ordered.numbered;
   });

@@ -163,14 +163,16 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   state.trims_ = std::move(image->trims);
   state.id_window_ = std::move(id_window);
   state.quotas_ = std::move(quotas);
-  if (!state.trims_are_in_order() || state.tail_ > SeqNum(uint64_t{1} << 63)) return damaged;
+  constexpr uint64_t kMostRecords = uint64_t{1} << 63;
+  if (!state.trims_are_in_order() || state.tail_ > SeqNum(kMostRecords)) return damaged;
   additions->trim_points.resize(image->shards.size());
   links->shards.resize(image->shards.size());
   for (const PastTrim& past : state.id_window_.past_trims) {
     if (past.lengths.size() != image->shards.size() || past.before >= state.trims_.before) return damaged;
   }
   for (ShardImage& shard : image->shards) {
-    if (shard.ordered.numbered > shard.ordered.records) return damaged;
+    if (shard.ordered.numbered > shard.ordered.records || shard.ordered.records.value > kMostRecords)
+      return damaged;
     state.shards_.push_back({.primary = shard.primary,
                              .primary_boot = shard.primary_boot,
                              .replicas = std::move(shard.replicas),
