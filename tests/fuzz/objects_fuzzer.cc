@@ -1,7 +1,8 @@
-// What callers send about keys and queues, and what anyone may append to a key's tag.
+// What callers send about keys and queues, and what anyone may append to the tags of those and of locks.
 #include <nlohmann/json.hpp>
 
 #include "fuzz.h"
+#include "server/objects/lock.h"
 #include "server/objects/queue.h"
 #include "server/objects/state.h"
 
@@ -11,7 +12,14 @@ using namespace objects;
 
 std::vector<std::string> seeds() {
   const Offer offer{{"home", "$mark/1"}, 7, {2, R"({"a":[1.5,"\u00e9"]})"}};
-  return {"5-7-9", "12-1", value_of({1, "3"}, &offer),
+  const QueueValue queue{.prompt = {9, 2, {{3}, {5, OpenJob::Phase::kLeased}}}};
+  const LockValue lock{.holder = "a", .line = {"b"}};
+  return {"5-7-9",
+          "12-1",
+          encoded(queue),
+          encoded(lock),
+          item_for("[1]", 5ms),
+          value_of({1, "3"}, &offer),
           R"({"states":[[1]],"operations":[{"id":"a","op":{"b":1e5},"answer":null}]})"};
 }
 
@@ -19,6 +27,14 @@ void run(Bytes input) {
   if (const std::optional<Turn> turn = Turn::parse(input)) CHECK(turn->lasts.size() <= kMaxKeys);
   if (const std::optional<Receipt> receipt = Receipt::parse(input)) CHECK(receipt->text() == input);
   if (!fault_in_value("", input)) CHECK(is_same_value(input, std::string(input) + " "));
+
+  const Snapshot snapshot{.value = std::string(input)};
+  if (const auto lock = value_in<LockValue>(snapshot)) CHECK(decode<LockValue>(encoded(*lock)));
+  if (const auto queue = value_in<QueueValue>(snapshot); queue && queue->prompt.is_sound()) {
+    LaneValue lane = queue->prompt;
+    for (const OpenJob& job : lane.open) CHECK(lane.find(job.seq) == &job);
+  }
+  CHECK(nlohmann::json::accept('{' + json_of_job({1, 1000, "items", "id", input}) + '}'));
 
   Timers timers({}, 0);
   World world{nullptr, timers};
