@@ -122,10 +122,10 @@ class Orders:
     def place(self, client: metalog.Client, number: int) -> None:
         """Each payment but the last is sent twice. After the last, the workflow may end and be forgotten."""
         id = f"flow/order/{number}"
-        _insist(workflow.start, client, id, number, fair_key=str(number % 3), labels=_labels_of(number))
+        insist(workflow.start, client, id, number, fair_key=str(number % 3), labels=_labels_of(number))
         self.started.append(number)
         for payment in sorted([*range(PAYMENTS), *range(PAYMENTS - 1)]):
-            _insist(workflow.signal, client, id, "payment", payment, id=str(payment))
+            insist(workflow.signal, client, id, "payment", payment, id=str(payment))
 
     def unfinished(self) -> list[int]:
         with self._lock:
@@ -160,7 +160,7 @@ def inspect_lot(client: metalog.Client, lot: int) -> None:
                 raise Failed(f"lot {lot} was listed as {ids}")
 
 
-def _insist(call: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+def insist(call: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
     deadline = time.monotonic() + PATIENCE_S
     while True:
         try:
@@ -171,17 +171,10 @@ def _insist(call: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
             time.sleep(REST_S)
 
 
-def serve(cluster: Cluster, client: metalog.Client, orders: Orders) -> str:
+def serve(cluster: Cluster, client: metalog.Client, functions: list[Callable[..., Any]]) -> str:
     logging.disable()
     host = cluster.network.router(1) if cluster.sandboxed else "127.0.0.1"
     server = Server((host, 0), Quiet)
-    functions: list[Callable[..., Any]] = [
-        orders.order,
-        orders.label,
-        orders.tick,
-        orders.claim,
-        orders.quote,
-    ]
     server.set_app(workflow.wsgi_app(client, {f"flow/{it.__name__}/": it for it in functions}))
     threading.Thread(target=server.serve_forever, daemon=True).start()
     cluster.add_function("flow/", url := f"http://{host}:{server.server_port}/")
@@ -205,11 +198,11 @@ def end_schedule(client: metalog.Client) -> int:
         return max((it.last or 0 for it in workflow.schedules(client, prefix)), default=0) // 1000
 
     now, deadline = int(time.time()), time.monotonic() + PATIENCE_S
-    while _insist(last_time, client, TICKS) < now:
+    while insist(last_time, client, TICKS) < now:
         if time.monotonic() > deadline:
             raise Failed("the schedule has stopped")
         time.sleep(REST_S)
-    _insist(workflow.unschedule, client, TICKS)
+    insist(workflow.unschedule, client, TICKS)
     return now
 
 
@@ -218,7 +211,7 @@ def await_ends(cluster: Cluster, client: metalog.Client, orders: Orders) -> None
         return [*workflow.unfinished(client, prefix), *workflow.list(client, prefix)]
 
     deadline = time.monotonic() + PATIENCE_S
-    while left := [*orders.unfinished(), *_insist(listing, client, "flow/")]:
+    while left := [*orders.unfinished(), *insist(listing, client, "flow/")]:
         cluster.require_no_crash()
         if time.monotonic() > deadline:
             raise Failed(f"{len(left)} workflows were left behind, such as {left[:3]}")
@@ -232,8 +225,8 @@ def run_faults(
     flags = dict(zip(cluster.client.target[::2], cluster.client.target[1::2], strict=True))
     client = metalog.Client(flags["--endpoint"], token=flags.get("--token"), ca_file=flags.get("--ca"))
     orders, numbers, closed = Orders(), itertools.count(), threading.Event()
-    url = serve(cluster, client, orders)
-    first_tick = _insist(workflow.schedule, client, TICKS, "* * * * * *").next // 1000
+    url = serve(cluster, client, [orders.order, orders.label, orders.tick, orders.claim, orders.quote])
+    first_tick = insist(workflow.schedule, client, TICKS, "* * * * * *").next // 1000
 
     def place_orders() -> None:
         while not closed.wait(REST_S):
@@ -248,8 +241,8 @@ def run_faults(
         for turn in itertools.takewhile(lambda _: not closed.wait(REST_S), itertools.count(1)):
             reconfigure(client, url, turn)
             orders.restart(client, -turn)
-            _insist(workflow.start, client, f"flow/quote/{turn}", labels={"quote": str(turn)})
-            _insist(workflow.cancel_all, client, "flow/", labels={"quote": str(turn)})
+            insist(workflow.start, client, f"flow/quote/{turn}", labels={"quote": str(turn)})
+            insist(workflow.cancel_all, client, "flow/", labels={"quote": str(turn)})
 
     erasing = ["--erase"] if arguments.erase else []
     load = Recorder(cluster.client, arguments.seed, arguments.rate, "--keep", str(arguments.keep), *erasing)
