@@ -45,6 +45,15 @@ Only the index can tell how much a fetch lacks, so choosing its queue on arrival
 
 Beside 4,000 cold replays, the median of such a read was 7 ms against the herd's 1,409 (measured once, on a busy machine). The ratio had been 0.7 to 1.3.
 
+That holds only once the herd has passed the short queue. A small read that comes right behind its first wave waits for the whole wave's lookups in the index. These figures are measured later, on four cores of a busy machine:
+
+| the small reads begin | their median over the herd's, in ms, in each run |
+| --- | --- |
+| as soon as 2,000 replays wait | 508 / 2,030; 319 / 1,611; 323 / 1,510; 340 / 1,560 |
+| 2 s later | 17 / 2,030; 45 / 2,181 |
+
+The aim was a quarter, which the first run just missed. Serving the short queue newest first would let them pass, but a flood of small reads would then starve its oldest. It wasn't tried.
+
 A resume of 20 records took 19 reads after a crash, since the live records were only in memory. A file of the records themselves would double their writes, and purges would have to cover it.
 So `live-places` has only their positions, at 16 bytes for each copy, unsynced, and a boot reads them from the log in bulk. Whatever the file says, the bytes come from the log under its checksums.
 10,000 such resumes then took under 0.05 reads each (measured once, with their records close together in the log). The boot's own bulk reads came before that count.
