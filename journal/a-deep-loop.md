@@ -33,4 +33,6 @@ All of this is extrapolated. Three replicas of 30 TB on 48 loops make 1.9 TB a l
 | a lost disk | [refills](pacing-a-catch-up.md#the-best-page-sets-the-window) at about 200 MB/s on shared cores | 2.6 hours |
 | the same with a core for each loop | 500 MB/s, by the loop's CPU | 1 hour |
 
+A new tag still asks every run's filter once, so its cost grows with the number of runs. One filter over all runs wasn't built.
+
 A node's loops refill at once, so the last two are also the times for a node, if its disk and its link can take the sum.

@@ -96,7 +96,7 @@ A peer that had given its markers freed nothing until that rebuild ended, so it 
 The aim of a half is still missed there, but those three cores were saturated.
 
 ## What is left
-When one of eight nodes is lost, the survivors read 2.3 bytes for each that they send, against an aim of 2. Before the new window that was 2.2 and 2.4, so the 1.9 above was a lucky run (measured, two runs each).
+When one of eight nodes is lost, the survivors read 2.3 bytes for each that they send, against an aim of 2. Before the new window that was 2.2 and 2.4, so the 1.9 above was a lucky run (measured, two runs each). A later run gave 2.4.
 Reading through gaps of one block and not three gave 1.7 to 2.5, in about twice as many requests, so it was dropped. Small batches share their blocks with shards that nobody asks for.
 
 On 77 machines at 2.5M steps/s, a rebuild that began 10 s before the load's end took 15 s (measured, one run). At twice the log's growth, its 8 to 10 s of log couldn't have been copied much sooner than the load ended.

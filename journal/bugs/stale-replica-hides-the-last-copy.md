@@ -20,3 +20,6 @@ Two more seeds gave the same message, and both were the simulator's own mistakes
 | --- | --- | --- |
 | 94007364 | A loop had emptied its folder, and its shard was wholly trimmed. The check waited for it to write a batch. | Such a loop counts as mended once the cluster has settled. |
 | 95005097 | It destroyed the only two copies of entries that delayed reports then ordered. | Another replica must have reported the range as durable. |
+
+The second was the only failure among 100,000 fresh seeds that ran after the fix, from 95000000 on: 70,000 `within-f`, 15,000 `beyond-f`, 10,000 `garbled` and 5,000 `calm`.
+The first 37,000 ran on 2c2a2b8d with the fix and the first correction, and the other 63,000 on 845e5f64, which has both corrections.
