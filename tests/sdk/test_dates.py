@@ -13,7 +13,7 @@ from gate import Gate
 from local_cluster import LocalCluster
 from test_conformance import COMMANDS
 from test_late_calls import CommandLine, Sdk
-from watching import PATIENCE_S, eventually, pause
+from watching import PATIENCE_S, eventually, is_rightly_refused, pause
 
 REDATING_S = 9
 READ, ERROR, DATED_APPEND = 5, 10, 16
@@ -66,7 +66,9 @@ class Repeats(WithAWindow):
             gate.await_held()
             self.log.trim(first + 1)
             gate.open()
-            self.assertEqual(call(), ("trimmed", "not_applied"))
+            code, outcome = call()
+            self.assertEqual(code, "trimmed")
+            self.assertTrue(is_rightly_refused(outcome, self.engine["http"]), outcome)
             self.assertEqual(self.log.tail(), first)
 
         self.for_each_client(check, is_request)
