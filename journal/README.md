@@ -144,6 +144,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [baseline](baseline.md): The figures of the first working version.
 - [final-figures](final-figures.md): The figures of 0.2.0 on one machine, its missed targets, and what most held it back.
 - [figures-of-0.3.0](figures-of-0.3.0.md): That release's runs and missed targets, on one machine and on many.
+- [missed-speed-targets](missed-speed-targets.md): The figures of 0.4.0, what the window of request IDs costs, and a guide to the attempts at each missed target.
 - [capacity-figures](capacity-figures.md): Memory, disk, restarts, long reads and overload, as measured before 0.3.0.
 - [cpu-of-a-step](cpu-of-a-step.md): Where a step's CPU and its slowest requests went.
 - [cpu-of-the-client](cpu-of-the-client.md): What the C++ client and the load generator spend, and how to measure it on a noisy host.

@@ -103,4 +103,4 @@ These are three runs by turns of 55288b54 and 9b1d7b06 on a quiet 32-core EPYC, 
 | its windows within the limits, of nine | 3 | 1 |
 
 So a step at the peak costs 0.86 times as much, which is less of a gain than the separate pairs suggested, and the peak has not risen. 240 shards cost 27% more.
-The tail at 750,000 is worse in every run, with the same median. Its cause is not known.
+The tail at 750,000 is worse in every run, with the same median. Its cause is [the window of request IDs](missed-speed-targets.md#what-got-worse-and-why).
