@@ -78,14 +78,23 @@ TEST(Session, CallsThatWereRefusedAsOverloadedEndOnceEach) {
   };
   for (size_t i = 0; i < kCalls; ++i) session.append(Append{.tag = "t"}, count);
   while (cluster.appends_at(0) < kCalls + 510) loop.poll(10ms);  // So the retry budget is used up.
-  session.append(Append{.tag = "t", .timeout = 100ms}, count);
+  bool is_in_doubt = false;
+  session.append(Append{.tag = "hasty", .timeout = 100ms}, [&](const Reply<Appended>& reply) {
+    count(reply);
+    is_in_doubt = !reply && reply.error().outcome == Outcome::kUnknown;
+  });
   while (results.empty()) loop.poll(1s);
   EXPECT_EQ(results.count("ok"), 0);
 
   cluster.set_mood(0, fake::Mood::kServes);
   while (session.pending() > 0) loop.poll(1s);
-  EXPECT_EQ(results["ok"], cluster.tail());
-  EXPECT_GE(results["ok"], kCalls);
+  // An attempt that was on its way when its call timed out may have been served. This read follows it.
+  size_t late = 0;
+  session.read({.tag = "hasty"}, [&](const Reply<Page>& page) { late = page->size(); });
+  while (session.pending() > 0) loop.poll(1s);
+  EXPECT_LE(late, is_in_doubt ? 1U : 0U);
+  EXPECT_EQ(cluster.tail(), kCalls + late);
+  EXPECT_EQ(results["ok"], kCalls);
 }
 
 TEST(Session, RefusedBlockingReadsLeaveTheRetryBudgetToOtherCalls) {

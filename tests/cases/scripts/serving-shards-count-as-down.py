@@ -5,7 +5,7 @@ on. The control cuts them off from one.
 
 import time
 
-from kit.case import CONTROL, given, verdict
+from kit.case import CONTROL, given, until, verdict
 from kit.network import Net
 
 with Net(routed=True, settings='[retention]\nage = "5s"') as c:
@@ -18,7 +18,8 @@ with Net(routed=True, settings='[retention]\nage = "5s"') as c:
         c.fill("engine0", 20)
         given(c.http("engine1").get(tag=f"t/{c.appended}")[0] == 200, "a read failed")
         time.sleep(1)
-    status = c.status()
+    # While the only primary stalls, `status` rightly says that the shards don't serve.
+    status = until(lambda: (seen := c.status())["serving"] and seen) or c.status()
     verdict(
         status["serving"] and status["trimmed_before"] > first,
         f"300 appends in 15 s all worked, from {first} on; trimmed_before is {status['trimmed_before']}, "

@@ -7,19 +7,22 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from kit.case import CONTROL, scratch, verdict
+from kit.case import CONTROL, given, scratch, verdict
 from kit.nodes import nodes_from_up
+from kit.proxies import Link
 from metalog import Client, MetalogError
 
 
 def case():
     c = nodes_from_up(scratch(), "--storage", 3, "--shards", 1, "--engines", 2)
     first, second = (c.nodes[name]["address"] for name in c.named("engine"))
-    with Client([first]) as log, Client([second]) as admin, ThreadPoolExecutor() as pool:
+    link = Link(first)
+    with Client([link.address]) as log, Client([second]) as admin, ThreadPoolExecutor() as pool:
         made = log.append("invoice", b"12.50", id="charge")
         time.sleep(0.3)
-        c.send(signal.SIGSTOP, "engine0")
+        paused = link.on_request(b"", lambda: c.send(signal.SIGSTOP, "engine0"))
         repeat = pool.submit(log.append, "invoice", b"12.50", id="charge")
+        given(paused.wait(30), "the repeat didn't begin")
         time.sleep(0.3)
         if not CONTROL:
             admin.trim(made.seq + 1)
