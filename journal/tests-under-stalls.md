@@ -69,3 +69,26 @@ Most tests ran only 5 to 8 times, and 74 racy cases about 25 times. That bounds 
 ### Fuzzers that repeat
 A seed and a number of inputs weren't enough, because libFuzzer takes hints from comparisons, and those include addresses. Without the hints, 9 of 12 fuzzers built the same corpus twice. With fixed addresses,
 so did the index's. Those of HTTP and the handshake have threads, and still differ. They passed 120,000 and 1.3 million fresh inputs, and CI gives each 3,500.
+
+## A fourth search
+CI failed once more. A case waited until a workflow was "retrying", killed its worker, and took for granted that no step was under way. But the next retry had written its claim. The product was right to halt.
+Two readers had missed that, since they looked for short timeouts. Long, rare stalls had missed it too, since the window is milliseconds wide.
+
+So the tests were read again, asking at each line what else may be running. They also ran with short, frequent stalls (`--longest 0.3 --gap 0.3`) on a busy machine. Five of the first 7,500 runs failed, and one of the next 10,200 (measured).
+
+| what failed, or could | found by | cause | now |
+| --- | --- | --- | --- |
+| a cancel in a rollback halted | CI | See above. | The mock balancer lets one run through, and holds the later ones. |
+| four threads hung | reading | A function may see a call time out later than the dispatcher does. | The balancer passes calls on in turn. |
+| an undo overtook its charge | reading | After a cold start of 1 s, a twin gave the script its cue too early. | One call at a time goes through, until the charge has reached the bank. |
+| a paused node answered | reading | SIGSTOP reaches a process's threads some milliseconds apart. | The kit waits until all have stopped. |
+| a driver's long answer was cut, three times | stalls | Unbuffered `print` drops the rest of a write that a stop interrupts. | It writes through a buffer. |
+| `member add` ended before any replica had moved, twice | stalls | It doesn't wait for a node that is down, and an old one was silent for 100 ms. The moves go on by themselves. | The tests wait for the balance. |
+| `status` forgot a twin | stalls | Only the leader's memory has the twins, and the leader changed. | The test allows for that. |
+
+The case that failed in CI passed in all ten rounds under stalls, so reading and running find different things.
+
+### Fewer experiments in each run
+Each test on real processes has some small chance of failing a sound product, and the chances add up over 376 cases. Repeating a failed test would hide real races, and one of CI's failures was a real bug, so that was rejected.
+Instead, the cases whose bug a story covers, or whose code has been deleted, now run only on request. One reader compared each with its story, and a second checked the pairs by their descriptions, read five, and sent four back.
+The cost is that a fault in the real runtime, which the simulator replaces, may show only in the run before a release.
