@@ -13,7 +13,7 @@ ROOT = HERE.parents[1]
 RIGHT, WRONG, SKIPPED = 0, 1, 77
 LIMIT_S = 400
 ISOLATED = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
-KEPT_SETTINGS = ("METALOG_BINARY", "METALOG_OLD_BINARY")
+KEPT_SETTINGS = ("METALOG_BINARY", "METALOG_OLD_BINARY", "METALOG_NEXT_BINARY")
 
 
 def listed(name):
