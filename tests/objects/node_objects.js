@@ -155,6 +155,23 @@ test("a follower goes on after the last page that it has handled", async () => {
   );
 });
 
+test("a position never lies inside a batch, and passes a first page that is empty", async () => {
+  const after = await client.tail();
+  for (const size of [2, 5])
+    await client.appendBatch(
+      "node/batches/1",
+      range(size).map((n) => ({ data: "", id: `${size}.${n}` })),
+    );
+  const lastOf = async (count, items) => {
+    for await (const item of items) if (--count === 0) return item;
+  };
+  const options = { prefix: "node/batches/", after, batches: true, position: "node/whole", pageSize: 3 };
+  const follow = async (count) => (await lastOf(count, client.follow(undefined, options))).id;
+  assert.deepEqual([await follow(7), await follow(1)], ["5.4", "5.0"]);
+  await lastOf(2, client.followPages(undefined, { prefix: "node/quiet/", after, position: "node/idle" }));
+  assert.ok((await client.position("node/idle")).seq > after);
+});
+
 test("the undo of an operation in doubt gets its answer", async () => {
   const [ids, answers] = [[], []];
   const apply = async (key, op, { id }) => (ids.push(id) === 1 ? assert.fail("its answer is lost") : "taken");

@@ -129,3 +129,23 @@ class LocksAndPositions(ObjectCase):
         first, second = (self.client.append("filler", "").seq for _ in range(2))
         self.assertEqual([save(second), save(first)], [second, second])
         self.assert_refused("beyond_tail", save, second + 10**9)
+
+    def test_a_position_never_lies_inside_a_batch(self):
+        prefix = f"{self.name}/ship/"
+        tail = self.client.tail()
+        for size in 2, 5:
+            self.client.append_batch(prefix + "1", [metalog.Entry("", f"{size}.{n}") for n in range(size)])
+
+        def follow(count):
+            records = self.client.follow(
+                prefix=prefix, batches=True, after=tail, position=self.name, page_size=3
+            )
+            return [record.id for record in itertools.islice(records, count)]
+
+        self.assertEqual((follow(7)[-1], follow(1)), ("5.4", ["5.0"]))
+
+    def test_a_follower_saves_its_first_page_though_that_is_empty(self):
+        passed = self.client.append("filler", "").seq
+        pages = self.client.follow_pages(prefix=f"{self.name}/ship/", after=passed - 1, position=self.name)
+        list(itertools.islice(pages, 2))
+        self.assertGreaterEqual(self.client.position(self.name).seq, passed)

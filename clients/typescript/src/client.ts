@@ -184,7 +184,10 @@ export class Client {
     return recordsOf(this.followPages(tag, options));
   }
 
-  /** The pages of `follow`. Each `next` is a position to save, and a quiet tag gives empty ones. */
+  /**
+   * The pages of `follow`, and a quiet tag gives empty ones. Each `next` is a position to save, unless the last record
+   * so far has `batchContinues`.
+   */
   followPages(tag?: string, options: FollowOptions = {}): AsyncGenerator<Page> {
     const pages = (after: Seq | undefined): AsyncGenerator<Page> =>
       followedPages((range, follows) => this.#readPage(tag, range, follows), {

@@ -1,10 +1,12 @@
 // A follower's saved position.
 import type { Client } from "./client.js";
+import { hasCode } from "./errors.js";
 import { unlessOutage } from "./paging.js";
 import type { ApiOptions, CallOptions, FollowOptions, Page, Position, Seq } from "./values.js";
 
 /** A follower that finds nothing must still save now and then, or the retention would pass its position. */
 const IDLE_SAVING_MS = 60_000;
+const FULL_PAUSE_MS = 20_000;
 
 export async function positionOf(
   client: Client,
@@ -30,15 +32,32 @@ export async function* pagesFromPosition(
 ): AsyncGenerator<Page> {
   const { position: name, prefix, share = [0, 1], after = 0 } = options;
   const followed = { name, tag, prefix: prefix === "" ? undefined : prefix, share: share.join("/") };
-  const { seq } = await positionOf(client, followed, options);
-  let savedAt = performance.now();
-  for await (const page of pagesAfter(seq > after ? seq : after)) {
-    yield page;
+  let { seq: saved } = await positionOf(client, followed, options);
+  let savedAt = -Infinity;
+  /** The number before an atomic batch that hasn't ended yet. */
+  let beforeBatch: bigint | undefined;
+  for await (const page of pagesAfter(saved > after ? saved : after)) {
+    for (const record of page.records)
+      beforeBatch = record.batchContinues ? (beforeBatch ?? record.seq - 1n) : undefined;
+    const seq = beforeBatch ?? page.next;
     // Saving is a record too, which mustn't lead to another.
     const hasNews = page.records.some((record) => !record.id.startsWith("$position/"));
-    if (!hasNews && performance.now() < savedAt + IDLE_SAVING_MS) continue;
-    const saving = { ...options, parameters: { ...followed, seq: page.next } };
-    while ((await unlessOutage(client.api("PUT", "/v1/positions", saving))) === undefined);
-    savedAt = performance.now();
+    yield page;
+    if (seq <= saved || performance.now() < savedAt + (hasNews ? 0 : IDLE_SAVING_MS)) continue;
+    const hasRoom = await save(client, { ...options, parameters: { ...followed, seq } });
+    savedAt = performance.now() + (hasRoom ? 0 : FULL_PAUSE_MS);
+    if (hasRoom) saved = seq;
+  }
+}
+
+/** False if there is no room. The follower then reads on, since trims may be waiting for it. */
+async function save(client: Client, call: ApiOptions): Promise<boolean> {
+  const unlessFull = (error: unknown): false => {
+    if (hasCode(error, "disk_full")) return false;
+    throw error;
+  };
+  for (;;) {
+    const hasRoom = await unlessOutage(client.api("PUT", "/v1/positions", call).then(() => true, unlessFull));
+    if (hasRoom !== undefined) return hasRoom;
   }
 }

@@ -25,14 +25,16 @@ constexpr size_t kMostPassedOver = 10'000;
 constexpr size_t kBytesForATidying = 8 * kKiB;
 constexpr size_t kRecordOverheadBytes = 100;
 
+bool is_note(Bytes id) { return id.starts_with(kPriorityKind) || id.starts_with(kFenceKind); }
+
 }  // namespace
 
 // Others may append to the tag, or name it as a further one. Their records are passed over, unless the tag
-// has nothing else: then the caller has probably taken a name that is in use.
+// has nothing else: then the caller has probably taken a name that is in use. The object's own notes never
+// count against it, however many its callers have left.
 Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
   Snapshot snapshot;
-  bool has_other_use = false;
-  size_t passed = 0;
+  size_t foreign = 0;
   for (uint32_t step = 1;;) {
     const client::Read read{.tag = tag_, .upto = upto, .limit = step, .backward = true, .follows = false};
     const Reply<Page> page = co_await world_.read(read);
@@ -53,35 +55,45 @@ Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
       if (is_own && record.id.starts_with(kind_)) {
         snapshot.seq = record.seq;
         snapshot.value = record.data;
+        snapshot.has_other_use = false;
         const Bytes count = record.id.substr(record.id.rfind('/') + 1);
         std::from_chars(count.begin(), count.end(), untidy_bytes_);
         co_return snapshot;
       }
       if (!is_own && (record.id.starts_with(kMarkKind) || record.id == kErasedId))
         snapshot.marks.push_back({std::string(record.tag), std::string(record.id)});
-      has_other_use |= is_own && !record.id.starts_with(kPriorityKind) && !record.id.starts_with(kFenceKind);
+      else if (!is_own || !is_note(record.id))
+        snapshot.has_other_use |= ++foreign > kMostPassedOver || is_own;
     }
-    const bool is_crowded = (passed += page->size()) > kMostPassedOver;
-    has_other_use |= is_crowded;
-    if (!page->more || is_crowded) break;
+    if (!page->more || foreign > kMostPassedOver) co_return snapshot;
     upto = page->next;
     step = std::min(2 * step, kLongestStep);
   }
-  if (!has_other_use) co_return snapshot;
-  co_return invalid(text("the tag '", tag_, "' is in use, and not as a ", kind_.substr(1, kind_.size() - 2)));
+}
+
+// A trim may have taken the value only because a newer one has been written since the walk began, and an
+// erasure may be later than the snapshot.
+Task<Reply<bool>> Cell::confirm_loss(const Snapshot& lost, std::optional<uint64_t> upto) {
+  const Reply<Page> latest = co_await world_.read(client::Read::latest(tag_));
+  if (failed_with(latest, ErrorCode::kTrimmed)) co_return !upto || latest.error().seq <= *upto + 1;
+  if (!latest) co_return latest.error();
+  co_return !latest->empty() && latest->begin()->seq == lost.last && lost.tail != 0;
 }
 
 Task<Reply<Snapshot>> Cell::look(std::optional<uint64_t> upto) {
   for (;;) {
     const Reply<Snapshot> snapshot = co_await walk_back(upto);
-    if (!snapshot || !snapshot->is_lost) co_return snapshot;
-    // A trim may have taken the value only because a newer one has been written since the walk began.
-    const Reply<Page> latest = co_await world_.read(client::Read::latest(tag_));
-    if (failed_with(latest, ErrorCode::kTrimmed)) co_return snapshot;
-    if (!latest) co_return latest.error();
-    if (!latest->empty() && latest->begin()->seq == snapshot->last && snapshot->tail != 0) co_return snapshot;
-    if (upto)
-      co_return Error{.code = ErrorCode::kTrimmed, .retry = true, .message = "the snapshot is too old"};
+    if (!snapshot) co_return snapshot;
+    if (snapshot->is_lost) {
+      const Reply<bool> confirmed = co_await confirm_loss(*snapshot, upto);
+      if (!confirmed) co_return confirmed.error();
+      if (!*confirmed && !upto) continue;
+      if (!*confirmed)
+        co_return Error{.code = ErrorCode::kTrimmed, .retry = true, .message = "the snapshot is too old"};
+    }
+    if (!snapshot->has_other_use) co_return snapshot;
+    co_return invalid(
+        text("the tag '", tag_, "' is in use, and not as a ", kind_.substr(1, kind_.size() - 2)));
   }
 }
 
@@ -100,8 +112,9 @@ Task<Reply<Snapshot>> Cell::open(bool asks_priority) {
       const Reply<bool> changed = co_await await_change(snapshot->last, kCourtesy);
       if (!changed) co_return changed.error();
       if (!*changed) co_return snapshot;
-    } else if (std::exchange(asks_priority, false)) {
+    } else if (std::exchange(asks_priority, false) && world_.asking_priority.insert(tag_).second) {
       const Reply<client::Appended> priority = co_await note(kPriorityKind, std::nullopt);
+      world_.asking_priority.erase(tag_);
       if (!priority) co_return priority.error();
       own_priority = priority->seq;
     } else {
@@ -117,7 +130,8 @@ Task<Reply<bool>> Cell::await_change(uint64_t last, Milliseconds wait) {
   co_return !page || !page->empty();
 }
 
-Task<Reply<uint64_t>> Cell::write(uint64_t if_last, std::string value, std::vector<Companion> companions) {
+Task<Reply<uint64_t>> Cell::write(uint64_t if_last, std::string value, std::vector<Companion> companions,
+                                  client::Hold hold) {
   size_t untidy_bytes = untidy_bytes_ + value.size() + kRecordOverheadBytes;
   for (const Companion& record : companions) untidy_bytes += record.data.size() + kRecordOverheadBytes;
   if (untidy_bytes >= kBytesForATidying) untidy_bytes = 0;
@@ -125,7 +139,7 @@ Task<Reply<uint64_t>> Cell::write(uint64_t if_last, std::string value, std::vect
   std::vector<client::Batch::Entry> entries;
   entries.reserve(companions.size());
   for (const Companion& record : companions) entries.push_back({record.data, record.id, record.also});
-  const client::Batch batch{.tag = tag_, .entries = entries, .if_last = if_last, .hold = client::Hold::kHold};
+  const client::Batch batch{.tag = tag_, .entries = entries, .if_last = if_last, .hold = hold};
   const Reply<client::Appended> appended = co_await world_.append(batch);
   if (!appended) co_return appended.error();
   written_ = appended->seq + entries.size() - 1;
@@ -161,8 +175,8 @@ std::string Cell::new_id(Bytes kind) const {
 Task<Reply<client::Appended>> Cell::note(Bytes kind, std::optional<uint64_t> if_last) {
   const std::string id = new_id(kind);
   const client::Batch::Entry entry{.id = id};
-  return world_.append(
-      {.tag = tag_, .entries = {&entry, 1}, .if_last = if_last, .hold = client::Hold::kHold});
+  // It begins no hold, since the object may have been released.
+  return world_.append({.tag = tag_, .entries = {&entry, 1}, .if_last = if_last});
 }
 
 }  // namespace metalog::objects

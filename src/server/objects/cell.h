@@ -23,6 +23,7 @@ struct Snapshot {
   std::vector<Mark> marks;  // Those that follow that record.
   bool is_lost = false;     // The value was erased, or released and trimmed. `last` may then be too high.
   bool has_priority_record = false;  // The last record asks for priority.
+  bool has_other_use = false;        // It has no value, and records that aren't this object's.
 };
 
 // A record that is appended together with a value.
@@ -54,7 +55,8 @@ class Cell {
   Task<Reply<bool>> await_change(uint64_t last, Milliseconds wait);
 
   // Gives the number of the value's record.
-  Task<Reply<uint64_t>> write(uint64_t if_last, std::string value, std::vector<Companion> companions = {});
+  Task<Reply<uint64_t>> write(uint64_t if_last, std::string value, std::vector<Companion> companions = {},
+                              client::Hold hold = client::Hold::kHold);
   // Makes sure that no write with this condition lands from now on.
   Task<Reply<Done>> fence(uint64_t if_last);
   // A record of no data, which shows in its further tags that it was appended.
@@ -69,6 +71,7 @@ class Cell {
   std::string new_id(Bytes kind) const;
   Task<Reply<client::Appended>> note(Bytes kind, std::optional<uint64_t> if_last);
   Task<Reply<Snapshot>> walk_back(std::optional<uint64_t> upto);
+  Task<Reply<bool>> confirm_loss(const Snapshot& lost, std::optional<uint64_t> upto);
 
   World& world_;
   const Bytes kind_;

@@ -48,13 +48,20 @@ class Ledger : public Object {
     // Gives the answer, from the number of the record that has the round's value. Without it the call waits
     // on.
     std::function<Reply<Answer>(uint64_t seq)> verdict{};
+    bool has_open_write = false;  // An earlier round's may have carried it out.
 
+    // The round's value is written even if the call times out first, so the doubt begins here.
+    void decide_by(std::function<Reply<Answer>(uint64_t seq)> answer) {
+      verdict = std::move(answer);
+      call->in_doubt = true;
+    }
     void decide(Reply<Answer> reply) {
-      verdict = [reply = std::move(reply)](uint64_t /*seq*/) { return reply; };
+      decide_by([reply = std::move(reply)](uint64_t /*seq*/) { return reply; });
     }
   };
   using Round = std::vector<Waiter*>;
 
+  virtual bool only_looks(const Request& /*request*/) const { return false; }
   // Sees each value that is in the log. Returns when a round is due even if no call comes.
   virtual Time observe(const Value& /*value*/) { return kNever; }
   // Changes the value and gives verdicts. All that counts only if the value can then be written.
@@ -105,6 +112,7 @@ class Ledger : public Object {
     }
     const Time began = now();
     const Reply<uint64_t> seq = co_await read_and_write(round);
+    for (const Waiter* waiter : round) waiter->call->in_doubt = waiter->has_open_write;
     if (failed_with(seq, ErrorCode::kConflict)) {
       ++losses_;
       world_.on_race(cell_.tag());
@@ -126,8 +134,13 @@ class Ledger : public Object {
   }
 
   Task<Reply<uint64_t>> read_and_write(const Round& round) {
-    const Reply<Snapshot> snapshot =
-        co_await cell_.open(losses_ > 0 && losses_ % Cell::kLossesForPriority == 0);
+    // Neither a look nor the end of a lease may bring back an object that was released.
+    const bool is_used = std::ranges::any_of(round, [this](const Waiter* waiter) {
+      return !waiter->call->has_ended() && !only_looks(waiter->request);
+    });
+    const Task<Reply<Snapshot>> reading =
+        is_used ? cell_.open(losses_ > 0 && losses_ % Cell::kLossesForPriority == 0) : cell_.look();
+    const Reply<Snapshot> snapshot = co_await reading;
     if (!snapshot) co_return snapshot.error();
     const Reply<Value> before = value_in<Value>(*snapshot);
     if (!before) co_return before.error();
@@ -137,10 +150,12 @@ class Ledger : public Object {
     if (!reduced) co_return reduced.error();
     Reply<uint64_t> seq = snapshot->seq;
     if (std::string bytes = encoded(value); bytes != encoded(*before)) {
-      set_doubt(round, true);
-      seq = co_await cell_.write(snapshot->last, std::move(bytes));
+      const Task<Reply<uint64_t>> writing = cell_.write(
+          snapshot->last, std::move(bytes), {}, is_used ? client::Hold::kHold : client::Hold::kUnchanged);
+      seq = co_await writing;
       if (!seq) {
-        set_doubt(round, seq.error().outcome == client::Outcome::kUnknown);
+        for (Waiter* waiter : round)
+          waiter->has_open_write |= waiter->verdict && seq.error().outcome == client::Outcome::kUnknown;
         co_return seq;
       }
       lease_due_ = observe(value);
@@ -151,10 +166,6 @@ class Ledger : public Object {
       on_waiting(value);
     }
     co_return seq;
-  }
-
-  static void set_doubt(const Round& round, bool in_doubt) {
-    for (const Waiter* waiter : round) waiter->call->in_doubt = in_doubt && waiter->verdict;
   }
 
   // It ends with news, unless there are no calls.

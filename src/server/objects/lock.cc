@@ -74,9 +74,9 @@ void Lock::serve_line(LockValue& value, const Round& acquirers) {
     if (acquire.id == value.holder) {
       value.phase = kHeld;
       begin_lease(value, acquire.lease);
-      waiter->verdict = [fence = value.fence](uint64_t seq) {
+      waiter->decide_by([fence = value.fence](uint64_t seq) {
         return Answer{200, text(R"({"fence":)", fence == 0 ? seq : fence, '}')};
-      };
+      });
     } else if (now() >= waiter->call->wait_until) {
       std::erase(value.line, acquire.id);
       waiter->decide(Answer{200, R"({"fence":null})"});

@@ -41,6 +41,9 @@ class Lock final : public Ledger<LockValue, LockRequest> {
   Lock(World& world, std::string name) : Ledger(world, kLockKind, std::move(name)) {}
 
  private:
+  bool only_looks(const LockRequest& request) const override {
+    return std::holds_alternative<InspectLock>(request);
+  }
   Time observe(const LockValue& value) override;
   Task<Reply<Done>> reduce(LockValue& value, const Snapshot& snapshot, const Round& round) override;
 

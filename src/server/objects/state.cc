@@ -73,6 +73,7 @@ std::optional<Error> Commit::fill(Bytes body) {
 
 Reply<KeyState> state_in(const Cell& cell, const Snapshot& snapshot) {
   KeyState key{cell.tag(), snapshot.last};
+  key.is_lost = snapshot.is_lost;
   if (snapshot.value.empty()) return key;
   const json::View value = json::View::of(snapshot.value);
   key.state = state_of(value);

@@ -22,6 +22,7 @@ struct KeyState {
   uint64_t last = 0;
   State state;
   std::optional<Offer> open_offer{};
+  bool is_lost = false;
 };
 
 struct Operation {

@@ -127,6 +127,7 @@ Task<Reply<uint64_t>> write_all(Cells& cells, KeyStates keys, const Commit& comm
 
 Task<Done> get_states(World& world, std::vector<std::string> keys, CallPtr call) {
   Cells cells = cells_of(world, keys);
+  std::set<std::string> lost;
   while (!call->has_ended()) {
     std::optional<uint64_t> upto;
     if (cells.size() > 1) {
@@ -140,7 +141,12 @@ Task<Done> get_states(World& world, std::vector<std::string> keys, CallPtr call)
     const auto read = [&](size_t i) { return look_at(cells[i], upto); };
     const Reply<KeyStates> states = co_await for_all(cells.size(), read);
     if (states) {
-      call->answer(Answer{200, "{" + json_of(*states) + "}"});
+      // A trim has no number, so it is within the snapshot only if an earlier pass has seen its loss.
+      const size_t known = lost.size();
+      for (const KeyState& key : *states) {
+        if (key.is_lost && upto) lost.insert(key.key);
+      }
+      if (lost.size() == known) call->answer(Answer{200, "{" + json_of(*states) + "}"});
     } else if (!failed_with(states, ErrorCode::kTrimmed)) {
       call->fail(states.error());
     }

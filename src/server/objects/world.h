@@ -1,6 +1,8 @@
 // All that the objects of one token may use: the log under that token, time and chance.
 #pragma once
 
+#include <set>
+
 #include "server/objects/call.h"
 #include "server/objects/task.h"
 #include "server/workflows/log.h"
@@ -26,6 +28,8 @@ struct World {
   // Objects that have no call, and stay in memory to time leases or to measure queues.
   size_t lease_keepers = 0;
   size_t gauges = 0;
+  // The tags whose request for priority is on its way. A crowd would otherwise append one for each caller.
+  std::set<std::string> asking_priority{};
 };
 
 }  // namespace metalog::objects

@@ -68,8 +68,9 @@ class Cursor:
         return read
 
     def advance(self, result: Any) -> Page | None:
-        if self._errand:
+        if self._position and self._errand:
             self._errand = None
+            self._position.note_saved(result["seq"])
             self._after = self._after if self._waits else max(self._after, result["seq"])
             return None
         page: Page = result
@@ -86,4 +87,7 @@ class Cursor:
         return page
 
     def outlasts(self, error: MetalogError) -> bool:
+        if self._position and error.code == "disk_full":  # It reads on, since trims may be waiting for it.
+            self._position.put_off()
+            self._errand = None
         return self._waits and error.retry

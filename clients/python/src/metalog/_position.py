@@ -1,5 +1,6 @@
 """The requests by which a follower goes on from its saved position, and saves it as it goes."""
 
+import math
 import time
 from typing import Any
 
@@ -8,6 +9,7 @@ from .values import Page, Position
 
 # A follower that finds nothing must still save now and then, or the retention would pass its position.
 _IDLE_SAVING_SECONDS = 60.0
+_FULL_PAUSE_SECONDS = 20.0
 
 
 class SavedPosition:
@@ -18,18 +20,33 @@ class SavedPosition:
             "prefix": prefix or None,
             "share": "/".join(map(str, share)),
         }
-        self._saved_at = time.monotonic()
+        self._saved_at = -math.inf
+        self._before_batch: int | None = None  # The number before an atomic batch that hasn't ended yet.
+        self._seq = 0  # As far as it has been saved.
 
     def load(self) -> request.Request[Any]:
         return request.api("GET", "/v1/positions", self._parameters)
 
+    def note_saved(self, seq: int) -> None:
+        self._seq = seq
+
     def save_after(self, page: Page) -> request.Request[Any] | None:
         """None if the page isn't worth it. Saving is a record too, which mustn't lead to another."""
+        for record in page.records:
+            if not record.batch_continues:
+                self._before_batch = None
+            elif self._before_batch is None:
+                self._before_batch = record.seq - 1
+        seq = page.next if self._before_batch is None else self._before_batch
         has_news = any(not record.id.startswith("$position/") for record in page.records)
-        if not has_news and time.monotonic() < self._saved_at + _IDLE_SAVING_SECONDS:
+        now = time.monotonic()
+        if seq <= self._seq or now < self._saved_at + (0 if has_news else _IDLE_SAVING_SECONDS):
             return None
-        self._saved_at = time.monotonic()
-        return request.api("PUT", "/v1/positions", {**self._parameters, "seq": page.next})
+        self._saved_at = now
+        return request.api("PUT", "/v1/positions", {**self._parameters, "seq": seq})
+
+    def put_off(self) -> None:
+        self._saved_at = time.monotonic() + _FULL_PAUSE_SECONDS
 
 
 def position_of(answer: dict[str, Any]) -> Position:

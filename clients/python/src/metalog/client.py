@@ -259,7 +259,10 @@ class Client(Configured):
         batches: bool = False,
         position: str | None = None,
     ) -> Iterator[Page]:
-        """The pages of `follow`. Each `next` is a position to save, and a quiet tag gives empty ones."""
+        """The pages of `follow`, and a quiet tag gives empty ones.
+
+        Each `next` is a position to save, unless the last record so far has `batch_continues`.
+        """
         return self._pages(
             Cursor(
                 tag,

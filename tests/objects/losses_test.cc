@@ -1,0 +1,81 @@
+// Crowds, mistaken names, releases and erasures lose no value, and bring none back.
+#include "objects/stories.h"
+
+namespace metalog::objects {
+namespace {
+
+using ObjectLosses = ObjectStories;
+
+TEST_F(ObjectLosses, NoNumberOfItsOwnNotesHidesAKey) {
+  EXPECT_TRUE(result_of(cluster, set_both_to_one(first, {"home", "other"})));
+  for (size_t batch = 0; batch < 11; ++batch) {
+    std::vector<std::string> ids;
+    while (ids.size() < 1000)
+      ids.push_back(text(batch % 2 == 0 ? kPriorityKind : kFenceKind, batch, '-', ids.size()));
+    std::vector<client::Batch::Entry> notes(ids.size());
+    for (size_t i = 0; i < ids.size(); ++i) notes[i].id = ids[i];
+    first.log().append({.tag = "home", .entries = notes}, kSucceeds);
+    cluster.run_for(100ms);
+  }
+  EXPECT_EQ(states_of({"home"}), "1");
+}
+
+TEST_F(ObjectLosses, ACrowdAsksForPriorityOnlyAFewTimes) {
+  std::vector<Task<Reply<Answer>>> calls;
+  while (calls.size() < 200) {
+    calls.push_back(first.ask([id = text(calls.size())](Objects& objects, const auto& caller) {
+      objects.transact(caller, {{"key"}, id, 1, {}, Cell::kLossesForPriority});
+    }));
+  }
+  for (const auto& begun : calls) EXPECT_TRUE(result_of(cluster, begun));
+  EXPECT_THAT(tail(), testing::AllOf(testing::Gt(0), testing::Lt(20)));
+}
+
+TEST_F(ObjectLosses, ATagThatIsInUseIsRefusedAlsoAfterATrim) {
+  first.log().append_one({.tag = "lock"}, kSucceeds);
+  cluster.run_for(100ms);
+  trim_all();
+  first.log().append_one({.tag = "lock"}, kSucceeds);
+  cluster.run_for(100ms);
+  EXPECT_TRUE(failed_with(result_of(cluster, acquire(first, "holder", 0s)), ErrorCode::kInvalid));
+  EXPECT_EQ(tail(), 2);
+}
+
+TEST_F(ObjectLosses, NeitherALookNorTheEndOfALeaseBringsBackADeletedLock) {
+  EXPECT_NE(fence_of(acquire(first, "holder", 0s)), 0);
+  release("lock");
+  trim_all();
+  const uint64_t before = tail();
+  EXPECT_TRUE(json_in(call(second, &Objects::use_lock, "lock", InspectLock()))["fence"].is_null());
+  cluster.run_for(11s);
+  EXPECT_EQ(tail(), before);
+}
+
+TEST_F(ObjectLosses, AnAcknowledgementThatTimesOutInItsRoundIsInDoubt) {
+  first.log().append_one({.tag = items_of("jobs"), .data = item_for("1", 0ms)}, kSucceeds);
+  cluster.run_for(100ms);
+  EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Take{1, 1h, 1}));
+  first.read_delays[items_of("jobs")] = 500ms;
+  const auto acknowledging = first.ask([](Objects& objects, Caller caller) {
+    objects.use_queue({"", 10s, [](const auto& /*reply*/) {}}, "jobs", Take{1, 1h, 1});
+    caller.timeout = 200ms;
+    objects.use_queue(std::move(caller), "jobs", Settle{{1, 1}});
+  });
+  EXPECT_EQ(result_of(cluster, acknowledging).error().outcome, client::Outcome::kUnknown);
+}
+
+TEST_F(ObjectLosses, AReadOfSeveralKeysSeesNoLaterErasure) {
+  const std::vector<std::string> keys{"quick", "slow"};
+  EXPECT_TRUE(result_of(cluster, set_both_to_one(second, keys)));
+  first.read_delays["slow"] = 200ms;
+  const auto reading =
+      first.ask([&](Objects& objects, const auto& caller) { objects.get(caller, keys); }, 1min);
+  cluster.run_for(20ms);
+  result_of(cluster, set_both_to_two(second, keys));
+  second.log().erase({"slow", json_in(call(second, &Objects::clear, "slow", "id"))["upto"].count()},
+                     kSucceeds);
+  EXPECT_THAT(result_of(cluster, reading)->body, testing::ContainsRegex(R"("state":2.*"state":null)"));
+}
+
+}  // namespace
+}  // namespace metalog::objects
