@@ -54,6 +54,7 @@ class Claims:
     def take(self, cancellable: bool | None, in_step: bool, is_stopping: bool) -> None:
         """Queues the next one."""
         fields: Content = {"step": self._step, "run": self.run}
+        fields["patches"] = self._recorder.unrecorded_patches()
         if cancellable is not None:
             fields["cancellable"] = bool(cancellable)
         if in_step:

@@ -18,6 +18,7 @@ class StepQueue:
         self._dispatch = dispatch
         self._uncalled: list[Step] = []
         self._recording: list[Step] = []  # They have queued a record, and go on when the history does.
+        self.held: list[Step] = []  # By a task's cancel that has been put off.
         self._due_starts: deque[Step] = deque()
         self._starting: set[Step] = set()
 
@@ -39,8 +40,13 @@ class StepQueue:
     def take(self) -> list[Step]:
         """It raises the error of a step that this run has given up."""
         uncalled, failed, dispatch = [], [], self._dispatch
-        for it in self._uncalled:
-            if it in self._pending and not it.position():
+        steps, self.held = self.held + self._uncalled, []
+        for it in steps:
+            if it not in self._pending or it.position():
+                continue
+            if it.is_held() and not it.is_interrupted():
+                self.held.append(it)
+            else:
                 uncalled.append(it)
                 if it.failure:
                     failed.append(it)
