@@ -52,9 +52,9 @@ class Restarts(Stories):
         )
 
     @story("blocking")
-    def test_an_undo_that_has_succeeded_takes_force(self, id):
+    def test_it_cannot_go_on_from_an_undo_that_has_succeeded(self, id):
         self.fail_with(id, "undone_for_a_label")
-        self.assert_refused("undo charge' has succeeded", id, from_step="$undo charge")
+        self.assert_refused("'charge' was undone", id, from_step="$undo charge", force=True)
 
     @story("blocking")
     def test_a_step_in_doubt_keeps_its_key_through_a_copy_that_never_reaches_it(self, id):
@@ -64,12 +64,18 @@ class Restarts(Stories):
         self.assert_ends(third, result=key_of(id, "step/charge"))
 
     @story()
-    def test_a_failed_undo_is_tried_again_and_nothing_else(self, id):
+    def test_a_failed_undo_lets_no_copy_keep_a_step_that_was_undone(self, id):
         self.fail_with(id, "undo_refused")
-        self.assertEqual(
-            self.call(new := workflow.restart(self.client, id), "undo_with_a_receipt")["calls"], []
-        )
-        self.assertEqual(self.assert_ends(new, "failed").error, "lost")
+        self.assert_refused("'charge' has succeeded", id)
+        calls = self.call(workflow.restart(self.client, id, force=True), "undo_with_a_receipt")["calls"]
+        self.assertEqual(calls[:2], ["reserve", "charge"])
+
+    @story("blocking")
+    def test_a_number_in_the_users_own_id_is_not_counted_up(self, prefix):
+        self.fail_with(id := f"{prefix}~41", "undone_for_a_label")
+        self.assertEqual(second := workflow.restart(self.client, id), f"{id}~2")
+        self.call(second, "undone_for_a_label", code=0)
+        self.assertEqual(workflow.restart(self.client, second), f"{id}~3")
 
     @story()
     def test_a_step_in_doubt_takes_force_and_keeps_its_key(self, id):

@@ -3,9 +3,11 @@
 #include <openssl/sha.h>
 
 #include <cmath>
+#include <ranges>
 
 #include "common/base/hex.h"
 #include "common/base/json_view.h"
+#include "server/workflows/recorded_steps.h"
 #include "server/workflows/request_parts.h"
 
 namespace metalog::dispatcher {
@@ -13,27 +15,11 @@ namespace {
 
 using client::Record;
 using json::View;
+using Refusal = std::optional<client::Error>;
+using Step = RecordedStep;
 
-constexpr Bytes kUndoPrefix = "$undo ";
 constexpr size_t kMostNamedRisks = 5;
-constexpr size_t kMostNesting = 100;
-
-// One step's records.
-struct Step {
-  bool succeeded() const { return outcome != nullptr && !field("error").exists(); }
-  View field(Bytes name) const { return outcome == nullptr ? View() : View::of(outcome->data)[name]; }
-  // As the SDKs decide whether to undo it.
-  bool may_have_had_effect() const {
-    if (succeeded()) return true;
-    if (stop.exists()) return stop["in_doubt"].spelling() == "true";
-    return outcome == nullptr || calls != 1 || field("in_doubt").exists() || field("cancelled").exists();
-  }
-
-  uint64_t began = 0;
-  size_t calls = 0;
-  View stop;
-  const Record* outcome = nullptr;
-};
+constexpr uint64_t kFirstFormatWithClaims = 5;
 
 // A JSON object's members, each after a comma.
 std::string members_of(const View& object, const std::function<bool(const std::string&)>& wants) {
@@ -48,149 +34,143 @@ bool begins_with_any(Bytes name, std::initializer_list<Bytes> prefixes) {
   return std::ranges::any_of(prefixes, [&](Bytes prefix) { return name.starts_with(prefix); });
 }
 
+bool has_elements(const View& list) {
+  bool found = false;
+  list.for_each_element([&](const View& /*element*/) { found = true; });
+  return found;
+}
+
 class Copier {
  public:
-  Copier(Bytes id, const std::deque<Record>& round) : id_(id) {
-    const auto start =
-        std::ranges::find_if(round, [&](const Record& it) { return it.tag == id_ && begins_round(it); });
-    if (start == round.end()) return;
-    start_ = View::of(start->data);
-    round_prefix_ = start->id == kInputId ? "" : text(start_["round"].count(), '/');
-    was_cancelled_ = start_["was_cancelled"].exists() || start_["cancel"].exists();
+  Copier(Bytes id, const std::deque<Record>& round, const Record& start)
+      : id_(id),
+        start_(View::of(start.data)),
+        began_(start.seq),
+        round_prefix_(start.id == kInputId ? "" : text(start_["round"].count(), '/')),
+        life_(start_["key"].text()) {
+    start_["keys"].for_each_member(
+        [&](const View& step_id, const View& key) { inherited_keys_[step_id.text()] = key.text(); });
     for (const Record& record : round) {
       if (record.tag == id_ && record.id == wire::kResultId) result_ = &record;
       if (result_ == nullptr) take(record);
     }
+    collect_steps(own_, steps_);
   }
 
   Reply<HistoryCopy> copy(Bytes from_step, bool force) {
-    if (!start_.exists()) return unstarted();
-    if (result_ == nullptr || outcome_of(result_->data) != Outcome::kFailed)
-      return invalid("only a workflow that has failed can be restarted");
-    if (start_["backlog"].exists() || start_["covers"].exists() ||
-        start_["untaken"].spelling().size() > Bytes("[]").size())
-      return invalid("its last checkpoint has signals that no wait had taken, and those can't be copied");
-    if (was_cancelled_) return invalid("it was cancelled before it failed");
-    copy_.from_step = from_step.empty() ? default_step() : from_step;
-    const auto from = steps_.find(copy_.from_step);
-    if (from == steps_.end() || from->second.outcome == nullptr) {
-      return invalid(from_step.empty() ? "its error came from no step, so name the step to restart from"
-                                       : text("it has no outcome of a step '", from_step, "'"));
-    }
-    if (from->second.field("within").exists() && parent_of(from->second).succeeded())
-      return invalid("that step is inside another that has succeeded, so restart from that one");
-    cut_ = from->second.outcome->seq;
-    for (const auto& [name, step] : steps_) {
-      // The copy would go on as if the step's effect were still there.
-      if (const Step* undo = undo_of(name);
-          is_kept(step) && undo != nullptr && !is_kept(*undo) && !is_undoing())
-        return invalid(text("the step '", name, "' was undone, so restart from that or an earlier one"));
-    }
+    if (const Refusal refusal = check_round()) return *refusal;
+    if (const Refusal refusal = choose(from_step)) return *refusal;
+    find_cut();
+    if (const Refusal refusal = check_prefix()) return *refusal;
     if (const std::string named = risks(); !named.empty() && !force)
       return invalid(text("a restart could repeat an effect: ", named, ". Force it if that is harmless"));
     return copy_records();
   }
 
  private:
+  auto steps() const { return std::views::values(steps_); }
+
   void take(const Record& record) {
     records_.push_back(&record);
-    if (record.tag != id_) return;
-    was_cancelled_ |= record.id == kCancelId;
-    const Bytes name = name_of(record);
+    if (record.tag != id_) {
+      if (record.id.starts_with(wire::kSignalPrefix) || record.id == kStartId || is_tombstone(record))
+        reached_out_ = std::min(reached_out_, record.seq);
+      return;
+    }
+    const bool is_note = wire::is_note(record.id);
+    if (!is_note && !record.id.starts_with(round_prefix_)) return;
+    const Bytes name = record.id.substr(is_note ? 0 : round_prefix_.size());
     const auto fields = View::of(record.data);
-    const std::string step_id(name.starts_with(kClaimPrefix) ? fields["step"].text() : name);
-    if (!step_id.starts_with(kStepPrefix)) return;
-    Step& step = steps_.try_emplace(step_id.substr(kStepPrefix.size()), Step{record.seq}).first->second;
-    if (!name.starts_with(kClaimPrefix)) {
-      step.outcome = &record;
-    } else if (fields["run"].exists()) {
-      ++step.calls;
-    } else {
-      step.stop = fields;
+    // The copy sends such a signal again, under an ID that is made from its own.
+    if (name.starts_with(wire::kSignalPrefix) && fields[text("life_", began_)].exists()) {
+      signalled_itself_ = std::min(signalled_itself_, record.seq);
+      return;
     }
+    if (begins_with_any(name.starts_with(kClaimPrefix) ? fields["step"].text() : name,
+                        {"start/", "refused/", "moved/"}))
+      reached_out_ = std::min(reached_out_, record.seq);
+    if (name.starts_with("alarm/")) alarms_.emplace(name, record.seq);
+    was_cancelled_ |= name == kCancelId;
+    own_.push_back({name, &record});
   }
 
-  // Without its round. Empty for a record of another round.
-  Bytes name_of(const Record& record) const {
-    if (wire::is_note(record.id)) return record.id;
-    return record.id.starts_with(round_prefix_) ? record.id.substr(round_prefix_.size()) : Bytes();
+  Refusal check_round() const {
+    if (result_ == nullptr || outcome_of(result_->data) != Outcome::kFailed)
+      return invalid("only a workflow that has failed can be restarted");
+    if (start_["backlog"].exists() || start_["covers"].exists() || has_elements(start_["untaken"]))
+      return invalid("its last checkpoint has signals that no wait had taken, and those can't be copied");
+    // The checkpoint knows them only by digests, which depend on the workflow's ID.
+    if (has_elements(start_["signals"]))
+      return invalid("it got signals before its last checkpoint, and a copy would count their repeats");
+    if (was_cancelled_ || start_["was_cancelled"].exists() || start_["cancel"].exists())
+      return invalid("it was cancelled before it failed");
+    return {};
   }
 
-  // A failed undo is tried again, and then the workflow ends with the error that it had before.
-  bool is_undoing() const { return copy_.from_step.starts_with(kUndoPrefix); }
-
-  std::map<std::string, Step>::const_iterator find_parent(const Step& step) const {
-    const std::string id = step.field("within").text();
-    return id.starts_with(kStepPrefix) ? steps_.find(id.substr(kStepPrefix.size())) : steps_.end();
-  }
-
-  const Step* undo_of(const std::string& name) const {
-    const auto undo = steps_.find(text(kUndoPrefix, name));
-    return undo != steps_.end() && undo->second.may_have_had_effect() ? &undo->second : nullptr;
-  }
-  bool was_undone(const std::string& name) const {
-    return std::ranges::any_of(std::array{undo_of(name), undo_around(name)},
-                               [](const Step* undo) { return undo != nullptr && undo->succeeded(); });
-  }
-  // An undo also takes back the effects of the steps inside its own. Forged records may form a circle.
-  const Step* undo_around(const std::string& name) const {
-    const Step* step = &steps_.at(name);
-    for (size_t depth = 0; depth < kMostNesting; ++depth) {
-      const auto parent = find_parent(*step);
-      if (parent == steps_.end()) break;
-      if (const Step* undo = undo_of(parent->first)) return undo;
-      step = &parent->second;
+  Refusal choose(Bytes from_step) {
+    const auto named = steps_.find(from_step.empty() ? View::of(result_->data)["step"].text() : from_step);
+    if (named != steps_.end() && named->second.outcome != nullptr) from_ = &named->second;
+    if (from_ == nullptr && !from_step.empty())
+      return invalid(text("it has no outcome of a step '", from_step, "'"));
+    for (const Step& step : steps()) {
+      if (step.undo != nullptr && step.ended() < (from_ == nullptr ? UINT64_MAX : from_->ended()))
+        from_ = &step;
     }
-    return nullptr;
+    if (from_ == nullptr) return invalid("its error came from no step, so name the step to restart from");
+    // The copy would go on as if the step's effect were still there.
+    if (!from_step.empty() && from_->name != from_step)
+      return invalid(text("the step '", from_->name, "' was undone, so restart from that or an earlier one"));
+    if (from_->find_outer(&Step::succeeded) != nullptr)
+      return invalid("that step is inside another that has succeeded, so restart from that one");
+    return {};
   }
 
-  Step parent_of(const Step& step) const {
-    const auto parent = find_parent(step);
-    return parent == steps_.end() ? Step() : parent->second;
-  }
-
-  std::string default_step() const {
-    std::string first = View::of(result_->data)["step"].text();
-    if (first.starts_with(kUndoPrefix)) return first;
-    const auto end_of = [&](const std::string& name) {
-      const auto step = steps_.find(name);
-      return step == steps_.end() || step->second.outcome == nullptr ? UINT64_MAX : step->second.outcome->seq;
-    };
-    for (const auto& [name, step] : steps_) {
-      if (undo_of(name) != nullptr && end_of(name) < end_of(first)) first = name;
+  // An outer step whose function runs again must not be given an inner step's old error, or an undone
+  // success. And what followed such an outcome may have depended on it.
+  void find_cut() {
+    cut_ = from_->ended();
+    for (const auto& [name, record, step] : std::views::reverse(own_)) {
+      if (step == nullptr || record != step->outcome || record->seq > cut_ || step->within.empty()) continue;
+      if (step->covering_undo() != nullptr || (!step->succeeded && !is_inside_kept(*step)))
+        cut_ = record->seq;
     }
-    return first;
   }
 
   // Of the steps that were under way at the cut, it keeps the successes that still stand.
-  bool is_kept(const Step& step) const {
-    if (step.outcome == nullptr || step.outcome->seq == cut_) return false;
-    const std::string name(name_of(*step.outcome).substr(kStepPrefix.size()));
-    if (!is_undoing() && undo_around(name) != nullptr) return false;
-    if (step.outcome->seq > cut_)
-      return step.succeeded() && (is_undoing() || step.began < cut_) && undo_of(name) == nullptr;
-    // A function that runs again would get the same error from a step inside it.
-    const Step parent = parent_of(step);
-    return step.succeeded() || !step.field("within").exists() ||
-           (parent.outcome != nullptr && parent.outcome->seq < cut_);
+  bool stands(const Step& step) const {
+    return step.ended() < cut_ ||
+           (step.began < cut_ && step.succeeded && &step != from_ && step.covering_undo() == nullptr);
   }
+  bool is_inside_kept(const Step& step) const {
+    return step.find_outer([this](const Step& it) { return stands(it); }) != nullptr;
+  }
+  bool is_kept(const Step& step) const {
+    return stands(step) || (step.outcome != nullptr && &step != from_ && is_inside_kept(step));
+  }
+  // The copy calls it again under its old key, so that the outside system can tell a repeat.
+  bool is_resumed(const Step& step) const { return step.is_in_doubt() && !step.is_undo() && !is_kept(step); }
 
-  // Their IDs come from the workflow's, so a copy would send or start them again.
-  bool reaches_out(const Record& record) const {
-    if (record.tag == id_) return begins_with_any(name_of(record), {"start/", "refused/", "moved/"});
-    return record.id.starts_with(wire::kSignalPrefix) || record.id == kStartId || is_tombstone(record);
+  // Force overrides none of these.
+  Refusal check_prefix() const {
+    // Their IDs come from the workflow's, so a copy would send or start them again.
+    if (std::min(reached_out_, signalled_itself_) < cut_)
+      return invalid("it had signalled or started a workflow before that step, and a copy would repeat that");
+    const auto was_claimed = [&](const Step& it) { return it.calls > 0 && it.began < cut_; };
+    if (start_["workflow_format"].count() < kFirstFormatWithClaims &&
+        std::ranges::none_of(steps(), was_claimed))
+      return invalid("an earlier release has run it past that step, and didn't record all of its calls");
+    return {};
   }
 
   std::string risks() const {
     std::vector<std::string> found;
     if (start_["parent"].exists()) found.emplace_back("its parent has been told that it failed");
-    if (std::ranges::any_of(records_, [&](const Record* it) { return it->seq > cut_ && reaches_out(*it); }))
-      found.emplace_back("it has signalled or started another workflow since");
-    for (const auto& [name, step] : steps_) {
-      if (is_kept(step) || !step.may_have_had_effect() || was_undone(name)) continue;
-      if (name.starts_with(kUndoPrefix) && step.succeeded() && !is_undoing()) continue;
+    if (reached_out_ != UINT64_MAX) found.emplace_back("it has signalled or started another workflow since");
+    for (const Step& step : steps()) {
+      if (is_kept(step) || !step.may_have_had_effect() || step.was_undone()) continue;
+      if (step.is_undo() && step.succeeded) continue;
       found.push_back(
-          text("the step '", name, step.succeeded() ? "' has succeeded" : "' may have had its effect"));
+          text("the step '", step.name, step.succeeded ? "' has succeeded" : "' may have had its effect"));
     }
     std::string named;
     for (size_t i = 0; i < std::min(found.size(), kMostNamedRisks); ++i)
@@ -200,108 +180,131 @@ class Copier {
   }
 
   std::string key_of(const std::string& step_id) const {
-    if (const View inherited = start_["keys"][step_id]; inherited.exists()) return inherited.text();
-    const std::string life = start_["key"].text();
+    if (const auto inherited = inherited_keys_.find(step_id); inherited != inherited_keys_.end())
+      return inherited->second;
     const std::string hashed =
-        text(static_cast<char>(id_.size()), id_, round_prefix_, step_id, life.empty() ? "" : "\n", life);
+        text(static_cast<char>(id_.size()), id_, round_prefix_, step_id, life_.empty() ? "" : "\n", life_);
     std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
     SHA256(reinterpret_cast<const unsigned char*>(hashed.data()), hashed.size(), digest.data());
     return to_hex({reinterpret_cast<const char*>(digest.data()), digest.size() / 2});
   }
 
-  // A copied step keeps its key for its undo, and one in doubt so that the outside system can tell a repeat.
-  // Any other needs a new key, or it would get the old answer.
+  // A copied step keeps its key for its undo. Any other that isn't resumed needs a new key, or it would get
+  // the old answer. A step that an earlier restart left in doubt stays so until it is reached.
   std::string input() const {
-    // A step that an earlier restart left in doubt stays so until it is reached.
-    std::string keys = members_of(start_["keys"], [&](const std::string& step_id) {
-      return step_id.starts_with(kStepPrefix) && !steps_.contains(step_id.substr(kStepPrefix.size()));
-    });
-    for (const auto& [name, step] : steps_) {
-      const bool is_in_doubt = !step.succeeded() && step.may_have_had_effect() && !was_undone(name);
-      if (!is_in_doubt && !is_kept(step)) continue;
-      const std::string step_id = text(kStepPrefix, name);
-      keys += text(',', json::quoted(step_id), ':', json::quoted(key_of(step_id)));
+    std::map<std::string, std::string> keys = inherited_keys_;
+    uint64_t first_use = start_["keys_after"].exists() ? start_["keys_after"].count() : UINT64_MAX;
+    for (const Step& step : steps()) {
+      const std::string step_id = text(kStepPrefix, step.name);
+      is_kept(step) || is_resumed(step) ? void(keys[step_id] = key_of(step_id)) : void(keys.erase(step_id));
+      if (step.is_in_doubt()) first_use = std::min(first_use, step.calls == 0 ? began_ : step.began);
     }
-    keys.erase(0, 1);
+    std::string listed;
+    for (const auto& [step_id, key] : keys)
+      listed += text(listed.empty() ? "" : ",", json::quoted(step_id), ':', json::quoted(key));
     constexpr std::array<Bytes, 5> kInherited{"value", "name", "key", "fair_key", "labels"};
     const auto is_inherited = [&](Bytes name) { return std::ranges::count(kInherited, name) > 0; };
-    return text('{', kStartFormatField, members_of(start_, is_inherited), R"(,"keys":{)", keys, "}}");
+    return text('{', kStartFormatField, members_of(start_, is_inherited), R"(,"keys":{)", listed, '}',
+                first_use == UINT64_MAX ? "" : text(R"(,"keys_after":)", first_use), '}');
   }
 
   // The first record before which the timer had ended, if there is one up to the cut.
-  const Record* end_of_timer(size_t index, double due_ms) const {
-    const std::string alarm = text("alarm/", records_[index]->seq);
-    for (const Record* record : std::span(records_).subspan(index + 1)) {
-      if (record->seq > cut_) break;
-      if (static_cast<double>(record->time_ms) > due_ms || (record->tag == id_ && name_of(*record) == alarm))
-        return record;
+  const Record* end_of_timer(const Record& start, double due_ms) const {
+    const auto alarm = alarms_.find(text("alarm/", start.seq));
+    const uint64_t rang = alarm == alarms_.end() ? 0 : alarm->second;
+    for (auto it = std::ranges::upper_bound(records_, start.seq, {}, &Record::seq);
+         it != records_.end() && (*it)->seq <= cut_; ++it) {
+      if (static_cast<double>((*it)->time_ms) > due_ms || (*it)->seq == rang) return *it;
     }
     return nullptr;
   }
 
-  bool is_copied(const Record& record) const {
-    const Bytes name = name_of(record);
-    const std::string step_id(name.starts_with(kClaimPrefix) ? View::of(record.data)["step"].text() : name);
-    if (!step_id.starts_with(kStepPrefix))
-      return name.starts_with(wire::kSignalPrefix) ||
-             (record.seq < cut_ && begins_with_any(name, {"patch/", "wait/", "sleep/", "deadline/"}));
-    // The claims of a step that has failed say whether to undo it.
-    const Step& step = steps_.at(step_id.substr(kStepPrefix.size()));
-    return is_kept(step) && (&record == step.outcome || !step.succeeded());
+  void place(uint64_t seq, Bytes id, Bytes data, double due_ms = INFINITY) {
+    placed_.emplace(std::pair(seq, due_ms), HistoryCopy::Record{std::string(id), std::string(data)});
   }
 
   // All of a batch has one time. So a timer that has ended moves to where it did, with a length below zero.
-  Reply<HistoryCopy> copy_records() {
-    copy_.records = {{std::string(kInputId), input()},
-                     {std::string(kStartId),
-                      text(R"({"nonce":"restart")", Traits::parse(start_.spelling()).fields(), '}')}};
-    std::map<std::tuple<uint64_t, double, uint64_t>, HistoryCopy::Record> placed;
-    for (size_t index = 0; index < records_.size() && placed.size() < kMaxAppendRecords; ++index) {
-      const Record& record = *records_[index];
-      if (record.seq < cut_ && reaches_out(record))
-        return invalid(
-            "it had signalled or started another workflow before that step, and a copy would repeat that");
-      if (record.tag != id_ || !is_copied(record)) continue;
-      const std::string name(name_of(record));
-      const auto fields = View::of(record.data);
-      const double due_ms = fields["ms"].number()
-                                ? static_cast<double>(record.time_ms) + *fields["ms"].number()
-                                : fields["value"].number().value_or(0);
-      if (const Record* end =
-              begins_with_any(name, {"sleep/", "deadline/"}) ? end_of_timer(index, due_ms) : nullptr) {
-        placed[{end->seq, due_ms, record.seq}] = {
-            name, text(R"({"ms":-1)", members_of(fields, [](Bytes it) { return it != "ms"; }), '}')};
-      } else if (record.seq > cut_ && name.starts_with(kStepPrefix) && is_undoing()) {
-        // A run reaches the later undos only after the failed one, which this field would forbid.
-        const std::string members =
-            members_of(fields, [](Bytes it) { return it != "in_step" && it != "value"; });
-        placed[{record.seq, INFINITY, 0}] = {name, text(R"({"value":null)", members, '}')};
-      } else {
-        placed[{record.seq, INFINITY, 0}] = {name, std::string(record.data)};
-      }
+  void place_timer(Bytes name, const Record& record) {
+    const auto fields = View::of(record.data);
+    const std::optional<double> ms = fields["ms"].number();
+    const double due_ms =
+        ms ? static_cast<double>(record.time_ms) + *ms : fields["value"].number().value_or(0);
+    const Record* end = end_of_timer(record, due_ms);
+    if (end == nullptr) return place(record.seq, name, record.data);
+    const std::string others = members_of(fields, [](Bytes it) { return it != "ms"; });
+    place(end->seq, name, text(R"({"ms":-1)", others, '}'), due_ms);
+  }
+
+  // One claim stands for all calls of a step in doubt: it binds the code, and carries the doubt on. With `ms`
+  // it would count as an attempt, and left open it would look like a live twin's.
+  void place_closed_claim(Bytes name, const Record& claim) {
+    const std::string members =
+        members_of(View::of(claim.data), [](Bytes it) { return it != "ms" && it != "value"; });
+    place(claim.seq, name, text('{', Bytes(members).substr(1), '}'));
+    place(claim.seq, text(kClaimEndPrefix, name.substr(kClaimPrefix.size())),
+          R"({"error":"its workflow has failed, and was restarted"})");
+  }
+
+  void place_if_copied(const NamedRecord& own) {
+    const auto& [name, record, step] = own;
+    if (step != nullptr) {
+      // The claims of a step that has failed say whether to undo it.
+      if (is_kept(*step) && (record == step->outcome || !step->succeeded))
+        place(record->seq, name, record->data);
+      if (record == step->first_call && record->seq < cut_ && is_resumed(*step))
+        place_closed_claim(name, *record);
+    } else if (name.starts_with(wire::kSignalPrefix) ||
+               (record->seq < cut_ && begins_with_any(name, {"patch/", "wait/"}))) {
+      place(record->seq, name, record->data);
+    } else if (record->seq < cut_ && begins_with_any(name, {"sleep/", "deadline/"})) {
+      place_timer(name, *record);
     }
-    for (auto& [position, record] : placed) copy_.records.push_back(std::move(record));
-    copy_.records.push_back({std::string(kCopyId),
-                             text(R"({"of":)", json::quoted(id_), field("from_step", copy_.from_step), '}')});
-    if (copy_.records.size() > kMaxAppendRecords) return too_long_to_copy();
-    return copy_;
+  }
+
+  Reply<HistoryCopy> copy_records() {
+    constexpr size_t kAddedRecords = 3;
+    for (const NamedRecord& own : own_) {
+      place_if_copied(own);
+      if (placed_.size() + kAddedRecords > kMaxAppendRecords) return too_long_to_copy();
+    }
+    const std::string traits = Traits::parse(start_.spelling()).fields();
+    HistoryCopy copy{std::string(from_->name),
+                     {{std::string(kInputId), input()},
+                      {std::string(kStartId), text(R"({"nonce":"restart")", traits, '}')}}};
+    for (auto& [position, record] : placed_) copy.records.push_back(std::move(record));
+    copy.records.push_back({std::string(kCopyId),
+                            text(R"({"of":)", json::quoted(id_), field("from_step", copy.from_step), '}')});
+    return copy;
   }
 
   const Bytes id_;
-  std::vector<const Record*> records_;  // Those before the result.
+  const View start_;      // The round's input or checkpoint,
+  const uint64_t began_;  // and its number.
+  const std::string round_prefix_;
+  const std::string life_;
+  std::map<std::string, std::string> inherited_keys_;  // By the IDs of their steps' records.
+  std::vector<const Record*> records_;                 // Those before the result.
+  std::vector<NamedRecord> own_;
+  std::map<Bytes, uint64_t, std::less<>> alarms_;
+  RecordedSteps steps_;
   const Record* result_ = nullptr;
-  View start_;
-  std::string round_prefix_;
   bool was_cancelled_ = false;
-  std::map<std::string, Step> steps_;  // By name.
-  uint64_t cut_ = 0;                   // The outcome of the step to restart from.
-  HistoryCopy copy_;
+  // The first time that it signalled or started another workflow, and that it signalled itself.
+  uint64_t reached_out_ = UINT64_MAX;
+  uint64_t signalled_itself_ = UINT64_MAX;
+
+  const Step* from_ = nullptr;
+  uint64_t cut_ = 0;
+  std::multimap<std::pair<uint64_t, double>, HistoryCopy::Record> placed_;  // By number, and then by time.
 };
 
 }  // namespace
 
 Reply<HistoryCopy> copy_history(Bytes id, const std::deque<Record>& round, Bytes from_step, bool force) {
-  return Copier(id, round).copy(from_step, force);
+  const auto start =
+      std::ranges::find_if(round, [&](const Record& it) { return it.tag == id && begins_round(it); });
+  if (start == round.end()) return unstarted();
+  return Copier(id, round, *start).copy(from_step, force);
 }
 
 client::Error too_long_to_copy() {

@@ -1,8 +1,10 @@
 // What a restart keeps of a failed workflow's history, and whether going on from there could repeat an
 // effect.
 //
-// Nothing that began before a step's outcome was recorded can depend on that outcome. So the copy has all of
-// that, and no more. docs/formats/workflows.md has the records.
+// The cut is the first outcome that the copy lacks. Nothing that began before it can depend on it. So the
+// copy is the history up to there, as if its run had died, with the signals that it got and the successes of
+// the steps that were under way. What can't be copied so is refused. clients/workflow-format.md has the
+// records.
 #pragma once
 
 #include <deque>

@@ -15,13 +15,23 @@ constexpr uint32_t kPageRecords = 1024;
 // A copy is one batch, and leaves most notes and claims out. Far longer histories needn't be read to the end.
 constexpr size_t kMostReadBytes = 16 * kMiB;
 
-std::string successor_of(Bytes id) {
+std::string counted_up(Bytes id) {
   const size_t mark = std::min(id.rfind('~'), id.size());
   uint32_t number = 0;
   const Bytes digits = id.substr(std::min(mark + 1, id.size()));
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
   if (error != std::errc() || end != digits.end()) return text(id, "~2");
   return text(id.substr(0, mark), '~', uint64_t{number} + 1);
+}
+
+// A user's own ID may end in a tilde and a number too, and the next number may be their next workflow's. So
+// only a number that a restart has added counts up.
+std::string successor_of(Bytes id, const std::deque<client::Record>& round) {
+  const auto mark =
+      std::ranges::find_if(round, [&](const client::Record& it) { return it.tag == id && it.id == kCopyId; });
+  const std::string original = mark == round.end() ? "" : json::View::of(mark->data)["of"].text();
+  const bool is_numbered = !original.empty() && (id == text(original, "~2") || id == counted_up(original));
+  return is_numbered ? counted_up(id) : text(id, "~2");
 }
 
 // A copy needs an empty tag, so it can never land in one that has begun with other records. One whose
@@ -84,7 +94,7 @@ class Restart : public std::enable_shared_from_this<Restart> {
   }
 
   void plan_anew() {
-    if (options_.new_id.empty()) options_.new_id = successor_of(failed_.id);
+    if (options_.new_id.empty()) options_.new_id = successor_of(failed_.id, round_);
     if (const auto broken = broken_tag_limit(options_.new_id)) return done_(invalid(broken->message));
     if (!make_copy()) return;
     // That record is another tag's. So it shows, with no effect, whether the ID is free and may be appended
@@ -101,7 +111,7 @@ class Restart : public std::enable_shared_from_this<Restart> {
     const RestartOptions decided{decision["from_step"].text(), decision["as"].text(), true};
     const auto differs = [](Bytes given, Bytes other) { return !given.empty() && given != other; };
     if (differs(options_.new_id, decided.new_id) || differs(options_.from_step, decided.from_step) ||
-        (options_.new_id.empty() && decided.new_id != successor_of(failed_.id)))
+        (options_.new_id.empty() && decided.new_id != successor_of(failed_.id, round_)))
       return done_(invalid(text("it has been restarted already, as ", decided.new_id, " from the step '",
                                 decided.from_step, "'")));
     options_ = decided;

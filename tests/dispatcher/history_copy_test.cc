@@ -1,0 +1,161 @@
+// A restart copies a prefix of the history, or is refused.
+#include "server/workflows/history_copy.h"
+
+#include <gmock/gmock.h>
+
+#include "common/base/json_view.h"
+#include "common/base/text.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr Bytes kSuccess = R"("value":1)";
+constexpr Bytes kFailure = R"("error":"no")";
+constexpr Bytes kDoubt = R"("error":"lost","in_doubt":true)";
+
+class Copies : public testing::Test {
+ protected:
+  void add(Bytes id, Bytes members) {
+    round_.push_back({.seq = round_.size() + 1,
+                      .tag = "ship/1",
+                      .id = texts_.emplace_back(id),
+                      .data = texts_.emplace_back(text('{', members, '}'))});
+  }
+  void begin(int format = 5) { add("input", text(R"("workflow_format":)", format)); }
+  void claim(Bytes name, Bytes within = "") {
+    add(text("call/", name, "/1"),
+        text(R"("step":"step/)", name, R"(","run":"a","ms":9,"patches":[])", field_for(within)));
+  }
+  void end(Bytes name, Bytes outcome, Bytes within = "") {
+    add(text("step/", name), text(outcome, field_for(within)));
+  }
+  void step(Bytes name, Bytes outcome = kSuccess, Bytes within = "") {
+    claim(name, within);
+    end(name, outcome, within);
+  }
+  void fail_at(Bytes name) { add("result", text(kFailure, R"(,"step":")", name, '"')); }
+
+  std::string refusal(bool force = false, Bytes from_step = "") {
+    const auto copy = copy_history("ship/1", round_, from_step, force);
+    return copy ? "" : copy.error().message;
+  }
+  // The IDs of the copied records. A repeat names the step, and must get the same.
+  std::vector<std::string> copied(bool force = false) {
+    const auto copy = copy_history("ship/1", round_, "", force);
+    if (!copy) return {copy.error().message};
+    const auto repeat = copy_history("ship/1", round_, copy->from_step, true);
+    std::vector<std::string> ids;
+    for (const auto& [id, data] : copy->records) {
+      EXPECT_EQ(repeat->records.at(ids.size()).data, data);
+      ids.push_back(id);
+      data_of[id] = data;
+    }
+    return {ids.begin() + 2, ids.end() - 1};
+  }
+  bool keeps_key(Bytes name) {
+    return json::View::of(data_of["input"])["keys"][text("step/", name)].exists();
+  }
+
+  std::map<std::string, std::string> data_of;
+
+ private:
+  static std::string field_for(Bytes within) {
+    return within.empty() ? "" : text(R"(,"within":"step/)", within, '"');
+  }
+
+  std::deque<std::string> texts_;
+  std::deque<client::Record> round_;
+};
+
+TEST_F(Copies, NeverHaveARefundedChargeThoughAnotherUndoHasFailed) {
+  begin();
+  step("charge");
+  step("reserve");
+  step("$undo reserve", kFailure);
+  step("$undo charge");
+  fail_at("$undo reserve");
+  EXPECT_THAT(refusal(), HasSubstr("'reserve' has succeeded"));
+  EXPECT_THAT(refusal(true, "$undo reserve"), HasSubstr("'charge' was undone"));
+  EXPECT_THAT(copied(true), IsEmpty());
+  EXPECT_FALSE(keeps_key("charge"));
+}
+
+TEST_F(Copies, EndBeforeAFailedUndoIfNothingWasUndone) {
+  begin();
+  step("charge");
+  step("label", kFailure);
+  step("$undo charge", kFailure);
+  fail_at("$undo charge");
+  EXPECT_THAT(copied(), ElementsAre("step/charge", "call/label/1", "step/label"));
+}
+
+TEST_F(Copies, EndBeforeTheFirstInnerFailureThatTheyLack) {
+  begin();
+  claim("buy");
+  step("charge", kSuccess, "buy");
+  step("book", kFailure, "buy");
+  step("refund", kSuccess, "buy");
+  end("buy", kFailure);
+  fail_at("buy");
+  EXPECT_THAT(refusal(), HasSubstr("'refund' has succeeded"));
+  EXPECT_THAT(copied(true), ElementsAre("step/charge"));
+}
+
+TEST_F(Copies, HaveAllOfAStepThatWasUnderWayAndSucceeded) {
+  begin();
+  claim("buy");
+  step("book", kFailure, "buy");
+  step("check");
+  step("label", kFailure);
+  step("book elsewhere", kSuccess, "buy");
+  end("buy", kSuccess);
+  fail_at("label");
+  EXPECT_THAT(copied(),
+              ElementsAre("call/book/1", "step/book", "step/check", "step/book elsewhere", "step/buy"));
+}
+
+TEST_F(Copies, HaveOneClosedClaimAndTheKeyOfEachStepInDoubt) {
+  begin();
+  claim("pay");
+  claim("charge", "pay");
+  end("pay", kDoubt);
+  fail_at("pay");
+  EXPECT_THAT(refusal(), HasSubstr("'charge' may have had its effect"));
+  EXPECT_THAT(copied(true), ElementsAre("call/pay/1", "called/pay/1", "call/charge/1", "called/charge/1"));
+  EXPECT_THAT(data_of["call/pay/1"], Not(HasSubstr("ms")));
+  EXPECT_TRUE(keeps_key("pay") && keeps_key("charge"));
+  EXPECT_EQ(json::View::of(data_of["input"])["keys_after"].count(), 2);
+}
+
+TEST_F(Copies, NeverHaveASignalThatTheWorkflowSentToItself) {
+  begin();
+  step("check", kFailure);
+  add("signal/own", R"("life_1":null)");
+  add("signal/anothers", R"("life_77":null)");
+  step("label", kFailure);
+  fail_at("check");
+  EXPECT_THAT(refusal(true, "label"), HasSubstr("had signalled"));
+  EXPECT_THAT(copied(), ElementsAre("signal/anothers"));
+}
+
+TEST_F(Copies, AreRefusedIfACheckpointRemembersSignals) {
+  add("checkpoint", R"("workflow_format":5,"round":1,"signals":["0123456789abcdef"])");
+  add("1/step/label", kFailure);
+  fail_at("label");
+  EXPECT_THAT(refusal(true), HasSubstr("would count their repeats"));
+}
+
+TEST_F(Copies, AreRefusedIfAReleaseWithoutClaimsRanUpToTheCut) {
+  begin(4);
+  end("label", kFailure);
+  fail_at("label");
+  EXPECT_THAT(refusal(true), HasSubstr("an earlier release"));
+}
+
+}  // namespace
+}  // namespace metalog::dispatcher
