@@ -32,6 +32,7 @@ class Meddler final : public dispatcher::Log {
   void held(const client::ListHeld& list, Callback<client::HeldPage> done) override { log_.held(list, done); }
   void partitions(Callback<std::string> done) override { log_.partitions(done); }
   void erasures(uint64_t after, Callback<std::string> done) override { log_.erasures(after, done); }
+  void admin(Bytes command, Callback<std::string> done) override { log_.admin(command, done); }
 
   std::function<Verdict(Bytes tag)> on_append = [](Bytes /*tag*/) { return Verdict(); };
   Verdict read_error;

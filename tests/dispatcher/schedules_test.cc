@@ -132,6 +132,51 @@ TEST_F(Schedules, AnEditLosesNoTimeThatHasComeAndAddsNoneFromThePast) {
   expect_starts(first_s, {0, 15, 20});
 }
 
+TEST(Schedule, MissedTimesStayOwedThroughEveryShortRowOfChanges) {
+  // A number's digits are the changes: a resumption, a pause and two edits.
+  for (int row = 0; row < 4 * 4 * 4; ++row) {
+    SCOPED_TRACE(row);
+    MaybeSchedule schedule;
+    const auto apply = [&](const dispatcher::ScheduleChange& how) {
+      EXPECT_FALSE(how(schedule));
+      const std::string data = schedule.value().data();
+      schedule = dispatcher::Schedule::parse(
+          {.tag = "$workflows/schedules/ship/", .id = "workflow/schedule/1", .data = data});
+    };
+    int period_s = 2;
+    bool is_paused = false;
+    const auto edit = [&](int64_t at_s) {
+      apply(*dispatcher::edit_of({text("*/", period_s, " * * * * *"), "UTC", text(period_s)}, at_s));
+    };
+    edit(600);
+    std::vector<std::pair<int64_t, std::string>> expected;
+    for (int64_t time_s = 601, left = row; time_s <= 650; ++time_s) {
+      if (!is_paused && time_s % period_s == 0) expected.emplace_back(time_s, text(period_s));
+      if (time_s % 10 != 0) continue;
+      const int64_t kind = std::exchange(left, left / 4) % 4;
+      kind < 2 ? void(is_paused = kind == 1) : void(period_s = static_cast<int>(kind));
+      kind < 2 ? apply(dispatcher::pause_of(is_paused, time_s)) : edit(time_s);
+    }
+    std::vector<std::pair<int64_t, std::string>> starts;
+    for (dispatcher::Schedule rest = schedule.value(); rest.due_s() <= 650; rest.pass(rest.due_s()))
+      starts.emplace_back(rest.due_s(), rest.first().input);
+    EXPECT_EQ(starts, expected);
+  }
+}
+
+TEST_F(Schedules, WhatAPauseFindsOwedStartsAfterIt) {
+  crash_all();
+  const int64_t first_s = set("*/5 * * * * *");
+  run_to(first_s + 12);
+  pause(true);
+  boot_all();
+  run_to(first_s + 22);
+  expect_starts(first_s, {});
+  pause(false);
+  run_to(first_s + 27);
+  expect_starts(first_s, {0, 5, 10, 25});
+}
+
 TEST_F(Schedules, AreFoundAfterATimeWithoutFunctions) {
   const int64_t first_s = set("*/20 * * * * *");
   run_to(first_s + 2);

@@ -66,6 +66,9 @@ void WireLog::partitions(client::Callback<std::string> done) {
 void WireLog::erasures(uint64_t after, client::Callback<std::string> done) {
   send(client::ListErasures{after}, std::move(done));
 }
+void WireLog::admin(Bytes command, client::Callback<std::string> done) {
+  send(client::Command{command}, std::move(done));
+}
 void WireLog::erase(const client::Erase& erase, client::Callback<std::string> done) {
   send(erase, std::move(done));
 }

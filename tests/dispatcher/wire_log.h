@@ -18,6 +18,7 @@ class WireLog final : public dispatcher::Log {
   void held(const client::ListHeld& list, client::Callback<client::HeldPage> done) override;
   void erasures(uint64_t after, client::Callback<std::string> done) override;
   void partitions(client::Callback<std::string> done) override;
+  void admin(Bytes command, client::Callback<std::string> done) override;
   void erase(const client::Erase& erase, client::Callback<std::string> done);
   void trim(const client::Trim& trim, client::Callback<std::string> done);
 

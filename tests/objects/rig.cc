@@ -28,6 +28,7 @@ class ObjectServer::DelayingLog final : public Log {
     FAIL();
   }
   void partitions(client::Callback<std::string> /*done*/) override { FAIL(); }
+  void admin(Bytes /*command*/, client::Callback<std::string> /*done*/) override { FAIL(); }
   void erasures(uint64_t /*after*/, client::Callback<std::string> /*done*/) override { FAIL(); }
 
  private:

@@ -28,7 +28,7 @@ std::string json_of(Bytes prefix, const Schedule& schedule) {
               R"(,"labels":)", dispatcher::json_of(schedule.traits.labels), R"(,"fair_key":)",
               fair_key.empty() ? "null" : json::quoted(fair_key), R"(,"catch_up":)",
               or_null(schedule.catch_up_s), R"(,"paused":)", std::boolalpha, schedule.is_paused,
-              R"(,"next":)", or_null(schedule.next_s * 1000), R"(,"last":)", or_null(schedule.last_s * 1000),
+              R"(,"next":)", or_null(schedule.due_s() * 1000), R"(,"last":)", or_null(schedule.last_s * 1000),
               '}');
 }
 

@@ -51,6 +51,9 @@ class OwnEngine final : public dispatcher::Log {
   void erasures(uint64_t after, client::Callback<std::string> done) override {
     session_.erasures(after, std::move(done));
   }
+  void admin(std::string_view command, client::Callback<std::string> done) override {
+    session_.admin(command, std::move(done));
+  }
 
   // What has been learned through it is then void.
   bool was_restored() const { return restored_; }

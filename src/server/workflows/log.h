@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "common/base/release.h"
 #include "metalog/session.h"
 
 namespace metalog::dispatcher {
@@ -23,7 +24,10 @@ class Log {
   virtual void held(const client::ListHeld& list, Callback<client::HeldPage> done) = 0;
   virtual void partitions(Callback<std::string> done) = 0;
   virtual void erasures(uint64_t after, Callback<std::string> done) = 0;
+  virtual void admin(std::string_view command, Callback<std::string> done) = 0;
 
+  // It asks the leader, so keep it off frequent paths.
+  void cluster_version(Callback<ClusterVersion> done);
   void append_one(const client::Append& append, Callback<client::Appended> done) {
     const client::Batch::Entry entry{append.data, append.id};
     this->append({append.tag, {&entry, 1}, append.if_last, append.timeout, append.hold, append.passed},
@@ -52,6 +56,9 @@ class SessionLog final : public Log {
   void partitions(Callback<std::string> done) override { session_.partitions(std::move(done)); }
   void erasures(uint64_t after, Callback<std::string> done) override {
     session_.erasures(after, std::move(done));
+  }
+  void admin(std::string_view command, Callback<std::string> done) override {
+    session_.admin(command, std::move(done), within_);
   }
 
  private:

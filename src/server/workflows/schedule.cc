@@ -10,8 +10,9 @@ namespace {
 
 using Refusal = std::optional<client::Error>;
 
-// Each start writes it again.
+// Each start writes all of these again.
 constexpr size_t kMostInputBytes = 16 * kKiB;
+constexpr size_t kMostOwed = 32;
 
 // A started workflow's input also carries the tag. That shows the start though the workflow may be forgotten.
 void read_upto(std::optional<uint64_t> upto, Log& log, const std::string& prefix,
@@ -25,21 +26,36 @@ void read_upto(std::optional<uint64_t> upto, Log& log, const std::string& prefix
               [=, seq = last->seq, id = std::string(last->tag)](const Reply<StoredSchedule>& earlier) {
                 if (!earlier) return done(earlier);
                 MaybeSchedule schedule = earlier->schedule;
-                if (schedule && scheduled_id(prefix, schedule->next_s) == id)
-                  schedule->last_s = schedule->next_s;
+                if (schedule && scheduled_id(prefix, schedule->first().next_s) == id)
+                  schedule->last_s = schedule->first().next_s;
                 done(StoredSchedule{schedule, seq});
               });
   };
   log.read({.tag = text(kSchedulesPrefix, prefix), .upto = upto, .limit = 1, .backward = true}, on_page);
 }
 
-// Once the tag's last record is trimmed or erased, only a conflict tells its number.
-void change_after(uint64_t unreadable, Log& log, const std::string& prefix, const std::string& id,
-                  const ScheduleChange& change, const Callback<MaybeSchedule>& done) {
+// What earlier tries of a change have shown.
+struct Known {
+  uint64_t last = 0;  // Once the tag's last record is trimmed or erased, only a conflict tells its number.
+  bool may_owe = false;
+};
+
+void change_with(Known known, Log& log, const std::string& prefix, const std::string& id,
+                 const ScheduleChange& change, const Callback<MaybeSchedule>& done) {
+  const auto on_version = [=, &log](const Reply<ClusterVersion>& version) {
+    if (!version) return done(version.error());
+    if (*version >= kSecondClusterVersion)
+      return change_with({known.last, true}, log, prefix, id, change, done);
+    done(client::Error{.retry = true,
+                       .message = "the schedule has times that await their start, and until `metalog upgrade "
+                                  "finalize` it can be changed only after those"});
+  };
   read_schedule(log, prefix, [=, &log](const Reply<StoredSchedule>& old) {
     if (!old) return done(old.error());
     MaybeSchedule schedule = old->schedule;
+    const bool may_owe = known.may_owe || (schedule && !schedule->owed.empty());
     if (const Refusal refusal = change(schedule)) return done(*refusal);
+    if (schedule && !schedule->owed.empty() && !may_owe) return log.cluster_version(on_version);
     const std::string tag = text(kSchedulesPrefix, prefix);
     const auto on_reply = [=, &log](const Reply<client::Appended>& reply) {
       // If this fails, the next change releases those records.
@@ -49,20 +65,56 @@ void change_after(uint64_t unreadable, Log& log, const std::string& prefix, cons
       if (reply) return done(schedule);
       if (reply.error().code == ErrorCode::kIdReused) return done(old->schedule);
       if (reply.error().code != ErrorCode::kConflict) return done(reply.error());
-      change_after(reply.error().seq, log, prefix, id, change, after(reply.error(), done));
+      change_with({reply.error().seq, may_owe}, log, prefix, id, change, after(reply.error(), done));
     };
     log.append_one({.tag = tag,
                     .data = schedule ? schedule->data() : "",
                     .id = text(kScheduleNotePrefix, id),
-                    .if_last = old->seq != 0 ? old->seq : unreadable,
+                    .if_last = old->seq != 0 ? old->seq : known.last,
                     .hold = schedule ? client::Hold::kHold : client::Hold::kRelease},
                    on_reply);
   });
 }
 
-// This engine's clock may be behind a time that has had its start.
+// Call it before the schedule's expression stops naming its times.
+Refusal keep_owed_times(Schedule& schedule, int64_t now_s) {
+  schedule.pass(std::max(schedule.last_s, schedule.expired_s(now_s)));
+  if (schedule.next_s == 0 || schedule.next_s > now_s) return {};
+  if (schedule.owed.size() >= kMostOwed) {
+    return client::Error{
+        .code = ErrorCode::kOverloaded,
+        .retry = true,
+        .message = text("the schedule has yet to start times from before its last ", kMostOwed,
+                        " changes: wait for those, or skip them with a shorter catch_up")};
+  }
+  Schedule past = schedule;
+  past.owed.clear();
+  past.ended_s = now_s;
+  schedule.owed.push_back(std::move(past));
+  return {};
+}
+
+// This engine's clock may be behind a time that has had its start, or is owed.
 int64_t first_time(const Cron& cron, const Schedule& schedule, int64_t now_s) {
-  return cron.next_after(std::max(now_s, schedule.last_s)).value_or(0);
+  const int64_t owed_s = schedule.owed.empty() ? 0 : schedule.owed.back().ended_s;
+  return cron.next_after(std::max({now_s, schedule.last_s, owed_s})).value_or(0);
+}
+
+int64_t seconds_in(const json::View& ms) {
+  return static_cast<int64_t>(std::min(ms.count(), Workflow::kNoTime) / 1000);
+}
+
+Schedule parse_fields(const json::View& fields) {
+  return {.cron = fields["cron"].text(),
+          .time_zone = fields["time_zone"].text(),
+          .input = std::string(fields["value"].spelling()),
+          .traits = Traits::parse(fields.spelling()),
+          .catch_up_s = static_cast<uint64_t>(seconds_in(fields["catch_up"])),
+          .is_paused = fields["paused"].spelling() == "true",
+          .next_s = seconds_in(fields[fields["owed"].exists() ? "next" : "until"]),
+          .last_s = seconds_in(fields["last"]),
+          .edited_s = seconds_in(fields["edited"]),
+          .ended_s = seconds_in(fields["ended"])};
 }
 
 }  // namespace
@@ -71,25 +123,34 @@ std::optional<Schedule> Schedule::parse(const client::Record& record) {
   const auto fields = json::View::of(record.data);
   if (!is_schedule(record.tag) || !record.id.starts_with(kScheduleNotePrefix) || !fields.is_object())
     return {};
-  const auto seconds = [&](Bytes name) {
-    return static_cast<int64_t>(std::min(fields[name].count(), Workflow::kNoTime) / 1000);
-  };
-  return Schedule{.cron = fields["cron"].text(),
-                  .time_zone = fields["time_zone"].text(),
-                  .input = std::string(fields["value"].spelling()),
-                  .traits = Traits::parse(record.data),
-                  .catch_up_s = static_cast<uint64_t>(seconds("catch_up")),
-                  .is_paused = fields["paused"].spelling() == "true",
-                  .next_s = seconds("until"),
-                  .last_s = seconds("last"),
-                  .edited_s = seconds("edited")};
+  Schedule schedule = parse_fields(fields);
+  fields["owed"].for_each_element([&](const json::View& it) { schedule.owed.push_back(parse_fields(it)); });
+  return schedule;
 }
 
 std::string Schedule::data() const {
-  return text(R"({"value":)", input, field("cron", cron), field("time_zone", time_zone), traits.fields(),
-              R"(,"catch_up":)", catch_up_s * 1000, R"(,"paused":)", std::boolalpha, is_paused,
-              R"(,"until":)", next_s == 0 ? "null" : text(next_s * 1000), R"(,"last":)", last_s * 1000,
-              R"(,"edited":)", edited_s * 1000, '}');
+  std::string out =
+      text(R"({"value":)", input, field("cron", cron), field("time_zone", time_zone), traits.fields(),
+           R"(,"catch_up":)", catch_up_s * 1000, R"(,"paused":)", std::boolalpha, is_paused, R"(,"until":)",
+           due_s() == 0 ? "null" : text(due_s() * 1000), R"(,"last":)", last_s * 1000, R"(,"edited":)",
+           edited_s * 1000);
+  if (ended_s != 0) out += text(R"(,"ended":)", ended_s * 1000);
+  if (owed.empty()) return out + '}';
+  out += text(R"(,"next":)", next_s * 1000, R"(,"owed":)");
+  for (const Schedule& past : owed) out += (&past == owed.data() ? "[" : ",") + past.data();
+  return out + "]}";
+}
+
+void Schedule::pass(int64_t time_s) {
+  for (Schedule& past : owed) past.pass(time_s);
+  std::erase_if(owed, [](const Schedule& it) { return it.next_s == 0 || it.next_s > it.ended_s; });
+  if (next_s == 0 || next_s > time_s) return;
+  if (const Result<Cron> times = Cron::parse(cron, time_zone))
+    next_s = times->next_after(std::max(time_s, edited_s)).value_or(0);
+}
+
+int64_t Schedule::expired_s(int64_t now_s) const {
+  return catch_up_s == 0 ? 0 : now_s - static_cast<int64_t>(catch_up_s) - 1;
 }
 
 std::string scheduled_id(Bytes prefix, int64_t time_s) { return text(prefix, utc_text(time_s)); }
@@ -100,7 +161,7 @@ void read_schedule(Log& log, Bytes prefix, const Callback<StoredSchedule>& done)
 
 void change_schedule(Log& log, const std::string& prefix, const std::string& id, const ScheduleChange& change,
                      const Callback<MaybeSchedule>& done) {
-  change_after(0, log, prefix, id, change, done);
+  change_with({}, log, prefix, id, change, done);
 }
 
 Reply<ScheduleChange> edit_of(const Schedule& settings, int64_t now_s) {
@@ -114,15 +175,17 @@ Reply<ScheduleChange> edit_of(const Schedule& settings, int64_t now_s) {
   const Reply<Bytes> input = checked_value(settings.input);
   if (!input) return input.error();
   return ScheduleChange([=, cron = *parsed, input = std::string(*input)](MaybeSchedule& schedule) {
-    const Schedule old = schedule.value_or(Schedule());
-    schedule = settings;
-    schedule->input = input;
-    schedule->is_paused = old.is_paused;
-    schedule->last_s = old.last_s;
-    const bool has_same_times = old.cron == settings.cron && old.time_zone == settings.time_zone;
-    const bool is_due = old.next_s != 0 && old.next_s <= now_s;
-    schedule->edited_s = has_same_times ? old.edited_s : now_s;
-    schedule->next_s = has_same_times || is_due || old.is_paused ? old.next_s : first_time(cron, old, now_s);
+    if (!schedule) schedule.emplace();
+    schedule->catch_up_s = settings.catch_up_s;
+    if (schedule->cron == settings.cron && schedule->time_zone == settings.time_zone &&
+        schedule->input == input && schedule->traits.fields() == settings.traits.fields() &&
+        schedule->next_s <= now_s)
+      return Refusal();
+    if (Refusal refusal = keep_owed_times(*schedule, now_s)) return refusal;
+    std::tie(schedule->cron, schedule->time_zone, schedule->input, schedule->traits) =
+        std::tie(settings.cron, settings.time_zone, input, settings.traits);
+    schedule->edited_s = now_s;
+    schedule->next_s = schedule->is_paused ? 0 : first_time(cron, *schedule, now_s);
     return Refusal();
   });
 }
@@ -130,7 +193,9 @@ Reply<ScheduleChange> edit_of(const Schedule& settings, int64_t now_s) {
 ScheduleChange pause_of(bool is_paused, int64_t now_s) {
   return [=](MaybeSchedule& schedule) -> Refusal {
     if (!schedule) return invalid("no schedule has this prefix");
-    if (std::exchange(schedule->is_paused, is_paused) == is_paused) return {};
+    if (schedule->is_paused == is_paused) return {};
+    if (Refusal refusal = keep_owed_times(*schedule, now_s)) return refusal;
+    schedule->is_paused = is_paused;
     schedule->next_s = 0;
     if (is_paused) return {};
     const Result<Cron> cron = Cron::parse(schedule->cron, schedule->time_zone);

@@ -11,6 +11,14 @@ struct Schedule {
   // Nothing if it has been deleted.
   static std::optional<Schedule> parse(const client::Record& record);
   std::string data() const;
+  // The one whose `next_s` comes first: the oldest that it owes, or else itself.
+  const Schedule& first() const { return owed.empty() ? *this : owed.front(); }
+  // When it next starts a workflow, or zero.
+  int64_t due_s() const { return is_paused ? 0 : first().next_s; }
+  // Goes on to its first time after this one.
+  void pass(int64_t time_s);
+  // The times up to this one have been missed for too long.
+  int64_t expired_s(int64_t now_s) const;
 
   std::string cron;
   std::string time_zone;
@@ -18,9 +26,12 @@ struct Schedule {
   Traits traits;
   uint64_t catch_up_s = 0;  // A time that is missed for longer is skipped. Zero means never.
   bool is_paused = false;
-  int64_t next_s = 0;    // The first time that hasn't had its start. Zero while it is paused.
+  int64_t next_s = 0;    // Its first time that hasn't had its start. Zero while it is paused.
   int64_t last_s = 0;    // The last that has, or zero.
   int64_t edited_s = 0;  // Its expression names no further time up to here.
+  // What it was before each pause or edit that found times without a start, oldest first.
+  std::vector<Schedule> owed{};
+  int64_t ended_s = 0;  // Of such a one: when that change came.
 };
 
 using MaybeSchedule = std::optional<Schedule>;
@@ -41,9 +52,10 @@ using ScheduleChange = std::function<std::optional<client::Error>(MaybeSchedule&
 void change_schedule(Log& log, const std::string& prefix, const std::string& id, const ScheduleChange& change,
                      const Callback<MaybeSchedule>& done);
 
-// An edit keeps a pause, and a time that has come already.
+// An edit keeps a pause. Times that have come already stay owed, with the input that they had.
 Reply<ScheduleChange> edit_of(const Schedule& settings, int64_t now_s);
-// A schedule that is resumed skips the times of its pause.
+// A paused schedule starts nothing. When it is resumed, it starts what it owes, and skips the times of its
+// pause.
 ScheduleChange pause_of(bool is_paused, int64_t now_s);
 
 }  // namespace metalog::dispatcher

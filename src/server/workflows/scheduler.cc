@@ -40,28 +40,26 @@ void Scheduler::read(const std::string& prefix) {
 
 void Scheduler::start_if_due(const std::string& prefix, const Schedule& schedule, Time read_at) {
   const auto now_s = static_cast<int64_t>(context_.log_time_ms() / 1000);
-  const int64_t due_s = schedule.next_s;
+  const int64_t due_s = schedule.due_s();
+  const Schedule& due = schedule.first();
   if (due_s == 0 || due_s > now_s) return record(prefix, keep);
-  if (const Result<Cron> cron = Cron::parse(schedule.cron, schedule.time_zone); !cron) {
-    context_.report(Severity::kWarning, text("a schedule in ", schedule.time_zone,
+  if (const Result<Cron> cron = Cron::parse(due.cron, due.time_zone); !cron) {
+    context_.report(Severity::kWarning, text("a schedule in ", due.time_zone,
                                              " can't start its workflows: ", cron.failure().message));
     return finish(prefix, kPauseWithoutZone);
   }
-  const int64_t missed_s =
-      schedule.catch_up_s == 0 ? 0 : now_s - static_cast<int64_t>(schedule.catch_up_s) - 1;
+  const int64_t expired_s = schedule.expired_s(now_s);
   // An edit, a pause or another dispatcher may come first.
   const auto advance = [=](MaybeSchedule& current) -> std::optional<client::Error> {
     if (!current) return {};
-    if (due_s > missed_s) current->last_s = std::max(current->last_s, due_s);
-    const Result<Cron> cron = Cron::parse(current->cron, current->time_zone);
-    if (cron && current->next_s == due_s)
-      current->next_s = cron->next_after(std::max({due_s, missed_s, current->edited_s})).value_or(0);
+    if (due_s > expired_s) current->last_s = std::max(current->last_s, due_s);
+    current->pass(std::max(current->last_s, current->expired_s(now_s)));
     return {};
   };
-  if (due_s <= std::max(missed_s, schedule.last_s)) return record(prefix, advance);
+  if (due_s <= std::max(expired_s, schedule.last_s)) return record(prefix, advance);
   // The date keeps a dispatcher that has frozen from starting a workflow that has been forgotten since.
-  start_workflow(context_.log, {scheduled_id(prefix, due_s), client::Passed{read_at}}, schedule.input,
-                 {.traits = schedule.traits, .witness = text(kSchedulesPrefix, prefix)},
+  start_workflow(context_.log, {scheduled_id(prefix, due_s), client::Passed{read_at}}, due.input,
+                 {.traits = due.traits, .witness = text(kSchedulesPrefix, prefix)},
                  [=, this](const Reply<bool>& started) {
                    if (!started && !can_never_start(started.error())) return finish(prefix, Context::kPause);
                    starts_ += started && *started ? 1 : 0;
