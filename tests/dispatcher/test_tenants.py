@@ -43,6 +43,18 @@ class Tenants(test_calls.FunctionCase):
             ["payroll/1\twaiting\tuntil 2100-01-01T00:00:00.000Z", "payroll/own\twaiting"],
         )
 
+    def test_the_right_to_list_shows_no_schedule_or_function(self):
+        self.do("functions", "register", "other/", "http://127.0.0.1:1/run?code=SECRET-CODE")
+        own = self.caller("--read", "payroll/", "--append", "payroll/")
+        own("PUT", "schedules", b'"SECRET-INPUT"', prefix="payroll/poll/", cron="* * * * * *")
+        eventually("it has started a workflow", self.listed)
+        own("POST", "schedules/pause", prefix="payroll/poll/")
+        lister = ["--token", self.cluster.token("--read", "$")]
+        tags = [["$workflows/functions"], ["$workflows/schedules/payroll/poll/"]]
+        for what in *tags, ["--prefix", "$workflows/schedules/"], ["--prefix", "$"]:
+            self.assertIn("SECRET", self.do("read", *what))
+            self.assertNotIn("SECRET", self.cluster.run("read", *what, *lister))
+
     def caller(self, *rights):
         api = Api(self.cluster.nodes("engine")[0]["http"])
         headers = {"Authorization": f"Bearer {self.cluster.token(*rights)}"}

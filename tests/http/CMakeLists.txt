@@ -1,1 +1,1 @@
-metalog_python_test(http)
+metalog_python_test(http ${PROJECT_SOURCE_DIR}/clients/python/src)

@@ -36,13 +36,24 @@ const char* seq_field(client::ErrorCode code) {
   }
 }
 
-void append_records(std::string& out, const client::Page& page) {
+// It stops once it is past `enough_bytes`. If that leaves records out, it gives the `next` that leads to
+// them.
+std::optional<uint64_t> append_records(std::string& out, const client::Page& page,
+                                       size_t enough_bytes = SIZE_MAX) {
   out += '[';
+  std::optional<uint64_t> next;
+  uint64_t last = 0;
   for (const client::Record& record : page) {
+    if (last != 0 && out.size() > enough_bytes) {
+      next = record.seq > last ? last : last - 1;
+      break;
+    }
     if (out.back() != '[') out += ',';
     append_record(out, record);
+    last = record.seq;
   }
   out += ']';
+  return next;
 }
 
 }  // namespace
@@ -70,12 +81,12 @@ void append_record(std::string& out, const client::Record& record) {
   out += record.batch_continues ? R"(","batch_continues":true})" : R"("})";
 }
 
-std::string of(const client::Page& page) {
+std::string of(const client::Page& page, size_t enough_bytes) {
   std::string out = R"({"records":)";
-  append_records(out, page);
+  const std::optional<uint64_t> next = append_records(out, page, enough_bytes);
   out.append(R"(,"upto":)").append(std::to_string(page.upto));
-  out.append(R"(,"next":)").append(std::to_string(page.next));
-  out.append(R"(,"more":)").append(literal(page.more)).append("}");
+  out.append(R"(,"next":)").append(std::to_string(next.value_or(page.next)));
+  out.append(R"(,"more":)").append(literal(page.more || next)).append("}");
   return out;
 }
 

@@ -18,7 +18,8 @@ inline std::string quoted(std::string_view text) {
 void append_record(std::string& out, const client::Record& record);
 
 // {"records", "upto", "next", "more"}
-std::string of(const client::Page& page);
+// The page ends early, with `more`, after the record that takes it past `enough_bytes`.
+std::string of(const client::Page& page, size_t enough_bytes = SIZE_MAX);
 // {"seq", "duplicate"}
 std::string of(const client::Appended& appended);
 // Of its oldest record. Zero if it has none.

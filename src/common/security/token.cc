@@ -11,6 +11,7 @@
 #include "common/wire/client.h"
 #include "common/wire/date.h"
 #include "common/wire/hold.h"
+#include "common/wire/object_ids.h"
 #include "common/wire/scan.h"
 #include "common/wire/watermark.h"
 #include "common/wire/workflow.h"
@@ -89,7 +90,7 @@ std::optional<std::string> read_refusal(const Rights& rights, const wire::Read& 
 
 bool Rights::may_read(Bytes tag) const { return covers(read, tag); }
 bool Rights::may_append(Bytes tag) const { return covers(append, tag); }
-bool Rights::may_signal(Bytes tag) const { return covers(signal, tag); }
+bool Rights::may_signal(Bytes tag) const { return covers(signal, tag) && !tag.ends_with(kItemsEnding); }
 
 Result<std::string> mint_token(const Secret& secret, const Rights& rights, std::optional<uint64_t> nonce,
                                Bytes tenant) {

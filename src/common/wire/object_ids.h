@@ -11,4 +11,7 @@ inline constexpr Bytes kMarkKind = "$mark/";
 inline constexpr Bytes kPriorityKind = "$priority/";
 inline constexpr Bytes kFenceKind = "$fence/";
 
+// Of the tag that has a queue's jobs. Every record there is one, whatever its ID.
+inline constexpr Bytes kItemsEnding = "/$items";
+
 }  // namespace metalog

@@ -1,9 +1,10 @@
 #include "server/engine/foreign_notes.h"
 
+#include <algorithm>
+
 #include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/record.h"
-#include "common/wire/workflow.h"
 
 namespace metalog::engine {
 namespace {
@@ -21,6 +22,25 @@ std::string timer_of(const RecordView& note) {
   return until.number() ? text(R"({"until":)", until.spelling(), '}') : "{}";
 }
 
+// The dispatchers' own records in these have only IDs, states, timers, counts and hashes. Any other tag of
+// theirs is hidden.
+bool is_for_lists(Bytes tag) {
+  constexpr std::array<Bytes, 5> kKinds{"notes", "dispatchers", "completed", "failed", "cancelled"};
+  if (!wire::is_dispatchers(tag)) return false;
+  tag.remove_prefix(wire::kDispatchersPrefix.size());
+  return std::ranges::count(kKinds, tag.substr(0, tag.find('/'))) > 0;
+}
+
+bool may_see_whole(const RecordView& record, const Env& env, Address client) {
+  bool is_allowed = is_for_lists(record.tag);
+  const auto consider = [&](Bytes tag) {
+    is_allowed |= !wire::is_dispatchers(tag) && env.may_read(client, tag);
+  };
+  consider(record.tag);
+  record.for_each_also(consider);
+  return is_allowed;
+}
+
 }  // namespace
 
 Buffer without_foreign_data(Bytes items, const Env& env, Address client) {
@@ -28,10 +48,11 @@ Buffer without_foreign_data(Bytes items, const Env& env, Address client) {
   Buffer blank;
   for (Item item; take_item(items, item);) {
     const RecordView& record = item.record;
-    const bool is_foreign = !wire::is_dispatchers(record.tag) && !env.may_read(client, record.tag);
+    const bool is_foreign = !may_see_whole(record, env, client);
     blank.clear();
     if (is_foreign) append_record(blank, record.tag, kind_of(record.id), {}, timer_of(record));
-    append_item(shown, item.seq, item.time_ms, is_foreign ? blank.view() : record.bytes);
+    append_item(shown, item.seq, item.time_ms | (item.batch_continues ? kBatchContinues : 0),
+                is_foreign ? blank.view() : record.bytes);
   }
   return shown;
 }

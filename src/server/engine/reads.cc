@@ -40,7 +40,7 @@ Reads::Reads(const Context& context, size_t early_answer_bytes)
   const bool has_position = follows || request.after != SeqNum() || (request.backward && request.upto);
   // Dispatchers look for their own tags' losses themselves.
   read.follows = has_position && request.id.empty() && !wire::is_dispatchers(request.tag);
-  read.has_notes = wire::is_dispatchers(request.tag) && !context_.env.may_read(client, "");
+  read.has_notes = may_meet_foreign_data(request.tag, context_.env, client);
   read.peeks = request.limit == 0 && request.id.empty();
   if (!request.id.empty() || read.peeks) read.query.limit = 1;
   if (request.wait_ms > 0 && context_.founded()) waiters_.expect(context_.state().home_of(read.tag));

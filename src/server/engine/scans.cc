@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/engine/foreign_notes.h"
+
 namespace metalog::engine {
 namespace {
 
@@ -135,6 +137,8 @@ void Scans::finish(Scan& scan) {
   if (scan.count == 0 && left == 0 && scan.query.waits(context_.env.now)) return wait_again(scan);
   const SeqNum last = scan.query.backward ? stream.position() + 1 : stream.position();
   records_ += scan.count;
+  if (may_meet_foreign_data(scan.selection.prefix, context_.env, scan.caller.client))
+    scan.page = without_foreign_data(scan.page.view(), context_.env, scan.caller.client);
   context_.clients.answer_page(scan.caller,
                                scan.query.page(scan.caller, scan.snapshot, scan.page.view(), last, left > 0));
   // The shards can work on the next pages while this one is on its way.

@@ -74,13 +74,10 @@ Response refusal_for(Error error) {
 // A call with a mark takes a session of its own, and so both ends of a further connection.
 size_t files_for(const Request& request) { return QueryString(request.query).take("mark") ? 3 : 1; }
 
-Response too_many_calls() {
-  return refusal(429, "overloaded", "the engine has too many HTTP calls in progress");
-}
+client::Error too_many_calls() { return overloaded("the engine has too many HTTP calls in progress"); }
 
-Response out_of_memory() {
-  return refusal(429, "overloaded",
-                 "the engine holds too many bodies and answers that are still on their way");
+client::Error out_of_memory() {
+  return overloaded("the engine holds too many bodies and answers that are still on their way");
 }
 
 // Its timer keeps it alive until it is closed.
@@ -144,13 +141,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Has a budget cover its buffers, and `more_bytes` that it is about to hold.
   [[nodiscard]] bool account(size_t more_bytes = 0) {
+    return account_in(tenant_ ? budgets_.call_bytes : budgets_.stranger_bytes, more_bytes);
+  }
+  [[nodiscard]] bool account_in(Budget& budget, size_t more_bytes) {
     size_t held_bytes =
         more_bytes + room_.capacity() + input_.capacity() + output_.capacity() + sending_.capacity();
     // A body is copied on its way to the engine.
     if (parser_) held_bytes += parser_->header_bytes() + 2 * parser_->request().body.size();
     if (tls_ && !tls_->established()) held_bytes += kHandshakeBytes;
-    return memory_.take(tenant_ ? budgets_.call_bytes : budgets_.stranger_bytes, tenant_.value_or(TenantId()),
-                        held_bytes > kUncountedBytes ? held_bytes : 0, monotonic_now());
+    return memory_.take(budget, tenant_.value_or(TenantId()), held_bytes > kUncountedBytes ? held_bytes : 0,
+                        monotonic_now());
   }
 
   void read() {
@@ -225,7 +225,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     if (stage_ == Stage::kClosed) return;
     if (parser_->is_done() && !reading_ && room_.size() > kSmallReadBytes) room_ = std::vector<char>();
-    if (!account()) return stage_ == Stage::kBody ? respond(out_of_memory()) : close();
+    if (!account()) return stage_ == Stage::kBody ? respond(failure(out_of_memory())) : close();
     parser_->is_done() ? serve() : await_input();
   }
 
@@ -251,7 +251,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (uses_reserved_file() || !slot_.take(budgets_.calls, *tenant, files, now) ||
         !place_.take(budgets_.connections, {}, files, now)) {
       closing_ = true;
-      return too_many_calls();
+      return failure(too_many_calls());
     }
     tenant_ = *tenant;
     place_.pin();
@@ -280,10 +280,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     await_input();
   }
 
-  // Only a blocking read loses its place while it is served.
+  // Only a call that waits loses its place while it is served. It may just have got its job or its lock.
   void on_evicted() {
     closing_ = true;
-    stage_ == Stage::kServing ? respond(too_many_calls()) : close();
+    if (stage_ != Stage::kServing) return close();
+    respond(in_place_of({}, too_many_calls(), may_have_effect(parser_->request().method)));
   }
 
   void respond(Response response) {
@@ -291,6 +292,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     closing_ = closing_ || !parser_->is_done() || !parser_->keep_alive();
     const bool old_client = parser_->from_old_client() && !closing_;
     const bool head = parser_->request().method == "HEAD";
+    const bool acts = may_have_effect(parser_->request().method);
     parser_.reset();
     call_ = {};
     if (closing_) input_ = Buffer();
@@ -301,10 +303,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     stage_ = Stage::kAnswering;
     const Time now = monotonic_now();
     deadline_ = now + budgets_.patience;
-    // Only a read has a large answer, so this never hides an outcome.
-    if (!account(head ? 0 : response.body.size()) && response.body.size() > kSmallReadBytes) {
-      response = out_of_memory();
-    }
+    const size_t size_bytes = response.body.size();
+    if (!account(head ? 0 : size_bytes) && size_bytes > kSmallReadBytes &&
+        !(acts && tenant_ && !response.error && account_in(budgets_.owed_bytes, size_bytes)))
+      response = in_place_of(response, out_of_memory(), acts);
     slot_.renew(now);
     memory_.renew(now);
     send(header_of(response, old_client, closing_), head ? Bytes() : Bytes(response.body));
@@ -421,6 +423,7 @@ Budgets::Budgets(size_t max_connections, size_t memory_bytes, Duration callers_p
              .patience = kPatienceWhenFull,
              .assured = max_connections / 256 + 1}),
       call_bytes({.limit = memory_bytes, .held_for_each_free = 4, .patience = kPatienceWhenFull}),
+      owed_bytes({.limit = memory_bytes / 2, .held_for_each_free = 4, .patience = kPatienceWhenFull}),
       stranger_bytes({.limit = memory_bytes / 2}),
       many_connections(max_connections / 4),
       first_reserved_file(files_for_clients()),

@@ -20,6 +20,7 @@ struct Budgets {
   Budget connections;
   Budget calls;
   Budget call_bytes;
+  Budget owed_bytes;        // For the answer to a call that has taken effect, once that is full.
   Budget stranger_bytes;    // Held before a token is shown, or for what needs none.
   SlowLane strangers;       // Connections whose last request had no valid token wait here for their next.
   size_t many_connections;  // Fewer can't run out of files, even with a session each.

@@ -47,6 +47,12 @@ Response failure(ErrorCode code, std::string message) {
   return failure({.code = code, .message = std::move(message)});
 }
 
+Response in_place_of(const Response& unsent, client::Error why, bool may_have_effect) {
+  if (unsent.error) return failure(*unsent.error);
+  why.outcome = may_have_effect ? client::Outcome::kUnknown : client::Outcome::kNotApplied;
+  return failure(why);
+}
+
 Response refusal(unsigned status, std::string_view error, std::string_view message) {
   std::string body = R"({"error":)";
   json::append_string(body, error);

@@ -14,6 +14,8 @@
 
 namespace metalog::http {
 
+inline bool may_have_effect(std::string_view method) { return method != "GET" && method != "HEAD"; }
+
 struct Request {
   // Some libraries send an empty object with every POST.
   bool has_body() const { return !body.empty() && body != "{}"; }
@@ -65,8 +67,14 @@ class Service {
   virtual Call serve(const Request& request, const Respond& respond) = 0;
 };
 
+inline client::Error overloaded(std::string message) {
+  return {.code = client::ErrorCode::kOverloaded, .retry = true, .message = std::move(message)};
+}
+
 Response failure(const client::Error& error);
 Response failure(client::ErrorCode code, std::string message);
+// A short answer for one that can't be sent, and which never denies that the request has taken effect.
+Response in_place_of(const Response& unsent, client::Error why, bool may_have_effect);
 // For a request that never reached the log.
 Response refusal(unsigned status, std::string_view error, std::string_view message);
 

@@ -3,6 +3,8 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 
+#include "server/http/token_notary.h"
+
 namespace metalog::http {
 namespace {
 
@@ -10,6 +12,11 @@ struct HeldLog {
   Sessions::Held session;
   dispatcher::SessionLog log{*session};
 };
+
+std::shared_ptr<objects::Log> log_for(Sessions& sessions, const std::string& token) {
+  const auto held = std::make_shared<HeldLog>(HeldLog{sessions.for_call(token)});
+  return {held, &held->log};
+}
 
 // The session is the one that the token's objects use, so its mark covers their answers.
 objects::Caller caller_for(Exchange& exchange, Duration wait) {
@@ -36,12 +43,10 @@ ObjectHost::ObjectHost(const RouteContext& context)
       forwarder_(context),
       objects_({.clock = {monotonic_now, unix_time_ms, [this](Time time) { wake_at(time); }},
                 .seed = random_id(),
-                .connect =
-                    [this](const std::string& token) {
-                      const auto held = std::make_shared<HeldLog>(HeldLog{sessions_.for_call(token)});
-                      return std::shared_ptr<objects::Log>(held, &held->log);
-                    },
+                .connect = std::bind_front(log_for, std::ref(sessions_)),
                 .on_race = [this](const std::string& key) { forwarder_.note_race(key); },
+                .notary_for = std::bind_front(make_notary, std::cref(context.options),
+                                              std::bind_front(log_for, std::ref(sessions_))),
                 .queue_sizes = context.options.queue_sizes}) {}
 
 void ObjectHost::serve(Exchange& exchange, const std::optional<client::Error>& fault, const Start& start,

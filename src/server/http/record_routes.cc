@@ -12,6 +12,9 @@
 namespace metalog::http {
 namespace {
 
+// JSON takes up to six bytes for one of a tag or an ID, and the answer to a `Call` must fit in a message.
+constexpr size_t kEnoughPageBytes = kMaxMessageBytes / 4 * 3;
+
 std::string render_latest(const client::Page& page) {
   std::string body = R"({"record":)";
   if (const std::optional<client::Record> record = page.first()) {
@@ -121,7 +124,9 @@ void read(Exchange& exchange) {
   read.prefix = prefix;
   read.share = take_share(query);
   read.batches = query.take_flag("batches");
-  exchange.start_read(read, [](const client::Page& page) { return Response{200, json::of(page)}; });
+  exchange.start_read(read, [](const client::Page& page) {
+    return Response{200, json::of(page, kEnoughPageBytes)};
+  });
 }
 
 void latest(Exchange& exchange) {

@@ -204,8 +204,10 @@ class RealServer final : public Server {
   }
 
   std::function<void()> serve(PassedCall passed) override {
-    Respond respond = [number = passed.call.request, answer = std::move(passed.answer)](
-                          const Response& response) { answer(answer_of(number, response)); };
+    Respond respond = [number = passed.call.request, acts = may_have_effect(passed.call.method),
+                       answer = std::move(passed.answer)](const Response& response) {
+      answer(answer_of(number, response, acts));
+    };
     if (std::optional<Response> refused = refuse_oversized(passed.call)) {
       respond(std::move(*refused));
       return [] {};

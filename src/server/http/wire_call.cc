@@ -10,6 +10,8 @@
 namespace metalog::http {
 namespace {
 
+constexpr size_t kMostAnswerBytes = kMaxMessageBytes - kKiB;
+
 void add_seconds(std::string& query, Bytes name, uint32_t ms) {
   ms = std::min(ms, kMaxSeconds * 1000);
   if (ms > 0) query.append(query.empty() ? "" : "&").append(name).append("=" + std::to_string(ms) + "e-3");
@@ -38,12 +40,19 @@ Request request_of(const PassedCall& passed) {
   return request;
 }
 
-Buffer answer_of(uint64_t number, const Response& response) {
+Buffer answer_of(uint64_t number, const Response& response, bool may_have_effect) {
+  if (!response.error && response.body.size() > kMostAnswerBytes) {
+    const client::Error why{.code = client::ErrorCode::kTooLarge,
+                            .message = text("the answer has ", response.body.size(), " bytes; the limit is ",
+                                            kMostAnswerBytes, ". Ask for less, or over HTTP")};
+    return answer_of(number, in_place_of(response, why, may_have_effect), may_have_effect);
+  }
   Buffer message;
   if (const std::optional<client::Error>& error = response.error) {
-    append_message(message, wire::Error{number, static_cast<wire::ErrorCode>(error->code),
-                                        error->outcome == client::Outcome::kUnknown, error->retry,
-                                        SeqNum(error->seq), error->message});
+    append_message(message,
+                   wire::Error{number, static_cast<wire::ErrorCode>(error->code),
+                               error->outcome == client::Outcome::kUnknown, error->retry, SeqNum(error->seq),
+                               Bytes(error->message).substr(0, kMostAnswerBytes)});
   } else {
     append_message(message,
                    wire::CallAnswer{number, SeqNum(response.mark.seq), IncarnationId{response.mark.life},

@@ -12,6 +12,7 @@
 
 #include "common/base/text.h"
 #include "common/wire/record.h"
+#include "common/wire/workflow.h"
 
 namespace metalog::objects {
 namespace {
@@ -25,7 +26,10 @@ constexpr size_t kMostPassedOver = 10'000;
 constexpr size_t kBytesForATidying = 8 * kKiB;
 constexpr size_t kRecordOverheadBytes = 100;
 
-bool is_note(Bytes id) { return id.starts_with(kPriorityKind) || id.starts_with(kFenceKind); }
+// A token that may only signal can send those to any name, and must not spoil an object with them.
+bool is_note(Bytes id) {
+  return id.starts_with(kPriorityKind) || id.starts_with(kFenceKind) || id.starts_with(wire::kSignalPrefix);
+}
 
 }  // namespace
 

@@ -2,13 +2,14 @@
 // were put with a delay can hold up the others.
 #pragma once
 
+#include "common/wire/object_ids.h"
 #include "server/objects/limits.h"
 #include "server/objects/world.h"
 
 namespace metalog::objects {
 
 // Every job is a record with this home tag, which is called an item.
-inline std::string items_of(Bytes queue) { return std::string(queue) + "/$items"; }
+inline std::string items_of(Bytes queue) { return std::string(queue).append(kItemsEnding); }
 // It is a queue too.
 inline std::string dead_letters_of(Bytes queue) { return std::string(queue).append(kDeadLettersEnding); }
 

@@ -7,7 +7,10 @@ namespace metalog::objects {
 Objects::Tenant& Objects::tenant_of(const std::string& token) {
   const auto found = tenants_.find(token);
   if (found != tenants_.end()) return found->second;
-  return tenants_.emplace(token, Tenant{{options_.connect(token), timers_, options_.on_race}}).first->second;
+  return tenants_
+      .emplace(token,
+               Tenant{{options_.connect(token), timers_, options_.on_race, options_.notary_for(token)}})
+      .first->second;
 }
 
 CallPtr Objects::call_of(Caller& caller) {

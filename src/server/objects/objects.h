@@ -17,6 +17,8 @@ struct ObjectsOptions {
   std::function<std::shared_ptr<Log>(const std::string& token)> connect;
   // As in World.
   std::function<void(const std::string& tag)> on_race = [](const std::string& /*tag*/) {};
+  std::function<std::shared_ptr<const Notary>(const std::string& token)> notary_for =
+      [](const std::string& /*token*/) { return nullptr; };
   std::shared_ptr<QueueSizes> queue_sizes = std::make_shared<QueueSizes>();
 };
 

@@ -6,6 +6,7 @@
 #include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/record.h"
+#include "server/objects/aborting.h"
 #include "server/objects/limits.h"
 
 namespace metalog::objects {
@@ -120,9 +121,7 @@ Task<Reply<KeyState>> settle(Cell& cell, bool asks_priority) {
     if (!changed) co_return changed.error();
     if (*changed) continue;
     // If the commit gets in ahead of the fence, its mark breaks the condition of the write below.
-    const Offer& offer = key->open_offer.value();
-    Cell home(cell.world(), kStateKind, offer.mark.home);
-    const Reply<Done> fenced = co_await home.fence(offer.home_last);
+    const Reply<Done> fenced = co_await rule_out_commit(cell.world(), key->open_offer.value());
     if (!fenced) {
       Error error = fenced.error();
       error.message = "can't abort an unfinished transaction on this key: " + error.message;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/json/answers.h"
+#include "server/objects/aborting.h"
 
 namespace metalog::objects {
 namespace {
@@ -99,7 +100,7 @@ Task<Reply<uint64_t>> write_all(Cells& cells, KeyStates keys, const Commit& comm
     if (!ruled_out) co_return ruled_out.error();
   }
   std::map<size_t, Task<Reply<uint64_t>>> offering;
-  Companion mark = cells[home].new_mark();
+  Companion mark = sealed_mark(cells[home], keys[home].last);
   for (size_t i = 0; i < keys.size(); ++i) {
     if (i == home) continue;
     const Offer offer{{keys[home].key, mark.id}, keys[home].last, {commit.version, commit.states[i]}};

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "server/objects/call.h"
+#include "server/objects/notary.h"
 #include "server/objects/task.h"
 #include "server/workflows/log.h"
 
@@ -25,6 +26,7 @@ struct World {
   Timers& timers;
   // Another writer has got in ahead of an append to this key or queue.
   std::function<void(const std::string& tag)> on_race{};
+  std::shared_ptr<const Notary> notary{};  // Null if the cluster has no tokens.
   // Objects that have no call, and stay in memory to time leases or to measure queues.
   size_t lease_keepers = 0;
   size_t gauges = 0;

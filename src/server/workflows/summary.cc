@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint32_t kFirstPageRecords = 64;
 constexpr uint32_t kPageRecords = 1024;
+// Of an untaken signal. Its sender can make it a megabyte long, and a summary lists many.
+constexpr size_t kMostEventBytes = kKiB;
 
 void add_to(std::set<std::string>& list, Bytes item) {
   if (list.size() < Summary::kMostListed) list.emplace(item);
@@ -155,13 +157,13 @@ void Summarizer::take_untaken(const client::Record& record) {
     summary_.untaken_count = list["count"].count();
     list["signals"].for_each_element([&](const json::View& signal) {
       if (untaken.size() < Summary::kMostListed)
-        untaken.push_back({signal["id"].text(), signal["event"].text()});
+        untaken.push_back({signal["id"].text(), signal["event"].text().substr(0, kMostEventBytes)});
     });
     listed_signals_ = untaken.size();
   } else if (record.id.starts_with(wire::kSignalPrefix) && record.seq > seen_.value_or(0)) {
     ++late_count_;
     late_signals_.push_front({std::string(record.id.substr(wire::kSignalPrefix.size())),
-                              json::View::of(record.data)["event"].text()});
+                              json::View::of(record.data)["event"].text().substr(0, kMostEventBytes)});
     if (late_signals_.size() > Summary::kMostListed) late_signals_.pop_back();
   }
   // Without a list, none was left.
