@@ -319,6 +319,7 @@ struct HeldPage {
 };
 
 // A request of the HTTP API (docs/http.md), over the client's own connection. It is retried as others are.
+// Any but a GET gets a date, and an ID if it has none, so that neither a repeat nor a late attempt does harm.
 struct ApiCall {
   std::string_view method;
   std::string_view target;  // The path and the query, without the parameters `timeout` and `wait`.
@@ -326,6 +327,7 @@ struct ApiCall {
   std::string_view id{};  // The Idempotency-Key.
   Milliseconds wait{0};
   std::optional<Milliseconds> timeout{};  // On top of `wait`.
+  bool is_passed = false;                 // Only for an engine that passes a caller's request on, as it came.
 };
 
 // A status of 400 or more comes as an Error.

@@ -4,9 +4,9 @@
 
 **How it showed.** A tenant over its quota started a follower with a position. It got 1,000 of 3,500 records, and then nothing, with no error.
 
-**Cause.** Saving failed with `disk_full`, which counts as an outage, so it was repeated for ever before the next read.
+**Cause.** The save timed out, which counts as an outage, so it was repeated for ever before the next read.
 
-**Fix.** After `disk_full` the follower reads on, and tries to save again 20 s later. Raising the error would stop the very reader that trims wait for.
+**Fix.** After a save has timed out, the follower reads on, and tries again 10 s later. A first fix did so only after `disk_full`, and failed: the engine retries the append itself, so the caller sees `unavailable`. Raising the error would stop the very reader that trims wait for.
 
 **Cost.** Each try waits for the client's timeout, and a crash repeats all that wasn't saved.
 

@@ -345,10 +345,13 @@ void Multiplexer::on_error(Operation& operation, const Error& error) {
   if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded)
     engines_->note_refused(operation.engine, operation.sent_at);
   operation.maybe_applied |= error.outcome == Outcome::kUnknown;
+  if (request.is_call && request.needs_date && dates_call_anew(operation, error)) return;
   // The caller of a releasing append still waits, so the hold that overtook it is no later than the call.
   if (error.code == ErrorCode::kConflict && request.needs_date && request.upto_at != 0 && seq > request.upto)
     return on_tail(operation, seq);
-  if (error.code != ErrorCode::kTrimmed || !request.needs_date || seq <= operation.since)
+  // A call's other `trimmed` may be of a read, and name an erasure's number in place of the trim point.
+  const bool is_of_date = request.needs_date && (!request.is_call || error.retry);
+  if (error.code != ErrorCode::kTrimmed || !is_of_date || seq <= operation.since)
     return on_failed_attempt(operation, error);
   const Time now = clock_.read();
   dates_.renew(seq, clock_.real());
@@ -356,6 +359,21 @@ void Multiplexer::on_error(Operation& operation, const Error& error) {
   if (!error.retry || !is_young || !operation.may_be_dated(seq)) return on_failed_attempt(operation, error);
   set_date(operation, seq);
   attempt(operation, operation.engine, now);
+}
+
+bool Multiplexer::dates_call_anew(Operation& operation, const Error& error) {
+  if (error.code == ErrorCode::kInvalid && error.message == kRefusalOfDates) {
+    operation.request.needs_date = false;
+  } else if (error.code == ErrorCode::kConflict && error.retry &&
+             operation.request.take_new_upto(SeqNum(error.seq))) {
+    // Its caller still waits, so all that has happened so far is no later than the call.
+    operation.tail_seen = SeqNum(error.seq);
+    operation.began = clock_.real();
+  } else {
+    return false;
+  }
+  attempt(operation, operation.engine, clock_.read());
+  return true;
 }
 
 void Multiplexer::note_served(const Operation& operation) {
@@ -401,8 +419,8 @@ void Multiplexer::on_lost(size_t engine, const Error& error) {
 void Multiplexer::on_failed_attempt(Operation& operation, const Error& error) {
   operation.maybe_applied |= error.outcome == Outcome::kUnknown;
   // With the same date, a retry would meet the same trim, or the same record.
-  const bool is_outdated =
-      error.code == ErrorCode::kTrimmed || (operation.request.is_passed && error.seq != 0);
+  const bool is_outdated = error.code == ErrorCode::kTrimmed || error.code == ErrorCode::kConflict ||
+                           (operation.request.is_passed && error.seq != 0);
   if (error.retry && options_.retry && !is_outdated) return rest(operation, error);
   fail(operation, error);
 }

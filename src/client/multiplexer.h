@@ -115,6 +115,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   void on_lost(size_t engine, const Error& error) override;
   [[gnu::noinline]] bool on_rare_answer(Operation& operation, const Message& answer);
   void on_error(Operation& operation, const Error& error);
+  bool dates_call_anew(Operation& operation, const Error& error);
   void on_tail(Operation& operation, SeqNum tail);
   void note_served(const Operation& operation);  // One that needed the quorum.
   void on_alarm();

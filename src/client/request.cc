@@ -32,6 +32,10 @@ Milliseconds clamped(Milliseconds time) { return std::clamp(time, Milliseconds::
   return broken.too_large ? too_large(broken.message) : invalid(broken.message);
 }
 
+[[gnu::noinline]] Error no_randomness() {
+  return {.retry = true, .message = "the OS gave no randomness for a request ID"};
+}
+
 using DrawnId = std::array<char, 32>;
 
 // Asks the OS each time: a generator in memory would repeat itself in a forked or snapshotted process.
@@ -57,7 +61,7 @@ std::optional<Error> add_record(Buffer& out, Bytes tag, const Batch::Entry& entr
   DrawnId drawn;
   Bytes id = entry.id;
   if (id.empty()) {
-    if (!draw_id(drawn)) return Error{.retry = true, .message = "the OS gave no randomness for a request ID"};
+    if (!draw_id(drawn)) return no_randomness();
     id = Bytes(drawn.data(), drawn.size());
   }
   if (const auto broken = broken_limit(tag, id, entry.also, entry.data)) return error_of(*broken);
@@ -79,6 +83,7 @@ void fill(Request& request, const WireMessage& message, std::optional<Millisecon
   request.upto_at = 0;
   request.needs_tail = false;
   request.paged = false;
+  request.is_call = WireMessage::kType == wire::Call::kType;
   request.needs_date =
       WireMessage::kType == wire::DatedAppend::kType || WireMessage::kType == wire::ReleasingAppend::kType;
   request.is_passed = WireMessage::kType == wire::PassedAppend::kType;
@@ -153,17 +158,48 @@ std::optional<Error> prepare_batch(const Batch& batch, Request& request) {
   return date_by(std::nullopt, request);
 }
 
-template <class Head>
 void append_with_wait(Buffer& out, Bytes message, Milliseconds wait) {
   Bytes body = message.substr(kMessageHeaderBytes);
-  Head head;
+  wire::Read head;
   CHECK(take(body, head));
   head.wait_ms = static_cast<uint32_t>(wait.count());
   out.append(message);
   encode_at(out.data() + out.size() - message.size() + kMessageHeaderBytes, head);
 }
 
+wire::Call call_in(const Request& request) {
+  Bytes body = request.message.view().substr(kMessageHeaderBytes);
+  wire::Call call;
+  CHECK(take(body, call));
+  return call;
+}
+
+bool has_parameter(Bytes target, Bytes name) {
+  return std::ranges::any_of(Bytes("?&"),
+                             [&](char start) { return target.find(text(start, name, '=')) != Bytes::npos; });
+}
+
+void append_call(Buffer& out, const Request& request, Milliseconds wait, SeqNum since) {
+  wire::Call call = call_in(request);
+  std::string target(call.target);
+  const auto add = [&](Bytes name, SeqNum value) {
+    if (!has_parameter(target, name))
+      target += text(target.find('?') == Bytes::npos ? '?' : '&', name, '=', value);
+  };
+  if (request.needs_date) add("since", since);
+  if (request.needs_date && request.call_upto) add("upto", *request.call_upto);
+  call.target = target;
+  call.wait_ms = static_cast<uint32_t>(wait.count());
+  append_message(out, call);
+}
+
 }  // namespace
+
+bool Request::take_new_upto(SeqNum tail) {
+  if (has_parameter(call_in(*this).target, "upto")) return false;
+  call_upto = tail;
+  return true;
+}
 
 std::optional<Error> Request::set_upto(SeqNum tail) {
   if (tail < least_upto) {
@@ -184,17 +220,17 @@ void Request::write_attempt(Buffer& out, uint64_t number, Milliseconds attempt_t
     append_message(out, wire::Read{});
   } else if (needs_date && since == SeqNum()) {
     append_message(out, wire::DatedAppend{});
+  } else if (is_call) {
+    append_call(out, *this, wait_left, since);
   } else if (wait_left == wait) {
     out.append(message.view());
-  } else if (load<uint8_t>(message.view().data() + sizeof(uint32_t)) == wire::Call::kType) {
-    append_with_wait<wire::Call>(out, message.view(), wait_left);
   } else {
-    append_with_wait<wire::Read>(out, message.view(), wait_left);  // A Scan and a Follow begin with one too.
+    append_with_wait(out, message.view(), wait_left);  // A Scan and a Follow begin with one too.
   }
   // Every request begins with two fields, and a date comes third.
   char* field = encode_at(out.data() + start + kMessageHeaderBytes, number);
   field = encode_at(field, static_cast<uint32_t>(clamped(attempt_timeout).count()));
-  if (needs_date && !needs_tail) encode_at(field, since);
+  if (needs_date && !needs_tail && !is_call) encode_at(field, since);
 }
 
 [[gnu::flatten]] std::optional<Error> prepare(const Append& append, Request& request) {
@@ -293,14 +329,23 @@ std::optional<Error> prepare(const ApiCall& call, Request& request) {
   if (call.target.size() + call.body.size() > kMaxAppendBytes)
     return too_large(text("the call has more bytes than the limit of ", kMaxDataBytes));
   const Milliseconds wait = clamped(call.wait);
+  const bool is_dated = call.method != "GET" && call.method != "HEAD" && !call.is_passed;
+  DrawnId drawn;
+  Bytes id = call.id;
+  if (is_dated && id.empty()) {
+    if (!draw_id(drawn)) return no_randomness();
+    id = Bytes(drawn.data(), drawn.size());
+  }
   fill(request,
        wire::Call{.wait_ms = static_cast<uint32_t>(wait.count()),
                   .method = call.method,
                   .target = call.target,
-                  .id = call.id,
+                  .id = id,
                   .body = call.body},
        call.timeout);
   request.wait = wait;
+  request.needs_date = is_dated;
+  request.call_upto.reset();
   request.changes_log = call.method != "GET";
   request.needs_quorum = false;  // Its answer doesn't prove that this engine's trim point is fresh.
   return std::nullopt;

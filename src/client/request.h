@@ -14,21 +14,27 @@ struct Request {
   // Gives the call its tail, or says why it can't go on.
   [[nodiscard]] std::optional<Error> set_upto(SeqNum tail);
 
+  // For a wire::Call. False if its caller has given the `upto`.
+  bool take_new_upto(SeqNum tail);
+
   Buffer message;
   std::optional<Milliseconds> timeout;
   Milliseconds wait{0};
   // A trim, a release or an erasure touches nothing past `upto`, however late an attempt comes. While it
   // `needs_tail`, attempts only read that, and can't take effect.
   SeqNum upto;
-  SeqNum least_upto;     // The last record that a trim names.
-  uint32_t upto_at = 0;  // Where the message has it, if anywhere.
+  std::optional<SeqNum> call_upto;  // What an engine has told a wire::Call to send.
+  SeqNum least_upto;                // The last record that a trim names.
+  uint32_t upto_at = 0;             // Where the message has it, if anywhere.
   bool needs_tail = false;
   bool changes_log = false;
   bool needs_quorum = false;   // An engine that is cut off can't answer it.
   bool needs_storage = false;  // Nor can one that reaches only the sequencers.
   bool paged = false;
-  bool needs_date = false;  // The message begins with a wire::DatedAppend, whose date each attempt fills in.
-  bool is_passed = false;   // It is a wire::PassedAppend, which keeps its date.
+  bool needs_date =
+      false;  // It begins with a wire::DatedAppend, or is a wire::Call. Each attempt gets the date.
+  bool is_call = false;
+  bool is_passed = false;  // It is a wire::PassedAppend, which keeps its date.
 };
 
 struct Command {

@@ -164,7 +164,10 @@ export class Client {
     return this.#call(() => request.functionKeys(prefix, options.voucher), options);
   }
 
-  /** A request of the HTTP API, over the client's own connection. It gives the answer's JSON. */
+  /**
+   * A request of the HTTP API, over the client's own connection. It gives the answer's JSON. Any call but a GET gets a
+   * date, and an `id` if it has none, so that neither a repeat nor a late attempt does harm.
+   */
   api(method: string, path: string, options: ApiOptions = {}): Promise<unknown> {
     return this.#call(() => request.api(method, path, options), options);
   }

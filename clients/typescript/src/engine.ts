@@ -5,7 +5,7 @@ import type { Rotation } from "./dialer.js";
 import type { Failure } from "./errors.js";
 import { Connection, PING, TRIAL } from "./connection.js";
 import type { Mark } from "./mark.js";
-import { dated, isAppend, read, type Request, withdrawal } from "./request.js";
+import { dated, isAppend, isDated, read, type Request, withdrawal } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
 import {
   clusterOf,
@@ -239,7 +239,7 @@ export class Engine {
     if (retry && endpoints.length > 1)
       left = Math.min(left, silenceLimitMs * (1 << Math.min(operation.failures, 2)));
     const { request } = operation;
-    const attempt = isAppend(request) ? dated(request, this.owner.dateOf(operation)) : request;
+    const attempt = isDated(request) ? dated(request, this.owner.dateOf(operation)) : request;
     connection.send(attempt, number, left, waitMs);
   }
 

@@ -1,12 +1,12 @@
 // A follower's saved position.
 import type { Client } from "./client.js";
-import { hasCode } from "./errors.js";
 import { unlessOutage } from "./paging.js";
 import type { ApiOptions, CallOptions, FollowOptions, Page, Position, Seq } from "./values.js";
 
 /** A follower that finds nothing must still save now and then, or the retention would pass its position. */
 const IDLE_SAVING_MS = 60_000;
-const FULL_PAUSE_MS = 20_000;
+/** After a save has timed out, the follower reads on. There may be no room, and trims may be waiting for it. */
+const PUT_OFF_MS = 10_000;
 
 export async function positionOf(
   client: Client,
@@ -44,20 +44,9 @@ export async function* pagesFromPosition(
     const hasNews = page.records.some((record) => !record.id.startsWith("$position/"));
     yield page;
     if (seq <= saved || performance.now() < savedAt + (hasNews ? 0 : IDLE_SAVING_MS)) continue;
-    const hasRoom = await save(client, { ...options, parameters: { ...followed, seq } });
-    savedAt = performance.now() + (hasRoom ? 0 : FULL_PAUSE_MS);
-    if (hasRoom) saved = seq;
-  }
-}
-
-/** False if there is no room. The follower then reads on, since trims may be waiting for it. */
-async function save(client: Client, call: ApiOptions): Promise<boolean> {
-  const unlessFull = (error: unknown): false => {
-    if (hasCode(error, "disk_full")) return false;
-    throw error;
-  };
-  for (;;) {
-    const hasRoom = await unlessOutage(client.api("PUT", "/v1/positions", call).then(() => true, unlessFull));
-    if (hasRoom !== undefined) return hasRoom;
+    const saving = { ...options, parameters: { ...followed, seq } };
+    const isSaved = (await unlessOutage(client.api("PUT", "/v1/positions", saving))) !== undefined;
+    savedAt = performance.now() + (isSaved ? 0 : PUT_OFF_MS);
+    if (isSaved) saved = seq;
   }
 }

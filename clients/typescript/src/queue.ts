@@ -2,7 +2,6 @@
 import type { Client } from "./client.js";
 import { jsonOf } from "./json.js";
 import { FOLLOW_WAIT_MS, unlessOutage } from "./paging.js";
-import { drawId } from "./request.js";
 import type { ApiOptions, Appended, CallOptions } from "./values.js";
 
 export interface QueueOptions {
@@ -60,8 +59,8 @@ export class Queue<T = unknown> {
     body: T,
     options: CallOptions & { id?: string; delayMs?: number } = {},
   ): Promise<Pick<Appended, "duplicate">> {
-    const { id = drawId(), delayMs = 0 } = options;
-    const call = { ...options, id, body: jsonOf("the job", body) };
+    const { delayMs = 0 } = options;
+    const call = { ...options, body: jsonOf("the job", body) };
     const { duplicate } = (await this.#post("put", { delay: delayMs / 1000 }, call)) as Appended;
     return { duplicate };
   }

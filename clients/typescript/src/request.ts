@@ -49,6 +49,15 @@ export interface Request<T> {
   paged?: boolean;
   /** An append's date, if its caller gave one. Then it never begins again with a later one. */
   since?: bigint | undefined;
+  /** A call of the API that changes something has that date too. */
+  callDate?: CallDate | undefined;
+}
+
+/** The parameters `since` and `upto` are added to a call, unless its caller has given them. */
+export interface CallDate {
+  hasOwnUpto: boolean;
+  /** Once an engine has asked for it. */
+  upto?: bigint;
 }
 
 const out = new Writer();
@@ -90,6 +99,10 @@ export function isAppend({ type }: Request<unknown>): boolean {
   return type === wire.DATED_APPEND || type === wire.RELEASING_APPEND;
 }
 
+export function isDated(request: Request<unknown>): boolean {
+  return isAppend(request) || request.callDate !== undefined;
+}
+
 /** Lets a releasing append end the holds up to here. False if it is none, or would end them already. */
 export function extendRelease({ type, body }: Request<unknown>, upto: bigint): boolean {
   if (type !== wire.RELEASING_APPEND) return false;
@@ -102,12 +115,30 @@ export function extendRelease({ type, body }: Request<unknown>, upto: bigint): b
 const dateBytes = new Uint8Array(8);
 const dateView = new DataView(dateBytes.buffer);
 
-/** What to send for an attempt at the append. It holds until the next call for the same request. */
+/** What to send for an attempt at the append or call. It holds until the next call for the same request. */
 export function dated(append: Request<unknown>, since: bigint): Pick<Request<unknown>, "type" | "body"> {
   if (since === 0n) return ASK_DATE;
+  if (append.callDate) return datedCall(append, append.callDate, since);
   dateView.setBigUint64(0, since, true);
   append.body.set(dateBytes);
   return append;
+}
+
+function datedCall(
+  call: Request<unknown>,
+  { upto }: CallDate,
+  since: bigint,
+): Pick<Request<unknown>, "type" | "body"> {
+  const more =
+    (call.since === undefined ? `&since=${since}` : "") + (upto === undefined ? "" : `&upto=${upto}`);
+  const undated = Buffer.from(call.body.buffer, call.body.byteOffset, call.body.length);
+  const methodAt = waitOffsetOf(wire.ENVELOPE) + 4;
+  const targetAt = methodAt + 1 + undated.readUInt8(methodAt);
+  const size = undated.readUInt32LE(targetAt);
+  const end = targetAt + 4 + size;
+  const body = Buffer.concat([undated.subarray(0, end), Buffer.from(more), undated.subarray(end)]);
+  body.writeUInt32LE(size + more.length, targetAt);
+  return { type: wire.ENVELOPE, body };
 }
 
 export function read<T>(
@@ -219,7 +250,9 @@ export function api(method: string, path: string, options: ApiOptions): Request<
     for (const value of [given ?? []].flat())
       query.append(name, utf8(`\`${name}\``, String(value)).toString());
   }
-  const { body = "", id } = options;
+  const has = (name: string): boolean => query.has(name) || new RegExp(`[?&]${name}=`).test(path);
+  const changes = method !== "GET" && method !== "HEAD";
+  const { body = "", id = changes ? drawId() : undefined } = options;
   out.discard();
   out.u8(wire.CALL_SUBTYPE);
   out.u32(0);
@@ -237,6 +270,8 @@ export function api(method: string, path: string, options: ApiOptions): Request<
     readsTag: true,
     onlyGets: method === "GET",
     onLostAttempt: options.onLostAttempt,
+    since: has("since") ? 1n : undefined,
+    callDate: changes ? { hasOwnUpto: has("upto") } : undefined,
   };
 }
 

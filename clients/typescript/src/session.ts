@@ -1,12 +1,12 @@
 // Takes each operation through its attempts: which engine, when to retry, when to give up, and the outcome.
 import { Aborts } from "./aborts.js";
 import { Clock } from "./clock.js";
-import { Dates, REDATING_MS } from "./dates.js";
+import { Dates, REDATING_MS, REFUSAL_OF_DATES } from "./dates.js";
 import { backoff, Engine, type Operation, type Owner, unavailable } from "./engine.js";
 import { type Failure, MetalogError } from "./errors.js";
 import { Mark } from "./mark.js";
 import { Line, RetryBudget, Window } from "./overload.js";
-import { ASK_DATE, checkedMs, extendRelease, isAppend, type Request } from "./request.js";
+import { ASK_DATE, type CallDate, checkedMs, extendRelease, isDated, type Request } from "./request.js";
 import type { Settings } from "./settings.js";
 import type { CallOptions } from "./values.js";
 import { FOLLOW, FUNCTION_KEYS, LIST_HELD, READ, SCAN } from "./wire.js";
@@ -21,7 +21,7 @@ const FULL: Failure = { code: "overloaded", message: "the client has too much pe
 
 function inDoubt({ maybeApplied, request, since }: Operation): boolean {
   const reads = [READ, FOLLOW, SCAN, LIST_HELD, FUNCTION_KEYS].includes(request.type);
-  return maybeApplied && !reads && !request.onlyGets && (!isAppend(request) || since > 0n);
+  return maybeApplied && !reads && !request.onlyGets && (!isDated(request) || since > 0n);
 }
 
 /** An append's date must not pass a record that its own attempts can have made. */
@@ -150,8 +150,15 @@ export class Session implements Owner {
 
   onFailedAttempt(operation: Operation, failure: Failure, engine: number): void {
     operation.maybeApplied ||= failure.maybeApplied === true;
-    if (failure.code === "trimmed" && isAppend(operation.request)) {
+    const { callDate } = operation.request;
+    // A call's other `trimmed` may be of a read, and name an erasure's number in place of the trim point.
+    if (failure.code === "trimmed" && isDated(operation.request) && (!callDate || failure.retry)) {
       this.#onTrim(operation, failure, engine);
+    } else if (callDate && failure.code === "conflict" && failure.retry) {
+      this.#onOutdatedCall(operation, callDate, failure, engine);
+    } else if (callDate && failure.message === REFUSAL_OF_DATES) {
+      operation.request.callDate = undefined;
+      this.#attempt(operation, engine, this.clock.read());
     } else if (failure.code === "conflict" && extendRelease(operation.request, failure.seq ?? 0n)) {
       // Its caller still waits, so the hold that overtook it is no later than the call.
       this.#attempt(operation, engine, this.clock.read());
@@ -173,6 +180,15 @@ export class Session implements Owner {
       return this.#fail(operation, { ...failure, retry: false });
     if (since > 0n && this.clock.real >= operation.began + REDATING_MS) return this.#fail(operation, failure);
     this.#setDate(operation, seq);
+    this.#attempt(operation, engine, now);
+  }
+
+  /** Its caller still waits, so all that has happened so far is no later than the call. */
+  #onOutdatedCall(operation: Operation, date: CallDate, failure: Failure, engine: number): void {
+    if (date.hasOwnUpto) return this.#fail(operation, failure);
+    const now = this.clock.read();
+    date.upto = operation.tailSeen = failure.seq ?? 0n;
+    operation.began = this.clock.real;
     this.#attempt(operation, engine, now);
   }
 

@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Client, timeoutOf } from "./client.js";
+import { REDATING_MS } from "./dates.js";
 import { unavailable } from "./engine.js";
 import { hasCode, inDoubt, invalid, MetalogError } from "./errors.js";
 import { jsonOf } from "./json.js";
@@ -40,6 +41,7 @@ interface Stored {
 
 interface GivenTurn {
   turn: string;
+  since?: number;
   states: Stored[];
   operations: [Operation, ...Operation[]];
 }
@@ -121,7 +123,7 @@ export class State<S, Op = unknown, Answer = unknown> {
   async erase(key: string, { wait, ...options }: Omit<EraseOptions, "upto"> = {}): Promise<void> {
     const [tag] = this.#tags([key]) as [string];
     await this.client.erase(tag, { ...options, upto: 0n }); // A token that may not erase must change nothing.
-    const clearing = { ...options, parameters: { key: tag }, id: drawId() };
+    const clearing = { ...options, parameters: { key: tag } };
     const { upto } = (await this.client.api("POST", "/v1/state/clear", clearing)) as { upto: number };
     await this.client.erase(tag, { ...options, upto, wait }).catch((error: unknown) => {
       throw inDoubt(error);
@@ -137,7 +139,8 @@ export class State<S, Op = unknown, Answer = unknown> {
   ): Promise<unknown> {
     const { id = drawId(), after, signal } = options;
     const target = { key: this.#tags(keys), version: this.#version };
-    const deadline = performance.now() + checkedMs("timeoutMs", options.timeoutMs ?? timeoutOf(this.client));
+    const began = performance.now();
+    const deadline = began + checkedMs("timeoutMs", options.timeoutMs ?? timeoutOf(this.client));
     const post = (path: string, call: ApiOptions): Promise<unknown> => {
       const timeoutMs = deadline - performance.now();
       if (timeoutMs > 0) return this.client.api("POST", `/v1/state/${path}`, { ...call, signal, timeoutMs });
@@ -146,21 +149,28 @@ export class State<S, Op = unknown, Answer = unknown> {
     const lost = { attempt: false, commit: false };
     const onLostAttempt = (): void => void (lost.attempt = true);
     let turns = 0;
+    let since: number | undefined;
     let committed: Result | undefined;
     try {
       while (!committed) {
-        const parameters = { ...target, after, conflicts: verb === "transact" ? turns : undefined };
+        const parameters = { ...target, after, conflicts: verb === "transact" ? turns : undefined, since };
         const given = (await post(verb, { parameters, body, id, onLostAttempt })) as
           GivenTurn | { answer: unknown };
         if (!("turn" in given)) return given.answer;
         turns++;
+        since = given.since;
         const [turn, result] = this.#takeTurn(given, transition);
         try {
           await post("commit", { parameters: { ...target, turn: given.turn }, body: turn.commit() });
           committed = result;
         } catch (error) {
-          if (!hasCode(error, "conflict")) throw error;
+          if (!hasCode(error, "conflict") && !hasCode(error, "trimmed")) throw error;
           lost.commit ||= error.outcome === "unknown";
+          if (error.code === "trimmed") {
+            // As an append does, it takes a new date only if it can't have made a record.
+            if (lost.attempt || lost.commit || performance.now() >= began + REDATING_MS) throw inDoubt(error);
+            since = undefined;
+          }
           if (verb === "transact") await sleep(Math.random() * Math.min(2 ** turns, LONGEST_PAUSE_MS));
         }
       }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/http/dating.h"
 #include "server/http/web_pages.h"
 #include "server/runtime/system.h"
 
@@ -45,7 +46,7 @@ Call Api::serve(const Request& request, const Respond& respond) {
   static const std::string kNoToken;
   Exchange exchange{request, respond, sessions_, blocking_reads_,
                     security_ == nullptr ? kNoToken : request.token.value()};
-  route.handle(exchange);
+  date_and_handle(route, exchange);
   return std::move(exchange.call);
 }
 
@@ -59,7 +60,7 @@ std::optional<size_t> Api::affinity_of(const Request& request) const {
 const Route* Api::route_of(const Request& request) const {
   const Bytes method = request.method == "HEAD" ? Bytes("GET") : request.method;
   const auto found = std::ranges::find_if(
-      routes_, [&](const Route& route) { return route.path == request.path && route.method == method; });
+      routes_, [&](const Route& route) { return route.path == request.path && route.method.name == method; });
   return found == routes_.end() ? nullptr : &*found;
 }
 
@@ -67,7 +68,7 @@ Response Api::refuse_unrouted(const Request& request) const {
   std::string allow;
   for (const Route& route : routes_) {
     if (route.path == request.path)
-      allow += text(allow.empty() ? "" : ", ", route.method, route.method == "GET" ? ", HEAD" : "");
+      allow += text(allow.empty() ? "" : ", ", route.method.name, route.method.name == "GET" ? ", HEAD" : "");
   }
   if (allow.empty()) return refusal(404, "not_found", "there is no such path");
   Response refused = refusal(405, "method_not_allowed", "this path takes " + allow);

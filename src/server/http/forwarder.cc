@@ -58,7 +58,7 @@ bool Forwarder::forward(Exchange& exchange, const std::string& key, bool is_comm
   const Request& request = exchange.request;
   const client::Milliseconds timeout = std::min(kPatience, exchange.timeout.value_or(kPatience));
   session->api(
-      {"POST", target_for(request), request.body, exchange.take_id(), 0ms, timeout},
+      {"POST", target_for(request), request.body, exchange.take_id(), 0ms, timeout, true},
       [this, peer, otherwise, on_jobs, waits = exchange.call.blocking, respond = exchange.respond,
        carrier = carriers_.insert(carriers_.end(), session)](const client::Reply<client::ApiAnswer>& answer) {
         using enum client::ErrorCode;

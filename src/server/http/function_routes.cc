@@ -2,8 +2,8 @@
 #include "client/json/answers.h"
 #include "common/base/json_view.h"
 #include "common/wire/record.h"
+#include "server/http/dating.h"
 #include "server/http/function_url.h"
-#include "server/http/route.h"
 #include "server/workflows/registry.h"
 
 namespace metalog::http {
@@ -63,8 +63,7 @@ void serve(const ServerOptions& options, Exchange& exchange, const dispatcher::R
   if (session == nullptr) return;
   if (!exchange.rights(options).admin)
     return exchange.respond(failure(ErrorCode::kForbidden, "the token has no admin right"));
-  const auto log = std::make_shared<dispatcher::SessionLog>(
-      *session, exchange.timeout.value_or(client::Options().timeout));
+  const auto log = dated_log(*session, exchange);
   const auto done = exchange.answer(
       [&options, log, render](const Registry& registry) { return render(options.dispatcher, registry); });
   if (!change) return read_registry(*log, done);
@@ -177,12 +176,12 @@ void remove_limit(const ServerOptions& options, Exchange& exchange) {
 Routes function_routes(const RouteContext& context) {
   const auto with_options = [&](auto handle) { return std::bind_front(handle, std::cref(context.options)); };
   return {{"GET", "/v1/functions", with_options(list_functions)},
-          {"PUT", "/v1/functions", with_options(register_function)},
-          {"DELETE", "/v1/functions", with_options(remove_function)},
-          {"POST", "/v1/functions/resume", with_options(resume_functions)},
+          {{"PUT", Late::kReplaces}, "/v1/functions", with_options(register_function)},
+          {{"DELETE", Late::kReplaces}, "/v1/functions", with_options(remove_function)},
+          {{"POST", Late::kReplaces}, "/v1/functions/resume", with_options(resume_functions)},
           {"GET", "/v1/limits", with_options(list_limits)},
-          {"PUT", "/v1/limits", with_options(set_limit)},
-          {"DELETE", "/v1/limits", with_options(remove_limit)}};
+          {{"PUT", Late::kReplaces}, "/v1/limits", with_options(set_limit)},
+          {{"DELETE", Late::kReplaces}, "/v1/limits", with_options(remove_limit)}};
 }
 
 }  // namespace metalog::http

@@ -80,11 +80,11 @@ void look_up(ObjectHost& host, Exchange& exchange) {
 
 Routes lock_and_position_routes(const std::shared_ptr<ObjectHost>& host) {
   return {{"GET", "/v1/locks", on(host, inspect), Body::kRefused, "name"},
-          {"POST", "/v1/locks/acquire", on(host, acquire), Body::kRefused, "name"},
-          {"POST", "/v1/locks/renew", on(host, renew), Body::kRefused, "name"},
-          {"POST", "/v1/locks/release", on(host, release), Body::kRefused, "name"},
+          {{"POST", Late::kLeases}, "/v1/locks/acquire", on(host, acquire), Body::kRefused, "name"},
+          {{"POST", Late::kHasToken}, "/v1/locks/renew", on(host, renew), Body::kRefused, "name"},
+          {{"POST", Late::kHasToken}, "/v1/locks/release", on(host, release), Body::kRefused, "name"},
           {"GET", "/v1/positions", on(host, look_up)},
-          {"PUT", "/v1/positions", on(host, save), Body::kRefused, "name"}};
+          {{"PUT", Late::kHasToken}, "/v1/positions", on(host, save), Body::kRefused, "name"}};
 }
 
 }  // namespace metalog::http

@@ -35,6 +35,7 @@ class QueryString {
   // A missing parameter is often a misspelt one, so `finish` names that first.
   void require(bool given, std::string_view name);
   void fail(std::string message);
+  bool has_mistake() const { return mistake_.has_value(); }
   // The first mistake, if any.
   std::optional<std::string> finish();
 

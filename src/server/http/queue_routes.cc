@@ -77,9 +77,9 @@ void measure(ObjectHost& host, Exchange& exchange) {
 
 Routes queue_routes(const std::shared_ptr<ObjectHost>& host) {
   return {{"GET", "/v1/queues", on(host, measure), Body::kRefused, "name"},
-          {"POST", "/v1/queues/put", on(host, put), Body::kTaken, "name"},
-          {"POST", "/v1/queues/take", on(host, take_jobs), Body::kRefused, "name"},
-          {"POST", "/v1/queues/settle", on(host, settle_job), Body::kRefused, "name"}};
+          {{"POST", Late::kAdds}, "/v1/queues/put", on(host, put), Body::kTaken, "name"},
+          {{"POST", Late::kLeases}, "/v1/queues/take", on(host, take_jobs), Body::kRefused, "name"},
+          {{"POST", Late::kHasToken}, "/v1/queues/settle", on(host, settle_job), Body::kRefused, "name"}};
 }
 
 }  // namespace metalog::http

@@ -40,8 +40,8 @@ void remove_quota(Exchange& exchange) { serve(exchange, wire::Quota{exchange.que
 
 Routes quota_routes(const RouteContext& /*context*/) {
   return {{"GET", "/v1/quotas", list_quotas},
-          {"PUT", "/v1/quotas", set_quota},
-          {"DELETE", "/v1/quotas", remove_quota}};
+          {{"PUT", Late::kHasToken}, "/v1/quotas", set_quota},
+          {{"DELETE", Late::kHasToken}, "/v1/quotas", remove_quota}};
 }
 
 }  // namespace metalog::http

@@ -208,12 +208,12 @@ void held(Exchange& exchange) {
 
 Routes record_routes(const RouteContext& /*context*/) {
   return {{"GET", "/v1/records", read},
-          {"POST", "/v1/records", append, Body::kTaken},
+          {{"POST", Late::kAdds}, "/v1/records", append, Body::kTaken},
           {"GET", "/v1/records/latest", latest},
           {"GET", "/v1/tail", tail},
-          {"POST", "/v1/trim", trim},
-          {"POST", "/v1/release", release},
-          {"POST", "/v1/erase", erase},
+          {{"POST", Late::kHasToken}, "/v1/trim", trim},
+          {{"POST", Late::kHasToken}, "/v1/release", release},
+          {{"POST", Late::kHasToken}, "/v1/erase", erase},
           {"GET", "/v1/held", held}};
 }
 

@@ -76,13 +76,6 @@ void Exchange::start_read(client::Read read, Response (*render)(const client::Pa
   }
 }
 
-client::Passed Exchange::take_since() {
-  const std::optional<uint64_t> since = query.take_number("since");
-  if (since == 0U)
-    query.fail("the parameter since must be at least 1: take it from the header Metalog-Since");
-  return {.arrived_after = request.arrived_after, .since = since};
-}
-
 std::string Exchange::take_id() {
   if (request.idempotency_keys.empty()) return {};
   std::string id = unquoted(request.idempotency_keys.front()).value_or(request.idempotency_keys.front());

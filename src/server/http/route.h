@@ -7,6 +7,7 @@
 #include "server/http/query.h"
 #include "server/http/server.h"
 #include "server/http/sessions.h"
+#include "server/workflows/call_date.h"
 
 namespace metalog::http {
 
@@ -27,7 +28,7 @@ struct Exchange {
   // In place of `begin`, for a request that is one read, which may wait.
   void start_read(client::Read read, Response (*render)(const client::Page&));
 
-  client::Passed take_since();
+  client::Passed take_since() const { return {date.arrived_after, date.since}; }
   // The Idempotency-Key. Empty if there is none.
   std::string take_id();
 
@@ -56,6 +57,7 @@ struct Exchange {
   const std::optional<client::Milliseconds> timeout = query.take_seconds("timeout");
   client::Session* session = nullptr;
   Call call;
+  dispatcher::CallDate date{};
 };
 
 Response answer_to_append(const client::Appended& appended);
@@ -63,9 +65,28 @@ inline Response answer_as_given(const client::ApiAnswer& answer) { return {answe
 
 enum class Body { kRefused, kTaken };
 
+// What makes an attempt harmless that arrives after its call has ended. See docs/protocol/late-calls.md.
+enum class Late {
+  kReads,
+  kAdds,      // The handler appends under the call's ID, or one that follows from the request, with `since`.
+  kReplaces,  // It does nothing if the exchange's `date` precedes its target's last change.
+  kHasToken,  // A parameter names what it may touch, such as a receipt, a fence or an `upto` of its own.
+  kLeases,    // It ends when its caller hangs up, and one date gets one lease.
+};
+
+struct Method {
+  // Only a GET compiles without a `late`.
+  consteval Method(const char* method, Late harmless_as = Late::kReads) : name(method), late(harmless_as) {
+    if ((name == "GET") != (late == Late::kReads)) std::abort();
+  }
+
+  std::string_view name;
+  Late late;
+};
+
 // Clients repeat a call whose answer is lost, also on other engines, so a repeat must be harmless.
 struct Route {
-  std::string_view method;
+  Method method;
   std::string_view path;
   std::function<void(Exchange&)> handle;
   Body body = Body::kRefused;

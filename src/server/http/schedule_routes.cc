@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/join.hpp>
 
 #include "client/json/answers.h"
+#include "server/http/dating.h"
 #include "server/http/workflow_finder.h"
 #include "server/workflows/fan_out.h"
 #include "server/workflows/schedule.h"
@@ -35,8 +36,7 @@ std::string json_of(Bytes prefix, const Schedule& schedule) {
 std::shared_ptr<dispatcher::Log> begin_log(const ServerOptions& options, Exchange& exchange) {
   client::Session* session = exchange.begin_as_dispatcher(options);
   if (session == nullptr) return nullptr;
-  return std::make_shared<dispatcher::SessionLog>(*session,
-                                                  exchange.timeout.value_or(client::Options().timeout));
+  return dated_log(*session, exchange);
 }
 
 void change(const ServerOptions& options, Exchange& exchange, const Reply<dispatcher::ScheduleChange>& how) {
@@ -133,10 +133,10 @@ Routes schedule_routes(const ServerOptions& options, const std::shared_ptr<Workf
   const auto with_options = [&](auto handle) { return std::bind_front(handle, std::cref(options)); };
   return {{"GET", "/v1/schedules", std::bind_front(list_schedules, std::cref(options), finder),
            Body::kRefused, WorkflowFinder::kAffinity},
-          {"PUT", "/v1/schedules", with_options(set_schedule), Body::kTaken},
-          {"DELETE", "/v1/schedules", with_options(remove_schedule)},
-          {"POST", "/v1/schedules/pause", with_options(pause_schedule)},
-          {"POST", "/v1/schedules/resume", with_options(resume_schedule)}};
+          {{"PUT", Late::kReplaces}, "/v1/schedules", with_options(set_schedule), Body::kTaken},
+          {{"DELETE", Late::kReplaces}, "/v1/schedules", with_options(remove_schedule)},
+          {{"POST", Late::kReplaces}, "/v1/schedules/pause", with_options(pause_schedule)},
+          {{"POST", Late::kReplaces}, "/v1/schedules/resume", with_options(resume_schedule)}};
 }
 
 }  // namespace metalog::http

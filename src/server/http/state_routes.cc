@@ -89,10 +89,10 @@ void clear(ObjectHost& host, Exchange& exchange) {
 
 Routes state_routes(const std::shared_ptr<ObjectHost>& host) {
   return {{"GET", "/v1/state", on(host, get)},
-          {"POST", "/v1/state/apply", on(host, apply_operation), Body::kTaken, "key"},
-          {"POST", "/v1/state/transact", on(host, transact)},
-          {"POST", "/v1/state/clear", on(host, clear)},
-          {"POST", "/v1/state/commit", on(host, commit), Body::kTaken, "key"}};
+          {{"POST", Late::kAdds}, "/v1/state/apply", on(host, apply_operation), Body::kTaken, "key"},
+          {{"POST", Late::kAdds}, "/v1/state/transact", on(host, transact)},
+          {{"POST", Late::kReplaces}, "/v1/state/clear", on(host, clear)},
+          {{"POST", Late::kHasToken}, "/v1/state/commit", on(host, commit), Body::kTaken, "key"}};
 }
 
 }  // namespace metalog::http

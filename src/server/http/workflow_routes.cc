@@ -241,17 +241,24 @@ Routes workflow_routes(const RouteContext& context) {
   const auto finding = [finder](auto handle) {
     return [finder, handle](Exchange& exchange) { handle(*finder, exchange); };
   };
-  Routes routes{
-      {"GET", "/v1/workflows", finding(list_workflows), Body::kRefused, WorkflowFinder::kAffinity},
-      {"POST", "/v1/workflows/retry-all", finding(retry_all), Body::kRefused, WorkflowFinder::kAffinity},
-      {"POST", "/v1/workflows/cancel-all", finding(cancel_all), Body::kRefused, WorkflowFinder::kAffinity},
-      {"GET", "/v1/workflows/show", finding(show_workflow)},
-      {"GET", "/v1/workflows/result", await_result},
-      {"POST", "/v1/workflows/retry", retry_workflow},
-      {"POST", "/v1/workflows/start", start_workflow, Body::kTaken},
-      {"POST", "/v1/workflows/signal", signal_workflow, Body::kTaken},
-      {"POST", "/v1/workflows/cancel", cancel_workflow},
-      {"POST", "/v1/workflows/restart", restart_workflow}};
+  Routes routes{{"GET", "/v1/workflows", finding(list_workflows), Body::kRefused, WorkflowFinder::kAffinity},
+                {{"POST", Late::kHasToken},
+                 "/v1/workflows/retry-all",
+                 finding(retry_all),
+                 Body::kRefused,
+                 WorkflowFinder::kAffinity},
+                {{"POST", Late::kHasToken},
+                 "/v1/workflows/cancel-all",
+                 finding(cancel_all),
+                 Body::kRefused,
+                 WorkflowFinder::kAffinity},
+                {"GET", "/v1/workflows/show", finding(show_workflow)},
+                {"GET", "/v1/workflows/result", await_result},
+                {{"POST", Late::kAdds}, "/v1/workflows/retry", retry_workflow},
+                {{"POST", Late::kAdds}, "/v1/workflows/start", start_workflow, Body::kTaken},
+                {{"POST", Late::kAdds}, "/v1/workflows/signal", signal_workflow, Body::kTaken},
+                {{"POST", Late::kHasToken}, "/v1/workflows/cancel", cancel_workflow},
+                {{"POST", Late::kAdds}, "/v1/workflows/restart", restart_workflow}};
   std::ranges::copy(schedule_routes(context.options, finder), std::back_inserter(routes));
   return routes;
 }

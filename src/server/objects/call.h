@@ -3,6 +3,7 @@
 
 #include "metalog/session.h"
 #include "server/objects/timers.h"
+#include "server/workflows/call_date.h"
 
 namespace metalog::objects {
 
@@ -10,6 +11,7 @@ using client::Error;
 using client::ErrorCode;
 using client::Milliseconds;
 using client::Reply;
+using dispatcher::CallDate;
 // An HTTP status, and JSON.
 using Answer = client::ApiAnswer;
 
@@ -26,6 +28,10 @@ inline Error conflict(std::string message) {
 template <class T>
 bool failed_with(const Reply<T>& reply, ErrorCode code) {
   return !reply && reply.error().code == code;
+}
+
+inline std::optional<uint64_t> older_of(std::optional<uint64_t> since, std::optional<uint64_t> other) {
+  return since && other ? std::min(since, other) : std::max(since, other);
 }
 
 class Call {
@@ -59,6 +65,7 @@ class Call {
   bool has_ended() const { return !done_; }
 
   const Time wait_until;
+  CallDate date;
   bool in_doubt = false;  // An append that carries it out may have landed, or may yet.
 
  private:

@@ -20,6 +20,7 @@ namespace {
 using client::Page;
 
 constexpr uint32_t kLongestStep = 256;
+constexpr Milliseconds kReservationTime{500};
 constexpr size_t kMostPassedOver = 10'000;
 // A release costs as much as an append, so there is one for this many bytes written. Any engine may have
 // written them, so each value's request ID ends with the count.
@@ -46,6 +47,7 @@ Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
       if (std::exchange(step, 1) > 1) continue;
       snapshot.is_lost = true;
       if (snapshot.last == 0) snapshot.last = page.error().seq - 1;
+      if (snapshot.changed == 0) snapshot.changed = page.error().seq - 1;
       co_return snapshot;
     }
     if (!page) co_return page.error();
@@ -54,8 +56,10 @@ Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
       const bool is_own = record.tag == tag_;
       if (snapshot.last == 0) {
         snapshot.last = record.seq;
-        snapshot.has_priority_record = is_own && record.id.starts_with(kPriorityKind);
+        if (is_own && record.id.starts_with(kPriorityKind))
+          snapshot.courtesy = record.id.starts_with(kReservationKind) ? kReservationTime : kCourtesy;
       }
+      if (!is_note(record.id)) snapshot.changed = std::max(snapshot.changed, record.seq);
       if (is_own && record.id.starts_with(kind_)) {
         snapshot.seq = record.seq;
         snapshot.value = record.data;
@@ -112,8 +116,8 @@ Task<Reply<Snapshot>> Cell::open(bool asks_priority) {
       if (failed_with(written, ErrorCode::kConflict) && written.error().seq < snapshot->last)
         written = co_await write(written.error().seq, "");
       if (!written && !failed_with(written, ErrorCode::kConflict)) co_return written.error();
-    } else if (snapshot->has_priority_record && snapshot->last != own_priority) {
-      const Reply<bool> changed = co_await await_change(snapshot->last, kCourtesy);
+    } else if (snapshot->courtesy > 0ms && snapshot->last != own_priority) {
+      const Reply<bool> changed = co_await await_change(snapshot->last, snapshot->courtesy);
       if (!changed) co_return changed.error();
       if (!*changed) co_return snapshot;
     } else if (std::exchange(asks_priority, false) && world_.asking_priority.insert(tag_).second) {
@@ -135,7 +139,7 @@ Task<Reply<bool>> Cell::await_change(uint64_t last, Milliseconds wait) {
 }
 
 Task<Reply<uint64_t>> Cell::write(uint64_t if_last, std::string value, std::vector<Companion> companions,
-                                  client::Hold hold) {
+                                  WriteOptions options) {
   size_t untidy_bytes = untidy_bytes_ + value.size() + kRecordOverheadBytes;
   for (const Companion& record : companions) untidy_bytes += record.data.size() + kRecordOverheadBytes;
   if (untidy_bytes >= kBytesForATidying) untidy_bytes = 0;
@@ -143,7 +147,8 @@ Task<Reply<uint64_t>> Cell::write(uint64_t if_last, std::string value, std::vect
   std::vector<client::Batch::Entry> entries;
   entries.reserve(companions.size());
   for (const Companion& record : companions) entries.push_back({record.data, record.id, record.also});
-  const client::Batch batch{.tag = tag_, .entries = entries, .if_last = if_last, .hold = hold};
+  client::Batch batch{.tag = tag_, .entries = entries, .if_last = if_last, .hold = options.hold};
+  if (options.since) batch.passed = client::Passed{world_.timers.now(), options.since};
   const Reply<client::Appended> appended = co_await world_.append(batch);
   if (!appended) co_return appended.error();
   written_ = appended->seq + entries.size() - 1;

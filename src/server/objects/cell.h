@@ -16,14 +16,15 @@ struct Mark {
 };
 
 struct Snapshot {
-  uint64_t tail = 0;        // Of the log.
-  uint64_t last = 0;        // The condition for a change.
-  uint64_t seq = 0;         // Of the record that has the value.
-  std::string value;        // Empty if there is none.
-  std::vector<Mark> marks;  // Those that follow that record.
-  bool is_lost = false;     // The value was erased, or released and trimmed. `last` may then be too high.
-  bool has_priority_record = false;  // The last record asks for priority.
-  bool has_other_use = false;        // It has no value, and records that aren't this object's.
+  uint64_t tail = 0;           // Of the log.
+  uint64_t last = 0;           // The condition for a change.
+  uint64_t seq = 0;            // Of the record that has the value.
+  uint64_t changed = 0;        // The last record that may have changed the value.
+  std::string value;           // Empty if there is none.
+  std::vector<Mark> marks;     // Those that follow that record.
+  bool is_lost = false;        // The value was erased, or released and trimmed. `last` may then be too high.
+  Milliseconds courtesy{};     // How long the last record asks writers to give way, if it does.
+  bool has_other_use = false;  // It has no value, and records that aren't this object's.
 };
 
 // A record that is appended together with a value.
@@ -31,6 +32,11 @@ struct Companion {
   std::string id;
   std::string data;
   std::vector<Bytes> also{};
+};
+
+struct WriteOptions {
+  client::Hold hold = client::Hold::kHold;
+  std::optional<uint64_t> since{};  // The oldest date of the calls whose IDs the companions have.
 };
 
 class Cell {
@@ -56,9 +62,11 @@ class Cell {
 
   // Gives the number of the value's record.
   Task<Reply<uint64_t>> write(uint64_t if_last, std::string value, std::vector<Companion> companions = {},
-                              client::Hold hold = client::Hold::kHold);
+                              WriteOptions options = {});
   // Makes sure that no write with this condition lands from now on.
   Task<Reply<Done>> fence(uint64_t if_last);
+  // Asks other writers to give way until a client's next attempt has come. Gives its record's number.
+  Task<Reply<client::Appended>> reserve() { return note(kReservationKind, std::nullopt); }
   // A record of no data, which shows in its further tags that it was appended.
   Companion new_mark() const { return {new_id(kMarkKind), ""}; }
 
@@ -68,6 +76,8 @@ class Cell {
   void tidy_meanwhile();
 
  private:
+  static constexpr Bytes kReservationKind = "$priority/long/";
+
   std::string new_id(Bytes kind) const;
   Task<Reply<client::Appended>> note(Bytes kind, std::optional<uint64_t> if_last);
   Task<Reply<Snapshot>> walk_back(std::optional<uint64_t> upto);

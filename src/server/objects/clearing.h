@@ -7,7 +7,7 @@
 namespace metalog::objects {
 
 // Leaves the key with no state, once for the ID. It answers with `upto`: no later record stems from the old
-// state.
+// state. It refuses if the key has changed since the call's date.
 Task<Done> clear_key(World& world, std::string key, std::string id, CallPtr call);
 
 }  // namespace metalog::objects

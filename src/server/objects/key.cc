@@ -96,11 +96,12 @@ bool Key::give_turn(const KeyState& key, const Waiters& waiters) {
   std::vector<const Operation*> operations;
   std::set<Bytes> ids;
   size_t size_bytes = 0;
+  std::optional<uint64_t> since;
   const Time oldest = now() - kOldestToShare;
   for (Waiter* waiter : waiters) {
     waiter->is_in_turn = false;
     if (const std::optional<Error> refusal = refuse_older(waiter->version, key)) waiter->call->fail(*refusal);
-    if (waiter->is_split_off) give_own_turn(key, *waiter);
+    if (waiter->is_split_off) give_own_turn(*waiter->call, {&key, 1}, waiter->operation);
     if (waiter->call->has_ended() || size_bytes > kTurnBytes) continue;
     if (holder == nullptr) holder = waiter;
     const bool is_shared =
@@ -109,12 +110,13 @@ bool Key::give_turn(const KeyState& key, const Waiters& waiters) {
     waiter->is_in_turn = true;
     waiter->call->in_doubt = true;  // The holder may commit it at any time, through any engine.
     operations.push_back(&waiter->operation);
+    since = older_of(since, waiter->call->date.since);
     size_bytes += waiter->operation.op.size();
   }
   if (holder == nullptr) return false;
   const uint64_t drawn = (world_.timers.random.next() | 1) & ~Turn::kShared;
-  turn_ = Turn{operations.size() > 1 ? drawn | Turn::kShared : drawn, {key.last}};
-  holder->call->answer(answer_with_turn(turn_->reservation, {&key, 1}, operations));
+  turn_ = Turn{operations.size() > 1 ? drawn | Turn::kShared : drawn, {key.last}, since};
+  holder->call->answer(answer_with_turn(*turn_, holder->call->date, {&key, 1}, operations));
   return true;
 }
 
@@ -153,8 +155,9 @@ Task<Done> Key::append(const KeyState& key, const Waiters& waiters, Time began) 
 
   committer->in_doubt = true;
   const State state{commit.version, commit.states[0]};
+  const WriteOptions dated{.since = commit.turn.since};
   const Reply<uint64_t> written =
-      co_await cell_.write(key.last, value_of(state), records_of(commit.operations));
+      co_await cell_.write(key.last, value_of(state), records_of(commit.operations), dated);
   if (written) {
     losses_ = 0;
     own_last_ = *written;
@@ -187,12 +190,7 @@ Task<Done> Key::append(const KeyState& key, const Waiters& waiters, Time began) 
 // so may be many of the others. None of them must get to hold up the key in its turn.
 void Key::split(const KeyState& key, const Waiters& waiters) {
   for (Waiter& waiter : waiters_) waiter.is_split_off = true;
-  for (const Waiter* waiter : waiters) give_own_turn(key, *waiter);
-}
-
-void Key::give_own_turn(const KeyState& key, const Waiter& waiter) {
-  const Operation* own = &waiter.operation;
-  if (!waiter.call->has_ended()) waiter.call->answer(answer_with_turn(0, {&key, 1}, {&own, 1}));
+  for (const Waiter* waiter : waiters) give_own_turn(*waiter->call, {&key, 1}, waiter->operation);
 }
 
 void Key::drop_ended() {

@@ -51,7 +51,6 @@ class Key final : public Object {
   Task<Done> watch_for_others(uint64_t last);
   Task<Done> append(const KeyState& key, const Waiters& waiters, Time began);
   void split(const KeyState& key, const Waiters& waiters);
-  static void give_own_turn(const KeyState& key, const Waiter& waiter);
   void drop_ended();
 
   Cell cell_;

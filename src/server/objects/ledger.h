@@ -150,8 +150,8 @@ class Ledger : public Object {
     if (!reduced) co_return reduced.error();
     Reply<uint64_t> seq = snapshot->seq;
     if (std::string bytes = encoded(value); bytes != encoded(*before)) {
-      const Task<Reply<uint64_t>> writing = cell_.write(
-          snapshot->last, std::move(bytes), {}, is_used ? client::Hold::kHold : client::Hold::kUnchanged);
+      const WriteOptions options{is_used ? client::Hold::kHold : client::Hold::kUnchanged};
+      const Task<Reply<uint64_t>> writing = cell_.write(snapshot->last, std::move(bytes), {}, options);
       seq = co_await writing;
       if (!seq) {
         for (Waiter* waiter : round)

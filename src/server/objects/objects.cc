@@ -14,7 +14,9 @@ Objects::Tenant& Objects::tenant_of(const std::string& token) {
 }
 
 CallPtr Objects::call_of(Caller& caller) {
-  return std::make_shared<Call>(timers_, caller.wait, caller.timeout, std::move(caller.done));
+  CallPtr call = std::make_shared<Call>(timers_, caller.wait, caller.timeout, std::move(caller.done));
+  call->date = caller.date;
+  return call;
 }
 
 template <class T>

@@ -27,6 +27,7 @@ struct Caller {
   Duration timeout{};             // On top of `wait`.
   client::Callback<Answer> done;  // Called from `poll`.
   Duration wait{};
+  CallDate date{};
 };
 
 // Each call gives its Call, by which the caller can withdraw it. Names and values must be within the limits.

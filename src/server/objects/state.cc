@@ -35,6 +35,7 @@ Operation operation_of(std::string id, const json::View& object) {
 std::optional<Turn> Turn::parse(Bytes text) {
   Turn turn;
   const char* at = std::from_chars(text.begin(), text.end(), turn.reservation).ptr;
+  if (at != text.end() && *at == '.') at = std::from_chars(at + 1, text.end(), turn.since.emplace()).ptr;
   while (at != text.end() && turn.lasts.size() < kMaxKeys)
     at = std::from_chars(at + 1, text.end(), turn.lasts.emplace_back()).ptr;
   return turn.text() == text ? std::optional(turn) : std::nullopt;
@@ -42,6 +43,7 @@ std::optional<Turn> Turn::parse(Bytes text) {
 
 std::string Turn::text() const {
   std::string out = std::to_string(reservation);
+  if (since) (out += '.') += std::to_string(*since);
   for (const uint64_t last : lasts) (out += '-') += std::to_string(last);
   return out;
 }
@@ -162,7 +164,7 @@ bool has_lost_race(const Error& error, uint64_t last) {
 }
 
 bool leaves_doubt(const Error& error) {
-  return error.outcome == client::Outcome::kUnknown || error.code == ErrorCode::kTrimmed;
+  return error.outcome == client::Outcome::kUnknown || (error.code == ErrorCode::kTrimmed && !error.retry);
 }
 
 Error failure_of(const Commit& commit, const Error& error, uint64_t last) {
@@ -186,11 +188,18 @@ std::optional<Error> refuse_older(uint64_t version, const KeyState& key) {
                       ", and this caller knows only ", version));
 }
 
-Answer answer_with_turn(uint64_t reservation, std::span<const KeyState> keys,
-                        std::span<const Operation* const> operations) {
-  Turn turn{reservation};
+void give_own_turn(Call& call, std::span<const KeyState> keys, const Operation& operation) {
+  Turn turn{.since = call.date.since};
   for (const KeyState& key : keys) turn.lasts.push_back(key.last);
-  std::string body = R"({"turn":")" + turn.text() + "\"," + json_of(keys) + R"(,"operations":[)";
+  const Operation* own = &operation;
+  if (!call.has_ended()) call.answer(answer_with_turn(turn, call.date, keys, {&own, 1}));
+}
+
+Answer answer_with_turn(const Turn& turn, const CallDate& date, std::span<const KeyState> keys,
+                        std::span<const Operation* const> operations) {
+  std::string body = R"({"turn":")" + turn.text() + "\",";
+  if (date.since) body += R"("since":)" + std::to_string(*date.since) + ",";
+  body += json_of(keys) + R"(,"operations":[)";
   for (const Operation* operation : operations) {
     body += body.ends_with('[') ? R"({"id":)" : R"(,{"id":)";
     json::append_string(body, operation->id);

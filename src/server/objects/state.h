@@ -47,6 +47,8 @@ struct Turn {
 
   uint64_t reservation = 0;  // Unless it is zero, an engine keeps the key's other callers waiting for it.
   std::vector<uint64_t> lasts;
+  // The oldest date of its operations, by which the log refuses one whose ID may have been freed.
+  std::optional<uint64_t> since{};
 };
 
 struct Commit {
@@ -83,7 +85,9 @@ Error failure_of(const Commit& commit, const Error& error, uint64_t last);
 // For a caller whose ID the `applied` operation has.
 Reply<Answer> answer_to_repeat(Bytes op, const Operation& applied);
 std::optional<Error> refuse_older(uint64_t version, const KeyState& key);
-Answer answer_with_turn(uint64_t reservation, std::span<const KeyState> keys,
+// Nobody waits for its commit.
+void give_own_turn(Call& call, std::span<const KeyState> keys, const Operation& operation);
+Answer answer_with_turn(const Turn& turn, const CallDate& date, std::span<const KeyState> keys,
                         std::span<const Operation* const> operations);
 // The member "states".
 std::string json_of(std::span<const KeyState> keys);

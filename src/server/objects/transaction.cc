@@ -118,8 +118,9 @@ Task<Reply<uint64_t>> write_all(Cells& cells, KeyStates keys, const Commit& comm
   if (!mark.also.empty()) records.push_back(std::move(mark));
   call.in_doubt = true;
   const State state{commit.version, commit.states[home]};
+  const WriteOptions dated{.since = commit.turn.since};
   const Reply<uint64_t> written =
-      co_await cells[home].write(keys[home].last, value_of(state), std::move(records));
+      co_await cells[home].write(keys[home].last, value_of(state), std::move(records), dated);
   if (!written) call.in_doubt = leaves_doubt(written.error());
   co_return written;
 }
@@ -178,8 +179,7 @@ Task<Done> begin_transaction(World& world, Transact transact, CallPtr call) {
     for (const KeyState& key : *keys) {
       if (const std::optional<Error> refusal = refuse_older(transact.version, key)) call->fail(*refusal);
     }
-    const Operation* own = &operation;
-    call->answer(answer_with_turn(0, *keys, {&own, 1}));
+    give_own_turn(*call, *keys, operation);
   }
   co_return Done();
 }

@@ -35,7 +35,7 @@ class Log {
   }
 };
 
-class SessionLog final : public Log {
+class SessionLog : public Log {
  public:
   // For one call of several appends and reads, which must all end `within` that time.
   explicit SessionLog(client::Session& session, std::optional<client::Milliseconds> within = {})

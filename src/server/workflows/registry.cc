@@ -45,7 +45,7 @@ void change_after(uint64_t trimmed, Log& log, const std::string& id, const Regis
       }
       if (reply) return done(registry);
       if (reply.error().code == ErrorCode::kIdReused) return done(old);
-      if (reply.error().code != ErrorCode::kConflict) return done(reply.error());
+      if (reply.error().code != ErrorCode::kConflict || reply.error().retry) return done(reply.error());
       change_after(reply.error().seq, log, id, change, after(reply.error(), done));
     };
     log.append_one(

@@ -64,7 +64,7 @@ void change_with(Known known, Log& log, const std::string& prefix, const std::st
                            [=](const auto& /*reply*/) { done(schedule); });
       if (reply) return done(schedule);
       if (reply.error().code == ErrorCode::kIdReused) return done(old->schedule);
-      if (reply.error().code != ErrorCode::kConflict) return done(reply.error());
+      if (reply.error().code != ErrorCode::kConflict || reply.error().retry) return done(reply.error());
       change_with({reply.error().seq, may_owe}, log, prefix, id, change, after(reply.error(), done));
     };
     log.append_one({.tag = tag,

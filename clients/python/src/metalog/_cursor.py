@@ -87,7 +87,8 @@ class Cursor:
         return page
 
     def outlasts(self, error: MetalogError) -> bool:
-        if self._position and error.code == "disk_full":  # It reads on, since trims may be waiting for it.
+        goes_on = self._waits and error.retry
+        if goes_on and self._position and self._errand:
             self._position.put_off()
             self._errand = None
-        return self._waits and error.retry
+        return goes_on

@@ -9,7 +9,8 @@ from .values import Page, Position
 
 # A follower that finds nothing must still save now and then, or the retention would pass its position.
 _IDLE_SAVING_SECONDS = 60.0
-_FULL_PAUSE_SECONDS = 20.0
+# After a save has timed out, the follower reads on. There may be no room, and trims may be waiting for it.
+_PUT_OFF_SECONDS = 10.0
 
 
 class SavedPosition:
@@ -46,7 +47,7 @@ class SavedPosition:
         return request.api("PUT", "/v1/positions", {**self._parameters, "seq": seq})
 
     def put_off(self) -> None:
-        self._saved_at = time.monotonic() + _FULL_PAUSE_SECONDS
+        self._saved_at = time.monotonic() + _PUT_OFF_SECONDS
 
 
 def position_of(answer: dict[str, Any]) -> Position:

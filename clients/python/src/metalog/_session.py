@@ -13,7 +13,7 @@ from typing import Any
 from . import _wire, request
 from ._clock import Clock
 from ._connection import PING, TRIAL, Connection, Operation, Transport, Waiter
-from ._dates import REDATING_SECONDS
+from ._dates import REDATING_SECONDS, REFUSAL_OF_DATES, CallDate
 from ._engines import Engine, backoff, choose
 from ._interruption import raise_if_interruption
 from ._overload import Backlog, RetryBudget, needs_budget
@@ -228,13 +228,15 @@ class Session:
         if request.wait:
             wait = max(operation.wait_until - self.clock.real, 0)
             body, left = request.body_waiting(wait), left - wait
-        elif request.is_append() and operation.may_apply:
+        if operation.may_apply and request.is_dated():
             if not request.since and self.clock.real < self._dates.fresh_until:
                 self._set_date(request, self._dates.trimmed_before)
-            if request.since:
-                body = _wire.SINCE.pack(request.since) + body
-            else:
+            if not request.since:
                 request, body, operation.may_apply = _DATE_REQUEST, _DATE_REQUEST.body, False
+            elif request.call_date:
+                body = request.call_date.added_to(body, request.since)
+            else:
+                body = _wire.SINCE.pack(request.since) + body
         request.open_attempts += operation.may_apply
         # A little short of the deadline, so that the engine's own account of a failure arrives in time. If
         # there are other engines it is shorter still, in case this one is cut off from the cluster.
@@ -350,8 +352,15 @@ class Session:
     ) -> None:
         operation.request.open_attempts -= operation.may_apply and not doubt
         operation.may_apply = False
-        if error.code == "trimmed" and operation.request.is_append():
+        date = operation.request.call_date
+        # A call's other `trimmed` may be of a read, and name an erasure's number in place of the trim point.
+        if error.code == "trimmed" and (operation.request.is_append() or (date and error.retry)):
             self._on_trim(connection, operation, error)
+        elif date and error.code == "conflict" and error.retry:
+            self._on_outdated_call(connection, operation, date, error)
+        elif date and error.message == REFUSAL_OF_DATES:
+            operation.request.call_date = None
+            self._attempt(operation, connection.index)
         elif error.code == "conflict" and operation.request.extend_release(error.seq):
             # Its caller still waits, so the hold that overtook it is no later than the call.
             self._attempt(operation, connection.index)
@@ -374,6 +383,17 @@ class Session:
         else:
             self._set_date(request, error.seq)
             self._attempt(operation, connection.index)
+
+    def _on_outdated_call(
+        self, connection: Connection, operation: Operation, date: CallDate, error: MetalogError
+    ) -> None:
+        """Its caller still waits, so all that has happened so far is no later than the call."""
+        if date.has_own_upto:
+            self._fail(operation, error)
+            return
+        date.upto = operation.request.tail_seen = error.seq
+        operation.request.first_dated_at = self.clock.real
+        self._attempt(operation, connection.index)
 
     def _set_date(self, request: Request[Any], date: int) -> None:
         if not request.open_attempts:

@@ -1,6 +1,5 @@
 """A queue whose consumers compete for its jobs."""
 
-import os
 from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass, field
 from typing import Any
@@ -88,9 +87,9 @@ class Queue:
 
     def put(self, body: Any, *, id: str | None = None, delay: float = 0, timeout: float | None = None) -> Any:
         """Adds a JSON value once for each `id`, to be delivered after `delay` seconds."""
-        data, key = json_of("the job", body), os.urandom(16).hex() if id is None else id
+        data = json_of("the job", body)
         put = request.api(
-            "POST", "/v1/queues/put", {"name": self.name, "delay": delay}, data, id=key, timeout=timeout
+            "POST", "/v1/queues/put", {"name": self.name, "delay": delay}, data, id=id, timeout=timeout
         )
 
         def dialogue() -> Dialogue[Appended]:

@@ -11,6 +11,7 @@ from typing import Any, Generic, TypeVar
 from urllib.parse import quote_from_bytes
 
 from . import _wire
+from ._dates import CallDate
 from .errors import BeyondTail, MetalogError, Outcome, error_for, invalid, with_missing
 from .values import Appended, Entry, HeldPage, Hold, Page, Record, Release
 
@@ -49,6 +50,7 @@ class Request(Generic[T]):
     __slots__ = (
         "body",
         "body_at",
+        "call_date",
         "decode",
         "first_dated_at",
         "keeps_date",
@@ -79,6 +81,7 @@ class Request(Generic[T]):
         self.body_at: Callable[[int], bytes] | None = None
         # An append's date. While it is 0, attempts only ask for one, and can't take effect.
         self.since = 0
+        self.call_date: CallDate | None = None  # A call of the API that changes something has that date too.
         self.first_dated_at = 0.0
         self.tail_seen = 0  # When it was dated. A record that it makes comes later.
         self.keeps_date = False  # Its caller gave the date, so it never begins again with a later one.
@@ -92,6 +95,9 @@ class Request(Generic[T]):
 
     def is_append(self) -> bool:
         return self.kind in (_wire.DATED_APPEND, _wire.RELEASING_APPEND)
+
+    def is_dated(self) -> bool:
+        return self.is_append() or self.call_date is not None
 
     def only_asks_date(self) -> bool:
         return self.body is _wire.ASK_DATE
@@ -314,7 +320,8 @@ def api(
 ) -> Request[Any]:
     """A request of the HTTP API, over the client's own connection. The result is its answer's JSON.
 
-    A parameter that is None is left out, and a list is repeated. `id` is the Idempotency-Key.
+    A parameter that is None is left out, and a list is repeated. `id` is the Idempotency-Key. Any call but
+    a GET gets a date, and an `id` if it has none, so that neither a repeat nor a late attempt does harm.
     """
     query = [
         f"{name}={_spelling(name, value)}"
@@ -325,6 +332,9 @@ def api(
     target, data = f"{path}?{'&'.join(query)}".encode(), _payload(body)
     if (size := max(len(target), len(data))) > MAX_DATA_BYTES:
         raise _too_large("the call", size, MAX_DATA_BYTES)
+    changes = method not in ("GET", "HEAD")
+    if changes and id is None:
+        id = os.urandom(16).hex()
     key = b"" if id is None else _name("the request ID", id, MAX_ID_BYTES)
     u32 = _wire.U32.pack
     fields = u32(0), _sized(method.encode()), u32(len(target)), target, _sized(key), u32(len(data)), data
@@ -332,6 +342,10 @@ def api(
     request.wait = checked_seconds("wait", wait)
     request.needs_quorum = False  # Its answer doesn't prove that this engine's trim point is fresh.
     request.needs_storage = True
+    if changes:
+        request.call_date = CallDate(_METHOD_AT + len(fields[1]), target)
+        if request.call_date.has_own_since:
+            request.since, request.keeps_date = 1, True
     return request
 
 

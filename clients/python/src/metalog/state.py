@@ -9,11 +9,12 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from . import request
+from ._dates import REDATING_SECONDS
 from ._dialogue import Dialogue, json_of, run
 from ._turn import Transition, Turn
 from .async_client import AsyncClient
 from .client import Client
-from .errors import Conflict, MetalogError, error_for, invalid
+from .errors import Conflict, MetalogError, Trimmed, error_for, invalid
 
 _LONGEST_PAUSE_SECONDS = 0.05
 _random = random.SystemRandom()
@@ -114,9 +115,7 @@ class State:
 
         def dialogue() -> Dialogue[None]:
             yield request.erase(tag, 0, timeout=timeout)  # A token that may not erase must change nothing.
-            cleared = yield request.api(
-                "POST", "/v1/state/clear", {"key": tag}, id=os.urandom(16).hex(), timeout=timeout
-            )
+            cleared = yield request.api("POST", "/v1/state/clear", {"key": tag}, timeout=timeout)
             erasing = request.Erasing(tag, cleared["upto"], wait, self._timeout(timeout))
             try:
                 while not erasing.is_over((yield erasing.request)):
@@ -147,18 +146,20 @@ class State:
     ) -> Dialogue[Any]:
         id = os.urandom(16).hex() if id is None else id
         target: dict[str, Any] = {"key": self._tags(keys), "version": self._version}
-        deadline = time.monotonic() + self._timeout(timeout)
+        began, since = time.monotonic(), None
+        deadline = began + self._timeout(timeout)
         turns, has_lost_attempt, has_lost_commit = 0, False, False
         try:
             while True:
-                parameters = {**target, "after": after, "conflicts": turns if verb == "transact" else None}
+                conflicts = turns if verb == "transact" else None
+                parameters = {**target, "after": after, "conflicts": conflicts, "since": since}
                 ask = request.api(
                     "POST", f"/v1/state/{verb}", parameters, body, id=id, timeout=_left(deadline)
                 )
                 given = yield ask
                 if "turn" not in given:
                     return given["answer"]
-                turns += 1
+                turns, since = turns + 1, given.get("since")
                 has_lost_attempt |= ask.open_attempts > 1
                 turn, failure = self._take_turn(given, transition)
                 parameters = {**target, "turn": given["turn"]}
@@ -169,6 +170,12 @@ class State:
                     break
                 except Conflict as conflict:
                     has_lost_commit |= conflict.outcome == "unknown"
+                except Trimmed as outdated:
+                    # As an append does, it takes a new date only if it can't have made a record.
+                    has_doubt = has_lost_attempt or has_lost_commit or outdated.outcome == "unknown"
+                    if has_doubt or time.monotonic() >= began + REDATING_SECONDS:
+                        raise _in_doubt(outdated) from None
+                    since = None
                 if verb == "transact":
                     yield _random.random() * min(0.001 * 2 ** min(turns, 10), _LONGEST_PAUSE_SECONDS)
         except MetalogError as error:
