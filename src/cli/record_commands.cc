@@ -8,6 +8,7 @@
 #include "cli/streams.h"
 #include "cli/target.h"
 #include "cli/validators.h"
+#include "client/answers.h"
 #include "client/json/answers.h"
 #include "common/base/json_view.h"
 #include "common/wire/client.h"
@@ -147,7 +148,9 @@ client::Reply<client::Erased> erase_key(const std::string& key, Client& client) 
   const std::string target = "/v1/state/clear?key=" + boost::urls::encode(key, boost::urls::unreserved_chars);
   const auto cleared = client.api({"POST", target, "", text(random_id())});
   if (!cleared) return cleared.error();
-  return client.erase({.tag = key, .upto = json::View::of(cleared->body)["upto"].count()});
+  auto erased = client.erase({.tag = key, .upto = json::View::of(cleared->body)["upto"].count()});
+  if (!erased) return client::failure_of_wait(erased.error());
+  return erased;
 }
 
 Status erase(const Arguments& arguments, Client& client) {

@@ -1,5 +1,6 @@
 #include "cli/streams.h"
 
+#include <boost/algorithm/hex.hpp>
 #include <cstdio>
 #include <system_error>
 
@@ -27,7 +28,14 @@ void append_escaped(std::string& out, std::string_view bytes) {
   json::append_string(quoted, bytes);
   for (size_t i = 1; i + 1 < quoted.size(); ++i) {
     if (quoted[i] == '\\' && quoted[++i] != '"') out += '\\';
-    out += quoted[i];
+    // JSON leaves DEL and the C1 controls alone, and terminals obey those too.
+    const bool is_c1 = quoted[i] == '\xc2' && static_cast<uint8_t>(quoted[i + 1]) < 0xa0;
+    if (is_c1 || quoted[i] == '\x7f') {
+      i += is_c1 ? 1 : 0;
+      out += "\\u00" + boost::algorithm::hex_lower(quoted.substr(i, 1));
+    } else {
+      out += quoted[i];
+    }
   }
 }
 

@@ -24,6 +24,10 @@ class Records(CommandCase):
         line = self.output("read")
         self.assertEqual((line.count("\n"), line.count("\t"), line.count("\x1b")), (1, 3, 0))
 
+    def test_every_control_character_is_escaped(self) -> None:
+        self.output("append", "note", stdin="~\x7f\x80\x9f\xa0".encode())
+        self.assertEqual(self.output("read").split("\t")[-1], "~\\u007f\\u0080\\u009f\xa0\n")
+
     def test_ids_and_conditions(self) -> None:
         for _ in range(2):
             self.assertEqual(self.output("append", "t", "x", "--id", "one", "--if-last", "0"), "1\n")

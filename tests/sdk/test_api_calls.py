@@ -17,7 +17,8 @@ const client = new Client({ endpoints: [process.argv[2]], token: process.argv[3]
 const parameters = { tag: "a/n+ &é", also: ["a/x", "a/y"], if_last: undefined };
 const reading = { parameters: { tag: parameters.tag }, waitMs: 100000 };
 const waiting = client.api("GET", "/v1/records", reading);
-await client.api("POST", "/v1/records", { parameters, body: "hi", id: "one" });
+await client.api("POST", "/v1/records?also=a/w", { parameters, body: "hi", id: "one" });
+await client.api("POST", "/v1/records?tag=a/typescript", { body: "hi" });
 const refused = await client.api("GET", "/v1/records", { parameters: { tag: "b" } }).catch((it) => it.code);
 console.log(JSON.stringify([(await waiting).records[0], refused]));
 """
@@ -49,6 +50,12 @@ class ApiCalls(unittest.TestCase):
         record = self.client.latest(tag)
         self.assertEqual((record.id, record.data), (key, b"\xff"))
 
+    def test_a_query_in_the_path_is_kept_as_it_is(self):
+        for parameters, also in (None, ()), ({"also": ("a/x", "a/y")}, ("a/x", "a/y")):
+            seq = self.client.call(request.api("POST", "/v1/records?tag=a/python", parameters))["seq"]
+            record = self.client.latest("a/python")
+            self.assertEqual((record.seq, record.also), (seq, also))
+
     def test_failures_are_the_clients_usual_errors(self):
         seq = self.client.append("a/full", "").seq
         for path, parameters, code, number in (
@@ -67,5 +74,8 @@ class ApiCalls(unittest.TestCase):
         sdk = ROOT / "clients/typescript/dist/index.js"
         command = ["node", "--input-type=module", "--eval", NODE_PROGRAM, sdk, self.engine, self.token]
         record, refused = json.loads(subprocess.check_output(command))
-        self.assertEqual((record["tag"], record["also"], record["id"]), ("a/n+ &é", ["a/x", "a/y"], "one"))
+        self.assertEqual(
+            (record["tag"], record["also"], record["id"]), ("a/n+ &é", ["a/w", "a/x", "a/y"], "one")
+        )
+        self.assertIsNotNone(self.client.latest("a/typescript"))
         self.assertEqual(refused, "forbidden")

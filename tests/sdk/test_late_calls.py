@@ -14,7 +14,7 @@ from metalog import request
 from test_conformance import COMMANDS, Driver
 from watching import PATIENCE_S, eventually
 
-READ, ADMIN, RESUME, INCARNATION = 5, 8, 14, 15
+READ, TRIM, ADMIN, RESUME, INCARNATION = 5, 7, 8, 14, 15
 
 
 class Sdk:
@@ -43,12 +43,11 @@ class CommandLine:
 
     name = "cli"
 
-    def start(self, endpoint, do, tag, data=None, timeout=PATIENCE_S, **options):
+    def start(self, endpoint, do, tag=None, data=None, timeout=PATIENCE_S, **options):
         words = [
             METALOG,
             do,
-            tag,
-            *([data] if data else []),
+            *filter(None, [tag, data]),
             f"--endpoint={endpoint}",
             f"--timeout={timeout}",
         ]
@@ -188,6 +187,32 @@ class LateCalls(unittest.TestCase):
 
         os.kill(self.cluster.nodes("storage")[0]["pid"], signal.SIGKILL)  # So no purge ends.
         self.for_each_client(check, lambda _: False)
+
+    def test_a_wait_that_fails_does_not_deny_its_trim(self):
+        def check(caller, gate, tag):
+            def is_trim(message):
+                return message[0] in (TRIM, ADMIN)
+
+            gate.stops = lambda message: is_trim(message) and any(map(is_trim, gate.passed))
+            before = self.log.append(tag, b"").seq + 1
+            call = caller.start(gate.endpoint, do="trim", before=before, forget=True, wait=True)
+            gate.await_held()
+            gate.refuse_held()
+            self.assertEqual(call(), ("forbidden", "unknown"))
+
+        self.for_each_client(check, lambda _: False)
+
+    def test_a_key_that_was_cleared_is_not_denied_if_its_erasure_fails(self):
+        def stops(message):
+            return message[0] == ADMIN and any(passed[0] == ADMIN for passed in gate.passed)
+
+        metalog.State(self.log, "stock/", lambda _, count: (count, None), initial=0).apply("leeds", 7)
+        gate = Gate(self.engine, stops)
+        self.addCleanup(gate.close)
+        call = CommandLine().start(gate.endpoint, do="erase", tag="stock/leeds", key=True)
+        gate.await_held()
+        gate.refuse_held()
+        self.assertEqual(call(), ("forbidden", "unknown"))
 
     def test_only_the_wait_of_an_erasure_fails_while_data_from_before_a_restore_is_kept(self):
         def check(caller, _, tag):

@@ -141,8 +141,11 @@ class AsyncClient(Configured):
         `forget` makes wholly trimmed tags new again, once the cluster's `retention.ids` has passed. With
         `wait` it returns only then.
         """
-        await self.call(request.trim(before, forget=forget, timeout=timeout))
-        while forget and wait and not await self.call(request.forget(before, timeout=timeout)):
+        if not (forget and wait):
+            return await self.call(request.trim(before, forget=forget, timeout=timeout))
+        # All the polls are one request, so an error remembers that an earlier one has had its effect.
+        forgetting = request.forget(before, timeout=timeout)
+        while not await self.call(forgetting):
             await asyncio.sleep(request.PURGE_PAUSE_SECONDS)
 
     async def release(

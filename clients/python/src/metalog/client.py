@@ -162,8 +162,11 @@ class Client(Configured):
         `forget` makes wholly trimmed tags new again, once the cluster's `retention.ids` has passed. With
         `wait` it returns only then.
         """
-        self.call(request.trim(before, forget=forget, timeout=timeout))
-        while forget and wait and not self.call(request.forget(before, timeout=timeout)):
+        if not (forget and wait):
+            return self.call(request.trim(before, forget=forget, timeout=timeout))
+        # All the polls are one request, so an error remembers that an earlier one has had its effect.
+        forgetting = request.forget(before, timeout=timeout)
+        while not self.call(forgetting):
             time.sleep(request.PURGE_PAUSE_SECONDS)
 
     def release(

@@ -320,16 +320,17 @@ def api(
 ) -> Request[Any]:
     """A request of the HTTP API, over the client's own connection. The result is its answer's JSON.
 
-    A parameter that is None is left out, and a list is repeated. `id` is the Idempotency-Key. Any call but
-    a GET gets a date, and an `id` if it has none, so that neither a repeat nor a late attempt does harm.
+    A parameter that is None is left out, and a list or tuple is repeated. `id` is the Idempotency-Key. Any
+    call but a GET gets a date, and an `id` if it has none, so that no repeat or late attempt does harm.
     """
     query = [
         f"{name}={_spelling(name, value)}"
         for name, given in (parameters or {}).items()
-        for value in (given if isinstance(given, list) else [given])
+        for value in (given if isinstance(given, list | tuple) else [given])
         if value is not None
     ]
-    target, data = f"{path}?{'&'.join(query)}".encode(), _payload(body)
+    path, _, written = path.partition("?")
+    target, data = f"{path}?{'&'.join(filter(None, [written, *query]))}".encode(), _payload(body)
     if (size := max(len(target), len(data))) > MAX_DATA_BYTES:
         raise _too_large("the call", size, MAX_DATA_BYTES)
     changes = method not in ("GET", "HEAD")
