@@ -83,8 +83,8 @@ So the tests were read again, asking at each line what else may be running. They
 | an undo overtook its charge | reading | After a cold start of 1 s, a twin gave the script its cue too early. | One call at a time goes through, until the charge has reached the bank. |
 | a paused node answered | reading | SIGSTOP reaches a process's threads some milliseconds apart. | The kit waits until all have stopped. |
 | a driver's long answer was cut, three times | stalls | Unbuffered `print` drops the rest of a write that a stop interrupts. | It writes through a buffer. |
-| `member add` ended before any replica had moved, twice | stalls | It doesn't wait for a node that is down, and an old one was silent for 100 ms. The moves go on by themselves. | The tests wait for the balance. |
-| `status` forgot a twin | stalls | Only the leader's memory has the twins, and the leader changed. | The test allows for that. |
+| `member add` ended before any replica had moved, twice | stalls | It doesn't wait for a node that is down, and an old one was silent for 100 ms. The moves go on by themselves. | This page first said that the tests had been changed, but that change was never merged. The product was at fault, and [is mended](bugs/member-add-is-done-before-any-move.md). |
+| `status` forgot a twin | stalls | Only the leader's memory has the twins, and the leader changed. | The same: the test is unchanged, and [every sequencer now remembers](bugs/status-forgets-a-twin.md). |
 
 The case that failed in CI passed in all ten rounds under stalls, so reading and running find different things.
 

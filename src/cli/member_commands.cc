@@ -26,9 +26,18 @@ struct MemberFlags {
   std::vector<std::string> hosts;
 };
 
-Result<Member> member_in(const Config& config, const std::string& name) {
+using Pins = std::vector<ShardId>;
+
+// The sequencers take the pins from their files at each start, so the file must have those that it inherits.
+Result<Member> member_in(const Config& config, const std::string& name, const Pins& inherited) {
   const NodeConfig* node = config.find(name);
   if (node == nullptr) return Failure{config.file + " has no node named '" + name + "'"};
+  for (const ShardId shard : inherited) {
+    if (std::ranges::count(node->pinned_shards, shard) == 0) {
+      return Failure{text("shard ", shard, " is pinned to the node that ", name,
+                          " replaces: add it to the pinned_shards of ", name, " in ", config.file)};
+    }
+  }
   return node->member();
 }
 
@@ -42,17 +51,19 @@ std::invoke_result_t<Change, LocalCluster&> change_local(const std::string& dir,
   return lock ? change(*local) : lock.failure();
 }
 
-Result<Member> start_local(LocalCluster& local, const std::string& name, std::optional<Role> role) {
+Result<Member> start_local(LocalCluster& local, const std::string& name, std::optional<Role> role,
+                           const Pins& inherited) {
   if (local.config().find(name) == nullptr) {
     if (!role) return Failure{name + " is new, so give its --role"};
-    if (const Status added = local.add_node(name, *role); !added) return added.failure();
+    if (const Status added = local.add_node(name, *role, inherited); !added) return added.failure();
   }
+  Result<Member> member = member_in(local.config(), name, inherited);
   const NodeConfig& node = *local.config().find(name);
-  if (!local.pid_of(node)) {
+  if (member && !local.pid_of(node)) {
     if (const Result<pid_t> started = local.start(node); !started) return started.failure();
     std::cout << "Started " << node.name << ", which logs to " << local.log_file(node) << std::endl;
   }
-  return node.member();
+  return member;
 }
 
 Status retire_local(LocalCluster& local, const std::string& name) {
@@ -65,20 +76,33 @@ Status retire_local(LocalCluster& local, const std::string& name) {
 }
 
 // In a local cluster the node is also made, if it is new, and started.
-Result<Member> prepare(const MemberFlags& flags, std::optional<Role> role) {
+Result<Member> prepare(const MemberFlags& flags, std::optional<Role> role, const Pins& inherited) {
   if (!flags.config.empty()) {
     const Result<Config> config = load_config(flags.config);
-    return config ? member_in(*config, flags.new_name) : config.failure();
+    return config ? member_in(*config, flags.new_name, inherited) : config.failure();
   }
   if (flags.target.local_dir().empty()) return Failure{"give --config, a file that describes the new node"};
-  return change_local(flags.target.local_dir(),
-                      [&](LocalCluster& local) { return start_local(local, flags.new_name, role); });
+  return change_local(flags.target.local_dir(), [&](LocalCluster& local) {
+    return start_local(local, flags.new_name, role, inherited);
+  });
+}
+
+Result<Pins> shards_pinned_to(client::Client& client, const std::string& name) {
+  const auto status = ask_sequencer<wire::ClusterStatus>(client, wire::StatusCommand{});
+  if (!status) return status.failure();
+  Pins shards;
+  for (const Pin& pin : status->additions.policy.pins) {
+    if (std::ranges::binary_search(pin.nodes, name)) shards.push_back(pin.shard);
+  }
+  return shards;
 }
 
 // `replaces` says that it takes the old node's place.
 Status add(const MemberFlags& flags, client::Client& client, std::optional<Role> role,
            bool replaces = false) {
-  const Result<Member> member = prepare(flags, role);
+  const Result<Pins> inherited = replaces ? shards_pinned_to(client, flags.old_name) : Pins();
+  if (!inherited) return inherited.failure();
+  const Result<Member> member = prepare(flags, role, *inherited);
   if (!member) return member.failure();
   if (role && member->role != *role) return Failure{text(member->name, " isn't a ", name_of(*role), " node")};
   if (replaces && member->role == Role::kStorage) {

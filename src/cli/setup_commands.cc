@@ -33,9 +33,16 @@ Status write_secret(const std::string& path) { return create_file(path, Secret::
 
 void warn_of_shared_domains(const Config& config) {
   std::map<Role, std::set<std::string>> domains;
-  for (const NodeConfig& node : config.nodes) domains[node.role].insert(node.domain);
+  std::vector<std::string> of_sequencers;
+  for (const NodeConfig& node : config.nodes) {
+    domains[node.role].insert(node.domain);
+    if (node.role == Role::kSequencer) of_sequencers.push_back(node.domain);
+  }
   if (domains[Role::kStorage].size() < config.sequencer.f + 2U || domains[Role::kSequencer].size() < 3) {
     std::cerr << "metalog: there are too few failure domains for this cluster to outlive the loss of one\n";
+  } else if (!keeps_a_majority_without_any(of_sequencers)) {
+    std::cerr << "metalog: one failure domain has half of the sequencers or more, so this cluster won't "
+                 "outlive its loss\n";
   }
 }
 
@@ -60,6 +67,7 @@ Status add_to_config(const ConfigFlags& flags, const std::vector<Host>& hosts, c
   const std::string content = *old + format_nodes(added);
   if (const Result<Config> parsed = parse_config(content, flags.out); !parsed) return parsed.failure();
   if (Status written = rewrite_file(flags.out, content); !written) return written;
+  warn_of_shared_domains(*config);
   std::cout << "Added " << added.size() << " nodes to " << flags.out
             << ". Copy it to each host, start the new nodes, and run:\n"
             << "  metalog member add --config " << flags.out << " --host";

@@ -111,6 +111,12 @@ TEST(HostList, SequencersAreSpreadOverDomains) {
   EXPECT_EQ(config.count(Role::kEngine), 4);
 }
 
+TEST(HostList, GivesThreeSequencersWhereOneDomainWouldHaveMostOfFive) {
+  const std::string hosts = "a domain=x\nb domain=x\nc domain=y\nd domain=z\n";
+  EXPECT_EQ(laid_out(hosts + "e domain=x\n").count(Role::kSequencer), 3);
+  EXPECT_EQ(laid_out(hosts + "e domain=y\n").count(Role::kSequencer), 5);
+}
+
 TEST(HostList, ALargeClusterGetsAnEngineInEachRack) {
   std::string hosts;
   for (int i = 0; i < 30; ++i) hosts += text("h", i, " domain=rack", i / 5, "\n");

@@ -1,4 +1,6 @@
+import re
 import signal
+import tomllib
 
 from operator_case import OperatorCase
 
@@ -36,6 +38,23 @@ class Members(OperatorCase):
             for number in range(3):
                 self.do("member", "replace", f"storage{number}", f"new{number}")
             self.assertEqual(self.replicas(), {"new0": 4, "new1": 4, "new2": 4})
+
+    def test_a_successor_has_the_pins_in_the_file_too(self) -> None:
+        file = self.cluster.dir / "cluster.toml"
+        self.do("down")
+        file.write_text(
+            re.sub(r'(name = "storage\d"\n)', r"\1pinned_shards = [0, 1, 2, 3]\n", file.read_text())
+        )
+        self.do("up")
+        self.healthy_nodes()
+        unpinned = file.with_name("unpinned.toml")
+        unpinned.write_text(re.sub(r'"storage0"\npinned_shards.*', '"new"', file.read_text()))
+        refusal = self.refusal("member", "replace", "storage0", "new", "--config", str(unpinned))
+        self.assertIn("add it to the pinned_shards of new", refusal)
+
+        self.do("member", "replace", "storage0", "new")
+        nodes = {node["name"]: node for node in tomllib.loads(file.read_text())["node"]}
+        self.assertEqual(nodes["new"]["pinned_shards"], [0, 1, 2, 3])
 
     def test_every_sequencer_is_replaced_alive_or_dead(self) -> None:
         with self.load():

@@ -8,10 +8,16 @@ from local_cluster import METALOG
 from operator_case import OperatorCase
 from watching import PATIENCE_S, eventually, fetch
 
+_given_ports: set[int] = set()
+
 
 def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return f"127.0.0.1:{probe.getsockname()[1]}"
+    """The probe is closed again, so the kernel may offer its port twice."""
+    while True:
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            if (port := probe.getsockname()[1]) not in _given_ports:
+                _given_ports.add(port)
+                return f"127.0.0.1:{port}"
 
 
 class Restarts(OperatorCase):

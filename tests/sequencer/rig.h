@@ -49,6 +49,7 @@ class Rig {
   StoreKnobs& knobs(const Host& store) { return knobs_[store.address()]; }
   // What its file says at its next boot.
   Policy& policy(const Host& sequencer) { return policies_[sequencer.address()]; }
+  std::vector<Member>& configured_members() { return options_.members; }
   void load(Duration append_every = 2ms);
 
   // The sequencer that serves the newest term, or null.

@@ -129,8 +129,19 @@ std::vector<Host*> across_domains(std::vector<Host>& hosts) {
   return order;
 }
 
-size_t default_count(Role role, size_t hosts, size_t f) {
-  if (role == Role::kSequencer) return hosts >= 5 ? 5 : 3;
+// Five are worse than three if one domain gets most of them.
+size_t default_sequencers(const std::vector<Host*>& order) {
+  const auto outlives_a_domain = [&](size_t count) {
+    std::vector<std::string> domains;
+    for (const Host* host : std::span(order).first(count)) domains.push_back(spelling_key(host->domain));
+    return keeps_a_majority_without_any(domains);
+  };
+  return order.size() >= 5 && (outlives_a_domain(5) || !outlives_a_domain(3)) ? 5 : 3;
+}
+
+size_t default_count(Role role, const std::vector<Host*>& order, size_t f) {
+  const size_t hosts = order.size();
+  if (role == Role::kSequencer) return default_sequencers(order);
   if (role == Role::kStorage) return std::max(hosts, full_replica_count(f));
   return role == Role::kEngine ? hosts : 0;
 }
@@ -158,7 +169,7 @@ void spread_roles(std::vector<Host>& hosts, const HostPlan& layout, size_t f) {
       for (Host* host : racks) ++host->nodes[role];
       continue;
     }
-    for (size_t left = chosen ? *given->second : default_count(role, hosts.size(), f); left > 0; --left) {
+    for (size_t left = chosen ? *given->second : default_count(role, order, f); left > 0; --left) {
       ++order[next++ % order.size()]->nodes[role];
     }
   }
@@ -233,6 +244,12 @@ void raise_shards(Config& config) {
 }
 
 }  // namespace
+
+bool keeps_a_majority_without_any(const std::vector<std::string>& domains) {
+  return std::ranges::all_of(domains, [&](const std::string& domain) {
+    return 2 * std::ranges::count(domains, domain) < std::ssize(domains);
+  });
+}
 
 Result<std::vector<Host>> parse_hosts(Bytes content, const std::string& file) {
   std::string unified = boost::replace_all_copy(std::string(content), "\r\n", "\n");

@@ -19,6 +19,9 @@ struct Host {
 // A failure reads "FILE:LINE: what is wrong".
 Result<std::vector<Host>> parse_hosts(Bytes content, const std::string& file);
 
+// Whether sequencers in these failure domains, one in each that is listed, outlive the loss of any domain.
+bool keeps_a_majority_without_any(const std::vector<std::string>& domains);
+
 struct HostPlan {
   std::map<Role, std::optional<int>> nodes;  // In all. Only for a list that names no roles.
   std::map<Role, std::optional<int>> loops;

@@ -138,14 +138,15 @@ Result<bool> LocalCluster::set_function_urls(const std::vector<dispatcher::Funct
   return saved ? Result(true) : saved.failure();
 }
 
-Status LocalCluster::add_node(const std::string& name, Role role) {
+Status LocalCluster::add_node(const std::string& name, Role role, const std::vector<ShardId>& pinned_shards) {
   if (Status checked = check_node_name(name); !checked) return checked;
   if (name == "logs" || name == "run" || name == "cluster.toml")
     return Failure{"the name " + name + " is reserved"};
   const auto sibling = std::ranges::find(config_.nodes, role, &NodeConfig::role);
   const uint8_t loops = sibling == config_.nodes.end() ? 1 : sibling->loops;
   std::vector<Fd> held;
-  const Status placed = place_node({.name = name, .role = role, .loops = loops}, held);
+  const Status placed =
+      place_node({.name = name, .role = role, .loops = loops, .pinned_shards = pinned_shards}, held);
   return placed ? save() : placed;
 }
 

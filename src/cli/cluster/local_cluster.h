@@ -44,7 +44,7 @@ class LocalCluster {
   // These save the configuration.
   // A function that has the prefix already keeps its other keys. Returns whether anything changed.
   Result<bool> set_function_urls(const std::vector<dispatcher::Function>& given);
-  Status add_node(const std::string& name, Role role);
+  Status add_node(const std::string& name, Role role, const std::vector<ShardId>& pinned_shards);
   Status remove_node(const std::string& name);
 
  private:

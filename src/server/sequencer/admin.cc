@@ -13,6 +13,8 @@ constexpr size_t kMaxWaiting = 1024;
 constexpr size_t kMaxMembers = 4096;
 // A storage loop saves its anchor once a second.
 constexpr Duration kRecordingTest = 5s;
+// A node that is away for longer may be the one that a newcomer is there to replace.
+constexpr Duration kBriefAbsence = 1min;
 constexpr const char* kLastChange = "the last change of members to take effect";
 
 bool changes_members(const wire::Command& command) {
@@ -42,7 +44,8 @@ std::vector<Pin> passed_on(std::vector<Pin> pins, const std::string& from, const
 }  // namespace
 
 Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
-             WindowKeeper& window_keeper, QuotaKeeper& quota_keeper, const SequencerOptions& options)
+             WindowKeeper& window_keeper, QuotaKeeper& quota_keeper, const SequencerOptions& options,
+             const Sightings& sightings)
     : env_(env),
       clock_(clock),
       raft_(raft),
@@ -50,6 +53,7 @@ Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress
       window_keeper_(window_keeper),
       quota_keeper_(quota_keeper),
       options_(options),
+      sightings_(sightings),
       eraser_(env, raft, progress, options) {}
 
 void Admin::on_request(Address from, const wire::AdminRequest& request) {
@@ -121,13 +125,14 @@ Admin::Answer Admin::run(const wire::StatusCommand& command) {
   if (command.version < 1) return refusal("this version of status is unknown");
   wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
   add_attendance(raft_.tip(), progress_.attendance(), status);
-  add_safe_stops(raft_, progress_, status);
+  add_safe_stops(raft_, progress_, options_.engines, status);
+  sightings_.add_to(status);
   status.extras = {first_shard_down(raft_.tip(), progress_), absent_engines(options_.engines, status)};
   status.supplement.id_window = options_.id_window;
   status.supplement.quotas = quota_keeper_.list().quotas;
   status.supplement.restore = raft_.tip().incarnations().last_restore();
   status.supplement.version = raft_.log().committed().version();
-  status.supplement.releases = releases_of_nodes(raft_.tip(), progress_.attendance());
+  status.supplement.releases = releases_of_nodes(raft_.tip(), progress_.attendance(), options_.engines);
   std::string result = encoded(status);
   if (command.version <= 3) result.resize(result.size() - encoded_size(status.supplement));
   if (command.version <= 2) result.resize(result.size() - encoded_size(status.extras));
@@ -154,7 +159,8 @@ Admin::Answer Admin::run(const wire::FinalizeCommand& command) {
   if (command.version <= raft_.tip().version()) return done();
   const Attendance& attendance = progress_.attendance();
   if (!attendance.is_complete()) return waiting_for("the new leader to hear every node");
-  std::string obstacle = obstacle_to_version(command.version, releases_of_nodes(raft_.tip(), attendance));
+  std::string obstacle =
+      obstacle_to_version(command.version, releases_of_nodes(raft_.tip(), attendance, options_.engines));
   if (obstacle.empty()) raft_.propose(entry::Upgrade{command.version});
   return waiting_for(std::move(obstacle));
 }
@@ -187,9 +193,26 @@ Admin::Answer Admin::run(const wire::AddCommand& command) {
       return waiting_for(text(member.name, " to start"));
     if (known.disk_hangs) return waiting_for(text(member.name, "'s disk to answer"));
   }
-  if (survey().settled()) return done();
-  return waiting_for(text("replicas to be copied: ", member.name, " has ",
-                          replicas_on(raft_.tip(), member.address()), " so far"));
+  if (!survey().settled()) {
+    return waiting_for(text("replicas to be copied: ", member.name, " has ",
+                            replicas_on(raft_.tip(), member.address()), " so far"));
+  }
+  // Its shards are left out of the balance meanwhile, so the moves may not even have begun.
+  if (const Member* away = find_briefly_away())
+    return waiting_for(text(away->name, " to come back, or to be removed"));
+  return done();
+}
+
+const Member* Admin::find_briefly_away() const {
+  const State& tip = raft_.tip();
+  const Duration brief = std::min(tip.policy().rebuild_after, kBriefAbsence);
+  for (const Member& member : tip.members()) {
+    if (member.role != Role::kStorage || tip.is_draining(member.address())) continue;
+    for (uint8_t i = 0; i < member.loops; ++i) {
+      if (!progress_.live(member.address(i)) && progress_.absence(member.address(i)) < brief) return &member;
+    }
+  }
+  return nullptr;
 }
 
 std::optional<std::string> Admin::obstacle_to(const Member& newcomer) const {

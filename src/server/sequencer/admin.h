@@ -7,6 +7,7 @@
 #include "server/sequencer/mover.h"
 #include "server/sequencer/quota_keeper.h"
 #include "server/sequencer/raft/raft.h"
+#include "server/sequencer/sightings.h"
 #include "server/sequencer/window_keeper.h"
 
 namespace metalog {
@@ -14,7 +15,8 @@ namespace metalog {
 class Admin {
  public:
   Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
-        WindowKeeper& window_keeper, QuotaKeeper& quota_keeper, const SequencerOptions& options);
+        WindowKeeper& window_keeper, QuotaKeeper& quota_keeper, const SequencerOptions& options,
+        const Sightings& sightings);
 
   void on_request(Address from, const wire::AdminRequest& request);
   void on_boundary(Address from, wire::TellBoundary told) { eraser_.on_boundary(from, std::move(told)); }
@@ -63,6 +65,8 @@ class Admin {
   const Member* find_unaware_of(MetaIndex entry) const;
   // The same for an entry that is at most a few seconds old, which a disk that hangs can't have recorded.
   const Member* find_unable_to_record();
+  // A storage node that is to keep its replicas, and has only lately gone silent. Null if there is none.
+  const Member* find_briefly_away() const;
   Answer add_new(const Member& member);
   // One change at a time, so that any two majorities that could be in use overlap.
   bool may_change_members() const { return raft_.tip().members_index() <= raft_.log().commit(); }
@@ -80,6 +84,7 @@ class Admin {
   WindowKeeper& window_keeper_;
   QuotaKeeper& quota_keeper_;
   const SequencerOptions& options_;
+  const Sightings& sightings_;
   Eraser eraser_;
   std::deque<Waiting> waiting_;
   MetaIndex grown_at_;  // The entry by which this leader last added a sequencer to one or two.

@@ -27,7 +27,7 @@ constexpr Duration kLongestCutPause = 800us;
 }  // namespace
 
 Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options,
-               Outage& outage)
+               const Sightings& sightings, Outage& outage)
     : env_(env),
       clock_(clock),
       raft_(raft),
@@ -39,7 +39,7 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
       timekeeper_(env, clock, raft),
       trimmer_(raft.tip(), progress_, timekeeper_),
       window_keeper_(clock, raft, options.id_window),
-      admin_(env, clock, raft, progress_, window_keeper_, quota_keeper_, options),
+      admin_(env, clock, raft, progress_, window_keeper_, quota_keeper_, options, sightings),
       in_touch_at_(clock.now()) {
   // Past this the lead hasn't just gone round: someone kept it, and may have heard those loops.
   const Duration longest_round =
@@ -62,8 +62,6 @@ void Leader::receive(Address from, const Message& message) {
     quota_keeper_.on_page(*page);
   } else if (const auto pause = message.as<wire::PauseErasures>()) {
     admin_.pause_erasures(pause->duration);
-  } else if (const auto twin = message.as<TwinSeen>(); twin && raft_.tip().member_at(twin->loop) != nullptr) {
-    progress_.note_twin(twin->loop, twin->host);
   } else if (auto presence = message.as<wire::Presence>()) {
     progress_.attendance().on_presence(std::move(*presence));
   } else if (const auto broken = message.as<wire::Disconnected>()) {

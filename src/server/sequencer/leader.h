@@ -16,7 +16,7 @@ class Leader {
   // `raft` is serving. This must be destroyed as soon as it no longer is.
   // `outage` lasts from term to term.
   Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options,
-         Outage& outage);
+         const Sightings& sightings, Outage& outage);
 
   void receive(Address from, const Message& message);
   void lost(Address peer) { progress_.lost(peer); }

@@ -19,7 +19,6 @@ constexpr Duration kLiveWithin = 100ms;
 constexpr Duration kLongestUsualAbsence = 1s;
 constexpr Duration kSampleInterval = 250ms;
 constexpr Duration kCommitGrain = 5ms;
-constexpr Duration kTwinShownFor = 10min;
 constexpr Duration kWarmUp = 5s;
 // Any cluster that gets fewer has capacity to spare.
 constexpr uint64_t kBusyRecordsPerMs = 10;
@@ -136,12 +135,6 @@ void Progress::lost(Address loop, bool relayed) {
   // Its next heartbeat through the other relay may be a whole interval away, and take a slower way.
   const Duration grace = std::max(kReconnectGrace, relayed ? found->second.interval * 3 / 2 : Duration());
   found->second.heard = std::min(found->second.heard, clock_.now() - kSilence + grace);
-}
-
-const std::string* Progress::twin_of(Address node) const {
-  const auto found = twins_.find(node);
-  return found != twins_.end() && clock_.now() - found->second.seen < kTwinShownFor ? &found->second.host
-                                                                                    : nullptr;
 }
 
 void Progress::observe(MetaIndex commit) {

@@ -53,9 +53,6 @@ class Progress {
   bool warms_up(Address loop) const;
   // `relayed`: the connection was to one of its relays.
   void lost(Address loop, bool relayed = false);
-  void note_twin(Address loop, const std::string& host) { twins_[with_loop(loop, 0)] = {host, clock_.now()}; }
-  // The host on which a second process has lately run under this node's name, or null.
-  const std::string* twin_of(Address node) const;
   // Call it every turn, with the newest entry that storage loops have been sent.
   void observe(MetaIndex commit);
 
@@ -123,10 +120,6 @@ class Progress {
     wire::ClosedLinks closed;
     Offset lately_ordered[2];  // At the last two samples, the older first.
   };
-  struct Twin {
-    std::string host;
-    Time seen;
-  };
   struct Restart {
     Time behind_at;  // When the loop last lacked entries,
     SeqNum tail;     // and the tail then.
@@ -154,7 +147,6 @@ class Progress {
   ShardWeights replica_weights_{tip_, 5min, clock_.now()};
   boost::unordered_flat_map<Address, LoopProgress> loops_;
   std::map<Address, Time> inherited_;
-  std::map<Address, Twin> twins_;
   std::map<Address, Restart> restarts_;
   std::vector<Shard> shards_;
   std::vector<ShardId> advanced_;

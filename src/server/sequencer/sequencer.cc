@@ -8,7 +8,7 @@
 #include "server/sequencer/leader.h"
 #include "server/sequencer/leader_watch.h"
 #include "server/sequencer/presence.h"
-#include "server/sequencer/status.h"
+#include "server/sequencer/sightings.h"
 #include "server/sequencer/whole_fences.h"
 
 namespace metalog {
@@ -47,6 +47,8 @@ class Sequencer final : public Actor {
       env_.send(from, raft_.fence(*request));
     } else if (message.type == PolicyRequest::kType && role_of(from) == Role::kSequencer) {
       env_.send(from, PolicyReply{env_.boot, options_.policy});
+    } else if (const auto twin = message.as<TwinSeen>()) {
+      sightings_.note(*twin);
     } else if (raft_.receive(from, message)) {
       follow_role();
     } else if (!publisher_.receive(from, message) && !leader_watch_.receive(from, message) && leader_) {
@@ -62,6 +64,7 @@ class Sequencer final : public Actor {
     raft_.step();
     follow_role();
     label_folder();
+    sightings_.note_members();
     seekers_.poll(raft_.sequencers());
     if (const wire::Presence* own = presence_.poll(); own != nullptr && leader_)
       leader_->receive(env_.self, {wire::Presence::kType, encoded(*own)});
@@ -167,7 +170,7 @@ class Sequencer final : public Actor {
       leader_.reset();
       publisher_.pause();
     } else {
-      leader_.emplace(env_, clock_, raft_, options_, outage_);
+      leader_.emplace(env_, clock_, raft_, options_, sightings_, outage_);
       publisher_.serve(log_.term(), env_.self);
     }
   }
@@ -185,6 +188,7 @@ class Sequencer final : public Actor {
   WholeFences whole_fences_{env_, raft_};
   SeekerCount seekers_{env_};
   SequencerPresence presence_{env_, clock_, raft_, options_};
+  Sightings sightings_{clock_, log_.committed(), options_.members};
   Outage outage_;
   std::optional<Leader> leader_;
   Time hand_over_by_ = kNever;

@@ -123,8 +123,6 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
                              static_cast<uint8_t>(tip.f())};
   status.additions.policy = tip.policy();
   for (const Member& member : tip.members()) {
-    if (const std::string* host = progress.twin_of(member.address()))
-      status.additions.twins.push_back({member.name, *host});
     if (member.role == Role::kSequencer) {
       status.nodes.push_back(sequencer_status(raft, member));
       const entry::Declaration* declared = tip.policies().declared_by(member.address());

@@ -7,20 +7,15 @@
 
 namespace metalog {
 
-// Tells the other sequencers of a second process under a name. A twin of the leader dials only its followers.
-struct TwinSeen {
-  static constexpr uint8_t kType = 110;
-  Address loop{};
-  std::string host;
-};
-
 wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progress, const Mover& mover);
 
 // Adds the engines, whether relays are up, and what the nodes complain of.
 void add_attendance(const State& state, const Attendance& attendance, wire::ClusterStatus& status);
 
 // After those, says which nodes and which whole failure domains the cluster would go on without.
-void add_safe_stops(const raft::Raft& raft, const Progress& progress, wire::ClusterStatus& status);
+// Only the file's engines call functions, so one of those must stay if it has any.
+void add_safe_stops(const raft::Raft& raft, const Progress& progress,
+                    const std::vector<std::string>& configured_engines, wire::ClusterStatus& status);
 
 // Whether the sequencer is the leader or a voter that answers it.
 bool working_voter(const raft::Raft& raft, Address sequencer);

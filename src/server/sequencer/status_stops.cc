@@ -66,7 +66,8 @@ class Mainstays {
 
 }  // namespace
 
-void add_safe_stops(const raft::Raft& raft, const Progress& progress, wire::ClusterStatus& status) {
+void add_safe_stops(const raft::Raft& raft, const Progress& progress,
+                    const std::vector<std::string>& configured_engines, wire::ClusterStatus& status) {
   const Mainstays mainstays(raft.tip(), progress, status.nodes);
   const auto goes_on_without = [&](const Nodes& stopped) {
     return can_commit(raft) && elects_without(raft, progress.attendance(), stopped) &&
@@ -79,7 +80,8 @@ void add_safe_stops(const raft::Raft& raft, const Progress& progress, wire::Clus
   }
   std::set<std::string> with_engines;
   for (const Member& engine : status.additions.engines) {
-    with_engines.insert(engine.domain);
+    if (configured_engines.empty() || std::ranges::count(configured_engines, engine.name) > 0)
+      with_engines.insert(engine.domain);
     domains.try_emplace(engine.domain);
   }
   domains.erase("");  // Each of those nodes is a domain of its own.

@@ -22,7 +22,8 @@ SoftwareRelease release_of(const Member& member, const State& tip, const Attenda
 
 }  // namespace
 
-std::vector<wire::NodeRelease> releases_of_nodes(const State& tip, const Attendance& attendance) {
+std::vector<wire::NodeRelease> releases_of_nodes(const State& tip, const Attendance& attendance,
+                                                 std::vector<std::string> configured_engines) {
   std::vector<wire::NodeRelease> releases;
   for (const Member& member : tip.members())
     releases.push_back({member.name, member.endpoint, release_of(member, tip, attendance)});
@@ -35,7 +36,12 @@ std::vector<wire::NodeRelease> releases_of_nodes(const State& tip, const Attenda
             .first->second;
     if (presence->release.newest < oldest.newest) oldest = presence->release;
   }
-  for (const auto& [engine, release] : engines) releases.push_back({engine.first, engine.second, release});
+  for (const auto& [engine, release] : engines) {
+    releases.push_back({engine.first, engine.second, release});
+    std::erase(configured_engines, engine.first);
+  }
+  // One that isn't heard may only be stalled or cut off.
+  for (std::string& name : configured_engines) releases.push_back({.node = std::move(name)});
   return releases;
 }
 

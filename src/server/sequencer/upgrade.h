@@ -7,9 +7,11 @@
 
 namespace metalog {
 
-// For every member, and every engine that the leader hears. A member's release is empty unless all its loops
-// have told it, under their registered boots. Any later boot learns the cluster's version before it serves.
-std::vector<wire::NodeRelease> releases_of_nodes(const State& tip, const Attendance& attendance);
+// For every member, and every engine that the leader hears or has in its file. A member's release is empty
+// unless all its loops have told it, under their registered boots. Any later boot learns the cluster's
+// version before it serves.
+std::vector<wire::NodeRelease> releases_of_nodes(const State& tip, const Attendance& attendance,
+                                                 std::vector<std::string> configured_engines);
 
 // What raising the version waits for, for a person. Empty if nothing.
 std::string obstacle_to_version(ClusterVersion version, const std::vector<wire::NodeRelease>& releases);
