@@ -74,9 +74,11 @@ void ScanChecks::check_batch(const Operation& op, const Sighting& sighting) {
   const KnownRecord* record = log_.find(sighting.seq);
   if (op.batches && (record == nullptr || !record->made)) return;
   bool continues = false;
-  for (const KnownRecord* at = record; op.batches && !continues && at != nullptr && at->batch_goes_on;
-       at = log_.find(at->seq + 1)) {
-    continues = has_prefix(op, at->seq + 1);
+  for (uint64_t at = sighting.seq; op.batches && !continues;) {
+    const uint64_t next = op.backward ? at - 1 : at + 1;
+    const KnownRecord* lower = log_.find(std::min(at, next));
+    if (lower == nullptr || !lower->batch_goes_on) break;
+    continues = has_prefix(op, at = next);
   }
   if (continues != sighting.batch_continues) {
     findings_.add(Promise::kBatches, {log_.place_of(sighting.seq), op.place},

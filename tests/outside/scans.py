@@ -38,13 +38,14 @@ class ScanChecker:
             if not shares:
                 yield "a tag is in one share"
                 return
-        marked = [seq for seq in seen if call.batches and self.continues(seq, call.prefix)]
+        marked = [seq for seq in seen if call.batches and self.continues(seq, call.prefix, call.backward)]
         met["a batch's mark"] += len(marked)
         if sorted(call.marked) != marked:
             yield "a scan marks batches"
 
-    def continues(self, seq: int, prefix: str) -> bool:
-        while seq in self.facts.inside_batches:
-            if self.has_prefix(seq := seq + 1, prefix):
+    def continues(self, seq: int, prefix: str, backward: bool) -> bool:
+        step = -1 if backward else 1
+        while min(seq, seq + step) in self.facts.inside_batches:
+            if self.has_prefix(seq := seq + step, prefix):
                 return True
         return False

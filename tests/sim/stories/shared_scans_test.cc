@@ -108,7 +108,8 @@ TEST_F(SharedScans, ABatchEndsWithItsLastRecordThatTheReaderGets) {
   cluster.power_cycle_all();
   ASSERT_TRUE(cluster.settle());
   EXPECT_EQ(ids({.limit = 2, .batches = true}), "alone a+b+c+d e+f ");
-  EXPECT_EQ(ids({.limit = 2, .backward = true, .batches = true}), "f e+d c+b+a+alone ");
+  EXPECT_EQ(ids({.limit = 2, .backward = true, .batches = true}), "f+e d+c+b+a alone ");
+  EXPECT_EQ(ids({.backward = true, .prefix = "ship/", .batches = true}), "f c+a ");
   EXPECT_EQ(ids({.prefix = "ship/", .batches = true}), "a+c f ");
   EXPECT_EQ(ids({}), "alone a b c d e f ");
 }

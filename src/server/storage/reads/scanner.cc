@@ -88,10 +88,14 @@ bool Scanner::parse_row(const Posting& posting, const wire::Fetch& fetch, Bytes 
     row_.push_back({selects(fetch, entry.record) ? entry.record.bytes : Bytes(),
                     entry.continues && fetch.scan->batches, context_.is_erased(entry, seq)});
   }
+  // An entry says whether its batch goes on upward, which tells the next whether it goes on downward.
+  if (bool joined = false; fetch.backward) {
+    for (Listed& listed : row_) std::swap(listed.continues, joined);
+  }
   // A row has whole batches. For this reader, one ends with its last selected record.
   bool more_selected = false;
-  for (size_t i = row_.size(); i-- > 0;) {
-    Listed& listed = row_[i];
+  for (size_t i = 0; i < row_.size(); ++i) {
+    Listed& listed = row_[fetch.backward ? i : row_.size() - 1 - i];
     listed.continues &= more_selected;
     more_selected = listed.continues || !listed.record.empty();
   }
