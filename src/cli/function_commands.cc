@@ -121,7 +121,7 @@ void add_functions(CLI::App& app) {
   group.add_parameter("--call-timeout", "In seconds. Default: dispatcher.timeout");
   group.add("remove", "Remove a registered function. Its workflows wait for another", "DELETE");
   group.add_parameter("PREFIX", kPrefixHelp);
-  group.add("resume", "Call the registered functions again after a restore", "POST", "/resume");
+  group.add("resume", "Call the functions again after a restore", "POST", "/resume");
 }
 
 void add_limits(CLI::App& app) {

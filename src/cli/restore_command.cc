@@ -177,7 +177,9 @@ class RestoreCommand {
     if (!old) return old.failure();
     if (Status status = before_start(); !status) return status;
     if (Status status = folders.finish(); !status) return status;
-    std::cout << "Restored " << describe_cut() << " to " << nodes.size() << " nodes.\n";
+    std::cout << "Restored " << describe_cut() << " to " << nodes.size() << " nodes.\n"
+              << "Erasures that came after the backup are undone, so erase those tags again.\n"
+              << "No workflow's function is called until you run `metalog functions resume`.\n";
     if (!old->empty())
       std::cout
           << "Their earlier data is kept. No erasure reaches it, so delete it when you no longer need it:\n";
@@ -197,6 +199,8 @@ Status run_restore(const RestoreFlags& flags) {
   if (!folder) return folder.failure();
   const Result<backup::Manifest> manifest = backup::read_finished(**folder);
   if (!manifest) return Failure{flags.folder + ": " + manifest.failure().message};
+  if (!backup::read_manifest(**folder, backup::kManifestName))
+    std::cerr << "metalog: the backup's manifest is damaged, so its spare copy is used\n";
   if ((*folder)->open(backup::kUnfinishedName, {}))
     std::cerr << "metalog: a later backup into this folder is unfinished, so the one before it is used\n";
   Status status = RestoreCommand(flags, **folder, *manifest).run();

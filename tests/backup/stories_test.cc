@@ -697,11 +697,13 @@ TEST_F(Backups, DamageToAnyFileIsRefusedAndTheNextBackupMendsIt) {
   back_up();
   const Folder sound = folder().backup();
   for (const std::string& name : files()) {
+    if (name == backup::kSpareName) continue;  // It is damaged together with the manifest.
     const uint64_t size = sound.find(name)->size();
     for (const uint64_t offset : {uint64_t{0}, uint64_t{9}, size / 2, size - 1}) {
       SCOPED_TRACE(text(name, " at ", offset));
       folder().restore(sound);
       folder().flip_bit(name, offset);
+      if (name == backup::kManifestName) folder().flip_bit(backup::kSpareName, offset);
       EXPECT_THAT(failure_of_restore(), HasSubstr("damaged"));
     }
     start_backup();
@@ -711,6 +713,16 @@ TEST_F(Backups, DamageToAnyFileIsRefusedAndTheNextBackupMendsIt) {
     }
     expect_success();
     expect_exact_restore();
+  }
+}
+
+TEST_F(Backups, DamageToOneCopyOfTheManifestCostsNothingAndIsMended) {
+  append(tag, 5, 1000);
+  back_up();
+  for (const char* name : {backup::kManifestName, backup::kSpareName, backup::kManifestName}) {
+    folder().flip_bit(name, 100);
+    expect_exact_restore();
+    back_up();
   }
 }
 

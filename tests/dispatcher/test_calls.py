@@ -276,7 +276,12 @@ class Calls(FunctionCase):
         self.do("up")
         self.assertEqual(self.listed(), {"ship/1": "waiting"})
         self.do("workflows", "signal", "ship/1", "customs")
+        self.assertIn("paused", self.do("functions", "list"))
+        eventually("nothing serves it", lambda: self.show("ship/1")["unserved"])
+        self.do("functions", "resume")
         self.await_state("ship/1", "ended")
+        self.do("trim", "--before", str(int(self.do("tail")) + 1))
+        self.assertIn("configured", self.do("functions", "list"))
 
     def add_functions(self, functions):
         """Each prefix's further lines."""

@@ -39,7 +39,7 @@ std::string Folder::ticket_name() const { return text(std::hex, id_, '-', ticket
 Status Folder::take_over() {
   if (const auto file = disk_.open(ticket_name(), {.create = true}); !file) return file.failure();
   if (Status removed = remove_other_tickets(); !removed) return removed;
-  Result<Manifest> finished = read_manifest(disk_, kManifestName);
+  Result<Manifest> finished = read_finished(disk_);
   if (!finished && finished.failure().error_number != ENOENT) return finished.failure();
   if (finished) finished_ = std::move(*finished);
   if (read_manifest(disk_, kOldUnfinishedName)) {
@@ -91,7 +91,10 @@ Status Folder::finish(Manifest manifest) {
     CHECK(shard.holds.points.decided <= manifest.state.trims().before);
     CHECK(shard.outcomes.dropped.closed_by <= manifest.state.index());
   }
-  if (Status replaced = replace_manifest(kManifestName, manifest); !replaced) return replaced;
+  // In this order the spare is never the older, and a failure leaves the previous backup in force.
+  for (const char* name : {kSpareName, kManifestName}) {
+    if (Status replaced = replace_manifest(name, manifest); !replaced) return replaced;
+  }
   finished_ = std::move(manifest);
   return drop_unfinished();
 }

@@ -16,8 +16,8 @@ class Folder {
   // No other backup has this `id`.
   Folder(Disk& disk, uint64_t id) : disk_(disk), id_(id) {}
 
-  // Takes the folder over, and reads its manifests. If the finished one is damaged or of a later version,
-  // that is the failure, with EBADMSG or EPROTO.
+  // Takes the folder over, and reads its manifests. If the finished one is of a later version, or is damaged
+  // and has no spare, that is the failure, with EBADMSG or EPROTO.
   Status take_over();
   void release();
 

@@ -88,9 +88,15 @@ Result<Manifest> read_manifest(Disk& folder, const std::string& name) {
 
 Result<Manifest> read_finished(Disk& folder) {
   Result<Manifest> manifest = read_manifest(folder, kManifestName);
-  if (manifest || manifest.failure().error_number != ENOENT) return manifest;
-  return Failure{
-      "the folder holds no finished backup: it has no manifest, which `metalog backup` writes last", ENOENT};
+  if (manifest) return manifest;
+  if (manifest.failure().error_number == ENOENT) {
+    return Failure{
+        "the folder holds no finished backup: it has no manifest, which `metalog backup` writes last",
+        ENOENT};
+  }
+  if (manifest.failure().error_number != EBADMSG) return manifest;
+  const Result<Manifest> spare = read_manifest(folder, kSpareName);
+  return spare ? spare : manifest;
 }
 
 std::string encode_manifest(const Manifest& manifest) {

@@ -12,6 +12,8 @@ namespace metalog::backup {
 // Of the newest finished backup, and of what an unfinished one has copied so far.
 inline constexpr const char* kManifestName = "manifest";
 inline constexpr const char* kUnfinishedName = "unfinished.metalog-manifest";
+// A copy of the first, since the pieces are of no use without one.
+inline constexpr const char* kSpareName = "spare.metalog-manifest";
 inline constexpr Bytes kPieceSuffix = ".metalog-piece";
 
 // A file of chunks. It may be longer than this says, if a backup was interrupted while it wrote there.
@@ -61,7 +63,7 @@ struct Manifest {
 // These block. Reading fails with ENOENT if the file is missing, EBADMSG if it is damaged, and EPROTO if it
 // is of another version.
 Result<Manifest> read_manifest(Disk& folder, const std::string& name);
-// The finished backup, or why the folder has none.
+// The finished backup, or why the folder has none. The spare stands in for a manifest that is damaged.
 Result<Manifest> read_finished(Disk& folder);
 
 std::string encode_manifest(const Manifest& manifest);

@@ -238,7 +238,7 @@ Result<State> restored_state(const backup::Manifest& manifest, const SequencerOp
   };
   // The cut's incarnation must end exactly there, or these entries would pass for those that followed it
   // before.
-  order(entry::NewIncarnation{id_for_restore(hash << 32 | low_half)});
+  order(entry::NewIncarnation{id_for_restore(kPausingRestoreBits | (hash & 0xffff) << 32 | low_half)});
   order(entry::Membership{options.members});
   order(std::move(placement));
   // The shards will use the epochs and offsets past the cut again, for records that must stay.

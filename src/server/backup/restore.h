@@ -11,7 +11,7 @@
 namespace metalog {
 
 // The cut, and after it a new incarnation of the log with these members and the backup's later erasures.
-// That incarnation's ID is the restore's. Its low half comes from `drawn_bits`, and its high half is a hash
+// That incarnation's ID is the restore's. Its low half comes from `drawn_bits`, and its high half has a hash
 // of those, the backup and the configuration. So a host that passes the low half of another's ID gets the
 // same ID only if it gets the same State.
 Result<State> restored_state(const backup::Manifest& manifest, const SequencerOptions& options,

@@ -32,7 +32,8 @@ std::string json_of(const Function& function, Bytes state) {
 Response answer_with_functions(const dispatcher::Options& file, const Registry& registry) {
   std::string list;
   for (const Function& function : file.functions)
-    list += (list.empty() ? "" : ",") + json_of(function, "configured");
+    list += (list.empty() ? "" : ",") +
+            json_of(function, registry.pauses_the_files_functions() ? "paused" : "configured");
   for (const auto& [prefix, given] : registry.functions) {
     const Function function =
         functions_in_force({.defaults = file.defaults}, Registry{{{prefix, given}}}).front();
@@ -120,7 +121,7 @@ void remove_function(const ServerOptions& options, Exchange& exchange) {
 
 void resume_functions(const ServerOptions& options, Exchange& exchange) {
   serve(options, exchange, [](Registry& registry) {
-    for (auto& [prefix, function] : registry.functions) function.restore = registry.last_restore;
+    registry.resume();
     return Refusal();
   });
 }

@@ -19,6 +19,11 @@ inline IncarnationId id_for_election(uint64_t bits) { return IncarnationId{bits 
 
 inline bool is_of_restore(IncarnationId id) { return id == id_for_restore(static_cast<uint64_t>(id)); }
 
+// Up to release 0.4.0, a restore paused only registered functions, and an upgrade must not pause the others
+// afterwards. So the IDs of later restores begin with these 16 bits.
+inline constexpr uint64_t kPausingRestoreBits = uint64_t{0x5e57} << 48;
+inline bool pauses_every_function(uint64_t restore) { return restore >> 48 == kPausingRestoreBits >> 48; }
+
 // As `metalog restore --join` takes it.
 std::string format_restore_id(IncarnationId id);
 std::optional<IncarnationId> parse_restore_id(std::string_view digits);

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "server/ordering/incarnations.h"
 #include "server/workflows/fan_out.h"
 #include "server/workflows/request_parts.h"
 
@@ -23,10 +24,17 @@ Registry parse(const client::Record& record) {
     const auto content = nlohmann::json::parse(record.data);
     content.at("functions").get_to(registry.functions);
     content.at("limits").get_to(registry.limits);
+    registry.resumed = content.value("resumed", uint64_t{0});
   } catch (const nlohmann::json::exception&) {
     return {.seq = record.seq};
   }
   return registry;
+}
+
+std::string format(const Registry& registry) {
+  nlohmann::json content{{"functions", registry.functions}, {"limits", registry.limits}};
+  if (registry.resumed != 0) content["resumed"] = registry.resumed;
+  return content.dump();
 }
 
 // An empty registry isn't held. Once it is trimmed, only a conflict tells the tag's last record.
@@ -48,13 +56,12 @@ void change_after(uint64_t trimmed, Log& log, const std::string& id, const Regis
       if (reply.error().code != ErrorCode::kConflict || reply.error().retry) return done(reply.error());
       change_after(reply.error().seq, log, id, change, after(reply.error(), done));
     };
-    log.append_one(
-        {.tag = kRegistryTag,
-         .data = nlohmann::json{{"functions", registry.functions}, {"limits", registry.limits}}.dump(),
-         .id = text(kChangePrefix, id),
-         .if_last = registry.seq != 0 ? registry.seq : trimmed,
-         .hold = registry.is_empty() ? client::Hold::kRelease : client::Hold::kHold},
-        on_reply);
+    log.append_one({.tag = kRegistryTag,
+                    .data = format(registry),
+                    .id = text(kChangePrefix, id),
+                    .if_last = registry.seq != 0 ? registry.seq : trimmed,
+                    .hold = registry.is_empty() ? client::Hold::kRelease : client::Hold::kHold},
+                   on_reply);
   });
 }
 
@@ -88,6 +95,15 @@ void read_after(uint64_t tail, Log& log, const Callback<Registry>& done) {
 
 }  // namespace
 
+bool Registry::pauses_the_files_functions() const {
+  return pauses_every_function(last_restore) && resumed != last_restore;
+}
+
+void Registry::resume() {
+  if (pauses_the_files_functions()) resumed = last_restore;
+  for (auto& [prefix, function] : functions) function.restore = last_restore;
+}
+
 void read_registry(Log& log, const Callback<Registry>& done) {
   log.read(client::Read::tail(), [&log, done](const Reply<client::Page>& tail) {
     tail ? read_after(tail->upto, log, done) : done(tail.error());
@@ -103,6 +119,7 @@ void change_registry(Log& log, const std::string& id, const RegistryChange& chan
 
 std::vector<Function> functions_in_force(const Options& file, const Registry& registry) {
   std::vector<Function> functions = file.functions;
+  for (Function& function : functions) function.is_paused = registry.pauses_the_files_functions();
   for (const auto& [prefix, given] : registry.functions) {
     if (std::ranges::count(file.functions, prefix, &Function::prefix) > 0) continue;
     const auto neighbour = std::ranges::find(file.functions, origin_of(given.url),

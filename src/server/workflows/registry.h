@@ -21,17 +21,20 @@ struct Registration {
 };
 
 struct Registry {
-  bool is_empty() const { return functions.empty() && limits.empty(); }
+  bool is_empty() const { return functions.empty() && limits.empty() && resumed == 0; }
   // A restored copy must not call production.
   bool is_paused(const Registration& function) const {
     return last_restore != 0 && function.restore != last_restore;
   }
+  bool pauses_the_files_functions() const;
+  void resume();
 
   std::map<std::string, Registration> functions;  // By prefix.
   std::vector<Limit> limits;
   uint64_t seq = 0;
   uint64_t last_restore = 0;
-  uint64_t as_of = 0;  // It reflects the log up to here.
+  uint64_t resumed = 0;  // The restore after which the file's functions were last resumed.
+  uint64_t as_of = 0;    // It reflects the log up to here.
 };
 
 void read_registry(Log& log, const Callback<Registry>& done);
