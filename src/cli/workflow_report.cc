@@ -72,7 +72,7 @@ std::string lines_on_errors(const Summary& summary) {
                 format_time(summary.failed_at_ms), "):\n", indented(summary.failure->error));
   }
   for (const auto& [end, step] : summary.blocking_claims)
-    out += text("halts at an open claim: the step ", escaped(step),
+    out += text("halts at a claim: the step ", escaped(step),
                 " may have had its effect, and this code doesn't reach it\n");
   if (summary.is_halted())
     out += "deploy code that does, or check that effect and run `metalog workflows retry --abandon-claims`\n";

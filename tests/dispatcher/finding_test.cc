@@ -132,7 +132,22 @@ TEST_F(Finding, ACancelWaitsForAPendingStepAndPlainStepsAfterItAreNamed) {
   EXPECT_THAT(summary_of("ship/1").plain_steps_after_cancel, ElementsAre("charge"));
 }
 
-TEST_F(Finding, ARetryClosesJustTheOpenClaimsAtWhichARunHasHalted) {
+TEST_F(Finding, AWorkflowHaltsAtAClosedClaimOrAChildsAmongMany) {
+  start("ship/1");
+  await_acknowledgements();
+  append({.tag = "ship/1", .data = R"({"step":"step/charge","run":"a"})", .id = "call/c/1"});
+  append({.tag = "ship/1", .data = "{}", .id = "called/c/1"});
+  append({.tag = "ship/1", .data = R"({"step":"start/k","run":"a"})", .id = "call/k/1"});
+  for (size_t step = 0; step < Summary::kMostListed; ++step)
+    append({.tag = "ship/1",
+            .data = text(R"({"run":"a","step":"step/)", step, R"("})"),
+            .id = text("call/", step, "/1")});
+  append({.tag = "ship/1", .data = R"({"claims":["called/c/1","called/k/1"]})", .id = "workflow/failure/1"});
+  EXPECT_THAT(summary_of("ship/1").blocking_claims,
+              ElementsAre(Pair("called/c/1", "charge"), Pair("called/k/1", "start/k")));
+}
+
+TEST_F(Finding, ARetryAbandonsTheClaimsAtWhichARunHasHalted) {
   for (const char* id : {"ship/1", "ship/2"}) {
     start(id);
     await_acknowledgements();
@@ -149,8 +164,9 @@ TEST_F(Finding, ARetryClosesJustTheOpenClaimsAtWhichARunHasHalted) {
 
   const size_t before = history("ship/1").size();
   EXPECT_TRUE(*await<bool>([](WireLog& log, auto done) { abandon_claims_and_retry(log, {"ship/1"}, done); }));
-  ASSERT_THAT(history("ship/1"), SizeIs(before + 2));
+  ASSERT_THAT(history("ship/1"), SizeIs(before + 3));
   EXPECT_EQ(history("ship/1").at(before).id, "1/called/c/1");
+  EXPECT_EQ(history("ship/1").at(before + 1).id, text("1/abandon/", history("ship/1").at(before - 1).seq));
   EXPECT_THAT(find({.state = "halted"}), IsEmpty());
   EXPECT_THAT(find({}), UnorderedElementsAre("ship/1", "ship/2"));
 }

@@ -119,10 +119,12 @@ class Managing(unittest.TestCase):
             workflow.start(self.client, id, "wait")
         self.await_rows(ids, "py/h/", state="waiting")
         for id in ids:
-            self.client.append(id, '{"step": "step/new", "run": "killed"}', id="call/0123456789abcdef/1")
+            for n, step in enumerate(["step/new", *(f"start/{n}" for n in range(40))]):
+                claim = metalog.Entry(f'{{"step": "{step}", "run": "a", "patches": []}}', f"call/{n:016}/1")
+                self.client.append_batch(id, [claim, metalog.Entry("{}", f"called/{n:016}/1")])
             workflow.signal(self.client, id, "go", id)
         self.await_rows(ids, "py/", state="halted")
-        self.assertIn("halts at an open claim: the step new", self.cluster.run("workflows", "show", ids[0]))
+        self.assertIn("halts at a claim: the step new", self.cluster.run("workflows", "show", ids[0]))
         self.cluster.run("workflows", "retry", "--state", "halted", "--abandon-claims")
         self.assertEqual([workflow.result(self.client, id, timeout=240) for id in ids], ids)
 

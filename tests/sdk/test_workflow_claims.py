@@ -26,14 +26,34 @@ class Claims(Stories):
         self.assertEqual(len(self.ids(id)), 2 + 8 + 7)
 
     @story()
-    def test_other_code_halts_at_an_open_claim_until_that_is_closed(self, id):
+    def test_other_code_halts_at_a_claim_until_that_is_abandoned(self, id):
         workflow.start(self.client, id)
         finish = self.held(id, "ship", "charge")
         self.assertIn("has begun 'step/charge'", self.call(id, "echo", status=500)["text"])
-        self.client.append(id, "{}", id=self.ids(id)[-1].replace("call/", "called/"))
+        claim = self.client.latest(id)
+        self.client.append(id, "{}", id=claim.id.replace("call/", "called/"))
+        self.assertIn("has begun 'step/charge'", self.call(id, "echo", status=500)["text"])
+        self.client.append(id, f'{{"upto": {claim.seq}}}', id=f"abandon/{claim.seq}")
         self.call(id, "echo")
         self.assert_ends(id)
         finish()
+
+    @story()
+    def test_a_closed_claim_of_an_earlier_release_halts_nothing(self, id):
+        workflow.start(self.client, id)
+        self.client.append(id, '{"step": "step/fee", "run": "a"}', id=f"call/{0:016}/1")
+        self.client.append(id, "{}", id=f"called/{0:016}/1")
+        self.call(id, "echo")
+
+    @story()
+    def test_an_undo_behind_the_shared_claim_waits_for_a_whole_timeout(self, id):
+        workflow.start(self.client, id)
+        for _ in range(9):
+            self.call(id, "counted", status=500, fails=["charge"], fields={"timeout_ms": 1})
+        record = self.client.append(id, '{"error": "in use", "in_step": false}', id="step/charge")
+        self.assertEqual(self.call(id, "counted")["calls"], [])
+        refused_at = self.client.read(id, after=record.seq - 1).records[0].time
+        self.assertGreaterEqual(workflow.show(self.client, id).until, refused_at + 600_000)
 
     @story()
     def test_the_last_attempt_is_awaited_until_its_timeout(self, id):

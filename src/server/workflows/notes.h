@@ -33,6 +33,8 @@ inline constexpr Bytes kStepPrefix = "step/";
 // A run claims each call of a step, and closes the claim if that call fails.
 inline constexpr Bytes kClaimPrefix = "call/";
 inline constexpr Bytes kClaimEndPrefix = "called/";
+// An operator has checked the calls whose claims lie up to its `upto`.
+inline constexpr Bytes kAbandonPrefix = "abandon/";
 
 // The state of a tag that has signals but no input.
 inline constexpr Bytes kUnstarted = "unstarted";
@@ -63,7 +65,7 @@ struct FailedCall {
   std::string error;
   uint16_t attempt = 1;
   std::string step;
-  // The run has halted at open claims, which records with these request IDs would close.
+  // The run has halted at claims, whose ends have or would have these request IDs.
   std::vector<std::string> claims;
 };
 

@@ -96,6 +96,15 @@ void append_start(Log& log, const Addressee& to, const Start& start, std::option
       });
 }
 
+void append_unless_taken(Log& log, const Addressee& to, const std::string& id, const std::string& data,
+                         const FanOut::Finish& finish) {
+  log.append_one({.tag = to.id, .data = data, .id = id, .passed = to.passed},
+                 [finish](const Reply<client::Appended>& reply) {
+                   const bool is_there = reply || reply.error().code == ErrorCode::kIdReused;
+                   finish(is_there ? std::nullopt : std::optional(reply.error()));
+                 });
+}
+
 }  // namespace
 
 Reply<Bytes> checked_value(Bytes value) {
@@ -165,21 +174,23 @@ void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done) {
 void abandon_claims_and_retry(Log& log, const Addressee& to, const Callback<bool>& done) {
   read_summary(log, to.id, Detail::kRow, [=, &log](const Reply<Summary>& summary) {
     if (!summary) return done(summary.error());
+    if (!summary->is_halted()) return retry_workflow(log, to, done);
+    // An SDK of 0.4.0 goes only by the claims' ends.
     const auto close = [&log, to, claims = summary->blocking_claims](size_t index,
                                                                      const FanOut::Finish& finish) {
-      log.append_one({.tag = to.id,
-                      .data = R"({"error":"an operator has closed this claim"})",
-                      .id = std::next(claims.begin(), static_cast<ptrdiff_t>(index))->first,
-                      .passed = to.passed},
-                     [finish](const Reply<client::Appended>& reply) {
-                       const bool is_closed = reply || reply.error().code == ErrorCode::kIdReused;
-                       finish(is_closed ? std::nullopt : std::optional(reply.error()));
-                     });
+      append_unless_taken(log, to, std::next(claims.begin(), static_cast<ptrdiff_t>(index))->first,
+                          R"({"error":"an operator has closed this claim"})", finish);
     };
-    FanOut::run(summary->blocking_claims.size(), close,
-                [=, &log, rest = summary->is_halted() ? in_doubt(done) : done](const auto& error) {
-                  error ? rest(*error) : retry_workflow(log, to, rest);
-                });
+    const FanOut::Finish retry = [&log, to, rest = in_doubt(done)](const auto& error) {
+      error ? rest(*error) : retry_workflow(log, to, rest);
+    };
+    const Bytes end = summary->blocking_claims.begin()->first;
+    const Bytes round = end.substr(0, end.size() - without_round(end).size());
+    const std::string id = text(round, kAbandonPrefix, summary->failure_seq);
+    const std::string data = text(R"({"upto":)", summary->failure_seq, '}');
+    FanOut::run(summary->blocking_claims.size(), close, [=, &log](const auto& error) {
+      error ? retry(error) : append_unless_taken(log, to, id, data, retry);
+    });
   });
 }
 

@@ -34,7 +34,7 @@ void signal_workflow(Log& log, const Addressee& to, std::string_view event, std:
 void cancel_workflow(Log& log, const Addressee& to, std::string_view reason, bool force, Callback<bool> done);
 // Has its function called now. The value is false if it has ended.
 void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done);
-// The same, after it has closed the open claims at which the workflow halts, if any.
+// The same, after it has abandoned the claims at which the workflow halts, if any.
 void abandon_claims_and_retry(Log& log, const Addressee& to, const Callback<bool>& done);
 
 }  // namespace metalog::dispatcher

@@ -12,6 +12,9 @@ constexpr uint32_t kPageRecords = 1024;
 // Of an untaken signal. Its sender can make it a megabyte long, and a summary lists many.
 constexpr size_t kMostEventBytes = kKiB;
 
+// A child's start is one too.
+bool is_step(Bytes id) { return id.starts_with(kStepPrefix) || id.starts_with("start/"); }
+
 void add_to(std::set<std::string>& list, Bytes item) {
   if (list.size() < Summary::kMostListed) list.emplace(item);
 }
@@ -90,7 +93,9 @@ void Summarizer::take(const client::Record& record) {
   if (summary_.has_begun) return;
   if (begins_round(record)) return take_round(record);
   const Bytes name = without_round(record.id);
-  if (name.starts_with(kStepPrefix) || name.starts_with(kClaimEndPrefix)) settled_.emplace(name);
+  if (is_step(name)) outcomes_.emplace(name);
+  if (name.starts_with(kClaimEndPrefix)) settled_.emplace(name);
+  is_freed_ |= name.starts_with(kAbandonPrefix) && !summary_.failure;
   if (name.starts_with(kClaimPrefix)) take_claim(record, name);
 }
 
@@ -121,6 +126,7 @@ void Summarizer::take_note(const client::Record& note) {
   if (phase == Phase::kRetrying && !has_suspension_ && !summary_.failure) {
     summary_.failure = FailedCall::parse(note.data);
     summary_.failed_at_ms = note.time_ms;
+    summary_.failure_seq = note.seq;
   }
   has_suspension_ |= phase == Phase::kWaiting;
   if (std::exchange(has_note_, true)) return;
@@ -177,20 +183,22 @@ void Summarizer::take_untaken(const client::Record& record) {
 void Summarizer::take_claim(const client::Record& claim, Bytes name) {
   const auto content = json::View::of(claim.data);
   const std::string step_id = content["step"].text();
-  if (!step_id.starts_with(kStepPrefix) || broken_id_limit(step_id)) return;
-  const Bytes step = Bytes(step_id).substr(kStepPrefix.size());
+  if (!is_step(step_id) || broken_id_limit(step_id)) return;
   const bool is_newest_word = settled_.insert(step_id).second;
   if (!content["run"].exists()) return;
-  const json::View mark = content["cancellable"];
-  if (!mark.exists() && content["in_step"].spelling() != "true") add_to(plain_steps_, step);
+  const bool is_named = step_id.starts_with(kStepPrefix);
+  const Bytes step = Bytes(step_id).substr(is_named ? kStepPrefix.size() : 0);
+  const bool is_pending = summary_.phase != Phase::kEnded && !outcomes_.contains(step_id);
   const std::string end = text(kClaimEndPrefix, name.substr(kClaimPrefix.size()));
-  const bool is_open = !settled_.contains(end);
-  if (is_newest_word && summary_.phase != Phase::kEnded && (is_open || mark.spelling() != "true"))
-    add_to(summary_.pending_steps, step);
   const std::string end_id = text(claim.id.substr(0, claim.id.size() - name.size()), end);
-  if (is_open && summary_.pending_steps.contains(std::string(step)) && summary_.failure &&
+  if (is_pending && !is_freed_ && summary_.failure &&
       std::ranges::count(summary_.failure->claims, end_id) > 0)
     summary_.blocking_claims[end_id] = step;
+  if (!is_named) return;
+  const json::View mark = content["cancellable"];
+  if (!mark.exists() && content["in_step"].spelling() != "true") add_to(plain_steps_, step);
+  if (is_newest_word && is_pending && (!settled_.contains(end) || mark.spelling() != "true"))
+    add_to(summary_.pending_steps, step);
 }
 
 void read_summary(Log& log, std::string id, Detail detail, Callback<Summary> done) {

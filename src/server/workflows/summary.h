@@ -41,7 +41,8 @@ struct Summary {
   // Its last failed call, unless a run has got past that.
   std::optional<FailedCall> failure;
   uint64_t failed_at_ms = 0;
-  // The open claims that its code doesn't reach: the request IDs that would close them, and their steps.
+  uint64_t failure_seq = 0;
+  // Claims that its code doesn't reach: the request IDs of their ends, and their steps.
   std::map<std::string, std::string> blocking_claims;
   // They have been called and have no outcome, so a cancel waits for them.
   std::set<std::string> pending_steps;
@@ -82,7 +83,9 @@ class Summarizer {
   std::string successor_;
   bool has_note_ = false;
   bool has_suspension_ = false;
-  std::set<std::string, std::less<>> settled_;  // Steps with an outcome or a later claim, and closed claims.
+  bool is_freed_ = false;  // Its claims were abandoned after its last failure.
+  std::set<std::string, std::less<>> outcomes_;
+  std::set<std::string, std::less<>> settled_;  // Steps with a later claim, and closed claims.
   std::set<std::string> plain_steps_;
   // The last run lists the signals that it has seen up to here, and any later one is untaken too.
   std::optional<uint64_t> seen_;

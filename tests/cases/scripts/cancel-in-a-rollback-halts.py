@@ -1,6 +1,6 @@
-"""A workflow whose patched step has only failed loses the patch in a rollback, and goes on. Here the order is
-cancelled between the faulty code's end and the old code's first call. No step is under way, and the charge
-must be refunded. --control: the cancel comes after old code's first call.
+"""A workflow whose patched step has only failed halts in a rollback, and goes on once its claim is abandoned.
+Here the order is cancelled between the faulty code's end and the old code's first call. No step is under way,
+and the charge must be refunded. --control: the cancel comes after old code's first call.
 """
 
 from kit.case import CONTROL, finish, given, until
@@ -31,6 +31,14 @@ async function ship(context) {
   }
 }
 """
+
+
+def abandon_the_fee(id, retries):
+    retries.open()
+    given(until(lambda: list(workflow.list(w.client, id, state="halted")), 60), w.describe(id))
+    workflow.retry(w.client, id, abandon_claims=True)
+
+
 with World() as w:
     findings = []
     for sdk in sdks("py", "aio", "ts"):
@@ -46,12 +54,12 @@ with World() as w:
         new_code.wait()
         w.routes[sdk] = old_code
         if CONTROL:
-            retries.open()
+            abandon_the_fee(id, retries)
             w.await_waiting(id)
         given(workflow.cancel(w.client, id), "the cancel was refused")
-        retries.open()
-        is_settled = until(lambda id=id: w.has_ended(id) or "HistoryMismatch" in w.describe(id), 60)
-        given(is_settled, w.describe(id))
+        if not CONTROL:
+            abandon_the_fee(id, retries)
+        until(lambda id=id: w.has_ended(id), 60)
         booked = w.bank.effects(id)
         findings.append((sdk, "refund" in booked, f"the bank booked {booked}, and it is {w.describe(id)}"))
     finish(findings)

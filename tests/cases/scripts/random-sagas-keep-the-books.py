@@ -27,8 +27,8 @@ class Order:
         self.plan = draw_plan(draw, overlaps="py" not in sdks)
         self.input = {"name": self.name, "plan": self.plan, "is_lossy": draw.random() < 0.5}
         self.input["has_groups"] = sdks == "aio"
-        # A renamed step repeats an effect whose answer or claim was lost, as the guide says.
-        self.input["may_rename"] = not (self.input["is_lossy"] or has_restore)
+        # A renamed step repeats an effect whose claim a restore has lost.
+        self.input["may_rename"] = not has_restore
         self.events = [name for do, name, *_ in leaves_of(self.plan) if do == "wait"]
         self.events += ["cancel"] * (draw.random() < 0.4)
         draw.shuffle(self.events)

@@ -1,9 +1,11 @@
 """A charge has its effect, its answer is lost, and a deploy then renames the step. With a key that is made
-from `context.id`, as the guide advises, the bank must book it once. --control: the deploy keeps the name.
+from `context.id`, the bank must book it once, though an operator abandons the claim.
+--control: the deploy keeps the name.
 """
 
 from kit.case import CONTROL, finish, given, until
 from kit.workflows import World, sdks
+from metalog import workflow
 
 PYTHON = """
 async def ship(context, _):
@@ -32,6 +34,9 @@ with World() as w:
         slow.await_it("the charge")
         w.routes[sdk] = next_code
         slow.open()
+        if not CONTROL:
+            given(until(lambda id=id: list(workflow.list(w.client, id, state="halted")), 60), w.describe(id))
+            workflow.retry(w.client, id, abandon_claims=True)
         given(until(lambda id=id: w.has_ended(id), 60), w.describe(id))
         booked = w.bank.effects(id)
         findings.append((sdk, booked == ["charge"], f"the bank booked {booked}"))

@@ -1,11 +1,27 @@
 // `context.apply` is a step whose key is its operation's ID.
 import { hasCode } from "../errors.js";
 import type { State } from "../state.js";
+import type { Claim } from "./entries.js";
 import { TerminalError } from "./errors.js";
+import type { History } from "./history.js";
 import type { Recorder } from "./recorder.js";
 import type { Undo } from "./undos.js";
 
-/** The step's function. Its first claim precedes every use of the ID, so no trim can hide a repeat. */
+/** A record that precedes every use of the step's key, so that no trim can hide a repeat. */
+function beforeFirstCall({ start, claimsByStep }: History, step: string): bigint {
+  if (start.keys?.[step] && start.keys_after !== undefined) return BigInt(start.keys_after);
+  const first = claimsByStep.get(step)?.[0] as Claim;
+  let outermost = first;
+  for (
+    let next;
+    (next = claimsByStep.get(outermost.fields.within as string)?.[0]) && next.seq < outermost.seq;
+  )
+    outermost = next;
+  // An earlier release called inner steps under their outermost step's claim.
+  return "patches" in outermost.fields ? first.seq : outermost.seq;
+}
+
+/** The step's function. */
 export function applying<S, Op, Answer>(
   recorder: Recorder,
   name: string,
@@ -14,7 +30,7 @@ export function applying<S, Op, Answer>(
   op: Op,
 ): (id: string) => Promise<Answer> {
   return async (id) => {
-    const after = recorder.history.claimsByStep.get(`step/${name}`)?.[0]?.seq;
+    const after = beforeFirstCall(recorder.history, `step/${name}`);
     const call = () => state.through(recorder.client).apply(key, op, { id, after });
     try {
       // One call may be refused for its own age. A second refusal is for the ID, and lasts.

@@ -15,11 +15,12 @@ from ._steps import Done
 def applying(
     io: Io, history: History, name: str, state: State, key: str, op: Any, options: dict[str, Any]
 ) -> dict[str, Any]:
-    """The step's arguments. Its first claim precedes every use of the ID, so no trim can hide a repeat."""
+    """The step's arguments."""
 
     def call(id: str) -> Any:
-        claims = history.claims_by_step.get(f"step/{name}")
-        return state.through(io.client).apply(key, op, id=id, after=claims[0].seq if claims else None)
+        return state.through(io.client).apply(
+            key, op, id=id, after=_before_first_call(history, f"step/{name}")
+        )
 
     # One call may be refused for its own age. A second refusal is for the ID, and lasts.
     def apply(id: str) -> Any:
@@ -45,6 +46,19 @@ def applying(
         await io.resolve(options["undo"](undo_key, done))
 
     return options | {"fn": fn, "undo": undo if fn is apply_async else lambda *given: complete(undo(*given))}
+
+
+def _before_first_call(history: History, step: str) -> int:
+    """A record that precedes every use of the step's key, so that no trim can hide a repeat."""
+    if step in history.start.get("keys", ()) and "keys_after" in history.start:
+        return int(history.start["keys_after"])
+    first = outermost = history.claims_by_step[step][0]
+    while claims := history.claims_by_step.get(outermost.fields.get("within", "")):
+        if claims[0].seq >= outermost.seq:
+            break
+        outermost = claims[0]
+    # An earlier release called inner steps under their outermost step's claim.
+    return first.seq if "patches" in outermost.fields else outermost.seq
 
 
 @contextlib.contextmanager

@@ -50,10 +50,6 @@ class Start(Step):
         if outcome.get("value"):
             self._has_record()  # A signal to the child must not take the start's tombstone for its own.
 
-    def _needs_claim(self) -> bool:
-        """Otherwise a slow twin could start the child after another run had stopped this."""
-        return bool(self.cancellable) and super()._needs_claim()
-
     def _has_record(self) -> bool:
         if self._was_erased or self._history.get(START, self._child):
             return True

@@ -1,7 +1,8 @@
 """A run records that it is about to call a step's function, so that no other run has to guess.
 
 `call/KEY/N` is a step's Nth claim. It names a run, or else stops the step. Twins that want the same number
-can't both have it. `called/KEY/N` closes it: that run's call has failed, and is no longer under way.
+can't both have it. `called/KEY/N` closes it: that run's call has failed, and is no longer under way. It may
+still have had its effect, so every claim binds the code until the step has an outcome.
 """
 
 from collections.abc import Sequence
@@ -18,10 +19,11 @@ _MAX_FAILURE_CHARACTERS = 1000
 
 
 class Claims:
-    """Those of one step. With `attempts`, each call has its own, and otherwise each run."""
+    """Those of one step. With `attempts`, each call has its own, and otherwise each time the step begins."""
 
     def __init__(self, recorder: Recorder, step: str, attempts: int | None) -> None:
-        self.run = recorder.run
+        self.run = recorder.new_caller()  # An earlier try's calls are like a twin's.
+        self.may_be_incomplete = False  # An earlier release may have called the step without one.
         self.has_undo = False
         self._recorder = recorder
         self._history = recorder.history
@@ -48,22 +50,20 @@ class Claims:
         return sum(it.seq < seq for it in self._all())
 
     def has_shared(self) -> bool:
-        claims = self._all()
-        return bool(claims) and self._is_shared(claims[-1]) and self._is_open(claims[-1])
+        return not self._attempts and any(map(self._is_open, self._all()[_SHARED_CLAIM - 1 :]))
 
-    def take(self, cancellable: bool | None, in_step: bool, is_stopping: bool) -> None:
+    def take(self, cancellable: bool | None, within: str | None, is_stopping: bool) -> None:
         """Queues the next one."""
         fields: Content = {"step": self._step, "run": self.run}
         fields["patches"] = self._recorder.unrecorded_patches()
         if cancellable is not None:
             fields["cancellable"] = bool(cancellable)
-        if in_step:
-            fields["in_step"] = True
+        if within:
+            fields |= {"in_step": True, "within": within}
         if is_stopping:
             fields["stopping"] = True
         if self._attempts or self.has_undo:
-            dispatch = self._recorder.dispatch
-            fields |= timer_fields(dispatch.timeout_ms if dispatch else _OWN_RUNS_TIMEOUT_MS)
+            fields |= timer_fields(self._timeout_ms())
         self._put(fields)
 
     async def close(self, error: Exception) -> None:
@@ -72,7 +72,7 @@ class Claims:
             await self._recorder.append_now(own.end, {"error": cause[:_MAX_FAILURE_CHARACTERS]})
 
     def stop(self, has_called: bool) -> None:
-        by_others = any(it.run != self.run for it in self._all()) or self._history.may_lack_claims()
+        by_others = any(it.run != self.run for it in self._all()) or self.may_be_incomplete
         self._put({"step": self._step, "stop": True, "in_doubt": has_called or by_others})
 
     def is_stopped(self) -> bool:
@@ -91,7 +91,7 @@ class Claims:
         if not (dispatch := self._recorder.dispatch):
             return not has_called
         times = [it.time for it in others if it is others[0] or not it.fields.get("stopping")]
-        cancel = self._history.cancel
+        cancel = self._history.cancel if self.has_shared() else None  # Calls under that one have no times.
         return not dispatch.is_two_timeouts_past(max(*times, cancel.time if cancel else 0))
 
     def are_suspect(self) -> bool:
@@ -116,12 +116,21 @@ class Claims:
 
     def open_call(self, before: int, ended_runs: Sequence[object]) -> Timer | None:
         """The timeout of the last call that may still be under way."""
+        if self.has_shared():
+            # Calls under it leave no record, but their runs had all begun before the step had its own.
+            timer = Timer(self._recorder, f"quiet/{self.step_key()[:16]}")
+            timer.start(max([self._timeout_ms(), *(it.fields["ms"] for it in self._counted())]) / 1000, {})
+            return timer
         calls = [it for it in self._counted() if it.seq < before and it.run not in ended_runs]
         return next((Timer(self._recorder, it.id) for it in reversed(calls) if self._is_open(it)), None)
 
     def last_failure(self) -> str:
         ends = [*self._failures_of_format_4(), *(self._history.get(it.end) for it in self._counted())]
         return (ends[-1] and ends[-1].text("error")) or "its run crashed or timed out"
+
+    def _timeout_ms(self) -> int:
+        dispatch = self._recorder.dispatch
+        return dispatch.timeout_ms if dispatch else _OWN_RUNS_TIMEOUT_MS
 
     def _all(self) -> Sequence[Claim]:
         return self._history.claims_by_step.get(self._step, ())
