@@ -97,9 +97,10 @@ void Appends::start(Address client, const wire::Release& request, SeqNum tail_be
 }
 
 void Appends::begin_metering(Append& append, Meter& meter) {
-  append.room = meter.room();
+  const uint64_t bytes = stored_bytes_of(append.records.view());
+  append.room = meter.room_for(first_of(append.records.view()), bytes);
   append.is_metered = !is_command(append.hold) && append.room != wire::QuotaRoom::kNone;
-  if (append.is_metered) meter.pending_bytes += stored_bytes_of(append.records.view());
+  if (append.is_metered) meter.pending_bytes += bytes;
 }
 
 // The quota may have been removed meanwhile, and even set again.

@@ -89,10 +89,15 @@ bool Clients::is_within_rate(const Caller& caller, size_t request_bytes) {
     meter.add_transfer(request_bytes);
     return true;
   }
-  if (!caller.blocking) note_queued(caller.client, {}, true);
-  refuse(caller, {ErrorCode::kOverloaded, text("tenant ", meter.quota().tenant, " is over its quota of ",
-                                               meter.quota().rate, " calls a second")});
+  refuse_for_rate(caller);
   return false;
+}
+
+void Clients::refuse_for_rate(const Caller& caller) {
+  const wire::Quota& quota = caller.account->tenant->meter->quota();
+  if (!caller.blocking) note_queued(caller.client, {}, true);
+  refuse(caller, {ErrorCode::kOverloaded,
+                  text("tenant ", quota.tenant, " is over its quota of ", quota.rate, " calls a second")});
 }
 
 bool Clients::is_within_budget(const Caller& caller, size_t size_bytes) {

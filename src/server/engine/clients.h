@@ -165,8 +165,9 @@ class Clients {
     release(caller);
   }
   void answer_page(const Caller& caller, const wire::Page& page) {
-    if (page.items.size() >= wire::kBytesForEachCall && caller.account->tenant->meter != nullptr)
-      caller.account->tenant->meter->add_transfer(page.items.size());
+    if (page.items.size() >= wire::kBytesForEachCall && caller.account->tenant->meter != nullptr &&
+        !caller.account->tenant->meter->take_page(env_.now, page.items.size()))
+      return refuse_for_rate(caller);
     if (caller.large_page) {
       caller.account->tenant->receivers[caller.client] = env_.now;
       caller.account->tenant->large_page_bytes = page.items.size();
@@ -213,6 +214,7 @@ class Clients {
   void turn_to(Address client);
   bool turn_away(const Caller& caller);                                               // Always false.
   [[gnu::noinline]] bool is_within_rate(const Caller& caller, size_t request_bytes);  // Refuses it if not.
+  void refuse_for_rate(const Caller& caller);
   bool is_within_budget(const Caller& caller, size_t size_bytes);
   size_t bytes_on_the_way(const Caller& caller);
   bool fits_in_turn(const Caller& caller, size_t page_bytes);

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "common/wire/quota.h"
+#include "common/wire/record.h"
 #include "common/wire/shard.h"
 
 namespace metalog::engine {
@@ -12,8 +13,7 @@ class Meter {
  public:
   // False if the loop's share of the rate is used up.
   [[nodiscard]] bool take_call(Time now) {
-    const double seconds = (now - std::exchange(paid_until_, now)) / 1.0s;
-    debt_ = quota_.rate == 0 ? 0 : std::max(debt_ - rate_ * seconds, 0.0);
+    pay(now);
     if (quota_.rate > 0 && debt_ >= rate_) {  // It may be one second ahead.
       ++unreported.refused_calls;
       return false;
@@ -22,6 +22,13 @@ class Meter {
     return true;
   }
   void add_transfer(size_t size_bytes) { charge(size_bytes / wire::kBytesForEachCall); }
+  // A page's size isn't known when its read is admitted. False if others have meanwhile taken far too much.
+  [[nodiscard]] bool take_page(Time now, size_t size_bytes) {
+    pay(now);
+    if (debt_ > kMostSecondsOwed * rate_ + 1) return false;
+    add_transfer(size_bytes);
+    return true;
+  }
   const wire::Quota& quota() const { return quota_; }
   void set_quota(const wire::Quota& quota) {
     quota_ = quota;
@@ -39,11 +46,8 @@ class Meter {
   uint64_t stored_bytes() const {
     return known_bytes + reported_bytes + unreported.appended_bytes + pending_bytes;
   }
-  wire::QuotaRoom room() const {
-    const uint64_t limit = quota_.stored_bytes;
-    if (limit == 0 || stored_bytes() < limit) return wire::QuotaRoom::kSome;
-    return stored_bytes() < limit + limit / 4 ? wire::QuotaRoom::kReserve : wire::QuotaRoom::kNone;
-  }
+  // For an append of so many bytes, which begins with this record.
+  wire::QuotaRoom room_for(const RecordView& first, uint64_t size_bytes) const;
 
   uint64_t known_bytes = 0;     // To the leader.
   Time told_at = Time::min();   // When the leader last said so itself, ahead of the metalog.
@@ -54,6 +58,10 @@ class Meter {
  private:
   static constexpr double kMostSecondsOwed = 2;  // The leader collects the rest.
 
+  void pay(Time now) {
+    const double seconds = (now - std::exchange(paid_until_, now)) / 1.0s;
+    debt_ = quota_.rate == 0 ? 0 : std::max(debt_ - rate_ * seconds, 0.0);
+  }
   void charge(uint64_t calls) {
     debt_ += static_cast<double>(calls);
     unreported.calls += calls;

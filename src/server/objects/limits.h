@@ -2,13 +2,13 @@
 #pragma once
 
 #include "common/base/buffer.h"
+#include "common/wire/object_ids.h"
 #include "server/objects/call.h"
 
 namespace metalog::objects {
 
 // A queue's name leaves room for the endings of its other tags.
 inline constexpr size_t kMaxNameBytes = 230;
-inline constexpr Bytes kDeadLettersEnding = "/$dead";
 inline constexpr size_t kMaxOperationIdBytes = 120;
 // For a state, an operation, an answer and a job.
 inline constexpr size_t kMaxValueBytes = 64 * kKiB;

@@ -8,7 +8,6 @@
 
 namespace metalog::objects {
 
-inline constexpr Bytes kQueueKind = "$queue/";
 inline constexpr Bytes kNoJobs = R"({"jobs":[]})";
 
 struct QueueValue {

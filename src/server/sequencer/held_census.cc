@@ -18,7 +18,10 @@ HeldCensus::HeldCensus(Env& env, const State& state)
              .lists_held = true,
              .tenant = kDispatcherTenant} {
   for (const QuotaAccount& account : state.quotas().accounts) {
-    counts_[account.tenant] = {account.quota.prefixes};
+    Count& count = counts_[account.tenant] = {account.quota.prefixes};
+    for (const QuotaAccount::Bucket& bucket : account.buckets) {
+      if (bucket.tail < before()) count.dropped_upto = bucket.tail;
+    }
     for (const std::string& prefix : account.quota.prefixes) {
       tenants_.emplace(prefix, account.tenant);
       prefix_sizes_.insert(prefix.size());
@@ -62,14 +65,29 @@ void HeldCensus::add(const wire::HeldTag& held) {
     const auto [begin, end] = tenants_.equal_range(Bytes(held.tag).substr(0, size));
     for (auto next = begin; next != end; ++next) owners.insert(next->second);
   }
-  for (const TenantId owner : owners) counts_[owner].bytes += held.bytes;
+  for (const TenantId owner : owners) {
+    Count& count = counts_[owner];
+    count.bytes += held.bytes;
+    if (count.dropped_upto != SeqNum() && held.first > count.dropped_upto) count.young_bytes += held.bytes;
+  }
 }
 
 std::optional<uint64_t> HeldCensus::bytes_of(const QuotaAccount& account) const {
   CHECK(done());
   const auto found = counts_.find(account.tenant);
   if (found == counts_.end() || found->second.prefixes != account.quota.prefixes) return std::nullopt;
-  return found->second.bytes;
+  const Count& count = found->second;
+  uint64_t earlier_bytes = account.held_bytes;
+  for (const QuotaAccount::Bucket& bucket : account.buckets) {
+    if (bucket.tail < before()) {
+      earlier_bytes += bucket.bytes;
+      continue;
+    }
+    // The trim point may lie inside this bucket, which stays whole. Held bytes that can't be older are in it.
+    return std::max(std::min(earlier_bytes, count.bytes - count.young_bytes),
+                    count.bytes - std::min(count.bytes, bucket.bytes));
+  }
+  return count.bytes;
 }
 
 }  // namespace metalog

@@ -20,13 +20,16 @@ class HeldCensus {
   void on_reply(const wire::FetchReply& reply);
   bool done() const { return fetch_.shard == state_.shard_count(); }
   SeqNum before() const { return fetch_.upto + 1; }
-  // Nothing if the account's prefixes have changed since the walk began.
+  // Those that the account's buckets won't have once the trimmed ones are dropped. Nothing if the account's
+  // prefixes have changed since the walk began.
   std::optional<uint64_t> bytes_of(const QuotaAccount& account) const;
 
  private:
   struct Count {
     std::vector<std::string> prefixes;
+    SeqNum dropped_upto{};  // The tail of the last bucket that the trim has passed.
     uint64_t bytes = 0;
+    uint64_t young_bytes = 0;  // Of the tags that began after that.
   };
 
   void add(const wire::HeldTag& held);

@@ -147,6 +147,56 @@ TEST_F(TenantQuotas, HeldRecordsCountUntilTheyAreReleased) {
   EXPECT_THAT(usage().held_bytes, AllOf(Ge(30 * kRecordBytes), Le(31 * kRecordBytes)));
 }
 
+TEST_F(TenantQuotas, AReleasedTagCountsUntilItsRecordsAreGone) {
+  limit_bytes();
+  for (int i = 0; i < 61; ++i) ASSERT_TRUE(acme[0].call(record("acme/1", kHold)).ok());
+  usage();
+  const SeqNum last = acme[0].call(record("acme/1", kHold)).seq;
+  trim(last);
+  ASSERT_TRUE(acme[0].insist(Release{"acme/1"}).ok());
+  EXPECT_GE(usage().stored_bytes, 62 * kRecordBytes);
+  trim(engine(0).tail() + 1);
+  EXPECT_EQ(usage().stored_bytes, 0);
+}
+
+TEST_F(TenantQuotas, ATrimInsideAHeldBatchCountsItOnce) {
+  limit_bytes();
+  for (int i = 0; i < 30; ++i) ASSERT_TRUE(acme[0].call(record("acme/plain")).ok());
+  usage();
+  Append batch = record("acme/import", kHold);
+  while (batch.records.size() < 60) batch.records.push_back(record("acme/import").records[0]);
+  ASSERT_TRUE(acme[0].call(batch).ok());
+  usage();
+  for (const uint64_t further : {0, 1}) {
+    trim(engine(0).tail() + further);
+    EXPECT_THAT(usage().stored_bytes, AllOf(Ge(60 * kRecordBytes), Le(62 * kRecordBytes)));
+  }
+}
+
+TEST_F(TenantQuotas, JobsAndSignalsLeaveTheReserveToWhatEndsWork) {
+  const auto signal = [&] {
+    Append made = record("acme/flow", kHoldIfNew);
+    made.records[0].id.insert(0, "signal/");
+    return made;
+  };
+  limit_bytes();
+  ASSERT_TRUE(acme[0].call(record("acme/flow", kHold)).ok());
+  EXPECT_EQ(fill([&] { return record("acme/q/$items", kHold); }), 99);
+  EXPECT_EQ(fill(signal), 12);
+  EXPECT_TRUE(acme[0].append("acme/flow", "workflow/cancel", {.hold = kHoldIfNew}).ok());
+  // A queue hands out nothing until its dying jobs are among its dead letters.
+  EXPECT_TRUE(acme[0].call(record("acme/q/$dead/$items", kHold)).ok());
+  // It has no value before its first take.
+  EXPECT_TRUE(acme[0].append("acme/q", "$queue/1/0", {.hold = kHold}).ok());
+  EXPECT_EQ(fill([&] { return record("acme/q/$dead/$items", kHold); }), 12);
+}
+
+TEST_F(TenantQuotas, OneLargeJobCannotUseUpTheReserve) {
+  limit_bytes();
+  EXPECT_EQ(acme[0].append("acme/q/$items", "1", {.data = std::string(kLimit / 4 * 5, 'd')}).error,
+            ErrorCode::kDiskFull);
+}
+
 TEST_F(TenantQuotas, OnlyWorkThatHasBegunMayUseTheReserve) {
   const auto start = [](const std::string& id, const std::vector<std::string>& parent = {}) {
     return Append{.tag = id, .records = {{"input", "{}"}, {"workflow/start", "{}", parent}}, .hold = kHold};
@@ -202,6 +252,16 @@ TEST_F(TenantQuotas, LargeAnswersCountAgainstTheRate) {
   size_t served = 0;
   while (served < 50 && acme[0].latest(tag).ok()) ++served;
   EXPECT_THAT(served, AllOf(Ge(4), Le(6)));
+}
+
+TEST_F(TenantQuotas, LargeReadsThatBeginTogetherGetNoMoreThanTheRate) {
+  append(tag, "large", {.data = std::string(50 * wire::kBytesForEachCall, 'd')});
+  set({.tenant = "acme", .rate = 50});
+  size_t served = 0;
+  for (int i = 0; i < 40; ++i)
+    acme[0].start(Read{.tag = tag}, 1s, [&](const Answer& answer) { served += answer.ok() ? 1 : 0; });
+  cluster.run_for(2s);
+  EXPECT_THAT(served, AllOf(Ge(1), Le(4)));
 }
 
 TEST_F(TenantQuotas, ALateCommandUndoesNoLaterOne) {

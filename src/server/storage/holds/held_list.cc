@@ -21,7 +21,7 @@ class Lister {
     Hold hold;
     Bytes name;
     Lookup lookup = history_.hold(tag, hold);
-    if (lookup == Lookup::kReady && hold.state() != HoldState::kHeld) return lookup;
+    if (lookup == Lookup::kReady && !is_listed(hold)) return lookup;
     ++held_;
     if (lookup == Lookup::kReady && hold.floor() > upto_) return lookup;
     if (lookup == Lookup::kReady) lookup = history_.name_of(tag, hold.newest(), name);
@@ -34,6 +34,12 @@ class Lister {
   std::optional<SeqNum> cut_at;  // The last tag's records after this have yet to be counted.
 
  private:
+  // Only the quotas' census has an `upto`. A released tag counts there, since a new hold can still save its
+  // records.
+  bool is_listed(const Hold& hold) const {
+    return upto_ == SeqNum::max() ? hold.state() == HoldState::kHeld : hold.keeps_records();
+  }
+
   Lookup measure(const TagKey& tag, SeqNum after, wire::HeldTag& held) {
     for (; counted_ < kMaxCountedRecords; after = postings_.back().seq) {
       const Lookup lookup =
