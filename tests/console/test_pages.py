@@ -106,6 +106,43 @@ class Pages(unittest.TestCase):
         self.assertRaisesRegex(workflow.Cancelled, "by hand", self.result_of, "shipment/doomed/c")
         page.see("Undo charge", within="tr")
 
+    def test_a_bulk_cancel_reaches_only_what_its_dialog_has_counted(self):
+        def fail(id):
+            self.client.append(id, '{"attempt": 1}', id="workflow/failure/1")
+
+        counted, later = ids = "unfit/counted", "unfit/later"
+        for id in ids:
+            workflow.start(self.client, id, None)
+        fail(counted)
+        page = self.open("workflows", prefix="unfit/", state="retrying")
+        page.click("Cancel all")
+        page.see("1 workflow", within="dialog")
+        fail(later)
+        page.see_rows(*ids)
+        page.confirm("Cancel all")
+        self.assertEqual([id for id in ids if self.client.by_id(id, "workflow/cancel")], [counted])
+
+    def test_a_dialog_keeps_its_fields_while_the_workflow_moves_on(self):
+        workflow.start(self.client, id := "moving/1", None)
+        self.client.append(id, '{"events": ["checked"]}', id="workflow/suspend/1")
+        page = self.open("workflow", id=id)
+        page.see("Waits for the signal “checked”")
+        page.click("Send signal")
+        page.fill(value="true")
+        self.client.append(id, '{"events": ["refund"]}', id="workflow/suspend/2")
+        page.see("Waits for the signal “refund”")
+        page.confirm("Send signal")
+        self.assertIn(b'"checked"', self.client.latest(id).data)
+
+    def test_a_queues_first_dead_letter_shows_on_an_open_page(self):
+        queue = metalog.Queue(self.client, "fax", lease=3000, attempts=1)
+        queue.put(1)
+        page = self.open("queues", prefix="fax")
+        page.see("fax 1 0 0", within="tr")
+        queue.take(1, wait=PATIENCE_S)[0].retry()
+        page.see("fax 0 0 0 \N{EN DASH} 1", within="tr")
+        queue.dead_letters.take(1, wait=PATIENCE_S)[0].ack()
+
     def test_a_workflow_is_started_and_a_long_list_has_pages(self):
         ids = [f"unserved/{n:02}" for n in range(52)]
         for id in ids[:-1]:

@@ -118,6 +118,20 @@ TEST_F(Finding, OneThatCompletesWithoutLabelsCostsNoEntry) {
   EXPECT_THAT(find({.prefix = "ship/29", .state = "completed", .limit = 4}), SizeIs(11));
 }
 
+TEST_F(Finding, ARetryOfAWaitingWorkflowIsNoActivity) {
+  begin();
+  start("ship/1", {.signals = 2});
+  cluster.run_for(10s);
+  const uint64_t active_ms = summary_of("ship/1").active_ms;
+  EXPECT_TRUE(*retry("ship/1"));
+  cluster.run_for(2s);
+  EXPECT_THAT(calls["ship/1"], SizeIs(2));
+  EXPECT_THAT(find({.idle_since_ms = active_ms}), ElementsAre("ship/1"));
+  signal("ship/1");
+  cluster.run_for(2s);
+  EXPECT_THAT(find({.idle_since_ms = active_ms + 5000}), IsEmpty());
+}
+
 TEST_F(Finding, ACancelWaitsForAPendingStepAndPlainStepsAfterItAreNamed) {
   start("ship/1");
   await_acknowledgements();

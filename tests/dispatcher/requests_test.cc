@@ -113,6 +113,14 @@ TEST_F(Requests, AForcedCancellationThatFailsAfterTellingTheParentIsInDoubt) {
   EXPECT_TRUE(*cancel("ship/child", true));
 }
 
+TEST_F(Requests, ARetryDoesNotHandOverAWorkflowThatHasMadeACheckpoint) {
+  checkpoint_and_trim("ship/1");
+  EXPECT_FALSE(retry("ship/1"));
+  EXPECT_EQ(last_id_of("ship/1"), "checkpoint");
+  checkpoint_and_trim("ship/2", R"(,"started":true)");
+  EXPECT_TRUE(*retry("ship/2"));
+}
+
 TEST_F(Requests, ACancellationThatAnEarlierRoundWasGivenIsNotRecordedAgain) {
   checkpoint_and_trim("ship/1", R"(,"was_cancelled":true)");
   EXPECT_TRUE(*cancel("ship/1", false));

@@ -111,3 +111,32 @@ class Finding(test_calls.FunctionCase):
         self.assertEqual(cancelled, ["a/ship/1", "a/ship/stuck"])
         self.assertEqual(sorted(self.listed()), ["a/ship/2", "a/ship/later", "b/ship/1", "b/ship/stuck"])
         eventually("they are listed", lambda: sorted(self.ids(state="cancelled")) == cancelled)
+
+    def test_a_bulk_call_spares_later_matches_and_its_repeat_names_the_same(self):
+        upto = int(self.do("tail"))
+        self.do("append", "a/ship/1", '{"attempt": 60000}', "--id", "workflow/failure/x")
+        self.assertEqual(self.ids(state="retrying"), ["a/ship/1", "a/ship/stuck"])
+        for _ in range(2):
+            cancelled = self.ids("POST", "/cancel-all", state="retrying", force="true", upto=upto)
+            self.assertEqual(cancelled, ["a/ship/stuck"])
+        self.assertEqual(self.ids(), ["a/ship/1", "a/ship/2"])
+
+    def test_idle_times_count_up_to_a_bulk_calls_date(self):
+        self.own("start", "a/unserved")
+        upto = int(self.do("tail"))
+        self.own("start", "a/later")
+        active = {row["id"]: row["active"] for row in self.call("GET")[1]["workflows"]}
+        query = {"prefix": "a/u", "idle_for": (active["a/later"] - active["a/unserved"] + 500) / 1000}
+        eventually("it has been idle for so long", lambda: self.ids(**query))
+        self.assertEqual(self.ids("POST", "/cancel-all", **query, upto=upto), [])
+        self.assertEqual(self.ids("POST", "/cancel-all", **query, upto=int(self.do("tail"))), ["a/unserved"])
+
+    def test_a_bulk_call_goes_on_past_what_it_cannot_reach_and_then_fails(self):
+        token = self.cluster.token("--read", "*", "--append", "b/")
+        query, reached = {"state": "waiting", "force": "true", "upto": int(self.do("tail")), "limit": 1}, []
+        while (answer := self.call("POST", "/cancel-all", token, **query))[0] == 200:
+            reached += [row["id"] for row in answer[1]["workflows"]]
+            query["cursor"] = answer[1]["cursor"]
+            self.assertIsNotNone(query["cursor"])
+        self.assertEqual((reached, answer[0]), (["b/ship/1"], 403))
+        self.assertIn("but 2, such as a/ship/1", answer[1]["message"])

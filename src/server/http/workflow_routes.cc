@@ -1,5 +1,7 @@
 // The routes for workflows.
 #include "client/json/answers.h"
+#include "common/base/json_view.h"
+#include "server/http/bulk_cursor.h"
 #include "server/http/workflow_finder.h"
 #include "server/workflows/requests.h"
 #include "server/workflows/restart.h"
@@ -9,6 +11,7 @@ namespace metalog::http {
 namespace {
 
 using client::Reply;
+using dispatcher::BulkAction;
 using dispatcher::Summary;
 
 constexpr size_t kMostRows = 1000;
@@ -48,8 +51,10 @@ dispatcher::Query take_query(QueryString& given) {
                           .state = given.take("state").value_or(""),
                           .labels = take_labels(given).labels,
                           .cursor = given.take("cursor").value_or("")};
-  if (const auto idle = given.take_seconds("idle_for", kLongestIdleSeconds))
-    query.idle_since_ms = unix_time_ms() - idle->count();
+  if (const auto idle = given.take_seconds("idle_for", kLongestIdleSeconds)) {
+    query.idle_for_ms = idle->count();
+    query.idle_since_ms = unix_time_ms() - query.idle_for_ms;
+  }
   query.limit = std::min(given.take_number("limit").value_or(query.limit), kMostRows);
   if (query.limit == 0) given.fail("the parameter limit must be at least 1");
   if (!query.state.empty() && std::ranges::count(dispatcher::kListedStates, query.state) == 0)
@@ -74,10 +79,10 @@ using Action = std::function<void(dispatcher::Log&, const Summary&, const client
 
 // Answers with a page of rows, once it has done the action, if any, with each.
 void serve_page(WorkflowFinder& finder, Exchange& exchange, const dispatcher::Query& query,
-                const Action& action) {
+                const Action& action, const std::function<Response(const dispatcher::Rows&)>& render) {
   const auto on_found = [=, caller = std::weak_ptr(exchange.call.carrier), session = exchange.session,
-                         timeout = exchange.timeout, done = exchange.answer(answer_with_rows)](
-                            const Reply<dispatcher::Candidates>& found) {
+                         timeout = exchange.timeout,
+                         done = exchange.answer(render)](const Reply<dispatcher::Candidates>& found) {
     // The finder has a session of its own, so the caller's may be gone.
     const auto alive = caller.lock();
     if (!alive) return;
@@ -92,16 +97,39 @@ void serve_page(WorkflowFinder& finder, Exchange& exchange, const dispatcher::Qu
 
 void list_workflows(WorkflowFinder& finder, Exchange& exchange) {
   const dispatcher::Query query = take_query(exchange.query);
-  if (exchange.begin() != nullptr) serve_page(finder, exchange, query, nullptr);
+  if (exchange.begin() != nullptr) serve_page(finder, exchange, query, nullptr, answer_with_rows);
 }
 
-void act_on_all(WorkflowFinder& finder, Exchange& exchange, dispatcher::Query query, const Action& action) {
+// Those that an operator has seen.
+auto take_ids(Exchange& exchange) {
+  auto ids = std::make_shared<std::set<std::string, std::less<>>>();
+  const bool is_list = json::View::of(exchange.request.body).for_each_element([&](const json::View& id) {
+    if (ids->size() <= kMostRows) ids->insert(id.text());
+  });
+  if (!is_list || ids->size() > kMostRows || ids->contains(""))
+    exchange.query.fail(text("the body must be a JSON list of at most ", kMostRows, " IDs"));
+  return ids;
+}
+
+void act_on_all(WorkflowFinder& finder, Exchange& exchange, dispatcher::Query query, BulkAction kind,
+                const Action& action) {
   const bool is_dry_run = exchange.query.take_flag("dry_run");
   const std::optional<uint64_t> upto = exchange.query.take_number("upto");
-  query.started_upto = upto.value_or(query.started_upto);
+  const BulkCursor cursor = BulkCursor::parse(query.cursor);
+  query.cursor = cursor.after;
+  query.upto = upto.value_or(query.upto);
+  query.action = is_dry_run ? BulkAction::kNone : kind;
+  if (exchange.request.has_body()) query.ids = take_ids(exchange);
   if (query.wants_ended()) exchange.query.fail("a workflow that has ended can't be retried or cancelled");
-  if (exchange.begin_dated(is_dry_run || upto) != nullptr)
-    serve_page(finder, exchange, query, is_dry_run ? nullptr : action);
+  if (exchange.begin_dated(is_dry_run || upto) == nullptr) return;
+  if (cursor.has_only_its_error_left()) return exchange.respond(failure(cursor.error()));
+  serve_page(finder, exchange, query, is_dry_run ? nullptr : action, [cursor](dispatcher::Rows rows) {
+    BulkCursor next = cursor;
+    next.advance(rows);
+    if (next.has_only_its_error_left() && rows.workflows.empty()) return failure(next.error());
+    rows.cursor = next.spelling();
+    return answer_with_rows(rows);
+  });
 }
 
 auto take_retry(QueryString& query) {
@@ -114,7 +142,7 @@ void retry_all(WorkflowFinder& finder, Exchange& exchange) {
                           dispatcher::Log& log, const Summary& row, const auto& done) {
     retry(log, {row.id, passed}, done);
   };
-  act_on_all(finder, exchange, take_query(exchange.query), action);
+  act_on_all(finder, exchange, take_query(exchange.query), BulkAction::kRetry, action);
 }
 
 void cancel_all(WorkflowFinder& finder, Exchange& exchange) {
@@ -124,17 +152,13 @@ void cancel_all(WorkflowFinder& finder, Exchange& exchange) {
     // It started by `upto`, but may have made a checkpoint since.
     dispatcher::Addressee to{row.id, passed, row.last};
     to.passed->upto = row.last;
-    dispatcher::cancel_workflow(log, to, reason, force, [done](const Reply<bool>& reply) {
-      if (reply || reply.error().code != client::ErrorCode::kConflict) return done(reply);
-      done(client::Error{.retry = true,
-                         .message = "a workflow has just begun a round: send the request again"});
-    });
+    dispatcher::cancel_workflow(log, to, reason, force, done);
   };
   const dispatcher::Query query = take_query(exchange.query);
   if (query.prefix.empty() && query.labels.empty() && query.state.empty() &&
       query.idle_since_ms == UINT64_MAX)
     exchange.query.fail("this would cancel every workflow: give a prefix, a state, a label or an idle time");
-  act_on_all(finder, exchange, query, action);
+  act_on_all(finder, exchange, query, BulkAction::kCancel, action);
 }
 
 void show_workflow(WorkflowFinder& finder, Exchange& exchange) {
@@ -245,12 +269,12 @@ Routes workflow_routes(const RouteContext& context) {
                 {{"POST", Late::kHasToken},
                  "/v1/workflows/retry-all",
                  finding(retry_all),
-                 Body::kRefused,
+                 Body::kTaken,
                  WorkflowFinder::kAffinity},
                 {{"POST", Late::kHasToken},
                  "/v1/workflows/cancel-all",
                  finding(cancel_all),
-                 Body::kRefused,
+                 Body::kTaken,
                  WorkflowFinder::kAffinity},
                 {"GET", "/v1/workflows/show", finding(show_workflow)},
                 {"GET", "/v1/workflows/result", await_result},

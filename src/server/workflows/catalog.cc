@@ -37,8 +37,25 @@ void Catalog::begin_next() {
 }
 
 void Catalog::begin() {
-  if (!current_->query.wants_ended()) return scan_tables();
-  search_ended(log_, layout_, current_->query, [this](const Reply<Candidates>& reply) { finish(reply); });
+  const Query& query = current_->query;
+  if (query.idle_for_ms != 0 && query.upto != UINT64_MAX) return date_idle_time(query.upto);
+  if (!query.wants_ended()) return scan_tables();
+  search_ended(log_, layout_, query, [this](const Reply<Candidates>& reply) { finish(reply); });
+}
+
+// The call began before the first record that follows its date.
+void Catalog::date_idle_time(uint64_t after) {
+  log_.read({.after = after, .limit = 1}, [this, after](const Reply<client::Page>& page) {
+    if (!page) {
+      const bool was_trimmed = page.error().code == ErrorCode::kTrimmed && page.error().seq > after + 1;
+      return was_trimmed ? date_idle_time(page.error().seq - 1) : finish(page.error());
+    }
+    Query& query = current_->query;
+    if (const auto next = page->first())
+      query.idle_since_ms =
+          std::min(query.idle_since_ms, next->time_ms - std::min(next->time_ms, query.idle_for_ms));
+    scan_tables();
+  });
 }
 
 void Catalog::scan_tables() {
@@ -64,7 +81,7 @@ void Catalog::scan(const Table& table) {
   const auto consider = [&](Table::Handle handle) {
     const Workflow& workflow = table.at(handle);
     if (!phases.at(static_cast<size_t>(workflow.phase)) || workflow.failures < least_failures ||
-        workflow.active_s > query.idle_since_ms / 1000 || workflow.started > query.started_upto)
+        workflow.active_s > query.idle_since_ms / 1000 || workflow.started > query.upto)
       return;
     if (may_be_on_page(workflow.id())) put_on_page(workflow.id());
   };
@@ -95,7 +112,7 @@ void Catalog::check_held(const std::string& tag) {
       if (standing->state == Standing::State::kLive && standing->dispatched &&
           query.wants(standing->phase.value_or(Phase::kRunning)) &&
           std::ranges::includes(standing->traits.labels, query.labels) &&
-          standing->start.value_or(standing->round) <= query.started_upto && may_be_on_page(tag))
+          standing->start.value_or(standing->round) <= query.upto && may_be_on_page(tag))
         put_on_page(tag);
       checked({});
     });
@@ -118,13 +135,18 @@ void Catalog::put_on_page(Bytes id) {
 void Catalog::finish_page(const std::optional<client::Error>& error) {
   if (error) return finish(*error);
   std::ranges::sort_heap(lowest_);
-  Candidates page;
+  Candidates page{.idle_since_ms = current_->query.idle_since_ms};
   if (lowest_.size() > current_->query.limit) {
     lowest_.pop_back();
     page.cursor = lowest_.back();
   }
   for (std::string& id : lowest_) page.found.push_back({std::move(id)});
-  finish(page);
+  if (current_->query.action == BulkAction::kNone) return finish(page);
+  recent_.read(layout_.note_tags, current_->query.upto, [this, page](const auto& failure) mutable {
+    if (failure) return finish(*failure);
+    recent_.add_to(page, current_->query);
+    finish(page);
+  });
 }
 
 void Catalog::finish(const Reply<Candidates>& reply) {

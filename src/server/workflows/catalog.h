@@ -6,7 +6,7 @@
 #include "server/workflows/fair_queue.h"
 #include "server/workflows/held_walk.h"
 #include "server/workflows/note_reader.h"
-#include "server/workflows/query.h"
+#include "server/workflows/recent_requests.h"
 
 namespace metalog::dispatcher {
 
@@ -29,6 +29,7 @@ class Catalog {
 
   void begin_next();
   void begin();
+  void date_idle_time(uint64_t after);
   void scan_tables();
   void scan(const Table& table);
   void walk_held_tags();
@@ -46,6 +47,7 @@ class Catalog {
   std::optional<Search> current_;
   std::vector<std::string> lowest_;  // A heap of the lowest IDs so far.
   std::optional<HeldWalk> walk_;
+  RecentRequests recent_{log_};
 };
 
 }  // namespace metalog::dispatcher

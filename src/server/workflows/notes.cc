@@ -176,7 +176,10 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
   }
   if (!handle || table.at(*handle).phase == Phase::kLost) return std::nullopt;
   Workflow& workflow = table.at(*handle);
-  if (shows_activity(note.id)) workflow.active_s = note.time_ms / 1000;
+  // Only the history shows whether a run has done anything, and a table may give candidates too many.
+  const bool may_be_same_wait = note.id.starts_with(kSuspendPrefix) &&
+                                (workflow.phase != Phase::kWaiting || workflow.due_ms >= note.time_ms);
+  if (shows_activity(note.id) && !may_be_same_wait) workflow.active_s = note.time_ms / 1000;
   // Whoever ends a workflow without its history can't know its parent.
   if (note.id == wire::kResultId && note.data == kLostResult) {
     make_lost(table, *handle);

@@ -153,12 +153,12 @@ void signal_workflow(Log& log, const Addressee& to, Bytes event, Bytes value, By
 }
 
 void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done) {
-  read_standing(log, to.id, [=, &log](const Reply<Standing>& standing) {
+  read_standing_of_any_tag(log, to.id, [=, &log](const Reply<Standing>& standing) {
     if (!standing) return done(standing.error());
     if (standing->state == State::kEnded) return done(false);
     if (standing->state != State::kLive)
       return done(standing->state == State::kGone ? gone(*standing) : unstarted());
-    if (!standing->dispatched && !standing->checkpointed)
+    if (!standing->dispatched)
       return done(invalid("the cluster doesn't run this workflow. `metalog workflows start` hands it over"));
     log.append_one({.tag = to.id,
                     .data = text('{', kFormatField, standing->traits.fields(), '}'),

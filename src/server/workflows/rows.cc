@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMostTextBytes = 1100;
 constexpr size_t kMostNameBytes = 256;
 constexpr size_t kMostEvents = 8;
+constexpr size_t kMostTries = 20;
 
 bool matches(const Query& query, const Candidates::Candidate& candidate, const Summary& summary) {
   const bool is_in_state =
@@ -33,31 +34,98 @@ Summary shortened(Summary row) {
   return row;
 }
 
+// One page's work. It outlives its callbacks.
+class RowReader {
+ public:
+  using Finish = FanOut::Finish;
+
+  RowReader(Log& log, Query query, const Candidates& candidates, RowAction action)
+      : log_(log),
+        query_(std::move(query)),
+        candidates_(candidates.found),
+        action_(std::move(action)),
+        rows_{std::vector<Summary>(candidates_.size()), candidates.cursor} {
+    query_.idle_since_ms = std::min(query_.idle_since_ms, candidates.idle_since_ms);
+  }
+
+  void read(size_t index, const Finish& finish) { read({index, finish}); }
+
+  Rows take_rows() {
+    std::erase_if(rows_.workflows, [](const Summary& row) { return row.id.empty(); });
+    return std::move(rows_);
+  }
+
+ private:
+  struct Job {
+    size_t index = 0;
+    Finish finish;
+    size_t tries = 1;
+  };
+
+  void read(const Job& job) {
+    read_summary(log_, candidates_[job.index].id, Detail::kRow, [this, job](const Reply<Summary>& summary) {
+      if (summary) return on_summary(job, shortened(*summary));
+      summary.error().code == ErrorCode::kTrimmed ? job.finish({}) : job.finish(summary.error());
+    });
+  }
+
+  void on_summary(const Job& job, const Summary& row) {
+    const Candidates::Candidate& candidate = candidates_[job.index];
+    const bool is_cancelled = row.was_cancelled || row.outcome == Outcome::kCancelled;
+    const bool has_changed = row.last > query_.upto;
+    const bool was_reached = candidate.was_reached || (query_.action == BulkAction::kCancel && is_cancelled);
+    if (!(has_changed && was_reached) && !matches(query_, candidate, row)) return job.finish({});
+    // The tables give only workflows that had started by the date.
+    if (!has_changed || (!candidate.was_reached && !query_.depends_on_time())) return act(job, row);
+    const auto on_earlier = [this, job, row](const Reply<Summary>& earlier) {
+      if (!earlier) return fail(job, earlier.error());
+      matches(query_, candidates_[job.index], *earlier) ? act(job, row) : job.finish({});
+    };
+    read_summary(log_, candidate.id, Detail::kRow, on_earlier, query_.upto);
+  }
+
+  void act(const Job& job, const Summary& row) {
+    if (!action_ || !matches(query_, candidates_[job.index], row)) return list(job, row);
+    action_(row, [this, job, row](const Reply<bool>& acted) {
+      if (acted && *acted) return list(job, row);
+      if (!acted && acted.error().code != ErrorCode::kConflict) return fail(job, acted.error());
+      // It has just ended or begun a round.
+      if (job.tries < (acted ? 2 : kMostTries)) return read({job.index, job.finish, job.tries + 1});
+      if (acted) return job.finish({});
+      job.finish(client::Error{.retry = true, .message = "a workflow keeps beginning rounds: try again"});
+    });
+  }
+
+  void list(const Job& job, const Summary& row) {
+    rows_.workflows[job.index] = row;
+    job.finish({});
+  }
+
+  // An error that concerns one workflow alone would stop every attempt at the same row.
+  void fail(const Job& job, const client::Error& error) {
+    constexpr std::array kOwn{ErrorCode::kTrimmed, ErrorCode::kForbidden, ErrorCode::kInvalid};
+    if (error.retry || std::ranges::count(kOwn, error.code) == 0) return job.finish(error);
+    rows_.unreached.emplace(candidates_[job.index].id, error);
+    job.finish({});
+  }
+
+  Log& log_;
+  Query query_;
+  const std::vector<Candidates::Candidate> candidates_;
+  const RowAction action_;
+  Rows rows_;
+};
+
 }  // namespace
 
 void read_rows(Log& log, const Query& query, const Candidates& candidates, const RowAction& action,
                const Callback<Rows>& done) {
-  const auto rows =
-      std::make_shared<Rows>(Rows{std::vector<Summary>(candidates.found.size()), candidates.cursor});
-  // The job outlives its callbacks, so they may refer to what it has captured.
-  const auto job = [=, &log](size_t index, const FanOut::Finish& finish) {
-    const Candidates::Candidate& candidate = candidates.found[index];
-    Summary& row = rows->workflows[index];
-    read_summary(log, candidate.id, Detail::kRow, [&, finish](const Reply<Summary>& summary) {
-      if (!summary && summary.error().code != ErrorCode::kTrimmed) return finish(summary.error());
-      if (!summary || !matches(query, candidate, *summary)) return finish({});
-      row = shortened(*summary);
-      if (!action) return finish({});
-      action(row, [&row, finish](const Reply<bool>& acted) {
-        if (acted && !*acted) row = {};
-        finish(acted ? std::nullopt : std::optional(acted.error()));
+  const auto reader = std::make_shared<RowReader>(log, query, candidates, action);
+  FanOut::run(
+      candidates.found.size(), [reader](size_t index, const auto& finish) { reader->read(index, finish); },
+      [reader, done = action ? in_doubt(done) : done](const auto& error) {
+        error ? done(*error) : done(reader->take_rows());
       });
-    });
-  };
-  FanOut::run(candidates.found.size(), job, [rows, done = action ? in_doubt(done) : done](const auto& error) {
-    std::erase_if(rows->workflows, [](const Summary& row) { return row.id.empty(); });
-    error ? done(*error) : done(*rows);
-  });
 }
 
 }  // namespace metalog::dispatcher

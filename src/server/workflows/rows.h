@@ -10,12 +10,14 @@ namespace metalog::dispatcher {
 struct Rows {
   std::vector<Summary> workflows;
   std::string cursor;
+  std::map<std::string, client::Error> unreached;  // By ID, the actions that have failed for good.
 };
 
-// Its value is false if the workflow had ended, and then its row is left out.
+// Its value is false if the workflow had ended. After a conflict, the row is read again.
 using RowAction = std::function<void(const Summary&, const Callback<bool>& done)>;
 
-// Does `action`, if there is one, with each workflow that matches.
+// Does `action`, if there is one, with each workflow that matches both now and at the query's date. The rows
+// include those that an earlier attempt has reached.
 void read_rows(Log& log, const Query& query, const Candidates& candidates, const RowAction& action,
                const Callback<Rows>& done);
 

@@ -21,8 +21,12 @@ void add_to(std::set<std::string>& list, Bytes item) {
 
 class Reading : public std::enable_shared_from_this<Reading> {
  public:
-  Reading(Log& log, std::string id, Detail detail, Callback<Summary> done)
-      : log_(log), summarizer_(std::move(id)), may_skip_(detail == Detail::kRow), done_(std::move(done)) {}
+  Reading(Log& log, std::string id, Detail detail, Callback<Summary> done, std::optional<uint64_t> upto)
+      : log_(log),
+        summarizer_(std::move(id)),
+        may_skip_(detail == Detail::kRow),
+        done_(std::move(done)),
+        upto_(upto) {}
 
   void read() {
     log_.read({.tag = summary_.id, .upto = upto_, .limit = limit_, .backward = true},
@@ -38,7 +42,7 @@ class Reading : public std::enable_shared_from_this<Reading> {
     upto_ = page.next;
     if (limit_ == kFirstPageRecords && !has_met_trim_) limit_ = kPageRecords;
     const bool lacks_only_input =
-        summary_.active_ms != 0 && (!summary_.failure || summary_.failure->claims.empty());
+        summarizer_.knows_activity() && (!summary_.failure || summary_.failure->claims.empty());
     lacks_only_input&& std::exchange(may_skip_, false) ? read_input() : read();
   }
 
@@ -84,6 +88,7 @@ Bytes Summary::state() const {
 void Summarizer::take(const client::Record& record) {
   summary_.last = std::max(summary_.last, record.seq);
   oldest_ = record.seq;
+  if (!knows_activity_) take_activity(record);
   if (record.tag != summary_.id) return;
   if (record.id == wire::kResultId) return take_result(record);
   if (record.id.starts_with(kRestartedPrefix) && successor_.empty())
@@ -97,6 +102,21 @@ void Summarizer::take(const client::Record& record) {
   if (name.starts_with(kClaimEndPrefix)) settled_.emplace(name);
   is_freed_ |= name.starts_with(kAbandonPrefix) && !summary_.failure;
   if (name.starts_with(kClaimPrefix)) take_claim(record, name);
+}
+
+// A needless call suspends again, in the same wait. So of suspensions with nothing done between them, the
+// oldest counts.
+void Summarizer::take_activity(const client::Record& record) {
+  const bool is_own = record.tag == summary_.id;
+  if (is_own && (!shows_activity(record.id) || without_round(record.id).starts_with("clock/"))) return;
+  if (is_own && record.id.starts_with(kSuspendPrefix)) {
+    knows_activity_ = Suspension::parse(record.data).until_ms < summary_.active_ms;
+    if (!knows_activity_) summary_.active_ms = record.time_ms;
+    return;
+  }
+  if (summary_.active_ms == 0 && is_own && (wire::is_note(record.id) || begins_round(record)))
+    summary_.active_ms = record.time_ms;
+  knows_activity_ = summary_.active_ms != 0;
 }
 
 // Whatever came after it doesn't count.
@@ -118,7 +138,6 @@ void Summarizer::take_result(const client::Record& record) {
 void Summarizer::take_note(const client::Record& note) {
   const Phase phase = phase_after(note.id);
   summary_.is_dispatched |= note.id == kStartId || phase != Phase::kRunning;
-  if (summary_.active_ms == 0 && shows_activity(note.id)) summary_.active_ms = note.time_ms;
   if (note.id == kCancelId) {
     summary_.was_cancelled = true;
     summary_.plain_steps_after_cancel = plain_steps_;
@@ -145,7 +164,6 @@ void Summarizer::take_round(const client::Record& record) {
   summary_.has_begun = true;
   summary_.input = round["value"].spelling();
   summary_.traits = Traits::parse(record.data);
-  if (summary_.active_ms == 0) summary_.active_ms = record.time_ms;
   if (record.id == kInputId) return;
   summary_.is_dispatched |= round["started"].exists();
   // Signals and a cancel may lie between a checkpoint and what it covers.
@@ -201,11 +219,12 @@ void Summarizer::take_claim(const client::Record& claim, Bytes name) {
     add_to(summary_.pending_steps, step);
 }
 
-void read_summary(Log& log, std::string id, Detail detail, Callback<Summary> done) {
+void read_summary(Log& log, std::string id, Detail detail, Callback<Summary> done,
+                  std::optional<uint64_t> upto) {
   // No tag at all would read the whole log.
   if (const auto broken = broken_tag_limit(id))
     return done(client::Error{.code = ErrorCode::kInvalid, .message = broken->message});
-  std::make_shared<Reading>(log, std::move(id), detail, std::move(done))->read();
+  std::make_shared<Reading>(log, std::move(id), detail, std::move(done), upto)->read();
 }
 
 }  // namespace metalog::dispatcher

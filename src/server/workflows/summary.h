@@ -68,9 +68,11 @@ class Summarizer {
   void take(const client::Record& record);
   // Whether older records would change nothing.
   bool is_complete() const { return oldest_ <= needs_after_; }
+  bool knows_activity() const { return knows_activity_; }
   const Summary& summary() const { return summary_; }
 
  private:
+  void take_activity(const client::Record& record);
   void take_result(const client::Record& record);
   void take_note(const client::Record& note);
   void take_round(const client::Record& record);
@@ -81,6 +83,7 @@ class Summarizer {
   uint64_t oldest_ = UINT64_MAX;
   uint64_t needs_after_ = 0;
   std::string successor_;
+  bool knows_activity_ = false;
   bool has_note_ = false;
   bool has_suspension_ = false;
   bool is_freed_ = false;  // Its claims were abandoned after its last failure.
@@ -100,7 +103,8 @@ enum class Detail {
 };
 
 // Fails with `trimmed` if records that a run would need are gone, unless the workflow has ended.
-void read_summary(Log& log, std::string id, Detail detail, Callback<Summary> done);
+void read_summary(Log& log, std::string id, Detail detail, Callback<Summary> done,
+                  std::optional<uint64_t> upto = {});
 
 // Members of a JSON object, without the ID and the state. docs/http.md describes them.
 std::string row_fields(const Summary& summary);

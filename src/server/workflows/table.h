@@ -69,7 +69,7 @@ struct [[gnu::packed]] Workflow {
   Queue queue : 3 = Queue::kWoken;  // If it is queued.
   uint8_t refusals : 4 = 0;         // In a row.
   bool is_new : 1 = false;          // No run of it has suspended yet.
-  uint32_t active_s = 0;  // The Unix time of its last note that shows activity. Zero if that is unknown.
+  uint32_t active_s = 0;            // It was active at this Unix time, and perhaps later.
 };
 
 inline constexpr size_t kMostLabels = 8;

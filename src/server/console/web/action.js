@@ -56,15 +56,18 @@ function Dialog({ label, title, verb = label, look, act, onDone, onClose, childr
   `;
 }
 
-/** @param {ActionProps} props */
+/**
+ * The dialog keeps what it was opened with, though the page behind it is live.
+ * @param {ActionProps} props
+ */
 export function Action(props) {
-  const [isOpen, setOpen] = useState(false);
+  const [opened, setOpened] = useState(/** @type {ActionProps | null} */ (null));
   return html`
-    <button class=${props.look} onClick=${() => setOpen(true)}>${props.label}</button>
+    <button class=${props.look} onClick=${() => setOpened(props)}>${props.label}</button>
     ${
-      isOpen &&
+      opened &&
       html`
-        <${Dialog} ...${props} onClose=${() => setOpen(false)} />
+        <${Dialog} ...${opened} onClose=${() => setOpened(null)} />
       `
     }
   `;

@@ -11,22 +11,21 @@ const ITEMS = "/$items";
 const DEAD = "/$dead";
 const COLUMNS = ["Queue", "#Jobs", "#Leased", "#Delayed", "#Oldest due for", "#Dead letters"];
 
-/** @typedef {{name: string, hasDead: boolean}} Queue */
+/** @typedef {{name: string}} Queue */
 
 /** @param {HeldTag[]} tags @returns {Queue[]} */
 function queuesAmong(tags) {
-  const names = new Set(tags.map(({ tag }) => tag.slice(0, -ITEMS.length)));
-  return [...names]
-    .filter((name) => !name.endsWith(DEAD))
-    .map((name) => ({ name, hasDead: names.has(name + DEAD) }));
+  return tags
+    .map(({ tag }) => ({ name: tag.slice(0, -ITEMS.length) }))
+    .filter(({ name }) => !name.endsWith(DEAD));
 }
 
 /** @param {Queue} props */
-function Row({ name, hasDead }) {
+function Row({ name }) {
   /** @type {() => Promise<QueueSize & {dead: number}>} */
   const load = async () => ({
     ...(await get("queues", { name })),
-    dead: hasDead ? (await get("queues", { name: name + DEAD })).depth : 0,
+    dead: (await get("queues", { name: name + DEAD })).depth,
   });
   const { data: size, error } = useLoad(load, 2 * LIVE_MS);
   const figures = size

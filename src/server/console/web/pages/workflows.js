@@ -52,8 +52,8 @@ function Start() {
 }
 
 /**
- * Says which workflows match. The form can't be sent without its `upto`, which spares those that start
- * later.
+ * Says which workflows match. The form then has their `ids`, unless they are too many to count, and an `upto`
+ * that spares those that match only later.
  * @param {{filter: Query}} props
  */
 function Matches({ filter }) {
@@ -71,7 +71,9 @@ function Matches({ filter }) {
         .join(", ")}${workflows.length > 5 && ", …"}
     </p>
   `;
+  const ids = found.data?.cursor ? "" : JSON.stringify(found.data?.workflows.map(({ id }) => id));
   return html`
+    <input type="hidden" name="ids" value=${ids} />
     <input type="hidden" name="upto" value=${found.data?.upto} />
     <${Loaded} from=${found}>${describe}<//>
   `;
@@ -80,16 +82,18 @@ function Matches({ filter }) {
 /** @param {{filter: Query, onDone: () => void}} props */
 function BulkActions({ filter, onDone }) {
   /** @param {string} verb @param {string} past */
-  const onAll = (verb, past) => async (/** @type {Query} */ fields) => {
-    if (!fields.upto) throw new Error("the workflows haven't been counted yet");
-    let count = 0;
-    for (let cursor = ""; cursor !== null;) {
-      const page = await post(`workflows/${verb}-all`, { ...filter, ...fields, cursor });
-      count += page.workflows.length;
-      cursor = page.cursor;
-    }
-    return `${past} ${plural(count, "workflow")}.`;
-  };
+  const onAll =
+    (verb, past) =>
+    async (/** @type {Record<string, string>} */ { ids, ...fields }) => {
+      if (!fields.upto) throw new Error("the workflows haven't been counted yet");
+      let count = 0;
+      for (let cursor = ""; cursor !== null;) {
+        const page = await post(`workflows/${verb}-all`, { ...filter, ...fields, cursor }, { body: ids });
+        count += page.workflows.length;
+        cursor = page.cursor;
+      }
+      return `${past} ${plural(count, "workflow")}.`;
+    };
   const isFiltered = Object.values(filter).flat().some(Boolean);
   return html`
     <${Action}
