@@ -78,17 +78,41 @@ bool HoldHistory::may_end(const Change& release, const Change& hold, uint64_t ti
          log_.trims().may_be_trimmed(std::max(release.low, hold.low), time);
 }
 
+// A give-up ends with its own hold: it doesn't count once a release has ended all that can have come before
+// it.
+uint64_t HoldHistory::most_given_up(const Change& hold, const Changes& all, uint64_t time) {
+  const Change* release = nullptr;
+  for (const Change& change : all) {
+    const bool releases = change.kind == HoldKind::kRelease || change.kind == HoldKind::kEnd;
+    if (releases && change.sure && change.end < hold.start &&
+        (release == nullptr || change.start > release->start))
+      release = &change;
+  }
+  uint64_t held_since = hold.start;
+  for (const Change& change : all) {
+    const bool is_released =
+        release != nullptr && change.end < release->start && change.high <= release->upto;
+    if (change.kind == HoldKind::kHold && !is_released) held_since = std::min(held_since, change.start);
+  }
+  uint64_t given_up = 0;
+  for (const Change& change : all) {
+    if (change.kind == HoldKind::kGiveUp && change.start <= time &&
+        (release == nullptr || change.end >= held_since))
+      given_up = std::max(given_up, change.low);
+  }
+  return given_up;
+}
+
 uint64_t HoldHistory::surely_kept_from(uint64_t tag, uint64_t time) const {
   const Changes& all = of(tag);
   uint64_t lowest = kNoBound;
-  uint64_t given_up = 0;
   for (const Change& change : all) {
-    if (change.kind == HoldKind::kGiveUp && change.start <= time) given_up = std::max(given_up, change.low);
     if (change.kind != HoldKind::kHold || !change.sure) continue;
-    if (std::ranges::none_of(all, [&](const Change& other) { return may_end(other, change, time); }))
-      lowest = std::min(lowest, highest_floor(change));
+    if (std::ranges::any_of(all, [&](const Change& other) { return may_end(other, change, time); })) continue;
+    if (const uint64_t floor = highest_floor(change); floor < lowest)
+      lowest = std::min(lowest, std::max(floor, most_given_up(change, all, time)));
   }
-  return std::max(lowest, given_up);
+  return lowest;
 }
 
 // An acknowledged release came before any hold that is later than its `upto`, unless another has ended that.
@@ -146,10 +170,11 @@ bool HoldHistory::may_be_overtaken(const Operation& release) const {
     return hold.kind == HoldKind::kHold && hold.start <= release.end && hold.high > *release.upto;
   };
   if (release.hold != HoldKind::kGiveUp) return std::ranges::any_of(all, is_later);
-  // A give-up doesn't mind a hold that only prolongs an earlier one.
+  // A give-up doesn't mind a hold of a tag that is held already.
   const auto lasts = [&](const Change& hold) {
     return hold.kind == HoldKind::kHold && hold.sure && hold.high <= *release.upto &&
-           std::ranges::none_of(all, [&](const Change& other) { return may_end(other, hold, release.end); });
+           std::ranges::none_of(all,
+                                [&](const Change& other) { return may_release(other, hold, release.end); });
   };
   return release.before > *release.upto + 1 ||
          (std::ranges::any_of(all, is_later) && std::ranges::none_of(all, lasts));

@@ -48,6 +48,7 @@ class HoldHistory {
   void narrow(uint64_t tag, Change& change) const;
   const Changes& of(uint64_t tag) const;
   uint64_t highest_floor(const Change& hold) const;
+  static uint64_t most_given_up(const Change& hold, const Changes& all, uint64_t time);
   bool may_cover(const Change& hold, uint64_t seq) const;
   static bool may_release(const Change& release, const Change& hold, uint64_t time);
   uint64_t highest_end(const Change& release, const Changes& all, SeqList records) const;

@@ -37,7 +37,7 @@ struct StoredHold {
   SeqNum copied_from;       // The file has the records from the floor on, and IDs of older ones from here on.
   SeqNum copied_before;
   uint64_t bytes = 0;   // Of its chunks.
-  SeqNum began_by;      // The record that set the floor.
+  SeqNum began_by;      // The first that asked for a hold after the last release.
   SeqNum drop_below;    // Unless it is zero, the file's IDs below this go
   SeqNum drop_at;       // once the ID point has reached this.
   uint64_t holder = 0;  // A wire::Holder.
@@ -103,20 +103,16 @@ class Hold {
   }
 
   // Holds and releases come by rising number, and a release after a hold of the same number. Those that the
-  // stored part reflects change nothing. A hold's points are those of the cut that ordered it. True if it
-  // sets the floor.
+  // stored part reflects change nothing. A hold's points are those of the cut that ordered it. True if no
+  // earlier one still kept records.
   bool on_hold(SeqNum seq, SeqNum trimmed_before, SeqNum forgotten_before,
                wire::Holder asker = wire::Holder::kProgram) {
     if (seq <= stored_.newest) return false;
     on_trim(trimmed_before);
     const bool begins = !keeps_records();
     stored_.holder = static_cast<uint64_t>(std::max(holder(), asker));
-    if (begins) {
-      stored_.began_by = seq;
-      stored_.floor = trimmed_before;
-      stored_.forgotten_before = forgotten_before;
-    }
-    if (state_ == HoldState::kUnheld) stored_.copied_from = stored_.floor;
+    if (begins) stored_.forgotten_before = forgotten_before;
+    if (state_ != HoldState::kHeld) cover_from(seq, trimmed_before);
     stored_.newest = seq;
     state_ = HoldState::kHeld;
     return begins;
@@ -126,14 +122,16 @@ class Hold {
     state_ = HoldState::kReleased;
     released_ = seq;
   }
+  // It comes among those: after the records below `point`, and before the others. So it can't cut a later
+  // hold, even if the stored part is that one.
+  void on_give_up(SeqNum point, SeqNum before) {
+    if (keeps_records() && stored_.began_by < point) stored_.floor = std::max(stored_.floor, before);
+  }
   // The rest come after those.
   void on_trim(SeqNum before) {
     if (state_ != HoldState::kReleased || released_ >= before) return;
     state_ = HoldState::kEnded;
     stored_.floor = {};
-  }
-  void on_give_up(SeqNum before) {
-    if (keeps_records()) stored_.floor = std::max(stored_.floor, before);
   }
   void on_passed_end(SeqNum trimmed_before, SeqNum last) {
     stored_.ended_at = std::max(stored_.ended_at, trimmed_before);
@@ -146,6 +144,15 @@ class Hold {
   }
 
  private:
+  // An earlier hold may have given up records that no trim has reached, so the file has yet to copy them.
+  void cover_from(SeqNum hold, SeqNum trimmed_before) {
+    const SeqNum floor = kept_from(trimmed_before);
+    stored_.began_by = hold;
+    stored_.floor = floor;
+    stored_.copied_from = state_ == HoldState::kUnheld ? floor : std::min(stored_.copied_from, floor);
+    stored_.copied_before = std::min(stored_.copied_before, trimmed_before);
+  }
+
   StoredHold stored_;
   HoldState state_ = HoldState::kUnheld;
   SeqNum released_;  // While it is kReleased.

@@ -57,7 +57,7 @@ void HoldChanges::truncate(Offset end) {
   }
 }
 
-void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range) {
+void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range, SeqNum through) {
   for (; !with_records_.empty() && with_records_.front().offset < end.length; with_records_.pop_front()) {
     Change& change = with_records_.front();
     if (change.record >= end.records) continue;  // No primary writes one without its record.
@@ -65,17 +65,17 @@ void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range) {
     may_hold(change.entry.change) ? settle_hold(change, seq) : holds_.add_release(change.entry.tag, seq);
   }
   for (; !commands_.empty() && commands_.front().offset < end.length; commands_.pop_front())
-    settle_command(commands_.front());
+    settle_command(commands_.front(), through);
 }
 
 // Readers see the records until the command's cut, so a trim that has overtaken it doesn't begin its window.
-void HoldChanges::settle_command(const Change& change) {
+void HoldChanges::settle_command(const Change& change, SeqNum through) {
   const HoldEntry& command = change.entry;
   const auto kind = command.change == HoldChange::kEnd ? HoldCommand::Kind::kEnd : HoldCommand::Kind::kGiveUp;
   const SeqNum cut_point = context_.state().trim_point_of(shard_, change.offset);
   const bool begins_window = command.ended_at != SeqNum() && command.seq < cut_point;
   holds_.add_command(command.tag, {kind, command.seq, command.point, begins_window ? cut_point : SeqNum()},
-                     cut_point, change.offset);
+                     cut_point, change.offset, through);
 }
 
 // A trim may come between the primary's ruling and the cut, and a reader may have seen it. So what counts is

@@ -24,9 +24,10 @@ class HoldChanges {
   std::vector<ForgettingEntry> unlogged_forgettings() const;
   // The entries from `end` on are dead.
   void truncate(Offset end);
-  // A batch that ends here settles. `seq_range` numbers its records, if it has any.
-  void settle(const Extent& end, const SeqRange* seq_range) {
-    if (!with_records_.empty() || !commands_.empty()) settle_some(end, seq_range);
+  // A batch that ends here settles. `seq_range` numbers its records, if it has any. `through` is as
+  // ReplicaLog::through before it.
+  void settle(const Extent& end, const SeqRange* seq_range, SeqNum through) {
+    if (!with_records_.empty() || !commands_.empty()) settle_some(end, seq_range, through);
   }
 
   // The offset of the tag's first change that has no record, or `end`.
@@ -45,9 +46,9 @@ class HoldChanges {
   };
 
   std::span<const Forgetting> forgettings_after(SeqNum forgotten_before) const;
-  void settle_some(const Extent& end, const SeqRange* seq_range);
+  void settle_some(const Extent& end, const SeqRange* seq_range, SeqNum through);
   void settle_hold(Change& change, SeqNum seq);
-  void settle_command(const Change& change);
+  void settle_command(const Change& change, SeqNum through);
   // At its cut, or else the present one.
   SeqNum trim_point_of(Ordinal record) const;
 

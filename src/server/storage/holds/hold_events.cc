@@ -53,6 +53,10 @@ Posting pack(const HoldCommand& command) {
 }
 SeqNum unpack_value(const Posting& posting) { return SeqNum(posting.location.position); }
 
+std::pair<SeqNum, SeqNum> unpack_give_up(const Posting& posting) {
+  return {posting.seq, unpack_value(posting)};
+}
+
 Posting pack(const Forgetting& forgetting, SeqNum seq) {
   return {seq, forgetting.at.value, {forgetting.before.value, 1}};
 }
@@ -125,9 +129,9 @@ Lookup HoldEvents::find(const TagKey& tag, SeqNum from, Commands& found) const {
       if (end.time_ms != 0) found.dated_ends.emplace_back(end.time_ms, unpack_value(end));
     }
   }
-  append_values(keys.of(Filing::kGiveUp), found.give_ups);
   append_values(old_end_key(tag), found.ends);
-  append_values(old_give_up_key(tag), found.give_ups);
+  for (const TagKey& key : {keys.of(Filing::kGiveUp), old_give_up_key(tag)})
+    lookup = std::max(lookup, append(commands_, key, from, unpack_give_up, found.give_ups));
   std::ranges::sort(found.ends);
   std::ranges::sort(found.give_ups);
   return lookup;

@@ -33,7 +33,7 @@ struct HoldCommand {
 
   Kind kind{};
   SeqNum value;     // An end's is the tag's last record, and a give-up's the first to keep.
-  SeqNum point;     // Where it stands among the trims. It is at least the value.
+  SeqNum point;     // Where it stands among the trims, and a give-up among the holds. At least the value.
   SeqNum ended_at;  // As Hold::ended_at.
 };
 
@@ -41,8 +41,8 @@ struct HoldCommand {
 struct Commands {
   bool empty() const { return ends.empty() && give_ups.empty() && !has_date; }
 
-  std::vector<SeqNum> ends;      // Their values, rising.
-  std::vector<SeqNum> give_ups;  // Likewise.
+  std::vector<SeqNum> ends;                         // Their values, rising.
+  std::vector<std::pair<SeqNum, SeqNum>> give_ups;  // Each one's point and value, rising.
   bool has_date = false;
   std::vector<std::pair<SeqNum, SeqNum>> dated_ends;  // Each one's `ended_at`, and its value.
 };

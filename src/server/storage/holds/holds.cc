@@ -49,15 +49,17 @@ void Holds::add_release(const TagKey& tag, SeqNum seq) {
 }
 
 // A command has no number. It stands at a point that no pass has reached, so the next pass finds it.
-void Holds::add_command(const TagKey& tag, HoldCommand command, SeqNum cut_point, Offset offset) {
+void Holds::add_command(const TagKey& tag, HoldCommand command, SeqNum cut_point, Offset offset,
+                        SeqNum through) {
   // Readers see the records until its cut, and an end's until a trim passes the last of them.
   const SeqNum seen_until = command.kind == HoldCommand::Kind::kEnd ? command.value : SeqNum();
   const SeqNum date = std::max({seen_until, command.point, cut_point, copying_forward_});
-  command.point = std::max({command.value, command.point, copying_forward_});
+  const bool gives_up = command.kind == HoldCommand::Kind::kGiveUp;
+  command.point = std::max({command.value, command.point, gives_up ? through + 1 : SeqNum()});
+  // A peer's file may reflect a give-up already, and a later hold too.
+  if (!gives_up || offset >= points_.copied_forward_length)
+    command.point = std::max(command.point, copying_forward_);
   events_.add(tag, command);
-  // It may stand below its hold's record, and the pass that goes past it must store its floor.
-  if (command.kind == HoldCommand::Kind::kGiveUp)
-    events_.add(tag, {HoldEvent::Kind::kReminder, command.point});
   events_.add_date(tag, date);
   if (command.kind == HoldCommand::Kind::kEnd && command.value < date)
     events_.add_passed_end(tag, date, offset);
@@ -98,17 +100,21 @@ Lookup Holds::add_events(const ListedTag& listed, SeqNum trimmed_before, Hold& h
     HoldEvents::unpack(listed.events, changes_);
   }
   if (lookup != Lookup::kReady) return lookup;
-  const std::vector<SeqNum>& ends = commands_.ends;
-  auto end = ends.begin();
+  auto end = commands_.ends.begin();
+  auto give_up = commands_.give_ups.begin();
+  const auto apply_commands_before = [&](SeqNum record) {
+    for (; end != commands_.ends.end() && *end < record; ++end) hold.on_release(*end);
+    for (; give_up != commands_.give_ups.end() && give_up->first <= record; ++give_up)
+      hold.on_give_up(give_up->first, give_up->second);
+  };
   const HoldEvent* beginning = nullptr;
   for (const HoldEvent& event : changes_) {
-    for (; end != ends.end() && *end < event.seq; ++end) hold.on_release(*end);
+    apply_commands_before(event.seq);
     if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before, event.holder))
       beginning = &event;
     if (event.kind == HoldEvent::Kind::kRelease) hold.on_release(event.seq);
   }
-  for (; end != ends.end(); ++end) hold.on_release(*end);
-  for (const SeqNum before : commands_.give_ups) hold.on_give_up(before);
+  apply_commands_before(SeqNum::max());
   hold.on_trim(trimmed_before);
   // A replica that settles an end late may date it past a trim that came only after the next hold.
   for (const auto& [ended_at, last] : commands_.dated_ends) {

@@ -71,8 +71,9 @@ class Holds {
                 SeqNum forgotten_before, bool has_older, std::span<const Forgetting> crossed);
   void add_release(const TagKey& tag, SeqNum seq);
   // One without a record. Its point is the trim point that the primary knew.
-  // `cut_point` is no lower than the trim point at its cut.
-  void add_command(const TagKey& tag, HoldCommand command, SeqNum cut_point, Offset offset);
+  // `cut_point` is no lower than the trim point at its cut. `through` is as ReplicaLog::through before its
+  // batch.
+  void add_command(const TagKey& tag, HoldCommand command, SeqNum cut_point, Offset offset, SeqNum through);
 
   void add_sample(const Sample& sample) { events_.add(sample); }
   // Those from the copied forward point on.

@@ -223,15 +223,15 @@ Lookup Pass::plan(Work& work) {
     work.changed = stored.state() != HoldState::kUnheld && &output_ == &holds_.file();
     return lookup;
   }
-  CHECK(next.copied_from >= stored.copied_from);  // What the file has dropped never comes back.
+  // What the file has dropped never comes back.
+  CHECK(next.copied_from >= std::min(stored.copied_from, holds_.copied_forward()));
   const bool gave_up = next.copied_from != stored.copied_from || next.floor != stored.floor;
   if (next.state() == HoldState::kHeld && (gave_up || next.floor >= holds_.copied_forward())) {
     lookup = history_.newest_below(work.tag, hold, std::min(next.floor, goal_.before), next.marker);
     if (lookup != Lookup::kReady) return lookup;
   }
   // A pass that was given up has left copies past the copied forward point. A move leaves those out.
-  const SeqNum copied_before =
-      is_moving() ? std::min(stored.copied_before, goal_.before) : stored.copied_before;
+  const SeqNum copied_before = is_moving() ? std::min(next.copied_before, goal_.before) : next.copied_before;
   work.copy_from = std::max({next.copied_from, copied_before, holds_.copied_forward()});
   const bool recounts = gave_up || is_moving();
   work.cursor = recounts ? next.copied_from : work.copy_from;

@@ -199,7 +199,7 @@ Ruling Admission::rule_on_command(const Proposal& proposal) {
   }
   const SeqNum before = std::min(decode<SeqNum>(proposal.records[0].data).value_or(SeqNum()), last + 1);
   if (!hold.keeps_records() || before <= hold.floor()) return nothing;
-  // A later hold that only prolongs this one keeps the floor, so there the order doesn't matter.
+  // A later hold with no release before it keeps the floor, so there the order doesn't matter.
   if (before > upto + 1 || hold.began_by() > upto) return refuse_as_late(last);
   return {.hold = {HoldChange::kGiveUp, tag, before, trims.before}};
 }

@@ -251,6 +251,7 @@ void ReplicaLog::poll(const std::function<void(Location)>& on_settled) {
 
 bool ReplicaLog::settle(const PendingBatch& batch) {
   CHECK(batch.end.length > settled_.length && batch.end.records >= settled_.records);
+  const SeqNum through_before = through_;
   const SeqRange* seq_range = nullptr;
   if (const uint64_t count = batch.end.records - settled_.records; count > 0) {
     // No cut splits a batch, so one sequence range numbers all of it.
@@ -272,7 +273,7 @@ bool ReplicaLog::settle(const PendingBatch& batch) {
     through_ = std::max(through_, last);
     max_seq_ = std::max(max_seq_, last);
   }
-  hold_changes_.settle(batch.end, seq_range);
+  hold_changes_.settle(batch.end, seq_range, through_before);
   for (const Offset link : batch.outcome_entries) max_seq_ = std::max(max_seq_, links_.close(link));
 
   settled_ = batch.end;
