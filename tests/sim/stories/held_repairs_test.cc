@@ -118,6 +118,58 @@ TEST_F(HeldRepair, NeedsNoRoomForASecondFile) {
   EXPECT_EQ(read_from(node, "held/50").records.size(), 1);
 }
 
+// A restart has written other chunks in place of those past its checkpoint, and the earlier ones come back.
+struct OldHeldFile : HeldRepair {
+  static constexpr size_t kTags = 40;
+  static std::string name_of(size_t i) { return text("account/", 100 + i); }
+
+  OldHeldFile() {
+    hold("first", "x");
+    copy_forward();
+    const std::string name = node.disk().folder().files().lower_bound("held-")->first;
+    for (size_t i = 0; i < kTags; ++i) hold(name_of(i), std::string(50'000, 'd'));
+    node.crash();
+    const Folder checkpointed = node.disk().backup();
+    node.boot();
+    cluster.settle();
+    // The peers mustn't free the log that the node copies from.
+    for (const Node* peer : cluster.nodes(Role::kStorage)) peer == &node ? void() : peer->pause();
+    copy_forward();
+    const Folder old = node.disk().backup();
+    node.crash();
+    for (const Node* peer : cluster.nodes(Role::kStorage)) peer->resume();
+    for (size_t i = 0; i < kTags; i += 4) EXPECT_TRUE(engine(0).insist(Release{name_of(i)}).ok());
+    node.disk().restore(checkpointed);
+    node.boot();
+    cluster.run_for(20s);
+    node.crash();
+    node.disk().set_aside(name);
+    node.disk().put_back({name, old.find(name)});
+  }
+
+  void expect_right_records(const Node& on) {
+    for (size_t i = kTags - 1; i > 0; --i) {
+      if (i % 4 == 0) continue;
+      const Answer answer = read_from(on, name_of(i));
+      ASSERT_EQ(answer.records.size(), 1) << answer;
+      ASSERT_EQ(answer.records[0].tag, name_of(i));
+    }
+  }
+};
+
+TEST_F(OldHeldFile, GivesNoTagAnothersRecords) {
+  node.boot();
+  expect_right_records(node);
+}
+
+TEST_F(OldHeldFile, IsFoundAndMendedWithoutARead) {
+  node.boot();
+  cluster.run_for(20s);
+  EXPECT_TRUE(node.host().has_found_damage());
+  EXPECT_TRUE(cluster.settle());
+  expect_right_records(node);
+}
+
 // The node is down, and will have to copy a peer's held file.
 struct OrphanedHeldFile : HeldRepair {
   OrphanedHeldFile() {

@@ -173,7 +173,7 @@ bool PeerService::serve(Address from, const PullCopy& pull) {
   } else {
     std::vector<Posting> found;
     lookup = history_.find_held(pull.tag, {pull.seq - 1, pull.seq, 1}, found);
-    if (lookup == Lookup::kReady && !found.empty()) lookup = history_.read(found[0].location, copy.content);
+    if (lookup == Lookup::kReady && !found.empty()) lookup = history_.read(pull.tag, found[0], copy.content);
   }
   Buffer tombstone;
   Entry entry;

@@ -67,7 +67,7 @@ Boundaries::Progress Boundaries::advance(Search& search) {
     if (posting.id_hash != 0) {
       Entry entry;
       Batch batch;
-      if (history_.read(posting.location, entry) != Lookup::kReady ||
+      if (history_.read(erasure.tag, posting, entry) != Lookup::kReady ||
           context_.log.find_batch(posting.location.position, batch) != Lookup::kReady)
         return Progress::kWaiting;
       if (erasure.spared.size() == kMaxSpared) return Progress::kTooOld;

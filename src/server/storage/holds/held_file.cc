@@ -13,6 +13,10 @@ constexpr uint64_t kMaxChunkBytes = 2 * kMiB;
 constexpr size_t kFilterBitsPerTag = 16;
 constexpr size_t kSizeBytes = sizeof(uint32_t);
 
+// A *seal* is a posting for some chunks in a row. Its number is where they end, and its time is their hash.
+// What releases up to 0.4.0 wrote has none.
+constexpr TagKey kSealsKey = kWholeShard;
+
 struct CopyHeader {
   SeqNum seq;
   uint64_t time_ms = 0;
@@ -73,6 +77,11 @@ struct Chunk {
   std::variant<CopyHeader, OldHold<kFieldsOfFormat2>, OldHold<kFieldsOfFormat3>, StoredHold> header;
   Bytes content;
 };
+
+SeqNum seq_of(const Chunk& chunk) {
+  const auto* copy = std::get_if<CopyHeader>(&chunk.header);
+  return copy != nullptr ? copy->seq : SeqNum();
+}
 
 // Without a position, its checksum is taken on trust.
 bool take_chunk(Bytes& in, std::optional<uint64_t> position, Chunk& chunk) {
@@ -178,14 +187,15 @@ Lookup HeldFile::note(Lookup lookup) {
   return lookup;
 }
 
-Lookup HeldFile::read(Location chunk, Bytes& content) {
+Lookup HeldFile::read(const TagKey& tag, SeqNum seq, Location chunk, Bytes& content) {
   CHECK(is_copy(chunk));
   chunk.position = position_of(chunk);
   if (chunk.position < begin()) return Lookup::kDamaged;  // Only a peer that lags asks for it.
   Bytes bytes;
   if (const Lookup lookup = disk_.read(*info_, chunk, bytes); lookup != Lookup::kReady) return note(lookup);
   Chunk taken;
-  if (!take_chunk(bytes, chunk.position, taken)) return note(Lookup::kDamaged);
+  if (!take_chunk(bytes, chunk.position, taken) || !bytes.empty() || taken.tag != tag || seq_of(taken) != seq)
+    return note(Lookup::kDamaged);
   content = taken.content;
   return Lookup::kReady;
 }
@@ -193,8 +203,37 @@ Lookup HeldFile::read(Location chunk, Bytes& content) {
 Lookup HeldFile::read_chunks(uint64_t position, Bytes& chunks) {
   chunks = {};
   CHECK(begin() <= position && position <= info_->size_bytes);
-  const uint64_t left = info_->size_bytes - position;
-  if (left == 0) return Lookup::kReady;
+  if (position == info_->size_bytes) return Lookup::kReady;
+  const PostingRange next{.after = SeqNum(position), .limit = kPageBytes / kBlockBytes};
+  if (const Lookup lookup = index_.find(copies_, kSealsKey, next, scratch_); lookup != Lookup::kReady)
+    return lookup;
+  const uint64_t sealed_from = scratch_.empty() ? info_->size_bytes : position_of(scratch_.front().location);
+  return sealed_from <= position ? read_sealed(position, scratch_, chunks)
+                                 : read_unsealed(position, sealed_from, chunks);
+}
+
+Lookup HeldFile::read_sealed(uint64_t position, std::span<const Posting> seals, Bytes& chunks) {
+  Location page{position_of(seals.front().location), 0};
+  size_t count = 0;
+  for (; count < seals.size() && position_of(seals[count].location) == page.position + page.size_bytes;
+       ++count) {
+    if (count > 0 && page.size_bytes + seals[count].location.size_bytes > kPageBytes) break;
+    page.size_bytes += seals[count].location.size_bytes;
+  }
+  Bytes bytes;
+  if (const Lookup lookup = disk_.read(*info_, page, bytes); lookup != Lookup::kReady) return note(lookup);
+  size_t sound = 0;
+  for (const Posting& seal : seals.first(count)) {
+    if (hash64(bytes.substr(sound, seal.location.size_bytes)) != seal.time_ms) break;
+    sound += seal.location.size_bytes;
+  }
+  if (sound == 0) return note(Lookup::kDamaged);
+  chunks = bytes.substr(0, sound).substr(position - page.position);
+  return Lookup::kReady;
+}
+
+Lookup HeldFile::read_unsealed(uint64_t position, uint64_t end, Bytes& chunks) {
+  const uint64_t left = end - position;
   // The second size is for a chunk that is larger than a page.
   for (const uint64_t size_bytes : {kPageBytes, kMaxChunkBytes}) {
     const Lookup lookup =
@@ -255,6 +294,21 @@ bool HeldFile::add_chunks(Bytes chunks) {
 
 bool HeldFile::congested() const { return unwritten_.size() > kMaxUnwrittenBytes || index_.congested(); }
 
+// One seal covers the chunks that begin in one block, so the file's front is never discarded from under it.
+void HeldFile::seal(Bytes chunks) {
+  for (uint64_t position = info_->size_bytes; !chunks.empty();) {
+    uint32_t size_bytes = 0;
+    while (size_bytes < chunks.size() && position % kBlockBytes + size_bytes < kBlockBytes)
+      size_bytes += load<uint32_t>(&chunks[size_bytes]);
+    index_.add(copies_, kSealsKey,
+               {SeqNum(position + size_bytes),
+                hash64(chunks.substr(0, size_bytes)),
+                {kCopyBit + position, size_bytes}});
+    chunks.remove_prefix(size_bytes);
+    position += size_bytes;
+  }
+}
+
 // A checkpoint may come at any time, so a posting is added only when what it points to is durable.
 void HeldFile::index_chunks(Bytes chunks) {
   for (Chunk chunk; !chunks.empty();) {
@@ -287,6 +341,7 @@ Status HeldFile::poll(uint64_t spare_bytes, size_t least_bytes) {
       unwritten_.clear();
       return **outcome_;
     }
+    seal(*written);
     index_chunks(*written);
   }
   if (unwritten_.size() < least_bytes) return {};

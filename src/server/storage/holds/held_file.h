@@ -68,8 +68,11 @@ class HeldFile {
   Lookup scan(std::optional<TagKey>& cursor, TagPage& page) {
     return index_.scan(roster_, {}, SeqNum(2), cursor, page);
   }
-  // A copy's entry, or a hold's name. The bytes stay until the turn ends.
-  Lookup read(Location chunk, Bytes& content);
+  // A restart writes other chunks in place of those past the checkpoint, so a sound chunk may be of an
+  // earlier life of the file. The reads take that for damage.
+  //
+  // The entry of the tag's record `seq`, or for zero the tag's name. The bytes stay until the turn ends.
+  Lookup read(const TagKey& tag, SeqNum seq, Location chunk, Bytes& content);
   // Some whole chunks from `position` on, which must be where one begins.
   Lookup read_chunks(uint64_t position, Bytes& chunks);
   // The same for a file that has only the chunks from `begin` on. Peers and backups copy that one.
@@ -91,6 +94,9 @@ class HeldFile {
   bool may_have(const TagKey& tag) const { return !empty() && tags_.may_hold(hash_of(tag)); }
   Location add_chunk(const TagKey& tag, const auto& header, Bytes content);
   void take_number();
+  Lookup read_sealed(uint64_t position, std::span<const Posting> seals, Bytes& chunks);
+  Lookup read_unsealed(uint64_t position, uint64_t end, Bytes& chunks);
+  void seal(Bytes chunks);
   void index_chunks(Bytes chunks);
   Lookup note(Lookup lookup);
 

@@ -275,7 +275,7 @@ Lookup Pass::find_page(Work& work) {
     if (!must_read(work, page[count])) continue;
     size_bytes += location.size_bytes;
     if (Bytes bytes; is_copy(location)) {
-      history_.read(location, bytes);
+      history_.read(work.tag, page[count], bytes);
     } else {
       work.gather_at = std::min(work.gather_at, location.position);
     }
@@ -287,7 +287,7 @@ Lookup Pass::find_page(Work& work) {
 
 Lookup Pass::read(const Work& work, const Posting& posting, Bytes& entry) {
   if (!must_read(work, posting)) return Lookup::kReady;
-  const Lookup lookup = history_.read(posting.location, entry);
+  const Lookup lookup = history_.read(work.tag, posting, entry);
   if (lookup != Lookup::kDamaged) return lookup;
   if (work.keeps_data(posting)) return borrower_.get(work.tag, posting.seq, entry);
   entry = {};  // The peers may have dropped it, and its ID's hash will do.

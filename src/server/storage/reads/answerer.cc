@@ -230,7 +230,7 @@ Lookup Answerer::read_postings(const wire::Fetch& fetch) {
   }
   Lookup all = Lookup::kReady;
   for (const size_t i : from_log_) {
-    const Lookup lookup = history_.read(postings_[i].location, stored_[i]);
+    const Lookup lookup = history_.read(fetch.tag, postings_[i], stored_[i]);
     if (lookup == Lookup::kDamaged) return lookup;
     if (lookup == Lookup::kWait) all = lookup;
   }

@@ -75,7 +75,7 @@ Lookup TagHistory::find_id(const TagKey& tag, uint32_t id_hash, SeqNum from) {
   return copied;
 }
 
-Lookup TagHistory::newest_passed_over(Bytes id, SeqNum& seq) {
+Lookup TagHistory::newest_passed_over(const TagKey& tag, Bytes id, SeqNum& seq) {
   // A merge may have yet to drop a posting whose ID counts no more. Half a hash is too little to refuse an ID
   // by.
   const SeqNum reclaimed = context_.index.reclaimed(replica_log_.shard()).before;
@@ -86,7 +86,7 @@ Lookup TagHistory::newest_passed_over(Bytes id, SeqNum& seq) {
   std::vector<SeqNum> others;
   for (const Posting& posting : passed_over_) {
     bool differs = false;
-    if (const Lookup lookup = compare_id(posting, id, differs); lookup != Lookup::kReady) return lookup;
+    if (const Lookup lookup = compare_id(tag, posting, id, differs); lookup != Lookup::kReady) return lookup;
     if (differs) others.push_back(posting.seq);
   }
   seq = {};
@@ -96,7 +96,7 @@ Lookup TagHistory::newest_passed_over(Bytes id, SeqNum& seq) {
   return Lookup::kReady;
 }
 
-Lookup TagHistory::compare_id(const Posting& posting, Bytes id, bool& differs) {
+Lookup TagHistory::compare_id(const TagKey& tag, const Posting& posting, Bytes id, bool& differs) {
   if (HeldFile::has_only_id(posting.location)) {
     differs = is_id_digest(posting.time_ms) && posting.time_ms != id_digest(context_.env.cluster, id);
     return Lookup::kReady;
@@ -108,7 +108,7 @@ Lookup TagHistory::compare_id(const Posting& posting, Bytes id, bool& differs) {
   const bool is_in_log = posting.seq > replica_log_.deleted_through() && posting.location.size_bytes > 0;
   if (!is_in_log && !is_copy(posting.location)) return Lookup::kReady;
   Entry entry;
-  const Lookup lookup = read(posting.location, entry);
+  const Lookup lookup = read(tag, posting, entry);
   differs = lookup == Lookup::kReady && entry.record.id != id;
   return lookup == Lookup::kDamaged ? Lookup::kReady : lookup;
 }
@@ -159,13 +159,13 @@ Lookup TagHistory::name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name) {
   Location chunk;
   Lookup lookup = holds().file().find_hold(tag, stored, chunk);
   if (lookup != Lookup::kReady) return lookup;
-  if (stored.state() == HoldState::kHeld) return holds().file().read(chunk, name);
+  if (stored.state() == HoldState::kHeld) return holds().file().read(tag, SeqNum(), chunk, name);
   lookup = find(tag, {newest_hold - 1, newest_hold, 1}, scratch_);
   if (lookup != Lookup::kReady) return lookup;
   // The hold may come from a peer's bytes, or the disk's.
   if (newest_hold < holds().copied_forward() || scratch_.empty()) return halt_for_bare_hold();
   Entry entry;
-  lookup = read(scratch_.front().location, entry);
+  lookup = read(tag, scratch_.front(), entry);
   name = entry.record.tag;
   return lookup;
 }
@@ -245,20 +245,22 @@ Lookup TagHistory::erased_beginning(const TagKey& tag, SeqNum from, SeqNum& seq)
   Lookup lookup = find_held(tag, {from - 1, upto, 1}, scratch_);
   if (lookup != Lookup::kReady || scratch_.empty()) return lookup;
   Entry entry;
-  lookup = read(scratch_.front().location, entry);
+  lookup = read(tag, scratch_.front(), entry);
   if (lookup == Lookup::kReady && context_.key_of(entry.record.tag) == tag &&
       context_.is_erased(entry, scratch_.front().seq))
     seq = scratch_.front().seq;
   return lookup;
 }
 
-Lookup TagHistory::read(Location location, Bytes& entry) {
-  return is_copy(location) ? holds().file().read(location, entry) : context_.log.read(location, entry);
+Lookup TagHistory::read(const TagKey& tag, const Posting& posting, Bytes& entry) {
+  const Location location = posting.location;
+  return is_copy(location) ? holds().file().read(tag, posting.seq, location, entry)
+                           : context_.log.read(location, entry);
 }
 
-Lookup TagHistory::read(Location location, Entry& entry) {
+Lookup TagHistory::read(const TagKey& tag, const Posting& posting, Entry& entry) {
   Bytes bytes;
-  const Lookup lookup = read(location, bytes);
+  const Lookup lookup = read(tag, posting, bytes);
   if (lookup != Lookup::kReady) return lookup;
   return take_entry(bytes, entry) ? Lookup::kReady : Lookup::kDamaged;
 }

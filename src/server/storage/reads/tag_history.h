@@ -63,9 +63,9 @@ class TagHistory {
   Lookup newest_in(const TagKey& tag, SeqNum begin, SeqNum end, SeqNum& seq);
   // The tag's oldest record from `from` on, if that is its own and erased. Otherwise zero.
   Lookup erased_beginning(const TagKey& tag, SeqNum from, SeqNum& seq);
-  // From the log, or from the held file.
-  Lookup read(Location location, Bytes& entry);
-  Lookup read(Location location, Entry& entry);
+  // One of the tag's records, from the log or from the held file.
+  Lookup read(const TagKey& tag, const Posting& posting, Bytes& entry);
+  Lookup read(const TagKey& tag, const Posting& posting, Entry& entry);
 
   // The settled record, numbered `from` or higher, that has this ID hash and that `matches(Entry)`.
   template <class Matches>
@@ -80,14 +80,14 @@ class TagHistory {
         continue;
       }
       Entry entry;
-      if (const Lookup lookup = read(posting.location, entry); lookup != Lookup::kReady) return lookup;
+      if (const Lookup lookup = read(tag, posting, entry); lookup != Lookup::kReady) return lookup;
       if (matches(entry)) found = {posting, entry};
     }
     return Lookup::kReady;
   }
   // The newest record that the last `identify` found below `from`, and that may have had this ID. Zero if
   // there is none.
-  Lookup newest_passed_over(Bytes id, SeqNum& seq);
+  Lookup newest_passed_over(const TagKey& tag, Bytes id, SeqNum& seq);
   bool passed_over_any() const { return !passed_over_.empty(); }
 
  private:
@@ -96,7 +96,7 @@ class TagHistory {
   // Fills `scratch_`. The postings from `from` on can be read.
   Lookup find_id(const TagKey& tag, uint32_t id_hash, SeqNum from);
   // For a trimmed posting. `differs` stays false if no more is known than its `id_hash`.
-  Lookup compare_id(const Posting& posting, Bytes id, bool& differs);
+  Lookup compare_id(const TagKey& tag, const Posting& posting, Bytes id, bool& differs);
   // These two are for a tag whose hold keeps no records. The second is as Trims::forgotten.
   Lookup newest_unheld(const TagKey& tag, const Hold& hold, const PostingRange& range, SeqNum& seq);
   bool is_forgotten(const Hold& hold, SeqNum marker, SeqNum next) const;

@@ -239,7 +239,9 @@ Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
   }
   for (const PendingPosting& posting : pending_) {
     Entry entry;
-    if (const Lookup lookup = history_.read(posting.location, entry); lookup != Lookup::kReady) return lookup;
+    if (const Lookup lookup = history_.read(tag, {.location = posting.location}, entry);
+        lookup != Lookup::kReady)
+      return lookup;
     if (entry.record.id != id) continue;
     earlier = {.status = status_of(entry),
                .epoch_offset = {writer_.epoch(), posting.offset + 1},
@@ -256,7 +258,7 @@ Lookup Admission::find_id(const TagKey& tag, Bytes id, const RecordView& record,
     earlier = {.status = found->entry.erased ? AppendStatus::kErased : status_of(found->entry),
                .seq = found->posting.seq};
   SeqNum passed_over;
-  if (lookup == Lookup::kReady) lookup = history_.newest_passed_over(id, passed_over);
+  if (lookup == Lookup::kReady) lookup = history_.newest_passed_over(tag, id, passed_over);
   trimmed = std::max(trimmed, passed_over);
   CHECK(trimmed < kept_from());
   met_trimmed_ |= trimmed != SeqNum();

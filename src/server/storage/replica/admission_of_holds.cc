@@ -113,7 +113,7 @@ Ruling Admission::rule_on_guard(const TagKey& tag, const wire::Guard& guard) {
   if (lookup == Lookup::kReady && hold.keeps_records() && hold.newest() >= hold.floor())
     lookup = history_.find_held(tag, {hold.newest() - 1, hold.newest(), 1}, holding);
   Entry entry;
-  if (lookup == Lookup::kReady && !holding.empty()) lookup = history_.read(holding.front().location, entry);
+  if (lookup == Lookup::kReady && !holding.empty()) lookup = history_.read(tag, holding.front(), entry);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   return named || (entry.record.id.ends_with(guard.holding_suffix) && has_text(entry)) ? refusal : Ruling();
 }

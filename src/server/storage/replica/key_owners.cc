@@ -86,7 +86,7 @@ KeyOwners::Search KeyOwners::find_owner(const TagKey& key, bool may_load, std::o
   const Trims& trims = context_.state().trims();
   const Lookup lookup = history_.find(key, {trims.before - 1, SeqNum::max(), 1, true}, postings_);
   if (lookup != Lookup::kReady) return search_of(lookup);
-  if (!postings_.empty()) return owner_in(postings_.front().location, key, may_load, owner);
+  if (!postings_.empty()) return owner_in(postings_.front(), key, may_load, owner);
 
   // These will soon have a number, or be gone.
   if (replica_log_.has_pending(key) || replica_log_.through() < trims.at) return Search::kLater;
@@ -95,7 +95,7 @@ KeyOwners::Search KeyOwners::find_owner(const TagKey& key, bool may_load, std::o
   // This one may stay undecided for as long as its home is down.
   const Offset link = links->first_undecided();
   if (replica_log_.staged(link)) return Search::kLater;
-  return owner_in(replica_log_.links().all().at(link).location, key, may_load, owner);
+  return owner_in({.location = replica_log_.links().all().at(link).location}, key, may_load, owner);
 }
 
 KeyOwners::Search KeyOwners::find_held_owner(const TagKey& key, bool may_load,
@@ -112,13 +112,13 @@ KeyOwners::Search KeyOwners::find_held_owner(const TagKey& key, bool may_load,
   const SeqNum kept_from = hold.kept_from(context_.state().trims().before);
   lookup = history_.find_held(key, {kept_from - 1, SeqNum::max(), 1, true}, postings_);
   if (lookup != Lookup::kReady || postings_.empty()) return search_of(lookup);
-  return owner_in(postings_.front().location, key, may_load, owner);
+  return owner_in(postings_.front(), key, may_load, owner);
 }
 
-KeyOwners::Search KeyOwners::owner_in(Location location, const TagKey& key, bool may_load,
+KeyOwners::Search KeyOwners::owner_in(const Posting& posting, const TagKey& key, bool may_load,
                                       std::optional<uint64_t>& owner) {
   Entry entry;
-  if (const Lookup lookup = read_names(location, may_load, entry); lookup != Lookup::kReady)
+  if (const Lookup lookup = read_names(key, posting, may_load, entry); lookup != Lookup::kReady)
     return search_of(lookup);
   const auto take_if_owner = [&](Bytes tag) {
     if (!owner && context_.key_of(tag) == key) owner = digest_of(tag);
@@ -129,20 +129,22 @@ KeyOwners::Search KeyOwners::owner_in(Location location, const TagKey& key, bool
 }
 
 // The entry's data may be left out.
-Lookup KeyOwners::read_names(Location location, bool may_load, Entry& entry) {
-  if (is_copy(location)) return history_.read(location, entry);
+Lookup KeyOwners::read_names(const TagKey& key, const Posting& posting, bool may_load, Entry& entry) {
+  const Location location = posting.location;
+  if (is_copy(location)) return history_.read(key, posting, entry);
   if (Bytes recent = context_.log.read_recent(location); take_entry(recent, entry)) return Lookup::kReady;
   if (!may_load) return Lookup::kWait;
   if (location.size_bytes > kHeadBytes) {
     Bytes head;
-    if (const Lookup lookup = history_.read({location.position, kHeadBytes}, head); lookup != Lookup::kReady)
+    if (const Lookup lookup = context_.log.read({location.position, kHeadBytes}, head);
+        lookup != Lookup::kReady)
       return lookup;
     padded_.assign(head).resize(location.size_bytes);
     Bytes whole = padded_;
     if (take_entry(whole, entry) && entry.record.data.data() <= padded_.data() + kHeadBytes)
       return Lookup::kReady;
   }
-  return history_.read(location, entry);
+  return history_.read(key, posting, entry);
 }
 
 uint64_t KeyOwners::digest_of(Bytes tag) const {

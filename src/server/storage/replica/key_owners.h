@@ -47,8 +47,8 @@ class KeyOwners {
   // `owner` is the digest of the key's text, and stays empty if it has none.
   Search find_owner(const TagKey& key, bool may_load, std::optional<uint64_t>& owner);
   Search find_held_owner(const TagKey& key, bool may_load, std::optional<uint64_t>& owner);
-  Search owner_in(Location location, const TagKey& key, bool may_load, std::optional<uint64_t>& owner);
-  Lookup read_names(Location location, bool may_load, Entry& entry);
+  Search owner_in(const Posting& posting, const TagKey& key, bool may_load, std::optional<uint64_t>& owner);
+  Lookup read_names(const TagKey& key, const Posting& posting, bool may_load, Entry& entry);
   static Search search_of(Lookup lookup);
   uint64_t digest_of(Bytes tag) const;
 
