@@ -22,6 +22,26 @@ bool Leftovers::receive(Address from, const Message& message) {
   return read_back_.has_passed();
 }
 
+std::vector<ShardId> Leftovers::take_spare(Address from, const Message& message) {
+  CHECK(unplaced_.empty());
+  read_back_.receive(from, message);
+  const std::optional<SpareCheck::Answer> answer = check_.answer_in(message);
+  std::vector<ShardId> spare;
+  if (!answer) return spare;
+  for (const UnfitShard& unfit : unfit_) {
+    if (!answer->is_spare(unfit.shard, CopyState::kFailed)) continue;
+    read_back_.require(unfit.shard, {Offset(), unfit.base});
+    if (read_back_.has_passed(unfit.shard)) spare.push_back(unfit.shard);
+  }
+  for (const ShardId shard : spare) forget(shard);
+  return spare;
+}
+
+void Leftovers::forget(ShardId shard) {
+  std::erase_if(unfit_, [&](const UnfitShard& unfit) { return unfit.shard == shard; });
+  read_back_.withdraw(shard);
+}
+
 bool Leftovers::are_spare(const SpareCheck::Answer& answer) const {
   // A replica that is absent may be the one whose folder this is.
   const auto is_whole = [&](ShardId shard) {

@@ -1,5 +1,5 @@
-// Shards that a loop finds on its disk at boot, and can't serve. It touches nothing until the leader says
-// that they are safe elsewhere, and peers have read them back.
+// Shards that a loop finds on its disk at boot, and can't serve. It touches nothing of theirs until the
+// leader says that they are safe elsewhere, and peers have read them back.
 //
 // The metalog places some elsewhere. Usually those were moved while the loop was down. But if the folder
 // can't show that it is this loop's, they may be another node's only copies. Others are placed here, and are
@@ -23,6 +23,11 @@ class Leftovers {
 
   // Returns whether none of them is needed.
   bool receive(Address from, const Message& message);
+  // In place of that, for a loop that serves its other shards meanwhile: returns the unfit ones that aren't
+  // needed, and forgets them.
+  std::vector<ShardId> take_spare(Address from, const Message& message);
+  void forget(ShardId shard);
+  const std::vector<UnfitShard>& unfit() const { return unfit_; }
   // Returns when to call it again.
   Time poll() { return std::min(check_.poll(), read_back_.poll()); }
   std::string problem() const;
@@ -33,7 +38,7 @@ class Leftovers {
   SpareCheck check_;
   ReadBack read_back_;
   const std::vector<ShardId> unplaced_;
-  const std::vector<UnfitShard> unfit_;
+  std::vector<UnfitShard> unfit_;
 };
 
 }  // namespace metalog::storage

@@ -21,7 +21,9 @@ class ReadBack {
   // aren't ordered yet don't count. Repeat it for each shard before each call of `has_passed`: another range
   // replaces the last, and after a long pause all must be read anew.
   void require(ShardId shard, Span range);
+  void withdraw(ShardId shard) { ranges_.erase(shard); }
   bool has_passed() const { return std::ranges::all_of(ranges_, is_read); }
+  bool has_passed(ShardId required) const { return is_read({required, ranges_.at(required)}); }
 
   // It takes any message, and picks its answers out.
   void receive(Address from, const Message& message);

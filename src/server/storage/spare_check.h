@@ -1,9 +1,9 @@
 // Asks the leader again and again whether this loop's copies are spare. A loop gives up no file and no shard
-// before that, and must send no reports meanwhile.
+// before that, and must not report those shards meanwhile.
 //
-// First the metalog registers a boot of this loop that has reported no shard, and only later answers count.
-// So of two loops that ask, the second is never told that the first has a copy, however late any report
-// comes.
+// First the metalog registers a boot of this loop that has reported none of them, and only later answers
+// count. So of two loops that ask, the second is never told that the first has a copy, however late any
+// report comes.
 #pragma once
 
 #include "common/wire/admin.h"
@@ -36,7 +36,7 @@ class SpareCheck {
     uint8_t loop_;
   };
 
-  // No shard has been reported under `boot`.
+  // No shard that is in question has been reported under `boot`.
   SpareCheck(Env& env, const Feed& feed, BootId boot) : env_(env), feed_(feed), boot_(boot) {}
 
   // Empty unless the message answers this check, and is from after the registration.

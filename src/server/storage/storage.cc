@@ -94,6 +94,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (is_bundle(message.type)) return on_bundle(from, message);
     if (const auto forward = message.as<wire::Forward>()) return on_forward(from, *forward);
     if (leftovers_ && leftovers_->receive(from, message)) return take_over_disk();
+    if (withheld_ && !withheld_->take_spare(from, message).empty()) return follow_metalog();
     if (const auto ask = message.as<wire::AskBoundary>();
         ask && (role_of(from) == Role::kSequencer || role_of(from) == Role::kRelay)) {
       if (Replica* replica = find_for(*ask)) replica->on_ask_boundary(from, *ask);
@@ -121,17 +122,20 @@ class Storage final : public Actor, private Feed::Listener {
       if (tail_check_ && tail_check_->poll()) allow_writes();
       if (is_stuck_read_only()) context_.wake_at(returned_files_.poll());
       // A segment that was given up is being fetched again, and its batches have not been read back.
-      if (given_up_.any() && !log_->is_read_only() && !log_->has_wide_damage()) given_up_.remove();
+      if (given_up_.any() && !withheld_ && !log_->is_read_only() && !log_->has_wide_damage())
+        given_up_.remove();
       poll_replicas();
-      if (held_disk_.has_orphans()) review_orphans();
+      if (held_disk_.has_orphans() && !withheld_) review_orphans();
       live_.poll();
-      purger_.poll(given_up_.any());
-      checkpointer_.poll();
+      if (!withheld_) purger_.poll(given_up_.any());
+      // The first checkpoint removes the files of an index that couldn't be opened.
+      if (!withheld_ || !index_->checkpoint_state().empty()) checkpointer_.poll();
       if (std::exchange(context_.awaits_anchor, false)) anchor_.hurry();
       context_.wake_at(
           anchor_.poll(feed_.state(), log_->is_read_only() ? anchor_.synced_log() : log_->synced()));
     }
     if (leftovers_) context_.wake_at(leftovers_->poll());
+    if (withheld_) context_.wake_at(withheld_->poll());
     context_.wake_at(log_->poll());
     context_.wake_at(index_->poll());
     context_.wake_at(held_disk_.poll());
@@ -201,6 +205,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (log_->full()) health.problem = "the disk is full";
     if (is_stuck_read_only()) health.problem = tail_check_->problem();
     if (!registered_) health.problem = "the sequencers have yet to register this boot";
+    if (withheld_) health.problem = withheld_->problem();
     if (leftovers_) health.problem = leftovers_->problem();
     if (standstill_) health.problem = standstill_->problem();
     if (!feed_.connected()) health.problem = feed_.outage();
@@ -369,7 +374,11 @@ class Storage final : public Actor, private Feed::Listener {
                             ", and there is no other replica: put its files back, "
                             "or restore the cluster from a backup"));
     }
-    if (unplaced.empty() && unfit.empty()) return take_over_disk();
+    // Peers may be waiting for this loop's sound shards, just as it waits for theirs.
+    if (unplaced.empty() && (unfit.empty() || !purger_.has_missed_erasures())) {
+      if (!unfit.empty()) withheld_.emplace(env_, feed_, std::move(unplaced), std::move(unfit));
+      return take_over_disk();
+    }
     if (!leftovers_) leftovers_.emplace(env_, feed_, std::move(unplaced), std::move(unfit));
   }
 
@@ -433,6 +442,7 @@ class Storage final : public Actor, private Feed::Listener {
     for (const Hosted& hosted : hosted_) {
       if (hosted.replica->lag() > 0) unsettled.push_back(hosted.shard);
     }
+    for (const UnfitShard& unfit : withheld()) unsettled.push_back(unfit.shard);
     if (log_->is_read_only()) tail_check_.emplace(context_, unsettled);
   }
 
@@ -442,9 +452,20 @@ class Storage final : public Actor, private Feed::Listener {
            feed_.state().shard(shard).replicas.size() > 1;
   }
 
+  std::vector<UnfitShard> withheld() const {
+    return withheld_ ? withheld_->unfit() : std::vector<UnfitShard>();
+  }
+  bool is_withheld(ShardId shard) const {
+    return withheld_ && std::ranges::count(withheld_->unfit(), shard, &UnfitShard::shard) > 0;
+  }
+
   void follow_placement(const std::vector<SavedReplica>& saved) {
+    for (const UnfitShard& unfit : withheld()) {
+      if (discard_unless_placed(unfit.shard)) withheld_->forget(unfit.shard);
+    }
+    if (withheld().empty()) withheld_.reset();
     for (size_t shard = 0; shard < feed_.state().shard_count(); ++shard) {
-      if (placed_here(shard) && find(shard) == nullptr) add_replica(shard, saved);
+      if (placed_here(shard) && find(shard) == nullptr && !is_withheld(shard)) add_replica(shard, saved);
     }
     std::erase_if(hosted_, [&](const Hosted& hosted) { return discard_unless_placed(hosted.shard); });
     std::vector<Replica*> replicas;
@@ -489,6 +510,8 @@ class Storage final : public Actor, private Feed::Listener {
 
   std::vector<SavedReplica> save() const {
     std::vector<SavedReplica> saved;
+    if (withheld_) saved = checkpointer_.saved();
+    std::erase_if(saved, [this](const SavedReplica& replica) { return !is_withheld(replica.shard); });
     for (const Hosted& hosted : hosted_) {
       if (auto replica = hosted.replica->save()) saved.push_back(std::move(*replica));
     }
@@ -593,7 +616,8 @@ class Storage final : public Actor, private Feed::Listener {
   Anchor anchor_;
   Checkpointer checkpointer_;
   Purger purger_;
-  std::optional<Leftovers> leftovers_;    // While it waits to hear that they are spare.
+  std::optional<Leftovers> leftovers_;    // While the whole loop waits to hear that they are spare.
+  std::optional<Leftovers> withheld_;     // Unfit shards that wait alone, with no replica.
   std::optional<Standstill> standstill_;  // Once there is one, the loop only follows the metalog.
   Gateway gateway_{env_};
   Intake intake_;
