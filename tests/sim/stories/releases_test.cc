@@ -54,6 +54,23 @@ TEST_F(Releases, ASecondReleaseBringsNothingBack) {
   EXPECT_THAT(engine(0).read(tag, newer - 1).seqs(), ElementsAre(newer));
 }
 
+TEST_F(Releases, OneThatAHoldOvertookFailsIfThatHoldWouldHaveCoveredMore) {
+  release(hold("old") + 1);
+  const Release late = dated();
+  hold("new");
+  EXPECT_EQ(engine(0).call(late).error, ErrorCode::kConflict);
+}
+
+TEST_F(Releases, ALateOneWithBeforeCutsNoHoldThatFollowsAWholeRelease) {
+  const SeqNum old = hold("old");
+  const Release late = dated(old + 1);
+  release();
+  const SeqNum newer = hold("new");
+  EXPECT_EQ(engine(0).call(late).error, ErrorCode::kConflict);
+  trim_all();
+  EXPECT_THAT(engine(0).read(tag).seqs(), ElementsAre(old, newer));
+}
+
 TEST_F(Releases, ARepeatThatBeginsWhileTheReleaseIsUnderWayMakesNoSecondRecord) {
   const SeqNum held = hold("charge");
   cluster.settle();
