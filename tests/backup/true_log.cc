@@ -114,7 +114,6 @@ Records TrueLog::records(const State& cut) const {
 
 std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
   std::map<TagKey, storage::Hold> holds;
-  std::map<TagKey, SeqNum> given_up;
   std::map<TagKey, std::set<SeqNum>> copying_forward;
   for (const auto& [seq, record] : records(cut)) {
     for (const std::string& tag : tags_of(record)) copying_forward[cluster_.key_of(tag)].insert(seq);
@@ -134,7 +133,7 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
         const SeqNum then = cluster_.watcher().trim_point_at(id, Offset(&entry - before_cut.data()));
         if (last < then) hold.on_passed_end(then, last);
       }
-      if (change == wire::HoldChange::kGiveUp) given_up[tag] = std::max(given_up[tag], last);
+      if (change == wire::HoldChange::kGiveUp) hold.on_give_up(SeqNum::max(), last);
       if (change == wire::HoldChange::kRelease) hold.on_release(seqs[next.value]);
       if (change != wire::HoldChange::kHold && change != wire::HoldChange::kHoldIfNew) continue;
       const Trims& then = cluster_.watcher().trims_at(seqs[next.value]);
@@ -149,8 +148,6 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
       hold.on_hold(seqs[next.value], then.before, forgotten ? then.before : SeqNum());
     }
   }
-  // A later hold doesn't take back what was given up.
-  for (const auto& [tag, before] : given_up) holds[tag].on_give_up(before);
   for (auto& [tag, hold] : holds) hold.on_trim(cut.trims().before);
   return holds;
 }
