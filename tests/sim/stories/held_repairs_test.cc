@@ -6,9 +6,9 @@ namespace {
 
 class HeldRepair : public Story {
  protected:
-  explicit HeldRepair(uint64_t id_grace_records = 0)
+  explicit HeldRepair(uint64_t id_grace_records = 0, Duration id_window = kUsualWindow)
       : Story({.shards = 1,
-               .id_window = kUsualWindow,
+               .id_window = id_window,
                .log = {.segment_bytes = 256 * kKiB},
                .index = {.table_postings = 1024},
                .id_grace_records = id_grace_records}),
@@ -123,22 +123,24 @@ struct OldHeldFile : HeldRepair {
   static constexpr size_t kTags = 40;
   static std::string name_of(size_t i) { return text("account/", 100 + i); }
 
-  OldHeldFile() {
+  OldHeldFile() : HeldRepair(0, 0s) {
+    ids = 100;  // So that all records have one size.
     hold("first", "x");
     copy_forward();
     const std::string name = node.disk().folder().files().lower_bound("held-")->first;
     for (size_t i = 0; i < kTags; ++i) hold(name_of(i), std::string(50'000, 'd'));
+    const SeqNum first_release = cluster.state().tail() + 1;
+    for (size_t i = 0; i < kTags; i += 4) append(name_of(i), "last", {.hold = wire::HoldChange::kRelease});
+    cluster.run_for(1s);
     node.crash();
     const Folder checkpointed = node.disk().backup();
     node.boot();
     cluster.settle();
-    // The peers mustn't free the log that the node copies from.
-    for (const Node* peer : cluster.nodes(Role::kStorage)) peer == &node ? void() : peer->pause();
-    copy_forward();
+    trim(first_release);
+    cluster.run_for(35s);
     const Folder old = node.disk().backup();
     node.crash();
-    for (const Node* peer : cluster.nodes(Role::kStorage)) peer->resume();
-    for (size_t i = 0; i < kTags; i += 4) EXPECT_TRUE(engine(0).insist(Release{name_of(i)}).ok());
+    trim_all();
     node.disk().restore(checkpointed);
     node.boot();
     cluster.run_for(20s);

@@ -20,6 +20,7 @@ class Rebuild : public Story {
     kept = fill("kept");
     cluster.run_for(20s);
     away.crash();
+    fill("late");
     cluster.run_until("the rebuild", [&] {
       for (ShardId id = 0; id < kShards; ++id) {
         if (shard(id).replicas.size() > 3) return true;
