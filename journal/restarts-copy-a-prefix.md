@@ -11,4 +11,6 @@
 - Carrying a checkpoint's digests of signals into the copy. They include the workflow's ID, so none would match. Making such restarts work takes a field that names the ID of each digest, which both SDKs must read.
 - Giving every unrecorded step its old key. An inner charge of a refunded step would then be dropped as a repeat.
 
+**Histories of 0.4.0.** Its SDKs claimed no inner steps, so nothing shows whether a step in doubt has called one. Its restart is refused. To allow it, the SDKs would have to give the old key to any step that begins inside a resumed one.
+
 **Where it departs from its first model.** The model moved the cut to every inner failure whose outer step ended later. That refuses safe restarts if the outer step succeeded and is kept, so the cut moves only if the function runs again. The model also copied a signal to itself from after the cut, which a forced copy would have taken twice.

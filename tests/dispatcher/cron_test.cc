@@ -37,6 +37,9 @@ TEST(Cron, ReadsListsRangesStepsAndNames) {
 TEST(Cron, EitherTheDayOrTheWeekdayWillDo) {
   EXPECT_THAT(times("0 0 13 * fri", "UTC", "2027-01-07T00:00"),
               ElementsAre("2027-01-08T00:00", "2027-01-13T00:00", "2027-01-15T00:00"));
+  EXPECT_THAT(times("0 0 */10 * fri", "UTC", "2027-01-07T00:00"),
+              ElementsAre("2027-01-08T00:00", "2027-01-11T00:00", "2027-01-15T00:00"));
+  EXPECT_THAT(times("0 0 */1 * fri", "UTC", "2027-01-08T00:00", 1), ElementsAre("2027-01-15T00:00"));
 }
 
 TEST(Cron, ATimeThatIsSkippedComesAtTheChange) {

@@ -132,6 +132,29 @@ TEST_F(Finding, ARetryOfAWaitingWorkflowIsNoActivity) {
   EXPECT_THAT(find({.idle_since_ms = active_ms + 5000}), IsEmpty());
 }
 
+TEST_F(Finding, AnIndexThatFallsBehindLosesNothing) {
+  options.most_unwritten_entries = 4;
+  options.least_unsaved_bytes = 1000;
+  begin();
+  start_many("ship/", 200, {.traits = acme, .result = kFailure});
+  ASSERT_TRUE(await_ends(200));
+  cluster.run_for(5s);
+  EXPECT_THAT(find({.state = "failed"}), SizeIs(200));
+  EXPECT_THAT(find({.state = "ended", .labels = acme.labels}), SizeIs(200));
+}
+
+TEST_F(Finding, EndedOnesAreFoundWithoutADispatcher) {
+  start_many("ship/", 3, {.traits = acme});
+  start("ship/other");
+  await_acknowledgements();
+  for (const char* id : {"ship/0", "ship/other", "ship/1"})
+    append({.tag = id, .data = kFailure, .id = "result", .hold = client::Hold::kEndWorkflow});
+  EXPECT_TRUE(*cancel("ship/2", true));
+  EXPECT_THAT(find({.state = "failed", .limit = 1}), ElementsAre("ship/1", "ship/other", "ship/0"));
+  EXPECT_THAT(find({.state = "cancelled"}), ElementsAre("ship/2"));
+  EXPECT_THAT(find({.state = "ended", .labels = acme.labels}), ElementsAre("ship/2", "ship/1", "ship/0"));
+}
+
 TEST_F(Finding, ACancelWaitsForAPendingStepAndPlainStepsAfterItAreNamed) {
   start("ship/1");
   await_acknowledgements();

@@ -150,6 +150,24 @@ TEST_F(Copies, AreRefusedIfACheckpointRemembersSignals) {
   EXPECT_THAT(refusal(true), HasSubstr("would count their repeats"));
 }
 
+TEST_F(Copies, AreRefusedIfAStepInDoubtMayHideInnerCalls) {
+  begin();
+  add("call/pay/1", R"("step":"step/pay","run":"a")");
+  end("pay", kDoubt);
+  fail_at("pay");
+  EXPECT_THAT(refusal(true), HasSubstr("didn't record the calls inside it"));
+}
+
+TEST_F(Copies, KeepTheKeyOfAnAbandonedStepAndNotItsClaim) {
+  begin();
+  claim("charge");
+  add("abandon/2", R"("upto":2)");
+  step("label", kFailure);
+  fail_at("label");
+  EXPECT_THAT(copied(true), IsEmpty());
+  EXPECT_TRUE(keeps_key("charge"));
+}
+
 TEST_F(Copies, AreRefusedIfAReleaseWithoutClaimsRanUpToTheCut) {
   begin(4);
   end("label", kFailure);

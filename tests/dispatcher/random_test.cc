@@ -119,7 +119,8 @@ class RandomRun {
     const Duration absence = any_scale(random_, 100ms, 5s);
     for (DispatcherProcess& process : rig_.dispatchers) {
       process.crash();
-      dispatcher::retire(rig_.log(), process.host().name(), [](const client::Reply<size_t>& /*released*/) {});
+      dispatcher::retire(rig_.log(), process.host().name(),
+                         [](const client::Reply<dispatcher::Retired>& /*released*/) {});
       rig_.cluster.world().scheduler().after(absence, [&process] { revive(process); });
     }
     within(absence, [=, this] { trim(forget); });

@@ -1,7 +1,7 @@
 // A schedule starts one workflow for each of its times.
 #include "dispatcher/stories.h"
 #include "server/workflows/retirement.h"
-#include "server/workflows/schedule.h"
+#include "server/workflows/scheduler.h"
 
 namespace metalog::sim {
 namespace {
@@ -177,12 +177,34 @@ TEST_F(Schedules, WhatAPauseFindsOwedStartsAfterIt) {
   expect_starts(first_s, {0, 5, 10, 25});
 }
 
+TEST_F(Schedules, ATimeThatNewRulesHavePutOffStartsOnce) {
+  const int64_t first_s = set("*/20 * * * * *");
+  run_to(first_s + 2);
+  change([](MaybeSchedule& schedule) {
+    schedule.value().next_s -= 5;
+    return std::nullopt;
+  });
+  run_to(first_s + 25);
+  expect_starts(first_s, {0, 20});
+}
+
+TEST(Schedule, IsNotHeldUpByAFloodUnderAnotherPrefix) {
+  std::set<std::string> due{"t/", "t/shop/poll/"};
+  for (int i = 0; i < 5000; ++i) due.insert(text("t/acme/", i));
+  Random random(1);
+  for (int turn = 0; !due.empty(); ++turn) {
+    const std::string next = dispatcher::draw_fairly(due, random);
+    EXPECT_TRUE(next.starts_with("t/acme/") || turn < 20) << next;
+    due.erase(next);
+  }
+}
+
 TEST_F(Schedules, AreFoundAfterATimeWithoutFunctions) {
   const int64_t first_s = set("*/20 * * * * *");
   run_to(first_s + 2);
   crash_all();
   for (DispatcherProcess& process : dispatchers)
-    EXPECT_TRUE(await<size_t>(
+    EXPECT_TRUE(await<dispatcher::Retired>(
         [&](WireLog& log, auto done) { dispatcher::retire(log, process.host().name(), done); }));
   trim_all(true);
   dispatcher::Catalog catalog(log());

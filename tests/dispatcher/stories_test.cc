@@ -340,7 +340,7 @@ TEST_F(Undispatched, TwinsThatSaveATableAtOnceLeaveOneOfThemWhole) {
   std::array<dispatcher::Table, 2> tables;
   for (size_t i = 0; i < 20; ++i) tables.at(i % 2).add(text(i % 2, '/', i));
   const auto save = [&](const std::vector<uint64_t>& positions) {
-    dispatcher::OutcomeIndex index(context);
+    dispatcher::OutcomeIndex index(context, {}, "");
     std::deque<dispatcher::TableSaver> savers;
     size_t done = 0;
     for (const uint64_t as_of : positions)
@@ -628,7 +628,8 @@ TEST_F(Dispatched, BeatsThatATrimHasTakenAreRepeated) {
 TEST_F(Dispatched, TheLastToRetireReleasesTheirTagsAndALaterOneFindsTheWorkflows) {
   open_own_tags();
   const auto retire = [&](const char* name) {
-    return *await<size_t>([&](WireLog& log, auto done) { dispatcher::retire(log, name, done); });
+    return await<dispatcher::Retired>([&](WireLog& log, auto done) { dispatcher::retire(log, name, done); })
+        ->released_tags;
   };
   start("ship/1", {.signals = 1});
   ASSERT_TRUE(await_waiting(1));

@@ -6,7 +6,7 @@
 #include "server/http/dating.h"
 #include "server/http/workflow_finder.h"
 #include "server/workflows/fan_out.h"
-#include "server/workflows/schedule.h"
+#include "server/workflows/schedule_watch.h"
 
 namespace metalog::http {
 namespace {
@@ -51,10 +51,11 @@ void change(const ServerOptions& options, Exchange& exchange, const Reply<dispat
     return exchange.respond(
         failure(client::ErrorCode::kForbidden, "the token may not read and append under this prefix"));
   if (!how) return exchange.respond(failure(how.error()));
-  change_schedule(*log, prefix, key.empty() ? text(random_id()) : key, *how,
-                  exchange.answer([log, prefix](const MaybeSchedule& schedule) {
-                    return Response{200, schedule ? json_of(prefix, *schedule) : "{}"};
-                  }));
+  change_schedule(
+      *log, prefix, key.empty() ? text(random_id()) : key, *how,
+      announcing(*log, text(random_id()), exchange.answer([log, prefix](const MaybeSchedule& schedule) {
+        return Response{200, schedule ? json_of(prefix, *schedule) : "{}"};
+      })));
 }
 
 void set_schedule(const ServerOptions& options, Exchange& exchange) {

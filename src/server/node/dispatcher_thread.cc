@@ -14,6 +14,7 @@
 #include "server/workflows/dispatcher.h"
 #include "server/workflows/registry.h"
 #include "server/workflows/retirement.h"
+#include "server/workflows/schedule_watch.h"
 
 namespace metalog {
 namespace {
@@ -24,6 +25,8 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kRegistryPeriod = 500ms;
 // By then the other dispatchers have seen the same registry, and beat no more.
 constexpr Duration kRetirementDelay = 3 * kRegistryPeriod;
+// A dispatcher answers another's retirement within seconds.
+constexpr Duration kLongestSilence = 10s;
 constexpr size_t kHandlersInATurn = 64;
 
 // The node's own engine.
@@ -113,6 +116,7 @@ class Driver final : public DispatcherThread {
     log_.emplace(context_, options_);
     registry_.reset();
     read_at_ = {};
+    is_looking_ = false;
     if (!dispatches) return;
     caller_ = http::make_caller(
         context_, [this](const std::string& prefix) -> const CallKeys& { return log_->keys_for(prefix); });
@@ -145,6 +149,7 @@ class Driver final : public DispatcherThread {
     if (dispatcher_) report(Severity::kInfo, "the log was restored, so the dispatcher begins again");
     boot(!options_.dispatcher.functions.empty());
     retire_at_ = {};
+    schedules_.reset();
   }
 
   void read_registry() {
@@ -156,10 +161,22 @@ class Driver final : public DispatcherThread {
     });
   }
 
+  void look_for_schedules() {
+    if (std::exchange(is_looking_, true)) return;
+    dispatcher::look_for_schedules(*log_, schedules_, [this](const auto& found) {
+      is_looking_ = false;
+      schedules_ = found ? std::optional(*found) : std::nullopt;
+    });
+  }
+
   void apply(const dispatcher::Registry& registry) {
-    const bool dispatches = !options_.dispatcher.functions.empty() || !registry.functions.empty();
+    const bool has_functions = !options_.dispatcher.functions.empty() || !registry.functions.empty();
+    has_functions ? schedules_.reset() : look_for_schedules();
+    if (!has_functions && !schedules_ && !dispatcher_) return;
+    const bool dispatches = has_functions || !schedules_ || schedules_->exist;
     if (dispatches != dispatcher_.has_value()) {
       retire_at_ = monotonic_now() + kRetirementDelay;
+      give_up_at_ = kNever;
       return boot(dispatches);
     }
     if (dispatches) dispatcher_->set_limits(registry.limits);
@@ -170,11 +187,18 @@ class Driver final : public DispatcherThread {
 
   void retire() {
     retire_at_ = kNever;
-    dispatcher::retire(*log_, options_.dispatcher.name, [this](const client::Reply<size_t>& released) {
-      if (released && *released > 0)
+    using dispatcher::Waited;
+    const auto on_reply = [this](const client::Reply<dispatcher::Retired>& retired) {
+      if (retired && retired->released_tags > 0)
         report(Severity::kInfo, "no function is left, so the dispatchers' tags are released");
-      if (!released && released.error().retry) retire_at_ = monotonic_now() + kPatience;
-    });
+      if (retired && retired->awaits_others)
+        give_up_at_ = std::min(give_up_at_, monotonic_now() + kLongestSilence);
+      if (retired ? retired->awaits_others : retired.error().retry) retire_at_ = monotonic_now() + kPatience;
+    };
+    const Waited waited = give_up_at_ == kNever           ? Waited::kNot
+                          : monotonic_now() < give_up_at_ ? Waited::kBriefly
+                                                          : Waited::kLongEnough;
+    dispatcher::retire(*log_, options_.dispatcher.name, on_reply, waited);
   }
 
   // Setting a timer is a system call, so one that is too early is left to ring.
@@ -201,8 +225,11 @@ class Driver final : public DispatcherThread {
   std::optional<dispatcher::Dispatcher> dispatcher_;
   std::optional<dispatcher::Registry> registry_;  // It has been read, and not yet applied.
   Time read_at_{};
-  bool may_hurry_ = false;  // The last read of the registry has succeeded.
+  bool may_hurry_ = false;                               // The last read of the registry has succeeded.
+  std::optional<dispatcher::KnownSchedules> schedules_;  // Only while there is no function.
+  bool is_looking_ = false;
   Time retire_at_{};
+  Time give_up_at_ = kNever;  // On the engines that have yet to retire.
   std::shared_ptr<std::promise<void>> leaving_;
   bool has_left_ = false;
   bool stopping_ = false;

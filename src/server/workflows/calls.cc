@@ -208,12 +208,10 @@ void Calls::forget(ShardId shard) {
 
 Time Calls::poll(bool may_call) {
   const Time now = context_.now();
-  for (size_t function = 0; function < routes_.size(); ++function) {
-    for (auto& calls = routes_[function].open; !calls.empty();) {
-      const auto& [number, oldest] = *calls.begin();
-      if (now < oldest.began + oldest.timeout) break;
-      close(function, number, {.error = text("no answer within ", oldest.timeout / 1.0s, " s")});
-    }
+  while (!deadlines_.empty() && deadlines_.begin()->at <= now) {
+    const auto [at, function, number] = *deadlines_.begin();
+    const Duration timeout = routes_[function].open.at(number).timeout;
+    close(function, number, {.error = text("no answer within ", timeout / 1.0s, " s")});
   }
   if (now >= close_at_) close_finished_calls();
   if (first_due_ms_ < context_.log_time_ms()) fire_timers();
@@ -225,10 +223,8 @@ Time Calls::poll(bool may_call) {
     while (const auto queued = may_call ? route.lane.take(now) : std::nullopt) start(function, *queued);
     route.lane.report_demand(now);
     next = std::min(next, route.lane.throttle.next_change(now));
-    if (!route.open.empty())
-      next =
-          std::min({next, close_at_, route.open.begin()->second.began + route.open.begin()->second.timeout});
   }
+  if (!deadlines_.empty()) next = std::min({next, close_at_, deadlines_.begin()->at});
   const uint64_t left_ms = first_due_ms_ + 1 - std::min(first_due_ms_ + 1, context_.log_time_ms());
   return std::min(next, now + std::chrono::milliseconds(std::min<uint64_t>(left_ms, kWallTimerPeriod / 1ms)));
 }
@@ -279,9 +275,11 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
   const uint32_t places = permit                                           ? permit->places()
                           : wait != nullptr && !limits_.is_limited(waiter) ? wait->places
                                                                            : 0;
+  const Time now = context_.now();
+  deadlines_.insert(deadlines_.end(), {now + route.function->timeout, function, number});
   route.open.emplace_hint(route.open.end(), number,
                           Open{{queued.shard, workflow.call, std::string(workflow.id())},
-                               context_.now(),
+                               now,
                                route.function->timeout,
                                queued.queue,
                                std::move(permit)});
@@ -306,6 +304,7 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
   auto node = route.open.extract(number);
   CHECK(!node.empty());
   Open& open = node.mapped();
+  CHECK(deadlines_.erase({open.began + open.timeout, function, number}) == 1);
   Partition* partition = partitions_[open.target.shard].get();
   const std::optional<Table::Handle> called = find(open.target, Activity::kCalled);
   if (called) {

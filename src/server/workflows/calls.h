@@ -45,6 +45,14 @@ class Calls {
     Time over_since = kNever;  // The log has shown that its run is over.
   };
 
+  struct Deadline {
+    auto operator<=>(const Deadline&) const = default;
+
+    Time at;
+    size_t function = 0;
+    uint64_t number = 0;
+  };
+
   // One prefix's. It outlasts its function, whose calls may be open.
   struct Route {
     std::shared_ptr<const Function> function;
@@ -84,6 +92,7 @@ class Calls {
   Limits limits_;
   Scheduler scheduler_{context_};
   std::deque<Route> routes_;
+  std::set<Deadline> deadlines_;  // Of the open calls.
   size_t seats_ = 1;
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
   Time wall_timers_at_{};

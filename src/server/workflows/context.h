@@ -40,6 +40,7 @@ struct Options {
   // or this old.
   Duration save_within = 10min;
   size_t piece_bytes = 256 * kKiB;
+  size_t most_unwritten_entries = 250'000;  // Of a partition's index of outcomes.
 };
 
 struct Call {

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <filesystem>
 #include <map>
+#include <mutex>
 
 #include "common/base/text.h"
 
@@ -16,6 +17,7 @@ namespace {
 constexpr absl::CivilSecond kEpoch(1970);
 constexpr size_t kMostExpressionBytes = 512;
 constexpr size_t kMostZoneBytes = 64;
+constexpr Bytes kZones = "/usr/share/zoneinfo/";
 // The longest wait for the 29th of February to fall on one day of the week.
 constexpr int kYearsToSearch = 40;
 
@@ -69,18 +71,30 @@ std::vector<std::string> fields_of(Bytes expression) {
   return fields;
 }
 
-// The library would open any path, and keeps each name that it is asked for. `localtime` differs by machine.
-bool is_known_zone(Bytes name) {
+// The library reads a path once, and keeps its rules for good. So each version of a file gets its own
+// spelling.
+std::string fresh_path(Bytes name, std::filesystem::file_time_type written) {
+  static std::mutex mutex;
+  static std::map<std::string, std::map<std::filesystem::file_time_type, size_t>> versions;
+  const std::scoped_lock lock(mutex);
+  auto& known = versions[std::string(name)];
+  return text(kZones, std::string(known.emplace(written, known.size()).first->second, '/'), name);
+}
+
+// What to ask the library for, which would open any path. `localtime` differs by machine.
+std::optional<std::string> find_zone(Bytes name) {
   const auto is_plain = [](char letter) {
     return std::isalnum(static_cast<unsigned char>(letter)) != 0 || Bytes("/_+-").find(letter) != Bytes::npos;
   };
+  if (name == "UTC") return "UTC";
   if (name.empty() || name.size() > kMostZoneBytes || !std::ranges::all_of(name, is_plain) ||
       std::isupper(name[0]) == 0 || name.find("//") != Bytes::npos)
-    return false;
+    return {};
   std::error_code error;
+  if (!std::filesystem::is_regular_file(text(kZones, name), error)) return {};
+  std::string path = fresh_path(name, std::filesystem::last_write_time(text(kZones, name), error));
   absl::TimeZone zone;
-  return (name == "UTC" || std::filesystem::is_regular_file(text("/usr/share/zoneinfo/", name), error)) &&
-         absl::LoadTimeZone(std::string(name), &zone);
+  return absl::LoadTimeZone(path, &zone) ? std::optional(std::move(path)) : std::nullopt;
 }
 
 }  // namespace
@@ -106,10 +120,14 @@ Result<Cron> Cron::parse(Bytes expression, Bytes zone) {
     }
   }
   if (cron.weekdays_[7]) cron.weekdays_.set(0);
-  cron.takes_either_day_ = !fields[3].starts_with('*') && !fields[5].starts_with('*');
-  if (!is_known_zone(zone))
+  cron.weekdays_.reset(7);
+  const bool has_any_day = fields[3].starts_with('*') && cron.days_.count() == 31;
+  const bool has_any_weekday = fields[5].starts_with('*') && cron.weekdays_.count() == 7;
+  cron.takes_either_day_ = !has_any_day && !has_any_weekday;
+  const std::optional<std::string> found = find_zone(zone);
+  if (!found)
     return Failure{"the time zone must be a name in this machine's tzdata, such as Europe/London or UTC"};
-  cron.zone_ = zone;
+  cron.zone_ = *found;
   return cron;
 }
 

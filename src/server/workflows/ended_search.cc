@@ -2,6 +2,8 @@
 #include "server/workflows/fan_out.h"
 #include "server/workflows/outcome_index.h"
 #include "server/workflows/query.h"
+#include "server/workflows/roster.h"
+#include "server/workflows/saved_table.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -9,36 +11,54 @@ namespace {
 constexpr size_t kMostRecords = 200'000;
 constexpr size_t kLeastPageRecords = 16;
 constexpr size_t kMostPageRecords = 4096;
+// A cursor begins so if its number is a note's, so that all pages of a list read the same tags.
+constexpr Bytes kInNotes = "0";
 
 // Merges the tags by sequence number, so one number is the cursor for them all.
 class EndedSearch : public std::enable_shared_from_this<EndedSearch> {
  public:
   EndedSearch(Log& log, const wire::Partitions& layout, const Query& query, Callback<Candidates> done)
       : log_(log), query_(query), labels_(hashes_of(query.labels, layout.hasher)), done_(std::move(done)) {
-    // Most workflows complete, so their results are dense enough among the notes.
-    if (labels_[0] == 0 && query.wants(Outcome::kCompleted)) {
-      for (const std::string& tag : layout.note_tags) {
-        if (!tag.empty()) sources_.push_back({tag});
-      }
-      return;
-    }
-    reads_index_ = true;
-    for (const Outcome outcome : kOutcomes) {
-      if (query.wants(outcome)) sources_.push_back({index_tag_for(outcome, labels_[0])});
+    for (const std::string& tag : layout.note_tags) {
+      if (!tag.empty()) sources_.push_back({tag});
     }
   }
 
   void begin() {
+    // Most workflows complete, so their results are dense enough among the notes.
+    if (labels_[0] == 0 && query_.wants(Outcome::kCompleted)) return search(false);
+    if (!query_.cursor.empty()) return search(!query_.cursor.starts_with(kInNotes));
+    // Only dispatchers write the index. A trim may take their beats, but not their tables.
+    read_latest(kRosterTag, [this](const std::optional<client::Record>& last) {
+      if (const auto beat = last ? Beat::parse(*last) : std::nullopt) return search(!beat->members.empty());
+      read_latest(table_tag_for(sources_[0].tag), [this](const auto& piece) { search(piece.has_value()); });
+    });
+  }
+
+ private:
+  void read_latest(Bytes tag, const std::function<void(const std::optional<client::Record>&)>& next) {
+    log_.read(client::Read::latest(tag), [self = shared_from_this(), next](const Reply<client::Page>& page) {
+      if (!page && page.error().code != ErrorCode::kTrimmed) return self->done_(page.error());
+      next(page ? page->first() : std::nullopt);
+    });
+  }
+
+  void search(bool in_index) {
+    reads_index_ = in_index;
+    if (in_index) sources_.clear();
+    for (const Outcome outcome : kOutcomes) {
+      if (in_index && query_.wants(outcome)) sources_.push_back({index_tag_for(outcome, labels_[0])});
+    }
     log_.read(client::Read::tail(), [self = shared_from_this()](const Reply<client::Page>& tail) {
       if (!tail) return self->done_(tail.error());
-      const std::string& cursor = self->query_.cursor;
+      Bytes cursor = self->query_.cursor;
+      if (cursor.size() > 1 && cursor.starts_with(kInNotes)) cursor.remove_prefix(1);
       for (Source& source : self->sources_)
         source.upto = cursor.empty() ? tail->upto : std::min(tail->upto, json::View::of(cursor).count());
       self->read_all(4 * self->query_.limit / self->sources_.size());
     });
   }
 
- private:
   // Its records in (after, upto] are unread.
   struct Source {
     std::string tag;
@@ -87,7 +107,7 @@ class EndedSearch : public std::enable_shared_from_this<EndedSearch> {
                query_.wants(outcome_of(record.data))) {
       entry = {std::string(record.tag), record.seq};
     }
-    if (!entry || !query_.wants_id(entry->id) || !has_all(entry->labels, labels_)) return;
+    if (!entry || !query_.wants_id(entry->id) || (reads_index_ && !has_all(entry->labels, labels_))) return;
     newest_[record.seq] = {entry->id, entry->result_seq};
     if (newest_.size() > query_.limit) newest_.erase(std::prev(newest_.end()));
   }
@@ -99,7 +119,8 @@ class EndedSearch : public std::enable_shared_from_this<EndedSearch> {
     const bool is_full = newest_.size() == query_.limit && newest_.rbegin()->first > unread;
     if (!is_full && unread != 0 && records_ < kMostRecords) return read_all(4 * records);
     if (is_full) unread = newest_.rbegin()->first - 1;
-    Candidates page{.cursor = unread == 0 ? "" : std::to_string(unread)};
+    Candidates page{.cursor = unread == 0 ? "" : text(reads_index_ ? "" : kInNotes, unread),
+                    .are_by_label = reads_index_};
     for (const auto& [seq, candidate] : newest_) {
       if (seq > unread) page.found.push_back(candidate);
     }

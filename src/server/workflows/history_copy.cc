@@ -90,6 +90,7 @@ class Copier {
                         {"start/", "refused/", "moved/"}))
       reached_out_ = std::min(reached_out_, record.seq);
     if (name.starts_with("alarm/")) alarms_.emplace(name, record.seq);
+    if (name.starts_with(kAbandonPrefix)) abandoned_upto_ = std::max(abandoned_upto_, fields["upto"].count());
     was_cancelled_ |= name == kCancelId;
     own_.push_back({name, &record});
   }
@@ -159,6 +160,13 @@ class Copier {
     if (start_["workflow_format"].count() < kFirstFormatWithClaims &&
         std::ranges::none_of(steps(), was_claimed))
       return invalid("an earlier release has run it past that step, and didn't record all of its calls");
+    for (const Step& step : steps()) {
+      if (step.may_hide_calls && is_resumed(step)) {
+        return invalid(text("the step '", step.name,
+                            "' may have had its effect under an earlier release, which ",
+                            "didn't record the calls inside it"));
+      }
+    }
     return {};
   }
 
@@ -251,7 +259,8 @@ class Copier {
       // The claims of a step that has failed say whether to undo it.
       if (is_kept(*step) && (record == step->outcome || !step->succeeded))
         place(record->seq, name, record->data);
-      if (record == step->first_call && record->seq < cut_ && is_resumed(*step))
+      if (record == step->first_call && record->seq < cut_ && is_resumed(*step) &&
+          (step->outcome != nullptr || step->last_call > abandoned_upto_))
         place_closed_claim(name, *record);
     } else if (name.starts_with(wire::kSignalPrefix) ||
                (record->seq < cut_ && begins_with_any(name, {"patch/", "wait/"}))) {
@@ -289,6 +298,7 @@ class Copier {
   RecordedSteps steps_;
   const Record* result_ = nullptr;
   bool was_cancelled_ = false;
+  uint64_t abandoned_upto_ = 0;  // The claims up to here no longer bind the code.
   // The first time that it signalled or started another workflow, and that it signalled itself.
   uint64_t reached_out_ = UINT64_MAX;
   uint64_t signalled_itself_ = UINT64_MAX;

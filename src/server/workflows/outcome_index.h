@@ -21,10 +21,14 @@ struct IndexEntry {
   LabelHashes labels{};
 };
 
-// Writes one partition's entries.
+class NoteReader;
+
+// Writes one partition's entries. Workflows must go on while it is behind, so it then takes no more results,
+// and later reads the notes again by itself.
 class OutcomeIndex {
  public:
-  explicit OutcomeIndex(Context& context) : context_(context) {}
+  OutcomeIndex(Context& context, TagHasher hasher, std::string note_tag);
+  ~OutcomeIndex();
 
   // Call it before the table drops the workflow.
   void add(const Table& table, const client::Record& result);
@@ -39,14 +43,23 @@ class OutcomeIndex {
     bool is_written = false;
   };
 
+  void take(const Table& table, const client::Record& result);
+  void catch_up();
   void go_on();
   void write(uint64_t number);
 
   Context& context_;
+  const TagHasher hasher_;
+  const std::string note_tag_;
+  uint64_t added_ = 0;  // The last result that it was given,
+  uint64_t taken_ = 0;  // and the last whose entries are written or pending.
+  std::unique_ptr<NoteReader> own_reader_;
+  bool is_reading_ = false;
+  bool has_overflowed_ = false;  // Its own reader has passed results that it couldn't take.
   std::deque<Pending> pending_;
   uint64_t written_ = 0;  // The first pending one has this number.
   uint64_t sent_ = 0;
-  uint64_t awaited_ = 0;
+  uint64_t awaited_ = 0;  // A result.
   std::function<void()> action_;
   Lifetime lifetime_;
 };

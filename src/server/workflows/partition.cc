@@ -113,7 +113,11 @@ void Partition::take_erasures(const wire::ErasedTags& erased) {
     }
     for (const wire::ErasedTag& erasure : own) {
       const auto handle = table().find(erasure.tag);
-      if (handle && table().at(*handle).started <= erasure.upto.value) lose(*handle);
+      if (!handle) continue;
+      // An input or a signal may precede the start. A call will show whether the history is whole.
+      table().at(*handle).started <= erasure.upto.value ? make_lost(table(), *handle)
+                                                        : make_running(table(), *handle);
+      on_change(*handle);
     }
     erasures_ = std::max(erasures_, last);
   });

@@ -72,7 +72,7 @@ class Partition {
   const ShardId shard_;
   NoteReader reader_;
   LostWorkflows lost_{context_, *this};
-  OutcomeIndex index_{context_};
+  OutcomeIndex index_{context_, layout_.hasher, reader_.note_tag()};
   uint64_t erasures_ = 0;
   uint64_t saved_erasures_ = 0;
   Time ready_since_ = kNever;

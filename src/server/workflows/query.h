@@ -63,6 +63,7 @@ struct Candidates {
   std::vector<Candidate> found;
   std::string cursor;                   // Empty after the last page.
   uint64_t idle_since_ms = UINT64_MAX;  // By a bulk call's date.
+  bool are_by_label = true;             // If not, they may have any labels.
 };
 
 // Reads the index of outcomes or the notes, newest first. The work is bounded, so a page may be short.

@@ -18,9 +18,11 @@ void take_outcome(RecordedStep& step, const client::Record& record, const json::
 void take_claim(RecordedStep& step, const client::Record& record, const json::View& fields) {
   if (!fields["run"].exists()) {
     step.was_stopped_in_doubt = fields["in_doubt"].spelling() == "true";
-  } else if (++step.calls == 1) {
-    step.first_call = &record;
+    return;
   }
+  if (++step.calls == 1) step.first_call = &record;
+  step.last_call = record.seq;
+  step.may_hide_calls |= !fields["patches"].exists();
 }
 
 const RecordedStep* find(const RecordedSteps& steps, Bytes name) {

@@ -26,7 +26,9 @@ struct RecordedStep {
   Bytes name;
   uint64_t began = 0;  // Its first record.
   const client::Record* first_call = nullptr;
+  uint64_t last_call = 0;
   size_t calls = 0;
+  bool may_hide_calls = false;  // An SDK of 0.4.0 has called it, and those didn't claim inner steps.
   std::optional<bool> was_stopped_in_doubt;
   const client::Record* outcome = nullptr;
   bool succeeded = false;

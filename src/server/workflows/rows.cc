@@ -43,6 +43,7 @@ class RowReader {
       : log_(log),
         query_(std::move(query)),
         candidates_(candidates.found),
+        are_by_label_(candidates.are_by_label),
         action_(std::move(action)),
         rows_{std::vector<Summary>(candidates_.size()), candidates.cursor} {
     query_.idle_since_ms = std::min(query_.idle_since_ms, candidates.idle_since_ms);
@@ -71,6 +72,7 @@ class RowReader {
 
   void on_summary(const Job& job, const Summary& row) {
     const Candidates::Candidate& candidate = candidates_[job.index];
+    if (!are_by_label_ && !row.has_begun && !query_.labels.empty()) return job.finish({});
     const bool is_cancelled = row.was_cancelled || row.outcome == Outcome::kCancelled;
     const bool has_changed = row.last > query_.upto;
     const bool was_reached = candidate.was_reached || (query_.action == BulkAction::kCancel && is_cancelled);
@@ -112,6 +114,7 @@ class RowReader {
   Log& log_;
   Query query_;
   const std::vector<Candidates::Candidate> candidates_;
+  const bool are_by_label_;
   const RowAction action_;
   Rows rows_;
 };

@@ -18,15 +18,31 @@ bool can_never_start(const client::Error& error) {
 
 }  // namespace
 
+const std::string& draw_fairly(const std::set<std::string>& prefixes, Random& random) {
+  auto first = prefixes.begin();
+  for (auto end = prefixes.end(); std::next(first) != end;) {
+    const size_t shared = std::ranges::mismatch(*first, *std::prev(end)).in1 - first->begin();
+    std::vector branches{first};
+    // UTF-8 has no byte FF.
+    for (auto it = first; it != end; branches.push_back(it))
+      it = prefixes.upper_bound(it->size() == shared ? *it
+                                                     : std::max(*it, it->substr(0, shared + 1) + '\xff'));
+    const size_t drawn = random.below(branches.size() - 1);
+    std::tie(first, end) = std::tie(branches[drawn], branches[drawn + 1]);
+  }
+  return *first;
+}
+
 void Scheduler::wake(Bytes tag) {
   const auto [entry, is_new] =
       awake_.insert_or_assign(std::string(tag.substr(kSchedulesPrefix.size())), true);
-  if (is_new) queue_.push_back(entry->first);
+  if (is_new) queue_.insert(entry->first);
   begin_next();
 }
 
 void Scheduler::begin_next() {
-  for (; !queue_.empty() && under_way_ < kAtOnce; queue_.pop_front(), ++under_way_) read(queue_.front());
+  for (; !queue_.empty() && under_way_ < kAtOnce; ++under_way_)
+    read(queue_.extract(draw_fairly(queue_, context_.random)).value());
 }
 
 void Scheduler::read(const std::string& prefix) {
@@ -43,10 +59,19 @@ void Scheduler::start_if_due(const std::string& prefix, const Schedule& schedule
   const int64_t due_s = schedule.due_s();
   const Schedule& due = schedule.first();
   if (due_s == 0 || due_s > now_s) return record(prefix, keep);
-  if (const Result<Cron> cron = Cron::parse(due.cron, due.time_zone); !cron) {
+  const Result<Cron> cron = Cron::parse(due.cron, due.time_zone);
+  if (!cron) {
     context_.report(Severity::kWarning, text("a schedule in ", due.time_zone,
                                              " can't start its workflows: ", cron.failure().message));
     return finish(prefix, kPauseWithoutZone);
+  }
+  // New rules for its zone have put this time off. A start now would be followed by a second one.
+  if (const int64_t after_s = std::max(schedule.last_s, due.edited_s);
+      after_s < due_s && cron->next_after(after_s) > due_s) {
+    return record(prefix, [due_s](MaybeSchedule& current) {
+      if (current && current->due_s() == due_s) current->pass(due_s);
+      return std::nullopt;
+    });
   }
   const int64_t expired_s = schedule.expired_s(now_s);
   // An edit, a pause or another dispatcher may come first.
@@ -79,7 +104,7 @@ void Scheduler::finish(const std::string& prefix, std::optional<Duration> again_
   --under_way_;
   if (again_after || awake_.at(prefix)) {
     context_.after(again_after.value_or(0s), [this, prefix] {
-      queue_.push_back(prefix);
+      queue_.insert(prefix);
       begin_next();
     });
   } else {

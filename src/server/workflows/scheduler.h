@@ -2,12 +2,16 @@
 // workflow's ID has the time in it, so it does no harm if another dispatcher repeats a start.
 #pragma once
 
-#include <deque>
+#include <set>
 
 #include "server/workflows/context.h"
 #include "server/workflows/schedule.h"
 
 namespace metalog::dispatcher {
+
+// Wherever the prefixes part, each branch has the same chance. A tenant has a prefix of its own, so its share
+// doesn't depend on how many schedules another has.
+const std::string& draw_fairly(const std::set<std::string>& prefixes, Random& random);
 
 class Scheduler {
  public:
@@ -27,7 +31,7 @@ class Scheduler {
 
   Context& context_;
   std::map<std::string, bool> awake_;  // By prefix: whether it has been woken again since it was read.
-  std::deque<std::string> queue_;
+  std::set<std::string> queue_;
   size_t under_way_ = 0;
   uint64_t starts_ = 0;
 };
