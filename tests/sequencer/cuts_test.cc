@@ -172,17 +172,15 @@ TEST(Rule12Removal, WaitsForFPlusOneOtherCopiesOfEverythingOrdered) {
   Script script({.stores = 4});
   const Address leaving = script.reports[1].replica;
   // Only the primary and the leaving replica ever hold the newest entries.
-  uint64_t length = 0;
+  uint64_t length = 10;
   const auto advance = [&] {
     length += 2;
-    script.hold({length, length, length - 2, length - 2});
+    script.hold({length, length, length - 10, length - 10});
   };
   advance();
   script.rig.command(wire::DrainCommand{script.rig.state().member_at(leaving)->name});
-  for (int i = 0; i < 200; ++i) advance();
-  EXPECT_EQ(script.shard().replicas.size(), 4);
-  script.hold({length, length, length - 2, length});
-  script.run_for(150ms);
+  for (int i = 0; i < 200 && script.shard().has_replica(leaving); ++i) advance();
+  EXPECT_LE(script.shard().end_of(Epoch(1)), Offset(length - 10));
   EXPECT_FALSE(script.shard().has_replica(leaving));
   EXPECT_EQ(script.shard().last_removal, Epoch(2));
 }

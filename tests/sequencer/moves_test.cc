@@ -220,6 +220,28 @@ TEST(Replacing, AFullNodeEnds) {
   EXPECT_THAT(nodes_of(rig, 0), UnorderedElementsAre("store1", "store2", "fresh"));
 }
 
+TEST(Replacing, EndsUnderLoadThoughTheReplicasThatStayAreSlower) {
+  Rig rig;
+  rig.load(300us);
+  rig.knobs(*rig.stores[1]).sync = 10ms;
+  const Member fresh = rig.start(Role::kStorage, "fresh");
+  rig.knobs(*rig.stores[3]).sync = 10ms;
+  ASSERT_TRUE(rig.complete(wire::ReplaceCommand{"store0", fresh}));
+  EXPECT_TRUE(rig.complete(wire::RemoveCommand{"store0"}, 3s));
+}
+
+TEST(ANodeWhoseDiskHangs, HoldsUpNoAddAndItsReplicasAreRebuilt) {
+  Rig rig({.rebuild_after = 5s});
+  rig.load();
+  rig.knobs(*rig.stores[0]).disk_hangs = rig.knobs(*rig.stores[0]).damaged = true;
+  rig.world.run_for(1s);
+  ASSERT_TRUE(rig.complete(wire::AddCommand{rig.start(Role::kStorage, "fresh")}, 2s));
+  EXPECT_EQ(rig.status_of("store0").replicas, 3);
+  rig.world.run_for(8s);
+  for (ShardId shard = 0; shard < 3; ++shard)
+    EXPECT_THAT(nodes_of(rig, shard), UnorderedElementsAre("store1", "store2", "fresh"));
+}
+
 TEST(Replacing, KeepsASmallClusterAsLargeAsItWas) {
   Rig rig({.stores = 2});
   rig.stores[0]->crash();

@@ -118,6 +118,7 @@ void FakeStore::report() {
                       .applied = state.index(),
                       .leaving = leaving_,
                       .disk_full = knobs_.disk_full,
+                      .disk_hangs = knobs_.disk_hangs,
                       .anchored = state.index()};
   for (const auto& [shard, replica] : replicas_) {
     const Ordinal records(replica.durable.value);

@@ -37,6 +37,7 @@ struct StoreKnobs {
   bool catches_up = true;
   bool damaged = false;
   bool disk_full = false;
+  bool disk_hangs = false;
   bool has_anchor =
       false;  // It sets this at its first record. The anchor then fits any metalog that isn't empty.
 };

@@ -158,6 +158,16 @@ struct Upgrade {
   ClusterVersion version;
 };
 
+struct ShardReplica {
+  ShardId shard = 0;
+  Address replica{};
+};
+
+// These are no longer newcomers. Written from the second cluster version on.
+struct CaughtUp {
+  std::vector<ShardReplica> replicas;
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
@@ -167,7 +177,7 @@ using Entry =
     std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges, entry::Membership,
                  entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit, entry::Tick,
                  entry::Declaration, entry::NewIncarnation, entry::OldErase, entry::Erase, entry::LinksClosed,
-                 entry::WindowTick, entry::SetQuota, entry::QuotaUse, entry::Upgrade>;
+                 entry::WindowTick, entry::SetQuota, entry::QuotaUse, entry::Upgrade, entry::CaughtUp>;
 
 struct EntryHeader {
   uint64_t hash = 0;

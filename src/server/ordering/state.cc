@@ -38,14 +38,18 @@ void prefetch_shards(const std::vector<ShardState>& shards, const entry::Cut& cu
   }
 }
 
-void change_shard(ShardState& shard, const entry::ShardChange& change) {
+void change_shard(ShardState& shard, const entry::ShardChange& change, ClusterVersion version) {
   if (change.primary) {
     shard.add_epoch({shard.epoch + 1, shard.ordered.length});
     shard.primary = change.primary->address;
     shard.primary_boot = change.primary->id;
   }
   if (change.replicas.empty()) return;
+  for (const Address replica : change.replicas) {
+    if (version >= kSecondClusterVersion && !shard.has_replica(replica)) shard.newcomers.push_back(replica);
+  }
   const std::vector<Address> before = std::exchange(shard.replicas, change.replicas);
+  std::erase_if(shard.newcomers, [&](Address replica) { return !shard.has_replica(replica); });
   if (!std::ranges::all_of(before, [&](Address replica) { return shard.has_replica(replica); })) {
     shard.last_removal = shard.epoch;
   }
@@ -206,7 +210,15 @@ bool State::take_in(const entry::TermStart& start) {
 bool State::take_in(const entry::ShardChanges& entry) {
   const auto known = [this](const entry::ShardChange& change) { return change.shard < shards_.size(); };
   if (!std::ranges::all_of(entry.changes, known)) return false;
-  for (const entry::ShardChange& change : entry.changes) change_shard(shards_[change.shard], change);
+  for (const entry::ShardChange& change : entry.changes)
+    change_shard(shards_[change.shard], change, version_);
+  return true;
+}
+
+bool State::take_in(const entry::CaughtUp& entry) {
+  const auto known = [this](const entry::ShardReplica& one) { return one.shard < shards_.size(); };
+  if (!std::ranges::all_of(entry.replicas, known)) return false;
+  for (const auto& [shard, replica] : entry.replicas) std::erase(shards_[shard].newcomers, replica);
   return true;
 }
 

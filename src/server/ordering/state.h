@@ -57,6 +57,7 @@ struct ShardState {
   // The sequence range with this record. Null if it isn't ordered, or was ordered too long ago.
   const SeqRange* seq_range_of(Ordinal record) const;
   bool has_replica(Address replica) const;
+  bool is_newcomer(Address replica) const { return std::ranges::count(newcomers, replica) > 0; }
   // It takes the place of the last one, if that ordered nothing.
   void add_epoch(EpochStart next);
 
@@ -64,6 +65,8 @@ struct ShardState {
   Address primary{};
   BootId primary_boot{};
   std::vector<Address> replicas;
+  // Those of them that have never caught up since they were added. The first cluster version lists none.
+  std::vector<Address> newcomers;
   Epoch last_removal;  // The epoch that began when a replica was last removed, or zero.
   Extent ordered;
   std::vector<EpochStart> epochs;  // Rising in both fields.
@@ -192,6 +195,7 @@ class State {
   bool take_in(const entry::Founding& founding);
   bool take_in(const entry::Registration& registration);
   bool take_in(const entry::ShardChanges& entry);
+  bool take_in(const entry::CaughtUp& entry);
   bool take_in(const entry::Membership& membership);
   bool take_in(const entry::Trim& trim);
   static bool take_in(const entry::Reclaim& /*reclaim*/) { return true; }

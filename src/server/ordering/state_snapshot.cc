@@ -1,6 +1,7 @@
 // A snapshot is a State::Image, State::Additions, the packed erasures, a LinksImage, the version of the tags'
 // hash, a list, the IdWindow and the Quotas in the common encoding, and then a u64 checksum. The list is
-// empty, except that in format 5 it has each shard's length at the last trim.
+// empty, except that in format 5 it has each shard's length at the last trim. From the second cluster
+// version on, each shard's newcomers come before the checksum.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -88,7 +89,9 @@ std::string State::snapshot() const {
   Additions additions{served_ms_, policies_, incarnations_};
   additions.erasures = erasures_.image();
   LinksImage links{unlisted_through_};
+  std::vector<std::vector<Address>> newcomers;
   for (const ShardState& shard : shards_) {
+    newcomers.push_back(shard.newcomers);
     links.shards.push_back(shard.links);
     additions.trim_points.push_back(shard.trim_points);
     image.shards.push_back({shard.primary, shard.primary_boot, shard.replicas, shard.last_removal,
@@ -98,7 +101,8 @@ std::string State::snapshot() const {
       version_ > kFirstClusterVersion ? encoded(VersionImage{.version = version_}) : "";
   const std::string content = version + encoded(image) + encoded(additions) + encoded(erasures_.packed()) +
                               encoded(links) + encoded(tag_hash_version_) + encoded(std::vector<Offset>()) +
-                              encoded(id_window_) + encoded(quotas_);
+                              encoded(id_window_) + encoded(quotas_) +
+                              (version_ >= kSecondClusterVersion ? encoded(newcomers) : "");
   return content + encoded(hash64(content));
 }
 
@@ -129,7 +133,10 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   for (const Forgetting& old : image->trims.forgettings) id_window.at_forgettings.push_back(old.before);
   if (!lengths_at_trim.empty()) id_window.past_trims = {{image->trims.before - 1, lengths_at_trim}};
   Quotas quotas;
-  if (!rest.empty() && (!take(rest, id_window) || !take(rest, quotas) || !rest.empty())) return damaged;
+  if (!rest.empty() && (!take(rest, id_window) || !take(rest, quotas))) return damaged;
+  // Snapshots of the first cluster version end here.
+  std::vector<std::vector<Address>> newcomers;
+  if (!rest.empty() && (!take(rest, newcomers) || !rest.empty())) return damaged;
   if (!std::ranges::is_sorted(quotas.accounts, {}, &QuotaAccount::tenant)) return damaged;
 
   State state;
@@ -167,6 +174,7 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   if (!state.trims_are_in_order() || state.tail_ > SeqNum(kMostRecords)) return damaged;
   additions->trim_points.resize(image->shards.size());
   links->shards.resize(image->shards.size());
+  newcomers.resize(image->shards.size());
   for (const PastTrim& past : state.id_window_.past_trims) {
     if (past.lengths.size() != image->shards.size() || past.before >= state.trims_.before) return damaged;
   }
@@ -176,6 +184,7 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
     state.shards_.push_back({.primary = shard.primary,
                              .primary_boot = shard.primary_boot,
                              .replicas = std::move(shard.replicas),
+                             .newcomers = std::move(newcomers[state.shards_.size()]),
                              .last_removal = shard.last_removal,
                              .ordered = shard.ordered,
                              .trim_points = std::move(additions->trim_points[state.shards_.size()]),

@@ -108,9 +108,10 @@ void Failover::watch(ShardId shard, MetaIndex commit) {
 std::optional<entry::Boot> Failover::end_hopeless_epoch(ShardId shard) {
   const ShardState& state = tip_.shard(shard);
   Watch& watch = watches_[shard];
-  const size_t heard =
-      std::ranges::count_if(state.replicas, [&](Address replica) { return progress_.heard(replica); });
-  if (heard > tip_.f()) watch.quorate_at = clock_.now();
+  const auto is_in_step = [](const Grade& grade) {
+    return grade.contact >= Contact::kHeard && grade.copy >= Copy::kRecent;
+  };
+  if (progress_.has_quorum(shard, is_in_step)) watch.quorate_at = clock_.now();
   if (state.epoch == Epoch() ||
       clock_.now() - std::max(watch.since, watch.quorate_at) < kLongestWithoutQuorum)
     return std::nullopt;
@@ -162,12 +163,12 @@ bool Failover::stalled(ShardId shard, Duration timeout) const {
   const Duration waited = clock_.now() - watches_[shard].moving;
   if (waited < timeout) return false;
   const ShardState& state = tip_.shard(shard);
-  const size_t writing = std::ranges::count_if(state.replicas, [&](Address replica) {
+  const bool written = is_quorum(tip_, shard, [&](Address replica) {
     const wire::ShardReport* report = progress_.report(shard, replica);
     return able(shard, replica) && report->epoch == state.epoch && report->written > state.ordered.length;
   });
   // If enough replicas have the entries, they only wait for their disks, and a failover would add to that.
-  return writing <= tip_.f() || waited >= 16 * timeout;
+  return !written || waited >= 16 * timeout;
 }
 
 // Whether the replica could take the shard's next entries. A full primary adds only the small ones that a
@@ -180,10 +181,8 @@ bool Failover::able(ShardId shard, Address replica) const {
 
 // No primary is to blame for a wait while a cut is due, or too few replicas could make one.
 bool Failover::excused(ShardId shard) const {
-  const ShardState& state = tip_.shard(shard);
-  const size_t count =
-      std::ranges::count_if(state.replicas, [&](Address replica) { return able(shard, replica); });
-  return count <= tip_.f() || progress_.durable_on_quorum(shard) != state.ordered;
+  return !is_quorum(tip_, shard, [&](Address replica) { return able(shard, replica); }) ||
+         progress_.durable_on_quorum(shard) != tip_.shard(shard).ordered;
 }
 
 bool Failover::is_only_behind(ShardId shard, Fault fault) const {
@@ -347,12 +346,11 @@ void Failover::blame(ShardId shard, Fault fault) {
 // Full disks keep records from getting f+1 copies. A full primary is then the right one: it refuses them, so
 // nothing gets stuck in the log ahead of the entries that a trim needs.
 bool Failover::out_of_room(ShardId shard) const {
-  size_t full = 0;
-  size_t roomy = 0;
-  for (const Address replica : tip_.shard(shard).replicas) {
-    if (progress_.live(replica)) ++(progress_.loop(replica).disk_full ? full : roomy);
-  }
-  return full > 0 && roomy <= tip_.f();
+  const auto is_full = [&](Address replica) {
+    return progress_.loop(replica).disk_full && progress_.live(replica);
+  };
+  const auto has_room = [](const Grade& grade) { return grade.is_live() && !grade.disk_full; };
+  return std::ranges::any_of(tip_.shard(shard).replicas, is_full) && !progress_.has_quorum(shard, has_room);
 }
 
 bool Failover::unfit(ShardId shard, Address replica) const {

@@ -30,7 +30,7 @@ class Failover {
     Offset owed;     // What was ordered
     Time owed_at{};  // when the primary's disk had last caught up with the `owed` before.
     int doublings = 0;
-    Time quorate_at{};  // When f+1 replicas were last heard.
+    Time quorate_at{};  // When a quorum was last heard and up to date.
     Epoch hopeless;     // The last that began for want of those.
     // The primary took over from a slow one, and has not kept up since. So the cause is the shard's load.
     bool heavy = false;

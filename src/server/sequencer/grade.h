@@ -28,7 +28,9 @@ struct Grade {
   bool is_writable() const { return is_healthy() && !disk_full && !disk_hangs; }
   // It can't catch up before it gets room.
   bool is_full_laggard() const { return is_live() && disk_full && !is_healthy(); }
-  bool is_stuck() const { return !is_live() || is_full_laggard(); }
+  // Or before its disk answers.
+  bool waits_for_its_disk() const { return is_live() && (disk_full || disk_hangs) && !is_healthy(); }
+  bool is_stuck() const { return !is_live() || waits_for_its_disk(); }
   // The shard's other copies may be given up for enough of these.
   bool is_sound_copy() const { return copy == Copy::kComplete && !damaged; }
   // Making it the primary loses nothing.

@@ -151,6 +151,8 @@ void Leader::do_chores() {
   if (declarations_.up_to_date()) window_keeper_.trim(trimmer_.trim());
   if (const entry::LinksClosed closed = progress_.closed_links(); !closed.shards.empty())
     raft_.propose(closed);
+  if (const entry::CaughtUp caught_up = progress_.caught_up(); !caught_up.replicas.empty())
+    raft_.propose(caught_up);
   if (clock_.now() >= moves_at_) move_replicas();
   refiller_.poll();
   // No command could bring its new address, since no engine finds it.
@@ -170,6 +172,7 @@ void Leader::move_replicas() {
   Mover mover(clock_, raft_.tip(), progress_);
   const entry::ShardChanges changes = mover.plan(failover_);
   if (changes.changes.empty() && !mover.moving()) moves_at_ = clock_.now() + kSurveyInterval;
+  for (const auto& [shard, replica] : mover.outrunning()) progress_.cut_without(shard, replica);
   propose(changes);
 }
 
@@ -183,10 +186,9 @@ size_t Leader::count_unheard(const std::vector<Address>& seekers) const {
     };
     // Replicas that are cut apart make no quorum, though all are heard.
     const auto has_quorum = [&](Address primary) {
-      const size_t copies = std::ranges::count_if(shard.replicas, [&](Address loop) {
-        return is_heard(loop) && !progress_.attendance().complains(primary, loop);
-      });
-      return is_heard(primary) && copies > tip.f();
+      return is_heard(primary) && is_quorum(tip, id, [&](Address loop) {
+               return is_heard(loop) && !progress_.attendance().complains(primary, loop);
+             });
     };
     if (shard.epoch != Epoch() && std::ranges::none_of(shard.replicas, has_quorum)) ++unheard;
   }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "server/ordering/copies.h"
-
 namespace metalog {
 namespace {
 
@@ -136,8 +134,8 @@ size_t Mover::count_spread(ShardId shard, std::span<const Address> replicas) con
 std::vector<Address> Mover::staying(ShardId shard) const {
   std::vector<Address> replicas = tip_.shard(shard).replicas;
   std::erase_if(replicas, [&](Address replica) {
-    const bool full = progress_.grade(shard, replica).is_full_laggard();
-    const Time since = full ? progress_.loop(replica).had_room_at : progress_.away_since(replica);
+    const bool waits = progress_.grade(shard, replica).waits_for_its_disk();
+    const Time since = waits ? progress_.loop(replica).writable_at : progress_.away_since(replica);
     return tip_.is_draining(replica) || !placement_.may_hold(replica, shard) ||
            clock_.now() - since >= tip_.policy().rebuild_after;
   });
@@ -279,11 +277,18 @@ Address Mover::best_removal(ShardId shard, std::span<const Address> replicas) co
   });
 }
 
+bool Mover::stands_for_a_domain(ShardId shard, Address replica) const {
+  const size_t others = count_across_domains(tip_, shard, [&](Address other) { return other != replica; });
+  return others >= full_replica_count(tip_.f()) && spans_domains(tip_, shard) &&
+         !spans_domains(tip_, shard, replica);
+}
+
 std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& failover) {
   const ShardState& state = tip_.shard(shard);
   if (state.replicas.size() <= wanted_count(shard)) return std::nullopt;
   const std::vector<Address> going = this->going(shard);
   const std::vector<Address> healthy = this->healthy(shard);
+  if (healthy.empty()) return std::nullopt;
   const auto is_needed = [&](Address replica) { return !is_dispensable(shard, healthy, replica); };
   const auto worth = [&](Address replica) {
     return std::pair(progress_.grade(shard, replica).is_healthy(), is_needed(replica));
@@ -291,20 +296,26 @@ std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& 
   Address victim = going.empty() ? surplus(shard) : std::ranges::min(going, {}, worth);
   // Of several newcomers, the one in its domain may be the last to catch up. The other domains don't wait for
   // that, since their old and new replicas together could be a cut's whole quorum.
-  if (is_needed(victim)) victim = best_removal(shard, healthy);
-  if (is_needed(victim)) return std::nullopt;
+  const auto must_stay = [&](Address replica) {
+    return is_needed(replica) || stands_for_a_domain(shard, replica);
+  };
+  if (must_stay(victim)) victim = best_removal(shard, healthy);
+  if (must_stay(victim)) return std::nullopt;
   if (progress_.count(shard, &Grade::is_healthy, victim) < wanted_count(shard)) return std::nullopt;
   // One that is to go stays while its successor has no room.
   if (!going.empty() && progress_.grade(shard, victim).is_writable() &&
       progress_.count(shard, &Grade::is_writable) <= wanted_count(shard))
     return std::nullopt;
+  std::optional<entry::ShardChange> change = removal_of(shard, victim, failover);
+  if (!change) outrunning_.push_back({shard, victim});
+  return change;
+}
 
-  entry::ShardChange change{.shard = shard, .replicas = state.replicas};
-  std::erase(change.replicas, victim);
-  // Otherwise the newest ordered entries would be left with fewer than f+1 copies.
-  const size_t full_copies = progress_.count(shard, &Grade::is_sound_copy, victim);
-  if (!is_spare(CopyState::kSound, full_copies, tip_.f())) return std::nullopt;
-
+std::optional<entry::ShardChange> Mover::removal_of(ShardId shard, Address victim, const Failover& failover) {
+  // Otherwise the newest ordered entries would be left with too few copies.
+  if (!progress_.has_quorum(shard, &Grade::is_sound_copy, victim)) return std::nullopt;
+  const ShardState& state = tip_.shard(shard);
+  entry::ShardChange change{.shard = shard, .replicas = without(state.replicas, victim)};
   // The new epoch makes the removed replica's reports useless, should it ever be added again.
   const bool keeps_primary = state.primary != victim && state.primary != Address{};
   change.primary = failover.choose(shard, keeps_primary ? std::span(&state.primary, 1) : change.replicas);

@@ -1,6 +1,6 @@
-// Moves replicas: off nodes that are draining, stay away or full, or are ruled out by a pin, and onto nodes
-// that have too little load or add a failure domain. A move adds a replica, waits for it to catch up, and
-// then removes one. It keeps no plan, so a new leader carries on.
+// Moves replicas: off nodes that are draining, stay away, full or hung, or are ruled out by a pin, and onto
+// nodes that have too little load or add a failure domain. A move adds a replica, waits for it to catch up,
+// and then removes one. It keeps no plan, so a new leader carries on.
 //
 // Replicas beyond their domain's limit don't count toward a shard's number. Absent nodes count toward that
 // limit, so the replicas of a domain that is away stay where they are.
@@ -20,6 +20,8 @@ class Mover {
 
   // The changes to make now, in the entry that follows `tip`.
   entry::ShardChanges plan(const Failover& failover);
+  // The replicas that `plan` would have removed, had the others held the newest ordered entries.
+  const std::vector<entry::ShardReplica>& outrunning() const { return outrunning_; }
   // The nodes that may hold the shard and aren't draining.
   std::vector<const Member*> nodes_for(ShardId shard) const;
   // How many replicas the shard should have.
@@ -59,7 +61,10 @@ class Mover {
   // The replica to drop from a shard that has too many, though none has to go.
   Address surplus(ShardId shard) const;
   Address best_removal(ShardId shard, std::span<const Address> replicas) const;
+  // Whether, without it, one domain could make a cut until a newcomer has caught up.
+  bool stands_for_a_domain(ShardId shard, Address replica) const;
   std::optional<entry::ShardChange> removal(ShardId shard, const Failover& failover);
+  std::optional<entry::ShardChange> removal_of(ShardId shard, Address victim, const Failover& failover);
   entry::ShardChange addition(ShardId shard, std::span<const Address> newcomers) const;
   entry::ShardChanges removals(const Failover& failover);
   int weight_of(ShardId shard) const { return progress_.replica_weights().of(shard); }
@@ -72,6 +77,7 @@ class Mover {
   Placement placement_;
   std::map<Address, int> copying_;  // Replicas that each node is still filling.
   std::set<Address> takers_;        // The nodes that get replicas in this round.
+  std::vector<entry::ShardReplica> outrunning_;
 };
 
 }  // namespace metalog

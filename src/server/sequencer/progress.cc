@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "server/ordering/tree.h"
-#include "server/sequencer/quorum.h"
 
 namespace metalog {
 namespace {
@@ -52,7 +51,7 @@ void Progress::on_report(const wire::Report& report, Address relay) {
   CHECK(report.boot != BootId{} && report.boot == tip_.boot_of(report.replica));
   const bool was_live = live(report.replica);
   LoopProgress& loop = loops_[report.replica];
-  if (loop.boot != report.boot) loop = {.boot = report.boot, .had_room_at = clock_.now()};
+  if (loop.boot != report.boot) loop = {.boot = report.boot, .writable_at = clock_.now()};
   if (!was_live) loop.steady_since = clock_.now();
   if (!was_live || report.leaving || report.disk_full != loop.disk_full) ++news_;
   loop.heard = clock_.now();
@@ -67,7 +66,7 @@ void Progress::on_report(const wire::Report& report, Address relay) {
   loop.would_fit = report.would_fit;
   loop.anchored = std::max(loop.anchored, report.anchored);
   loop.disk_hangs = report.disk_hangs;
-  if (!report.disk_full) loop.had_room_at = loop.heard;
+  if (!report.disk_full && !report.disk_hangs) loop.writable_at = loop.heard;
   loop.stored_bytes = report.stored_bytes;
   loop.untrimmable = report.untrimmable.value_or(loop.untrimmable);
   loop.purged = std::max(loop.purged, report.purged.value_or(0));
@@ -112,10 +111,28 @@ void Progress::on_shard_report(const wire::Report& sender, const wire::ShardRepo
   }
   replica->boot = sender.boot;
   replica->report = report;
-  if (!shard.advanced && report_of_quorum(report.shard) != nullptr) {
-    shard.advanced = true;
-    advanced_.push_back(report.shard);
+  check_for_advance(report.shard);
+}
+
+void Progress::check_for_advance(ShardId id) {
+  if (shards_[id].advanced || report_of_quorum(id) == nullptr) return;
+  shards_[id].advanced = true;
+  advanced_.push_back(id);
+}
+
+void Progress::cut_without(ShardId shard, Address replica) {
+  shards_[shard].left_out = replica;
+  shards_[shard].left_out_until = clock_.now() + kSampleInterval;
+}
+
+entry::CaughtUp Progress::caught_up() const {
+  entry::CaughtUp entry;
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
+    for (const Address replica : tip_.shard(id).newcomers) {
+      if (grade(id, replica).is_healthy()) entry.replicas.push_back({id, replica});
+    }
   }
+  return entry;
 }
 
 void Progress::note_restart(Address loop) { restarts_[loop] = {clock_.now(), tip_.tail()}; }
@@ -155,6 +172,8 @@ void Progress::observe(MetaIndex commit) {
   for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     auto& samples = shards_[id].lately_ordered;
     samples[0] = std::exchange(samples[1], tip_.shard(id).ordered.length);
+    if (now >= shards_[id].left_out_until && std::exchange(shards_[id].left_out, {}) != Address())
+      check_for_advance(id);
   }
 }
 
@@ -182,6 +201,7 @@ const wire::ShardReport* Progress::report_of_quorum(ShardId shard) const {
   if (state.epoch == Epoch()) return nullptr;
   const wire::ShardReport* best = nullptr;
   const std::vector<Replica>& replicas = shards_[shard].replicas;
+  const Address left_out = shards_[shard].left_out;
   for (const Replica& candidate : replicas) {
     const Extent& durable = candidate.report.durable;
     if (candidate.report.epoch != state.epoch ||
@@ -189,9 +209,10 @@ const wire::ShardReport* Progress::report_of_quorum(ShardId shard) const {
       continue;
     const auto has_copy = [&](Address address) {
       const auto replica = std::ranges::find(replicas, address, &Replica::address);
-      return replica != replicas.end() && replica->report.epoch == state.epoch &&
+      return address != left_out && replica != replicas.end() && replica->report.epoch == state.epoch &&
              replica->report.durable.length >= durable.length && replica->boot == tip_.boot_of(address);
     };
+    if (left_out != Address() && left_out != state.primary && !has_copy(state.primary)) continue;
     if (is_quorum(tip_, shard, has_copy)) best = &candidate.report;
   }
   return best;
@@ -329,6 +350,12 @@ Grade Progress::grade(ShardId shard, Address replica) const {
     grade.damaged = known->damaged;
   }
   return grade;
+}
+
+bool Progress::has_quorum(ShardId shard, const std::function<bool(const Grade&)>& test,
+                          Address except) const {
+  return is_quorum(tip_, shard,
+                   [&](Address replica) { return replica != except && test(grade(shard, replica)); });
 }
 
 bool Progress::serves(ShardId shard) const {

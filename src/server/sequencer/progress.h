@@ -10,6 +10,7 @@
 #include "server/sequencer/attendance.h"
 #include "server/sequencer/delays.h"
 #include "server/sequencer/grade.h"
+#include "server/sequencer/quorum.h"
 #include "server/sequencer/shard_weights.h"
 
 namespace metalog {
@@ -29,7 +30,7 @@ struct LoopProgress {
   bool would_fit = false;
   bool disk_hangs = false;
   MetaIndex anchored;
-  Time had_room_at{};  // Or when this leader first heard of it.
+  Time writable_at{};  // When its disk last had room and answered, or when this leader first heard of it.
   uint64_t stored_bytes = 0;
   uint64_t purged = 0;
   bool has_replaced_data = false;
@@ -64,6 +65,11 @@ class Progress {
   bool may_cut() const { return !advanced_.empty(); }
   // What replicas have said of their closed links, as far as the metalog lacks it.
   entry::LinksClosed closed_links() const;
+  // The newcomers that are healthy by now.
+  entry::CaughtUp caught_up() const;
+  // Under load, the replicas that stay may always trail one that is to go. So for a moment, the shard's cuts
+  // order only what they could order without that one, and what the primary has synced.
+  void cut_without(ShardId shard, Address replica);
   // The longest that f+1 replicas hold of the current epoch, or the ordered extent.
   Extent durable_on_quorum(ShardId shard) const;
 
@@ -105,6 +111,8 @@ class Progress {
       return replica != except && std::invoke(test, grade(shard, replica));
     });
   }
+  // Whether those could make a cut.
+  bool has_quorum(ShardId shard, const std::function<bool(const Grade&)>& test, Address except = {}) const;
   // Its primary and f more replicas work, and requests reach the primary.
   bool serves(ShardId shard) const;
 
@@ -119,6 +127,8 @@ class Progress {
     bool advanced = false;
     wire::ClosedLinks closed;
     Offset lately_ordered[2];  // At the last two samples, the older first.
+    Address left_out{};        // Of cuts,
+    Time left_out_until{};     // until then.
   };
   struct Restart {
     Time behind_at;  // When the loop last lacked entries,
@@ -130,6 +140,7 @@ class Progress {
   };
 
   void on_shard_report(const wire::Report& sender, const wire::ShardReport& report);
+  void check_for_advance(ShardId id);
   // The report whose `durable` that is. Null if it is the ordered extent.
   const wire::ShardReport* report_of_quorum(ShardId shard) const;
   // For an advance up to the report, which follows so many records in the cut. False if the list is

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace metalog {
 namespace {
@@ -15,16 +16,30 @@ struct Holder {
   uint64_t copies = 0;
 };
 
-std::map<Address, Holder> live_holders(const State& tip, const Progress& progress) {
+std::set<Address> lagging_loops(const State& tip, const Progress& progress) {
+  std::set<Address> loops;
+  for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
+    for (const Address replica : tip.shard(shard).replicas) {
+      if (progress.grade(shard, replica).copy < Copy::kRecent) loops.insert(replica);
+    }
+  }
+  return loops;
+}
+
+// Figures from before `removed_at` may count a replica that has gone, beside the one that took its place.
+std::map<Address, Holder> live_holders(const State& tip, const Progress& progress, MetaIndex removed_at,
+                                       const std::set<Address>& except) {
   std::map<Address, Holder> holders;
   for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
     std::vector<Address> live = tip.shard(shard).replicas;
-    std::erase_if(live, [&](Address replica) { return !progress.live(replica); });
+    std::erase_if(live, [&](Address replica) { return !progress.live(replica) || except.contains(replica); });
     for (const Address replica : live) {
       Holder& holder = holders[replica];
       holder = {&progress.loop(replica).kept, std::max<uint64_t>(holder.copies, live.size())};
     }
   }
+  std::erase_if(holders,
+                [&](const auto& holder) { return progress.loop(holder.first).kept_as_of < removed_at; });
   return holders;
 }
 
@@ -68,14 +83,14 @@ void Trimmer::note_removals() {
 SeqNum Trimmer::before_by_size(uint64_t size_bytes) {
   if (size_bytes == 0) return SeqNum(1);
   note_removals();
-  std::map<Address, Holder> holders = live_holders(tip_, progress_);
-  // Earlier figures may count a replica that has gone, beside the one that took its place.
-  std::erase_if(holders,
-                [&](const auto& holder) { return progress_.loop(holder.first).kept_as_of < removed_at_; });
+  // No choice of loops gives too much. One that lags counts as a copy and adds few bytes, but without it some
+  // shards may have no copy.
+  const auto all = live_holders(tip_, progress_, removed_at_, {});
+  const auto up_to_date = live_holders(tip_, progress_, removed_at_, lagging_loops(tip_, progress_));
   SeqNum low = tip_.trims().before;
   for (SeqNum high = tip_.tail() + 1; low < high;) {
     const SeqNum middle = high - (high - low) / 2;
-    if (bytes_from(middle, holders) >= size_bytes) {
+    if (std::max(bytes_from(middle, all), bytes_from(middle, up_to_date)) >= size_bytes) {
       low = middle;
     } else {
       high = middle - 1;

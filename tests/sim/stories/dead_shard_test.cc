@@ -154,6 +154,16 @@ TEST_F(DeadShard, NorDoesOneThatItsLastReplicaCannotGetOrdered) {
   expect_to_free_space(0, 4s);
 }
 
+TEST_F(DeadShard, NorDoesOneWhoseOnlyFollowerIsStillCopying) {
+  const std::vector<Node*> followers = cluster.followers(kDead);
+  cluster.drop({.types = kEntries, .to = followers[0]->loops});
+  append(other_tag, "missed");
+  followers[1]->power_loss();
+  engine(0).start(append_of(other_tag, "unfinished", {.also = {tag}}), 200ms);
+  cluster.run_until("the link", [&] { return shard(0).ordered.length > Offset(); });
+  EXPECT_TRUE(engine(0).call(append_of(tag, "first", {.if_last = SeqNum()}), 5s).ok());
+}
+
 TEST_F(DeadShard, NorDoesAnAppendThatWaitsForIt) {
   kill();
   const Pending patient =

@@ -155,6 +155,69 @@ TEST_F(OneNodeInEachDomain, AMovingReplicaAndItsSuccessorAreNoQuorum) {
   expect_every_shard_to_serve();
 }
 
+// Three nodes share a domain, and two nodes in two new ones have copied nothing yet.
+struct NewDomains : Domains {
+  NewDomains() : Domains(1, 3, 1) {
+    for (const char* domain : {"second", "third"}) {
+      Member fresh = cluster.add_node(Role::kStorage).member;
+      fresh.domain = domain;
+      engine(0).insist(wire::AddCommand{fresh});
+    }
+    cluster.run_for(3s);
+    EXPECT_THAT(status().shards, Each(Field(&wire::ShardStatus::replicas, SizeIs(5))));
+  }
+
+  void elect_another_leader() {
+    const Node& leader = *cluster.leader();
+    leader.crash();
+    await_new_leader(leader);
+    cluster.run_for(2s);
+  }
+
+  const size_t no_copies = cluster.drop({.types = {storage::Pulled::kType}});
+};
+
+TEST_F(NewDomains, StopNoAppendWhileTheyCopy) {
+  expect_every_shard_to_serve();
+  elect_another_leader();
+  expect_every_shard_to_serve();
+  cluster.storage(0).crash();
+  expect_every_shard_to_serve();
+  network().remove_filter(no_copies);
+  cluster.run_for(5s);
+  expect_under_replicated(false);
+}
+
+TEST_F(NewDomains, StopNoAppendIfTheyAreLostBeforeThat) {
+  for (const size_t lost : {3, 4}) cluster.storage(lost).crash();
+  append_many(tag, 2 * cluster.options().snapshot_every_entries);
+  for (const Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->restart();
+  cluster.run_for(3s);
+  expect_every_shard_to_serve();
+  EXPECT_THAT(status().shards, Each(Field(&wire::ShardStatus::problem, "")));
+  EXPECT_THAT(State::from_snapshot(cluster.state().snapshot())->shard(0).newcomers, SizeIs(2));
+}
+
+// The replica in the third domain is lost, and its successor copies nothing. Meanwhile another one moves.
+TEST_F(OneNodeInEachDomain, AnEmptySuccessorLetsNoOtherDomainAcknowledgeAlone) {
+  for (int i = 0; i < 3; ++i) cluster.add_node(Role::kStorage);
+  cluster.drop({.types = kEntries, .to = cluster.storage(5).loops});
+  cluster.storage(2).crash();
+  cluster.run_for(1s);
+  for (const size_t old : {2, 0})
+    carry_out(cluster, wire::ReplaceCommand{text("store", old), cluster.storage(3 + old).member});
+  cluster.run_for(3s);
+  const Node& leader = *cluster.leader();
+  leader.crash();
+  await_new_leader(leader);
+  cluster.run_for(1s);
+  expect_every_shard_to_serve();
+  cluster.drop({.types = kEntries, .to = cluster.storage(1).loops});
+  cluster.drop({.types = kEntries, .from = cluster.storage(1).loops});
+  for (ShardId id = 0; id < 8; ++id)
+    EXPECT_FALSE(engine(0).call(append_of(cluster.tag_on(id), "alone"), 1s).ok()) << id;
+}
+
 TEST_F(Domains, OneIsSafeToStopOnlyWhileTheOthersAreWhole) {
   const auto unsafe = [&] {
     cluster.run_for(500ms);

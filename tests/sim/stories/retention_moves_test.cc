@@ -71,6 +71,14 @@ TEST_F(SizedLog, IsTrimmedSoonAfterARestart) {
   EXPECT_GT(kept_records(), kRecordsInTheSize * 9 / 10);
 }
 
+TEST_F(SizedLog, KeepsItsSizeBesideALiveReplicaThatStoresNothing) {
+  cluster.drop({.types = kEntries, .to = cluster.storage(2).loops});
+  cluster.drop({.types = kEntries, .from = cluster.storage(2).loops});
+  fill(2 * kRecordsInTheSize);
+  EXPECT_LT(kept_records(), kRecordsInTheSize * 11 / 10);
+  EXPECT_GT(kept_records(), kRecordsInTheSize * 9 / 10);
+}
+
 struct SizedLogOfManyShards : SizedLog {
   SizedLogOfManyShards() : SizedLog(32) {}
 };
