@@ -9,7 +9,7 @@ A reader has a position if it gives `after`, or goes backward from `upto`. If a 
 Either shows that the tag lost nothing, because a forgetting takes all of a tag and spares a held one. A read from 0 gives the tag as it is now.
 
 The engine decides this from the request alone, so it holds for every client. The clients' own checks of later pages, and the shard's search for void markers, are gone.
-`Follow` remains for one case: a follower that found the log empty has the position 0. Reads by request ID and the dispatchers' own tags are exempt.
+`Follow` remains for one case: a follower that found the log empty has the position 0. The dispatchers' own tags are exempt. So were reads by request ID, [which was a bug](bugs/forgotten-key-applies-a-repeat-again.md).
 
 ## What it costs
 An unused tag and a forgotten one [leave the same state](bugs/old-forgetting-stops-a-reader.md), so a reader of either is stopped. Before, that began 30 s after the forgetting.

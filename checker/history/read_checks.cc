@@ -162,7 +162,7 @@ void ReadChecks::check_trim_point(const Operation& op) {
 // Without a marker, the cluster can't tell a forgotten tag from an unused one.
 bool ReadChecks::may_be_behind_forgetting(const Operation& op, uint64_t marker) const {
   const uint64_t position = op.backward && op.after == 0 ? op.upto.value_or(0) : op.after;
-  return op.tag && !op.key && position > 0 && position + 1 < op.seq &&
+  return op.tag && position > 0 && position + 1 < op.seq &&
          log_.trims().may_be_forgotten(position + 1, op.end, kNoBound) &&
          (marker == 0 || log_.may_be_new(*op.tag, marker, kNoBound, op.end));
 }

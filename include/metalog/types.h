@@ -321,6 +321,9 @@ struct HeldPage {
 // A request of the HTTP API (docs/http.md), over the client's own connection. It is retried as others are.
 // Any but a GET gets a date, and an ID if it has none, so that neither a repeat nor a late attempt does harm.
 struct ApiCall {
+  // For the body of a transaction's commit. Any other has at most a record's size.
+  static constexpr size_t kMaxCommitBytes = size_t{2304} << 10;
+
   std::string_view method;
   std::string_view target;  // The path and the query, without the parameters `timeout` and `wait`.
   std::string_view body{};

@@ -368,7 +368,7 @@ bool Multiplexer::dates_call_anew(Operation& operation, const Error& error) {
              operation.request.take_new_upto(SeqNum(error.seq))) {
     // Its caller still waits, so all that has happened so far is no later than the call.
     operation.tail_seen = SeqNum(error.seq);
-    operation.began = clock_.real();
+    operation.began = kNever;  // From now on `upto` bounds its date, and no clock.
   } else {
     return false;
   }

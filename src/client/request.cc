@@ -326,7 +326,7 @@ std::optional<Error> prepare(const ListPartitions& /*list*/, Request& request) {
 std::optional<Error> prepare(const ApiCall& call, Request& request) {
   if (call.method.size() > UINT8_MAX) return invalid("that is no HTTP method");
   if (const auto broken = call.id.empty() ? std::nullopt : broken_id_limit(call.id)) return error_of(*broken);
-  if (call.target.size() + call.body.size() > kMaxAppendBytes)
+  if (call.target.size() + call.body.size() > ApiCall::kMaxCommitBytes)
     return too_large(text("the call has more bytes than the limit of ", kMaxDataBytes));
   const Milliseconds wait = clamped(call.wait);
   const bool is_dated = call.method != "GET" && call.method != "HEAD" && !call.is_passed;

@@ -216,5 +216,19 @@ TEST_F(Schedules, AreFoundAfterATimeWithoutFunctions) {
   expect_starts(first_s, {0, 20, 40});
 }
 
+TEST_F(Schedules, ItsOwnStartsMakeNoCallersAttemptALateOne) {
+  const auto stored = [&] {
+    return *await<dispatcher::StoredSchedule>(
+        [](WireLog& log, auto done) { read_schedule(log, "ship/", done); });
+  };
+  const int64_t first_s = set("* * * * *");
+  const uint64_t edit = stored().seq;
+  run_to(first_s + 65);
+  EXPECT_GT(stored().seq, edit);
+  EXPECT_EQ(stored().changed, edit);
+  pause(true);
+  EXPECT_EQ(stored().changed, stored().seq);
+}
+
 }  // namespace
 }  // namespace metalog::sim

@@ -52,9 +52,8 @@ TEST_F(ObjectLosses, NeitherALookNorTheEndOfALeaseBringsBackADeletedLock) {
 }
 
 TEST_F(ObjectLosses, AnAcknowledgementThatTimesOutInItsRoundIsInDoubt) {
-  first.log().append_one({.tag = items_of("jobs"), .data = item_for("1", 0ms)}, kSucceeds);
-  cluster.run_for(100ms);
-  EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Take{1, 1h, 1}));
+  put("1");
+  EXPECT_EQ(bodies_of(take(first, {1, 1h, 1})), "1");
   first.read_delays[items_of("jobs")] = 500ms;
   const auto acknowledging = first.ask([](Objects& objects, Caller caller) {
     objects.use_queue({"", 10s, [](const auto& /*reply*/) {}}, "jobs", Take{1, 1h, 1});
@@ -75,6 +74,66 @@ TEST_F(ObjectLosses, AReadOfSeveralKeysSeesNoLaterErasure) {
   second.log().erase({"slow", json_in(call(second, &Objects::clear, "slow", "id"))["upto"].count()},
                      kSucceeds);
   EXPECT_THAT(result_of(cluster, reading)->body, testing::ContainsRegex(R"("state":2.*"state":null)"));
+}
+
+TEST_F(ObjectLosses, AForgottenKeyRefusesARepeatThatSaysWhenItsIdWasNew) {
+  put("0");
+  const Transact repeat{{"home", "other"}, "t", 1, tail()};
+  EXPECT_TRUE(result_of(cluster, set_both_to_one(first, repeat.keys)));
+  release("home");
+  for (int round = 0; round < 2; ++round) {
+    put("0");
+    trim_all(true);
+  }
+  EXPECT_TRUE(failed_with(call(first, &Objects::transact, repeat), ErrorCode::kTrimmed));
+}
+
+TEST_F(ObjectLosses, ADeletedQueueDeliversOnlyLaterJobs) {
+  put("1");
+  put("2");
+  EXPECT_EQ(bodies_of(take(first, {2, 1h, 5})), "12");
+  EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Settle{{2, 1}}));
+  release("jobs");
+  put("3");
+  trim_all();
+  EXPECT_EQ(bodies_of(take(second, {9, 1h, 5})), "3");
+}
+
+TEST_F(ObjectLosses, ADeadLetterWithoutRoomStopsNeitherJobsNorTrims) {
+  const std::string dead_letters = dead_letters_of("jobs");
+  first.full_tags = {items_of(dead_letters)};
+  put("1");
+  put("2");
+  EXPECT_EQ(bodies_of(take(first, {1, 10ms, 1})), "1");
+  cluster.run_for(1s);
+  EXPECT_EQ(bodies_of(take(first, {9, 1h, 1})), "2");
+  EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Settle{{2, 1}}));
+  cluster.run_for(5s);
+  trim_all();
+  second.log().read({.tag = items_of("jobs"), .after = 1},
+                    [](const auto& page) { EXPECT_TRUE(failed_with(page, ErrorCode::kTrimmed)); });
+  cluster.run_for(1s);
+  first.full_tags.clear();
+  cluster.run_for(5s);
+  EXPECT_EQ(bodies_of(second.ask([&](Objects& objects, const auto& caller) {
+              objects.use_queue(caller, dead_letters, Take{9, 1h, 1});
+            })),
+            "1");
+}
+
+TEST_F(ObjectLosses, ADelayEndsThoughTheLogsTimeIsAhead) {
+  first.host().jump_wall_clock(-24h);
+  put("1", 1s);
+  const Time began = now();
+  EXPECT_EQ(bodies_of(take(first, {1, 1h, 1}, 5s)), "1");
+  EXPECT_GT(now(), began + 990ms);
+}
+
+TEST(ObjectValues, AreComparedWithAllTheirDigits) {
+  EXPECT_FALSE(is_same_value("[100000000000000000001]", "[100000000000000005000]"));
+  EXPECT_FALSE(is_same_value("-1", "18446744073709551615"));
+  EXPECT_TRUE(is_same_value(R"({"a":100000000000000000001,"\"100000000000000000001":[true,1e0]})",
+                            R"({"\"100000000000000000001": [true, 1], "a": 100000000000000000001})"));
 }
 
 }  // namespace

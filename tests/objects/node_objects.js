@@ -108,8 +108,10 @@ test("a job that uses up its attempts becomes a dead letter", async () => {
   assert.equal((await queue.put({ n: 1 }, { id: "one" })).duplicate, true);
   const [first] = await queue.take();
   assert.equal((await queue.size()).leased, 1);
+  await first.extend({ leaseMs: 1 });
+  assert.deepEqual(await queue.take({ waitMs: 100 }), []);
   await first.retry({ afterMs: 10 });
-  await (await queue.take({ waitMs: PATIENCE_MS }))[0].extend({ leaseMs: 1 });
+  await new Queue(client, "node/jobs", { leaseMs: 1, attempts: 2 }).take({ waitMs: PATIENCE_MS });
   await assert.rejects(first.extend(), { code: "conflict" });
   const [dead] = await queue.deadLetters.take({ waitMs: PATIENCE_MS });
   assert.deepEqual([dead.id, dead.body], ["one", { n: 1 }]);
@@ -170,6 +172,15 @@ test("a position never lies inside a batch, and passes a first page that is empt
   assert.deepEqual([await follow(7), await follow(1)], ["5.4", "5.0"]);
   await lastOf(2, client.followPages(undefined, { prefix: "node/quiet/", after, position: "node/idle" }));
   assert.ok((await client.position("node/idle")).seq > after);
+});
+
+test("another language's large numbers are read exactly", async () => {
+  const body = "[1234567890123456789]";
+  await client.api("POST", "/v1/queues/put", { parameters: { name: "node/exact" }, body });
+  await client.append("node/exact/k", `{"version":1,"state":${body}}`, { id: "$state/1/0" });
+  const [job] = await new Queue(client, "node/exact").take();
+  const state = await new State(client, "node/exact/").get("k");
+  assert.deepEqual([job.body, state], [[1234567890123456789n], [1234567890123456789n]]);
 });
 
 test("the undo of an operation in doubt gets its answer", async () => {

@@ -4,9 +4,10 @@ namespace metalog::objects {
 
 class ObjectServer::DelayingLog final : public Log {
  public:
-  explicit DelayingLog(ObjectServer& server) : server_(server) {}
+  DelayingLog(ObjectServer& server, std::string token) : server_(server), token_(std::move(token)) {}
 
   void read(const client::Read& read, client::Callback<client::Page> done) override {
+    if (server_.expired_tokens.contains(token_)) return refuse(done, {.code = ErrorCode::kUnauthenticated});
     const auto delay = server_.read_delays.find(std::string(read.tag));
     if (delay == server_.read_delays.end()) return server_.log().read(read, done);
     const auto send = [&server = server_, read, done, tag = delay->first, id = std::string(read.id)] {
@@ -18,6 +19,8 @@ class ObjectServer::DelayingLog final : public Log {
     server_.cluster_.world().scheduler().after(delay->second, send);
   }
   void append(const client::Batch& batch, client::Callback<client::Appended> done) override {
+    if (server_.full_tags.contains(std::string(batch.tag)))
+      return refuse(done, {.code = ErrorCode::kDiskFull, .retry = true});
     server_.offers_sent += batch.entries.back().data.find(R"("offer":)") != Bytes::npos ? 1 : 0;
     server_.log().append(batch, done);
   }
@@ -32,7 +35,13 @@ class ObjectServer::DelayingLog final : public Log {
   void erasures(uint64_t /*after*/, client::Callback<std::string> /*done*/) override { FAIL(); }
 
  private:
+  template <class T>
+  void refuse(const client::Callback<T>& done, const Error& error) {
+    server_.log().read(client::Read::tail(), [done, error](const auto& /*tail*/) { done(error); });
+  }
+
   ObjectServer& server_;
+  const std::string token_;
 };
 
 ObjectServer::ObjectServer(SimCluster& cluster, size_t index)
@@ -53,7 +62,7 @@ void ObjectServer::boot() {
       .clock = {[this] { return host_.env().now; }, [this] { return host_.env().wall_clock_ms(); },
                 [](Time /*time*/) {}},
       .seed = host_.env().random.next(),
-      .connect = [this](const std::string& /*token*/) { return std::make_shared<DelayingLog>(*this); }});
+      .connect = [this](const std::string& token) { return std::make_shared<DelayingLog>(*this, token); }});
   host_.on_poll = [this] {
     for (const std::function<void()>& arrival : std::exchange(arrivals_, {})) arrival();
     const Time next = log_->poll();

@@ -29,6 +29,8 @@ class ObjectServer {
   bool is_idle() const { return !objects_ || objects_->is_idle(); }
 
   std::map<std::string, Duration> read_delays;  // By tag.
+  std::set<std::string> full_tags;              // Appends to these are refused.
+  std::set<std::string> expired_tokens;
   size_t offers_sent = 0;
 
  private:

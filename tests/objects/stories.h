@@ -110,6 +110,24 @@ class ObjectStories : public testing::Test {
     return out;
   }
 
+  // These two are for the queue "jobs".
+  void put(const std::string& body, Milliseconds delay = 0ms) {
+    second.log().append_one(
+        {.tag = items_of("jobs"), .data = item_for(body, delay), .hold = client::Hold::kHold}, kSucceeds);
+    cluster.run_for(50ms);
+  }
+  static Task<Reply<Answer>> take(ObjectServer& server, const Take& take, Duration wait = {}) {
+    return server.ask(
+        [=](Objects& objects, const Caller& caller) { objects.use_queue(caller, "jobs", take); }, wait);
+  }
+  std::string bodies_of(const Task<Reply<Answer>>& taking) {
+    const Reply<Answer> taken = result_of(cluster, taking);
+    if (!taken) return describe(taken.error());
+    std::string bodies;
+    json_in(taken)["jobs"].for_each_element([&](const json::View& job) { bodies += job["body"].spelling(); });
+    return bodies;
+  }
+
   uint64_t tail() { return cluster.state().tail().value; }
   void release(const std::string& tag) {
     second.log().release({.tag = tag, .upto = tail()}, kSucceeds);

@@ -65,7 +65,8 @@ class LocksAndPositions(ObjectCase):
     def test_a_repeated_request_gets_the_same_fence(self):
         acquire = request.api("POST", "/v1/locks/acquire", {"name": self.name, "lease": FOR_EVER}, id="same")
         fences = [self.clients[n % 2].call(acquire)["fence"] for n in range(3)]
-        self.assertEqual(fences, [self.client.read(self.name).records[0].seq] * 3)
+        grant = next(it for it in self.client.records(self.name) if it.id.startswith("$lock/"))
+        self.assertEqual(fences, [grant.seq] * 3)
 
     def test_a_block_renews_its_lease(self):
         def is_renewed(fence, lease):

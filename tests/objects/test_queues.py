@@ -53,6 +53,24 @@ class Queues(ObjectCase):
         (dead,) = self.queue.dead_letters.take(wait=PATIENCE_S)
         self.assertEqual((dead.body, self.queue.take()), ({"n": 1}, []))
 
+    def test_a_dead_letter_that_was_taken_can_be_put_back_under_its_id_once(self):
+        queue = Queue(self.client, self.name, lease=FOR_EVER, attempts=1)
+        queue.put("first", id="job")
+        for body, trims in ("first", False), ("mended", False), ("mended", True):
+            (job,) = queue.take(9)
+            job.retry()
+            eventually("it is buried", lambda: queue.size().depth == 0)
+            if trims:
+                self.await_held_bytes(self.name + "/$items", 0)
+            else:
+                self.assertTrue(queue.put("first", id="job").duplicate)
+            self.assertEqual(queue.size().depth, 0)
+            (letter,) = queue.dead_letters.take(9)
+            for _ in range(2):
+                queue.put(body, id=letter.id)
+            letter.ack()
+        self.assertEqual([(job.id, job.body, job.attempt) for job in queue.take(9)], [("job", "mended", 1)])
+
     def test_retries_extensions_and_stale_receipts(self):
         self.queue.put(1)
         (first,) = self.queue.take()
@@ -61,6 +79,8 @@ class Queues(ObjectCase):
         first.retry()
         self.assertEqual(self.queue.take(), [])
         second.extend(0.01)
+        self.assertEqual(self.queue.take(wait=0.2), [])
+        second.retry()
         (third,) = self.queue.take(wait=PATIENCE_S)
         third.retry(after=FOR_EVER)
         self.assertEqual((third.attempt, self.queue.take(), self.queue.size().delayed), (3, [], 1))

@@ -1,12 +1,15 @@
 import asyncio
 import contextlib
+import decimal
 import functools
 import json
 import random
+import unittest.mock
 from concurrent.futures import ThreadPoolExecutor
 
 import metalog
 from metalog import State, request
+from metalog._turn import Turn
 from object_case import ObjectCase, together
 from watching import PATIENCE_S
 
@@ -32,6 +35,20 @@ class Keys(ObjectCase):
         return self.clients[engine].call(
             request.api("POST", f"/v1/state/{verb}", parameters, json.dumps(body), id=id)
         )
+
+    def test_a_transaction_has_room_for_the_most_keys_of_the_largest_size(self):
+        keys, states = list(map(str, range(32))), ["x" * 65_534] * 32
+        for _ in range(2):
+            self.state.transact(keys, lambda _: (states, states[0]))
+        self.assertTrue(self.state.get_many(keys) == states)
+
+    def test_others_operations_run_in_the_callers_context(self):
+        turn = Turn([[]], lambda states, _: ([[*states[0], decimal.getcontext().rounding]], None))
+        with decimal.localcontext(rounding=decimal.ROUND_UP):
+            turn.run({"id": "own", "op": 0})
+            with unittest.mock.patch("metalog._turn._SECONDS_FOR_OTHERS", PATIENCE_S):
+                turn.run_for_others([{"id": "other", "op": 0}])
+        self.assertEqual(json.loads(turn.commit())["states"], [[decimal.ROUND_UP] * 2])
 
     def test_each_writer_through_either_engine_gets_its_own_answer_also_when_it_repeats(self):
         answers = together(lambda n: self.states[n % 2].apply("k", 1, id=str(n // 2)), range(600))

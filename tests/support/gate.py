@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterator
 from watching import eventually
 
 _NUMBER = slice(1, 9)
+# An error's code, whether it is in doubt, and whether it allows a retry.
+_FORBIDDEN, _UNAVAILABLE = b"\x08\0\0", b"\x0a\1\1"
 
 
 class Gate:
@@ -51,8 +53,14 @@ class Gate:
         with self._lock:
             while self._held:
                 uplink, request = self._held.pop()
-                error = b"\x0a" + request[_NUMBER] + b"\x08" + bytes(14)
-                self._clients[self._uplinks.index(uplink)].sendall(_framed(error))
+                self._answer(uplink, request, _FORBIDDEN)
+
+    def strand_held(self, retry: bool) -> None:
+        """Has the client retry what it has held, or give that up. Only that then waits for `open`."""
+        with self._lock:
+            self.stops = lambda _: False
+            for uplink, request in self._held:
+                self._answer(uplink, request, _UNAVAILABLE if retry else _FORBIDDEN)
 
     def tell(self, message: bytes) -> None:
         """Sends it on the newest connection, as if the engine had. That must have no answer on its way."""
@@ -61,6 +69,11 @@ class Gate:
     def close(self) -> None:
         for connection in self._listener, *self._clients, *self._uplinks:
             _end(connection)
+
+    def _answer(self, uplink: socket.socket, request: bytes, error: bytes) -> None:
+        self._clients[self._uplinks.index(uplink)].sendall(
+            _framed(b"\x0a" + request[_NUMBER] + error + bytes(12))
+        )
 
     def _accept(self) -> None:
         with contextlib.suppress(OSError):

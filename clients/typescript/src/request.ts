@@ -3,6 +3,7 @@ import { randomFillSync } from "node:crypto";
 import { existsSync, openSync, readSync } from "node:fs";
 
 import { invalid, MetalogError } from "./errors.js";
+import { exactly } from "./json.js";
 import type {
   ApiOptions,
   Appended,
@@ -19,6 +20,8 @@ import * as wire from "./wire.js";
 import { Writer } from "./writer.js";
 
 export const MAX_DATA_BYTES = 1028 << 10;
+/** It has the states of all of a transaction's keys. */
+const MAX_COMMIT_BYTES = 2304 << 10;
 export const MAX_TAG_BYTES = 255;
 const MAX_ID_BYTES = 128;
 const MAX_ALSO_TAGS = 31;
@@ -260,11 +263,14 @@ export function api(method: string, path: string, options: ApiOptions): Request<
   sizedBytes(Buffer.from([path, query.toString()].filter(Boolean).join(path.includes("?") ? "&" : "?")));
   if (id === undefined) out.u8(0);
   else sizedName("the request ID", id, MAX_ID_BYTES);
-  sizedBytes(body instanceof Uint8Array ? body : utf8("the data", body));
+  sizedBytes(
+    body instanceof Uint8Array ? body : utf8("the data", body),
+    path === "/v1/state/commit" ? MAX_COMMIT_BYTES : MAX_DATA_BYTES,
+  );
   return {
     type: wire.ENVELOPE,
     body: out.take(),
-    decode: wire.jsonOf,
+    decode: /^\/v1\/(state|queues)\b/.test(path) ? (answer) => wire.jsonOf(answer, exactly) : wire.jsonOf,
     waitMs: checkedMs("waitMs", options.waitMs ?? 0),
     needsQuorum: false, // Its answer doesn't prove that this engine's trim point is fresh.
     readsTag: true,
@@ -282,8 +288,8 @@ export function withdrawal(call: number): Pick<Request<unknown>, "type" | "body"
   return { type: wire.ENVELOPE, body: out.take() };
 }
 
-function sizedBytes(bytes: Uint8Array): void {
-  checkLimit("the call", bytes.length, MAX_DATA_BYTES);
+function sizedBytes(bytes: Uint8Array, limit = MAX_DATA_BYTES): void {
+  checkLimit("the call", bytes.length, limit);
   out.u32(bytes.length);
   out.bytes(bytes);
 }

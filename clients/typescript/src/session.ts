@@ -186,10 +186,9 @@ export class Session implements Owner {
   /** Its caller still waits, so all that has happened so far is no later than the call. */
   #onOutdatedCall(operation: Operation, date: CallDate, failure: Failure, engine: number): void {
     if (date.hasOwnUpto) return this.#fail(operation, failure);
-    const now = this.clock.read();
     date.upto = operation.tailSeen = failure.seq ?? 0n;
-    operation.began = this.clock.real;
-    this.#attempt(operation, engine, now);
+    operation.began = Infinity; // From now on `upto` bounds its date, and no clock.
+    this.#attempt(operation, engine, this.clock.read());
   }
 
   #setDate(operation: Operation, date: bigint): void {

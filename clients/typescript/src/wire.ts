@@ -160,12 +160,12 @@ export function doneOf(answer: Reader): void {
   answer.expect(DONE);
 }
 
-export function jsonOf(answer: Reader): unknown {
+export function jsonOf(answer: Reader, parse: (text: string) => unknown = JSON.parse): unknown {
   answer.expect(ENVELOPE);
   answer.skip(18);
   const text = answer.text(answer.u32());
   try {
-    return JSON.parse(text);
+    return parse(text);
   } catch {
     throw new Malformed();
   }

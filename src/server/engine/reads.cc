@@ -39,7 +39,7 @@ Reads::Reads(const Context& context, size_t early_answer_bytes)
   read.append = 0;
   const bool has_position = follows || request.after != SeqNum() || (request.backward && request.upto);
   // Dispatchers look for their own tags' losses themselves.
-  read.follows = has_position && request.id.empty() && !wire::is_dispatchers(request.tag);
+  read.follows = has_position && !wire::is_dispatchers(request.tag);
   read.has_notes = may_meet_foreign_data(request.tag, context_.env, client);
   read.peeks = request.limit == 0 && request.id.empty();
   if (!request.id.empty() || read.peeks) read.query.limit = 1;

@@ -37,17 +37,21 @@ void handle_without_upto(const Route& route, Exchange& exchange) {
   undated->session->date({{exchange.date.arrived_after + CallDate::kGrace}, exchange.timeout}, go_on);
 }
 
+// A proxy may keep the connection of a caller that has gone. An arrival's time may be a little early.
+bool has_timed_out(const Exchange& exchange) {
+  return monotonic_now() > exchange.date.arrived_after + 2 * CallDate::kGrace +
+                               exchange.timeout.value_or(client::Options().timeout);
+}
+
 class DatedLog final : public dispatcher::SessionLog {
  public:
   DatedLog(client::Session& session, const Exchange& exchange)
       : SessionLog(session, exchange.timeout.value_or(client::Options().timeout)), date_(exchange.date) {}
 
+  std::optional<client::Error> refuse_if_late(uint64_t record) const override {
+    return date_.precedes(record, monotonic_now()) ? std::optional(date_.refusal(record)) : std::nullopt;
+  }
   void append(const client::Batch& batch, Callback<client::Appended> done) override {
-    if (batch.if_last && date_.precedes(*batch.if_last, monotonic_now())) {
-      return read(client::Read::tail(), [done, date = date_](const Reply<client::Page>& tail) {
-        done(tail ? date.refusal(tail->upto) : tail.error());
-      });
-    }
     client::Batch dated = batch;
     if (batch.if_last && date_.since) dated.passed = client::Passed{date_.arrived_after, date_.since};
     SessionLog::append(dated, std::move(done));
@@ -69,6 +73,9 @@ void date_and_handle(const Route& route, Exchange& exchange) {
   if (late == Late::kReplaces || late == Late::kLeases) date.upto = exchange.query.take_number("upto");
   if (late == Late::kReplaces && !date.upto && !exchange.query.has_mistake())
     return handle_without_upto(route, exchange);
+  if (late == Late::kLeases && has_timed_out(exchange))
+    return exchange.respond(
+        failure({.retry = true, .message = "timed out: the request was held up in the engine"}));
   route.handle(exchange);
   exchange.call.blocking |= late == Late::kLeases;
 }

@@ -10,11 +10,17 @@
 #include <vector>
 
 #include "common/actor/env.h"
+#include "common/wire/record.h"
 #include "metalog/types.h"
 
 namespace metalog::http {
 
 inline bool may_have_effect(std::string_view method) { return method != "GET" && method != "HEAD"; }
+
+// A transaction's commit has the states of all its keys.
+inline size_t max_body_bytes(std::string_view path) {
+  return path == "/v1/state/commit" ? client::ApiCall::kMaxCommitBytes : kMaxDataBytes;
+}
 
 struct Request {
   // Some libraries send an empty object with every POST.

@@ -21,13 +21,27 @@ void put(ObjectHost& host, Exchange& exchange) {
           first_of({fault_in_queue_name(name), fault_in_value("the job", exchange.request.body)}))
     return exchange.respond(failure(*fault));
   host.objects().note_use_of_queue(exchange.token, name);
+  const auto on_verdict = [&host, name, id, delay, body = exchange.request.body,
+                           carrier = std::weak_ptr(exchange.call.carrier),
+                           caller = Caller{exchange.token,
+                                           exchange.timeout.value_or(client::Options().timeout),
+                                           exchange.answer(answer_as_given),
+                                           {},
+                                           exchange.date}](const Reply<client::Appended>& verdict) {
+    const std::shared_ptr<void> alive = carrier.lock();
+    if (!alive || !is_repeat(verdict))
+      return caller.done(verdict ? Reply(answer_to_put(*verdict)) : verdict.error());
+    Caller kept = caller;
+    kept.done = [alive, done = caller.done](const Reply<Answer>& answer) { done(answer); };
+    host.objects().put_back(std::move(kept), {name, id, body, delay, verdict});
+  };
   session->append({.tag = items_of(name),
                    .data = item_for(exchange.request.body, delay),
                    .id = id,
                    .timeout = exchange.timeout,
                    .passed = passed,
                    .hold = client::Hold::kHold},
-                  exchange.answer(answer_to_append));
+                  on_verdict);
 }
 
 void use(ObjectHost& host, Exchange& exchange, const std::variant<Take, Settle>& request,

@@ -41,6 +41,7 @@ void RequestParser::on_request_impl(beast::http::verb /*verb*/, Text method, Tex
                                     Error& /*error*/) {
   request_.method = method;
   split_target(target, request_);
+  body_limit(max_body_bytes(request_.path));
   from_old_client_ = version == 10;
 }
 

@@ -20,9 +20,10 @@ void add_seconds(std::string& query, Bytes name, uint32_t ms) {
 }  // namespace
 
 std::optional<Response> refuse_oversized(const wire::Call& call) {
-  if (call.target.size() <= kMaxHeaderBytes && call.body.size() <= kMaxDataBytes) return std::nullopt;
+  const size_t most_bytes = max_body_bytes(call.target.substr(0, call.target.find('?')));
+  if (call.target.size() <= kMaxHeaderBytes && call.body.size() <= most_bytes) return std::nullopt;
   return failure(client::ErrorCode::kTooLarge, text("a call's target has at most ", kMaxHeaderBytes,
-                                                    " bytes, and its body at most ", kMaxDataBytes));
+                                                    " bytes, and its body at most ", most_bytes));
 }
 
 Request request_of(const PassedCall& passed) {

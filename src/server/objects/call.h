@@ -66,6 +66,7 @@ class Call {
 
   const Time wait_until;
   CallDate date;
+  std::string id;         // Its request ID, if it has a date.
   bool in_doubt = false;  // An append that carries it out may have landed, or may yet.
 
  private:

@@ -3,6 +3,7 @@
 //   $state/RANDOM/BYTES  {"version", "state"}, and perhaps a transaction's "offer". Empty if it has no value.
 //   $queue/, $lock/, $position/  The same, with a QueueValue, LockValue or PositionValue, encoded.
 //   $op/ID               {"op", "answer"}, in one batch with the state that follows.
+//   $lease/DIGEST        Of a call's ID and `upto`, in one batch with the value that gives that call a lease.
 //   $mark/RANDOM         It commits a transaction's offers.
 //   $fence/RANDOM        It breaks another writer's condition.
 //   $priority/RANDOM     A writer that keeps losing races asks the others to give way.
@@ -105,16 +106,19 @@ Task<Reply<Snapshot>> Cell::look(std::optional<uint64_t> upto) {
   }
 }
 
-Task<Reply<Snapshot>> Cell::open(bool asks_priority) {
+Task<Reply<Snapshot>> Cell::open(bool asks_priority, std::string (*after_loss)(uint64_t)) {
   for (uint64_t own_priority = 0;;) {
     const Reply<Snapshot> snapshot = co_await look();
     if (!snapshot) co_return snapshot;
     if (snapshot->is_lost) {
-      // An empty value gives the tag a last record that can be read, and keeps out what was made of the lost
+      // A new value gives the tag a last record that can be read, and keeps out what was made of the lost
       // one.
-      Reply<uint64_t> written = co_await write(snapshot->last, "");
+      const auto replace = [&](uint64_t last) {
+        return write(last, after_loss != nullptr ? after_loss(last) : "");
+      };
+      Reply<uint64_t> written = co_await replace(snapshot->last);
       if (failed_with(written, ErrorCode::kConflict) && written.error().seq < snapshot->last)
-        written = co_await write(written.error().seq, "");
+        written = co_await replace(written.error().seq);
       if (!written && !failed_with(written, ErrorCode::kConflict)) co_return written.error();
     } else if (snapshot->courtesy > 0ms && snapshot->last != own_priority) {
       const Reply<bool> changed = co_await await_change(snapshot->last, snapshot->courtesy);

@@ -56,7 +56,8 @@ class Cell {
   Task<Reply<Snapshot>> look(std::optional<uint64_t> upto = {});
   // A strong read by a writer, which is never `is_lost`. Other writers give way for a moment to one that
   // `asks_priority`, so that a busy writer can't keep a slower one out for ever.
-  Task<Reply<Snapshot>> open(bool asks_priority = false);
+  // A lost value is replaced by an empty one, or by what `after_loss` makes of the tag's last number.
+  Task<Reply<Snapshot>> open(bool asks_priority = false, std::string (*after_loss)(uint64_t) = nullptr);
   // Whether the tag got a record after `last` in that time.
   Task<Reply<bool>> await_change(uint64_t last, Milliseconds wait);
 

@@ -14,6 +14,7 @@ using client::Page;
 using enum OpenJob::Phase;
 
 constexpr Bytes kDelayedStart = R"({"delay_ms":)";
+constexpr Bytes kDyingStart = R"({"dying":)";  // The number of the job's first item follows.
 // These bound a round's memory and time.
 constexpr size_t kMostJobsInARound = 256;
 constexpr size_t kMostPassedInARound = 8192;  // A large item counts once for each KiB.
@@ -34,22 +35,26 @@ bool LaneValue::is_sound() const {
          (open.empty() || open.back().seq <= cursor);
 }
 
-std::string item_for(Bytes body, Milliseconds delay) {
-  if (delay == 0ms) return R"({"body":)" + std::string(body) + "}";
-  return text(kDelayedStart, delay.count(), R"(,"body":)", body, '}');
+std::string item_for(Bytes body, Milliseconds delay, Bytes id) {
+  std::string item = delay == 0ms ? "{" : text(kDelayedStart, delay.count(), ',');
+  if (!id.empty()) item += R"("id":)" + json::quoted(id) + ',';
+  return item.append(R"("body":)").append(body) + '}';
 }
 
-uint64_t due_ms_of(const client::Record& item) {
-  return item.time_ms + json::View::of(item.data)["delay_ms"].count();
+// A record's time never decreases, so it stays ahead after the sequencers' clocks have been.
+uint64_t due_ms_of(const client::Record& item, uint64_t unix_ms) {
+  return std::min(item.time_ms, unix_ms) + json::View::of(item.data)["delay_ms"].count();
 }
 
-// A dead letter has its job's ID in its data. Anyone with the right may have appended anything to the tag,
-// and that mustn't spoil other jobs' answer.
+std::string id_of_job(const client::Record& item) {
+  const std::string id = json::View::of(item.data)["id"].text().substr(0, kMaxIdBytes);
+  return id.empty() ? std::string(item.id) : id;
+}
+
+// Anyone with the right may have appended anything to the tag, and that mustn't spoil other jobs' answer.
 std::string json_of_job(const client::Record& item) {
-  const json::View data = json::View::of(item.data);
-  const std::string id = data["id"].text().substr(0, kMaxIdBytes);
-  const Bytes body = data["body"].spelling();
-  return R"("id":)" + json::quoted(id.empty() ? item.id : Bytes(id)) + R"(,"body":)" +
+  const Bytes body = json::View::of(item.data)["body"].spelling();
+  return R"("id":)" + json::quoted(id_of_job(item)) + R"(,"body":)" +
          (fault_in_value("", body) ? json::quoted(item.data.substr(0, kMaxValueBytes / 8))
                                    : std::string(body));
 }
@@ -111,10 +116,11 @@ Task<Reply<Lane::Found>> Lane::find_ready(LaneValue& value, size_t wanted) {
       value.cursor = item.seq;
       others += 1 + item.data.size() / kKiB;
       if (!has(item)) continue;
-      const uint64_t due_ms = is_delayed_ ? due_ms_of(item) : 0;
-      value.open.push_back({.seq = item.seq, .ms = due_ms});
+      const uint64_t due_ms = is_delayed_ ? due_ms_of(item, world_.timers.unix_ms()) : 0;
+      const bool is_dying = item.data.starts_with(kDyingStart);
+      value.open.push_back({.seq = item.seq, .phase = is_dying ? kDying : kWaiting, .ms = due_ms});
       ++value.passed;
-      if (due_ms <= world_.timers.unix_ms()) ready.items[item.seq] = item;
+      if (!is_dying && due_ms <= world_.timers.unix_ms()) ready.items[item.seq] = item;
     }
     if (!page->more) break;
   }
@@ -122,26 +128,44 @@ Task<Reply<Lane::Found>> Lane::find_ready(LaneValue& value, size_t wanted) {
   co_return ready;
 }
 
-Task<Reply<Done>> Lane::bury(LaneValue& value) {
+Task<bool> Lane::bury(LaneValue& value, std::set<uint64_t>& buried) {
+  const std::vector<OpenJob> before = value.open;
   const Reply<Found> dying = co_await fetch(value, kDying, kMostJobsInARound);
-  if (!dying) co_return dying.error();
+  if (!dying) co_return false;
   std::map<uint64_t, Task<Reply<client::Appended>>> appends;
   for (const auto& [seq, item] : dying->items) appends[seq] = append_dead_letter(item);
+  bool has_all = true;
   for (const auto& append : appends) {
     const Reply<client::Appended> appended = co_await append.second;
-    if (!appended) co_return appended.error();
-    value.drop(append.first);
+    if (appended) value.drop(append.first);
+    has_all &= appended.ok();
   }
-  co_return Done();
+  for (const OpenJob& job : before) {
+    if (value.find(job.seq) == nullptr) buried.insert(job.seq);
+  }
+  co_return has_all;
 }
 
-// The job's number as the ID makes a repeat harmless. If that ID is refused, a second copy is better than
-// none.
+// The dead letters' tag may get room only once the backlog is trimmed, and no trim passes the item of a dying
+// job. So then the job moves to the end of its own tag, which is held, and can still grow.
 Task<Reply<client::Appended>> Lane::append_dead_letter(const client::Record& item) {
-  const std::string data = "{" + json_of_job(item) + "}";
-  std::string id = std::to_string(item.seq);
+  const bool has_moved = item.data.starts_with(kDyingStart);
+  const std::string id = std::to_string(has_moved ? json::View::of(item.data)["dying"].count() : item.seq);
+  const std::string rest = json_of_job(item) + "}";
+  const Task<Reply<client::Appended>> appending = append_copy(dead_tag_, id, "{" + rest);
+  const Reply<client::Appended> appended = co_await appending;
+  if (has_moved || !failed_with(appended, ErrorCode::kDiskFull)) co_return appended;
+  const Task<Reply<client::Appended>> moving =
+      append_copy(tag_, "$dying/" + id, text(kDyingStart, id, ',', rest));
+  const Reply<client::Appended> moved = co_await moving;
+  co_return moved;
+}
+
+// The job's number in the ID makes a repeat harmless. If that ID is refused, a second copy is better than
+// none.
+Task<Reply<client::Appended>> Lane::append_copy(const std::string& tag, std::string id, std::string data) {
   client::Batch::Entry entry{data, id};
-  const client::Batch batch{.tag = dead_tag_, .entries = {&entry, 1}, .hold = client::Hold::kHold};
+  const client::Batch batch{.tag = tag, .entries = {&entry, 1}, .hold = client::Hold::kHold};
   Reply<client::Appended> appended = co_await world_.append(batch);
   if (failed_with(appended, ErrorCode::kTrimmed) || failed_with(appended, ErrorCode::kIdReused)) {
     entry.id = id += text('/', world_.timers.random.next());

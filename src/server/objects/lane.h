@@ -38,9 +38,10 @@ struct LaneValue {
   std::vector<OpenJob> open;  // In the order of their numbers.
 };
 
-// The data of an item's record.
-std::string item_for(Bytes body, Milliseconds delay);
-uint64_t due_ms_of(const client::Record& item);
+// The data of an item's record. It has the job's `id` only if that isn't the record's request ID.
+std::string item_for(Bytes body, Milliseconds delay, Bytes id = {});
+uint64_t due_ms_of(const client::Record& item, uint64_t unix_ms);
+std::string id_of_job(const client::Record& item);
 // The members "id" and "body".
 std::string json_of_job(const client::Record& item);
 
@@ -63,13 +64,14 @@ class Lane {
 
   // Opens jobs until `wanted` can be delivered now.
   Task<Reply<Found>> find_ready(LaneValue& value, size_t wanted);
-  // Moves the dying jobs to the dead letters.
-  Task<Reply<Done>> bury(LaneValue& value);
+  // Copies dying jobs to the dead letters, and adds their numbers to `buried`. False if any has failed.
+  Task<bool> bury(LaneValue& value, std::set<uint64_t>& buried);
 
  private:
   // Reads the items of the jobs that are due in that phase. Jobs whose items were erased are dropped.
   Task<Reply<Found>> fetch(LaneValue& value, OpenJob::Phase phase, size_t most);
   Task<Reply<client::Appended>> append_dead_letter(const client::Record& item);
+  Task<Reply<client::Appended>> append_copy(const std::string& tag, std::string id, std::string data);
 
   World& world_;
   const bool is_delayed_;

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "common/base/hash.h"
 #include "common/base/text.h"
 #include "common/wire/codec.h"
 #include "server/objects/cell.h"
@@ -23,7 +24,9 @@ Reply<Value> value_in(const Snapshot& snapshot) {
 template <class Value, class Request>
 class Ledger : public Object {
  public:
-  Ledger(World& world, Bytes kind, std::string name) : Object(world), cell_(world, kind, std::move(name)) {}
+  // `after_loss` is as in `Cell::open`.
+  Ledger(World& world, Bytes kind, std::string name, std::string (*after_loss)(uint64_t) = nullptr)
+      : Object(world), cell_(world, kind, std::move(name)), after_loss_(after_loss) {}
 
   void add(Request request, CallPtr call) {
     waiters_.push_back({std::move(request), std::move(call)});
@@ -48,6 +51,7 @@ class Ledger : public Object {
     // Gives the answer, from the number of the record that has the round's value. Without it the call waits
     // on.
     std::function<Reply<Answer>(uint64_t seq)> verdict{};
+    bool gets_lease = false;      // By that verdict.
     bool has_open_write = false;  // An earlier round's may have carried it out.
 
     // The round's value is written even if the call times out first, so the doubt begins here.
@@ -68,7 +72,7 @@ class Ledger : public Object {
   virtual Task<Reply<Done>> reduce(Value& value, const Snapshot& snapshot, const Round& round) = 0;
   // Calls are still waiting after a round, so it should `watch` what could serve them.
   virtual void on_waiting(const Value& /*value*/) {}
-  // The call had ended by the time that its verdict was in the log.
+  // The call had ended by the time that its lease was in the log.
   virtual void take_back(const Answer& /*answer*/) {}
   virtual Task<Done> tidy() { return cell_.tidy(); }
 
@@ -108,6 +112,7 @@ class Ledger : public Object {
     Round round;
     for (Waiter& waiter : waiters_) {
       waiter.verdict = nullptr;
+      waiter.gets_lease = false;
       round.push_back(&waiter);
     }
     const Time began = now();
@@ -119,13 +124,17 @@ class Ledger : public Object {
       has_news_ = true;
       co_return Done();
     }
+    if (!seq && turn_away_lessees(round, seq.error())) {
+      has_news_ = true;
+      co_return Done();
+    }
     losses_ = 0;
     if (!seq && lease_due_ != kNever) lease_due_ = seq.error().retry ? now() + 1s : kNever;
     for (const Waiter* waiter : round) {
       if (!seq) waiter->call->fail(seq.error());
       if (!seq || !waiter->verdict) continue;
       Reply<Answer> answer = waiter->verdict(*seq);
-      if (answer && waiter->call->has_ended()) take_back(*answer);
+      if (waiter->gets_lease && waiter->call->has_ended()) take_back(*answer);
       waiter->call->answer(std::move(answer));
     }
     const size_t answered = waiters_.remove_if([](const Waiter& waiter) { return waiter.call->has_ended(); });
@@ -139,7 +148,8 @@ class Ledger : public Object {
       return !waiter->call->has_ended() && !only_looks(waiter->request);
     });
     const Task<Reply<Snapshot>> reading =
-        is_used ? cell_.open(losses_ > 0 && losses_ % Cell::kLossesForPriority == 0) : cell_.look();
+        is_used ? cell_.open(losses_ > 0 && losses_ % Cell::kLossesForPriority == 0, after_loss_)
+                : cell_.look();
     const Reply<Snapshot> snapshot = co_await reading;
     if (!snapshot) co_return snapshot.error();
     const Reply<Value> before = value_in<Value>(*snapshot);
@@ -150,9 +160,8 @@ class Ledger : public Object {
     if (!reduced) co_return reduced.error();
     Reply<uint64_t> seq = snapshot->seq;
     if (std::string bytes = encoded(value); bytes != encoded(*before)) {
-      const WriteOptions options{is_used ? client::Hold::kHold : client::Hold::kUnchanged};
-      const Task<Reply<uint64_t>> writing = cell_.write(snapshot->last, std::move(bytes), {}, options);
-      seq = co_await writing;
+      const client::Hold hold = is_used ? client::Hold::kHold : client::Hold::kUnchanged;
+      seq = co_await write(round, snapshot->last, std::move(bytes), hold);
       if (!seq) {
         for (Waiter* waiter : round)
           waiter->has_open_write |= waiter->verdict && seq.error().outcome == client::Outcome::kUnknown;
@@ -166,6 +175,41 @@ class Ledger : public Object {
       on_waiting(value);
     }
     co_return seq;
+  }
+
+  // A record for each new lease has the log refuse a second one for the same attempt, however late that
+  // comes.
+  Task<Reply<uint64_t>> write(const Round& round, uint64_t last, std::string value, client::Hold hold) {
+    WriteOptions options{hold};
+    std::set<uint64_t> digests;
+    std::vector<Companion> leases;
+    for (const Waiter* waiter : round) {
+      const Call& call = *waiter->call;
+      if (!waiter->gets_lease || call.id.empty()) continue;
+      options.since = older_of(options.since, call.date.since);
+      const uint64_t digest = hash64(call.id, call.date.upto.value_or(0));
+      if (digests.insert(digest).second) leases.push_back({"$lease/" + std::to_string(digest), ""});
+    }
+    return cell_.write(last, std::move(value), std::move(leases), options);
+  }
+
+  // The log doesn't say which of them was late. Those whose callers still wait come back with a new date.
+  bool turn_away_lessees(const Round& round, const Error& error) {
+    if (error.code != ErrorCode::kIdReused && error.code != ErrorCode::kTrimmed) return false;
+    const auto is_lessee = [](const Waiter& waiter) { return waiter.gets_lease && !waiter.call->id.empty(); };
+    const uint64_t passed = error.seq - (error.code == ErrorCode::kTrimmed ? 1 : 0);
+    for (const Waiter* waiter : round) {
+      if (!is_lessee(*waiter)) continue;
+      // A client takes a new `since` only after an `upto` that has reached it.
+      const CallDate& date = waiter->call->date;
+      const bool needs_since =
+          error.code == ErrorCode::kTrimmed && date.upto >= passed && date.since <= passed;
+      Error refusal =
+          needs_since ? error : dispatcher::needs_new_date(std::max(passed, date.upto.value_or(0)));
+      refusal.retry = true;
+      waiter->call->fail(refusal);
+    }
+    return waiters_.remove_if(is_lessee) > 0;
   }
 
   // It ends with news, unless there are no calls.
@@ -191,6 +235,7 @@ class Ledger : public Object {
     co_return Done();
   }
 
+  std::string (*const after_loss_)(uint64_t);
   std::list<Waiter> waiters_;
   bool has_news_ = false;
   Time lease_due_ = kNever;

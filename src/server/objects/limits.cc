@@ -14,6 +14,23 @@ std::optional<Error> error_of(const std::optional<BrokenLimit>& broken) {
   return broken->too_large ? too_large(broken->message) : invalid(broken->message);
 }
 
+// The parser would round such numbers, or wrap them.
+nlohmann::json with_long_numbers_as_text(Bytes value) {
+  constexpr size_t kLongestExact = 18;
+  std::string out;
+  for (size_t at = 0, end = 0; at < value.size(); at = end) {
+    end = std::min(value.find_first_not_of("-+.eE0123456789", at), value.size());
+    const Bytes number = value.substr(at, end - at);
+    if (number.empty() && value[end++] == '"') {
+      while (value[end] != '"') end += value[end] == '\\' ? 2 : 1;
+      ++end;
+    }
+    const bool is_long = number.size() > kLongestExact && number.find_first_of(".eE") == Bytes::npos;
+    out += is_long ? text(R"("\u0000)", number, '"') : std::string(value.substr(at, end - at));
+  }
+  return nlohmann::json::parse(out);
+}
+
 }  // namespace
 
 std::optional<Error> fault_in_name(Bytes name) {
@@ -48,7 +65,7 @@ std::optional<Error> first_of(std::initializer_list<std::optional<Error>> faults
 }
 
 bool is_same_value(Bytes first, Bytes second) {
-  return first == second || nlohmann::json::parse(first) == nlohmann::json::parse(second);
+  return first == second || with_long_numbers_as_text(first) == with_long_numbers_as_text(second);
 }
 
 }  // namespace metalog::objects

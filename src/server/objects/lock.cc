@@ -1,6 +1,7 @@
 #include "server/objects/lock.h"
 
 #include "client/json/answers.h"
+#include "server/objects/line.h"
 
 namespace metalog::objects {
 namespace {
@@ -8,37 +9,73 @@ namespace {
 using enum LockValue::Phase;
 
 constexpr Milliseconds kPromiseTime{1000};
-// Further waiters join it when there is room.
-constexpr size_t kLongestLine = 128;
+// By then, the clients of an engine that has failed are waiting through another.
+constexpr unsigned kLapsesForARollCall = 3;
 
 void set_free(LockValue& value) { value = {.line = std::move(value.line)}; }
+LeaseId lease_of(const LockValue& value) { return {value.lease_id, 0, 0}; }
 
 }  // namespace
 
 Time Lock::observe(const LockValue& value) {
-  if (std::exchange(timed_lease_, value.lease_id) != value.lease_id)
-    expiry_ = now() + Milliseconds(value.lease_ms);
-  if (value.phase == kFree) expiry_ = kNever;
-  return expiry_;
+  if (std::exchange(seen_lease_, value.lease_id) != value.lease_id)
+    promises_ = value.phase == kPromised && !value.holder.empty() ? promises_ + 1 : 0;
+  std::erase_if(*expiries_, [&](const auto& timed) { return timed.first != lease_of(value); });
+  if (value.phase == kFree) return kNever;
+  return expiries_->try_emplace(lease_of(value), now() + Milliseconds(value.lease_ms)).first->second;
 }
 
 Task<Reply<Done>> Lock::reduce(LockValue& value, const Snapshot& snapshot, const Round& round) {
   const LockValue stored = value;
   if (value.phase == kHeld && value.fence == 0) value.fence = snapshot.seq;
   const std::string before = encoded(value);
+  granted_ = 0;
   Round acquirers;
   for (Waiter* waiter : round) {
-    const auto* acquire = std::get_if<Acquire>(&waiter->request);
-    if (!waiter->call->has_ended()) {
-      acquire != nullptr ? acquirers.push_back(waiter) : serve_holder(value, *waiter);
-    } else if (acquire != nullptr) {
-      std::erase(value.line, acquire->id);
-    }
+    if (waiter->call->has_ended()) continue;
+    std::holds_alternative<Acquire>(waiter->request) ? acquirers.push_back(waiter)
+                                                     : serve_holder(value, *waiter);
   }
-  if (value.lease_id == timed_lease_ && now() >= expiry_) set_free(value);
+  give_tickets(value, acquirers);
+  for (const Waiter* waiter : round) {
+    const auto* acquire = std::get_if<Acquire>(&waiter->request);
+    if (acquire != nullptr && waiter->call->has_ended()) Line(value.line).leave(acquire->id);
+  }
+  end_expired_lease(value);
   serve_line(value, acquirers);
   if (encoded(value) == before) value = stored;
   co_return Done();
+}
+
+// Another attempt of the call renews the lease before it is told the fence, so this frees no lock that is in
+// use.
+void Lock::take_back(const Answer& /*answer*/) {
+  undelivered_ = granted_;
+  note_news();
+}
+
+// The wall clock orders only the waiters of different engines that find the line full.
+void Lock::give_tickets(LockValue& value, const Round& acquirers) {
+  std::map<std::string, uint64_t> before = std::exchange(tickets_, {});
+  last_ticket_ = std::max(last_ticket_, world_.timers.unix_ms() * 1000);
+  for (const Waiter* waiter : acquirers) {
+    const std::string& id = std::get<Acquire>(waiter->request).id;
+    tickets_.insert(before.extract(id));
+    if (!tickets_.contains(id)) tickets_[id] = Line(value.line).ticket_for(id, last_ticket_);
+    last_ticket_ = std::max(last_ticket_, tickets_[id]);
+  }
+}
+
+void Lock::end_expired_lease(LockValue& value) {
+  const auto expiry = expiries_->find(lease_of(value));
+  if (expiry == expiries_->end() || (now() < expiry->second && value.lease_id != undelivered_)) return;
+  set_free(value);
+  if (promises_ < kLapsesForARollCall || value.line.empty()) return;
+  // Many more may have died with their engine. Those who are alive take their places again, within a promise
+  // to nobody.
+  value.line.clear();
+  value.phase = kPromised;
+  begin_lease(value, kPromiseTime);
 }
 
 void Lock::serve_holder(LockValue& value, Waiter& waiter) {
@@ -48,7 +85,7 @@ void Lock::serve_holder(LockValue& value, Waiter& waiter) {
     if (is_held && value.fence == unlock->fence) set_free(value);
   } else if (const auto* renew = std::get_if<Renew>(&waiter.request)) {
     is_held&& value.fence == renew->fence
-        ? begin_lease(value, renew->lease)
+        ? renew_lease(value, renew->lease)
         : waiter.decide(conflict("the lease has ended, and another may have the lock"));
   } else {
     waiter.decide(Answer{
@@ -60,28 +97,33 @@ void Lock::serve_holder(LockValue& value, Waiter& waiter) {
 void Lock::serve_line(LockValue& value, const Round& acquirers) {
   for (const Waiter* waiter : acquirers) {
     const std::string& id = std::get<Acquire>(waiter->request).id;
-    if (value.line.size() < kLongestLine && id != value.holder && std::ranges::count(value.line, id) == 0)
-      value.line.push_back(id);
+    if (id != Line::id_in(value.holder)) Line(value.line).join(id, tickets_.at(id));
   }
   if (value.phase == kFree && !value.line.empty()) {
     value.phase = kPromised;
-    value.holder = value.line.front();
+    value.holder = Line::id_in(value.line.front());
     value.line.erase(value.line.begin());
     begin_lease(value, kPromiseTime);
   }
   for (Waiter* waiter : acquirers) {
     const Acquire& acquire = std::get<Acquire>(waiter->request);
-    if (acquire.id == value.holder) {
-      value.phase = kHeld;
-      begin_lease(value, acquire.lease);
+    if (acquire.id == Line::id_in(value.holder)) {
+      value.holder = acquire.id;
+      waiter->gets_lease = std::exchange(value.phase, kHeld) != kHeld;
+      waiter->gets_lease ? begin_lease(value, acquire.lease) : renew_lease(value, acquire.lease);
+      if (waiter->gets_lease) granted_ = value.lease_id;
       waiter->decide_by([fence = value.fence](uint64_t seq) {
         return Answer{200, text(R"({"fence":)", fence == 0 ? seq : fence, '}')};
       });
     } else if (now() >= waiter->call->wait_until) {
-      std::erase(value.line, acquire.id);
+      Line(value.line).leave(acquire.id);
       waiter->decide(Answer{200, R"({"fence":null})"});
     }
   }
+}
+
+void Lock::renew_lease(LockValue& value, Milliseconds lease) {
+  begin_lease(value, Milliseconds(renewed_ms(*expiries_, lease_of(value), value.lease_ms, now(), lease)));
 }
 
 void Lock::begin_lease(LockValue& value, Milliseconds lease) {

@@ -8,14 +8,15 @@ Objects::Tenant& Objects::tenant_of(const std::string& token) {
   const auto found = tenants_.find(token);
   if (found != tenants_.end()) return found->second;
   return tenants_
-      .emplace(token,
-               Tenant{{options_.connect(token), timers_, options_.on_race, options_.notary_for(token)}})
+      .emplace(token, Tenant{{options_.connect(token), timers_, lease_times_, options_.on_race,
+                              options_.notary_for(token)}})
       .first->second;
 }
 
 CallPtr Objects::call_of(Caller& caller) {
   CallPtr call = std::make_shared<Call>(timers_, caller.wait, caller.timeout, std::move(caller.done));
   call->date = caller.date;
+  call->id = std::move(caller.id);
   return call;
 }
 
@@ -120,6 +121,12 @@ Objects::Pending Objects::use_queue(Caller caller, const std::string& name,
   const CallPtr call = call_of(caller);
   with_queue(caller.token, name, [&](Queue& queue) { queue.add(request, call); });
   return call;
+}
+
+Objects::Pending Objects::put_back(Caller caller, RepeatedPut put) {
+  return start_job(std::move(caller), [&](World& world, CallPtr call) {
+    return objects::put_back(world, std::move(put), std::move(call));
+  });
 }
 
 void Objects::give_back(const std::string& token, const std::string& name, const Answer& answer) {

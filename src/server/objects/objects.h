@@ -5,6 +5,7 @@
 #include "server/objects/key.h"
 #include "server/objects/lock.h"
 #include "server/objects/position.h"
+#include "server/objects/putting_back.h"
 #include "server/objects/queue_gauge.h"
 #include "server/objects/transaction.h"
 
@@ -28,6 +29,7 @@ struct Caller {
   client::Callback<Answer> done;  // Called from `poll`.
   Duration wait{};
   CallDate date{};
+  std::string id{};  // As in Call.
 };
 
 // Each call gives its Call, by which the caller can withdraw it. Names and values must be within the limits.
@@ -52,6 +54,7 @@ class Objects {
   // Has the queue measured for the metrics. A producer only appends, so it calls this.
   void note_use_of_queue(const std::string& token, const std::string& name);
   Pending use_queue(Caller caller, const std::string& name, const std::variant<Take, Settle>& request);
+  Pending put_back(Caller caller, RepeatedPut put);
   // For another engine's answer to a `Take` whose caller has gone.
   void give_back(const std::string& token, const std::string& name, const Answer& answer);
   Pending measure_queue(Caller caller, const std::string& name);
@@ -89,6 +92,7 @@ class Objects {
 
   const ObjectsOptions options_;
   Timers timers_;
+  LeaseTimes lease_times_;
   std::map<std::string, Tenant> tenants_;  // By token. Each has work.
   uint64_t jobs_ = 0;
 };

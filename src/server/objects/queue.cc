@@ -10,41 +10,47 @@ namespace {
 using enum OpenJob::Phase;
 
 constexpr Duration kGivingBackTimeout = 60s;
+constexpr Duration kBurialPause = 1s;
 
 void end_delivery(OpenJob& job, uint64_t due_ms) {
   job.phase = job.is_last_delivery ? kDying : kWaiting;
   job.ms = job.is_last_delivery ? 0 : due_ms;
 }
 
+LeaseId lease_of(const OpenJob& job) { return {job.seq, job.deliveries, job.renewals}; }
+
+}  // namespace
+
 // An acknowledgement counts even after its lease, since the work is done. Repeats do nothing.
-Reply<Answer> settle_job(QueueValue& value, const Settle& settle, uint64_t unix_ms) {
+Reply<Answer> Queue::settle_job(QueueValue& value, const Settle& settle) const {
   OpenJob* job = value.find(settle.receipt.seq);
   const bool is_leased =
       job != nullptr && job->phase == kLeased && job->deliveries == settle.receipt.delivery;
   const uint64_t ms = settle.time.count();
   switch (settle.action) {
     case Settle::Action::kAck:
-      if (job != nullptr && job->phase != kDying && job->deliveries >= settle.receipt.delivery) {
-        value.prompt.drop(settle.receipt.seq);
-        value.delayed.drop(settle.receipt.seq);
-      }
+      if (job != nullptr && job->phase != kDying && job->deliveries >= settle.receipt.delivery)
+        value.drop(settle.receipt.seq);
       break;
     case Settle::Action::kRetry:
-      if (is_leased) end_delivery(*job, ms == 0 ? 0 : unix_ms + ms);
+      if (is_leased) end_delivery(*job, ms == 0 ? 0 : world_.timers.unix_ms() + ms);
       break;
     case Settle::Action::kGiveBack:
       if (is_leased) *job = {job->seq, kWaiting, job->deliveries, job->attempts - 1};
       break;
     case Settle::Action::kExtend:
       if (!is_leased) return conflict("the lease has ended, and the job may have gone to another consumer");
-      job->ms = ms;
+      job->ms = renewed_ms(*expiries_, lease_of(*job), job->ms, now(), settle.time);
       ++job->renewals;
       break;
   }
   return Answer{200, "{}"};
 }
 
-}  // namespace
+// The lost value may have had any earlier item as done, so those are deleted with it.
+std::string Queue::value_after_deletion(uint64_t last) {
+  return encoded(QueueValue{.prompt = {.cursor = last}, .delayed = {.cursor = last}});
+}
 
 std::optional<Receipt> Receipt::parse(Bytes text) {
   Receipt receipt;
@@ -71,18 +77,22 @@ Time Queue::observe(const QueueValue& value) {
     giving_up_ = give_up_items();
   }
   Time due = kNever;
-  has_dying_ = false;
-  std::map<LeaseId, Time> before = std::exchange(expiries_, {});
+  has_unburied_ = false;
+  Expiries before = std::exchange(*expiries_, {});
+  std::set<uint64_t> buried = std::exchange(buried_, {});
   for (const LaneValue* lane : {&value.prompt, &value.delayed}) {
     for (const OpenJob& job : lane->open) {
-      has_dying_ |= job.phase == kDying;
+      if (job.phase == kDying) has_unburied_ |= !buried_.insert(buried.extract(job.seq)).inserted;
       if (job.phase != kLeased) continue;
-      expiries_.insert(before.extract(lease_of(job)));
+      expiries_->insert(before.extract(lease_of(job)));
       const Time expiry = time + Milliseconds(static_cast<uint32_t>(job.ms));
-      due = std::min(due, expiries_.try_emplace(lease_of(job), expiry).first->second);
+      due = std::min(due, expiries_->try_emplace(lease_of(job), expiry).first->second);
     }
   }
-  return has_dying_ ? time : due;
+  if (!buried_.empty()) return time;
+  return has_unburied_
+             ? std::min(due, burying_.is_running() ? time + kBurialPause : std::max(time, next_burial_))
+             : due;
 }
 
 Task<Reply<Done>> Queue::reduce(QueueValue& value, const Snapshot& snapshot, const Round& round) {
@@ -90,17 +100,13 @@ Task<Reply<Done>> Queue::reduce(QueueValue& value, const Snapshot& snapshot, con
     co_return invalid(text("record ", snapshot.seq, " is malformed"));
   tail_ = snapshot.tail;
   // First, since only a job that the log has as dying can't be acknowledged or extended any more.
-  if (has_dying_) {
-    Reply<Done> buried = co_await prompt_.bury(value.prompt);
-    if (buried) buried = co_await delayed_.bury(value.delayed);
-    if (!buried) co_return buried;
-    on_dead_letter_();
-  }
+  for (const uint64_t seq : buried_) value.drop(seq);
+  if (has_unburied_ && !burying_.is_running() && now() >= next_burial_) burying_ = bury(value);
   size_t wanted = 0;
   for (Waiter* waiter : round) {
     if (waiter->call->has_ended()) continue;
     if (const auto* settle = std::get_if<Settle>(&waiter->request)) {
-      waiter->decide(settle_job(value, *settle, world_.timers.unix_ms()));
+      waiter->decide(settle_job(value, *settle));
     } else {
       wanted += std::get<Take>(waiter->request).most;
     }
@@ -117,11 +123,22 @@ Task<Reply<Done>> Queue::reduce(QueueValue& value, const Snapshot& snapshot, con
   co_return Done();
 }
 
+// It runs beside the rounds, since the dead letters' tag may have no room, or no shard.
+Task<Done> Queue::bury(QueueValue value) {
+  const Task<bool> prompt = prompt_.bury(value.prompt, buried_);
+  const bool has_delayed = co_await delayed_.bury(value.delayed, buried_);
+  const bool has_prompt = co_await prompt;
+  if (!has_prompt || !has_delayed) next_burial_ = now() + kBurialPause;
+  if (!buried_.empty()) on_dead_letter_();
+  note_news();
+  co_return Done();
+}
+
 void Queue::end_expired_leases(LaneValue& value) {
   const Time time = now();
   for (OpenJob& job : value.open) {
-    const auto expiry = expiries_.find(lease_of(job));
-    if (job.phase == kLeased && expiry != expiries_.end() && expiry->second <= time) end_delivery(job, 0);
+    const auto expiry = expiries_->find(lease_of(job));
+    if (job.phase == kLeased && expiry != expiries_->end() && expiry->second <= time) end_delivery(job, 0);
   }
 }
 
@@ -130,6 +147,7 @@ void Queue::deliver(QueueValue& value, Lane::Found ready, const Round& round) {
     const auto* take = std::get_if<Take>(&waiter->request);
     if (take == nullptr || waiter->call->has_ended()) continue;
     if (ready.items.empty() && (ready.has_more || now() < waiter->call->wait_until)) continue;
+    waiter->gets_lease = !ready.items.empty();
     std::string body = R"({"jobs":[)";
     for (size_t count = 0; count < take->most && !ready.items.empty(); ++count) {
       const client::Record item = ready.items.extract(ready.items.begin()).mapped();

@@ -13,6 +13,10 @@ inline constexpr Bytes kNoJobs = R"({"jobs":[]})";
 struct QueueValue {
   // Null if it isn't open.
   OpenJob* find(uint64_t seq) { return prompt.find(seq) != nullptr ? prompt.find(seq) : delayed.find(seq); }
+  void drop(uint64_t seq) {
+    prompt.drop(seq);
+    delayed.drop(seq);
+  }
 
   uint8_t format = 1;
   LaneValue prompt;
@@ -45,24 +49,25 @@ struct Settle {
 class Queue final : public Ledger<QueueValue, std::variant<Take, Settle>> {
  public:
   Queue(World& world, const std::string& name, std::function<void()> on_dead_letter)
-      : Ledger(world, kQueueKind, name),
+      : Ledger(world, kQueueKind, name, value_after_deletion),
         prompt_(world, name, false),
         delayed_(world, name, true),
-        on_dead_letter_(std::move(on_dead_letter)) {}
+        on_dead_letter_(std::move(on_dead_letter)),
+        expiries_(world.lease_times.of(name)) {}
 
   // No consumer has got the answer, so its jobs go out again at once, and have lost no attempt.
   void take_back(const Answer& answer) override;
 
  private:
-  using LeaseId = std::tuple<uint64_t, uint32_t, uint32_t>;
-
-  static LeaseId lease_of(const OpenJob& job) { return {job.seq, job.deliveries, job.renewals}; }
+  static std::string value_after_deletion(uint64_t last);
 
   Time observe(const QueueValue& value) override;
   Task<Reply<Done>> reduce(QueueValue& value, const Snapshot& snapshot, const Round& round) override;
   void on_waiting(const QueueValue& value) override;
   Task<Done> tidy() override;
 
+  Reply<Answer> settle_job(QueueValue& value, const Settle& settle) const;
+  Task<Done> bury(QueueValue value);
   void end_expired_leases(LaneValue& value);
   void deliver(QueueValue& value, Lane::Found ready, const Round& round);
   Task<Done> give_up_items();
@@ -70,13 +75,16 @@ class Queue final : public Ledger<QueueValue, std::variant<Take, Settle>> {
   Lane prompt_;
   Lane delayed_;
   const std::function<void()> on_dead_letter_;
-  std::map<LeaseId, Time> expiries_;
-  bool has_dying_ = false;
+  const std::shared_ptr<Expiries> expiries_;
+  std::set<uint64_t> buried_;  // Jobs that the value still has as dying.
+  bool has_unburied_ = false;
+  Time next_burial_{};
   uint64_t first_needed_ = 0;  // No earlier item is.
   uint64_t given_up_before_ = 0;
   uint64_t tail_ = 0;
   Time next_giving_up_{};
   Task<Done> giving_up_;
+  Task<Done> burying_;
   Task<Done> watching_prompt_;
   Task<Done> watching_delayed_;
 };

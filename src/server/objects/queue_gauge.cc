@@ -64,7 +64,7 @@ Task<Reply<Done>> QueueGauge::add_lane(Count& count, const LaneValue& value, Que
     }
     if (!page) co_return page.error();
     for (const client::Record& item : *page) {
-      if (count.lane.has(item)) due_ms = due_ms_of(item);
+      if (count.lane.has(item)) due_ms = due_ms_of(item, unix_ms);
       if (due_ms) break;
       gone_upto = item.seq;
     }

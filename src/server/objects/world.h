@@ -4,6 +4,7 @@
 #include <set>
 
 #include "server/objects/call.h"
+#include "server/objects/lease_times.h"
 #include "server/objects/notary.h"
 #include "server/objects/task.h"
 #include "server/workflows/log.h"
@@ -24,6 +25,7 @@ struct World {
 
   std::shared_ptr<Log> log;
   Timers& timers;
+  LeaseTimes& lease_times;
   // Another writer has got in ahead of an append to this key or queue.
   std::function<void(const std::string& tag)> on_race{};
   std::shared_ptr<const Notary> notary{};  // Null if the cluster has no tokens.

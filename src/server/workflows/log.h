@@ -27,7 +27,11 @@ class Log {
   virtual void admin(std::string_view command, Callback<std::string> done) = 0;
 
   // It asks the leader, so keep it off frequent paths.
-  void cluster_version(Callback<ClusterVersion> done);
+  void cluster_version(
+      Callback<ClusterVersion> done);  // An error if this log serves a call whose date precedes that record,
+                                       // so that it mustn't replace what that set.
+  virtual std::optional<client::Error> refuse_if_late(uint64_t /*record*/) const { return std::nullopt; }
+
   void append_one(const client::Append& append, Callback<client::Appended> done) {
     const client::Batch::Entry entry{append.data, append.id};
     this->append({append.tag, {&entry, 1}, append.if_last, append.timeout, append.hold, append.passed},

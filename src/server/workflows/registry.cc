@@ -42,6 +42,7 @@ void change_after(uint64_t trimmed, Log& log, const std::string& id, const Regis
                   const Callback<Registry>& done) {
   read_registry(log, [=, &log](const Reply<Registry>& old) {
     if (!old) return done(old);
+    if (const auto late = log.refuse_if_late(std::max(old->seq, trimmed))) return done(*late);
     Registry registry = *old;
     if (const auto refusal = change(registry)) return done(*refusal);
     const auto on_reply = [=, &log](const Reply<client::Appended>& reply) mutable {
@@ -53,7 +54,7 @@ void change_after(uint64_t trimmed, Log& log, const std::string& id, const Regis
       }
       if (reply) return done(registry);
       if (reply.error().code == ErrorCode::kIdReused) return done(old);
-      if (reply.error().code != ErrorCode::kConflict || reply.error().retry) return done(reply.error());
+      if (reply.error().code != ErrorCode::kConflict) return done(reply.error());
       change_after(reply.error().seq, log, id, change, after(reply.error(), done));
     };
     log.append_one({.tag = kRegistryTag,

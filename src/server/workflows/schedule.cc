@@ -13,6 +13,15 @@ using Refusal = std::optional<client::Error>;
 // Each start writes all of these again.
 constexpr size_t kMostInputBytes = 16 * kKiB;
 constexpr size_t kMostOwed = 32;
+// The IDs of the scheduler's records end with this, and the number of the last record that a caller made.
+constexpr Bytes kAfter = "/$after/";
+
+uint64_t callers_change_in(const client::Record& record) {
+  const size_t at = record.id.rfind(kAfter);
+  return at == Bytes::npos
+             ? record.seq
+             : std::min(record.seq, json::View::of(record.id.substr(at + kAfter.size())).count());
+}
 
 // A started workflow's input also carries the tag. That shows the start though the workflow may be forgotten.
 void read_upto(std::optional<uint64_t> upto, Log& log, const std::string& prefix,
@@ -21,14 +30,15 @@ void read_upto(std::optional<uint64_t> upto, Log& log, const std::string& prefix
     if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error());
     const std::optional<client::Record> last = page ? page->first() : std::nullopt;
     if (!last || is_schedule(last->tag))
-      return done(last ? StoredSchedule{Schedule::parse(*last), last->seq} : StoredSchedule());
+      return done(last ? StoredSchedule{Schedule::parse(*last), last->seq, callers_change_in(*last)}
+                       : StoredSchedule());
     read_upto(last->seq - 1, log, prefix,
               [=, seq = last->seq, id = std::string(last->tag)](const Reply<StoredSchedule>& earlier) {
                 if (!earlier) return done(earlier);
                 MaybeSchedule schedule = earlier->schedule;
                 if (schedule && scheduled_id(prefix, schedule->first().next_s) == id)
                   schedule->last_s = schedule->first().next_s;
-                done(StoredSchedule{schedule, seq});
+                done(StoredSchedule{schedule, seq, earlier->changed});
               });
   };
   log.read({.tag = text(kSchedulesPrefix, prefix), .upto = upto, .limit = 1, .backward = true}, on_page);
@@ -38,6 +48,7 @@ void read_upto(std::optional<uint64_t> upto, Log& log, const std::string& prefix
 struct Known {
   uint64_t last = 0;  // Once the tag's last record is trimmed or erased, only a conflict tells its number.
   bool may_owe = false;
+  bool is_advance = false;
 };
 
 void change_with(Known known, Log& log, const std::string& prefix, const std::string& id,
@@ -45,13 +56,16 @@ void change_with(Known known, Log& log, const std::string& prefix, const std::st
   const auto on_version = [=, &log](const Reply<ClusterVersion>& version) {
     if (!version) return done(version.error());
     if (*version >= kSecondClusterVersion)
-      return change_with({known.last, true}, log, prefix, id, change, done);
+      return change_with({known.last, true, known.is_advance}, log, prefix, id, change, done);
     done(client::Error{.retry = true,
                        .message = "the schedule has times that await their start, and until `metalog upgrade "
                                   "finalize` it can be changed only after those"});
   };
   read_schedule(log, prefix, [=, &log](const Reply<StoredSchedule>& old) {
     if (!old) return done(old.error());
+    if (const Refusal late =
+            log.refuse_if_late(old->changed != 0 ? old->changed : std::max(old->seq, known.last)))
+      return done(*late);
     MaybeSchedule schedule = old->schedule;
     const bool may_owe = known.may_owe || (schedule && !schedule->owed.empty());
     if (const Refusal refusal = change(schedule)) return done(*refusal);
@@ -64,12 +78,13 @@ void change_with(Known known, Log& log, const std::string& prefix, const std::st
                            [=](const auto& /*reply*/) { done(schedule); });
       if (reply) return done(schedule);
       if (reply.error().code == ErrorCode::kIdReused) return done(old->schedule);
-      if (reply.error().code != ErrorCode::kConflict || reply.error().retry) return done(reply.error());
-      change_with({reply.error().seq, may_owe}, log, prefix, id, change, after(reply.error(), done));
+      if (reply.error().code != ErrorCode::kConflict) return done(reply.error());
+      change_with({reply.error().seq, may_owe, known.is_advance}, log, prefix, id, change,
+                  after(reply.error(), done));
     };
     log.append_one({.tag = tag,
                     .data = schedule ? schedule->data() : "",
-                    .id = text(kScheduleNotePrefix, id),
+                    .id = text(kScheduleNotePrefix, id, known.is_advance ? text(kAfter, old->changed) : ""),
                     .if_last = old->seq != 0 ? old->seq : known.last,
                     .hold = schedule ? client::Hold::kHold : client::Hold::kRelease},
                    on_reply);
@@ -162,6 +177,11 @@ void read_schedule(Log& log, Bytes prefix, const Callback<StoredSchedule>& done)
 void change_schedule(Log& log, const std::string& prefix, const std::string& id, const ScheduleChange& change,
                      const Callback<MaybeSchedule>& done) {
   change_with({}, log, prefix, id, change, done);
+}
+
+void advance_schedule(Log& log, const std::string& prefix, const std::string& id,
+                      const ScheduleChange& change, const Callback<MaybeSchedule>& done) {
+  change_with({.is_advance = true}, log, prefix, id, change, done);
 }
 
 Reply<ScheduleChange> edit_of(const Schedule& settings, int64_t now_s) {

@@ -41,7 +41,8 @@ std::string scheduled_id(Bytes prefix, int64_t time_s);
 
 struct StoredSchedule {
   MaybeSchedule schedule;
-  uint64_t seq = 0;  // Zero if its tag has no record that can be read.
+  uint64_t seq = 0;      // Zero if its tag has no record that can be read.
+  uint64_t changed = 0;  // The last record that a caller made, and not the scheduler.
 };
 
 void read_schedule(Log& log, Bytes prefix, const Callback<StoredSchedule>& done);
@@ -51,6 +52,9 @@ using ScheduleChange = std::function<std::optional<client::Error>(MaybeSchedule&
 // A repeat with the same request ID changes nothing. The value is the schedule as it is afterwards.
 void change_schedule(Log& log, const std::string& prefix, const std::string& id, const ScheduleChange& change,
                      const Callback<MaybeSchedule>& done);
+// For the scheduler. Its changes make no caller's attempt a late one, or nobody could stop a catch-up.
+void advance_schedule(Log& log, const std::string& prefix, const std::string& id,
+                      const ScheduleChange& change, const Callback<MaybeSchedule>& done);
 
 // An edit keeps a pause. Times that have come already stay owed, with the input that they had.
 Reply<ScheduleChange> edit_of(const Schedule& settings, int64_t now_s);

@@ -93,11 +93,11 @@ void Scheduler::start_if_due(const std::string& prefix, const Schedule& schedule
 }
 
 void Scheduler::record(const std::string& prefix, const ScheduleChange& change) {
-  change_schedule(context_.log, prefix, context_.fresh_id(""), change,
-                  [this, prefix](const Reply<MaybeSchedule>& reply) {
-                    if (!reply) context_.note_error(reply.error());
-                    finish(prefix, reply ? std::nullopt : std::optional(Context::kPause));
-                  });
+  advance_schedule(context_.log, prefix, context_.fresh_id(""), change,
+                   [this, prefix](const Reply<MaybeSchedule>& reply) {
+                     if (!reply) context_.note_error(reply.error());
+                     finish(prefix, reply ? std::nullopt : std::optional(Context::kPause));
+                   });
 }
 
 void Scheduler::finish(const std::string& prefix, std::optional<Duration> again_after) {

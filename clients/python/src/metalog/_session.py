@@ -392,7 +392,7 @@ class Session:
             self._fail(operation, error)
             return
         date.upto = operation.request.tail_seen = error.seq
-        operation.request.first_dated_at = self.clock.real
+        operation.request.first_dated_at = math.inf  # From now on `upto` bounds its date, and no clock.
         self._attempt(operation, connection.index)
 
     def _set_date(self, request: Request[Any], date: int) -> None:

@@ -1,6 +1,7 @@
 """A caller's turn: it runs its own operation on the state that the engine gave, and then other callers'."""
 
 import contextlib
+import contextvars
 import ctypes
 import json
 import threading
@@ -44,7 +45,8 @@ class Turn:
 
     def run_for_others(self, operations: list[dict[str, Any]]) -> None:
         """One that fails or hangs is left to its own caller. The thread is for getting past a hang."""
-        thread = threading.Thread(target=self._run_each, args=(operations,), daemon=True)
+        context = contextvars.copy_context()  # It has the rounding of decimals, for one.
+        thread = threading.Thread(target=context.run, args=(self._run_each, operations), daemon=True)
         thread.start()
         thread.join(_SECONDS_FOR_OTHERS)
         with self._lock:

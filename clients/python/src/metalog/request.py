@@ -18,6 +18,7 @@ from .values import Appended, Entry, HeldPage, Hold, Page, Record, Release
 T = TypeVar("T")
 
 MAX_DATA_BYTES = 1028 << 10
+_MAX_COMMIT_BYTES = 2304 << 10  # It has the states of all of a transaction's keys.
 MAX_TAG_BYTES = 255
 MAX_ID_BYTES = 128
 MAX_ALSO_TAGS = 31
@@ -331,8 +332,9 @@ def api(
     ]
     path, _, written = path.partition("?")
     target, data = f"{path}?{'&'.join(filter(None, [written, *query]))}".encode(), _payload(body)
-    if (size := max(len(target), len(data))) > MAX_DATA_BYTES:
-        raise _too_large("the call", size, MAX_DATA_BYTES)
+    most = _MAX_COMMIT_BYTES if path == "/v1/state/commit" else MAX_DATA_BYTES
+    if (size := max(len(target), len(data))) > most:
+        raise _too_large("the call", size, most)
     changes = method not in ("GET", "HEAD")
     if changes and id is None:
         id = os.urandom(16).hex()

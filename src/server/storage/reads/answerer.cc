@@ -180,7 +180,11 @@ Lookup Answerer::answer_id(const wire::Fetch& fetch, SeqNum snapshot, wire::Fetc
     if (erased != Lookup::kReady || reply.last_trimmed != SeqNum()) return erased;
   }
   // A trimmed record's ID is gone with it, so any of them might have been this one.
-  if (!found || reply.id_seq > snapshot) return check_trimmed(fetch, reply);
+  if (!found || reply.id_seq > snapshot) {
+    const Lookup trimmed = check_trimmed(fetch, reply);
+    const bool is_page = trimmed == Lookup::kReady && reply.status == wire::FetchStatus::kOk;
+    return is_page && fetch.follows ? check_forgotten(fetch, reply) : trimmed;
+  }
   if (reply.id_seq > fetch.after && fits(found->posting, fetch, reply)) {
     add_item(fetch, found->posting, found->entry, reply);
   }

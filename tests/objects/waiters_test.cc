@@ -1,0 +1,77 @@
+// Waiters keep their order, and leases end on time, whichever engines and tokens the calls use.
+#include "objects/stories.h"
+
+namespace metalog::objects {
+namespace {
+
+class Waiters : public ObjectStories {
+ protected:
+  void queue_up(ObjectServer& server, size_t count) {
+    for (; count > 0; --count) waiting.push_back(acquire(server, text(waiting.size()), 10min));
+    cluster.run_for(200ms);
+  }
+  void expect_their_order(uint64_t fence) {
+    for (const Task<Reply<Answer>>& next : waiting) {
+      EXPECT_TRUE(call(second, &Objects::use_lock, "lock", Unlock{fence}));
+      cluster.run_for(100ms);
+      ASSERT_FALSE(next.is_running()) << "waiter " << &next - waiting.data();
+      fence = fence_of(next);
+    }
+  }
+
+  std::vector<Task<Reply<Answer>>> waiting;
+};
+
+TEST_F(Waiters, KeepTheirOrderBeyondTheLinesPlaces) {
+  second.host().jump_wall_clock(Milliseconds(first.host().env().wall_clock_ms()) -
+                                Milliseconds(second.host().env().wall_clock_ms()));
+  const uint64_t fence = fence_of(acquire(first, "holder", 0s));
+  queue_up(first, 135);
+  queue_up(second, 20);
+  queue_up(first, 20);
+  expect_their_order(fence);
+}
+
+TEST_F(Waiters, KeepTheirPlacesWhenAnEarlierAttemptEnds) {
+  const uint64_t fence = fence_of(acquire(first, "holder", 0s));
+  const auto earlier = acquire(first, "0", 1s);
+  cluster.run_for(100ms);
+  queue_up(second, 3);
+  cluster.run_for(2s);
+  expect_their_order(fence);
+}
+
+TEST_F(Waiters, OfADeadEngineDelayTheOthersByAFewSecondsInAll) {
+  const uint64_t fence = fence_of(acquire(second, "holder", 0s));
+  std::vector<Task<Reply<Answer>>> dead;
+  while (dead.size() < 100) dead.push_back(acquire(first, text("dead", dead.size()), 10min));
+  cluster.run_for(200ms);
+  first.crash();
+  const auto next = acquire(second, "next", 5s);
+  queue_up(second, 3);
+  EXPECT_TRUE(call(second, &Objects::use_lock, "lock", Unlock{fence}));
+  ASSERT_NE(fence_of(next), 0);
+  expect_their_order(fence_of(next));
+}
+
+TEST_F(Waiters, SeeALeaseEndThoughEachTokenExpiresWithinIt) {
+  put("1");
+  EXPECT_EQ(bodies_of(take(second, {1, 10s, 5})), "1");
+  EXPECT_NE(fence_of(acquire(second, "holder", 0s)), 0);
+  second.crash();
+  for (int round = 0; round < 3; ++round) {
+    const auto ask = [&](auto method, const std::string& name, auto request) {
+      return first.ask([=](Objects& objects, Caller caller) {
+        caller.token = text(round);
+        (objects.*method)(std::move(caller), name, request);
+      });
+    };
+    EXPECT_EQ(bodies_of(ask(&Objects::use_queue, "jobs", Take{1, 1h, 5})), round < 2 ? "" : "1");
+    EXPECT_EQ(fence_of(ask(&Objects::use_lock, "lock", Acquire{text(round), 1h})) == 0, round < 2);
+    first.expired_tokens.insert(text(round));
+    cluster.run_for(6s);
+  }
+}
+
+}  // namespace
+}  // namespace metalog::objects
