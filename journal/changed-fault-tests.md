@@ -597,3 +597,9 @@ The same model's own changes are in [tests-under-stalls](tests-under-stalls.md#a
 ## The simulator's guard against endless loops
 It gave a seed 120 s on a core, also for both runs of `--twice`. Seed 100009 takes 1.5 s in the plain build and 37 s under the sanitizers, and passes in both (measured).
 Beside the other stages of CI its two runs passed that limit once, so the verdict depended on the machine's speed. The guard is now 900 s. No seed, workload or simulated deadline changed.
+
+## The audit's erasure and blocking read
+Two seeds failed in release 0.4.0 through faults of the audit. With only these changes to that release, both pass.
+
+- In seed 96036945, an abandoned append landed after the audit's erasure, which rightly spared it. If the tag has a later record, the audit now erases again before it searches the disks.
+- In seed 96023336, the audit's append ended in doubt and made no record, so its reader rightly slept. The audit now appends again with a new ID. The reader must still wake, and get at most one record for each ID.

@@ -6,6 +6,7 @@ namespace metalog::sim {
 namespace {
 
 constexpr size_t kMostTagsToRead = 24;
+constexpr size_t kMostAppendsInDoubt = 5;
 constexpr size_t kMostRetries = 20;
 
 class Audit {
@@ -55,17 +56,23 @@ class Audit {
       Client& reader = any_engine();
       const Pending waiter = reader.start(Read{.tag = awaited, .wait = 50s});
       const SeqNum tail_before = cluster_.state().tail();
-      const Answer appended =
-          append_once(append_of(cluster_.tag_on(shard, "audit"), awaited, {.also = {awaited}}));
+      // An append that ends in doubt may have made no record to wake the reader, so another one follows it.
+      Answer appended;
+      size_t appends = 0;
+      do {
+        appended = append_once(append_of(cluster_.tag_on(shard, "audit"),
+                                         awaited + std::string(appends++, '+'), {.also = {awaited}}));
+      } while (!appended.ok() && sound() && appends < kMostAppendsInDoubt);
+      const bool is_certain = appends == 1;
       // Retention may take the record first, and forget it too. The history's checker judges a `trimmed`.
       const auto trimmed = [&] {
-        return (appended.ok() ? appended.seq : tail_before + 1) < cluster_.state().trims().before;
+        return (is_certain ? appended.seq : tail_before + 1) < cluster_.state().trims().before;
       };
       if (!sound()) return;
       cluster_.run_until(
           "a blocking read to wake", [&] { return waiter->arrived || trimmed(); }, 10s);
       const std::vector<SeqNum> got = waiter->seqs();
-      const bool is_own = got.size() == 1 && (!appended.ok() || got[0] == appended.seq);
+      const bool is_own = !got.empty() && got.size() <= appends && (!is_certain || got[0] == appended.seq);
       if (sound() && !is_own && !(got.empty() && trimmed()))
         cluster_.evidence().problem("a reader that waited for ", appended, " got: ", *waiter);
     }
@@ -174,6 +181,9 @@ class Audit {
     // An earlier erasure at this tail would not cover the appends that have failed since.
     const SeqNum tail = insist(append_of(cluster_.tag_on(0, "audit"), "before the erasure")).seq;
     any_engine().erase_and_wait({tag, tail});
+    // An abandoned append may land at any time, and an erasure rightly spares a later record.
+    if (const std::vector<SeqNum> late = insist(Read{.tag = tag, .after = tail}).seqs(); !late.empty())
+      any_engine().erase_and_wait({tag, late.back()});
     if (const std::string file = cluster_.find_on_disks(workload_.mark_of(tag)); sound() && !file.empty())
       cluster_.evidence().problem(tag, " is erased, but its data is in ", file);
   }
