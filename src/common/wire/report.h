@@ -82,6 +82,23 @@ struct Refill {
   BootId boot{};
 };
 
+struct ShardBytes {
+  ShardId shard = 0;
+  uint64_t bytes = 0;
+};
+
+// Sent every kRoomInterval, from the second cluster version on.
+struct Room {
+  static constexpr uint8_t kType = 107;
+  Address loop{};
+  BootId boot{};
+  uint64_t room_bytes = 0;  // Its log is full when it stores this much.
+  uint64_t stored_bytes = 0;
+  bool shares_disk = false;  // The disk sets that limit, so its node's other loops use up the same room.
+  std::vector<ShardBytes> shards;  // Estimates for its replicas, by rising shard.
+};
+
+inline constexpr Duration kRoomInterval = 200ms;
 inline constexpr Duration kReportInterval = 40ms;
 inline constexpr Duration kBusyReportInterval = 10ms;
 

@@ -25,6 +25,7 @@ class Relay final : public Actor, Feed::Listener {
       case wire::Report::kType:
         if (role_of(from) == Role::kStorage) reporters_.insert(from);
         [[fallthrough]];
+      case wire::Room::kType:
       case wire::HintsUp::kType:
       case wire::Disconnected::kType:
       case wire::TellBoundary::kType:

@@ -277,11 +277,19 @@ Admin::Answer Admin::run(const wire::DrainCommand& command) {
   const State& tip = raft_.tip();
   if (tip.is_draining(member->address())) {
     const size_t left = replicas_on(tip, member->address());
-    return left == 0 ? done() : waiting_for(text(left, " replicas to move off ", command.name));
+    if (left == 0) return done();
+    if (const auto shard = survey().first_without_room(member->address(), Fit::kTight))
+      return waiting_for(text("another storage node to have room for shard ", *shard));
+    return waiting_for(text(left, " replicas to move off ", command.name));
   }
   entry::Membership next = membership();
   next.draining.push_back(member->address());
   if (auto refused = refuse_shrinking(next, tip.policy().pins)) return std::move(*refused);
+  State draining = tip;
+  CHECK(draining.apply(encode_entry(tip.hash(), next)).ok());
+  if (const auto shard = Mover(clock_, draining, progress_).first_without_room(member->address(), Fit::kEasy))
+    return refusal(
+        text("no other storage node has room for shard ", *shard, ": add one or trim the log first"));
   return change_members(next);
 }
 

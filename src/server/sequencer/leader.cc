@@ -53,6 +53,8 @@ void Leader::receive(Address from, const Message& message) {
     Bytes body = message.body;
     if (take(body, report_) && body.empty())
       on_report(report_, role_of(from) == Role::kStorage ? Address() : from);
+  } else if (auto room = message.as<wire::Room>()) {
+    progress_.on_room(std::move(*room));
   } else if (const auto request = message.as<wire::AdminRequest>()) {
     admin_.on_request(from, *request);
   } else if (auto told = message.as<wire::TellBoundary>();

@@ -8,6 +8,9 @@ namespace {
 // A loop paces its copies together, and its peers read shared blocks once for all of them.
 constexpr int kMaxCopiesPerLoop = 32;
 constexpr Duration kSteady = 500ms;
+static_assert(kSteady > 2 * wire::kRoomInterval,
+              "a new leader hears a loop's room before it gives it replicas");
+constexpr Duration kLongestFullCopy = 5s;
 // A copy runs at several times its shard's rate, so all at once would overload the nodes at either end. But
 // shards share blocks, so each round reads the sources' whole logs.
 constexpr size_t kRoundsToMoveAll = 4;
@@ -49,11 +52,30 @@ entry::ShardChanges Mover::plan(const Failover& failover) {
     const Address replica = replacement(shard, open_nodes(kSteady));
     if (replica == Address{}) continue;
     filling += begins ? 1 : 0;
-    placement_.add(replica, weight_of(shard));
-    ++copying_[with_loop(replica, 0)];
+    begin_copy(shard, replica);
     entry.changes.push_back(addition(shard, {&replica, 1}));
   }
   return calm && entry.changes.empty() ? moves_for_balance(open_nodes(kSteady)) : entry;
+}
+
+void Mover::begin_copy(ShardId shard, Address replica) {
+  placement_.add(replica, weight_of(shard));
+  rooms_.reserve(shard, replica);
+  ++copying_[with_loop(replica, 0)];
+}
+
+std::optional<ShardId> Mover::first_without_room(Address node, Fit least) const {
+  Mover trial = *this;
+  const auto is_on_it = [&](Address replica) { return with_loop(replica, 0) == node; };
+  for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
+    if (std::ranges::none_of(tip_.shard(shard).replicas, is_on_it)) continue;
+    const std::vector<const Member*> nodes = nodes_for(shard);
+    if (replacement(shard, nodes, Fit::kNone) == Address{}) continue;
+    const Address replica = trial.replacement(shard, nodes, least);
+    if (replica == Address{}) return shard;
+    trial.begin_copy(shard, replica);
+  }
+  return std::nullopt;
 }
 
 entry::ShardChanges Mover::removals(const Failover& failover) {
@@ -184,7 +206,7 @@ std::vector<const Member*> Mover::open_nodes(Duration steady_for) const {
 }
 
 Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open,
-                        std::span<const Address> others) const {
+                        std::span<const Address> others, Fit least) const {
   const std::vector<Address>& replicas = tip_.shard(shard).replicas;
   std::vector<const Member*> nodes = nodes_for(shard);
   std::erase_if(nodes, [&](const Member* node) {
@@ -193,7 +215,11 @@ Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open,
     };
     return !std::ranges::binary_search(open, node) || std::ranges::any_of(replicas, on_it);
   });
-  return placement_.best_addition(others, nodes);
+  for (;;) {
+    const Address best = placement_.best_addition(others, nodes);
+    if (best == Address{} || rooms_.fit(shard, best) >= least) return best;
+    std::erase(nodes, tip_.member_at(best));
+  }
 }
 
 Address Mover::relief_for(ShardId shard, Address laggard, const std::vector<const Member*>& open) const {
@@ -207,9 +233,17 @@ Address Mover::relief_for(ShardId shard, Address laggard, const std::vector<cons
 }
 
 Address Mover::replacement(ShardId shard, const std::vector<const Member*>& open) const {
+  const Address roomy = replacement(shard, open, Fit::kEasy);
+  // An operator must be able to replace a node that is nearly full by one of the same size.
+  const auto is_draining = [&](Address replica) { return tip_.is_draining(replica); };
+  if (roomy != Address{} || std::ranges::none_of(tip_.shard(shard).replicas, is_draining)) return roomy;
+  return replacement(shard, open, Fit::kTight);
+}
+
+Address Mover::replacement(ShardId shard, const std::vector<const Member*>& open, Fit least) const {
   std::vector<Address> replicas = staying(shard);
   const size_t before = count_spread(shard, replicas);
-  const Address replica = before < wanted_count(shard) ? newcomer(shard, open, replicas) : Address{};
+  const Address replica = before < wanted_count(shard) ? newcomer(shard, open, replicas, least) : Address{};
   if (replica == Address{}) return {};
   replicas.push_back(replica);
   return count_spread(shard, replicas) > before ? replica : Address{};
@@ -231,9 +265,8 @@ std::vector<Address> Mover::newcomers_for_balance(ShardId shard, std::vector<con
   std::vector<Address> newcomers;
   const auto move = [&](Address from, Address to) {
     placement_.add(from, -weight_of(shard));
-    placement_.add(to, weight_of(shard));
+    begin_copy(shard, to);
     takers_.insert(with_loop(to, 0));
-    ++copying_[with_loop(to, 0)];
     std::erase_if(open, [&](const Member* node) {
       return node->address() == with_loop(from, 0) || !may_copy_more(*node);
     });
@@ -286,6 +319,11 @@ bool Mover::stands_for_a_domain(ShardId shard, Address replica) const {
 std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& failover) {
   const ShardState& state = tip_.shard(shard);
   if (state.replicas.size() <= wanted_count(shard)) return std::nullopt;
+  // Its part of the log would keep the loop's other replicas full.
+  if (const Address full = full_laggard(shard, state.newcomers);
+      full != Address{} && clock_.now() - progress_.loop(full).writable_at >= kLongestFullCopy &&
+      is_dispensable(shard, state.replicas, full))
+    return removal_of(shard, full, failover);
   const std::vector<Address> going = this->going(shard);
   const std::vector<Address> healthy = this->healthy(shard);
   if (healthy.empty()) return std::nullopt;

@@ -10,6 +10,7 @@
 
 #include "server/sequencer/failover.h"
 #include "server/sequencer/placement.h"
+#include "server/sequencer/rooms.h"
 
 namespace metalog {
 
@@ -32,6 +33,8 @@ class Mover {
   bool moving() const;
   // Whether no replica is being moved, or is still to be.
   bool settled() const;
+  // A shard whose replica on this draining node would fit nowhere so well, once the earlier ones have moved.
+  std::optional<ShardId> first_without_room(Address node, Fit least) const;
 
  private:
   size_t shards_in_a_round() const;
@@ -45,13 +48,15 @@ class Mover {
   Address full_laggard(ShardId shard, std::span<const Address> replicas) const;
   // Whether the others among `replicas` are spread as well without this one.
   bool is_dispensable(ShardId shard, std::vector<Address> replicas, Address replica) const;
-  // The best of `open` to join `others`.
-  Address newcomer(ShardId shard, const std::vector<const Member*>& open,
-                   std::span<const Address> others) const;
+  // The best of `open` to join `others`, among those that the shard fits so well.
+  Address newcomer(ShardId shard, const std::vector<const Member*>& open, std::span<const Address> others,
+                   Fit least = Fit::kEasy) const;
   // One of `open` that has less to carry than the laggard, and can take its place. Zero if there is none.
   Address relief_for(ShardId shard, Address laggard, const std::vector<const Member*>& open) const;
   // Zero unless the shard lacks a replica, and one of `open` can be that.
   Address replacement(ShardId shard, const std::vector<const Member*>& open) const;
+  Address replacement(ShardId shard, const std::vector<const Member*>& open, Fit least) const;
+  void begin_copy(ShardId shard, Address replica);
   // Those that aren't staying, and whose removal would leave no domain crowded.
   std::vector<Address> going(ShardId shard) const;
   // The next round of them. It leaves `placement_` as it will be when they have ended.
@@ -75,6 +80,7 @@ class Mover {
   const State& tip_;
   const Progress& progress_;
   Placement placement_;
+  Rooms rooms_{tip_, progress_};
   std::map<Address, int> copying_;  // Replicas that each node is still filling.
   std::set<Address> takers_;        // The nodes that get replicas in this round.
   std::vector<entry::ShardReplica> outrunning_;

@@ -87,6 +87,11 @@ void Progress::on_report(const wire::Report& report, Address relay) {
   }
 }
 
+void Progress::on_room(wire::Room room) {
+  const auto found = loops_.find(room.loop);
+  if (found != loops_.end() && found->second.boot == room.boot) found->second.room = std::move(room);
+}
+
 void Progress::on_shard_report(const wire::Report& sender, const wire::ShardReport& report) {
   if (report.shard >= shards_.size()) return;
   Shard& shard = shards_[report.shard];

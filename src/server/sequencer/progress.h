@@ -37,6 +37,7 @@ struct LoopProgress {
   wire::Untrimmable untrimmable;
   std::vector<wire::KeptBytes> kept;
   MetaIndex kept_as_of;
+  std::optional<wire::Room> room;
 };
 
 class Progress {
@@ -48,6 +49,7 @@ class Progress {
 
   // The report is from the boot that `tip` names. `relay` is zero if it came directly.
   void on_report(const wire::Report& report, Address relay);
+  void on_room(wire::Room room);
   void note_restart(Address loop);
   // Whether it has restarted under load, and has had too little time since it caught up to take its primaries
   // back and fill its caches. The next restart would then find the cluster still short of capacity.

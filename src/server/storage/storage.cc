@@ -21,6 +21,7 @@
 #include "server/storage/tail_check.h"
 #include "server/storage/trim/footprint.h"
 #include "server/storage/trim/refill_estimate.h"
+#include "server/storage/trim/room_gauge.h"
 #include "server/storage/unopened.h"
 
 namespace metalog {
@@ -61,6 +62,7 @@ class Storage final : public Actor, private Feed::Listener {
       : env_(env),
         configured_(options.seeds),
         has_replaced_data_(options.has_replaced_data),
+        capacity_bytes_(options.log.capacity_bytes),
         owner_(owner),
         log_(std::move(log)),
         index_(std::move(index)),
@@ -600,12 +602,14 @@ class Storage final : public Actor, private Feed::Listener {
     // Until then the count hasn't been compared with the metalog's.
     report_.purged = all && registered_ ? std::optional(context_.purged) : std::nullopt;
     feed_.send_report(report_, way, all);
+    if (all && registered_) room_gauge_.tell(way);
     if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
   }
 
   Env& env_;
   const std::vector<Member> configured_;
   const std::function<bool()> has_replaced_data_;
+  const uint64_t capacity_bytes_;
   FolderOwner owner_;
   const std::unique_ptr<Log> log_;
   const std::unique_ptr<Index> index_;
@@ -630,6 +634,7 @@ class Storage final : public Actor, private Feed::Listener {
   RefillEstimate refill_estimate_{context_, [this](ShardId shard) {
                                     return find(shard) != nullptr ? find(shard)->peers_begin() : Offset();
                                   }};
+  RoomGauge room_gauge_{context_, capacity_bytes_};
   std::optional<BootId> replaces_;
   GivenUpFiles given_up_{env_};
   ReturnedFiles returned_files_{env_};

@@ -1,0 +1,97 @@
+// The leader begins no copy that would fill the loop that takes it.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr ShardId kShards = 8;
+constexpr uint64_t kCapacityBytes = 8 * kMiB;
+constexpr size_t kRecordBytes = 16 * kKiB;
+
+class FourNodes : public Story {
+ protected:
+  FourNodes()
+      : Story({.storage_nodes = 4,
+               .shards = kShards,
+               .rebuild_after = 1s,
+               .log = {.segment_bytes = 128 * kKiB,
+                       .capacity_bytes = kCapacityBytes,
+                       .scrub_bytes_per_second = 0},
+               .index = {.table_postings = 1024}}) {}
+
+  void fill_to(uint64_t percent) {
+    for (size_t i = 0; stored_bytes(0) < kCapacityBytes * percent / 100; ++i)
+      append_many(cluster.tag_on(i % kShards), 1, kRecordBytes);
+    cluster.run_for(1s);
+  }
+  uint64_t stored_bytes(size_t node) {
+    return static_cast<uint64_t>(cluster.storage(node).host().metric("log_stored_bytes"));
+  }
+  size_t replicas_on(size_t node) {
+    size_t count = 0;
+    for (ShardId id = 0; id < kShards; ++id)
+      count += shard(id).has_replica(cluster.storage(node).member.address()) ? 1 : 0;
+    return count;
+  }
+  void expect_every_shard_to_serve() {
+    for (ShardId id = 0; id < kShards; ++id)
+      EXPECT_TRUE(engine(0).call(append_of(cluster.tag_on(id), "later"), 1s).ok()) << id;
+  }
+};
+
+TEST_F(FourNodes, RebuildNothingThatWouldFillThemUntilAFifthComes) {
+  fill_to(80);
+  cluster.storage(0).crash();
+  cluster.run_for(10s);
+  expect_every_shard_to_serve();
+  for (const size_t node : {1, 2, 3}) EXPECT_LT(stored_bytes(node), kCapacityBytes * 9 / 10);
+  carry_out(cluster, wire::AddCommand{cluster.add_node(Role::kStorage).member});
+  cluster.run_for(1s);
+  EXPECT_EQ(replicas_on(0), 0);
+}
+
+TEST_F(FourNodes, RebuildAsManyReplicasAsFitAndTheRestAfterATrim) {
+  fill_to(72);
+  cluster.storage(0).crash();
+  cluster.run_for(10s);
+  EXPECT_EQ(replicas_on(0), 3);
+  trim(SeqNum(cluster.state().tail().value / 2));
+  cluster.run_for(10s);
+  EXPECT_EQ(replicas_on(0), 0);
+}
+
+TEST_F(FourNodes, RefuseADrainThatDoesNotFitButNoReplacement) {
+  fill_to(93);
+  const Answer refused = engine(0).call(wire::Command(wire::DrainCommand{"store0"}));
+  EXPECT_FALSE(refused.ok());
+  EXPECT_THAT(refused.text, HasSubstr("room"));
+  EXPECT_THAT(cluster.state().draining(), IsEmpty());
+  carry_out(cluster, wire::ReplaceCommand{"store0", cluster.add_node(Role::kStorage).member});
+  carry_out(cluster, wire::RemoveCommand{"store0"});
+  expect_every_shard_to_serve();
+}
+
+TEST_F(FourNodes, TakeADrainThatFits) {
+  fill_to(60);
+  carry_out(cluster, wire::DrainCommand{"store0"});
+  expect_every_shard_to_serve();
+}
+
+TEST_F(FourNodes, TakeBackACopyWhoseRoomAnotherProgramHasTaken) {
+  fill_to(30);
+  const size_t no_copies = cluster.drop({.types = {storage::Pulled::kType}});
+  cluster.storage(0).crash();
+  cluster.run_for(3s);
+  ASSERT_EQ(replicas_on(1), 8);
+  SimDisk& disk = cluster.storage(1).disk();
+  disk.options.capacity_bytes = disk.folder().used_bytes() + 64 * kKiB;
+  cluster.run_for(2s);
+  network().remove_filter(no_copies);
+  cluster.run_for(10s);
+  EXPECT_EQ(replicas_on(1), 6);
+}
+
+}  // namespace
+}  // namespace metalog::sim
