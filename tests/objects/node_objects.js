@@ -191,3 +191,14 @@ test("the undo of an operation in doubt gets its answer", async () => {
   await assert.rejects(workflow.run(client, "undone apply", flow), /used up its attempts/);
   assert.deepEqual([ids, answers], [[ids[0], ids[0]], ["taken"]]);
 });
+
+test("an operation that keeps failing holds up no undo", async () => {
+  const undone = [];
+  const stock = new State(client, "node/empty/", () => assert.fail("out of stock"), { initial: 0 });
+  const flow = async (context) => {
+    await context.step("charge", () => null, { undo: () => undone.push("charge") });
+    await context.apply("take", stock, "k", 1, { attempts: 1, undo: () => undone.push("take") });
+  };
+  await assert.rejects(workflow.run(client, "ruled out", flow), workflow.TerminalError);
+  assert.deepEqual(undone, ["charge"]);
+});

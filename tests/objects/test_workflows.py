@@ -99,6 +99,29 @@ class FromWorkflows(ObjectCase):
             self.assertRaises(workflow.TerminalError, asyncio.run, run_async(f"{self.id} async {counted}"))
         self.assertEqual(answers, [5, 10, 15, 20])
 
+    def test_an_operation_that_keeps_failing_is_ruled_out_and_holds_up_no_undo(self):
+        undone, keys = [], []
+
+        def flow(context, _):
+            context.step("charge", lambda _: None, undo=lambda *_: undone.append("charge"))
+            context.apply(
+                "add",
+                Noting(self.client, f"{self.id}/", add, initial=0),
+                "k",
+                -1,
+                attempts=1,
+                undo=lambda *_: undone.append("add"),
+            )
+
+        class Noting(metalog.State):
+            def apply(self, *arguments, **options):
+                keys.append(options["id"])
+                return super().apply(*arguments, **options)
+
+        self.assertRaises(workflow.TerminalError, workflow.run, self.client, self.id, flow)
+        self.assertEqual(undone, ["charge"])
+        self.assert_refused("id_reused", self.state.apply, "k", -1, id=keys[0])
+
     def test_a_reducers_exception_is_never_recorded_as_the_outcome(self):
         self.assertRaisesRegex(TypeError, "must return its refusal", self.run_with, self.state, -1)
         self.assertEqual(self.run_with(self.state), 5)

@@ -50,12 +50,41 @@ export function applying<S, Op, Answer>(
   };
 }
 
-/** An undo can't void an operation's ID. So an operation that is in doubt is finished first. */
+/** Gives the step's ID to a transaction that changes nothing. False if the operation may have it. */
+export function usingUp<S, Op, Answer>(
+  recorder: Recorder,
+  name: string,
+  state: State<S, Op, Answer>,
+  key: string,
+): (id: string) => Promise<boolean> {
+  return async (id) => {
+    const after = beforeFirstCall(recorder.history, `step/${name}`);
+    try {
+      await state.through(recorder.client).transact([key], (same) => [same, null], { id, after });
+      return true;
+    } catch (cause) {
+      if (hasCode(cause, "id_reused") || hasCode(cause, "trimmed")) return false;
+      throw cause;
+    }
+  };
+}
+
+/** An operation that is in doubt is finished first. If that fails, it is ruled out instead. */
 export function withAnswer<Answer>(
   apply: (id: string) => Promise<Answer>,
+  useUp: (id: string) => Promise<boolean>,
   undo?: Undo<Answer>,
 ): Undo<Answer> | undefined {
   if (typeof undo !== "function") return undo;
-  return async (key, done) =>
-    undo(key, done.hasValue ? done : { key: done.key, value: await apply(done.key), hasValue: true });
+  return async (key, done) => {
+    if (done.hasValue) return undo(key, done);
+    let value;
+    try {
+      value = await apply(done.key);
+    } catch (cause) {
+      if (cause instanceof TerminalError || !(await useUp(done.key))) throw cause;
+      return undefined;
+    }
+    return undo(key, { key: done.key, value, hasValue: true });
+  };
 }

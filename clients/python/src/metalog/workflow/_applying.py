@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Iterator
 from typing import Any
 
-from ..errors import Trimmed
+from ..errors import IdReused, Trimmed
 from ..state import State
 from ._errors import TerminalError
 from ._history import History
@@ -39,10 +39,27 @@ def applying(
     if not callable(options.get("undo")):
         return options | {"fn": fn}
 
+    async def use_up(id: str) -> bool:
+        """Gives the ID to a transaction that changes nothing. False if the operation may have it."""
+        after = _before_first_call(history, f"step/{name}")
+        with contextlib.suppress(IdReused, Trimmed):
+            await io.resolve(
+                state.through(io.client).transact([key], lambda same: (same, None), id=id, after=after)
+            )
+            return True
+        return False
+
     async def undo(undo_key: str, done: Done) -> None:
-        """An undo can't void an operation's ID. So an operation that is in doubt is finished first."""
+        """An operation that is in doubt is finished first. If that fails, it is ruled out instead."""
         if not done.has_value:
-            done = Done(done.key, await io.resolve(fn(done.key)), True)
+            try:
+                done = Done(done.key, await io.resolve(fn(done.key)), True)
+            except TerminalError:
+                raise
+            except Exception:
+                if not await use_up(done.key):
+                    raise
+                return
         await io.resolve(options["undo"](undo_key, done))
 
     return options | {"fn": fn, "undo": undo if fn is apply_async else lambda *given: complete(undo(*given))}

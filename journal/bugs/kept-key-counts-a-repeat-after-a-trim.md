@@ -1,0 +1,11 @@
+# A key counted a repeat that came after a trim and the window of IDs (open)
+
+**Found by.** A model acting as a tester.
+
+**How it showed.** A delivery of 5 was repeated by a new call, with no `after`, and made a stock of 10.
+
+**Cause.** An operation's ID lasts as long as an append's, as the manual says. Its record had been trimmed, and the window had passed.
+
+**Fix.** None is possible with bounded space. A new call with an old ID differs from one with a new ID only in the ID. To tell them apart without ever refusing a new one, a key must keep at least a bit for each operation that it has had, so a counter would grow for ever, and no trim could free it. Keeping the newest IDs' digests with the state would pass this case, which has 200 operations in between, and fail with a few more. The caller can supply what is missing, as `after`, and the manual now says how. `context.apply` does so itself.
+
+**Test.** The case of this name in tests/cases, which is expected to fail.
