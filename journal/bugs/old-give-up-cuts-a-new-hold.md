@@ -10,7 +10,7 @@ The history's checker made the same mistake, so no random run could show it.
 **Fix.** A give-up's posting now stands just above the last record before it in the shard's log, so holds and give-ups are applied in their true order. The first hold after a release sets `began_by`, and lowers the floor
 to the trim point at its cut. A give-up that stands below `began_by` is ignored, and a late one is refused. A hold of a tag that is still held undoes nothing, since shared state holds with every append.
 
-The stricter checker then found one more way, at seed 1593. A release that a hold had overtaken was acknowledged as if it had come first, which would have lowered the floor. It is now refused if the tag has a record below its floor.
+The stricter checker then found one more way, at seed 1593. A release that a hold had overtaken was acknowledged as if it had come first, which would have lowered the floor. It is now refused if its hold has given records up.
 
 **Rejected.** Writing the hold's number into the log's entry changes a format. Keeping it in a spare field of the posting fails when two holds' give-ups share a point, since the index keeps only one of them.
 

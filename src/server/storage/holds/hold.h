@@ -64,6 +64,8 @@ class Hold {
   }
   SeqNum newest() const { return stored_.newest; }
   SeqNum began_by() const { return stored_.began_by; }
+  // Since then. Once a pass has gone past a give-up, only a floor above the hold's own record shows it.
+  bool has_given_up() const { return has_given_up_ || stored_.floor > stored_.began_by; }
   // The trim point at the newest release that took the tag's records at once, since trims had passed them
   // all. Forgettings spare the tag until the ID point is past that. Zero if there is none, or it had no
   // window.
@@ -125,7 +127,9 @@ class Hold {
   // It comes among those: after the records below `point`, and before the others. So it can't cut a later
   // hold, even if the stored part is that one.
   void on_give_up(SeqNum point, SeqNum before) {
-    if (keeps_records() && stored_.began_by < point) stored_.floor = std::max(stored_.floor, before);
+    if (!keeps_records() || point <= stored_.began_by) return;
+    stored_.floor = std::max(stored_.floor, before);
+    has_given_up_ = true;
   }
   // The rest come after those.
   void on_trim(SeqNum before) {
@@ -148,6 +152,7 @@ class Hold {
   void cover_from(SeqNum hold, SeqNum trimmed_before) {
     const SeqNum floor = kept_from(trimmed_before);
     stored_.began_by = hold;
+    has_given_up_ = false;
     stored_.floor = floor;
     stored_.copied_from = state_ == HoldState::kUnheld ? floor : std::min(stored_.copied_from, floor);
     stored_.copied_before = std::min(stored_.copied_before, trimmed_before);
@@ -157,6 +162,7 @@ class Hold {
   HoldState state_ = HoldState::kUnheld;
   SeqNum released_;  // While it is kReleased.
   SeqNum assumes_through_;
+  bool has_given_up_ = false;
 };
 
 }  // namespace metalog::storage

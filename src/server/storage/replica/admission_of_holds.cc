@@ -169,11 +169,9 @@ bool Admission::holds_back(const RecordView& record) {
 // or that hold cover some that were given up.
 Ruling Admission::rule_on_overtaken_end(const TagKey& tag, const Hold& hold, SeqNum upto, SeqNum last) {
   SeqNum last_then;
-  SeqNum uncovered;
-  const Lookup lookup = std::max(history_.newest_below(tag, hold, upto + 1, last_then),
-                                 history_.newest_below(tag, hold, hold.floor(), uncovered));
-  if (lookup != Lookup::kReady) return wait_for(lookup);
-  if (hold.began_by() <= upto && (last_then < context_.state().trims().before || uncovered != SeqNum()))
+  if (const Lookup lookup = history_.newest_below(tag, hold, upto + 1, last_then); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  if (hold.began_by() <= upto && (last_then < context_.state().trims().before || hold.has_given_up()))
     return refuse_as_late(last);
   return {Ruling::Kind::kAnswer, {.status = AppendStatus::kOvertaken, .seq = last}};
 }
