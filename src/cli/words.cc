@@ -8,9 +8,10 @@ namespace {
 // No word of a command line can contain it.
 constexpr char kGuard = '\0';
 
-// CLI11 takes `++` for the end of a subcommand, and gives `--name=` the next word as its value.
+// CLI11 takes `++` for the end of a subcommand and `[a,b]` for a list, and gives `--name=` the next word as
+// its value.
 bool needs_guard(std::string_view word) {
-  return word == "++" || (word.starts_with("--") && word.find('=') == word.size() - 1);
+  return word == "++" || word.ends_with(']') || (word.starts_with("--") && word.find('=') == word.size() - 1);
 }
 
 void unguard_values(CLI::App& app) {

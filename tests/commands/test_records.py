@@ -59,6 +59,11 @@ class Records(CommandCase):
         self.assertEqual(self.output("read", "++"), "2\t++\t++\t++\n")
         self.assertRegex(self.output("held", "++"), r"^\+\+\t.*\n$")
 
+    def test_brackets_are_no_list(self) -> None:
+        self.output("append", "t", "[1]", "--also", "[a,b]", "--also=[c]")
+        record = json.loads(self.output("latest", "t", "--json"))
+        self.assertEqual((record["also"], base64.b64decode(record["data"])), (["[a,b]", "[c]"], b"[1]"))
+
     def test_a_change_whose_answer_cannot_be_printed_is_not_denied(self) -> None:
         for words in ("append", "t", "x"), ("workflows", "start", "w"), ("workflows", "signal", "w", "paid"):
             with open("/dev/full", "w") as full:
