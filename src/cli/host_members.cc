@@ -1,5 +1,7 @@
 #include "cli/host_members.h"
 
+#include <iostream>
+
 #include "server/node/admin.h"
 #include "server/node/config_file.h"
 #include "server/node/spelling.h"
@@ -47,6 +49,16 @@ Goal adding(const Member& node) {
   return {wire::DatedChange{.change = wire::AddCommand{node}}, node.name + " is a member."};
 }
 
+void tell_of_postponed_moves(client::Client& client) {
+  const auto status = ask_sequencer<wire::ClusterStatus>(client, wire::StatusCommand{});
+  if (!status) return;
+  for (const wire::NodeStatus& node : status->nodes) {
+    if (!node.up && node.replicas > 0)
+      std::cout << node.member.name
+                << " is down, so its shards are balanced only once it is back or removed.\n";
+  }
+}
+
 Goal removing(const Member& node) {
   return {wire::DatedChange{.change = wire::RemoveCommand{node.name}}, node.name + " is no member."};
 }
@@ -58,7 +70,9 @@ Status add_hosts(client::Client& client, std::span<const std::string> hosts, con
     if (std::ranges::none_of(config->nodes, [&](const auto& node) { return runs_on(node.member(), host); }))
       return Failure{text(config_file, " has no node on '", host, "'")};
   }
-  return change(client, those_on(hosts, config->members()), adding);
+  Status added = change(client, those_on(hosts, config->members()), adding);
+  if (added) tell_of_postponed_moves(client);
+  return added;
 }
 
 Status remove_hosts(client::Client& client, std::span<const std::string> hosts) {

@@ -9,6 +9,8 @@
 namespace metalog::cli {
 
 Goal adding(const Member& node);
+// Call it once storage nodes have been added.
+void tell_of_postponed_moves(client::Client& client);
 Goal removing(const Member& node);
 
 Status add_hosts(client::Client& client, std::span<const std::string> hosts, const std::string& config_file);

@@ -111,7 +111,9 @@ Status add(const MemberFlags& flags, client::Client& client, std::optional<Role>
                     text(member->name, " takes over from ", flags.old_name, '.'));
     if (!begun) return begun;
   }
-  return see_through(client, {adding(*member)});
+  Status added = see_through(client, {adding(*member)});
+  if (added && !replaces && member->role == Role::kStorage) tell_of_postponed_moves(client);
+  return added;
 }
 
 // Fails with ENOENT if there is no such member.

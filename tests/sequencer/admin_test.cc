@@ -78,11 +78,11 @@ TEST(Storage, IsAddedTakesItsShareAndIsRemovedUnderLoad) {
 TEST(Storage, IsNotAddedBeforeItHasItsShareThoughAnOldNodeIsSilent) {
   Rig rig({.shards = 8});
   const wire::AddCommand add{rig.start(Role::kStorage, "store3")};
-  rig.stores[0]->crash();
+  rig.stores[0]->pause();
   rig.world.run_for(1s);
   EXPECT_FALSE(rig.complete(add, 5s));
   EXPECT_THAT(rig.command(add).result, HasSubstr("store0 to come back"));
-  rig.stores[0]->boot();
+  rig.stores[0]->resume();
   ASSERT_TRUE(rig.complete(add));
   EXPECT_EQ(rig.status_of("store3").replicas, 6);
 }
@@ -90,7 +90,7 @@ TEST(Storage, IsNotAddedBeforeItHasItsShareThoughAnOldNodeIsSilent) {
 TEST(Storage, IsAddedBesideANodeThatStaysAway) {
   for (const Duration rebuild_after : {Duration(3s), Duration(24h)}) {
     Rig rig({.rebuild_after = rebuild_after});
-    rig.stores[0]->crash();
+    rig.stores[0]->pause();
     EXPECT_TRUE(rig.complete(wire::AddCommand{rig.start(Role::kStorage, "store3")}, 70s));
   }
 }

@@ -209,6 +209,8 @@ const Member* Admin::find_briefly_away() const {
   for (const Member& member : tip.members()) {
     if (member.role != Role::kStorage || tip.is_draining(member.address())) continue;
     for (uint8_t i = 0; i < member.loops; ++i) {
+      // A closed connection shows that it has ended, and not just stalled.
+      if (progress_.loop(member.address(i)).disconnected) continue;
       if (!progress_.live(member.address(i)) && progress_.absence(member.address(i)) < brief) return &member;
     }
   }
