@@ -47,6 +47,23 @@ TEST_F(LeftOut, ItServesNoRecordOfTheLostHistory) {
   EXPECT_EQ(cluster.engine(0).read("new").records.size(), 120U);
 }
 
+class LeftOutAfterFailovers : public LeftOut, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(SoMany, LeftOutAfterFailovers, testing::Range(1, 5));
+
+TEST_P(LeftOutAfterFailovers, ItServesNoRecordOfTheirEpochs) {
+  for (int i = 0; i < GetParam(); ++i) {
+    Host& primary = cluster.primary(0).host();
+    primary.pause();
+    cluster.run_for(1s);
+    primary.resume();
+    cluster.run_for(1s);
+  }
+  append("lost", 10);
+  restore_the_others(12);
+  EXPECT_EQ(cluster.engine(0).read("lost").records.size(), 0U);
+  EXPECT_EQ(cluster.engine(0).read("new").records.size(), 12U);
+}
+
 TEST_F(LeftOut, ItServesNoErasureOfTheLostHistory) {
   EXPECT_TRUE(cluster.engine(0).insist(wire::EraseCommand{"tag", SeqNum(3)}).ok());
   restore_the_others(1);

@@ -1,5 +1,6 @@
 // A restored cluster's disks, and its retention by size.
 #include "backup/rig.h"
+#include "server/backup/restored_placement.h"
 
 namespace metalog::sim {
 namespace {
@@ -37,6 +38,39 @@ TEST_F(RestoredSizedLog, KeepsItsSize) {
 TEST_F(RestoredSizedLog, FreesWhatItTrims) {
   fill(kRecordsInTheSize * 7 / 10);
   EXPECT_LT(cluster.storage(0).host().metric("log_stored_bytes"), kSizeBytes * 13 / 10);
+}
+
+TEST(RestoredLog, FreesAnOldShardsRecordsBesideANewOnes) {
+  Rig rig({.shards = 2, .log = {.segment_bytes = 128 * kKiB}, .id_grace_records = 0});
+  const std::vector<SeqNum> old = rig.append(rig.cluster.tag_on(0), 400, kRecordBytes);
+  rig.append(rig.cluster.tag_on(1), 100, kRecordBytes);
+  rig.back_up();
+  ASSERT_TRUE(rig.restore(rig.cluster) && rig.cluster.settle());
+  rig.trim(old.back() + 1);
+  EXPECT_LT(rig.cluster.storage(0).host().metric("log_stored_bytes"), 200 * kRecordBytes);
+}
+
+TEST(RestoredPlacement, IsTheOldOneOnTheSameNodes) {
+  Rig rig({.storage_nodes = 4, .shards = 8, .rebuild_after = 1s});
+  rig.cluster.storage(1).host().crash();
+  rig.cluster.run_for(10s);
+  const State before = rig.cluster.state();
+  rig.back_up();
+  const auto plan =
+      backup::plan_placement(*rig.manifest(), {.members = before.members(), .shards = 8, .f = 1});
+  for (ShardId shard = 0; shard < 8; ++shard)
+    EXPECT_THAT(plan.replicas[shard], testing::UnorderedElementsAreArray(before.shard(shard).replicas));
+}
+
+TEST(RestoredPlacement, KeepsLargeShardsApartOnOtherNodes) {
+  Rig rig({.shards = 4});
+  for (const ShardId shard : {0, 2}) rig.append(rig.cluster.tag_on(shard), 20, kRecordBytes);
+  rig.back_up();
+  std::vector<Member> members;
+  for (int i = 0; i < 6; ++i) members.push_back({text("new", i), Role::kStorage, "", text(i), 1});
+  const auto plan = backup::plan_placement(*rig.manifest(), {.members = members, .shards = 4, .f = 1});
+  for (const Address replica : plan.replicas[0])
+    EXPECT_THAT(plan.replicas[2], testing::Not(testing::Contains(replica)));
 }
 
 void restore_many_tags_onto_the_smallest_disk(size_t table_postings, Duration disk_cost) {

@@ -142,11 +142,6 @@ Status ShardReader::advance() {
   return {};
 }
 
-double ShardReader::part_read() const {
-  const Offset base = manifest_.base.extent.length;
-  return static_cast<double>(end_.length - base) / static_cast<double>(manifest_.end() - base + 1);
-}
-
 void ShardReader::drop_chunk() {
   markers_ = std::vector<Marker>();
   batches_ = std::vector<Batch>();
@@ -180,6 +175,10 @@ bool ShardReader::take_batches() {
     for (Bytes rest = batch.entries; !rest.empty(); ++end_.length) {
       if (!take_entry(rest, entry)) return false;
       if (entry.is_record()) ++end_.records;
+      const bool numbers =
+          entry.kind == storage::EntryKind::kNumbering || entry.kind == storage::EntryKind::kOldNumbering;
+      if (SeqRange range; numbers && take_seq_range(entry.numbering.seq_ranges, range))
+        reached_ = range.first_seq;
     }
     if (end_.length != batch.end()) return false;
   }

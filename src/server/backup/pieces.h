@@ -31,8 +31,8 @@ class ShardReader {
   Status advance();
   // Whether the markers and the held file have been read.
   bool is_at_log() const { return piece_ >= manifest_.markers.size() + manifest_.held.size(); }
-  // Of the log's entries, from 0 to 1.
-  double part_read() const;
+  // A sequence number that the log's last numbering so far has given.
+  SeqNum reached() const { return reached_; }
 
   // The chunk's content, which holds until the next `advance`.
   const std::vector<Marker>& markers() const { return markers_; }
@@ -54,6 +54,7 @@ class ShardReader {
   size_t piece_ = 0;
   Piece read_;  // The part of it that has been read.
   Extent end_;
+  SeqNum reached_;
   uint64_t held_bytes_ = 0;
   bool done_ = false;
   std::string body_;

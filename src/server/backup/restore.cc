@@ -5,6 +5,7 @@
 #include "server/backup/index_estimate.h"
 #include "server/backup/job.h"
 #include "server/backup/pieces.h"
+#include "server/backup/restored_placement.h"
 #include "server/sequencer/placement.h"
 #include "server/sequencer/raft/log.h"
 #include "server/storage/anchor.h"
@@ -129,10 +130,10 @@ class StorageRestore final : public Restore {
     stage_ = Stage::kCopyingLogs;
   }
 
-  // A segment is freed once all of it is trimmed. So the shards go in step, as they were written.
+  // A segment is freed once all of it is trimmed. So the shards are merged by age, as they were written.
   void copy_logs() {
     const auto behind = std::ranges::min_element(
-        readers_, {}, [](const ShardReader& reader) { return std::pair(reader.done(), reader.part_read()); });
+        readers_, {}, [](const ShardReader& reader) { return std::pair(reader.done(), reader.reached()); });
     if (behind != readers_.end() && !behind->done()) return copy_chunk(behind - readers_.begin());
     for (const storage::SavedReplica& replica : replicas_)
       CHECK(log_->span(replica.shard).end == options_.state.shard(replica.shard).ordered.length);
@@ -217,12 +218,15 @@ class StorageRestore final : public Restore {
 }  // namespace
 }  // namespace backup
 
+// An anchor is saved once a second, and a shard takes tens of milliseconds to fail over.
+constexpr int kSkippedEpochs = 1000;
+
 Result<State> restored_state(const backup::Manifest& manifest, const SequencerOptions& options,
                              uint32_t drawn_bits) {
   const State& cut = manifest.state;
   CHECK(options.shards == cut.shard_count() && options.f == cut.f());
   if (Status fits = check_founding(options); !fits) return fits.failure();
-  const entry::Founding plan = plan_founding(options, 0);
+  const entry::Founding plan = backup::plan_placement(manifest, options);
   // Each shard's epoch ends, which settles its open links. No boot is named, so the leader then appoints a
   // replica that has loaded the log.
   entry::ShardChanges placement;
@@ -240,7 +244,10 @@ Result<State> restored_state(const backup::Manifest& manifest, const SequencerOp
   // before.
   order(entry::NewIncarnation{id_for_restore(kPausingRestoreBits | (hash & 0xffff) << 32 | low_half)});
   order(entry::Membership{options.members});
-  order(std::move(placement));
+  // A host that was left out may have batches of epochs that its anchor doesn't know of yet. Those epochs
+  // must end here, with nothing ordered, or its batches would pass for the new history's.
+  const Entry next_epoch = std::move(placement);
+  for (int ended = 0; ended <= kSkippedEpochs; ++ended) order(next_epoch);
   // The shards will use the epochs and offsets past the cut again, for records that must stay.
   entry::Erase erase{cut.erasures().compacted(), manifest.later_erasures};
   for (Erasure& erasure : erase.erasures)

@@ -1,6 +1,7 @@
 #include "server/sequencer/placement.h"
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 
 namespace metalog {
@@ -139,7 +140,7 @@ Status check_founding(const SequencerOptions& options) {
   return {};
 }
 
-entry::Founding plan_founding(const SequencerOptions& options, uint64_t nonce) {
+entry::Founding plan_founding(const SequencerOptions& options, uint64_t nonce, std::vector<int> weights) {
   entry::Founding founding{.nonce = nonce,
                            .tag_hash_version = options.tag_hash_version,
                            .f = options.f,
@@ -147,12 +148,17 @@ entry::Founding plan_founding(const SequencerOptions& options, uint64_t nonce) {
   Placement placement(options.members, options.policy.pins);
   std::map<Address, int> loop_primaries;
   std::map<Address, int> node_primaries;
-  for (ShardId shard = 0; shard < options.shards; ++shard) {
+  weights.resize(options.shards, 1);
+  founding.replicas.resize(options.shards);
+  std::vector<ShardId> heaviest_first(options.shards);
+  std::iota(heaviest_first.begin(), heaviest_first.end(), 0);
+  std::ranges::stable_sort(heaviest_first, std::greater(), [&](ShardId shard) { return weights[shard]; });
+  for (const ShardId shard : heaviest_first) {
     const std::vector<const Member*> nodes = placement.nodes_for(shard);
-    std::vector<Address>& replicas = founding.replicas.emplace_back();
+    std::vector<Address>& replicas = founding.replicas[shard];
     while (replicas.size() < std::min(nodes.size(), full_replica_count(options.f))) {
       replicas.push_back(placement.best_addition(replicas, nodes));
-      placement.add(replicas.back(), 1);
+      placement.add(replicas.back(), weights[shard]);
     }
     std::iter_swap(replicas.begin(), std::ranges::min_element(replicas, {}, [&](Address replica) {
                      return std::tuple(loop_primaries[replica], node_primaries[with_loop(replica, 0)]);

@@ -62,7 +62,7 @@ class Placement {
 
 // Why these options can't found a cluster, if they can't.
 Status check_founding(const SequencerOptions& options);
-// Each shard's first replica is meant to be its first primary.
-entry::Founding plan_founding(const SequencerOptions& options, uint64_t nonce);
+// Each shard's first replica is meant to be its first primary. Shards weigh 1 unless `weights` has more.
+entry::Founding plan_founding(const SequencerOptions& options, uint64_t nonce, std::vector<int> weights = {});
 
 }  // namespace metalog
