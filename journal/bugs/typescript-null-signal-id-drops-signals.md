@@ -6,6 +6,6 @@
 
 **Cause:** TypeScript drew an ID only for `undefined`, so both were `signal/null`.
 
-**Fix:** `null` is no ID, as `None` is in Python. Objects and NaN, which collided in the same way, are refused. Numbers worked, and still do.
+**Fix:** `null` is no ID, as `None` is in Python, and nor is an empty string in either SDK. Objects and NaN, which collided in the same way, are refused. Numbers worked, and still do.
 
 **Test:** The case of this name, and `tests/sdk/node_workflows.js`.

@@ -255,6 +255,15 @@ TEST_F(Requests, AStartThatMayNotReadFollowsAnEarlySignalButNoTrimmedInput) {
   EXPECT_EQ(last_id_of("ship/begun"), "checkpoint");
 }
 
+TEST_F(Requests, AStartSaysThatItIsUnknownWhetherATrimmedTagHasRun) {
+  append({.tag = "ship/1", .data = "placed", .id = "order"});
+  trim_all();
+  const auto started =
+      await<bool>([](WireLog& log, auto done) { start_workflow(log, {"ship/1"}, "", {}, done); });
+  ASSERT_FALSE(started);
+  EXPECT_EQ(started.error().code, ErrorCode::kTrimmed);
+}
+
 TEST_F(Requests, AStartHandsOverAWorkflowWhoseFirstRoundIsTrimmedUnlessTheClusterRunsIt) {
   checkpoint_and_trim("ship/own");
   checkpoint_and_trim("ship/started", R"(,"started":true)");

@@ -111,16 +111,16 @@ TEST_F(Dispatched, AWorkflowThatWasNotStartedIsNeverCalled) {
 
 TEST_F(Dispatched, AWorkflowStartsOnceThoughItsHistoryIsTrimmed) {
   const auto start_now = [&] {
-    return *await<bool>(
+    return await<bool>(
         [](WireLog& log, auto done) { dispatcher::start_workflow(log, {"ship/1"}, "7", {}, done); });
   };
   signal("ship/1");
   await_acknowledgements();
-  EXPECT_TRUE(start_now());
-  EXPECT_FALSE(start_now());
+  EXPECT_TRUE(*start_now());
+  EXPECT_FALSE(*start_now());
   ASSERT_TRUE(await_waiting(0));
   trim_all();
-  EXPECT_FALSE(start_now());
+  EXPECT_EQ(start_now().error().code, client::ErrorCode::kTrimmed);
   cluster.run_for(1s);
   EXPECT_THAT(calls["ship/1"], SizeIs(1));
 }

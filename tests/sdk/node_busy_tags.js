@@ -29,7 +29,7 @@ test("a queue that has lost records is no workflow", async () => {
   await client.release("node/queue", { before: kept });
   await client.trim(kept + 1n);
   assert.equal(await workflow.cancel(overtaken("node/queue"), "node/queue"), false);
-  assert.equal(await workflow.start(overtaken("node/queue"), "node/queue"), false);
+  await assert.rejects(workflow.start(overtaken("node/queue"), "node/queue"), { code: "trimmed" });
 });
 
 test("steady signals keep no start out", async () => {

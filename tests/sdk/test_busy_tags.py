@@ -44,7 +44,7 @@ class BusyTags(unittest.TestCase):
         self.client.release("queue", before=kept)
         self.client.trim(kept + 1)
         self.assertFalse(workflow.cancel(self.overtaken("queue"), "queue"))
-        self.assertFalse(workflow.start(self.overtaken("queue"), "queue"))
+        self.assertRaises(metalog.Trimmed, workflow.start, self.overtaken("queue"), "queue")
 
     def test_steady_signals_keep_no_start_out(self):
         self.assertTrue(workflow.start(self.overtaken("new", "signal"), "new"))

@@ -288,6 +288,6 @@ class Dispatched(unittest.TestCase):
             self.client.trim(last + 1)
             for id in ("ship/trimmed", "ship/never begun"):
                 self.assertEqual(self.post(kind, self.call(kind, f"{kind}/{id}")), (410, "gone"))
-            self.assertFalse(workflow.start(self.client, f"{kind}/ship/trimmed"))
+            self.assertRaises(metalog.Trimmed, workflow.start, self.client, f"{kind}/ship/trimmed")
             self.assertEqual(self.post(kind, self.call(kind, f"{kind}/account/trimmed")), (200, None))
             self.reaches(f"{kind}/account/trimmed", "waiting", input=5)

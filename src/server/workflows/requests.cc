@@ -72,6 +72,17 @@ void adopt(Log& log, const Addressee& to, const Callback<bool>& done, bool was_o
   });
 }
 
+// The records that a tag has lost needn't have been a workflow's.
+void adopt_if_begun(Log& log, const Addressee& to, const Callback<bool>& done) {
+  read_standing(log, to.id, [=, &log](const Reply<Standing>& standing) {
+    if (!standing && standing.error().code != ErrorCode::kForbidden) return done(standing.error());
+    if (!standing || standing->state != State::kGone) return adopt(log, to, done);
+    client::Error error = gone(*standing);
+    error.message = "the tag has lost records, so it can't be started, and it is unknown whether it has run";
+    done(error);
+  });
+}
+
 struct Start {
   std::string input;
   std::string note;  // Its nonce tells a repeat of this start from another's.
@@ -90,6 +101,8 @@ void append_start(Log& log, const Addressee& to, const Start& start, std::option
         if (reply) return done(true);
         const client::Error& error = reply.error();
         const Callback<bool> finish = after(error, done);
+        // A schedule's times are its own, and it must not stop at one.
+        if (error.code == ErrorCode::kEnded && start.witness.empty()) return adopt_if_begun(log, to, finish);
         if (error.code == ErrorCode::kIdReused || error.code == ErrorCode::kEnded)
           return adopt(log, to, finish);
         error.code == ErrorCode::kConflict ? append_start(log, to, start, std::nullopt, finish) : done(error);

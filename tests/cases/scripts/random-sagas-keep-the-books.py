@@ -92,6 +92,7 @@ class Platform(World):
         self.run("down")
         self.run("restore", backup)
         self.run("up")
+        self.run("functions", "resume")
         self.client = metalog.Client(self.addresses)
 
 

@@ -78,9 +78,9 @@ export interface LambdaResult {
 export function lambdaHandler(
   client: Client,
   workflows: Record<string, Workflow>,
-): (event: LambdaEvent) => Promise<LambdaResult> {
+): (event: LambdaEvent, context?: { getRemainingTimeInMillis?(): number }) => Promise<LambdaResult> {
   const functions = new Functions(client, workflows);
-  return async (event) => {
+  return async (event, context) => {
     const method =
       event.httpMethod ?? (event.requestContext as { http?: { method: string } } | undefined)?.http?.method;
     const given = Object.entries<string | string[] | undefined>(
@@ -88,7 +88,12 @@ export function lambdaHandler(
     );
     const signature = String(given.find(([name]) => name.toLowerCase() === SIGNATURE)?.[1]);
     const call = Buffer.from(event.body ?? "", event.isBase64Encoded ? "base64" : "utf8");
-    const { status, headers, text } = await functions.answer(method, signature, call);
+    const { status, headers, text } = await functions.answer(
+      method,
+      signature,
+      call,
+      context?.getRemainingTimeInMillis?.(),
+    );
     // A load balancer takes headers only in the form in which it has given them.
     const form = event.multiValueHeaders
       ? { multiValueHeaders: Object.fromEntries(Object.entries(headers).map(([name, it]) => [name, [it]])) }

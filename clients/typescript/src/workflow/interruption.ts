@@ -2,6 +2,7 @@
 //
 // A branch that goes on afterwards may be a handler, or a loop that nobody awaits. Where only its author can
 // tell which, the run fails and names the operation.
+import type { Beliefs } from "./beliefs.js";
 import { Abandoned, Cancelled } from "./errors.js";
 import type { History } from "./history.js";
 import { type Position, positionOf, precedes } from "./position.js";
@@ -45,6 +46,7 @@ export class Interruption {
   /** What the branches get, once the function has ended. */
   end: Content | undefined;
   readonly #history: History;
+  readonly #beliefs: Beliefs;
   /** In an earlier round. */
   readonly #wasCancelled: boolean;
   #hasReturned = false;
@@ -53,6 +55,7 @@ export class Interruption {
 
   constructor({ history, beliefs }: Recorder) {
     this.#history = history;
+    this.#beliefs = beliefs;
     // An earlier release gives the workflow a second cancel, if a trim has let one in.
     this.#wasCancelled = !!history.start.was_cancelled && (!history.cancel || beliefs.hold("one cancel"));
   }
@@ -87,9 +90,12 @@ export class Interruption {
     return this.isDue() && (!!this.end || precedes(positionOf(this.#history.cancel) as Position, position));
   }
 
-  /** Whether a cancellable wait that begins now gets the error at once. */
+  /**
+   * Whether a cancellable wait that begins now gets the error at once. That leaves no record, and earlier code
+   * may have lacked the mark.
+   */
   refusesWait(id: string): boolean {
-    if (!this.wasGiven && !this.#wasCancelled) return false;
+    if ((!this.wasGiven && !this.#wasCancelled) || !this.#beliefs.hold("refused waits")) return false;
     if (++this.#refusedWaits <= MAX_REFUSED_WAITS) return true;
     throw new Error(`a loop of ${this.#history.tag} keeps catching the error of '${id}'`);
   }

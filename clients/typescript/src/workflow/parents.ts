@@ -37,8 +37,9 @@ async function hasStarted({ client, history }: Reader, parent: Parent): Promise<
 
 /** Whether the note can stand for no other child's. */
 function isNoteOf(child: string, parent: Parent): boolean {
+  const [key] = parent.note.slice(CHILD_PREFIX.length).split("/");
   const isOf = (round: number): boolean =>
-    CHILD_PREFIX + keyOf(parent.id, `${round > 0 ? `${round}/` : ""}child/${child}`) === parent.note;
+    keyOf(parent.id, `${round > 0 ? `${round}/` : ""}child/${child}`) === key;
   if (Number.isInteger(parent.round) && isOf(parent.round as number)) return true;
   for (let round = 0; round < SEARCHED_ROUNDS; round++) if (isOf(round)) return true;
   return false;

@@ -17,6 +17,8 @@ function withStep(steps: Step[], step: Step): Step[] {
 }
 
 export class StepQueue {
+  /** When to `take` again at the latest, by the monotonic clock. */
+  failsAt = Infinity;
   #uncalled = NONE;
   /** They have queued a record, and go on when the history does. */
   #recording = NONE;
@@ -50,7 +52,8 @@ export class StepQueue {
     let uncalled = NONE;
     for (const it of this.#uncalled) if (this.#isOpen(it)) uncalled = withStep(uncalled, it);
     const failed = uncalled.find((it) => it.failure);
-    if (failed) this.#throwUnlessDelayed(uncalled.find((it) => it.failure && it.inStep) ?? failed);
+    this.failsAt = Infinity;
+    if (failed) this.#throwUnlessDelayed(uncalled.filter((it) => it.failure));
     // A late run leaves new steps to the next. Each run calls some, however long its replay took.
     const isEnding = !!failed || (dispatch?.hasCalledSteps && dispatch.isLate());
     let due = NONE;
@@ -86,10 +89,19 @@ export class StepQueue {
     return starts;
   }
 
-  #throwUnlessDelayed(step: Step): void {
-    if (!step.inStep && [...this.pending.keys()].some((it) => it instanceof Step && it.delaysFailure()))
+  /** The run's end would throw the other calls' answers away, and could do so in every run. */
+  #throwUnlessDelayed(failed: Step[]): void {
+    const [pending, stuck] = [[...this.pending.keys()], new Set(failed.flatMap((it) => it.callers()))];
+    const calls = pending.filter((it): it is Step => it instanceof Step && it.isUnderWay() && !stuck.has(it));
+    if (calls.some((it) => it.mindsACrash())) return;
+    const outer = new Set(pending.map((it) => it.within)); // Such a step may only be sleeping.
+    const { dispatch } = this;
+    if (dispatch && performance.now() < dispatch.lastMoment && calls.some((it) => !outer.has(it.id))) {
+      this.failsAt = dispatch.lastMoment;
       return;
-    if (this.dispatch) this.dispatch.failedStep = step.name;
+    }
+    const step = failed.reduce((first, it) => (it.inStep && !first.inStep ? it : first));
+    if (dispatch) dispatch.failedStep = step.name;
     throw step.failure?.error;
   }
 }

@@ -4,8 +4,10 @@ import { earlier, type Position, positionOf } from "./position.js";
 import type { Recorder } from "./recorder.js";
 import type { Content } from "./values.js";
 
-export function checkMs(ms: number): void {
-  if (!(Number.isFinite(ms) && ms >= 0)) throw new RangeError(`${ms} is not a number of milliseconds`);
+/** A negative length leads to a time that has passed. */
+export function checkedMs(ms: number): number {
+  if (!Number.isFinite(ms)) throw new RangeError(`${ms} is not a number of milliseconds`);
+  return Math.max(ms, 0);
 }
 
 export function timerFields(ms: number): { value: number; ms: number } {

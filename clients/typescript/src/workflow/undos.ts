@@ -1,4 +1,5 @@
 // The compensations that steps have registered, which run once the workflow's function has thrown.
+import { Cancelled, recordedForm } from "./errors.js";
 import { isRunning } from "./running-calls.js";
 import type { Done, Step } from "./steps.js";
 import type { Timer } from "./timer.js";
@@ -12,13 +13,15 @@ export function undoName(name: string): string {
 
 /** The workflow's result, if this undo has failed for good. */
 export function undoFailure(name: string, error: Error): Content {
-  return { error: `the step '${name}' has failed: ${error.message}`, step: name };
+  const form = error instanceof Cancelled ? undefined : recordedForm(error);
+  return { ...form, error: `the step '${name}' has failed: ${error.message}`, step: name };
 }
 
 export interface DueUndo {
   name: string;
   fn: (key: string) => unknown;
   notBefore: Timer | undefined;
+  limit: string | undefined;
 }
 
 interface Registered {
@@ -48,7 +51,14 @@ export class Undos {
       const done = step.done();
       if (!done) return [];
       const notBefore = done.hasValue ? undefined : step.openCall();
-      return [{ name: undoName(step.name), fn: withDone(undo, done), notBefore }];
+      return [
+        {
+          name: undoName(step.name),
+          fn: withDone(undo, done, step.claims.timeoutMs()),
+          notBefore,
+          limit: step.limit,
+        },
+      ];
     });
   }
 
@@ -60,9 +70,9 @@ export class Undos {
 }
 
 /** Nothing reads an undo's result, so one that isn't JSON must not hold up the others. */
-function withDone(undo: Undo, done: Done): (key: string) => Promise<void> {
+function withDone(undo: Undo, done: Done, timeoutMs: number): (key: string) => Promise<void> {
   return async (key) => {
-    if (!done.hasValue && isRunning(done.key))
+    if (!done.hasValue && isRunning(done.key, timeoutMs))
       throw new Error("a call of the step to be undone is still running in this process");
     await undo(key, done);
   };

@@ -60,7 +60,7 @@ export class WaitCounts {
   check(alone: Operation, outcome: Content): void {
     if (!(alone instanceof Step)) {
       const entry = this.#history.get(this.#idFor(alone));
-      outcome = entry ? this.#history.content(entry) : {};
+      outcome = entry && !this.#history.isVoid(entry) ? this.#history.content(entry) : {};
     }
     if (!outcome.waits) return;
     for (const [event, made] of Object.entries(outcome.waits) as [string, number][]) {

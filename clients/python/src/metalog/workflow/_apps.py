@@ -1,6 +1,7 @@
 """The web applications that a cluster calls to run workflows."""
 
 import base64
+import math
 from collections.abc import Awaitable, Callable, Iterable, Mapping, MutableMapping
 from http import HTTPStatus
 from typing import Any
@@ -59,7 +60,7 @@ def lambda_handler(
     """`wsgi_app` for AWS Lambda, behind a function URL, API Gateway or an Application Load Balancer."""
     functions = Functions(BlockingIo(client), workflows)
 
-    def handle(event: Mapping[str, Any], _context: object = None) -> dict[str, Any]:
+    def handle(event: Mapping[str, Any], context: object = None) -> dict[str, Any]:
         method = event.get("httpMethod") or event.get("requestContext", {}).get("http", {}).get("method", "")
         lists = event.get("multiValueHeaders") or {}
         given = event.get("headers") or {name: values[-1] for name, values in lists.items()}
@@ -67,7 +68,8 @@ def lambda_handler(
         call = (event.get("body") or "").encode(errors="replace")
         if event.get("isBase64Encoded"):
             call = base64.b64decode(call)
-        answer = complete(functions.answer(method, signature.encode(errors="replace"), call))
+        left_ms = getattr(context, "get_remaining_time_in_millis", lambda: math.inf)()
+        answer = complete(functions.answer(method, signature.encode(errors="replace"), call, left_ms))
         headers, body = answer.headers_and_body(method)
         # A load balancer takes headers only in the form in which it has given them.
         form: dict[str, Any] = (

@@ -1,10 +1,12 @@
 """The operations with which one workflow starts another, and awaits its result."""
 
+from itertools import chain, count
 from typing import Any
 
 from ..errors import Trimmed
+from ..values import Entry
 from ._code_check import CodeCheck
-from ._entries import START
+from ._entries import NEWEST_FORMAT, START
 from ._errors import TerminalError
 from ._history import History
 from ._interruption import Interruption
@@ -12,14 +14,16 @@ from ._io import Io
 from ._operations import Operation
 from ._parents import CHILD_PREFIX
 from ._recorder import Recorder
-from ._starting import append_start, input_of, start_records
+from ._starting import append_start, check_has_begun, input_of, start_records
 from ._steps import Step
 from ._timer import Position, position_of
-from ._values import Content
+from ._values import Content, decode, encode
 
 
 def _note_of(history: History, child: str) -> str:
-    return CHILD_PREFIX + history.key_of(f"child/{child}")
+    key = history.key_of(f"child/{child}")
+    start = history.get(f"start/{key}")
+    return CHILD_PREFIX + ((start and start.text("nonce")) or key)
 
 
 class Start(Step):
@@ -33,12 +37,11 @@ class Start(Step):
         super().__init__(recorder, interruption, f"start/{self._nonce}", str, retries=0)
         self._child = child
         self._awaited = awaited
-        parent = {"id": history.tag, "note": _note_of(history, child), "round": history.round}
-        fields: Content = {"parent": parent} if awaited else {}
+        fields: Content = {}
         if "fair_key" in history.start:
             fields["fair_key"] = history.start["fair_key"]
         key = history.step_key(self.id) if "key" in history.start else None
-        self._records = start_records(input_of(input, key) | fields, self._nonce, [history.tag])
+        self._input = decode(encode(input_of(input, key) | fields))  # The workflow may yet change its own.
         self._began_after = 0
         self._was_erased = False
 
@@ -50,6 +53,14 @@ class Start(Step):
         if outcome.get("value"):
             self._has_record()  # A signal to the child must not take the start's tombstone for its own.
 
+    def _records(self) -> list[Entry]:
+        """A child of an earlier workflow with this one's ID may have left its note here."""
+        history = self._history
+        nonces = chain([self._nonce], (f"{self._nonce}/{number}" for number in count(2)))
+        nonce = next(it for it in nonces if not history.get(CHILD_PREFIX + it))
+        parent = {"parent": {"id": history.tag, "note": CHILD_PREFIX + nonce, "round": history.round}}
+        return start_records(self._input | (parent if self._awaited else {}), nonce, [history.tag])
+
     def _has_record(self) -> bool:
         if self._was_erased or self._history.get(START, self._child):
             return True
@@ -60,16 +71,21 @@ class Start(Step):
         while not (self._has_record() or self._history.has_ended):
             since = self._recorder.date
             try:
-                await append_start(io, self._child, self._records, since)
+                await append_start(io, self._child, self._records(), since)
                 await self._recorder.catch_up()
                 break
             except Trimmed:
                 if not await self._recorder.renew_date(since):
                     raise
-        start = self._history.get(START, self._child)
-        if start:
-            self.fields["seq"] = start.seq
-        started = start.content().get("nonce") == self._nonce if start else self._has_record()
+        if start := self._history.get(START, self._child):
+            self.fields["seq"], nonce = start.seq, start.text("nonce") or ""
+            if (started := nonce.partition("/")[0] == self._nonce) and nonce != self._nonce:
+                self.fields |= {"nonce": nonce, "workflow_format": NEWEST_FORMAT}
+        elif not (started := self._has_record()):
+            try:
+                await check_has_begun(io, self._child)
+            except Trimmed as error:
+                raise TerminalError(error.message) from None
         if self._awaited and not started:
             raise TerminalError(f"{self._child} had already been started, so it can't be a child")
         return started

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from ._entries import CALL_PREFIX, Claim, Entry
 from ._recorder import Recorder
+from ._renewals import Renewals
 from ._timer import Timer, timer_fields
 from ._values import Content, encode
 
@@ -63,7 +64,7 @@ class Claims:
         if is_stopping:
             fields["stopping"] = True
         if self._attempts or self.has_undo:
-            fields |= timer_fields(self._timeout_ms())
+            fields |= timer_fields(self.timeout_ms())
         self._put(fields)
 
     async def close(self, error: Exception) -> None:
@@ -110,8 +111,9 @@ class Claims:
         """The timeout of another run's attempt that may yet succeed."""
         if not (calls := [it for it in self._counted() if self._is_open(it)]):
             return None
-        if not self._timer or self._timer.id != calls[-1].id:
-            self._timer = Timer(self._recorder, calls[-1].id)
+        timer = self._latest_timer(calls)
+        if not self._timer or self._timer.id != timer.id:
+            self._timer = timer
         return None if self._timer.position() else self._timer
 
     def open_call(self, before: int, ended_runs: Sequence[object]) -> Timer | None:
@@ -119,18 +121,28 @@ class Claims:
         if self.has_shared():
             # Calls under it leave no record, but their runs had all begun before the step had its own.
             timer = Timer(self._recorder, f"quiet/{self.step_key()[:16]}")
-            timer.start(max([self._timeout_ms(), *(it.fields["ms"] for it in self._counted())]) / 1000, {})
+            timer.start(max([self.timeout_ms(), *(it.fields["ms"] for it in self._counted())]) / 1000, {})
             return timer
         calls = [it for it in self._counted() if it.seq < before and it.run not in ended_runs]
-        return next((Timer(self._recorder, it.id) for it in reversed(calls) if self._is_open(it)), None)
+        calls = list(filter(self._is_open, calls))
+        return self._latest_timer(calls) if calls else None
+
+    def renew(self) -> Renewals | None:
+        """Call it as the function is called."""
+        own = self.own() if self._attempts and not self._recorder.dispatch else None
+        return Renewals(self._recorder, own) if own else None
 
     def last_failure(self) -> str:
         ends = [*self._failures_of_format_4(), *(self._history.get(it.end) for it in self._counted())]
         return (ends[-1] and ends[-1].text("error")) or "its run crashed or timed out"
 
-    def _timeout_ms(self) -> int:
+    def timeout_ms(self) -> int:
         dispatch = self._recorder.dispatch
         return dispatch.timeout_ms if dispatch else _OWN_RUNS_TIMEOUT_MS
+
+    def _latest_timer(self, calls: list[Claim]) -> Timer:
+        starts: list[Claim | Entry] = [self._history.renewals.get(it.id) or it for it in calls]
+        return Timer(self._recorder, max(starts, key=lambda it: it.seq).id)
 
     def _all(self) -> Sequence[Claim]:
         return self._history.claims_by_step.get(self._step, ())

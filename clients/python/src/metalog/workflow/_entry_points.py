@@ -1,13 +1,11 @@
 """Running a workflow, and talking to one from outside: each blocking, and for asyncio."""
 
-import contextlib
 import math
 import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from typing import Any, TypeVar, cast
 
-from .. import request
 from .._cursor import OUTAGE_PAUSE_SECONDS
 from ..async_client import AsyncClient
 from ..client import Client
@@ -15,16 +13,16 @@ from ..errors import IdReused, MetalogError
 from ._async_run import AsyncContext
 from ._blocking_run import Context
 from ._checkpoints import Checkpoint
-from ._entries import CANCEL, CANCEL_FORMAT, SIGNAL_PREFIX
+from ._entries import CANCEL, CANCEL_FORMAT
 from ._errors import value_of
 from ._io import AsyncIo, BlockingIo, Io, complete
 from ._reader import Reader
 from ._recorder import Recorder
-from ._replay import check_event
 from ._rounds import Workflow, open_or_begin, run_rounds
+from ._signalling import append_note, send_signal
 from ._starting import input_of, is_workflows, start_or_adopt, start_records, traits_of
 from ._status import Status, status_of, unfinished_page
-from ._values import Content, decode, encode, same
+from ._values import Content, encode
 
 T = TypeVar("T")
 
@@ -91,13 +89,13 @@ async def start_async(
 
 def signal(client: Client, workflow: str, event: str, value: Any = None, *, id: str | None = None) -> bool:
     """Sends an event to a workflow, once for each `id`. It needn't have started. False if it has ended."""
-    return complete(_signal(BlockingIo(client), workflow, event, value, id))
+    return complete(send_signal(BlockingIo(client), workflow, event, value, id))
 
 
 async def signal_async(
     client: AsyncClient, workflow: str, event: str, value: Any = None, *, id: str | None = None
 ) -> bool:
-    return await _signal(AsyncIo(client), workflow, event, value, id)
+    return await send_signal(AsyncIo(client), workflow, event, value, id)
 
 
 def result(client: Client, workflow: str, *, timeout: float = math.inf) -> Any:
@@ -166,35 +164,9 @@ async def _cancel(io: Io, workflow: str, reason: str) -> bool:
         return True
     data = encode({"workflow_format": CANCEL_FORMAT} | ({"reason": reason} if reason else {}))
     try:
-        return await _append_note(io, workflow, CANCEL, data)
+        return await append_note(io, workflow, CANCEL, data)
     except IdReused:
         return True
-
-
-async def _signal(io: Io, workflow: str, event: str, value: Any, name: str | None) -> bool:
-    id = SIGNAL_PREFIX + (os.urandom(16).hex() if name is None else name)
-    data = encode({"event": check_event(event), "value": value})
-    try:
-        return await _append_note(io, workflow, id, data)
-    except IdReused:
-        # Another language or release may have spelled the same JSON otherwise.
-        with contextlib.suppress(ValueError, MetalogError):
-            first = await io.call(request.by_id(workflow, id))
-            if first and same(decode(first.data), decode(data)):
-                return True
-        raise
-
-
-async def _append_note(io: Io, workflow: str, id: str, data: bytes) -> bool:
-    """False if it comes too late."""
-    try:
-        await io.call(request.append(workflow, data, id=id, hold="if_new"))
-    except MetalogError as error:
-        was_sent_before = error.code == "trimmed" and not error.retry and error.outcome == "not_applied"
-        if error.code != "ended" and not was_sent_before:
-            raise
-        return was_sent_before
-    return True
 
 
 async def _result(io: Io, workflow: str, timeout: float) -> Any:

@@ -38,6 +38,7 @@ class Chain(NamedTuple):
 class Interruption:
     def __init__(self, recorder: Recorder) -> None:
         self._history = history = recorder.history
+        self._beliefs = recorder.beliefs
         self.was_given = False
         self.gave_cancel = False
         self.end: Content | None = None  # What the branches get, once the function has ended.
@@ -75,8 +76,9 @@ class Interruption:
         return self.is_due() and bool(self.end or (cancel and position > position_of(cancel)))
 
     def refuses_wait(self, id: str) -> bool:
-        """Whether a cancellable wait that begins now gets the error at once."""
-        if not (self.was_given or self._was_cancelled):
+        """Whether a cancellable wait that begins now gets the error at once. That leaves no record, and
+        earlier code may have lacked the mark."""
+        if not ((self.was_given or self._was_cancelled) and self._beliefs.hold("refused waits")):
             return False
         self._refused_waits += 1
         if self._refused_waits > _MAX_REFUSED_WAITS:

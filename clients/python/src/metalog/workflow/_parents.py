@@ -51,7 +51,7 @@ async def _has_started(reader: Reader, parent: Content) -> bool:
 
 def _is_note_of(child: str, parent: Content) -> bool:
     """Whether the note can stand for no other child's."""
-    key = parent["note"].removeprefix(CHILD_PREFIX)
+    key = parent["note"].removeprefix(CHILD_PREFIX).partition("/")[0]
     rounds = chain([parent.get("round", 0)], range(_SEARCHED_ROUNDS))
     prefixes = (f"{round}/" if round and type(round) is int else "" for round in rounds)
     return any(key_of(parent["id"], f"{prefix}child/{child}") == key for prefix in prefixes)

@@ -1,5 +1,7 @@
 """The pending steps whose functions aren't running, and which of them a run may call now."""
 
+import math
+import time
 from collections import deque
 from collections.abc import Collection
 
@@ -19,6 +21,7 @@ class StepQueue:
         self._uncalled: list[Step] = []
         self._recording: list[Step] = []  # They have queued a record, and go on when the history does.
         self.held: list[Step] = []  # By a task's cancel that has been put off.
+        self.fails_at = math.inf  # When to `take` again at the latest, by the monotonic clock.
         self._due_starts: deque[Step] = deque()
         self._starting: set[Step] = set()
 
@@ -50,8 +53,9 @@ class StepQueue:
                 uncalled.append(it)
                 if it.failure:
                     failed.append(it)
+        self.fails_at = math.inf
         if failed:
-            self._raise_unless_delayed(max(failed, key=lambda it: it.in_step))
+            self._raise_unless_delayed(failed)
         # A late run leaves new steps to the next. Each run calls some, however long its replay took.
         is_ending = failed or (dispatch and dispatch.has_called_steps and dispatch.is_late())
         due: list[Step] = []
@@ -80,9 +84,22 @@ class StepQueue:
                 starts.append(start)
         return starts
 
-    def _raise_unless_delayed(self, step: Step) -> None:
+    def _raise_unless_delayed(self, failed: list[Step]) -> None:
+        """The run's end would throw the other calls' answers away, and could do so in every run."""
+        stuck = {caller for it in failed for caller in it.callers()}
+        calls = [it for it in self._pending if isinstance(it, Step) and it.is_under_way() and it not in stuck]
+        if any(it.minds_a_crash() for it in calls):
+            return
+        outer = {it.within for it in self._pending}  # Such a step may only be sleeping.
+        if (
+            self._dispatch
+            and time.monotonic() < self._dispatch.last_moment
+            and any(it.id not in outer for it in calls)
+        ):
+            self.fails_at = self._dispatch.last_moment
+            return
+        step = max(failed, key=lambda it: it.in_step)
         assert step.failure
-        if step.in_step or not any(isinstance(it, Step) and it.delays_failure() for it in self._pending):
-            if self._dispatch:
-                self._dispatch.failed_step = step.name
-            raise step.failure
+        if self._dispatch:
+            self._dispatch.failed_step = step.name
+        raise step.failure

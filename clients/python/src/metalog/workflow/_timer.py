@@ -16,9 +16,11 @@ def position_of(entry: Entry) -> Position:
     return entry.seq, math.inf, 0
 
 
-def check_seconds(seconds: float) -> None:
-    if not 0 <= seconds < math.inf:
+def checked_seconds(seconds: float) -> float:
+    """A negative length leads to a time that has passed."""
+    if not math.isfinite(seconds):
         raise ValueError(f"{seconds!r} is not a number of seconds")
+    return max(seconds, 0)
 
 
 def timer_fields(ms: int) -> Content:

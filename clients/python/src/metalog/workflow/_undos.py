@@ -4,6 +4,7 @@ import inspect
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple
 
+from ._errors import Cancelled, recorded_form
 from ._running_calls import is_running
 from ._steps import Done, Step
 from ._timer import Timer
@@ -18,13 +19,15 @@ def undo_name(name: str) -> str:
 
 def undo_failure(name: str, error: Exception) -> Content:
     """The workflow's result, if this undo has failed for good."""
-    return {"error": f"the step '{name}' has failed: {error}", "step": name}
+    form = None if isinstance(error, Cancelled) else recorded_form(error)
+    return (form or {}) | {"error": f"the step '{name}' has failed: {error}", "step": name}
 
 
 class DueUndo(NamedTuple):
     name: str
     fn: Callable[[str], Any]
     not_before: Timer | None
+    limit: str | None
 
 
 class _Registered(NamedTuple):
@@ -53,8 +56,9 @@ class Undos:
         return [
             DueUndo(
                 undo_name(it.step.name),
-                _with_done(it.undo, done),
+                _with_done(it.undo, done, it.step.claims.timeout_ms()),
                 None if done.has_value else it.step.open_call(),
+                it.step.limit,
             )
             for it in self._latest_first()
             if (done := it.step.done())
@@ -65,9 +69,9 @@ class Undos:
         return sorted(self._all, key=lambda it: (it.turn, it.step.id), reverse=True)
 
 
-def _with_done(undo: Undo, done: Done) -> Callable[[str], Any]:
+def _with_done(undo: Undo, done: Done, timeout_ms: int) -> Callable[[str], Any]:
     def call(key: str) -> Any:
-        if not done.has_value and is_running(done.key):
+        if not done.has_value and is_running(done.key, timeout_ms):
             raise TimeoutError("a call of the step to be undone is still running in this process")
         # Nothing reads an undo's result, so one that isn't JSON must not hold up the others.
         return _discard(result) if inspect.isawaitable(result := undo(key, done)) else None

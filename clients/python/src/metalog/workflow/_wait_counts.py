@@ -52,7 +52,7 @@ class WaitCounts:
         """The operation has ended, and no other began meanwhile."""
         if not isinstance(alone, Step):
             entry = self._history.get(self._id_for(alone))
-            outcome = entry.content() if entry else {}
+            outcome = entry.content() if entry and not self._history.is_void(entry) else {}
         for event, count in outcome.get("waits", {}).items():
             if self._made.get(event, 0) > count:
                 raise HistoryMismatch(

@@ -1,0 +1,58 @@
+"""A wait with a timeout of 0 is a *poll*. A workflow that drains its signals ends when one times out.
+
+A signal that comes between that timeout and the result would be accepted, and never taken. But nothing has
+followed from the timeout yet. So the run takes it back, with the record `wait/N+/EVENT`, and replays.
+"""
+
+from collections.abc import Callable
+
+from ._entries import NEWEST_FORMAT
+from ._errors import HistoryMismatch
+from ._operations import Operation, Wait
+from ._recorder import Recorder
+from ._values import Content, encode
+
+# A flood of signals could keep failing a condition.
+_MAX_CONFLICTS = 100
+
+
+class Polls:
+    def __init__(self, recorder: Recorder) -> None:
+        self._recorder = recorder
+        self._history = recorder.history
+        self._last: list[Wait] = []  # They have timed out, and the workflow has done nothing else since.
+        self._reopened = len(self._history.reopened)
+
+    def note_begun(self, operation: Operation, is_alone: bool) -> None:
+        if self._last and not (is_alone and isinstance(operation, Wait)):
+            self._last = []
+
+    def note_given(self, operation: Operation, outcome: Content) -> None:
+        if (
+            "error" in outcome
+            and "cancelled" not in outcome
+            and isinstance(operation, Wait)
+            and operation.is_poll()
+        ):
+            self._last.append(operation)
+        elif self._last:
+            self._last = []
+
+    def check(self) -> None:
+        if len(self._history.reopened) != self._reopened:
+            raise HistoryMismatch(f"a timeout of {self._history.tag} has been taken back")
+
+    async def end_with(self, result: bytes, check_code: Callable[[], None]) -> None:
+        """If the workflow has ended with polls, it appends the result unless a signal has come for those."""
+        history = self._history
+        for _ in range(_MAX_CONFLICTS if self._last else 0):
+            if history.has_ended:
+                return
+            if poll := next((it for it in self._last if history.inbox.first(it.event)), None):
+                batch = {poll.reopening: encode({"workflow_format": NEWEST_FORMAT})}
+            elif history.count_untaken():
+                batch = {"untaken": encode(history.untaken()), "result": result}
+            else:
+                batch = {"result": result}
+            await self._recorder.extend(batch)
+            check_code()

@@ -1,0 +1,13 @@
+# A first start was told that it was a repeat
+
+**Found by:** A model acting as tester.
+
+**How it showed:** An order named its shipment as a further tag, and a trim passed. The shipment's first `start` returned false, and it never ran.
+
+**Cause:** A tag that has lost records takes no start, since one of them may have been an input. That "unknown" was reported as "it had begun".
+
+**Fix:** The start fails with `trimmed`, unless a checkpoint or a result shows that it had begun. Inside a workflow that is a `TerminalError`.
+
+**Cost:** A true repeat of a start fails too, once the ended workflow is trimmed. Telling the two apart needs a bit in each tag's marker, and so new formats for the index, catch-up and backups. A token that may not read still gets false, and a schedule still passes over such a time.
+
+**Test:** The case of this name, `tests/sdk/test_workflow_ends.py`, and `Requests.AStartSaysThatItIsUnknownWhetherATrimmedTagHasRun`.

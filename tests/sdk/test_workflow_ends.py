@@ -1,0 +1,102 @@
+"""How runs and workflows end, and what an ID's earlier life leaves to the next."""
+
+import json
+
+from metalog import Trimmed, workflow
+from watching import eventually
+from workflow_checks import key_of
+from workflow_stories import CONCURRENT, Stories, story
+
+
+class Ends(Stories):
+    @story()
+    def test_a_signal_between_the_last_polls_and_the_result_is_taken(self, prefix):
+        for event, total, untaken in ("cash", 11, 0), ("card", 11, 0), ("other", 1, 1):
+            workflow.start(self.client, id := f"{prefix[:25]}/{event}", ["cash", "card"])
+            self.signal(id, "cash", 1)
+            answer, gate = self.stalled(id, "draining", "result")
+            twin, twins_gate = self.stalled(id, "draining", "result")
+            self.signal(id, event, 10)
+            gate.open()
+            twins_gate.open()
+            self.assertEqual((answer()["status"], twin()["status"]), (200, 200))
+            self.assertEqual(self.assert_ends(id, result=total).untaken_count, untaken)
+
+    @story()
+    def test_a_negative_length_of_time_has_passed(self, id):
+        self.begin_with(id, "overslept")
+        self.assertIn("no 'scan' came in time", self.assert_ends(id, "failed").error)
+
+    @story(*CONCURRENT)
+    def test_a_run_that_fails_first_records_its_other_calls(self, prefix):
+        for attempts in None, 1:
+            workflow.start(self.client, id := f"{prefix}/{attempts}", attempts)
+            finish = self.held(id, "charged_beside_an_inner_label", "charge", fails=["label"])
+            eventually("the label is given up", lambda id=id: self.ids(id)[-1].startswith("called/"))
+            self.assertEqual(finish()["status"], 500)
+            self.assertEqual(self.call(id, "charged_beside_an_inner_label")["calls"], ["label"])
+            self.assert_ends(id)
+
+    @story()
+    def test_a_loop_of_plain_steps_learns_of_the_cancel(self, prefix):
+        for steps, made in (150, 100), (5, 1):
+            workflow.start(self.client, id := f"{prefix}/{steps}", steps)
+            workflow.cancel(self.client, id)
+            self.call(id, "asking_for_the_cancel")
+            self.assert_ends(id, result=made)
+
+    @story(*CONCURRENT)
+    def test_a_signal_to_itself_and_its_wait_end_in_one_order(self, id):
+        self.begin_with(id, "signalling_itself")
+        self.signal(id, "end")
+        self.call(id, "signalling_itself")
+        self.assert_ends(id)
+
+    @story()
+    def test_an_undo_can_signal_and_its_error_keeps_its_class(self, id):
+        self.begin_with(id, "with_odd_undos")
+        self.assertEqual([json.loads(it.data)["value"] for it in self.records(f"{id}/depot")], [1, 2])
+        result = json.loads(self.client.latest(id).data)
+        self.assertEqual((result["classes"], result["fields"]["code"]), (["Declined"], "closed"))
+
+    @story()
+    def test_an_undo_waits_for_a_place_under_its_steps_limit(self, id):
+        workflow.start(self.client, id)
+        self.client.append(id, '{"in_step": false}', id="step/book")
+        self.call(id, "undone_under_a_limit")
+        self.assertEqual(workflow.show(self.client, id).limit, "dhl")
+
+    @story()
+    def test_a_call_that_hangs_for_many_timeouts_holds_up_no_undo(self, id):
+        workflow.start(self.client, id, 1)
+        finish = self.held(id, "counted", "charge", fields={"timeout_ms": 1})
+        eventually("it is undone", lambda: self.begin_call(id, "counted", {"timeout_ms": 1})()["calls"])
+        self.assertEqual(self.books(id), ["undo charge in doubt"])
+        finish()
+
+    @story("blocking")
+    def test_a_step_with_three_hung_calls_is_called_again_after_a_pause(self, id):
+        workflow.start(self.client, id)
+        hung = [self.held(id, "counted", "charge", fields={"timeout_ms": 1}) for _ in range(3)]
+        eventually("it is called", lambda: self.begin_call(id, "counted", {"timeout_ms": 1})()["calls"])
+        self.assertEqual(self.books(id), ["charge"])
+        for finish in hung:
+            finish()
+
+    @story()
+    def test_the_outcome_of_an_earlier_lifes_child_is_passed_over(self, id):
+        workflow.start(self.client, id, child := f"{id}/child")
+        self.client.append(id, '{"value": "old"}', id=f"workflow/child/{key_of(id, f'child/{child}')}")
+        self.call(id, "parent")
+        self.call(child, "twice_round")
+        self.call(id, "parent")
+        self.assert_ends(id, result=2)
+
+    @story()
+    def test_a_tag_that_has_lost_records_isnt_said_to_have_been_started(self, id):
+        self.client.append("order", "placed", also=[child := f"{id}/child"])
+        self.trim()
+        with self.assertRaisesRegex(Trimmed, "unknown whether it has run"):
+            workflow.start(self.client, child)
+        self.begin_with(id, "parent", child)
+        self.assertIn("unknown whether it has run", self.assert_ends(id, "failed").error)
