@@ -42,6 +42,27 @@ class Keys(ObjectCase):
             self.state.transact(keys, lambda _: (states, states[0]))
         self.assertTrue(self.state.get_many(keys) == states)
 
+    def test_a_repeat_whose_record_is_gone_is_not_told_the_reducers_failure(self):
+        def trim(key):
+            self.client.release(self.prefix + key, before=self.client.latest(self.prefix + key).seq)
+            self.trim_all()
+
+        for key, lose in ("trimmed", trim), ("erased", self.state.erase):
+            self.state.apply(key, 5)
+            self.state.apply(key, -5, id="order")
+            lose(key)
+            self.assertRaises(metalog.Trimmed, self.state.apply, key, -5, id="order")
+            self.assertRaises(LookupError, self.state.apply, key, -5, id="another")
+
+    def test_no_request_id_makes_a_tag_unerasable(self):
+        for id in "$op/1", "$mark/1", "$priority/1", "$fence/1", "$state/1":
+            own, further = (f"{self.prefix}{id}/{it}" for it in ("own", "further"))
+            seqs = [self.client.append(tag, "address").seq for tag in (own, further)]
+            self.client.append(own, "paid", id=id, also=[further])
+            self.client.erase(further)
+            (State(self.client, "") if id == "$state/1" else self.client).erase(own)
+            self.assertEqual([self.client.by_seq(seq).data for seq in seqs], [b"", b""])
+
     def test_others_operations_run_in_the_callers_context(self):
         turn = Turn([[]], lambda states, _: ([[*states[0], decimal.getcontext().rounding]], None))
         with decimal.localcontext(rounding=decimal.ROUND_UP):

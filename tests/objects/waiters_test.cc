@@ -73,5 +73,17 @@ TEST_F(Waiters, SeeALeaseEndThoughEachTokenExpiresWithinIt) {
   }
 }
 
+TEST_F(Waiters, AreSentAwayByAnEngineThatCannotReachTheLog) {
+  EXPECT_NE(fence_of(acquire(second, "holder", 0s)), 0);
+  queue_up(first, 1);
+  waiting.push_back(take(first, {1, 1h, 5}, 10min));
+  cluster.run_for(100ms);
+  // A round would take long to fail.
+  first.read_delays = {{"lock", 1min}, {"jobs", 1min}};
+  cluster.engine(0).host().crash();
+  cluster.run_for(8s);
+  EXPECT_FALSE(waiting[0].is_running() || waiting[1].is_running());
+}
+
 }  // namespace
 }  // namespace metalog::objects

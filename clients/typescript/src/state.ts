@@ -161,7 +161,7 @@ export class State<S, Op = unknown, Answer = unknown> {
         since = given.since;
         const [turn, result] = this.#takeTurn(given, transition);
         try {
-          await post("commit", { parameters: { ...target, turn: given.turn }, body: turn.commit() });
+          await post("commit", { parameters: { ...target, turn: given.turn }, body: turn.commit(), id });
           committed = result;
         } catch (error) {
           if (!hasCode(error, "conflict") && !hasCode(error, "trimmed")) throw error;

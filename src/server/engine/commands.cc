@@ -11,11 +11,15 @@ constexpr size_t kMaxPaced = 64;
 // A key's state is followed by one mark, which may be a tombstone. Other tags may have any number of those.
 constexpr uint8_t kMaxChecks = 4;
 
-// Only clearing a key, or finding it lost, leaves an empty state as its last record.
-bool shows_key_in_use(const RecordView& last) {
-  if (last.id.starts_with(kStateKind)) return !last.data.empty();
+// Such a record may follow a key's state. But any other tag may have one with such an ID too.
+bool may_follow_state(const RecordView& record) {
   return std::ranges::any_of(std::array{kOperationKind, kMarkKind, kPriorityKind, kFenceKind},
-                             [&](Bytes kind) { return last.id.starts_with(kind); });
+                             [&](Bytes kind) { return record.id.starts_with(kind); });
+}
+
+// Only clearing a key, or finding it lost, leaves it with an empty state.
+bool is_state_of(Bytes tag, const RecordView& record) {
+  return record.tag == tag && record.id.starts_with(kStateKind) && !record.data.empty();
 }
 
 // The last record that the command names.
@@ -84,7 +88,8 @@ void Commands::on_check(const Check& check) {
   RecordView last;
   Bytes bytes = check.record.view();
   const bool is_kept = take_record(bytes, last);
-  if (shows_key_in_use(last)) {
+  if (is_state_of(std::get<wire::EraseCommand>(command->body).tag, last) ||
+      (may_follow_state(last) && command->checks + 1 == kMaxChecks)) {
     return refuse(*command,
                   {wire::ErrorCode::kInvalid,
                    "the tag is a key of shared state, which its writers would copy into newer records. "
@@ -93,7 +98,8 @@ void Commands::on_check(const Check& check) {
   // A trim may have taken the state only because a writer has copied it.
   const bool may_have_moved =
       !is_kept && check.last < std::max(check.kept_from, SeqNum(1)) && command->check_upto;
-  if (!(is_tombstone(last) || may_have_moved) || ++command->checks == kMaxChecks) return send(*command);
+  if (!(is_tombstone(last) || may_follow_state(last) || may_have_moved) || ++command->checks == kMaxChecks)
+    return send(*command);
   command->check_upto = is_kept ? std::optional(check.last - 1) : std::nullopt;
   to_check_.push_back(command->token);
 }

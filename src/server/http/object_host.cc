@@ -23,8 +23,9 @@ objects::Caller caller_for(Exchange& exchange, Duration wait) {
   const Sessions::Held session = exchange.sessions.for_call(exchange.token);
   auto done = [session, answer = Exchange::answer_through(session.get(), exchange.respond, answer_as_given)](
                   const client::Reply<objects::Answer>& reply) { answer(reply); };
-  return {exchange.token, exchange.timeout.value_or(client::Options().timeout), std::move(done), wait,
-          exchange.date,  exchange.date.since ? exchange.take_id() : ""};
+  return {exchange.token,  exchange.timeout.value_or(client::Options().timeout),
+          std::move(done), wait,
+          exchange.date,   exchange.take_id()};
 }
 
 struct Carrier {

@@ -39,6 +39,7 @@ class Call {
   // `done` is called once, from the timers' `poll`, unless the call is withdrawn first.
   Call(Timers& timers, Duration wait, Duration timeout, client::Callback<Answer> done)
       : wait_until(timers.now() + wait),
+        patience(timeout),
         timers_(timers),
         done_(std::move(done)),
         deadline_(timers.at(wait_until + timeout, [this] {
@@ -65,8 +66,9 @@ class Call {
   bool has_ended() const { return !done_; }
 
   const Time wait_until;
+  const Duration patience;  // Its timeout.
   CallDate date;
-  std::string id;         // Its request ID, if it has a date.
+  std::string id;         // Its request ID, if it has one.
   bool in_doubt = false;  // An append that carries it out may have landed, or may yet.
 
  private:

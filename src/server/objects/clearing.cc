@@ -12,7 +12,8 @@ Answer cleared_at(uint64_t seq) { return {200, R"({"upto":)" + std::to_string(se
 
 Task<Reply<Answer>> write_empty(Cell& cell, const Snapshot& snapshot, const std::string& id, Call& call) {
   Reply<KeyState> key = state_in(cell, snapshot);
-  if (key && (key->is_lost || key->open_offer)) {
+  if (!key) key = KeyState{cell.tag(), snapshot.last};  // A malformed state must be erasable too.
+  if (key->is_lost || key->open_offer) {
     const std::string seen = value_of(key->state);
     key = co_await settle(cell, false);
     if (key && value_of(key->state) != seen) co_return conflict("the key has changed");

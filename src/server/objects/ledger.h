@@ -51,9 +51,11 @@ class Ledger : public Object {
     // Gives the answer, from the number of the record that has the round's value. Without it the call waits
     // on.
     std::function<Reply<Answer>(uint64_t seq)> verdict{};
-    bool gets_lease = false;      // By that verdict.
-    bool has_open_write = false;  // An earlier round's may have carried it out.
+    bool gets_lease = false;         // By that verdict.
+    bool goes_on_elsewhere = false;  // No further round sees it, so it keeps its place in a line.
+    bool has_open_write = false;     // An earlier round's may have carried it out.
 
+    bool is_lessee() const { return gets_lease && call->date.since && !call->id.empty(); }
     // The round's value is written even if the call times out first, so the doubt begins here.
     void decide_by(std::function<Reply<Answer>(uint64_t seq)> answer) {
       verdict = std::move(answer);
@@ -91,13 +93,29 @@ class Ledger : public Object {
 
  private:
   static constexpr size_t kMostLeaseKeepers = 65'536;
+  static constexpr Duration kLeastPatience = 1s;
 
   Task<Done> await_record(const std::string& tag, uint64_t after) {
-    const client::Read read{.tag = tag, .after = after, .limit = 1, .wait = 5s};
+    Duration patience = client::Options().timeout;
+    for (const Waiter& waiter : waiters_)
+      patience = std::min(patience, std::max(waiter.call->patience, kLeastPatience));
+    const client::Read read{.tag = tag,
+                            .after = after,
+                            .limit = 1,
+                            .wait = 5s,
+                            .timeout = std::chrono::ceil<Milliseconds>(patience)};
     const Reply<client::Page> page = co_await world_.read(read);
     if (page) {
       note_news();
     } else {
+      // This engine may be cut off, so callers that have no more patience should go on through another.
+      for (Waiter& waiter : waiters_) {
+        if (page.error().code != ErrorCode::kUnavailable || waiter.call->patience > patience ||
+            waiter.call->has_ended())
+          continue;
+        waiter.goes_on_elsewhere = true;
+        waiter.call->fail(page.error());
+      }
       round_due_ = std::min(round_due_, now() + kLinger);
       wake();
     }
@@ -109,6 +127,7 @@ class Ledger : public Object {
   Task<Done> serve_round() {
     has_news_ = false;
     round_due_ = kNever;
+    waiters_.remove_if(std::mem_fn(&Waiter::goes_on_elsewhere));
     Round round;
     for (Waiter& waiter : waiters_) {
       waiter.verdict = nullptr;
@@ -185,7 +204,7 @@ class Ledger : public Object {
     std::vector<Companion> leases;
     for (const Waiter* waiter : round) {
       const Call& call = *waiter->call;
-      if (!waiter->gets_lease || call.id.empty()) continue;
+      if (!waiter->is_lessee()) continue;
       options.since = older_of(options.since, call.date.since);
       const uint64_t digest = hash64(call.id, call.date.upto.value_or(0));
       if (digests.insert(digest).second) leases.push_back({"$lease/" + std::to_string(digest), ""});
@@ -196,10 +215,9 @@ class Ledger : public Object {
   // The log doesn't say which of them was late. Those whose callers still wait come back with a new date.
   bool turn_away_lessees(const Round& round, const Error& error) {
     if (error.code != ErrorCode::kIdReused && error.code != ErrorCode::kTrimmed) return false;
-    const auto is_lessee = [](const Waiter& waiter) { return waiter.gets_lease && !waiter.call->id.empty(); };
     const uint64_t passed = error.seq - (error.code == ErrorCode::kTrimmed ? 1 : 0);
     for (const Waiter* waiter : round) {
-      if (!is_lessee(*waiter)) continue;
+      if (!waiter->is_lessee()) continue;
       // A client takes a new `since` only after an `upto` that has reached it.
       const CallDate& date = waiter->call->date;
       const bool needs_since =
@@ -209,7 +227,7 @@ class Ledger : public Object {
       refusal.retry = true;
       waiter->call->fail(refusal);
     }
-    return waiters_.remove_if(is_lessee) > 0;
+    return waiters_.remove_if(std::mem_fn(&Waiter::is_lessee)) > 0;
   }
 
   // It ends with news, unless there are no calls.

@@ -92,6 +92,14 @@ Objects::Pending Objects::commit(Caller caller, Commit commit, Bytes body) {
     call_of(caller)->fail(failure_of(commit, *fault, 0));
     return {};
   }
+  if (!caller.id.empty() && !fault_in_id(caller.id) &&
+      std::ranges::count(commit.operations, caller.id, &Operation::id) == 0) {
+    caller.done = [this, caller, home = std::ranges::min(commit.keys)](const Reply<Answer>& committed) {
+      if (!committed) return caller.done(committed);
+      start_job(caller,
+                [&](World& world, CallPtr call) { return confirm_unused_id(world, home, std::move(call)); });
+    };
+  }
   if (key == nullptr) {
     return start_job(std::move(caller), [&](World& world, CallPtr call) {
       return commit_transaction(world, std::move(commit), std::move(call));

@@ -18,5 +18,8 @@ struct Transact {
 Task<Done> get_states(World& world, std::vector<std::string> keys, CallPtr call);
 Task<Done> begin_transaction(World& world, Transact transact, CallPtr call);
 Task<Done> commit_transaction(World& world, Commit commit, CallPtr call);
+// For a call whose own operation has failed in its turn. If that was a repeat whose record is gone, the
+// reducer may have failed on what its first run left, and only the log still knows the ID.
+Task<Done> confirm_unused_id(World& world, std::string home, CallPtr call);
 
 }  // namespace metalog::objects

@@ -165,7 +165,7 @@ class State:
                 parameters = {**target, "turn": given["turn"]}
                 try:
                     yield request.api(
-                        "POST", "/v1/state/commit", parameters, turn.commit(), timeout=_left(deadline)
+                        "POST", "/v1/state/commit", parameters, turn.commit(), id=id, timeout=_left(deadline)
                     )
                     break
                 except Conflict as conflict:
