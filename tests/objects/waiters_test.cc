@@ -60,7 +60,7 @@ TEST_F(Waiters, SeeALeaseEndThoughEachTokenExpiresWithinIt) {
   EXPECT_NE(fence_of(acquire(second, "holder", 0s)), 0);
   second.crash();
   for (int round = 0; round < 3; ++round) {
-    const auto ask = [&](auto method, const std::string& name, auto request) {
+    const auto ask = [&](auto method, const std::string& name, const auto& request) {
       return first.ask([=](Objects& objects, Caller caller) {
         caller.token = text(round);
         (objects.*method)(std::move(caller), name, request);
