@@ -108,6 +108,47 @@ TEST_F(Limited, AChangeAppliesToThoseThatWait) {
   EXPECT_TRUE(await_ends(40, 1s));
 }
 
+TEST_F(Limited, HungStepsOfManyKeysHoldUpNoOtherKey) {
+  begin({{"ship/", "customer", 2}});
+  for (const Fate ill : {Fate::kRunsOnlyAlone, Fate::kHangs}) {
+    const std::string stem = text("ship/", static_cast<int>(ill), '/');
+    fate = [=, this](const std::string& id) {
+      return id.ends_with("well") || calls[id].size() == 1 ? Fate::kRuns : ill;
+    };
+    for (int i = 0; i < 450; ++i) start(text(stem, i), {.work = 200ms, .limit = text("customer/", stem, i)});
+    cluster.run_for(25s);  // By then each has had its first call with a place.
+    start(stem + "well", {.limit = "customer/well"});
+    EXPECT_TRUE(await_end(stem + "well", 1s));
+  }
+  EXPECT_GT(ended.size(), 20) << "the suspects get no permits";
+}
+
+TEST_F(Limited, AFullFunctionDoesNotBunchARatesCalls) {
+  begin({{"ship/", "dhl", 0, 0.2}});
+  dispatchers[1].stop();
+  dispatchers[2].stop();
+  options.functions[0] = {.prefix = "ship/", .concurrency = 1, .timeout = 60s};
+  cluster.run_for(2s);
+  change(limits);
+  start_many("ship/", 3, {.limit = "dhl"});
+  ASSERT_TRUE(await_ends(1));
+  start("ship/long", {.work = 12s});
+  ASSERT_TRUE(await_ends(4, 20s));
+  EXPECT_EQ(most_within(4900ms, "dhl"), 1);
+}
+
+TEST_F(Limited, ASlowRateOutlastsATrimAndItsTagIsReleasedLater) {
+  begin({{"ship/", "dhl", 0, 0.01}});
+  start("ship/1", {.limit = "dhl"});
+  ASSERT_TRUE(await_ends(1));
+  trim_all();
+  start("ship/2", {.limit = "dhl"});
+  EXPECT_FALSE(await_ends(2, 5s));
+  EXPECT_TRUE(*cancel("ship/2", true));
+  cluster.run_for(5min);
+  EXPECT_THAT(cluster.engine(0).held("$workflows/limits/"), testing::IsEmpty());
+}
+
 TEST_F(Limited, WorkflowsThatFailOrEndFreeTheirPlaces) {
   begin({{"ship/", "dhl", 1}});
   fate = [&](const std::string& id) {

@@ -1,4 +1,5 @@
 // A workflow that can go on is called.
+#include "common/wire/admin.h"
 #include "dispatcher/stories.h"
 #include "server/workflows/retirement.h"
 
@@ -30,6 +31,63 @@ TEST_F(Family, BothEndIfOnlyTheChildsInputIsErased) {
   const client::Erase input{.tag = "ship/child", .upto = history("ship/child").front().seq};
   EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.erase(input, done); }));
   expect_both_to_go();
+}
+
+TEST_F(Dispatched, AnErasedWorkflowEndsThoughItsRunKeepsAppending) {
+  start("ship/1", {.signals = 1});
+  ASSERT_TRUE(await_waiting(1));
+  erase("ship/1");
+  for (int step = 0; step < 50; ++step) {
+    append({.tag = "ship/1", .data = "{}", .id = text("step/", step)});
+    cluster.run_for(20ms);
+  }
+  EXPECT_THAT(cluster.engine(0).held("ship/"), testing::IsEmpty());
+}
+
+class HalfCutOff : public testing::Test, protected Rig {
+ protected:
+  HalfCutOff() : Rig({.storage_nodes = 6, .shards = 4}) {
+    may_drop_callers = true;
+    boot_all();
+    await_seats();
+    const auto layout = await<std::string>([](WireLog& log, auto done) { log.partitions(done); });
+    const ShardId roster = decode<wire::Partitions>(*layout).value().home_of(dispatcher::kRosterTag);
+    const auto status = await<wire::ClusterStatus>([](WireLog& log, auto done) { log.status(done); });
+    for (size_t i = 0; i < 6; ++i) {
+      Host& host = cluster.storage(i).host();
+      if (std::ranges::count(status->shards.at(roster).replicas, host.name(), &wire::ReplicaStatus::node) ==
+          0)
+        without_beats.push_back(&host);
+    }
+  }
+  bool all_end(Bytes stem) {
+    const size_t count = ended.size() + 20;
+    for (int i = 0; i < 20; ++i) start(text(stem, i));
+    return cluster.world().run_until([&] { return ended.size() == count; }, 60s);
+  }
+
+  std::vector<Host*> without_beats;  // The storage nodes that the roster doesn't need.
+};
+
+TEST_F(HalfCutOff, ADispatcherStepsDownUntilItReachesAllShards) {
+  cluster.world().network().partition({&cluster.engine(0).host()}, without_beats);
+  EXPECT_TRUE(all_end("ship/"));
+  EXPECT_EQ(dispatchers[0].metric("dispatcher_partitions"), 0);
+  cluster.world().network().heal();
+  await_seats();
+}
+
+TEST_F(HalfCutOff, TheLastOneStays) {
+  cluster.world().network().partition({&cluster.engine(0).host(), &cluster.engine(1).host()}, without_beats);
+  cluster.run_for(40s);
+  for (int seconds = 0; seconds < 20; ++seconds, cluster.run_for(1s))
+    EXPECT_EQ(total("dispatcher_partitions") + total("dispatcher_loading_partitions"), 4);
+}
+
+TEST_F(HalfCutOff, NobodyStepsDownForAShardThatIsDown) {
+  for (Host* host : without_beats) host->pause();
+  for (int seconds = 0; seconds < 30; ++seconds, cluster.run_for(1s))
+    EXPECT_EQ(dispatchers[0].metric("dispatcher_partitions"), 2);
 }
 
 class Retiring : public Undispatched {};

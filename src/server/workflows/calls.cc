@@ -23,8 +23,12 @@ constexpr uint8_t kMostNewErrors = 3;
 constexpr uint8_t kMostExcusedRefusals = 15;
 // A run answers right after its last append. If that answer hasn't come by now, it is lost.
 constexpr Duration kAnswerGrace = 1s;
+// A gate that has room gives a permit sooner than this.
+constexpr Duration kLongestAsking = 250ms;
 // A million timers may be due together, and notes and answers must be served meanwhile.
 constexpr size_t kTimersInATurn = 256;
+
+bool is_slow(Queue queue) { return queue == Queue::kRetries || queue == Queue::kSuspects; }
 
 // An answer's body may quote the workflow's data, and no erasure reaches a node's log.
 std::string without_body(const std::string& error) {
@@ -49,12 +53,14 @@ Calls::Calls(Context& context, const Partitions& partitions, Pools& pools,
     : context_(context),
       partitions_(partitions),
       pools_(pools),
-      limits_(
-          context, partitions, pools,
-          {.has_function = [this](Bytes id) { return function_for(id).has_value(); },
-           .on_admitted =
-               [this](Limits::Waiter it) { enqueue(*partitions_[it.shard], it.handle, Queue::kAdmitted); },
-           .on_new_pool = std::move(on_new_pool)}) {}
+      limits_(context, partitions, pools,
+              {.has_function = [this](Bytes id) { return function_for(id).has_value(); },
+               .on_admitted =
+                   [this](Limits::Waiter it) {
+                     stop_asking(it);
+                     enqueue(*partitions_[it.shard], it.handle, Queue::kAdmitted);
+                   },
+               .on_new_pool = std::move(on_new_pool)}) {}
 
 void Calls::set_functions(const std::vector<Function>& functions) {
   bool has_other_prefixes = false;
@@ -188,7 +194,10 @@ void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause) {
   Table& table = partition.table();
   Workflow& workflow = table.at(handle);
   if (is_schedule(workflow.id())) return scheduler_.wake(workflow.id());
-  const Queue queue = workflow.failures > 0 && cause != Queue::kAsked ? Queue::kRetries : cause;
+  const bool is_suspect = cause == Queue::kAdmitted && workflow.queue == Queue::kSuspects;
+  const Queue queue = is_suspect                                        ? Queue::kSuspects
+                      : workflow.failures > 0 && cause != Queue::kAsked ? Queue::kRetries
+                                                                        : cause;
   const bool moves_up = workflow.activity == Activity::kQueued && workflow.queue != queue &&
                         workflow.queue != Queue::kAsked && (queue == Queue::kAsked || queue == Queue::kWoken);
   const std::optional<size_t> function = function_for(workflow.id());
@@ -198,6 +207,7 @@ void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause) {
   if (workflow.activity != Activity::kIdle && !moves_up) return;
   table.set_activity(handle, Activity::kQueued);
   workflow.queue = queue;
+  if (cause == Queue::kAdmitted && queue != cause) return lane.push_ahead({partition.shard(), queue, handle});
   lane.push(table.fair_key(handle), {partition.shard(), queue, handle});
 }
 
@@ -235,12 +245,8 @@ void Calls::fire_timers() {
   for (const auto& partition : partitions_) {
     if (!partition || !partition->is_ready()) continue;
     Table& table = partition->table();
-    for (size_t left = kTimersInATurn; left > 0 && table.first_due_ms() < now_ms; --left) {
-      const Table::Handle handle = table.take_first_timer();
-      // A retry without a place would only suspend again, which would reset its backoff.
-      const bool needs_place = table.at(handle).failures > 0 && table.limit_wait(handle) != nullptr;
-      needs_place ? enqueue_if_admitted(*partition, handle) : enqueue(*partition, handle, Queue::kTimers);
-    }
+    for (size_t left = kTimersInATurn; left > 0 && table.first_due_ms() < now_ms; --left)
+      enqueue(*partition, table.take_first_timer(), Queue::kTimers);
     first_due_ms_ = std::min(first_due_ms_, table.first_due_ms());
   }
 }
@@ -257,6 +263,22 @@ void Calls::fire_wall_timers() {
   }
 }
 
+// Retries and suspects may queue for hours. Permits that waited with them would keep all other keys of their
+// limit from a turn.
+void Calls::ask_for_permit(Lane& lane, const Lane::Queued& queued) {
+  const Limits::Waiter waiter{queued.shard, queued.handle};
+  partitions_[queued.shard]->table().set_activity(queued.handle, Activity::kIdle);
+  CHECK(!limits_.admit(waiter));
+  if (!asking_.try_emplace(waiter, &lane, queued.queue).second) return;
+  lane.occupy(queued.queue);
+  context_.after(0s, [] {});  // The gate is served in the next turn.
+  context_.after(kLongestAsking, [this, waiter] { stop_asking(waiter); });
+}
+
+void Calls::stop_asking(Limits::Waiter waiter) {
+  if (const auto node = asking_.extract(waiter)) node.mapped().first->release(node.mapped().second);
+}
+
 void Calls::start(size_t function, const Lane::Queued& queued) {
   Table& table = partitions_[queued.shard]->table();
   Workflow& workflow = table.at(queued.handle);
@@ -264,14 +286,18 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
       function_for(workflow.id()) != function)
     return;
   CHECK(workflow.phase < Phase::kLost);
+  Route& route = routes_[function];
+  const Limits::Waiter waiter{queued.shard, queued.handle};
+  std::unique_ptr<Limits::Permit> permit = limits_.take_permit(waiter);
+  // Without a note to see, a run that has no place would only suspend again, which would reset its backoff.
+  if (is_slow(queued.queue) && !permit && workflow.phase != Phase::kRunning && limits_.is_limited(waiter))
+    return ask_for_permit(route.lane, queued);
   const uint64_t number = first_number_ + ++calls_;
   table.set_activity(queued.handle, Activity::kCalled);
   workflow.call = static_cast<uint16_t>(number);
-  Route& route = routes_[function];
+  workflow.queue = Queue::kWoken;
   route.lane.occupy(queued.queue);
-  const Limits::Waiter waiter{queued.shard, queued.handle};
   const LimitWait* wait = table.limit_wait(queued.handle);
-  std::unique_ptr<Limits::Permit> permit = limits_.take_permit(waiter);
   const uint32_t places = permit                                           ? permit->places()
                           : wait != nullptr && !limits_.is_limited(waiter) ? wait->places
                                                                            : 0;
@@ -357,7 +383,8 @@ void Calls::requeue(Lane& lane, Open& open, Table::Handle handle, Answer::Kind a
   Workflow& workflow = table.at(handle);
   table.set_activity(handle, Activity::kQueued);
   workflow.queue = answer == Answer::Kind::kSuspect ? Queue::kSuspects : open.queue;
-  if (open.permit) limits_.return_permit({open.target.shard, handle}, std::move(open.permit));
+  if (open.permit && !is_slow(workflow.queue))
+    limits_.return_permit({open.target.shard, handle}, std::move(open.permit));
   // A suspect that hangs keeps the one place for a whole timeout. Those that have done so often get keys of
   // their own, so a new suspect doesn't wait for them all.
   const uint32_t key = table.fair_key(handle) + std::bit_width(uint16_t{workflow.failures});
@@ -391,7 +418,7 @@ void Calls::on_failure(const Target& target, const Answer& answer, const std::fu
   Table& table = partitions_[target.shard]->table();
   Workflow& workflow = table.at(*handle);
   table.set_activity(*handle, Activity::kIdle);
-  limits_.take_permit({target.shard, *handle});  // It would lie idle during the backoff.
+  limits_.drop_permit({target.shard, *handle});  // It would lie idle during the backoff.
   workflow.failures += workflow.failures < UINT16_MAX ? 1 : 0;
   table.set_timer(*handle, retry_at_ms(context_.log_time_ms(), workflow.failures, context_.random.next()));
   first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);

@@ -71,6 +71,8 @@ class Calls {
   void fire_timers();
   void fire_wall_timers();
   void start(size_t function, const Lane::Queued& queued);
+  void ask_for_permit(Lane& lane, const Lane::Queued& queued);
+  void stop_asking(Limits::Waiter waiter);
   void close(size_t function, uint64_t number, const Answer& instead);
   void on_answer(size_t function, uint64_t number, const Answer& answer);
   // Whether the workflow is to be called again without that counting as its failure.
@@ -93,6 +95,8 @@ class Calls {
   Scheduler scheduler_{context_};
   std::deque<Route> routes_;
   std::set<Deadline> deadlines_;  // Of the open calls.
+  std::map<Limits::Waiter, std::pair<Lane*, Queue>>
+      asking_;  // Each keeps a place while it asks for a permit.
   size_t seats_ = 1;
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
   Time wall_timers_at_{};

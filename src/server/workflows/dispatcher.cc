@@ -18,7 +18,9 @@ void Dispatcher::set_functions(const std::vector<Function>& functions, uint64_t 
 }
 
 void Dispatcher::set_limits(const std::vector<Limit>& limits) {
-  if (std::exchange(limits_, limits) != limits) calls_.set_limits(limits);
+  if (std::exchange(limits_, limits) == limits) return;
+  calls_.set_limits(limits);
+  pace_sweep_.set_limits(limits);
 }
 
 void Dispatcher::ask_for_partitions() {
@@ -101,6 +103,7 @@ void Dispatcher::on_left_behind(Partition& partition) {
 }
 
 Time Dispatcher::poll() {
+  if (roster_) roster_->set_cut_off(reach_.is_cut_off());
   context_.run_timers();
   // While it is cut off, others take over, and its calls would come on top of theirs.
   const Time next = calls_.poll(roster_ && roster_->is_in_touch() && !needs_functions());

@@ -3,6 +3,8 @@
 #pragma once
 
 #include "server/workflows/calls.h"
+#include "server/workflows/pace_sweep.h"
+#include "server/workflows/reach.h"
 #include "server/workflows/roster.h"
 #include "server/workflows/trim_sweep.h"
 
@@ -51,6 +53,8 @@ class Dispatcher final : Partition::Listener {
                [this](const std::string& name, Pool& pool) { roster_->introduce(name, pool); }};
   TrimSweep sweep_{context_, partitions_};
   std::optional<Roster> roster_;
+  PaceSweep pace_sweep_{context_, [this] { return roster_ && roster_->seat() == 0U; }};
+  Reach reach_{context_, layout_, [this] { return needs_functions(); }};
   std::optional<std::vector<Function>> functions_;
   std::vector<Limit> limits_;
   uint64_t functions_as_of_ = 0;

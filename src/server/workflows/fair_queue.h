@@ -23,8 +23,19 @@ class FairQueue {
     line->second.push_back(std::move(item));
   }
 
+  // Such items come before all others.
+  void push_ahead(Item item) {
+    ++size_;
+    ahead_.push_back(std::move(item));
+  }
+
   Item take() {
     CHECK(size_-- > 0);
+    if (!ahead_.empty()) {
+      Item item = std::move(ahead_.front());
+      ahead_.pop_front();
+      return item;
+    }
     const auto line = lines_.find(turns_.front());
     Item item = std::move(line->second.front());
     line->second.pop_front();
@@ -34,6 +45,7 @@ class FairQueue {
   }
 
   void erase_if(const auto& test) {
+    size_ -= ahead_.remove_if(test);
     std::erase_if(turns_, [&](Key key) {
       size_ -= lines_.at(key).remove_if(test);
       return lines_.at(key).empty() && lines_.erase(key) == 1;
@@ -44,6 +56,7 @@ class FairQueue {
   // Every item may have a key of its own, and an empty deque takes over 500 bytes.
   boost::unordered_flat_map<Key, std::list<Item>> lines_;
   std::deque<Key> turns_;
+  std::list<Item> ahead_;
   size_t size_ = 0;
 };
 

@@ -25,6 +25,8 @@ class Lane {
   // It also forgets the platform's refusals.
   void set_concurrency(size_t concurrency);
   void push(uint32_t fair_key, const Queued& queued) { line(queued.queue).push(fair_key, queued); }
+  // For one that has had its turn in that queue, and has only gone to get a permit.
+  void push_ahead(const Queued& queued) { line(queued.queue).push_ahead(queued); }
   void erase_if(const std::function<bool(const Queued&)>& test);
   size_t backlog() const;
 

@@ -18,7 +18,10 @@ std::string pool_name(uint64_t key) { return text("limits/", std::hex, key); }
 
 }  // namespace
 
-Limits::Permit::Permit(Gate& gate, uint32_t places) : gate_(gate), places_(places) { gate_.taken += places_; }
+Limits::Permit::Permit(Gate& gate, uint32_t places, Time granted)
+    : gate_(gate), places_(places), granted_(granted) {
+  gate_.taken += places_;
+}
 
 Limits::Permit::~Permit() {
   set_in_use(true);
@@ -116,7 +119,9 @@ void Limits::put_in_line(Gate& gate) {
 std::unique_ptr<Limits::Permit> Limits::take_permit(Waiter waiter) {
   auto node = permits_.extract(waiter);
   if (node.empty() || places_wanted(waiter, node.mapped()->gate_) == 0) return nullptr;
-  node.mapped()->set_in_use(true);
+  Permit& permit = *node.mapped();
+  permit.set_in_use(true);
+  if (permit.gate_.pace) permit.gate_.pace->note_use(context_.now() - permit.granted_);
   return std::move(node.mapped());
 }
 
@@ -140,6 +145,7 @@ Time Limits::poll() {
     Gate& gate = gates_.at(key);
     next = std::min(next, serve(gate));
     if (gate.state == Gate::State::kAtTurn || gate.taken > 0 || gate.pool != nullptr) return false;
+    if (gate.pace && gate.pace->is_reserving()) return false;
     if (gate.state == Gate::State::kEmpty) gates_.erase(key);
     return true;
   });
@@ -191,7 +197,8 @@ void Limits::grant(Gate& gate) {
     const Waiter waiter = take_first(gate);
     const uint32_t places = std::min(places_wanted(waiter, gate), room - gate.taken);
     if (places == 0) continue;
-    return_permit(waiter, std::make_unique<Permit>(gate, gate.pace ? gate.pace->take(places) : places));
+    return_permit(
+        waiter, std::make_unique<Permit>(gate, gate.pace ? gate.pace->take(places) : places, context_.now()));
     hooks_.on_admitted(waiter);
   }
 }

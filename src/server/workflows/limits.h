@@ -25,7 +25,7 @@ class Limits {
   // Its places are taken until it is destroyed, which must be before the limits are.
   class Permit {
    public:
-    Permit(Gate& gate, uint32_t places);
+    Permit(Gate& gate, uint32_t places, Time granted);
     Permit(const Permit&) = delete;
     ~Permit();
 
@@ -37,6 +37,7 @@ class Limits {
 
     Gate& gate_;
     const uint32_t places_;
+    const Time granted_;
     bool is_in_use_ = true;
   };
 
@@ -57,6 +58,7 @@ class Limits {
   bool admit(Waiter waiter);
   // Null unless it has been admitted under a limit.
   std::unique_ptr<Permit> take_permit(Waiter waiter);
+  void drop_permit(Waiter waiter) { permits_.erase(waiter); }
   // After a call that did nothing.
   void return_permit(Waiter waiter, std::unique_ptr<Permit> permit);
   // Returns when to poll again.

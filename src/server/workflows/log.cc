@@ -4,14 +4,19 @@
 
 namespace metalog::dispatcher {
 
-void Log::cluster_version(Callback<ClusterVersion> done) {
+void Log::status(Callback<wire::ClusterStatus> done) {
   admin(encoded(wire::Command(wire::StatusCommand())),
         [done = std::move(done)](const Reply<std::string>& reply) {
           if (!reply) return done(reply.error());
-          const auto status = decode<wire::ClusterStatus>(*reply);
           // Only an earlier release answers in another form.
-          done(status ? status->supplement.version : kFirstClusterVersion);
+          done(decode<wire::ClusterStatus>(*reply).value_or(wire::ClusterStatus()));
         });
+}
+
+void Log::cluster_version(Callback<ClusterVersion> done) {
+  status([done = std::move(done)](const Reply<wire::ClusterStatus>& reply) {
+    reply ? done(reply->supplement.version) : done(reply.error());
+  });
 }
 
 }  // namespace metalog::dispatcher

@@ -7,6 +7,10 @@
 #include "common/base/release.h"
 #include "metalog/session.h"
 
+namespace metalog::wire {
+struct ClusterStatus;
+}  // namespace metalog::wire
+
 namespace metalog::dispatcher {
 
 using client::Callback;
@@ -26,10 +30,12 @@ class Log {
   virtual void erasures(uint64_t after, Callback<std::string> done) = 0;
   virtual void admin(std::string_view command, Callback<std::string> done) = 0;
 
-  // It asks the leader, so keep it off frequent paths.
-  void cluster_version(
-      Callback<ClusterVersion> done);  // An error if this log serves a call whose date precedes that record,
-                                       // so that it mustn't replace what that set.
+  // These ask the leader, so keep them off frequent paths.
+  void status(Callback<wire::ClusterStatus> done);
+  void cluster_version(Callback<ClusterVersion> done);
+
+  // An error if this log serves a call whose date precedes that record, so that it mustn't replace what that
+  // set.
   virtual std::optional<client::Error> refuse_if_late(uint64_t /*record*/) const { return std::nullopt; }
 
   void append_one(const client::Append& append, Callback<client::Appended> done) {

@@ -95,25 +95,27 @@ void LostWorkflows::end_started(const Lost& lost, uint64_t started) {
     if (!standing) return try_again(lost, standing.error());
     // A tag that has been forgotten is the next workflow's.
     if (standing->state == State::kUnstarted || standing->state == State::kEnded) return drop(lost);
-    append_result(lost, started);
+    append_result(lost, started, context_.now());
   }));
 }
 
-// Only a conflict tells an erased tag's last record. That may be a later workflow's, which the notes then
-// show.
-void LostWorkflows::append_result(const Lost& lost, uint64_t if_last) {
+// A conflict shows that the tag hasn't been forgotten, unless it is a later workflow's, which the notes then
+// show. A busy run would overtake every condition, so the second attempt has only the date of the first.
+void LostWorkflows::append_result(const Lost& lost, std::optional<uint64_t> if_last, Time began) {
   const auto on_reply = [=, this](const Appended& reply) {
+    if (!reply && !if_last && reply.error().code == ErrorCode::kTrimmed)
+      return try_again(lost, reply.error());
     if (reply || reply.error().code != ErrorCode::kConflict)
       return may_yet_succeed(reply) ? try_again(lost, reply.error()) : drop(lost);
     if (reply.error().seq < if_last) return drop(lost);
-    partition_.after_notes([this, lost, last = reply.error().seq] {
-      is_still_lost(lost) ? append_result(lost, last) : finish();
-    });
+    partition_.soon_after_notes(
+        [=, this] { is_still_lost(lost) ? append_result(lost, {}, began) : finish(); });
   };
   context_.log.append_one({.tag = lost.id,
                            .data = kLostResult,
                            .id = wire::kResultId,
                            .if_last = if_last,
+                           .passed = if_last ? std::nullopt : std::optional(client::Passed{began}),
                            .hold = client::Hold::kEndWorkflow},
                           lifetime_.guard(on_reply));
 }

@@ -36,7 +36,7 @@ class LostWorkflows {
   void tell_other_parents(Lost lost);
   void end(const Lost& lost);
   void end_started(const Lost& lost, uint64_t started);
-  void append_result(const Lost& lost, uint64_t if_last);
+  void append_result(const Lost& lost, std::optional<uint64_t> if_last, Time began);
   void drop(const Lost& lost);
   void try_again(const Lost& lost, const client::Error& error);
   void finish();

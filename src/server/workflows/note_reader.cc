@@ -90,9 +90,9 @@ void NoteReader::check_remembered(uint64_t position, const Callback<bool>& done)
             }));
 }
 
-void NoteReader::follow(OnChange on_change, Done done) {
+void NoteReader::follow(OnChange on_change, Done done, bool may_wait) {
   done_ = std::move(done);
-  log_.read({.tag = note_tag_, .after = position_, .limit = kPageRecords, .wait = kWait},
+  log_.read({.tag = note_tag_, .after = position_, .limit = kPageRecords, .wait = may_wait ? kWait : 0ms},
             lifetime_.guard([this, on_change = std::move(on_change)](const Reply<client::Page>& page) {
               if (!page) return finish(page.error());
               apply(*page, on_change);

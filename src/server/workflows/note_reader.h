@@ -18,7 +18,7 @@ class NoteReader {
   // Reads the saved table and all later notes. After an error it may be called again.
   void load(Done done);
   // Reads one page, and waits a while for it. After the error `trimmed`, only a new reader can go on.
-  void follow(OnChange on_change, Done done);
+  void follow(OnChange on_change, Done done, bool may_wait = true);
   // Notes that nobody holds may be forgotten, and then no read shows a gap. This gives false if that has
   // happened since the reader was at `position`.
   void check_remembered(uint64_t position, const Callback<bool>& done);

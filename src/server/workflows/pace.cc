@@ -20,6 +20,10 @@ uint64_t microseconds_of(double ms) { return std::llround(ms * 1000); }
 
 }  // namespace
 
+double reserved_until_ms(const client::Record& reservation) {
+  return static_cast<double>(json::View::of(reservation.data)["until_us"].count()) / 1000;
+}
+
 uint32_t Pace::batch() const { return static_cast<uint32_t>(std::max(kBatchMs / interval_ms_, 1.0)); }
 
 bool Pace::has_starts() const {
@@ -36,6 +40,13 @@ uint32_t Pace::take(uint32_t most) {
   return taken;
 }
 
+void Pace::note_use(Duration delay) {
+  if (batch() > 1 || delay <= duration_of(kBatchMs)) return;
+  not_before_ms_ = static_cast<double>(context_.log_time_ms()) + interval_ms_;
+  left_ = 0;
+  if (!std::exchange(is_reserving_, true)) read_last(0);
+}
+
 Time Pace::next_change() const {
   if (!has_starts()) return reserve_at_;
   return context_.now() + duration_of(next_start_ms_ - static_cast<double>(context_.log_time_ms()));
@@ -49,17 +60,20 @@ void Pace::reserve(size_t wanted) {
 
 void Pace::read_last(uint32_t count) {
   const auto on_page = [this, count](const Reply<client::Page>& page) {
-    if (!page && page.error().code != ErrorCode::kTrimmed) return give_up(Context::kPause);
+    if (!page && page.error().code != ErrorCode::kTrimmed) {
+      context_.note_error(page.error());
+      return give_up(Context::kPause);
+    }
     const auto now_ms = static_cast<double>(context_.log_time_ms());
-    double begin_ms = now_ms - kHeadStartMs;
+    double begin_ms = std::max(now_ms - kHeadStartMs, not_before_ms_);
     if (const auto record = page ? page->first() : std::nullopt) {
       last_ = record->seq;
       const auto reserved = json::View::of(record->data);
       // A limit that has been raised needn't wait out the old interval.
       if (reserved["interval_us"].count() <= microseconds_of(interval_ms_))
-        begin_ms = std::max(begin_ms, static_cast<double>(reserved["until_us"].count()) / 1000);
+        begin_ms = std::max(begin_ms, reserved_until_ms(*record));
     }
-    if (begin_ms <= now_ms + kHorizonMs) return append(count, begin_ms);
+    if (count == 0 || begin_ms <= now_ms + kHorizonMs) return append(count, begin_ms);
     // Chance decides which of those that wait gets the next start.
     give_up(duration_of(begin_ms - now_ms - kHorizonMs) + context_.random.between(0s, 1s));
   };
@@ -69,7 +83,7 @@ void Pace::read_last(uint32_t count) {
 void Pace::append(uint32_t count, double begin_ms) {
   const auto on_reply = [=, this](const Reply<client::Appended>& reply) {
     if (reply) {
-      left_ = count;
+      left_ = begin_ms < not_before_ms_ ? 0 : count;
       next_start_ms_ = begin_ms;
       is_reserving_ = false;
       return;
@@ -78,12 +92,14 @@ void Pace::append(uint32_t count, double begin_ms) {
     last_ = reply.error().seq;  // If that record is trimmed, no read tells its number.
     read_last(count);
   };
-  context_.log.append_one({.tag = tag_,
-                           .data = text(R"({"until_us":)", microseconds_of(begin_ms + count * interval_ms_),
-                                        R"(,"interval_us":)", microseconds_of(interval_ms_), '}'),
-                           .id = context_.fresh_id("starts/"),
-                           .if_last = last_},
-                          lifetime_.guard(on_reply));
+  context_.log.append_one(
+      {.tag = tag_,
+       .data = text(R"({"until_us":)", microseconds_of(begin_ms + count * interval_ms_), R"(,"interval_us":)",
+                    microseconds_of(interval_ms_), '}'),
+       .id = context_.fresh_id("starts/"),
+       .if_last = last_,
+       .hold = holds_its_tag(1000 / interval_ms_) ? client::Hold::kHold : client::Hold::kUnchanged},
+      lifetime_.guard(on_reply));
 }
 
 void Pace::give_up(Duration pause) {

@@ -6,6 +6,12 @@
 
 namespace metalog::dispatcher {
 
+inline constexpr Bytes kPacesPrefix = "$workflows/limits/";
+
+// The tag of a slow rate is held, or a trim would take a reservation that is still in force.
+inline bool holds_its_tag(double per_second) { return per_second > 0 && per_second < 1; }
+double reserved_until_ms(const client::Record& reservation);
+
 class Pace {
  public:
   Pace(Context& context, std::string tag, double per_second)
@@ -19,6 +25,8 @@ class Pace {
   // Uses up to so many of the starts that are due.
   uint32_t take(uint32_t most);
   bool has_due_start() const;
+  // A call has begun so long after it took its start. If that is much, the next start is put off.
+  void note_use(Duration delay);
   // Until then there is nothing to take or to reserve.
   Time next_change() const;
 
@@ -33,6 +41,7 @@ class Pace {
   const double interval_ms_;
   uint32_t left_ = 0;
   double next_start_ms_ = 0;
+  double not_before_ms_ = 0;
   uint64_t last_ = 0;  // The tag's last record.
   bool is_reserving_ = false;
   Time reserve_at_{};

@@ -95,6 +95,13 @@ void Partition::lose(Table::Handle handle) {
   lost_.add(handle);
 }
 
+void Partition::soon_after_notes(std::function<void()> action) {
+  after_notes(std::move(action));
+  if (std::exchange(hurried_reads_, reads_ + 1) > reads_) return;
+  context_.log.append_one({.tag = note_tag(), .id = context_.fresh_id("hold/")},
+                          [](const auto& /*reply*/) {});
+}
+
 void Partition::take_erasures(const wire::ErasedTags& erased) {
   if (erased.last() <= erasures_) return;
   std::vector<wire::ErasedTag> own;
@@ -103,7 +110,7 @@ void Partition::take_erasures(const wire::ErasedTags& erased) {
     if (layout_.home_of(erasure.tag) == shard_) own.push_back(erasure);
   }
   // A page of notes from before the erasure may still be on its way, with the workflow's start.
-  after_notes([this, own, after = erased.after, last = erased.last()] {
+  const auto apply = [this, own, after = erased.after, last = erased.last()] {
     // The metalog has compacted some that this table missed. The calls will show which.
     if (after > erasures_) {
       table().for_each([&](Table::Handle handle) {
@@ -120,7 +127,10 @@ void Partition::take_erasures(const wire::ErasedTags& erased) {
       on_change(*handle);
     }
     erasures_ = std::max(erasures_, last);
-  });
+  };
+  const bool has_any =
+      std::ranges::any_of(own, [&](const auto& it) { return table().find(it.tag).has_value(); });
+  has_any ? soon_after_notes(apply) : after_notes(apply);
 }
 
 void Partition::follow() {
@@ -134,7 +144,7 @@ void Partition::follow() {
     was_away_ |= !caught_up || context_.now() > began + kLongestPage;
     caught_up&& was_away_ ? check_return(from, *caught_up) : on_page(caught_up);
   };
-  reader_.follow(on_note, on_reply);
+  reader_.follow(on_note, on_reply, reads_ > hurried_reads_);
 }
 
 // The others may have retired meanwhile, and released its notes.

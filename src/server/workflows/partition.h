@@ -40,6 +40,8 @@ class Partition {
   uint64_t position() const { return reader_.position(); }
   // Runs `action` once the table reflects every note that has been acknowledged by now.
   void after_notes(std::function<void()> action) { waiting_.push_back({reads_, std::move(action)}); }
+  // The same, though it takes an append to end a quiet partition's read.
+  void soon_after_notes(std::function<void()> action);
   // Its history is gone.
   void lose(Table::Handle handle);
   // How many of the metalog's erasures the table reflects.
@@ -82,6 +84,7 @@ class Partition {
   bool was_away_ = false;
   uint64_t reads_ = 0;
   std::deque<Waiting> waiting_;
+  uint64_t hurried_reads_ = 0;  // Those up to this one don't wait.
   std::optional<TableSaver> saver_;
   size_t saved_bytes_ = 0;  // Of the reader's.
   Time save_at_ = kNever;

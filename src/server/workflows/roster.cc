@@ -219,15 +219,30 @@ void Roster::keep_beating() {
   if (is_beat_due_) return;
   const bool works = has_work();
   if (!works) calm_at_ = context_.now();
-  if (seat() ? works || has_news() : active_.size() < seats_ || context_.now() > calm_at_ + kSilence)
+  is_stepping_down_ = may_step_down();
+  // Two that step down together both come back.
+  if (is_stepping_down_)
+    step_down_at_ = context_.now() + context_.random.between(kOutOfTouch, 4 * kOutOfTouch);
+  const bool has_free_seat = active_.size() < (is_cut_off_ ? 1 : seats_);
+  if (seat() ? works || is_cut_off_ || has_news() : has_free_seat || context_.now() > calm_at_ + kSilence)
     return beat([again] { again(kBeatPeriod); });
   if (seat()) check_own_beat();
   again(kIdlePeriod);
 }
 
+// One that is cut off keeps beating, so any other that is alive soon answers.
+bool Roster::may_step_down() const {
+  const auto self = members_.find(context_.options.name);
+  if (!is_cut_off_ || !seat() || self == members_.end() || context_.now() < step_down_at_) return false;
+  const std::deque<uint64_t>& own = self->second.beats;
+  return !own.empty() && std::ranges::any_of(members_, [&](const auto& other) {
+    return other.first != self->first && other.second.heard > own.back();
+  });
+}
+
 Time Roster::hurry() {
   // Its last bid may yet be granted.
-  if (!seat() || beats_under_way_ > 0 || position_ < newest_beat_) return kNever;
+  if (!seat() || is_stepping_down_ || beats_under_way_ > 0 || position_ < newest_beat_) return kNever;
   // A newcomer takes no place until it knows everyone's bids.
   const auto self = members_.find(context_.options.name);
   const bool has_newcomer = self != members_.end() && self->second.last.members != active_;
@@ -285,7 +300,7 @@ void Roster::check_own_beat() {
 Beat Roster::own_beat() const {
   Beat beat{.name = context_.options.name, .members = active_};
   std::erase(beat.members, beat.name);
-  if (!leaving_) beat.members.push_back(beat.name);
+  if (!leaving_ && !is_stepping_down_) beat.members.push_back(beat.name);
   describe_(beat);
   return beat;
 }

@@ -82,6 +82,8 @@ class Roster {
   void introduce(const std::string& name, Pool& pool) const;
   // Beats ahead of time if a pool needs that. Returns when to call it again.
   Time hurry();
+  // While it is, it gives its seat up to any other that is alive.
+  void set_cut_off(bool is_cut_off) { is_cut_off_ = is_cut_off; }
   // Lets the others take over at once.
   void leave(std::function<void()> done);
 
@@ -106,6 +108,7 @@ class Roster {
   // Whether an active one may have something to do, by its last beat.
   bool has_work() const;
   bool has_news() const;
+  bool may_step_down() const;
   void check_own_beat();
 
   Context& context_;
@@ -130,6 +133,9 @@ class Roster {
   uint64_t newest_beat_ = 0;  // Of its own.
   uint64_t trimmed_beat_ = 0;
   bool leaving_ = false;
+  bool is_cut_off_ = false;
+  bool is_stepping_down_ = false;
+  Time step_down_at_{};
 };
 
 // Which of the active dispatchers has each partition. Each gets as many as any other, or one fewer, and a

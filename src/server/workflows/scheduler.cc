@@ -86,7 +86,10 @@ void Scheduler::start_if_due(const std::string& prefix, const Schedule& schedule
   start_workflow(context_.log, {scheduled_id(prefix, due_s), client::Passed{read_at}}, due.input,
                  {.traits = due.traits, .witness = text(kSchedulesPrefix, prefix)},
                  [=, this](const Reply<bool>& started) {
-                   if (!started && !can_never_start(started.error())) return finish(prefix, Context::kPause);
+                   if (!started && !can_never_start(started.error())) {
+                     context_.note_error(started.error());
+                     return finish(prefix, Context::kPause);
+                   }
                    starts_ += started && *started ? 1 : 0;
                    record(prefix, advance);
                  });

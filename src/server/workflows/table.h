@@ -66,7 +66,7 @@ struct [[gnu::packed]] Workflow {
   uint16_t failures = 0;            // In a row.
   uint16_t error_hash = 0;          // Of the last error that was recorded.
   uint16_t call = 0;                // The end of its current call's number.
-  Queue queue : 3 = Queue::kWoken;  // If it is queued.
+  Queue queue : 3 = Queue::kWoken;  // If it is queued, or has left that queue to get a permit.
   uint8_t refusals : 4 = 0;         // In a row.
   bool is_new : 1 = false;          // No run of it has suspended yet.
   uint32_t active_s = 0;            // It was active at this Unix time, and perhaps later.
