@@ -59,7 +59,13 @@ TEST_P(LeftOutAfterFailovers, ItServesNoRecordOfTheirEpochs) {
     cluster.run_for(1s);
   }
   append("lost", 10);
-  restore_the_others(12);
+  cluster.run_for(2s);
+  ASSERT_TRUE(restore(cluster, {&node}));
+  node.crash();  // It starts only once the new history has got as far.
+  append("new", 12);
+  node.host().disk().options.unopenable.clear();
+  node.boot();
+  ask_only_the_node();
   EXPECT_EQ(cluster.engine(0).read("lost").records.size(), 0U);
   EXPECT_EQ(cluster.engine(0).read("new").records.size(), 12U);
 }
