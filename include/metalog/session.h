@@ -84,6 +84,9 @@ class Session {
   Mark mark() const;
   // How many attempts have been repeated.
   uint64_t retries() const;
+  // For an engine's own HTTP server: the `overloaded` or `disk_full` that is making it repeat attempts, if
+  // any.
+  std::optional<Error> recent_refusal() const;
 
  private:
   std::shared_ptr<Multiplexer> multiplexer_;

@@ -102,11 +102,11 @@ class RestoreCommand {
     }
     Status restored = restore(config, nodes, [&]() -> Status {
       if (same_identity(old, config)) return {};
-      if (!fresh) {
-        const std::string kept = text(old.file, ".replaced-", std::hex, static_cast<uint64_t>(old.cluster));
-        if (Status saved = replace_file(kept, format_config(old)); !saved) return saved;
-      }
-      return replace_file(config.file, format_config(config));
+      if (fresh) return replace_file(config.file, format_config(config));
+      // A function's headers may be secrets.
+      const std::string kept = text(old.file, ".replaced-", std::hex, static_cast<uint64_t>(old.cluster));
+      if (Status saved = replace_file(kept, format_config(old), 0600); !saved) return saved;
+      return rewrite_file(config.file, format_config(config));
     });
     if (restored) std::cout << "Start the cluster with `metalog up --dir " << flags_.dir << "`.\n";
     return restored;

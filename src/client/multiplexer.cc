@@ -268,6 +268,10 @@ void Multiplexer::rest(Operation& operation, const Error& error) {
   const Time from =
       std::max(clock_.read(), error.code == ErrorCode::kOverloaded ? window_.crowded_until() : Time());
   const Time at = from + backoff(random_, first, operation.failures++);
+  if (error.code == ErrorCode::kOverloaded || error.code == ErrorCode::kDiskFull) {
+    refusal_ = error;
+    refused_until_ = std::max(refused_until_, at + 1s);
+  }
   operation.stage = Stage::kResting;
   operation.last_error = std::make_unique<Error>(error);
   resting_.push({at, operation.number});

@@ -62,6 +62,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   bool is_inherited() const { return fork_watch_.is_inherited(); }
   Mark mark() const { return engines_ ? engines_->mark() : options_.mark; }
   uint64_t retries() const { return retries_; }
+  std::optional<Error> recent_refusal() { return clock_.read() < refused_until_ ? refusal_ : std::nullopt; }
 
  private:
   enum class Stage : uint8_t { kFree, kQueued, kInFlight, kResting, kInBacklog };
@@ -190,6 +191,8 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   size_t pending_bytes_ = 0;
   size_t posted_ = 0;  // Refusals and exceptions.
   uint64_t retries_ = 0;
+  std::optional<Error> refusal_;
+  Time refused_until_{};  // By then the retry should have had its answer.
   bool closed_ = false;
 };
 

@@ -94,4 +94,6 @@ Mark Session::mark() const { return multiplexer_->mark(); }
 
 uint64_t Session::retries() const { return multiplexer_->retries(); }
 
+std::optional<Error> Session::recent_refusal() const { return multiplexer_->recent_refusal(); }
+
 }  // namespace metalog::client

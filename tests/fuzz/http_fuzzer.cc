@@ -20,8 +20,8 @@ Secret secret() { return *Secret::from_text(std::string(Secret::kMinBytes, 's'))
 // Checks that every answer is JSON.
 class CheckedApi final : public http::Service {
  public:
-  CheckedApi(client::Loop& loop, const std::string& engine, const Security* security)
-      : options_{.security = security, .engine = engine}, api_(loop.context(), options_) {}
+  CheckedApi(client::Loop& loop, const std::string& engine, const Security* security, http::Budgets& budgets)
+      : options_{.security = security, .engine = engine}, api_(loop.context(), options_, budgets) {}
 
   Admission admit(const http::Request& request) override {
     Admission admission = api_.admit(request, options_.security == nullptr);
@@ -63,8 +63,8 @@ class Gateway {
   client::Loop loop_;
   http::PollClock poll_clock_{loop_.context()};
   http::ListenerWatch listener_{-1};
-  CheckedApi open_{loop_, engine_.endpoints()[0], nullptr};
-  CheckedApi guarded_{loop_, engine_.endpoints()[0], &security_};
+  CheckedApi open_{loop_, engine_.endpoints()[0], nullptr, budgets_};
+  CheckedApi guarded_{loop_, engine_.endpoints()[0], &security_, budgets_};
 };
 
 }  // namespace

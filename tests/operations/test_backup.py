@@ -243,6 +243,18 @@ class Backup(OperatorCase):
         owners = {(each.lstat().st_uid, each.lstat().st_gid) for each in self.cluster.dir.rglob("*")}
         self.assertEqual(owners, {(4321, 8765)})
 
+    def test_a_restore_of_another_clusters_backup_keeps_the_configuration_private(self) -> None:
+        self.start_cluster()
+        self.do("append", "parcel", "scanned")
+        self.back_up()
+        self.succeed("up", "--dir", self.other, *SMALL)
+        self.succeed("down", "--dir", self.other)
+        (self.other / "cluster.toml").chmod(0o600)
+        self.succeed("restore", self.folder, "--dir", self.other)
+        self.assertEqual(
+            [file.stat().st_mode & 0o777 for file in self.other.glob("cluster.toml*")], [0o600] * 2
+        )
+
     def test_it_needs_the_secret_of_a_cluster_that_has_one(self) -> None:
         cluster = SecureCluster("--shards", "2", *SMALL)
         self.addCleanup(cluster.close)

@@ -28,9 +28,10 @@ class HttpAdmission : public testing::Test {
   Security security{*Secret::from_text(Secret::generate()), {}};
 
  private:
+  Budgets budgets_{100, kMiB, 10s};
   boost::asio::io_context context_;
   const ServerOptions options_{.security = &security};
-  Api api_{context_, options_};
+  Api api_{context_, options_, budgets_};
 };
 
 TEST_F(HttpAdmission, AKnownTokenEndsWithItsSecret) {

@@ -17,6 +17,8 @@ void Calls::on_answer(const Message& message) {
   if (std::optional<wire::Error> error = message.as<wire::Error>()) {
     const std::optional<Pending> call = take(error->request);
     if (!call) return;
+    if (error->code == wire::ErrorCode::kOverloaded && !call->caller.blocking)
+      context_.clients.note_queued(call->caller.client, {}, true);
     error->request = call->caller.request;
     return context_.clients.answer(call->caller, *error);
   }

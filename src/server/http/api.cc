@@ -26,8 +26,10 @@ std::optional<Response> refuse_unheeded(const Request& request, bool takes_body)
 
 }  // namespace
 
-Api::Api(boost::asio::io_context& context, const ServerOptions& options)
-    : sessions_(context, {.endpoints = {options.engine}}), security_(options.security) {
+Api::Api(boost::asio::io_context& context, const ServerOptions& options, Budgets& budgets)
+    : sessions_(context, {.endpoints = {options.engine}}),
+      security_(options.security),
+      intake_(sessions_, budgets, security_ != nullptr, std::bind_front(&Api::handle, this)) {
   for (const auto routes_of : kRouteFamilies)
     std::ranges::move(routes_of({sessions_, options}), std::back_inserter(routes_));
 }
@@ -37,7 +39,9 @@ Service::Admission Api::admit(const Request& request, bool loopback) {
   return authenticate(request, loopback);
 }
 
-Call Api::serve(const Request& request, const Respond& respond) {
+Call Api::serve(const Request& request, const Respond& respond) { return intake_.serve(request, respond); }
+
+Call Api::handle(const Request& request, const Respond& respond) {
   const Route& route = *route_of(request);
   if (std::optional<Response> refused = refuse_unheeded(request, route.body == Body::kTaken)) {
     respond(std::move(*refused));

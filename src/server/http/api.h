@@ -4,14 +4,15 @@
 #include <unordered_map>
 
 #include "common/security/security.h"
+#include "server/http/intake.h"
 #include "server/http/route.h"
 
 namespace metalog::http {
 
 class Api {
  public:
-  // Both must outlive it.
-  Api(boost::asio::io_context& context, const ServerOptions& options);
+  // All three must outlive it.
+  Api(boost::asio::io_context& context, const ServerOptions& options, Budgets& budgets);
 
   // As in Service. `loopback`: the server listens on this machine only.
   Service::Admission admit(const Request& request, bool loopback);
@@ -26,6 +27,7 @@ class Api {
     TenantId tenant{};
   };
 
+  Call handle(const Request& request, const Respond& respond);
   const Route* route_of(const Request& request) const;
   Response refuse_unrouted(const Request& request) const;
   Service::Admission authenticate(const Request& request, bool loopback);
@@ -34,6 +36,7 @@ class Api {
   BlockingReads blocking_reads_{sessions_};
   const Security* const security_;
   Routes routes_;
+  Intake intake_;
   // Checking a signature costs a tenth of a request, so good tokens are kept, with only their expiry.
   std::unordered_map<std::string, KnownToken> known_tokens_;
   uint64_t security_changes_ = 0;

@@ -71,9 +71,6 @@ Response refusal_for(Error error) {
   return refusal(400, "invalid", "malformed HTTP: " + error.message());
 }
 
-// A call with a mark takes a session of its own, and so both ends of a further connection.
-size_t files_for(const Request& request) { return QueryString(request.query).take("mark") ? 3 : 1; }
-
 client::Error too_many_calls() { return overloaded("the engine has too many HTTP calls in progress"); }
 
 client::Error out_of_memory() {
@@ -246,10 +243,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (auto* refused = std::get_if<Response>(&admission)) return std::move(*refused);
     const auto* tenant = std::get_if<TenantId>(&admission);
     if (tenant == nullptr) return std::nullopt;
-    const size_t files = files_for(parser_->request());
-    const Time now = monotonic_now();
-    if (uses_reserved_file() || !slot_.take(budgets_.calls, *tenant, files, now) ||
-        !place_.take(budgets_.connections, {}, files, now)) {
+    if (uses_reserved_file() || !slot_.take(budgets_.calls, *tenant, 1, monotonic_now())) {
       closing_ = true;
       return failure(too_many_calls());
     }
@@ -427,6 +421,7 @@ Budgets::Budgets(size_t max_connections, size_t memory_bytes, Duration callers_p
       stranger_bytes({.limit = memory_bytes / 2}),
       many_connections(max_connections / 4),
       first_reserved_file(files_for_clients()),
+      work_bytes(memory_bytes / 3),
       patience(callers_patience) {}
 
 void serve_connection(asio::ip::tcp::socket socket, const TlsContext* tls, Service& service, Budgets& budgets,

@@ -26,6 +26,7 @@ struct Budgets {
   size_t many_connections;  // Fewer can't run out of files, even with a session each.
   // A connection whose descriptor is this high uses one of those that the node needs for itself.
   const uint64_t first_reserved_file;
+  const size_t work_bytes;  // For each WorkLine.
   const Duration patience;  // As in ServerOptions.
 };
 

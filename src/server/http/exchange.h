@@ -35,9 +35,14 @@ struct Request {
   std::vector<std::string> idempotency_keys;
   std::string precondition;  // The name of a header such as If-Match, if it has one.
   bool from_web_page = false;
+  // Over plain HTTP to another machine, a browser leaves out the headers that say so. But it always names a
+  // language, and Node's `fetch`, which does too, adds Sec-Fetch-Mode.
+  bool names_language = false;
+  bool names_fetch_mode = false;
   bool from_console = false;  // It has the header Metalog-Console.
   std::string body;
   Time arrived_after{};
+  Duration waited{};  // For its admission. That is part of its timeout.
 };
 
 struct Response {

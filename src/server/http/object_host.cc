@@ -18,11 +18,22 @@ std::shared_ptr<objects::Log> log_for(Sessions& sessions, const std::string& tok
   return {held, &held->log};
 }
 
+// A call's own deadline comes while the session is still repeating what a quota refuses.
+client::Error explained(client::Error error, const client::Session& session) {
+  const std::optional<client::Error> refusal = session.recent_refusal();
+  if (error.code != client::ErrorCode::kUnavailable || !refusal) return error;
+  error.code = refusal->code;
+  error.message = refusal->message;
+  return error;
+}
+
 // The session is the one that the token's objects use, so its mark covers their answers.
 objects::Caller caller_for(Exchange& exchange, Duration wait) {
   const Sessions::Held session = exchange.sessions.for_call(exchange.token);
   auto done = [session, answer = Exchange::answer_through(session.get(), exchange.respond, answer_as_given)](
-                  const client::Reply<objects::Answer>& reply) { answer(reply); };
+                  const client::Reply<objects::Answer>& reply) {
+    reply ? answer(reply) : answer(client::Reply<objects::Answer>(explained(reply.error(), *session)));
+  };
   return {exchange.token,  exchange.timeout.value_or(client::Options().timeout),
           std::move(done), wait,
           exchange.date,   exchange.take_id()};

@@ -46,7 +46,7 @@ client::Session* Exchange::begin_dated(bool has_date) {
 
 client::Session* Exchange::begin_as_dispatcher(const ServerOptions& options) {
   if (!has_sound_parameters()) return nullptr;
-  const Sessions::Held held = sessions.connect(options.dispatchers_password, mark.value_or(client::Mark()));
+  const Sessions::Held held = sessions.for_call(options.dispatchers_password);
   call.carrier = held;
   return session = held.get();
 }
@@ -74,6 +74,13 @@ void Exchange::start_read(client::Read read, Response (*render)(const client::Pa
   } else if (begin() != nullptr) {
     send(*session, read);
   }
+}
+
+std::optional<client::Milliseconds> Exchange::take_timeout() {
+  const std::optional<client::Milliseconds> given = query.take_seconds("timeout");
+  const auto waited = std::chrono::floor<client::Milliseconds>(request.waited);
+  if (waited == 0ms) return given;
+  return std::max(given.value_or(client::Options().timeout) - waited, client::Milliseconds(1));
 }
 
 std::string Exchange::take_id() {

@@ -18,7 +18,8 @@ struct Exchange {
   client::Session* begin();
   // As `begin`, for a call that must not be made without the caller's own date.
   client::Session* begin_dated(bool has_date);
-  // As `begin`, with the dispatchers' own rights. The handler checks the caller's itself.
+  // As `begin`, with the dispatchers' own rights. The handler checks the caller's itself, and the route's
+  // `Needs` must have a charge.
   client::Session* begin_as_dispatcher(const ServerOptions& options);
   // Nothing is allowed if the token isn't valid, and everything if the cluster has no secret.
   Rights rights(const ServerOptions& options) const;
@@ -31,6 +32,8 @@ struct Exchange {
   client::Passed take_since() const { return {date.arrived_after, date.since}; }
   // The Idempotency-Key. Empty if there is none.
   std::string take_id();
+
+  std::optional<client::Milliseconds> take_timeout();
 
   // A callback that responds with the error, or with what `render` makes of the result. The session
   // outlives it.
@@ -54,7 +57,7 @@ struct Exchange {
   const std::string& token;
   QueryString query{request.query};
   const std::optional<client::Mark> mark = query.take_mark("mark");
-  const std::optional<client::Milliseconds> timeout = query.take_seconds("timeout");
+  const std::optional<client::Milliseconds> timeout = take_timeout();
   client::Session* session = nullptr;
   Call call;
   dispatcher::CallDate date{};

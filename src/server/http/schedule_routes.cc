@@ -47,9 +47,15 @@ void change(const ServerOptions& options, Exchange& exchange, const Reply<dispat
   const std::string key = exchange.take_id();
   const auto log = begin_log(options, exchange);
   if (!log) return;
-  if (const Rights rights = exchange.rights(options); !rights.may_append(prefix) || !rights.may_read(prefix))
+  const Rights rights = exchange.rights(options);
+  if (!rights.may_append(prefix) || !rights.may_read(prefix))
     return exchange.respond(
         failure(client::ErrorCode::kForbidden, "the token may not read and append under this prefix"));
+  // Only a named tenant can have a quota, and none counts what the dispatchers write.
+  if (!rights.admin && tenant_name_of(exchange.token))
+    return exchange.respond(
+        failure(client::ErrorCode::kForbidden,
+                "a token that names a tenant needs the admin right to change a schedule"));
   if (!how) return exchange.respond(failure(how.error()));
   change_schedule(
       *log, prefix, key.empty() ? text(random_id()) : key, *how,
@@ -66,11 +72,6 @@ void set_schedule(const ServerOptions& options, Exchange& exchange) {
     settings.catch_up_s = *catch_up / 1s;
     if (settings.catch_up_s == 0) query.fail("catch_up must be at least 1 s");
   }
-  // Only a named tenant can have a quota, and none counts what the dispatchers write.
-  if (const Rights rights = exchange.rights(options);
-      rights != Rights() && !rights.admin && tenant_name_of(exchange.token))
-    return exchange.respond(failure(client::ErrorCode::kForbidden,
-                                    "a token that names a tenant needs the admin right to set a schedule"));
   change(options, exchange, edit_of(settings, now_s()));
 }
 
@@ -121,7 +122,7 @@ void list_schedules(const ServerOptions& options, const std::shared_ptr<Workflow
     return Response{200, body};
   });
   finder->search(
-      exchange.token, query,
+      exchange, query,
       [=, caller = std::weak_ptr(exchange.call.carrier)](const Reply<dispatcher::Candidates>& page) {
         // The finder has a session of its own, so the caller's may be gone.
         if (const auto alive = caller.lock()) page ? read_rows(log, *page, done) : done(page.error());

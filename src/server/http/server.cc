@@ -58,7 +58,7 @@ class Worker final : public Service {
         all_(all),
         budgets_(connections_for_each(options),
                  std::max(options.memory_bytes / options.threads, kLeastBytesOfAThread), options.patience) {
-    if (!options.engine.empty()) api_.emplace(context_, options);
+    if (!options.engine.empty()) api_.emplace(context_, options, budgets_);
   }
 
   asio::io_context& context() { return context_; }
@@ -254,7 +254,7 @@ class RealServer final : public Server {
       }
       health.process.push_back({name, help, Metric::Kind::kGauge, static_cast<double>(sum)});
     };
-    add("metalog_http_connections", "Open HTTP connections. One whose call has a mark counts as three.",
+    add("metalog_http_connections", "Open HTTP connections, and two more for each call with a mark.",
         {&Budgets::connections});
     add("metalog_http_calls",
         "HTTP calls in progress, blocking reads included. One with a mark counts as three.",

@@ -12,6 +12,15 @@ constexpr Duration kLongestIdle = 10min;
 
 bool is_restored(const auto& reply) { return !reply && reply.error().code == ErrorCode::kRestored; }
 
+struct Asker {
+  void answer(const client::Reply<dispatcher::Candidates>& reply) {
+    if (done) std::exchange(done, nullptr)(reply);
+  }
+
+  client::Callback<dispatcher::Candidates> done;
+  boost::asio::steady_timer deadline;
+};
+
 }  // namespace
 
 WorkflowFinder::Open& WorkflowFinder::begin_request() {
@@ -29,13 +38,16 @@ void WorkflowFinder::end_request(bool was_restored) {
   });
 }
 
-void WorkflowFinder::search(const std::string& token, dispatcher::Query query,
+void WorkflowFinder::search(const Exchange& exchange, dispatcher::Query query,
                             const client::Callback<dispatcher::Candidates>& done) {
+  const std::string& token = exchange.token;
+  TenantId tenant{};
   if (options_.security != nullptr) {
     const Result<Rights> rights = check_token(options_.security->secrets(), token, unix_time_ms());
     if (!rights)
       return done(client::Error{.code = ErrorCode::kUnauthenticated, .message = rights.failure().message});
     query.readable = rights->read;
+    tenant = tenant_of(token);
   }
   for (std::string& prefix : query.readable)
     prefix.insert(0, query.wants_schedules ? dispatcher::kSchedulesPrefix : "");
@@ -44,12 +56,21 @@ void WorkflowFinder::search(const std::string& token, dispatcher::Query query,
       }))
     return done(client::Error{.code = ErrorCode::kForbidden,
                               .message = "the token may not read any tag with this prefix"});
-  begin_request().catalog.search(hash64(token), std::move(query), [this, done](const auto& reply) {
+  const auto asker = std::make_shared<Asker>(Asker{done, boost::asio::steady_timer(sessions_.context())});
+  asker->deadline.expires_after(exchange.timeout.value_or(client::Options().timeout));
+  asker->deadline.async_wait([weak = std::weak_ptr(asker)](const boost::system::error_code& /*cancelled*/) {
+    if (const auto alive = weak.lock())
+      alive->answer(client::Error{.retry = true, .message = "timed out while searching the workflows"});
+  });
+  const auto on_found = [this, asker](const auto& reply) {
     end_request(is_restored(reply));
     // That concerns this session, and the caller's may be younger.
-    is_restored(reply) ? done(client::Error{.retry = true, .message = "the log has just been restored"})
-                       : done(reply);
-  });
+    is_restored(reply)
+        ? asker->answer(client::Error{.retry = true, .message = "the log has just been restored"})
+        : asker->answer(reply);
+  };
+  begin_request().catalog.search(static_cast<uint32_t>(tenant), std::move(query), on_found,
+                                 [asker] { return !asker->done; });
 }
 
 void WorkflowFinder::check_served(const std::string& id,

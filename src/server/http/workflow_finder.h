@@ -17,8 +17,8 @@ class WorkflowFinder {
   explicit WorkflowFinder(const RouteContext& context)
       : sessions_(context.sessions), options_(context.options), timer_(sessions_.context()) {}
 
-  // Finds only what the token may read.
-  void search(const std::string& token, dispatcher::Query query,
+  // Finds only what the exchange's token may read, and answers within its timeout.
+  void search(const Exchange& exchange, dispatcher::Query query,
               const client::Callback<dispatcher::Candidates>& done);
   // Whether a function would be called for the ID. Nothing if that can't be told now.
   void check_served(const std::string& id, const std::function<void(std::optional<bool>)>& done);

@@ -92,7 +92,7 @@ void serve_page(WorkflowFinder& finder, Exchange& exchange, const dispatcher::Qu
         action ? std::bind_front(action, std::ref(*log)) : dispatcher::RowAction();
     read_rows(*log, query, *found, act, keeping(log, done));
   };
-  finder.search(exchange.token, query, on_found);
+  finder.search(exchange, query, on_found);
 }
 
 void list_workflows(WorkflowFinder& finder, Exchange& exchange) {

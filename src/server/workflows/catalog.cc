@@ -10,20 +10,25 @@ constexpr size_t kMostSearchesOfATenant = 32;
 
 }  // namespace
 
-void Catalog::search(uint32_t tenant, Query query, Callback<Candidates> done) {
+void Catalog::search(uint32_t tenant, Query query, Callback<Candidates> done,
+                     std::function<bool()> is_abandoned) {
   if (searches_[tenant] == kMostSearchesOfATenant) {
     return done(client::Error{.code = ErrorCode::kOverloaded,
                               .retry = true,
-                              .message = "this token has too many listings under way"});
+                              .message = "this tenant has too many listings under way"});
   }
   ++searches_[tenant];
-  waiting_.push(tenant, {tenant, std::move(query), std::move(done)});
+  waiting_.push(tenant, {tenant, std::move(query), std::move(done), std::move(is_abandoned)});
   begin_next();
 }
 
 void Catalog::begin_next() {
-  if (current_ || waiting_.size() == 0) return;
-  current_ = waiting_.take();
+  for (;;) {
+    if (current_ || waiting_.size() == 0) return;
+    current_ = waiting_.take();
+    if (!current_->is_abandoned()) break;
+    answer(client::Error{.message = "nobody waits for this listing"});
+  }
   if (!readers_.empty()) return begin();
   log_.partitions([this](const Reply<std::string>& reply) {
     if (!reply) return finish(reply.error());
@@ -150,10 +155,14 @@ void Catalog::finish_page(const std::optional<client::Error>& error) {
 }
 
 void Catalog::finish(const Reply<Candidates>& reply) {
+  answer(reply);
+  begin_next();
+}
+
+void Catalog::answer(const Reply<Candidates>& reply) {
   const Search search = *std::exchange(current_, std::nullopt);
   if (--searches_.at(search.tenant) == 0) searches_.erase(search.tenant);
   search.done(reply);
-  begin_next();
 }
 
 }  // namespace metalog::dispatcher

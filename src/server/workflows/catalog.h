@@ -16,8 +16,10 @@ class Catalog {
   // The log must be able to read the dispatchers' tags.
   explicit Catalog(Log& log) : log_(log) {}
 
-  // Queries are served one at a time, and tenants take turns.
-  void search(uint32_t tenant, Query query, Callback<Candidates> done);
+  // Queries are served one at a time, and tenants take turns. One that `is_abandoned` at its turn just fails.
+  void search(
+      uint32_t tenant, Query query, Callback<Candidates> done,
+      std::function<bool()> is_abandoned = [] { return false; });
   bool is_idle() const { return !current_; }
 
  private:
@@ -25,6 +27,7 @@ class Catalog {
     uint32_t tenant = 0;
     Query query;
     Callback<Candidates> done;
+    std::function<bool()> is_abandoned;
   };
 
   void begin_next();
@@ -37,6 +40,7 @@ class Catalog {
   bool may_be_on_page(Bytes id) const;
   void put_on_page(Bytes id);
   void finish_page(const std::optional<client::Error>& error);
+  void answer(const Reply<Candidates>& reply);
   void finish(const Reply<Candidates>& reply);
 
   Log& log_;

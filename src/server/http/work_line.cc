@@ -1,0 +1,59 @@
+#include "server/http/work_line.h"
+
+#include <utility>
+
+#include "common/base/check.h"
+
+namespace metalog::http {
+namespace {
+
+// A tenant must leave one byte free for so many that it holds.
+constexpr size_t kHeldForEachFree = 4;
+
+}  // namespace
+
+void WorkLine::join(Place& place) {
+  Account& account = accounts_[place.tenant];
+  account.waiting.push_back(place);
+  if (!std::exchange(account.has_turn, true)) turns_.push_back(place.tenant);
+}
+
+WorkLine::Place* WorkLine::admit_next() {
+  for (auto turn = turns_.begin(); turn != turns_.end();) {
+    Account& account = accounts_.at(*turn);
+    if (account.waiting.empty()) {
+      account.has_turn = false;
+      forget_if_idle(*turn);
+      turn = turns_.erase(turn);
+      continue;
+    }
+    Place& place = account.waiting.front();
+    if (held_bytes_ == 0 ||
+        held_bytes_ + place.size_bytes + account.held_bytes / kHeldForEachFree <= limit_bytes_) {
+      account.waiting.pop_front();
+      account.held_bytes += place.size_bytes;
+      held_bytes_ += place.size_bytes;
+      turns_.splice(turns_.end(), turns_, turn);
+      return &place;
+    }
+    // Others' smaller calls could keep a tenant that has nothing out for ever.
+    if (account.held_bytes == 0) break;
+    ++turn;
+  }
+  return nullptr;
+}
+
+void WorkLine::release(const Place& place) {
+  Account& account = accounts_.at(place.tenant);
+  CHECK(account.held_bytes >= place.size_bytes);
+  account.held_bytes -= place.size_bytes;
+  held_bytes_ -= place.size_bytes;
+  forget_if_idle(place.tenant);
+}
+
+void WorkLine::forget_if_idle(TenantId tenant) {
+  const Account& account = accounts_.at(tenant);
+  if (account.held_bytes == 0 && !account.has_turn) accounts_.erase(tenant);
+}
+
+}  // namespace metalog::http
