@@ -12,8 +12,6 @@ constexpr double kFreeDebt = 0.5;
 // Past that its engines share what is left below this, which is the rate itself at a debt of one second.
 constexpr double kBlockingDebt = 2;
 constexpr double kMostDebt = 10;
-// One read can cost more than that many seconds of a low rate.
-constexpr double kCallsOfAPage = static_cast<double>(wire::kPageBytes) / wire::kBytesForEachCall;
 constexpr Duration kCensusPause = 500ms;
 constexpr Duration kLongestCensusPause = 60s;
 constexpr int kPauseForEachCensus = 4;
@@ -92,7 +90,7 @@ void QuotaKeeper::tick() {
   entry::QuotaUse entry;
   for (auto& [tenant, use] : uses_) {
     const auto rate = static_cast<double>(quotas.find(tenant)->quota.rate);
-    use.debt = std::clamp(use.debt - rate * seconds, 0.0, rate == 0 ? 0 : kMostDebt * rate + kCallsOfAPage);
+    use.debt = std::clamp(use.debt - rate * seconds, 0.0, kMostDebt * rate);
     use.rate = static_cast<uint64_t>(use.calls);
     use.calls *= kept;
     use.demand = 0;
