@@ -1,4 +1,4 @@
-"""Every route, with each single right, over HTTP and as a client's call: what it shows, writes and charges."""
+"""Every route, with each right, over HTTP and as a client's call: what it shows, writes and charges."""
 
 import itertools
 import json
