@@ -149,6 +149,22 @@ TEST_F(Limited, ASlowRateOutlastsATrimAndItsTagIsReleasedLater) {
   EXPECT_THAT(cluster.engine(0).held("$workflows/limits/"), testing::IsEmpty());
 }
 
+TEST_F(Limited, CallsKeepTheirPlacesThroughARollingRestartUntilTheirRunsEnd) {
+  options.functions[0].timeout = 1h;
+  begin({{"ship/", "dhl", 4}});
+  start_many("ship/", 12, {.work = 20s, .limit = "dhl"});
+  cluster.run_for(22s);
+  for (DispatcherProcess& process : dispatchers) {
+    process.stop();
+    cluster.run_for(2s);
+    process.boot();
+    cluster.run_for(2s);
+  }
+  EXPECT_EQ(admissions["dhl"].size(), 4);
+  cluster.run_for(8s);
+  EXPECT_EQ(admissions["dhl"].size(), 8);
+}
+
 TEST_F(Limited, WorkflowsThatFailOrEndFreeTheirPlaces) {
   begin({{"ship/", "dhl", 1}});
   fate = [&](const std::string& id) {

@@ -3,6 +3,7 @@
 // METALOG_SEEDS=FIRST,COUNT runs other seeds.
 #include "dispatcher/rig.h"
 #include "server/workflows/retirement.h"
+#include "server/workflows/schedule.h"
 #include "sim/random_run/faults.h"
 #include "support/seeds.h"
 
@@ -10,13 +11,14 @@ namespace metalog::sim {
 namespace {
 
 // Each has those before it too.
-enum class Trouble { kFaults, kErasures, kRetirements };
+enum class Trouble { kFaults, kErasures, kRetirements, kSchedule };
 
 class RandomRun {
  public:
   RandomRun(uint64_t seed, Trouble trouble)
       : erases_(trouble >= Trouble::kErasures),
         retires_(trouble >= Trouble::kRetirements),
+        schedules_(trouble >= Trouble::kSchedule),
         random_(seed),
         rig_({.seed = seed, .shards = one_of<ShardId>(random_, {1, 2, 5}), .rebuild_after = 1s},
              1 + random_.below(3)),
@@ -38,6 +40,7 @@ class RandomRun {
 
   void run() {
     if (random_.chance(0.8)) rig_.boot_all();
+    if (schedules_) begin_schedule();
     const bool forgets = random_.chance(0.3);
     for (size_t rounds = any_scale(random_, 10, 40); rounds > 0; --rounds) {
       const Duration period = any_scale(random_, 5ms, 1s);
@@ -58,6 +61,20 @@ class RandomRun {
  private:
   void within(Duration period, std::function<void()> action) {
     rig_.cluster.world().scheduler().after(random_.between(0s, period), std::move(action));
+  }
+
+  // Its workflows must end like all others, and no further one may be called.
+  void begin_schedule() {
+    rig_.open_own_tags();
+    const auto now_s = static_cast<int64_t>(rig_.cluster.engine(0).host().env().wall_clock_ms() / 1000);
+    // The edit is dated ahead, and leaves twenty times owed.
+    for (const auto& [cron, at_s] : {std::pair("* * * * * *", now_s), std::pair("0 0 29 2 *", now_s + 20)}) {
+      const auto edit = *dispatcher::edit_of({.cron = cron, .time_zone = "UTC"}, at_s);
+      EXPECT_TRUE(rig_.await<dispatcher::MaybeSchedule>(
+          [&](WireLog& log, auto done) { change_schedule(log, "b/", text(random_.next()), edit, done); }));
+    }
+    for (int64_t time_s = now_s + 1; time_s <= now_s + 20; ++time_s)
+      ids_.push_back(dispatcher::scheduled_id("b/", time_s));
   }
 
   // Signals come before the start, during runs, and long after them.
@@ -169,6 +186,7 @@ class RandomRun {
     EXPECT_TRUE(is_over());
     // After a forgetting, a late start is a new workflow.
     if (!forgets) {
+      if (schedules_) rig_.erase("$workflows/schedules/b/");
       rig_.cluster.settle();
       for (int seconds = 0; seconds < 120 && !rig_.list().empty(); ++seconds) rig_.cluster.run_for(1s);
       EXPECT_THAT(rig_.list(), testing::IsEmpty());
@@ -198,6 +216,7 @@ class RandomRun {
 
   const bool erases_;
   const bool retires_;
+  const bool schedules_;
   Random random_;
   Rig rig_;
   Faults faults_;
@@ -217,6 +236,7 @@ void run_seeds(Seeds usual, Trouble trouble) {
 TEST(RandomWorkflows, AllEnd) { run_seeds({1, 40}, Trouble::kFaults); }
 TEST(RandomWorkflows, AlsoTheParentsOfErasedChildren) { run_seeds({1, 20}, Trouble::kErasures); }
 TEST(RandomWorkflows, AlsoAfterTimesWithoutFunctions) { run_seeds({1, 20}, Trouble::kRetirements); }
+TEST(RandomWorkflows, AlsoThoseOfEachScheduledTime) { run_seeds({1, 10}, Trouble::kSchedule); }
 
 }  // namespace
 }  // namespace metalog::sim

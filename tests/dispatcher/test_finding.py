@@ -140,3 +140,11 @@ class Finding(test_calls.FunctionCase):
             self.assertIsNotNone(query["cursor"])
         self.assertEqual((reached, answer[0]), (["b/ship/1"], 403))
         self.assertIn("but 2, such as a/ship/1", answer[1]["message"])
+
+    def test_a_result_is_awaited_though_the_first_round_is_trimmed(self):
+        seq = int(self.do("append", id := "a/ship/1", '{"round": 1, "started": true}', "--id", "checkpoint"))
+        self.do("release", id, "--before", str(seq))
+        self.do("trim", "--before", str(seq + 1))
+        self.assertEqual(self.call("GET", "/result", id=id, wait=0.1)[0], 202)
+        self.do("append", id, '{"value": 5}', "--id", "result", "--end-workflow")
+        self.assertEqual(self.call("GET", "/result", id=id)[1]["result"], 5)

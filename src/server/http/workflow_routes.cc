@@ -6,6 +6,7 @@
 #include "server/workflows/requests.h"
 #include "server/workflows/restart.h"
 #include "server/workflows/rows.h"
+#include "server/workflows/standing.h"
 
 namespace metalog::http {
 namespace {
@@ -187,11 +188,41 @@ Response answer_with_result(const client::Page& page) {
   return {200, json_of(summarizer.summary(), outcome_fields(summarizer.summary()))};
 }
 
+// A read by ID fails once a trim has taken an earlier round, though the workflow may be alive.
+void read_result(client::Session& session, const client::Read& read,
+                 const client::Callback<client::Page>& done) {
+  session.read(read, [&session, read, id = std::string(read.tag), done](const Reply<client::Page>& page) {
+    if (page || page.error().code != client::ErrorCode::kTrimmed) return done(page);
+    const auto on_standing = [=, &session,
+                              error = page.error()](const Reply<dispatcher::Standing>& standing) {
+      using State = dispatcher::Standing::State;
+      if (!standing) return done(standing.error());
+      client::Read rest = read;
+      rest.tag = id;
+      rest.after = standing->state == State::kEnded ? standing->result - 1 : standing->last;
+      standing->state != State::kGone&& rest.after > read.after ? read_result(session, rest, done)
+                                                                : done(error);
+    };
+    const auto log = log_for(session, read.timeout);
+    read_standing(*log, id, keeping(log, on_standing));
+  });
+}
+
 void await_result(Exchange& exchange) {
   const std::string id = exchange.query.take_needed("id");
   client::Read read = client::Read::by_id(id, wire::kResultId);
   read.wait = exchange.query.take_seconds("wait").value_or(0ms);
-  exchange.start_read(read, answer_with_result);
+  read.timeout = exchange.timeout;
+  const auto send = [respond = exchange.respond](client::Session& through, const client::Read& sent) {
+    read_result(through, sent, Exchange::answer_through(&through, respond, answer_with_result));
+  };
+  exchange.call.blocking = read.wait > 0ms;
+  if (exchange.call.blocking && !exchange.mark) {
+    if (exchange.has_sound_parameters())
+      exchange.call.carrier = exchange.blocking_reads.start(exchange.token, read, send);
+  } else if (client::Session* session = exchange.begin()) {
+    send(*session, read);
+  }
 }
 
 void retry_workflow(Exchange& exchange) {

@@ -216,6 +216,17 @@ void Calls::forget(ShardId shard) {
     route.lane.erase_if([&](const Lane::Queued& queued) { return queued.shard == shard; });
 }
 
+void Calls::bequeath(const std::function<void()>& done) {
+  std::vector<Orphan> calls;
+  for (const auto& [at, function, number] : deadlines_) {
+    const Open& open = routes_[function].open.at(number);
+    if (!open.permit) continue;
+    calls.push_back({open.target.id, open.admitted, open.permit->gate_key(), open.permit->places(),
+                     context_.log_time_ms() + (at - context_.now()) / 1ms});
+  }
+  limits_.orphans().bequeath(calls, done);
+}
+
 Time Calls::poll(bool may_call) {
   const Time now = context_.now();
   while (!deadlines_.empty() && deadlines_.begin()->at <= now) {
@@ -301,6 +312,7 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
   const uint32_t places = permit                                           ? permit->places()
                           : wait != nullptr && !limits_.is_limited(waiter) ? wait->places
                                                                            : 0;
+  const uint64_t admitted = places > 0 ? wait->suspension : 0;
   const Time now = context_.now();
   deadlines_.insert(deadlines_.end(), {now + route.function->timeout, function, number});
   route.open.emplace_hint(route.open.end(), number,
@@ -308,10 +320,11 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
                                now,
                                route.function->timeout,
                                queued.queue,
-                               std::move(permit)});
+                               std::move(permit),
+                               admitted});
   context_.caller.call(
       {number, route.function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(),
-       queued.queue == Queue::kSuspects, places, places > 0 ? wait->suspension : 0},
+       queued.queue == Queue::kSuspects, places, admitted},
       [this, function, number](const Answer& answer) { on_answer(function, number, answer); });
 }
 

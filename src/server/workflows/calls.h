@@ -22,6 +22,10 @@ class Calls {
   void on_change(Partition& partition, Table::Handle handle, const client::Record& note = {});
   // Call it before the partition goes. Its calls go on, and their answers are ignored.
   void forget(ShardId shard);
+  // The dispatchers have changed, and one may have left calls open.
+  void look_for_orphans() { limits_.orphans().read(); }
+  // Tells the others of the open calls that have places under a limit.
+  void bequeath(const std::function<void()>& done);
   // Starts calls only if `may_call`. Returns when to poll again.
   Time poll(bool may_call);
   // Whether it has work that the tables don't show.
@@ -42,6 +46,7 @@ class Calls {
     Duration timeout{};
     Queue queue{};
     std::unique_ptr<Limits::Permit> permit;
+    uint64_t admitted = 0;     // As in Call.
     Time over_since = kNever;  // The log has shown that its run is over.
   };
 

@@ -4,6 +4,8 @@ namespace metalog::dispatcher {
 namespace {
 
 constexpr Duration kErasuresPeriod = 500ms;
+// A node that stops waits only a second for its dispatcher.
+constexpr Duration kLongestBequeathing = 500ms;
 
 }  // namespace
 
@@ -83,6 +85,7 @@ void Dispatcher::take_seat() {
     if (owned[shard]) partition->own();
   }
   if (!roster_->seat()) return;
+  calls_.look_for_orphans();
   calls_.set_seats(roster_->active().size());
   if (!has_changed) return;
   context_.report(Severity::kInfo,
@@ -106,16 +109,24 @@ Time Dispatcher::poll() {
   if (roster_) roster_->set_cut_off(reach_.is_cut_off());
   context_.run_timers();
   // While it is cut off, others take over, and its calls would come on top of theirs.
-  const Time next = calls_.poll(roster_ && roster_->is_in_touch() && !needs_functions());
+  const Time next =
+      calls_.poll(roster_ && roster_->is_in_touch() && !needs_functions() && leaving_ == Leaving::kNo);
   return std::min({next, roster_ ? roster_->hurry() : kNever, context_.next_timer()});
 }
 
 bool Dispatcher::hand_over() {
   if (leaving_ == Leaving::kNo) {
-    leaving_ = roster_ ? Leaving::kTelling : Leaving::kTold;
-    if (roster_) roster_->leave([this] { leaving_ = Leaving::kTold; });
+    leaving_ = roster_ ? Leaving::kBequeathing : Leaving::kTold;
+    calls_.bequeath([this] { leave(); });
+    context_.after(kLongestBequeathing, [this] { leave(); });
   }
   return leaving_ == Leaving::kTold;
+}
+
+void Dispatcher::leave() {
+  if (leaving_ != Leaving::kBequeathing) return;
+  leaving_ = Leaving::kTelling;
+  roster_->leave([this] { leaving_ = Leaving::kTold; });
 }
 
 size_t Dispatcher::count(Phase phase) const {

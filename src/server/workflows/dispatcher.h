@@ -32,6 +32,7 @@ class Dispatcher final : Partition::Listener {
   void ask_for_partitions();
   void ask_for_erasures();
   void take_seat();
+  void leave();
   // By shard, whether it would be this dispatcher's if these had the seats.
   std::vector<bool> share_among(const std::vector<std::string>& members) const;
   void load(ShardId shard);
@@ -42,7 +43,7 @@ class Dispatcher final : Partition::Listener {
   }
   void on_left_behind(Partition& partition) override;
 
-  enum class Leaving { kNo, kTelling, kTold };
+  enum class Leaving { kNo, kBequeathing, kTelling, kTold };
 
   Context context_;
   wire::Partitions layout_;

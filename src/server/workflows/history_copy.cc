@@ -161,7 +161,11 @@ class Copier {
         std::ranges::none_of(steps(), was_claimed))
       return invalid("an earlier release has run it past that step, and didn't record all of its calls");
     for (const Step& step : steps()) {
-      if (step.may_hide_calls && is_resumed(step)) {
+      if (!is_resumed(step)) continue;
+      // Under its old key it might do nothing, and under a new one it might be repeated.
+      if (step.covering_undo() != nullptr)
+        return invalid(text("the outcomes of both the step '", step.name, "' and its undo are unknown"));
+      if (step.may_hide_calls) {
         return invalid(text("the step '", step.name,
                             "' may have had its effect under an earlier release, which ",
                             "didn't record the calls inside it"));

@@ -28,6 +28,8 @@ Limits::Permit::~Permit() {
   gate_.taken -= places_;
 }
 
+uint64_t Limits::Permit::gate_key() const { return gate_.key; }
+
 void Limits::Permit::set_in_use(bool is_in_use) {
   if (std::exchange(is_in_use_, is_in_use) == is_in_use) return;
   gate_.unused = is_in_use ? gate_.unused - places_ : gate_.unused + places_;
@@ -45,7 +47,6 @@ void Limits::set(const std::vector<Limit>& limits) {
     } else {
       while (gate.wanted > 0) take_first(gate);
     }
-    if (gate.pool != nullptr) gate.pool->set_limit(gate.rule->limit.concurrency);
     put_in_line(gate);
   }
 }
@@ -186,6 +187,7 @@ Time Limits::serve(Gate& gate) {
 }
 
 void Limits::grant(Gate& gate) {
+  if (orphans_.is_reading()) return;
   const Limit& limit = gate.rule->limit;
   if (limit.per_second > 0 && !gate.pace)
     gate.pace.emplace(context_, text(wire::kDispatchersPrefix, pool_name(gate.key)), limit.per_second);
@@ -213,6 +215,7 @@ void Limits::update_pool(Gate& gate) {
         &pools_.try_emplace(name, context_.options.name, concurrency, Pool::Idle::kFreed).first->second;
     hooks_.on_new_pool(name, *gate.pool);
   }
+  gate.pool->set_limit(concurrency - std::min(concurrency, orphans_.places_at(gate.key)));
   gate.pool->set_demand(gate.taken, demand, context_.now());
   if (demand > 0 || !gate.pool->is_unused()) return;
   pools_.erase(pool_name(gate.key));

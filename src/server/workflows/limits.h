@@ -5,6 +5,7 @@
 #include <set>
 
 #include "server/workflows/fair_queue.h"
+#include "server/workflows/orphans.h"
 #include "server/workflows/pace.h"
 #include "server/workflows/partition.h"
 #include "server/workflows/pool.h"
@@ -30,6 +31,7 @@ class Limits {
     ~Permit();
 
     uint32_t places() const { return places_; }
+    uint64_t gate_key() const;
 
    private:
     friend class Limits;
@@ -64,6 +66,7 @@ class Limits {
   // Returns when to poll again.
   Time poll();
   size_t waiting() const { return waiting_; }
+  Orphans& orphans() { return orphans_; }
 
  private:
   struct Rule {
@@ -104,6 +107,7 @@ class Limits {
   const Partitions& partitions_;
   Pools& pools_;
   const Hooks hooks_;
+  Orphans orphans_{context_};
   TagHasher hasher_;
   std::vector<std::shared_ptr<Rule>> rules_;
   std::map<uint64_t, Gate> gates_;

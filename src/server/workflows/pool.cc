@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace metalog::dispatcher {
 namespace {
@@ -12,8 +13,7 @@ constexpr Duration kTurn = 100ms;
 }  // namespace
 
 void Pool::set_limit(uint32_t limit) {
-  limit_ = limit;
-  compute_allotment();
+  if (std::exchange(limit_, limit) != limit) compute_allotment();
 }
 
 void Pool::set_demand(uint32_t busy, size_t demand, Time now) {

@@ -49,7 +49,10 @@ class Search : public std::enable_shared_from_this<Search> {
       standing_.last = std::max(standing_.last, record.seq);
       take_child(record);
       if (record.tag != id_) continue;
-      if (record.id == wire::kResultId) return finish(State::kEnded);
+      if (record.id == wire::kResultId) {
+        standing_.result = record.seq;
+        return finish(State::kEnded);
+      }
       if (wire::is_note(record.id)) take_note(record);
       if (begins_round(record)) take_round(record);
       if (standing_.checkpointed) return finish(State::kLive);

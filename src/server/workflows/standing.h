@@ -33,6 +33,7 @@ struct Standing {
 
   State state = State::kUnstarted;
   uint64_t last = 0;            // The tag's last record, if that can be read.
+  uint64_t result = 0;          // Of one that has ended.
   uint64_t trimmed_before = 0;  // Of one that is gone, as the failed read had it.
   // The oldest record read that only a workflow would have. Any tag may use the ID `input`, or lose records.
   uint64_t evidence = 0;

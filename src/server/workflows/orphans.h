@@ -1,0 +1,38 @@
+// The limited calls that dispatchers left open when they were stopped. Their runs go on, so their places stay
+// taken until the workflow's history shows that the run is over, or the call would have timed out.
+#pragma once
+
+#include "server/workflows/context.h"
+
+namespace metalog::dispatcher {
+
+struct Orphan {
+  std::string id;           // Its workflow's.
+  uint64_t suspension = 0;  // Under which it was admitted.
+  uint64_t gate = 0;
+  uint32_t places = 0;
+  uint64_t until_ms = 0;
+};
+
+class Orphans {
+ public:
+  explicit Orphans(Context& context) : context_(context) {}
+
+  // It makes one attempt, since the node is stopping.
+  void bequeath(const std::vector<Orphan>& calls, const std::function<void()>& done);
+  // Call it whenever a dispatcher may have left.
+  void read();
+  bool is_reading() const { return reads_ > 0; }
+  uint32_t places_at(uint64_t gate) const;
+
+ private:
+  void adopt(const Orphan& orphan);
+  void watch(const Orphan& orphan);
+
+  Context& context_;
+  uint64_t position_ = 0;
+  size_t reads_ = 0;
+  std::map<uint64_t, uint32_t> places_;  // By gate.
+};
+
+}  // namespace metalog::dispatcher
