@@ -37,11 +37,12 @@ void run(Bytes input) {
   CHECK(nlohmann::json::accept('{' + json_of_job({1, 1000, "items", "id", input}) + '}'));
 
   Timers timers({}, 0);
-  World world{nullptr, timers};
+  LeaseTimes lease_times;
+  World world{nullptr, timers, lease_times};
   const Cell cell(world, kStateKind, "key");
   for (const char* marker : {"home", "another"}) {
     const Reply<KeyState> key = state_in(cell, {.value = std::string(input), .marks = {{marker, "$mark/1"}}});
-    if (key) CHECK(nlohmann::json::accept(answer_with_turn(0, {&*key, 1}, {}).body));
+    if (key) CHECK(nlohmann::json::accept(answer_with_turn({}, {}, {&*key, 1}, {}).body));
   }
   Commit commit{{"key"}, 1, {0, {0}}};
   if (commit.fill(input) || commit.states.empty()) return;

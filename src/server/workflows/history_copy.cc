@@ -2,8 +2,9 @@
 
 #include <openssl/sha.h>
 
+#include <boost/range/adaptor/map.hpp>
+#include <boost/range/adaptor/reversed.hpp>
 #include <cmath>
-#include <ranges>
 
 #include "common/base/hex.h"
 #include "common/base/json_view.h"
@@ -68,7 +69,7 @@ class Copier {
   }
 
  private:
-  auto steps() const { return std::views::values(steps_); }
+  auto steps() const { return boost::adaptors::values(steps_); }
 
   void take(const Record& record) {
     records_.push_back(&record);
@@ -130,7 +131,7 @@ class Copier {
   // success. And what followed such an outcome may have depended on it.
   void find_cut() {
     cut_ = from_->ended();
-    for (const auto& [name, record, step] : std::views::reverse(own_)) {
+    for (const auto& [name, record, step] : boost::adaptors::reverse(own_)) {
       if (step == nullptr || record != step->outcome || record->seq > cut_ || step->within.empty()) continue;
       if (step->covering_undo() != nullptr || (!step->succeeded && !is_inside_kept(*step)))
         cut_ = record->seq;
