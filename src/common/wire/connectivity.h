@@ -47,6 +47,12 @@ struct Disconnected {
   Address loop{};
 };
 
+// From a relay to an engine, after each Subscribe, from the second cluster version on. It isn't sent empty.
+struct MissedGroups {
+  static constexpr uint8_t kType = 88;
+  std::vector<Address> loops;  // The replicas of the shards of which it can connect to none, in rising order.
+};
+
 inline constexpr Duration kPresenceInterval = 1s;
 
 }  // namespace metalog::wire

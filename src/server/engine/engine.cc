@@ -72,6 +72,9 @@ class Engine final : public Actor, Feed::Listener {
       case wire::AvoidGateways::kType:
         if (auto avoid = message.as<wire::AvoidGateways>()) router_.on_avoid(from, std::move(*avoid));
         return;
+      case wire::MissedGroups::kType:
+        if (auto missed = message.as<wire::MissedGroups>()) router_.on_missed(from, std::move(*missed));
+        return;
       case wire::AdminReply::kType:
         if (const auto reply = message.as<wire::AdminReply>(); reply && !meters_.on_reply(*reply))
           commands_.on_reply(*reply);

@@ -7,6 +7,7 @@ namespace {
 
 // Back with a relay, an engine keeps its connections to replicas this long, for the answers on their way.
 constexpr Duration kLinger = 2s;
+constexpr Duration kMissedLife = 5 * wire::kKeepaliveInterval / 2;
 
 size_t place_of(const ShardState& shard, Address replica) {
   return std::ranges::find(shard.replicas, replica) - shard.replicas.begin();
@@ -24,6 +25,7 @@ bool Router::poll() {
     list_avoided();
   }
   if (partners_.poll() || (has_own_gateways() && watch_.poll(state))) list_avoided();
+  std::erase_if(missed_by_, [&](const auto& item) { return item.second.until <= env_.now; });
   if (relay_ == Address()) {
     hang_up_at_ = kNever;
   } else if (before == Address()) {
@@ -41,6 +43,26 @@ void Router::on_avoid(Address from, wire::AvoidGateways message) {
   if (from != relay_) return;
   avoided_by_[message.relay] = std::move(message.loops);
   list_avoided();
+}
+
+void Router::on_missed(Address from, wire::MissedGroups message) {
+  if (role_of(from) == Role::kRelay) missed_by_[from] = {std::move(message.loops), env_.now + kMissedLife};
+}
+
+bool Router::misses(Address relay, Address replica) const {
+  const auto found = missed_by_.find(relay);
+  return found != missed_by_.end() && std::ranges::binary_search(found->second.loops, replica);
+}
+
+// The spare comes first, since it costs no connection. The group may also have been down, and be back, so
+// every second try still takes the usual way.
+Address Router::detour_to(Address replica, unsigned timeouts) {
+  if (timeouts % 2 == 1) return relay();
+  const Address spare = feed_.upstream().spare();
+  if (timeouts % 4 == 0 && spare != Address() && !misses(spare, replica) && !env_.peers.suspects(spare))
+    return spare;
+  keep_direct_connections();
+  return replica;
 }
 
 void Router::list_avoided() {

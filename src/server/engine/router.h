@@ -39,6 +39,7 @@ class Router {
   Address path_to(Address replica, unsigned timeouts) {
     const Address usual = relay();
     if (usual == Address() || path_ == Path::kDirect) return replica;
+    if (!missed_by_.empty() && misses(usual, replica)) return detour_to(replica, timeouts);
     if (timeouts == 0 || timeouts % 2 == 1) return usual;
     // A relay that serves well otherwise may be unable to reach this one replica, and so may all relays.
     const Upstream& upstream = feed_.upstream();
@@ -60,6 +61,7 @@ class Router {
   }
 
   void on_avoid(Address from, wire::AvoidGateways message);
+  void on_missed(Address from, wire::MissedGroups message);
   // For each bundle of fetches' answers, as in GatewayWatch.
   void note_room(Address from, size_t answers, size_t congested) {
     if (has_own_gateways()) watch_.note_answers(from, answers, congested);
@@ -105,7 +107,7 @@ class Router {
     if (is_plain) return env_.now + timeout(tries.timeouts) + transfer;
     // A hot tag gains a record between its fetch and its fence. The relay can put them in turn, a hop sooner.
     const bool before_fence = request.min_through == SeqNum() && request.upto == SeqNum::max();
-    const bool fenced = hot && before_fence && tries.count == 1 && relay() != Address();
+    const bool fenced = hot && before_fence && tries.count == 1 && path_to(tries.replica, 0) != tries.replica;
     if (fenced) request.min_through = wire::kThroughNextFence;
     return retry_time(tries) + transfer + (fenced ? peers_.timeout(Role::kRelay) / 2 : 0s);
   }
@@ -171,6 +173,13 @@ class Router {
     Address replica{};
   };
 
+  struct Missed {
+    std::vector<Address> loops;
+    Time until;
+  };
+
+  bool misses(Address relay, Address replica) const;
+  Address detour_to(Address replica, unsigned timeouts);
   bool has_own_gateways() const { return relay_ == Address() && gateways_.any(); }
   const Turn& turn() {
     if (turn_.began != env_.now)
@@ -196,6 +205,7 @@ class Router {
   GatewayWatch watch_{env_};
   Partners partners_{env_, peers_};
   std::map<Address, std::vector<Address>> avoided_by_;
+  std::map<Address, Missed> missed_by_;
   std::vector<Address> avoided_;  // By `relay_` and the partners in use, or else by `watch_`.
   std::vector<Choice> choices_;   // By shard.
   Time left_relay_at_;

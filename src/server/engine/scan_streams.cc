@@ -155,18 +155,28 @@ void ScanStreams::send(Way& way, Part& part) {
   ++fetches_;
   if (&way == &bulk_) {
     context_.router.keep_direct_connections();
-    bulk_silent_since_ = std::min(bulk_silent_since_, context_.env.now);
+    bulk_silent_since_.try_emplace(part.shard, context_.env.now);
   }
   wire::Fetch request = at(part.stream).fetch_for(part.shard);
   request.tenant = entry_at(part.stream).tenant;
   way.parts.set_timer(part, way.router.fetch(request, part.token, part.tries));
 }
 
+// A late answer has no part any more, and doesn't name its shard.
+void ScanStreams::end_silence(const Part* part, Address replica) {
+  if (part != nullptr) {
+    bulk_silent_since_.erase(part->shard);
+  } else {
+    erase_if(bulk_silent_since_,
+             [&](const auto& item) { return context_.state().shard(item.first).has_replica(replica); });
+  }
+}
+
 void ScanStreams::on_reply(const wire::FetchReply& reply) {
   Way& way = pool_of(reply.route.token) == Pool::kBulkScans ? bulk_ : usual_;
-  if (&way == &bulk_) bulk_silent_since_ = kNever;
   if (!reply.from_disk) way.peers.answered(reply.route.replica, reply.route.sent);
   Part* part = way.parts.find(reply.route.token);
+  if (&way == &bulk_) end_silence(part, reply.route.replica);
   if (part == nullptr || part->loan.state == Loan::State::kWaiting) return;
   silent_.note_reply(part->shard, reply);
   credits_.repay(part->loan, reply.route.congested);
@@ -192,7 +202,9 @@ void ScanStreams::on_timer(Way& way, Part& part) {
   if (part.loan.state == Loan::State::kWaiting)
     return way.parts.set_timer(part, context_.env.now + kIdleLife);
   // A firewall may let only the relays reach the replicas.
-  const bool silent = context_.env.now - context_.env.tuning.longest_timeout > bulk_silent_since_;
+  const auto since = bulk_silent_since_.find(part.shard);
+  const bool silent = since != bulk_silent_since_.end() &&
+                      context_.env.now - since->second > context_.env.tuning.longest_timeout;
   if (&way == &bulk_ && silent && context_.router.relay() != Address() &&
       part.tries.answer != Tries::Answer::kQueued) {
     begin_fetch(usual_, part.stream, part.shard);

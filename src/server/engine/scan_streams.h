@@ -66,6 +66,7 @@ class ScanStreams {
   void begin_fetch(Way& way, Token stream, ShardId shard);
   void send(Way& way, Part& part);
   void end_fetch(Way& way, Part& part);
+  void end_silence(const Part* part, Address replica);
   void on_timer(Way& way, Part& part);
   void close(Entry& entry);
   void shed();
@@ -87,7 +88,8 @@ class ScanStreams {
   Way usual_;
   Credits credits_{context_.env, context_.clients};  // For the usual way. Permits bound the other.
   SilentShards silent_{context_.env};
-  Time bulk_silent_since_ = kNever;  // The first bulk fetch after the last answer to any.
+  // Each shard's first bulk fetch after its last answer to any.
+  boost::unordered_flat_map<ShardId, Time> bulk_silent_since_;
 
   uint64_t fetches_ = 0;
   uint64_t hedges_ = 0;

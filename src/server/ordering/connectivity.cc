@@ -153,14 +153,19 @@ void Connectivity::ask_for_sequencers() {
   probe(guides_[next_guide_++ % guides_.size()]);
 }
 
-size_t Connectivity::count_unreachable_shards() const {
+void Connectivity::find_unreachable_shards() {
   const auto is_unreachable = [this](Address loop) {
     return std::ranges::binary_search(presence_.unreachable, loop);
   };
-  size_t count = 0;
-  for (ShardId shard = 0; shard < state_.shard_count(); ++shard)
-    count += std::ranges::all_of(state_.shard(shard).replicas, is_unreachable) ? 1 : 0;
-  return count;
+  unreachable_shards_ = 0;
+  std::set<Address> loops;
+  for (ShardId shard = 0; !presence_.unreachable.empty() && shard < state_.shard_count(); ++shard) {
+    const std::vector<Address>& replicas = state_.shard(shard).replicas;
+    if (!std::ranges::all_of(replicas, is_unreachable)) continue;
+    ++unreachable_shards_;
+    loops.insert(replicas.begin(), replicas.end());
+  }
+  missed_groups_.assign(loops.begin(), loops.end());
 }
 
 void Connectivity::tell_leader() {
@@ -172,8 +177,7 @@ void Connectivity::tell_leader() {
   for (const auto& [loop, doubt] : doubts_) {
     if (doubt.failures >= kFailuresToComplain) presence_.unreachable.push_back(loop);
   }
-  const bool complains = !presence_.unreachable.empty();
-  unreachable_shards_ = complains ? count_unreachable_shards() : 0;
+  find_unreachable_shards();
   presence_.bypassed = role_of(env_.self) == Role::kEngine ? upstream_.through_relay() : !reaches_storage();
   env_.send(upstream_.current(), presence_);
   tell_at_ = env_.now + wire::kPresenceInterval;

@@ -27,6 +27,8 @@ class Connectivity {
   Time poll();
   // Of how many it fails to connect to every replica, as of the last presence.
   size_t unreachable_shards() const { return unreachable_shards_; }
+  // Those replicas, in rising order.
+  const std::vector<Address>& missed_groups() const { return missed_groups_; }
   bool reaches_storage() const { return unreachable_shards_ <= state_.shard_count() / 2U; }
   // Why no leader is heard, for a person.
   std::string outage() const;
@@ -51,7 +53,7 @@ class Connectivity {
   void probe_doubted();
   void probe_fellow_replicas();
   void ask_for_sequencers();
-  size_t count_unreachable_shards() const;
+  void find_unreachable_shards();
   void tell_leader();
 
   Env& env_;
@@ -69,6 +71,7 @@ class Connectivity {
   bool passes_relays_by_ = false;
   wire::Presence presence_;  // As last sent.
   size_t unreachable_shards_ = 0;
+  std::vector<Address> missed_groups_;
   Time tell_at_{};
 };
 

@@ -59,6 +59,7 @@ class Feed : Applier::Listener {
   // Why it can't serve reads, connected or not. Empty if it can.
   std::string problem() const;
   // False if it fails to connect to every replica of most shards.
+  const std::vector<Address>& missed_groups() const { return connectivity_.missed_groups(); }
   bool reaches_storage() const { return connectivity_.reaches_storage(); }
   size_t unreachable_shards() const { return connectivity_.unreachable_shards(); }
   // Says that the caller waits for an entry, so that a silent publisher is found out sooner.

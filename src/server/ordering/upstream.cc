@@ -15,6 +15,9 @@ constexpr Duration kEntryTimeout = 15ms;
 constexpr Duration kElectionTime = 1s;
 constexpr Duration kSlowWay = 500ms;
 constexpr Duration kTrialInterval = 200ms;
+constexpr Duration kFirstShun = 2s;
+constexpr unsigned kShunDoublings = 4;
+constexpr Duration kRelapseWithin = 10s;
 constexpr uint32_t kCrowd = 8;  // Fewer engines at a relay aren't worth a move.
 constexpr size_t kMostCompared = 4;
 
@@ -130,7 +133,7 @@ bool Upstream::connected() const { return serving_ && env_.now < silent_at(); }
 void Upstream::on_update(Address from, const wire::Update& update) {
   const bool serves = update.term != Term();
   if (role_of(from) == Role::kRelay) {
-    if (rank_of(from) == relays_.size()) return;
+    if (rank_of(from) == relays_.size() || shuns_relay()) return;
     relays_asked_at_ = kNever;
     // A spare that has no leader is of no use, unless the present relay has none either.
     if (from == spare_ && (serves || !connected())) {
@@ -163,7 +166,7 @@ void Upstream::on_update(Address from, const wire::Update& update) {
 }
 
 void Upstream::on_fence_from(Address relay, Duration took, bool is_first) {
-  if (relay == current_ || rank_of(relay) == relays_.size()) return;
+  if (relay == current_ || rank_of(relay) == relays_.size() || shuns_relay()) return;
   // The late answers to its trials would lead it away from the quick relay that it has found.
   if (took > kSlowWay && !is_first) return;
   const bool trusted = !env_.peers.suspects(relay);
@@ -224,8 +227,23 @@ void Upstream::lost(Address peer) {
   if (through_relay() && connected() && spare_ != Address() && spare_silent_at_ == kNever &&
       !env_.peers.suspects(spare_))
     return switch_to(spare_);
+  if (through_relay() && relays_.size() == 1 && !large_cluster_) shun_sole_relay();
   serving_ = false;
   probe_now_ = true;
+}
+
+// A relay may answer on each new connection, and break it under real traffic, as when its link drops large
+// packets. So from the second break on, the node stays away, and each time for longer.
+void Upstream::shun_sole_relay() {
+  if (env_.now - shunned_until_ > kRelapseWithin) breaks_ = 0;
+  broken_at_ = env_.now;
+  shunned_until_ = env_.now + (breaks_ == 0 ? 0s : doubled(kFirstShun, breaks_ - 1, kShunDoublings));
+  ++breaks_;
+}
+
+// The relay may be the only way that there is.
+bool Upstream::shuns_relay() const {
+  return env_.now < shunned_until_ && (connected() ? !through_relay() : env_.now - broken_at_ < kSlowWay);
 }
 
 bool Upstream::wants_sequencers() const {

@@ -71,6 +71,8 @@ class Upstream {
  private:
   size_t rank_of(Address publisher) const;
   void switch_to(Address publisher);
+  void shun_sole_relay();
+  bool shuns_relay() const;
   void take_spare_from(size_t rank);
   void list_relays(const Tree& tree);
   void probe();
@@ -122,6 +124,11 @@ class Upstream {
   Address last_relay_{};  // The last that was heard to serve.
   Time last_relay_at_;
   Time relays_asked_at_ = kNever;  // kNever once any has said anything.
+
+  // Of connections to a sole relay.
+  Time broken_at_;
+  unsigned breaks_ = 0;  // In a row.
+  Time shunned_until_;
 
   Time probed_at_;
   Time renew_at_;

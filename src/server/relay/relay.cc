@@ -117,8 +117,10 @@ class Relay final : public Actor, Feed::Listener {
 
   void on_subscribe(Address from, const wire::Subscribe& request) {
     for (const ShardId shard : request.tags_of) feed_.want_tags(shard, 2 * wire::kKeepaliveInterval);
-    if (role_of(from) == Role::kEngine && feed_.connected())
-      env_.send(from, wire::RelayLoad{publisher_.subscribed_engines()});
+    if (role_of(from) != Role::kEngine || !feed_.connected()) return;
+    env_.send(from, wire::RelayLoad{publisher_.subscribed_engines()});
+    if (!feed_.missed_groups().empty() && feed_.state().version() >= kSecondClusterVersion)
+      env_.send(from, wire::MissedGroups{feed_.missed_groups()});
   }
 
   // The ticket is of a round that begins after this request arrived, and so after the engine's reads began.

@@ -74,6 +74,21 @@ bool Attendance::complains(Address loop, Address about) const {
   return found != heard_.end() && std::ranges::binary_search(found->second.presence.unreachable, about);
 }
 
+size_t Attendance::complaints_of_engines(Address loop) const {
+  const auto found = complaints_.find(loop);
+  return found == complaints_.end() ? 0 : found->second.direct_engines + found->second.relayed_engines;
+}
+
+std::vector<Address> Attendance::storage_loops_that_miss(Address loop) const {
+  std::vector<Address> loops;
+  if (is_missed_by_engines_at_most(loop)) return loops;
+  for (auto next = heard_.lower_bound(make_address(Role::kStorage, 0));
+       next != heard_.end() && role_of(next->first) == Role::kStorage; ++next) {
+    if (std::ranges::binary_search(next->second.presence.unreachable, loop)) loops.push_back(next->first);
+  }
+  return loops;
+}
+
 bool Attendance::gets_requests(Address loop) const {
   const auto found = complaints_.find(loop);
   if (found == complaints_.end()) return true;
@@ -90,9 +105,7 @@ bool Attendance::is_reached_by_other_roles(Address sequencer) const {
 }
 
 bool Attendance::is_missed_by_engines_at_most(Address loop) const {
-  const auto found = complaints_.find(loop);
-  if (found == complaints_.end()) return true;
-  return found->second.all == found->second.direct_engines + found->second.relayed_engines;
+  return complaints(loop) == complaints_of_engines(loop);
 }
 
 std::vector<const wire::Presence*> Attendance::all() const {

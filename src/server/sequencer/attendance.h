@@ -27,6 +27,8 @@ class Attendance {
   // How many loops fail to connect to this one.
   size_t complaints(Address loop) const;
   bool complains(Address loop, Address about) const;
+  size_t complaints_of_engines(Address loop) const;
+  std::vector<Address> storage_loops_that_miss(Address loop) const;
   // False if all the engines and relays that send requests to replicas fail to connect to this one.
   bool gets_requests(Address loop) const;
   bool is_reached_by_other_roles(Address sequencer) const;

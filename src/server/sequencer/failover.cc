@@ -57,6 +57,7 @@ entry::ShardChanges Failover::review(MetaIndex commit) {
   loop_primaries_.clear();
   node_primaries_.clear();
   for (ShardId id = 0; id < tip_.shard_count(); ++id) add_load(tip_.shard(id).primary, weight_of(id));
+  find_cut_off_loops();
 
   entry::ShardChanges entry;
   for (ShardId id = 0; id < tip_.shard_count(); ++id) {
@@ -72,6 +73,25 @@ entry::ShardChanges Failover::review(MetaIndex commit) {
     spread(entry);
   }
   return entry;
+}
+
+// Only a record's home dials the shards of its further tags, so nobody complains of a loop that can't. If it
+// misses all of a shard's live replicas, no other primary there would help.
+void Failover::find_cut_off_loops() {
+  const Attendance& attendance = progress_.attendance();
+  cut_off_.clear();
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
+    const ShardState& shard = tip_.shard(id);
+    if (attendance.complaints(shard.primary) == 0 || !progress_.live(shard.primary) ||
+        !is_steady(shard.primary))
+      continue;
+    for (const Address loop : attendance.storage_loops_that_miss(shard.primary)) {
+      const auto reaches = [&](Address replica) {
+        return progress_.live(replica) && !attendance.complains(loop, replica);
+      };
+      if (std::ranges::none_of(shard.replicas, reaches)) cut_off_.insert(loop);
+    }
+  }
 }
 
 void Failover::move_primary(ShardId shard, const entry::Boot& primary, entry::ShardChanges& entry) {
@@ -138,9 +158,7 @@ Failover::Fault Failover::diagnose(ShardId shard) const {
   // Followers hide this from the cuts, until the primary needs to read its disk or runs out of memory.
   if (clock_.now() - watch.owed_at >= timeout + kDiskGrace) return Fault::kSlowDisk;
   if (stalled(shard, timeout)) return Fault::kStalled;
-  // Complaints about a loop that was away a moment ago may be about that absence.
-  const bool steady = clock_.now() - progress_.loop(state.primary).steady_since >= kSteady;
-  if (steady && complaints(state.primary) > 0) return Fault::kUnreachable;
+  if (is_steady(state.primary) && complaints(state.primary) > 0) return Fault::kUnreachable;
   // A move gains nothing unless the others can order entries without it.
   const bool slow =
       !watch.heavy && progress_.delays().count_quicker(state.primary, state.replicas) > tip_.f();
@@ -292,8 +310,7 @@ void Failover::spread(entry::ShardChanges& entry) {
       const Load to = load_of(replica);
       const int weight = weight_of(id);
       const bool evens = std::pair(to.loop + weight, to.node + weight) < std::pair(from.loop, from.node);
-      return !evens || !may_take_over(id, replica) || on_probation(replica) ||
-             now - progress_.loop(replica).steady_since < kSteady;
+      return !evens || !may_take_over(id, replica) || on_probation(replica) || !is_steady(replica);
     });
     if (const auto primary = choose(id, lighter)) move_primary(id, *primary, entry);
   }
@@ -310,7 +327,7 @@ const char* Failover::reason(ShardId shard, Fault fault) const {
     case Fault::kSlowDisk:
       return "has a slow disk";
     case Fault::kUnreachable:
-      return "can't be connected to";
+      return "can't be connected to, or can't connect to another shard";
     case Fault::kSlow:
       return "is slower than its followers";
     default:
@@ -367,6 +384,11 @@ bool Failover::keeps_up(ShardId shard, Address replica) const {
 bool Failover::may_take_over(ShardId shard, Address replica) const {
   return !unfit(shard, replica) && complaints(replica) <= complaints(tip_.shard(shard).primary) &&
          keeps_up(shard, replica);
+}
+
+// Complaints about a loop that was away a moment ago may be about that absence.
+bool Failover::is_steady(Address loop) const {
+  return clock_.now() - progress_.loop(loop).steady_since >= kSteady;
 }
 
 bool Failover::on_probation(Address loop) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/actor/env.h"
 #include "server/sequencer/progress.h"
@@ -76,9 +77,14 @@ class Failover {
   bool excused(ShardId shard) const;
   bool out_of_room(ShardId shard) const;
   bool unfit(ShardId shard, Address replica) const;
-  size_t complaints(Address loop) const { return progress_.attendance().complaints(loop); }
+  void find_cut_off_loops();
+  // How many loops fail to connect to it, and one more if it fails to connect to a whole shard.
+  size_t complaints(Address loop) const {
+    return progress_.attendance().complaints(loop) + cut_off_.count(loop);
+  }
   bool keeps_up(ShardId shard, Address replica) const;
   bool may_take_over(ShardId shard, Address replica) const;
+  bool is_steady(Address loop) const;
   bool on_probation(Address loop) const;
   Load load_of(Address loop) const;
   void add_load(Address loop, int weight);
@@ -93,6 +99,7 @@ class Failover {
   std::map<Address, Time> relieved_at_;  // When each loop last shed a surplus.
   boost::unordered_flat_map<Address, int> loop_primaries_;
   boost::unordered_flat_map<Address, int> node_primaries_;
+  std::set<Address> cut_off_;
   Time spread_at_{};
   // As of the last review.
   bool restful_ = false;  // No shard had a fault, or entries that waited.

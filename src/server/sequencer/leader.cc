@@ -27,12 +27,13 @@ constexpr Duration kLongestCutPause = 800us;
 }  // namespace
 
 Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options,
-               const Sightings& sightings, Outage& outage)
+               const Sightings& sightings, Outage& outage, SeekerCount& seekers)
     : env_(env),
       clock_(clock),
       raft_(raft),
       options_(options),
       outage_(outage),
+      seekers_(seekers),
       progress_(clock, raft.tip(), env.tuning),
       failover_(env, clock, raft.tip(), progress_),
       declarations_(env, raft, options.policy),
@@ -209,14 +210,16 @@ void Leader::resign_if_cut_off() {
     unheard = left;
     heir = sequencer;
   }
-  if (!heir && !suits_an_engine(env_.self)) heir = sought_by_engines();
+  if (!heir) heir = suits_an_engine(env_.self) ? reached_by_more_engines() : sought_by_engines();
   if (!heir && hears_enough(unheard)) {
     in_touch_at_ = clock_.now();
     outage_ = {};
   }
   const Duration patience = doubled(kCutOffTimeout, heir ? 0 : outage_.resignations, kMaxDoublings);
   if (clock_.now() - in_touch_at_ < patience || !pass_the_lead(heir)) return;
-  env_.log(Severity::kWarning, "passes the lead on: it hears no engine, or too few replicas of some shards");
+  env_.log(Severity::kWarning,
+           "passes the lead on: it hears no engine, or misses engines or replicas of some shards");
+  for (const Address engine : engines_lost_to(heir.value_or(Address()))) seekers_.note_tried(engine);
   outage_ = {clock_.now(), std::min(outage_.resignations + 1, kMaxDoublings), progress_.absences()};
 }
 
@@ -255,6 +258,26 @@ std::optional<Address> Leader::sought_by_engines() const {
   };
   for (const auto& [sequencer, sought] : sought_) {
     if (attendance.has_engine() && is_no_worse(sequencer) && std::ranges::any_of(sought.loops, is_lost_relay))
+      return sequencer;
+  }
+  return std::nullopt;
+}
+
+std::vector<Address> Leader::engines_lost_to(Address sequencer) const {
+  const auto sought = sought_.find(sequencer);
+  if (sought == sought_.end()) return {};
+  std::vector<Address> engines = sought->second.loops;
+  std::erase_if(engines, [&](Address loop) {
+    return role_of(loop) != Role::kEngine || progress_.attendance().present(loop) || seekers_.was_tried(loop);
+  });
+  return engines;
+}
+
+std::optional<Address> Leader::reached_by_more_engines() const {
+  const Attendance& attendance = progress_.attendance();
+  for (const auto& [sequencer, sought] : sought_) {
+    if (attendance.is_complete() && attendance.is_missed_by_engines_at_most(sequencer) &&
+        engines_lost_to(sequencer).size() > attendance.complaints_of_engines(sequencer))
       return sequencer;
   }
   return std::nullopt;

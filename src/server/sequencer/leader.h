@@ -14,9 +14,9 @@ namespace metalog {
 class Leader {
  public:
   // `raft` is serving. This must be destroyed as soon as it no longer is.
-  // `outage` lasts from term to term.
+  // `outage` and `seekers` last from term to term.
   Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const SequencerOptions& options,
-         const Sightings& sightings, Outage& outage);
+         const Sightings& sightings, Outage& outage, SeekerCount& seekers);
 
   void receive(Address from, const Message& message);
   void lost(Address peer) { progress_.lost(peer); }
@@ -39,6 +39,10 @@ class Leader {
   void resign_if_cut_off();
   bool suits_an_engine(Address sequencer) const;
   std::optional<Address> sought_by_engines() const;
+  // The engines that ask this sequencer for a leader, and that the lead has not been passed on for yet.
+  std::vector<Address> engines_lost_to(Address sequencer) const;
+  // A sequencer that would serve more engines, and that no other role misses.
+  std::optional<Address> reached_by_more_engines() const;
   // To the heir, or else to the next sequencer in turn, or else to any. False if none is fit.
   bool pass_the_lead(std::optional<Address> heir);
   // How many shards have too few replicas that are heard or among `seekers`.
@@ -53,6 +57,7 @@ class Leader {
   raft::Raft& raft_;
   const SequencerOptions& options_;
   Outage& outage_;
+  SeekerCount& seekers_;
   Progress progress_;
   Failover failover_;
   Declarations declarations_;

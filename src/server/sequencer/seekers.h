@@ -24,9 +24,17 @@ class SeekerCount {
   // Sends nothing while no one seeks.
   void poll(const std::vector<Address>& sequencers);
 
+  // A loop that can hear nobody seeks under every leader. So each passes the lead on for it only once, until
+  // it stops seeking.
+  void note_tried(Address loop) { tried_[loop] = env_.now; }
+  bool was_tried(Address loop) const { return tried_.contains(loop); }
+  // Another sequencer's.
+  void on_seekers(const Seekers& seekers);
+
  private:
   Env& env_;
   std::map<Address, int> requests_;  // In this interval.
+  std::map<Address, Time> tried_;    // When each was last known to seek.
   Time send_at_{};
 };
 

@@ -38,6 +38,7 @@ class Sequencer final : public Actor {
     clock_.advance(env_.now);
     presence_.hear(from);
     if (message.type == wire::Subscribe::kType) seekers_.on_subscribe(from);
+    if (const auto seekers = message.as<Seekers>()) seekers_.on_seekers(*seekers);
     if (message.type == wire::Subscribe::kType && role_of(from) == Role::kStorage) raft_.on_seeker(from);
     if (message.type == wire::Subscribe::kType && !raft_.serving())
       env_.send(from, wire::NotLeading{!raft_.voter(), raft_.has_leader(), raft_.obstacle()});
@@ -170,7 +171,7 @@ class Sequencer final : public Actor {
       leader_.reset();
       publisher_.pause();
     } else {
-      leader_.emplace(env_, clock_, raft_, options_, sightings_, outage_);
+      leader_.emplace(env_, clock_, raft_, options_, sightings_, outage_, seekers_);
       publisher_.serve(log_.term(), env_.self);
     }
   }

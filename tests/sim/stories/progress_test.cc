@@ -7,17 +7,6 @@ namespace {
 using testing::HasSubstr;
 
 // No connection between the two sides is left, and none can be made. The first side restarts for that.
-void put_firewall(Network& network, const std::vector<Host*>& side, const std::vector<Host*>& other_side) {
-  for (Host* host : side) {
-    for (const Host* other : other_side) {
-      network.refuse_dials(*host, *other);
-      network.refuse_dials(*other, *host);
-    }
-    host->crash();
-    host->boot();
-  }
-}
-
 std::vector<Host*> following_sequencers(SimCluster& cluster) {
   std::vector<Host*> followers = cluster.hosts(Role::kSequencer);
   std::erase(followers, &cluster.leader()->host());

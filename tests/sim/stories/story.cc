@@ -19,6 +19,17 @@ void carry_out(SimCluster& cluster, const wire::Command& command) {
   ADD_FAILURE() << "a command didn't finish";
 }
 
+void put_firewall(Network& network, const std::vector<Host*>& side, const std::vector<Host*>& other_side) {
+  for (Host* host : side) {
+    for (const Host* other : other_side) {
+      network.refuse_dials(*host, *other);
+      network.refuse_dials(*other, *host);
+    }
+    host->crash();
+    host->boot();
+  }
+}
+
 Story::Story(const ClusterOptions& options) : cluster(with_other_seed(options)) {
   CHECK(cluster.settle());
   tag = cluster.tag_on(0);

@@ -19,6 +19,8 @@ inline const Duration kUsualWindow = SequencerOptions().id_window;
 
 // Repeats a change of members at engine 0 until it is done.
 void carry_out(SimCluster& cluster, const wire::Command& command);
+// No dial between the sides succeeds. It restarts the first side, to end the connections that exist.
+void put_firewall(Network& network, const std::vector<Host*>& side, const std::vector<Host*>& other_side);
 // Beyond mending: it flips a bit in both copies of the manifest.
 inline void damage_index(SimDisk& disk) {
   const uint64_t half = disk.folder().find("index.manifest")->size() / 2;

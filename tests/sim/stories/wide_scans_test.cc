@@ -84,6 +84,15 @@ TEST_F(WideScans, AnEngineThatCannotReachTheReplicasScansThroughItsRelayMeanwhil
   EXPECT_GT(direct_bytes, kRecords * kDataBytes / 2);
 }
 
+TEST_F(WideScans, SoDoesOneThatMissesOneGroupWhileAnotherKeepsAnswering) {
+  cluster.drop({.from = cluster.hosts(Role::kEngine), .to = replicas_of(1)});
+  const Pending whole = engine(1).start(Read{.limit = 2000}, 3s);
+  while (!whole->arrived) {
+    ASSERT_TRUE(engine(1).call(Read{.limit = 2000, .share = {0, kShards}}).ok());
+  }
+  EXPECT_EQ(whole->records.size(), 2000);
+}
+
 TEST_F(WideScans, AnEngineLetsGoOfAScanThatWasLeft) {
   const Read first{.limit = 5000};
   EXPECT_TRUE(engine(1).call(next_page(first, engine(1).call(first))).more);
