@@ -9,7 +9,7 @@ Every call of every step has a claim, which belongs to one try. The claim binds 
 - A claim lists its run's unrecorded patches, and makes `patched` false for any other.
 - In a history of 0.3.0, each step that was reached before the first claim may have been called.
 - Only the log's times end a call. Calls under the shared eighth claim have none, so an undo behind it waits for one timeout.
-- Abandoning is one record, which covers all claims before the halt. The server still closes the claims that the run has named, since 0.4.0's SDKs go by that.
+- Abandoning is one record, which covers the steps that the halt has named, or all if it had 32 or more. The server still closes the claims that the run has named, since 0.4.0's SDKs go by that.
 
 A rollback past a step that has only failed now halts at once. The old behaviour can't be kept safely, since a refused call and a lost answer leave the same history. Such a workflow already halted from its eighth failed run on.
 

@@ -4,9 +4,9 @@ Nothing stops a plain step, so the Python SDK puts an asyncio task's cancel off 
 Four cases showed a dead branch that took a signal or a queue's item, made a charge, or never ended.
 
 ## The rule
-While a task owes a cancel, the tasks that it has started are *held*. No wait ends, no marked step is called or given its outcome, and no queue hands over an item.
+While a task owes a cancel, the tasks that it has started are *held*. No wait ends, no marked step is called or given its outcome, and no task that waits at a queue gets an item.
 An unmarked sleep still ends, since it may be a plain step's deadline. Once the cancel is given, asyncio decides whom it reaches, and the others go on.
-A task that is itself at a queue, an event or a condition gets its cancel at once.
+A task that itself waits for a queue's item gets its cancel at once.
 
 ## What was tried
 `Drops` cancels 310 small trees of steps, waits, queues, shields, `gather` and `TaskGroup`, and replays each.
@@ -19,6 +19,7 @@ A task that is itself at a queue, an event or a condition gets its cancel at onc
 | Hold them | None. |
 
 The first version gave a marked step that was under way its outcome. Its task then went on to a plain charge, which a direct cancel would have prevented. So outcomes are held too.
+It also cancelled a task at an event or a full queue at once, which [lost a refund](bugs/dropped-branchs-refund-behind-an-event-is-lost.md).
 
 ## Unfinished workflows
 A history of 0.4.0 may have a dead branch that took a signal, and must replay so. The rule is therefore a patch of the SDK's own, which a run asks for when it first puts a cancel off.
@@ -28,4 +29,4 @@ Only the patch's record names format 6. Naming it in every input would have made
 
 ## Cost
 One small record in a round that puts a cancel off, in an append that is made anyway. A shielded task, or one that nothing awaits, is held too, for as long as its starter's plain steps take.
-A handler that waits at an event or a queue when its task is cancelled now fails the run, with the advice to shield it.
+A handler that waits for a queue's item when its task is cancelled now fails the run, with the advice to shield it.

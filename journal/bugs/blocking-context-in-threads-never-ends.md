@@ -6,6 +6,6 @@
 
 **Cause:** One thread's step passed for another's inner step.
 
-**Fix:** A second thread is refused before its operation, with the advice to use asyncio.
+**Fix:** A helper thread's operation is refused while another helper is in one, with the advice to use asyncio.
 
 **Test:** The case of this name, and `tests/sdk/test_workflow_python.py`.

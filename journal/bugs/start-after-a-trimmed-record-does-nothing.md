@@ -6,7 +6,7 @@
 
 **Cause:** A tag that has lost records takes no start, since one of them may have been an input. That "unknown" was reported as "it had begun".
 
-**Fix:** The start fails with `trimmed`, unless a checkpoint or a result shows that it had begun. Inside a workflow that is a `TerminalError`.
+**Fix:** The start fails with `trimmed`, unless a checkpoint or a result shows that it had begun. `context.start` [only logs that](second-start-after-the-retention-fails-the-order.md).
 
 **Cost:** A true repeat of a start fails too, once the ended workflow is trimmed. Telling the two apart needs a bit in each tag's marker, and so new formats for the index, catch-up and backups. A token that may not read still gets false, and a schedule still passes over such a time.
 

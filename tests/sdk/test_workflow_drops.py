@@ -224,3 +224,21 @@ class Races(WithClient):
             with self.assertRaises(ConnectionError):
                 await workflow.run_async(self.client, "race", body)
         self.assertEqual(len(orders), 1, orders)
+
+    async def test_a_history_that_began_coroutines_in_another_order_goes_on(self):
+        async def body(context, _):
+            dock = asyncio.Lock()
+
+            async def load(name):
+                async with dock:
+                    await context.step(name, str)
+
+            for job in asyncio.as_completed([load("first"), load("second")]):
+                await job
+
+        await self.client.append("drawn", '{"workflow_format": 5}', id="input")
+        await self.client.append("drawn", '{"in_step": false}', id="step/second")
+        for _ in range(64):  # Each run draws an order.
+            with contextlib.suppress(workflow.HistoryMismatch):
+                await workflow.run_async(self.client, "drawn", body)
+        self.assertEqual((await workflow.show_async(self.client, "drawn")).steps, ["second", "first"])

@@ -103,10 +103,22 @@ class Python(unittest.TestCase):
 
         self.assertEqual(asyncio.run(run()), "refunded")
 
-    def test_a_second_thread_is_refused_before_its_step(self):
-        with ThreadPoolExecutor(1) as pool, self.assertRaisesRegex(RuntimeError, "second thread"):
-            self.complete(lambda context: pool.submit(context.step, "charge", str).result())
-        self.assertEqual(self.ids(), ["input"])
+    def test_threads_that_overlap_are_refused_before_the_second_step(self):
+        pool = self.enterContext(ThreadPoolExecutor(2))
+
+        def body(context):
+            def label(_):
+                pool.submit(context.step, "charge", str).result()
+
+            pool.submit(context.step, "label", label, retries=0).result()
+
+        self.assertRaisesRegex(RuntimeError, "two threads", self.complete, body)
+        self.assertEqual(sum(it.startswith("call/") for it in self.ids()), 1)
+
+    def test_a_steps_helper_thread_may_begin_an_inner_step(self):
+        pool = self.enterContext(ThreadPoolExecutor(1))
+        self.complete(lambda it: it.step("pay", lambda _: pool.submit(it.step, "charge", str).result()))
+        self.assertIn("step/charge", self.ids())
 
     @mock.patch("metalog.workflow._renewals._RENEWALS_PER_TIMEOUT", 600)
     def test_a_run_of_its_own_renews_its_last_attempt(self):

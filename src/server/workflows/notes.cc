@@ -14,7 +14,6 @@ namespace {
 
 constexpr Duration kFirstBackoff = 100ms;
 constexpr Duration kLongestBackoff = 60s;
-constexpr size_t kMostClaims = 32;
 constexpr uint16_t kMostPlaces = 1000;
 constexpr size_t kMostParentBytes = 16 * kKiB;
 

@@ -33,7 +33,7 @@ inline constexpr Bytes kStepPrefix = "step/";
 // A run claims each call of a step, and closes the claim if that call fails.
 inline constexpr Bytes kClaimPrefix = "call/";
 inline constexpr Bytes kClaimEndPrefix = "called/";
-// An operator has checked the calls whose claims lie up to its `upto`.
+// An operator has checked the calls of its `steps` whose claims lie up to its `upto`.
 inline constexpr Bytes kAbandonPrefix = "abandon/";
 
 // The state of a tag that has signals but no input.
@@ -57,6 +57,8 @@ struct Suspension {
 };
 
 struct FailedCall {
+  static constexpr size_t kMostClaims = 32;
+
   static FailedCall parse(Bytes data);
   std::string data() const;
   // It ignores what is no end of a claim, since an operator with wider rights may append it.

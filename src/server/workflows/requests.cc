@@ -109,6 +109,15 @@ void append_start(Log& log, const Addressee& to, const Start& start, std::option
       });
 }
 
+// Nothing, which stands for all, if the run may have had more than it could name.
+std::string halting_steps(const Summary& summary) {
+  if (!summary.failure || summary.failure->claims.size() == FailedCall::kMostClaims) return "";
+  std::string names;
+  for (const auto& [end, step] : summary.blocking_claims)
+    names += (names.empty() ? "" : ",") + json::quoted(step);
+  return text(R"(,"steps":[)", names, ']');
+}
+
 void append_unless_taken(Log& log, const Addressee& to, const std::string& id, const std::string& data,
                          const FanOut::Finish& finish) {
   log.append_one({.tag = to.id, .data = data, .id = id, .passed = to.passed},
@@ -200,7 +209,7 @@ void abandon_claims_and_retry(Log& log, const Addressee& to, const Callback<bool
     const Bytes end = summary->blocking_claims.begin()->first;
     const Bytes round = end.substr(0, end.size() - without_round(end).size());
     const std::string id = text(round, kAbandonPrefix, summary->failure_seq);
-    const std::string data = text(R"({"upto":)", summary->failure_seq, '}');
+    const std::string data = text(R"({"upto":)", summary->failure_seq, halting_steps(*summary), '}');
     FanOut::run(summary->blocking_claims.size(), close, [=, &log](const auto& error) {
       error ? retry(error) : append_unless_taken(log, to, id, data, retry);
     });

@@ -29,7 +29,9 @@ export class WaitCounts {
 
   /** The number of a new wait. */
   count(event: string): number {
-    const number = count(this.#made, event);
+    let number = count(this.#made, event);
+    while (this.#history.reopened && this.#isVoid(`deadline/${number}/${event}`))
+      number = count(this.#made, event);
     if (number <= (this.#recorded.get(event) ?? 0)) {
       throw new HistoryMismatch(
         `${this.#history.tag} made wait ${number} for '${event}' before a point that it has passed`,
@@ -60,7 +62,7 @@ export class WaitCounts {
   check(alone: Operation, outcome: Content): void {
     if (!(alone instanceof Step)) {
       const entry = this.#history.get(this.#idFor(alone));
-      outcome = entry && !this.#history.isVoid(entry) ? this.#history.content(entry) : {};
+      outcome = entry ? this.#history.content(entry) : {};
     }
     if (!outcome.waits) return;
     for (const [event, made] of Object.entries(outcome.waits) as [string, number][]) {
@@ -71,6 +73,11 @@ export class WaitCounts {
       }
       this.#recorded.set(event, Math.max(this.#recorded.get(event) ?? 0, made));
     }
+  }
+
+  #isVoid(id: string): boolean {
+    const entry = this.#history.get(id);
+    return !!entry && this.#history.isVoid(entry);
   }
 
   /** Signals to different workflows may have the same ID. */

@@ -6,7 +6,7 @@ from typing import Any
 from ..errors import Trimmed
 from ..values import Entry
 from ._code_check import CodeCheck
-from ._entries import NEWEST_FORMAT, START
+from ._entries import NEWEST_FORMAT, START, log
 from ._errors import TerminalError
 from ._history import History
 from ._interruption import Interruption
@@ -85,7 +85,9 @@ class Start(Step):
             try:
                 await check_has_begun(io, self._child)
             except Trimmed as error:
-                raise TerminalError(error.message) from None
+                if self._awaited:
+                    raise TerminalError(error.message) from None
+                log.warning("%r has started nothing: %r", self._history.tag, error.message)
         if self._awaited and not started:
             raise TerminalError(f"{self._child} had already been started, so it can't be a child")
         return started

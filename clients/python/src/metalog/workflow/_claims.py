@@ -51,7 +51,8 @@ class Claims:
         return sum(it.seq < seq for it in self._all())
 
     def has_shared(self) -> bool:
-        return not self._attempts and any(map(self._is_open, self._all()[_SHARED_CLAIM - 1 :]))
+        shared = () if self._attempts else self._all()[_SHARED_CLAIM - 1 :]
+        return any(self._is_open(it) and not self._history.is_abandoned(it) for it in shared)
 
     def take(self, cancellable: bool | None, within: str | None, is_stopping: bool) -> None:
         """Queues the next one."""

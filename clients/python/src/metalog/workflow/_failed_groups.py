@@ -14,6 +14,7 @@ if TYPE_CHECKING:
 
 class FailedGroups:
     def __init__(self) -> None:
+        self.depth = 0  # Of the cancels that tasks are passing on to what they await.
         self._failed: Branch | None = None  # The last task to end in this turn, if it has failed.
         self._cancelled: list[Branch] = []  # Since then.
         self._members: dict[Branch, set[Branch]] = {}  # By body, the tasks that have yet to end.
@@ -29,7 +30,8 @@ class FailedGroups:
             return False
         if branch in self._failed.lineage():
             return True
-        self._cancelled.append(branch)
+        if not self.depth:
+            self._cancelled.append(branch)
         return False
 
     def note_postponed(self, body: "Branch") -> None:

@@ -6,6 +6,7 @@ hash by their number in the run. Coroutines can't, so `as_completed` gets them i
 """
 
 import asyncio
+import os
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -27,8 +28,11 @@ class SetOrders:
             return int(future._metalog_hash)
 
         def set_of(items: Iterable[object] = ()) -> Iterable[object]:
-            if current_tasks() and not all(map(asyncio.isfuture, items := dict.fromkeys(items))):
-                return items
+            if (tasks := current_tasks()) and not all(map(asyncio.isfuture, items := dict.fromkeys(items))):
+                # An earlier release's runs each drew an order, until one fitted the history.
+                return (
+                    items if tasks.beliefs.hold("given order") else sorted(items, key=lambda _: os.urandom(8))
+                )
             made: Iterable[object] = usual_set(items)
             return made
 

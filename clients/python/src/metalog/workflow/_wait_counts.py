@@ -26,6 +26,8 @@ class WaitCounts:
     def count(self, event: str) -> int:
         """The number of a new wait."""
         number = self._made.get(event, 0) + 1
+        while self._history.reopened and self._is_void(f"deadline/{number}/{event}"):
+            number += 1
         if number <= self._recorded.get(event, 0):
             raise HistoryMismatch(
                 f"{self._history.tag} made wait {number} for {event!r} before a point that it has passed"
@@ -52,7 +54,7 @@ class WaitCounts:
         """The operation has ended, and no other began meanwhile."""
         if not isinstance(alone, Step):
             entry = self._history.get(self._id_for(alone))
-            outcome = entry.content() if entry and not self._history.is_void(entry) else {}
+            outcome = entry.content() if entry else {}
         for event, count in outcome.get("waits", {}).items():
             if self._made.get(event, 0) > count:
                 raise HistoryMismatch(
@@ -60,6 +62,10 @@ class WaitCounts:
                     "and now makes more"
                 )
             self._recorded[event] = max(self._recorded.get(event, 0), count)
+
+    def _is_void(self, id: str) -> bool:
+        entry = self._history.get(id)
+        return entry is not None and self._history.is_void(entry)
 
     def _id_for(self, operation: Operation) -> str:
         if isinstance(operation, Send):  # Signals to different workflows may have the same ID.
