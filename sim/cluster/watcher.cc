@@ -168,7 +168,8 @@ void Watcher::record_new_trims() {
 void Watcher::check_cut_was_durable(ShardId id) {
   const ShardState& shard = state_.shard(id);
   const size_t copies = std::ranges::count_if(shard.replicas, [&](Address replica) {
-    return durable_[{id, shard.epoch, state_.boot_of(replica)}] >= shard.ordered.length;
+    return shard.counts_on(replica) &&
+           durable_[{id, shard.epoch, state_.boot_of(replica)}] >= shard.ordered.length;
   });
   if (copies <= state_.f()) {
     evidence_.problem("entry ", state_.index(), " orders what only ", copies, " replicas of shard ", id,

@@ -58,6 +58,8 @@ struct ShardState {
   const SeqRange* seq_range_of(Ordinal record) const;
   bool has_replica(Address replica) const;
   bool is_newcomer(Address replica) const { return std::ranges::count(newcomers, replica) > 0; }
+  // Whether anything may rely on this replica's copy.
+  bool counts_on(Address replica) const { return has_replica(replica) && !is_newcomer(replica); }
   // It takes the place of the last one, if that ordered nothing.
   void add_epoch(EpochStart next);
 

@@ -15,9 +15,9 @@ enum class Contact : uint8_t {
 
 enum class Copy : uint8_t {
   kUnreported,  // In the loop's present boot.
-  kBehind,
-  kRecent,    // It holds what was ordered a moment ago,
-  kComplete,  // or all that is.
+  kBehind,      // A newcomer is no more than this, since its boots don't guard its copy.
+  kRecent,      // It holds what was ordered a moment ago,
+  kComplete,    // or all that is.
 };
 
 struct Grade {

@@ -134,7 +134,7 @@ entry::CaughtUp Progress::caught_up() const {
   entry::CaughtUp entry;
   for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     for (const Address replica : tip_.shard(id).newcomers) {
-      if (grade(id, replica).is_healthy()) entry.replicas.push_back({id, replica});
+      if (grade_as_reported(id, replica).is_healthy()) entry.replicas.push_back({id, replica});
     }
   }
   return entry;
@@ -344,6 +344,12 @@ Offset Progress::stored(ShardId shard, Address replica) const {
 }
 
 Grade Progress::grade(ShardId shard, Address replica) const {
+  Grade grade = grade_as_reported(shard, replica);
+  if (tip_.shard(shard).is_newcomer(replica)) grade.copy = std::min(grade.copy, Copy::kBehind);
+  return grade;
+}
+
+Grade Progress::grade_as_reported(ShardId shard, Address replica) const {
   const LoopProgress& progress = loop(replica);
   Grade grade{
       .contact = contact(replica), .disk_full = progress.disk_full, .disk_hangs = progress.disk_hangs};

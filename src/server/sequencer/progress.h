@@ -143,6 +143,7 @@ class Progress {
 
   void on_shard_report(const wire::Report& sender, const wire::ShardReport& report);
   void check_for_advance(ShardId id);
+  Grade grade_as_reported(ShardId shard, Address replica) const;
   // The report whose `durable` that is. Null if it is the ordered extent.
   const wire::ShardReport* report_of_quorum(ShardId shard) const;
   // For an advance up to the report, which follows so many records in the cut. False if the list is

@@ -24,14 +24,18 @@ inline bool spans_domains(const State& state, ShardId shard, Address except = {}
          }) >= full_replica_count(state.f());
 }
 
-// Whether those that `count` are more than f. A moving replica and its successor may share a failure domain,
-// and be lost together. So a domain then counts for at most f, unless the shard has too few domains anyway.
+// Whether those that `count` are more than f, newcomers aside. A moving replica and its successor may share a
+// failure domain, and be lost together. So a domain then counts for at most f, unless the shard has too few
+// domains anyway.
 bool is_quorum(const State& state, ShardId shard, const std::predicate<Address> auto& counts) {
   const std::vector<Address>& replicas = state.shard(shard).replicas;
   const size_t f = state.f();
+  const auto is_copy = [&](Address replica) {
+    return !state.shard(shard).is_newcomer(replica) && counts(replica);
+  };
   if (f > 0 && replicas.size() > full_replica_count(f) && spans_domains(state, shard))
-    return count_across_domains(state, shard, counts) > f;
-  return static_cast<size_t>(std::ranges::count_if(replicas, counts)) > f;
+    return count_across_domains(state, shard, is_copy) > f;
+  return static_cast<size_t>(std::ranges::count_if(replicas, is_copy)) > f;
 }
 
 }  // namespace metalog

@@ -46,6 +46,7 @@ Standstill::Cause Standstill::cause_of(const Failure& failure) {
 Standstill::Standstill(Env& env, const Feed& feed, Failure failure, AtStake at_stake,
                        std::vector<ShardId> found)
     : env_(env),
+      feed_(feed),
       failure_(std::move(failure)),
       cause_(cause_of(failure_)),
       at_stake_(at_stake),
@@ -76,12 +77,16 @@ void Standstill::receive(Address from, const Message& message) {
   if (reads_left_ > 0 || !answer) return;
   const CopyState copy =
       cause_ == Cause::kUnreadable || cause_ == Cause::kFull ? CopyState::kSound : CopyState::kFailed;
+  const auto owes = [&](ShardId shard) {
+    const State& state = feed_.state();
+    return answer->places_here(shard) &&
+           !(shard < state.shard_count() && state.shard(shard).is_newcomer(env_.self));
+  };
   for (ShardId shard = 0; shard < answer->shard_count(); ++shard) {
-    if ((at_stake_ == AtStake::kAll || answer->places_here(shard)) && !answer->is_spare(shard, copy)) return;
+    if ((at_stake_ == AtStake::kAll || owes(shard)) && !answer->is_spare(shard, copy)) return;
   }
   for (ShardId shard = 0; failure_.file == Anchor::kFile && shard < answer->shard_count(); ++shard) {
-    if (answer->places_here(shard) || std::ranges::count(found_, shard) > 0)
-      read_back_.require(shard, kWholeLog);
+    if (owes(shard) || std::ranges::count(found_, shard) > 0) read_back_.require(shard, kWholeLog);
   }
   if (read_back_.has_passed()) give_up();
 }

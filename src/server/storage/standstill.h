@@ -41,6 +41,7 @@ class Standstill {
   void give_up();
 
   Env& env_;
+  const Feed& feed_;
   const Failure failure_;
   const Cause cause_;
   const AtStake at_stake_;

@@ -12,7 +12,10 @@ constexpr Duration kOverdueAfter = 1s;
 TailCheck::TailCheck(Context& context, const std::vector<ShardId>& shards)
     : context_(context), overdue_at_(context.env.now + kOverdueAfter) {
   CHECK(context_.state().boot_of(context_.env.self) == context_.env.boot);
-  for (const ShardId shard : shards) ordered_[shard] = context_.state().shard(shard).ordered.length;
+  for (const ShardId id : shards) {
+    const ShardState& shard = context_.state().shard(id);
+    if (shard.counts_on(context_.env.self)) ordered_[id] = shard.ordered.length;
+  }
 }
 
 bool TailCheck::poll() {

@@ -1,7 +1,7 @@
 // A boot can't tell a torn write at the end of its log from synced batches that are damaged or missing. The
 // metalog can, since only ordered entries were acknowledged. So the log stays read-only until each shard's
 // ordered entries are in it, or a peer has read them back. A loop answers its peers meanwhile, so those that
-// restart together don't wait for each other.
+// restart together don't wait for each other. A newcomer can have lost nothing that a cut relied on.
 #pragma once
 
 #include <map>

@@ -59,5 +59,36 @@ TEST_P(RebuildThatIsKilled, GoesOnOnceAllAreBack) {
 
 INSTANTIATE_TEST_SUITE_P(Steps, RebuildThatIsKilled, testing::Range(0, 60, 3));
 
+struct Move : Story {
+  Move() : Story({.storage_nodes = 4, .shards = 8}) {}
+
+  void expect_every_shard_to_take(const std::string& id) {
+    for (ShardId shard = 0; shard < cluster.options().shards; ++shard)
+      ASSERT_TRUE(engine(0).call(append_of(cluster.tag_on(shard), id), 2s).ok()) << shard;
+  }
+};
+
+TEST_F(Move, MakesNoRestartWaitForWhatIsStillToBeCopied) {
+  expect_every_shard_to_take("before");
+  cluster.settle();
+  cluster.drop({.types = {storage::Pulled::kType, storage::Verified::kType}});
+  engine(0).insist(wire::DrainCommand{"store3"});
+  cluster.run_for(2s);
+  for (size_t i = 0; i < 3; ++i) cluster.storage(i).restart();
+  expect_every_shard_to_take("after");
+}
+
+struct TwoGroups : Story {
+  TwoGroups() : Story({.storage_nodes = 6, .rebuild_after = 1s}) {}
+};
+
+TEST_F(TwoGroups, OneThatIsDownDoesNotStopTheOtherAtItsRestart) {
+  append(tag, "before");
+  for (Host* host : replicas_of(0)) host->crash();
+  cluster.run_for(4s);
+  for (Host* host : replicas_of(1)) cluster.node_at(host->address()).restart();
+  EXPECT_TRUE(engine(0).call(append_of(other_tag, "after"), 2s).ok());
+}
+
 }  // namespace
 }  // namespace metalog::sim
