@@ -7,6 +7,11 @@ namespace {
 
 constexpr size_t kSlots = 2;
 
+Status make_empty(File& file) {
+  const Status status = file.resize(0);
+  return status ? file.sync() : status;
+}
+
 }  // namespace
 
 Result<FoundDrafts> FoundDrafts::read(Disk& disk) {
@@ -47,8 +52,9 @@ Result<DraftFile> DraftFile::reset(Disk& disk) {
   if (status) status = (*file)->sync();
   if (status) status = disk.sync_folder();
   if (status) drafts.file_ = *file;
-  // A purge blanks only a file that is in use, so the old drafts must not stay in one that isn't.
-  if (!status && status.failure().error_number == ENOSPC) status = file ? disk.remove(kDraftsFile) : Status();
+  // A purge blanks only a file that is in use, so the old drafts must not stay in one that isn't. The file
+  // itself stays, or the next boot would take it for lost.
+  if (!status && status.failure().error_number == ENOSPC) status = file ? make_empty(**file) : Status();
   if (!status) return status.failure();
   return drafts;
 }

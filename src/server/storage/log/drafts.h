@@ -36,7 +36,7 @@ class DraftFile {
   // Blocks, and erases the drafts, so what they held must be durable in its segment.
   static Result<DraftFile> reset(Disk& disk);
 
-  // Null if the disk had no room for it. Then there is no such file.
+  // Null if the disk had no room for it. Then the file is empty, if there is one.
   File* file() const { return file_.get(); }
   // What to write for the start of a block. It replaces the draft before the last, so the last must be
   // durable, and all that comes before it in the log. The bytes stay until the next call.

@@ -1,0 +1,29 @@
+// Storage loops boot, or repair themselves, while their disks refuse what they need for that.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+class RefusingDisk : public Story {
+ protected:
+  RefusingDisk() : Story({.shards = 1}) {}
+};
+
+TEST_F(RefusingDisk, CostsNoBootItsDrafts) {
+  const std::vector<SeqNum> seqs = append_many(tag, 5, 60'000);
+  cluster.run_for(2s);
+  const size_t unregistered = cluster.drop({.types = {wire::Report::kType}});
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->restart();
+  cluster.run_for(100ms);
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->disk().options = {.capacity_bytes = 0, .copies_on_write = true};
+  network().remove_filter(unregistered);
+  cluster.run_for(3s);
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    node->disk().options = {};
+    node->restart();
+  }
+  expect_on_every_replica(tag, seqs);
+}
+
+}  // namespace
+}  // namespace metalog::sim
