@@ -6,7 +6,7 @@ namespace {
 
 class RefusingDisk : public Story {
  protected:
-  RefusingDisk() : Story({.shards = 1}) {}
+  RefusingDisk() : Story({.shards = 1, .id_grace_records = 0}) {}
 };
 
 TEST_F(RefusingDisk, CostsNoBootItsDrafts) {
@@ -15,7 +15,8 @@ TEST_F(RefusingDisk, CostsNoBootItsDrafts) {
   const size_t unregistered = cluster.drop({.types = {wire::Report::kType}});
   for (const Node* node : cluster.nodes(Role::kStorage)) node->restart();
   cluster.run_for(100ms);
-  for (const Node* node : cluster.nodes(Role::kStorage)) node->disk().options = {.capacity_bytes = 0, .copies_on_write = true};
+  for (const Node* node : cluster.nodes(Role::kStorage))
+    node->disk().options = {.capacity_bytes = 0, .copies_on_write = true};
   network().remove_filter(unregistered);
   cluster.run_for(3s);
   for (const Node* node : cluster.nodes(Role::kStorage)) {
@@ -23,6 +24,22 @@ TEST_F(RefusingDisk, CostsNoBootItsDrafts) {
     node->restart();
   }
   expect_on_every_replica(tag, seqs);
+}
+
+TEST_F(RefusingDisk, LetsItsReplicaCatchUpUnderSteadyTrimsOnceItHasRoom) {
+  const Node& node = *cluster.followers(0)[0];
+  const auto lap = [&] {
+    trim(append_many(tag, 2, 4000).back());
+    cluster.run_for(20ms);
+  };
+  lap();
+  node.disk().options = {.capacity_bytes = 0};
+  for (int i = 0; i < 300; ++i) lap();
+  node.disk().options = {};
+  const Offset missed = shard(0).ordered.length;
+  ASSERT_FALSE(cluster.watcher().holds(node.host(), 0, missed));
+  for (int i = 0; i < 400; ++i) lap();
+  EXPECT_TRUE(cluster.watcher().holds(node.host(), 0, missed));
 }
 
 }  // namespace

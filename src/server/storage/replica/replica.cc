@@ -197,7 +197,9 @@ std::optional<TruncationPoint> Replica::base_for_loading(const Pulled& pulled) {
 bool Replica::may_give_up(Offset end) {
   const Span span = context_.log.span(shard_);
   if (parts_->replica_log.end().length == Offset() && span.begin >= std::min(span.end, end)) return true;
-  parts_->read_back.require(shard_, {Offset(), end});
+  // Under steady trims the peers' base is further at each call, but this copy ends where it did.
+  parts_->read_back.require(shard_,
+                            {Offset(), std::min(end, std::max(span.end, parts_->replica_log.end().length))});
   parts_->read_back.poll();
   return parts_->read_back.has_passed();
 }
