@@ -34,6 +34,11 @@ void advise_huge_heap() {
   }
 }
 
+void return_pages(void* memory, size_t size_bytes) {
+  if (std::align(kPageBytes, kPageBytes, memory, size_bytes) == nullptr) return;
+  madvise(memory, size_bytes / kPageBytes * kPageBytes, MADV_DONTNEED);
+}
+
 void return_free_memory() {
 #ifdef __GLIBC__
   malloc_trim(0);

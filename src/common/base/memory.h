@@ -25,6 +25,8 @@ void populate_huge_pages(void* memory, size_t size_bytes);
 // The same advice for the first megabytes that a new thread allocates, which hold its slots and buffers.
 void advise_huge_heap();
 
+// Gives the system the pages that lie wholly in this part of an allocation. Their content is lost.
+void return_pages(void* memory, size_t size_bytes);
 // The allocator keeps what is freed in the middle of its heap. This hands that to the system, in some
 // milliseconds.
 void return_free_memory();

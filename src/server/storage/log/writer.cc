@@ -23,6 +23,8 @@ constexpr Duration kLongestDraft = 10min;
 // An image's memory is cold, and a store that misses the cache holds up all the stores after it.
 constexpr size_t kPrefetchedBytes = 4 * kKiB;
 constexpr size_t kHugePageBlocks = 2 * kMiB / kBlockBytes;
+// The unused part of an image takes no memory, but it does take addresses, and each image slows lookups.
+constexpr size_t kMostOverallocation = 16;
 
 }  // namespace
 
@@ -66,6 +68,7 @@ void Writer::roll(size_t needed_bytes) {
   image.capacity_blocks = std::max(space_.begin_segment() / kBlockBytes, 1 + blocks_for(needed_bytes));
   image.populated = free_blocks_.count() >= image.capacity_blocks;
   image.blocks = image.populated ? std::move(free_blocks_) : Blocks(image.capacity_blocks);
+  allocated_bytes_ += image.blocks.count() * kBlockBytes;
   write_segment_header(image.blocks.at(0), shared_.env.cluster,
                        {image.segment.id, image.segment.salt, end_position_});
   image.table = std::make_shared<BatchTable>();
@@ -82,8 +85,16 @@ void Writer::close_image() {
 SegmentId Writer::close_segment() {
   CHECK(old_drafts_ == OldDrafts::kNone);
   close_image();
+  if (!images_.empty()) shrink(*images_.back());
   if (drafts_.file() != nullptr) old_drafts_ = OldDrafts::kPresent;
   return closed_below_ = next_segment_;
+}
+
+// Purges may close many segments within the recent part, each long before it is full.
+void Writer::shrink(Image& image) {
+  const size_t used_blocks = blocks_for(image.used);
+  if (std::exchange(image.populated, false))
+    return_pages(image.blocks.at(used_blocks), (image.blocks.count() - used_blocks) * kBlockBytes);
 }
 
 // No draft has been written since the segment was closed, so none is needed once that is durable.
@@ -274,8 +285,11 @@ void Writer::drop_old_images() {
     if (image.written_blocks < blocks_for(image.used)) break;
     image.file.reset();
   }
+  const LogOptions& options = shared_.options;
   while (open_ > 0 && images_.size() > 1 &&
-         end_position_ - images_[1]->segment.id * kPayloadBytes >= shared_.options.recent_bytes) {
+         (end_position_ - images_[1]->segment.id * kPayloadBytes >= options.recent_bytes ||
+          allocated_bytes_ > kMostOverallocation * (options.recent_bytes + options.segment_bytes))) {
+    allocated_bytes_ -= images_.front()->blocks.count() * kBlockBytes;
     CHECK(writes_.empty() || writes_.front().image != images_.front().get());
     leaving_.push_back(std::move(images_.front()));
     images_.erase(images_.begin());

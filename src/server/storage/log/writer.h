@@ -93,6 +93,7 @@ class Writer {
 
   void roll(size_t needed_bytes);
   void close_image();
+  static void shrink(Image& image);
   void erase_old_drafts();
   void pad(Image& image);
   Time start_writes();
@@ -115,7 +116,8 @@ class Writer {
   uint64_t end_position_;
 
   std::vector<std::unique_ptr<Image>> images_;
-  size_t open_ = 0;  // The first image that isn't both complete and durable.
+  size_t open_ = 0;             // The first image that isn't both complete and durable.
+  size_t allocated_bytes_ = 0;  // For those images.
   std::vector<std::unique_ptr<Image>> leaving_;
   Blocks free_blocks_;  // For the next image. They are populated.
   bool populating_ = false;
