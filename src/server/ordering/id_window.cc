@@ -3,6 +3,10 @@
 namespace metalog {
 namespace {
 
+constexpr size_t kPastTrimsBytes = 256 * kKiB;
+constexpr size_t kLeastPastTrims = 16;
+constexpr size_t kMostPastTrims = 256;
+
 // Whether a kept forgetting had an ID point in (after, upto], or a later one may have.
 bool has_id_point_in(const IdWindow& window, SeqNum after, SeqNum upto) {
   if (window.ids_before <= after) {
@@ -24,6 +28,14 @@ void IdWindow::add_past_trim(PastTrim past) {
       kept.push_back(std::move(past_trims[i]));
   }
   past_trims = std::move(kept);
+}
+
+void IdWindow::limit_past_trims() {
+  const size_t trim_bytes = past_trims.back().lengths.size() * sizeof(Offset);
+  const auto most =
+      static_cast<ptrdiff_t>(std::clamp(kPastTrimsBytes / trim_bytes, kLeastPastTrims, kMostPastTrims));
+  const auto in_window = std::ranges::lower_bound(past_trims, ids_before, {}, &PastTrim::before);
+  if (in_window - past_trims.begin() > most) past_trims.erase(past_trims.begin(), in_window - most);
 }
 
 }  // namespace metalog

@@ -15,6 +15,13 @@ struct PastTrim {
 struct IdWindow {
   // Also drops those that no longer matter.
   void add_past_trim(PastTrim past);
+  // Each kept forgetting keeps one, so this drops the oldest of those that the ID point has passed.
+  void limit_past_trims();
+  // Whether this date may be much later than the true one, since `limit_past_trims` has dropped that.
+  bool is_vague(SeqNum date) const {
+    return !past_trims.empty() && date == past_trims.front().before && !at_forgettings.empty() &&
+           at_forgettings.front() <= date;
+  }
 
   // The *ID point*: the trim point of at least one window ago. The IDs of the records that had gone by then
   // may be dropped, and no forgetting reaches further.

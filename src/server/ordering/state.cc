@@ -328,6 +328,7 @@ void State::note_past_trim() {
   past.lengths.reserve(shards_.size());
   for (const ShardState& shard : shards_) past.lengths.push_back(shard.ordered.length);
   id_window_.add_past_trim(std::move(past));
+  if (version_ >= kSecondClusterVersion) id_window_.limit_past_trims();
 }
 
 bool State::take_in(const entry::Trim& trim) {

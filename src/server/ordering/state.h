@@ -181,7 +181,8 @@ class State {
   const Erasures& erasures() const { return erasures_; }
   // For an ordered record whose sequence range the shard still has.
   TrimPoint trim_point_of(ShardId id, Ordinal record) const;
-  // The trim point at the cut that ordered this entry, or a later one that no ID point separates from it.
+  // The trim point at the cut that ordered this entry, or a later one that no ID point separates from it,
+  // unless it is IdWindow::is_vague.
   SeqNum trim_point_of(ShardId id, Offset entry) const;
   // What was ordered when the trim point last moved. Zero if only an old snapshot could have told.
   Offset length_at_trim(ShardId id) const {

@@ -8,6 +8,16 @@ namespace {
 constexpr int kTicksPerWindow = 64;
 constexpr Duration kShortestTickGap = 100ms;
 constexpr Duration kLongestTickGap = 10s;
+constexpr size_t kManyForgettings = 4096;
+
+// Every node keeps a forgetting until a trim has passed the tail of its time. So once there are many, each
+// waits until the log has grown by its share.
+bool has_room_for_forgetting(const State& state) {
+  const Trims& trims = state.trims();
+  if (trims.forgettings.size() < kManyForgettings) return true;
+  const uint64_t growth = state.tail() - trims.forgettings.back().at;
+  return growth == 0 || growth * kManyForgettings > state.tail() + 1 - trims.before;
+}
 
 }  // namespace
 
@@ -50,7 +60,7 @@ void WindowKeeper::advance(SeqNum forget_wanted) {
     is_committed_ = false;
   }
   const SeqNum forget_before = std::min(ids.forget_wanted, ids.ids_before);
-  if (forget_before > std::max(trims.forgotten_before(), SeqNum(1)))
+  if (forget_before > std::max(trims.forgotten_before(), SeqNum(1)) && has_room_for_forgetting(raft_.tip()))
     raft_.propose(entry::Trim{trims.before, forget_before});
 }
 

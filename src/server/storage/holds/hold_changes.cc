@@ -73,8 +73,10 @@ void HoldChanges::settle_command(const Change& change, SeqNum through) {
   const HoldEntry& command = change.entry;
   const auto kind = command.change == HoldChange::kEnd ? HoldCommand::Kind::kEnd : HoldCommand::Kind::kGiveUp;
   const SeqNum cut_point = context_.state().trim_point_of(shard_, change.offset);
-  const bool begins_window = command.ended_at != SeqNum() && command.seq < cut_point;
-  holds_.add_command(command.tag, {kind, command.seq, command.point, begins_window ? cut_point : SeqNum()},
+  // The primary's trim point is the cut's too, unless a trim overtook the command.
+  const SeqNum date = context_.state().id_window().is_vague(cut_point) ? command.point : cut_point;
+  const bool begins_window = command.ended_at != SeqNum() && command.seq < date;
+  holds_.add_command(command.tag, {kind, command.seq, command.point, begins_window ? date : SeqNum()},
                      cut_point, change.offset, through);
 }
 
