@@ -43,6 +43,29 @@ class Releases : public Story {
   }
 };
 
+TEST_F(Releases, AloneFreeAnIdThatAFurtherTagsHoldKeeps) {
+  for (const std::string& home : {cluster.tag_on(0, "shipment"), other_tag}) {
+    const SeqNum opening = hold(home);
+    const Append payment = append_of(home, "payment", {.also = {tag}});
+    const SeqNum paid = engine(0).insist(payment).seq;
+    for (const bool forgets : {false, true}) {
+      lap();
+      trim_all(forgets);
+      EXPECT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
+      const Node& rebuilt = *cluster.followers(0)[0];
+      rebuilt.wipe();
+      rebuilt.boot();
+      cluster.settle();
+      make_primary(0, rebuilt);
+    }
+    EXPECT_THAT(engine(0).read(tag, opening).seqs(), ElementsAre(paid));
+    append(home + "/other", "payment", {.also = {tag}});
+    trim_all();
+    release();
+    EXPECT_TRUE(engine(0).insist(payment).ok());
+  }
+}
+
 TEST_F(Releases, ASecondReleaseBringsNothingBack) {
   hold("old");
   trim_all();

@@ -70,8 +70,8 @@ Boundaries::Progress Boundaries::advance(Search& search) {
       if (history_.read(erasure.tag, posting, entry) != Lookup::kReady ||
           context_.log.find_batch(posting.location.position, batch) != Lookup::kReady)
         return Progress::kWaiting;
-      if (erasure.spared.size() == kMaxSpared) return Progress::kTooOld;
-      erasure.spared.push_back(digest_of(entry, batch));
+      if (entry.record.tag == search.tag) erasure.spared.push_back(digest_of(entry, batch));
+      if (erasure.spared.size() > kMaxSpared) return Progress::kTooOld;
       read_bytes += posting.location.size_bytes;
     }
     search.searched = posting.seq;

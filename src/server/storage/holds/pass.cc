@@ -320,8 +320,7 @@ Lookup Pass::copy_page(Work& work) {
       Posting copy = page[i];
       if (Entry entry; keeps_data) {
         if (!take_entry(entries_[i], entry)) return Lookup::kDamaged;
-        // Only a record's home tag has its ID's hash.
-        if (page[i].id_hash != 0 && work.name.empty()) work.name = entry.record.tag;
+        if (work.name.empty() && context_.key_of(entry.record.tag) == work.tag) work.name = entry.record.tag;
         append_copy(entry_, entry.record, context_.redactor().is_erased(entry, page[i].seq));
       } else if (take_entry(entries_[i], entry)) {
         copy.time_ms = id_digest(context_.env.cluster, entry.record.id);

@@ -30,7 +30,7 @@ struct Posting {
   SeqNum seq;
   uint64_t time_ms = 0;
   Location location;
-  uint32_t id_hash = 0;   // What lookups of a request ID go by. Zero unless this is the record's home tag.
+  uint32_t id_hash = 0;   // What lookups of a request ID go by. Under a further tag it may be zero.
   uint32_t id_check = 0;  // 32 more bits of that hash, which the index only keeps. Zero if they are unknown.
 };
 

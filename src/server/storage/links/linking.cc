@@ -61,8 +61,11 @@ void Linking::on_added(const LinkAdded& added) {
       link->unanswered = false;
       link->still_since = context_.env.now;  // Its shard has no reason to move, so that is no stall.
       refused_for_load_ += std::exchange(link->met_overload, true) ? 0 : 1;
-    } else {
+    } else if (added.status != wire::AppendStatus::kTrimmed) {
       refusal_ = added.status;
+    } else if (added.epoch_offset.length != Offset()) {
+      refusal_ = added.status;
+      repeated_ = SeqNum(added.epoch_offset.length.value);
     }
   }
 }

@@ -31,6 +31,8 @@ class Linking {
   std::optional<Waitlist::Wait> wait() const;
   // Why a shard did not take its link, if one didn't, or not in time.
   std::optional<wire::AppendStatus> refusal() const { return refusal_; }
+  // With a refusal: the held record that one of these would repeat, or zero.
+  SeqNum repeated() const { return repeated_; }
   // Tells the shards that the records will never be appended under this attempt.
   void give_up();
 
@@ -70,6 +72,7 @@ class Linking {
   std::optional<Time> ordered_at_;  // When a link last was.
   size_t refused_for_load_ = 0;     // The links that have met overload.
   std::optional<wire::AppendStatus> refusal_;
+  SeqNum repeated_;
 };
 
 }  // namespace metalog::storage

@@ -103,7 +103,11 @@ SeqNum OpenLinks::close(Offset offset) {
   CHECK(link.outcome);  // Its outcome was noted when the batch arrived.
   const SeqNum seq = link.outcome->seq;
   if (link.has_number()) {
-    for (const TagKey& tag : link.tags) context_.index.add(shard_, tag, link.posting());
+    Posting posting = link.posting();
+    const IdHashes id = context_.further_id(link.home_tag, link.id_hash);
+    posting.id_hash = id.hash;
+    posting.id_check = id.check;
+    for (const TagKey& tag : link.tags) context_.index.add(shard_, tag, posting);
   }
   erase(found);
   return seq;

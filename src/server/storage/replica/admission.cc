@@ -105,6 +105,7 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
   CHECK(since <= trims.before && forgotten_before <= trims.forgotten_before() &&
         replica_log_.through() >= trims.at);
   Ruling ruling = rule_on_ids(proposal);
+  if (ruling.kind == Ruling::Kind::kAdmit) ruling = rule_on_further_tags(proposal);
   if (ruling.kind == Ruling::Kind::kAdmit && if_last)
     ruling = rule_on_condition(proposal.tag, *if_last, proposal.conditions);
   if (ruling.kind != Ruling::Kind::kAdmit) return ruling;

@@ -71,6 +71,11 @@ class Admission {
   // Whether it is the usual append, which `rule` would admit: one record with one tag and a new ID, whose
   // date and condition no trim has reached. That is much cheaper to tell.
   bool admits_as_usual(const Proposal& proposal);
+  // A further tag's hold may keep a record after its home tag has dropped the ID. `kept` rises to such a
+  // record
+  // that this one would repeat, under the further tags that are at home here.
+  Lookup find_held_repeat(const RecordView& record, SeqNum& kept);
+  Ruling refuse_for_trim(wire::AppendStatus status, SeqNum seq) const;
   // A ruling has waited long for a disk that has finished no read since.
   bool stuck() const;
   // Whether a ruling since `begin_review` has waited for something that a new record could bring, too.
@@ -95,6 +100,7 @@ class Admission {
   // Goes by `hold_`.
   Ruling rule_on_records(const Proposal& proposal);
   Ruling rule_on_ids(const Proposal& proposal);
+  Ruling rule_on_further_tags(const Proposal& proposal);
   // For IDs that no kept record has. `trimmed` is the newest record that had one, or zero.
   Ruling rule_on_window(const Proposal& proposal, SeqNum trimmed);
   // The replica has every ID that a call with this date or a later one may repeat.
@@ -102,7 +108,6 @@ class Admission {
   Ruling rule_on_date(const TagKey& tag, SeqNum since);
   // `lost` is false if no command has taken a record from the tag since this date.
   Lookup find_loss_by_command(const TagKey& tag, SeqNum since, bool& lost);
-  Ruling refuse_for_trim(wire::AppendStatus status, SeqNum seq) const;
   Ruling rule_on_condition(const TagKey& tag, SeqNum if_last, const Conditions& conditions);
   Ruling rule_on_guard(const TagKey& tag, const wire::Guard& guard);
 

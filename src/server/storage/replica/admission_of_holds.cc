@@ -31,6 +31,42 @@ Lookup Admission::find_loss_by_command(const TagKey& tag, SeqNum since, bool& lo
   return lookup;
 }
 
+Lookup Admission::find_held_repeat(const RecordView& record, SeqNum& kept) {
+  Lookup all = Lookup::kReady;
+  if (record.also.empty() || !replica_log_.holds().any()) return all;
+  const Trims& trims = context_.state().trims();
+  const uint32_t hash =
+      further_id_hashes(context_.key_of(record.tag), id_hash(context_.env.cluster, record.id)).hash;
+  const auto is_same = [&](const Entry& entry) {
+    return entry.record.tag == record.tag && entry.record.id == record.id;
+  };
+  record.for_each_also([&](Bytes also) {
+    const TagKey tag = context_.key_of(also);
+    if (context_.state().home_of(tag) != replica_log_.shard() || is_new_id(tag, hash)) return;
+    Hold hold;
+    std::optional<Identified> found;
+    const bool is_settled =
+        replica_log_.through() >= trims.at && replica_log_.hold_changes().first_command(tag) == Offset::max();
+    Lookup lookup = is_settled ? history_.hold_at_trim(tag, hold) : Lookup::kWait;
+    if (lookup == Lookup::kReady && hold.kept_from(trims.before) < trims.before)
+      lookup = history_.identify(tag, hash, hold.floor(), is_same, found);
+    // Above the trim point the home tag has the ID itself, and gives the better answer.
+    if (found && found->posting.seq < trims.before && !context_.is_erased(found->entry, found->posting.seq))
+      kept = std::max(kept, found->posting.seq);
+    all = std::max(all, lookup);
+  });
+  return all;
+}
+
+Ruling Admission::rule_on_further_tags(const Proposal& proposal) {
+  SeqNum kept;
+  for (const RecordView& record : proposal.records) {
+    if (const Lookup lookup = find_held_repeat(record, kept); lookup != Lookup::kReady)
+      return wait_for(lookup);
+  }
+  return kept == SeqNum() ? Ruling() : refuse_for_trim(AppendStatus::kTrimmed, kept);
+}
+
 Lookup Admission::find_renewal(const TagKey& tag, const Conditions& conditions, bool& renewed) {
   const Trims& trims = context_.state().trims();
   renewed = hold_.ended_at() != SeqNum() && trims.forgotten_before() > conditions.forgotten_before;

@@ -44,6 +44,10 @@ struct NoteTag {
 struct Context {
   const State& state() const { return feed.state(); }
   TagHasher hasher() const { return state().hasher(env.cluster); }
+  // Earlier releases take a posting that has an ID for its home tag's.
+  IdHashes further_id(const TagKey& home_tag, uint32_t id_hash) const {
+    return state().version() >= kSecondClusterVersion ? further_id_hashes(home_tag, id_hash) : IdHashes();
+  }
   TagKey key_of(Bytes tag) const { return hasher()(tag); }
   ShardId home_of(Bytes tag) const { return state().home_of_slot(slot_of(env.cluster, tag)); }
   const NoteTag& note_tag(ShardId shard) {

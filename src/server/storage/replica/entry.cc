@@ -1,6 +1,8 @@
 #include "server/storage/replica/entry.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 
 #include "common/base/check.h"
 
@@ -152,9 +154,17 @@ bool unpack_seq_ranges(const Numbering& numbering, std::deque<SeqRange>& seq_ran
   return seq_range.first + seq_range.count == numbering.end;
 }
 
-IdHashes id_hashes(ClusterId cluster, Bytes id) {
-  const uint64_t both = hash64(id, static_cast<uint64_t>(cluster));
+IdHashes IdHashes::of(uint64_t both) {
   return {std::max(static_cast<uint32_t>(both), 1U), std::max(static_cast<uint32_t>(both >> 32), 1U)};
+}
+
+IdHashes id_hashes(ClusterId cluster, Bytes id) {
+  return IdHashes::of(hash64(id, static_cast<uint64_t>(cluster)));
+}
+
+IdHashes further_id_hashes(const TagKey& home_tag, uint32_t id_hash) {
+  const auto bytes = std::bit_cast<std::array<char, sizeof(TagKey)>>(home_tag);
+  return IdHashes::of(hash64({bytes.data(), bytes.size()}, id_hash));
 }
 
 uint64_t id_digest(ClusterId cluster, Bytes id) {

@@ -118,11 +118,15 @@ std::optional<Numbering> pack_seq_ranges(const std::deque<SeqRange>& seq_ranges,
 // The halves of a request ID's hash, as a posting has them. Neither is ever zero. The first only narrows a
 // search, and both together stand for the ID once its record has left the log.
 struct IdHashes {
+  static IdHashes of(uint64_t both);
+
   uint32_t hash = 0;
   uint32_t check = 0;
 };
 IdHashes id_hashes(ClusterId cluster, Bytes id);
 inline uint32_t id_hash(ClusterId cluster, Bytes id) { return id_hashes(cluster, id).hash; }
+// For the record's posting under a further tag. It stands for the home tag and the ID together.
+IdHashes further_id_hashes(const TagKey& home_tag, uint32_t id_hash);
 // Stands for the ID in a held file's copy that has no entry. Its highest bit is set, which tells it from a
 // time.
 uint64_t id_digest(ClusterId cluster, Bytes id);

@@ -176,9 +176,12 @@ struct LinkAdded {
   ShardId home = 0;
   ShardId shard = 0;
   Attempt attempt;
-  wire::AppendStatus status{};  // kAppended, kOverloaded, kDiskFull or kNotPrimary.
-  EpochOffset epoch_offset;     // If it was appended. The link is the last entry that this covers.
-  Way way = Way::kDirect;       // The request's two fields.
+  // kAppended, kOverloaded, kDiskFull, kNotPrimary or kForeignKey. From the second cluster version on also
+  // kTrimmed: a hold keeps an earlier record with that home tag and ID, whose number stands in place of the
+  // offset.
+  wire::AppendStatus status{};
+  EpochOffset epoch_offset;  // If it was appended. The link is the last entry that this covers.
+  Way way = Way::kDirect;    // The request's two fields.
   wire::Timestamp sent;
   Stamp stamp{};
 };

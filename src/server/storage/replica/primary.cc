@@ -18,7 +18,7 @@ constexpr Duration kPendingLifetime = 3s;
 bool is_answer_to_link(AppendStatus status) {
   return status == AppendStatus::kAppended || status == AppendStatus::kOverloaded ||
          status == AppendStatus::kDiskFull || status == AppendStatus::kNotPrimary ||
-         status == AppendStatus::kForeignKey;
+         status == AppendStatus::kForeignKey || status == AppendStatus::kTrimmed;
 }
 
 size_t cost_of(const Proposal& proposal) {
@@ -212,7 +212,13 @@ std::optional<ShardAppendReply> Primary::advance(PendingAppend& pending) {
   if (pending.linking && !pending.linking->poll()) {
     const std::optional<AppendStatus> refusal = pending.linking->refusal();
     if (!refusal) return std::nullopt;
+    const SeqNum repeated = pending.linking->repeated();
     end_attempt(pending, false);
+    if (repeated != SeqNum()) {
+      // The link's shard may be the first to have heard of the trim.
+      if (repeated >= context_.state().trims().before) return std::nullopt;
+      return admission_.refuse_for_trim(AppendStatus::kTrimmed, repeated).reply;
+    }
     return ShardAppendReply{.status = *refusal};
   }
   if (pending.ticket > owners_.served()) return std::nullopt;
@@ -282,6 +288,9 @@ void Primary::on_link(Address from, const AddLink& request) {
   const KeyOwners::Finding finding = owners_.bind(entry.record);
   if (finding.kind == KeyOwners::Finding::Kind::kWait || admission_.holds_back(entry.record))
     return keep_link(from, request, finding.ticket);
+  SeqNum repeated;
+  if (admission_.find_held_repeat(entry.record, repeated) != Lookup::kReady)
+    return keep_link(from, request, 0);
 
   // A large append's own links may overload the loop, and the rest would each have to wait for the one
   // before.
@@ -294,6 +303,9 @@ void Primary::on_link(Address from, const AddLink& request) {
   } else if (const OpenLink* first = replica_log_.links().find(attempt)) {
     // It may be of an earlier epoch. Then it is ordered, and so is this offset.
     added.epoch_offset = {epoch(), first->offset + 1};
+  } else if (repeated != SeqNum()) {
+    added.status = AppendStatus::kTrimmed;
+    added.epoch_offset.length = Offset(repeated.value);
   } else if (const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way)) {
     added.status = *refusal;
   } else {

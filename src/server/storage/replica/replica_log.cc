@@ -145,12 +145,14 @@ void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) 
   };
   const TagKey home_tag = entry.home_key != nullptr ? *entry.home_key : context_.key_of(record.tag);
   staged_keys_.push_back(sweep_key(home_tag));
-  post(home_tag, id_hashes(context_.env.cluster, record.id));
+  const IdHashes id = id_hashes(context_.env.cluster, record.id);
+  post(home_tag, id);
   const bool is_linked = entry.kind == EntryKind::kLinkedRecord;
   if (is_linked) pending_linked_.add_record(end_.records, entry.link.attempt, entry.continues);
   record.for_each_also([&](Bytes also) {
     const ShardId home = context_.home_of(also);
-    if (home == shard_ && also != record.tag) post(context_.key_of(also));
+    if (home == shard_ && also != record.tag)
+      post(context_.key_of(also), context_.further_id(home_tag, id.hash));
     if (home != shard_ && is_linked) pending_linked_.add_link(home);
   });
   if (wire::is_note(record.id)) {
