@@ -154,8 +154,10 @@ void Leader::do_chores() {
   if (declarations_.up_to_date()) window_keeper_.trim(trimmer_.trim());
   if (const entry::LinksClosed closed = progress_.closed_links(); !closed.shards.empty())
     raft_.propose(closed);
-  if (const entry::CaughtUp caught_up = progress_.caught_up(); !caught_up.replicas.empty())
+  if (const entry::CaughtUp caught_up = progress_.caught_up(); !caught_up.replicas.empty()) {
     raft_.propose(caught_up);
+    for (const entry::ShardReplica& one : caught_up.replicas) progress_.check_for_advance(one.shard);
+  }
   if (clock_.now() >= moves_at_) move_replicas();
   refiller_.poll();
   // No command could bring its new address, since no engine finds it.

@@ -65,6 +65,8 @@ class Progress {
   // Moves each shard that f+1 replicas have got further with into the cut.
   void fill_cut(entry::Cut& cut);
   bool may_cut() const { return !advanced_.empty(); }
+  // Call it when more of the shard's reports count than did before.
+  void check_for_advance(ShardId id);
   // What replicas have said of their closed links, as far as the metalog lacks it.
   entry::LinksClosed closed_links() const;
   // The newcomers that are healthy by now.
@@ -142,7 +144,7 @@ class Progress {
   };
 
   void on_shard_report(const wire::Report& sender, const wire::ShardReport& report);
-  void check_for_advance(ShardId id);
+
   Grade grade_as_reported(ShardId shard, Address replica) const;
   // The report whose `durable` that is. Null if it is the ordered extent.
   const wire::ShardReport* report_of_quorum(ShardId shard) const;
