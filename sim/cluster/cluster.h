@@ -43,6 +43,7 @@ struct ClusterOptions {
   size_t engine_memory_bytes = 16 * kMiB;
   bool network_repeats = true;  // If not, engines rely on it, and random faults repeat no message.
   Tuning tuning;
+  SoftwareRelease release = this_release();
 };
 
 // Empty lists match everything.
@@ -126,7 +127,7 @@ class SimCluster {
   std::array<size_t, kRoles> named_{};
   std::vector<Member> founders_;
   std::vector<Member> only_in_files_;
-  SoftwareRelease release_ = this_release();
+  SoftwareRelease release_ = options_.release;
   std::deque<Node> nodes_;
   std::deque<Client> clients_;
 };

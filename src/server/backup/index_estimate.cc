@@ -24,7 +24,7 @@ void IndexEstimate::add(const Batch& batch) {
     CHECK(take_entry(rest, entry));
     if (entry.is_record()) {
       add_posting(entry.record.tag, batch.shard);
-      size_bytes_ += kIdBytes + (wire::is_note(entry.record.id) ? kPostingBytes : 0);
+      size_bytes_ += wire::is_note(entry.record.id) ? kPostingBytes : 0;
     }
     if (entry.is_record() || entry.kind == storage::EntryKind::kLink)
       entry.record.for_each_also([&](Bytes tag) { add_posting(tag, batch.shard); });
@@ -35,7 +35,7 @@ void IndexEstimate::add_posting(Bytes tag, ShardId shard) {
   const TagKey key = hasher_(tag);
   if (state_.home_of(key) != shard) return;
   const bool is_recent = std::exchange(recent_tags_[key.high % kRecentTags], key) == key;
-  size_bytes_ += kPostingBytes + (is_recent ? 0 : kTagBytes);
+  size_bytes_ += kPostingBytes + kIdBytes + (is_recent ? 0 : kTagBytes);
 }
 
 }  // namespace metalog::backup

@@ -177,8 +177,14 @@ TEST_F(Erasing, ACallThatNamesNoRecordIsNeverTooOld) {
   EXPECT_THAT(ids_of(engine(0).read(tag)), testing::Contains("kept"));
 }
 
+// Only that version lets a further tag have one record twice.
+struct ErasingAtTheFirstVersion : Erasing {
+  ErasingAtTheFirstVersion()
+      : Erasing({.id_grace_records = 10, .release = {"first", kFirstClusterVersion}}) {}
+};
+
 // The earlier one is trimmed at home, and its further tag's hold keeps it. That tag may be on either shard.
-TEST_F(Erasing, ALaterRecordWithTheSameBytesDoesNotSpareAnEarlierOne) {
+TEST_F(ErasingAtTheFirstVersion, ALaterRecordWithTheSameBytesDoesNotSpareAnEarlierOne) {
   for (const ShardId shard : {0, 1}) {
     const std::string home = cluster.tag_on(0, text("home", shard));
     const std::string further = cluster.tag_on(shard, "further");
