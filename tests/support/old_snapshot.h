@@ -10,7 +10,12 @@ namespace metalog {
 inline State from_old_snapshot(const State& state, size_t more_bytes = 0) {
   std::vector<ShardLinks> links;
   links.reserve(state.shard_count());
-  for (ShardId id = 0; id < state.shard_count(); ++id) links.push_back(state.shard(id).links);
+  std::vector<std::vector<Address>> newcomers;
+  for (ShardId id = 0; id < state.shard_count(); ++id) {
+    links.push_back(state.shard(id).links);
+    newcomers.push_back(state.shard(id).newcomers);
+  }
+  if (state.version() >= kSecondClusterVersion) more_bytes += encoded_size(newcomers);
   std::string content = state.snapshot();
   content.resize(content.size() - sizeof(uint64_t) - encoded_size(links) - sizeof(SeqNum) -
                  sizeof(kTagHashVersion) - encoded_size(std::vector<Offset>()) -
