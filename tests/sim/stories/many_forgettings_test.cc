@@ -6,7 +6,8 @@ namespace {
 
 class ManyForgettings : public Story {
  protected:
-  explicit ManyForgettings(ShardId shards = 1) : Story({.shards = shards, .metalog_file_bytes = kMiB, .index = {}}) {}
+  explicit ManyForgettings(ShardId shards = 1)
+      : Story({.shards = shards, .metalog_file_bytes = kMiB, .index = {}}) {}
 
   void fill(size_t thousands) {
     for (; thousands > 0; --thousands) {
