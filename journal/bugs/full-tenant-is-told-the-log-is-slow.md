@@ -8,4 +8,4 @@
 
 **Fix:** If that session is being refused when a call times out, the call gets that refusal's code and message. Its outcome stays. This covers the rate too, which handing `disk_full` back at once would not.
 
-**Test:** `tests/http/test_every_route.py`, and `tests/cases/scripts/full-tenant-is-told-the-log-is-slow.py`.
+**Test:** `tests/http/test_every_route.py`, and `tests/sdk/test_quotas.py`.

@@ -65,6 +65,13 @@ class Quotas(unittest.TestCase):
             return str(error)
         return ""
 
+    def test_a_full_tenants_call_on_an_object_names_the_quota(self):
+        self.do("quota", "set", "acme", "--stored", "1MiB", "--prefix", "acme/")
+        once = self.client(retry=False)
+        eventually("it is full", lambda: FULL in self.refusal(lambda: once.append("acme/1", bytes(500_000))))
+        target = "/v1/positions?name=acme/copier&seq=1&timeout=0.2"
+        eventually("the refusal has its name", lambda: FULL in self.http("PUT", target, self.token)[1])
+
     def test_a_full_tenants_workflow_ends_and_a_trim_makes_room(self):
         self.do("quota", "set", "acme", "--stored", "1MiB", "--prefix", "acme/")
         once, patient = self.client(retry=False), self.client()

@@ -39,6 +39,13 @@ objects::Caller caller_for(Exchange& exchange, Duration wait) {
           exchange.date,   exchange.take_id()};
 }
 
+// A few engines are enough for the metrics, and every further one would poll the same queues.
+bool searches_for_queues(const ServerOptions& options) {
+  constexpr size_t kMostSearchers = 3;
+  const std::span listed(options.listed_engines);
+  return std::ranges::count(listed.first(std::min(listed.size(), kMostSearchers)), options.own_address) > 0;
+}
+
 struct Carrier {
   ~Carrier() {
     if (const objects::CallPtr call = pending.lock()) call->withdraw();
@@ -60,7 +67,15 @@ ObjectHost::ObjectHost(const RouteContext& context)
                 .on_race = [this](const std::string& key) { forwarder_.note_race(key); },
                 .notary_for = std::bind_front(make_notary, std::cref(context.options),
                                               std::bind_front(log_for, std::ref(sessions_))),
-                .queue_sizes = context.options.queue_sizes}) {}
+                .queue_sizes = context.options.queue_sizes,
+                .own_token = context.options.dispatchers_password,
+                .tenant_of =
+                    [has_tokens = context.options.security != nullptr](const std::string& token) {
+                      return has_tokens ? tenant_of(token) : TenantId();
+                    }}) {
+  if (searches_for_queues(context.options) && context.options.queue_sizes->claim_search())
+    boost::asio::post(sessions_.context(), [this] { objects_.search_for_queues(); });
+}
 
 void ObjectHost::serve(Exchange& exchange, const std::optional<client::Error>& fault, const Start& start,
                        Duration wait) {

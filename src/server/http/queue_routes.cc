@@ -20,7 +20,6 @@ void put(ObjectHost& host, Exchange& exchange) {
   if (const auto fault =
           first_of({fault_in_queue_name(name), fault_in_value("the job", exchange.request.body)}))
     return exchange.respond(failure(*fault));
-  host.objects().note_use_of_queue(exchange.token, name);
   const auto on_verdict = [&host, name, id, delay, body = exchange.request.body,
                            carrier = std::weak_ptr(exchange.call.carrier),
                            caller = Caller{exchange.token,
@@ -28,6 +27,7 @@ void put(ObjectHost& host, Exchange& exchange) {
                                            exchange.answer(answer_as_given),
                                            {},
                                            exchange.date}](const Reply<client::Appended>& verdict) {
+    if (verdict) host.objects().note_use_of_queue(caller.token, name);
     const std::shared_ptr<void> alive = carrier.lock();
     if (!alive || !is_repeat(verdict))
       return caller.done(verdict ? Reply(answer_to_put(*verdict)) : verdict.error());

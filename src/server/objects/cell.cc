@@ -42,7 +42,10 @@ Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
   Snapshot snapshot;
   size_t foreign = 0;
   for (uint32_t step = 1;;) {
-    const client::Read read{.tag = tag_, .upto = upto, .limit = step, .backward = true, .follows = false};
+    client::Read read{.tag = tag_, .upto = upto, .limit = step, .backward = true, .follows = false};
+    if (deadline_ != kNever)
+      read.timeout =
+          std::chrono::ceil<Milliseconds>(std::max<Duration>(deadline_ - world_.timers.now(), 1ms));
     const Reply<Page> page = co_await world_.read(read);
     if (failed_with(page, ErrorCode::kTrimmed)) {
       if (std::exchange(step, 1) > 1) continue;

@@ -51,6 +51,8 @@ class Cell {
 
   const std::string& tag() const { return tag_; }
   World& world() const { return world_; }
+  // For a cell that serves one call, whose reads should not outlast it.
+  void stop_looking_at(Time deadline) { deadline_ = deadline; }
 
   // A strong read. With `upto`, it fails as `trimmed` if that snapshot is too old: take a newer one.
   Task<Reply<Snapshot>> look(std::optional<uint64_t> upto = {});
@@ -87,6 +89,7 @@ class Cell {
   World& world_;
   const Bytes kind_;
   const std::string tag_;
+  Time deadline_ = kNever;
   uint64_t written_ = 0;
   size_t untidy_bytes_ = 0;  // As of the value that was last read.
   bool owes_tidying_ = false;

@@ -110,22 +110,31 @@ Objects::Pending Objects::commit(Caller caller, Commit commit, Bytes body) {
   return call;
 }
 
+QueueGauges& Objects::gauges() {
+  if (gauges_) return *gauges_;
+  engines_world_ =
+      std::make_unique<World>(World{options_.connect(options_.own_token), timers_, lease_times_});
+  gauges_ = std::make_unique<QueueGauges>(*engines_world_, *options_.queue_sizes, options_.tenant_of);
+  return *gauges_;
+}
+
 void Objects::note_use_of_queue(const std::string& token, const std::string& name) {
-  const Tenant& tenant = tenant_of(token);
-  const Name gauge(Kind::kGauge, name);
-  if (tenant.world.gauges < QueueGauge::kMostKept || tenant.works.contains(gauge))
-    with<QueueGauge>(token, gauge, std::mem_fn(&QueueGauge::note_use), *options_.queue_sizes);
+  gauges().note_use(token, name);
 }
 
 void Objects::with_queue(const std::string& token, const std::string& name,
                          const std::function<void(Queue&)>& use) {
   const auto on_dead_letter = [this, token, name] { note_use_of_queue(token, dead_letters_of(name)); };
   with<Queue>(token, {Kind::kQueue, name}, use, on_dead_letter);
-  note_use_of_queue(token, name);
 }
 
 Objects::Pending Objects::use_queue(Caller caller, const std::string& name,
                                     const std::variant<Take, Settle>& request) {
+  caller.done = [this, token = caller.token, name,
+                 done = std::move(caller.done)](const Reply<Answer>& reply) {
+    if (reply) note_use_of_queue(token, name);
+    done(reply);
+  };
   const CallPtr call = call_of(caller);
   with_queue(caller.token, name, [&](Queue& queue) { queue.add(request, call); });
   return call;
@@ -142,10 +151,21 @@ void Objects::give_back(const std::string& token, const std::string& name, const
 }
 
 Objects::Pending Objects::measure_queue(Caller caller, const std::string& name) {
-  const CallPtr call = call_of(caller);
-  const auto use = [&](QueueGauge& gauge) { gauge.ask(call); };
-  with<QueueGauge>(caller.token, {Kind::kGauge, name}, use, *options_.queue_sizes);
-  return call;
+  const std::string token = caller.token;
+  return start_job(std::move(caller), [&](World& world, CallPtr call) {
+    return measure_if_allowed(world, token, name, std::move(call));
+  });
+}
+
+// The right to read the queue's own tag covers its items too, since their tag begins with it.
+Task<Done> Objects::measure_if_allowed(World& world, std::string token, std::string name, CallPtr call) {
+  const client::Read peek{.tag = name, .limit = 0, .backward = true, .follows = false};
+  const Reply<client::Page> page = co_await world.read(peek);
+  if (!page && !failed_with(page, ErrorCode::kTrimmed)) call->fail(page.error());
+  if (!call->has_ended() && !gauges().note_use(token, name, call))
+    with<QueueGauge>(
+        token, {Kind::kGauge, name}, [&](QueueGauge& gauge) { gauge.ask(call); }, nullptr);
+  co_return Done();
 }
 
 Objects::Pending Objects::use_lock(Caller caller, const std::string& name, LockRequest request) {

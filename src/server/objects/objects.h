@@ -6,7 +6,7 @@
 #include "server/objects/lock.h"
 #include "server/objects/position.h"
 #include "server/objects/putting_back.h"
-#include "server/objects/queue_gauge.h"
+#include "server/objects/queue_gauges.h"
 #include "server/objects/transaction.h"
 
 namespace metalog::objects {
@@ -21,6 +21,8 @@ struct ObjectsOptions {
   std::function<std::shared_ptr<const Notary>(const std::string& token)> notary_for =
       [](const std::string& /*token*/) { return nullptr; };
   std::shared_ptr<QueueSizes> queue_sizes = std::make_shared<QueueSizes>();
+  std::string own_token{};  // The engine's, under which queues are measured for those.
+  QueueGauges::TenantOf tenant_of = [](const std::string& /*token*/) { return TenantId(); };
 };
 
 struct Caller {
@@ -51,8 +53,11 @@ class Objects {
     return key_awaiting(token, commit) != nullptr;
   }
 
-  // Has the queue measured for the metrics. A producer only appends, so it calls this.
+  // Has the queue measured for the metrics. A producer only appends, so it calls this once that has
+  // succeeded.
   void note_use_of_queue(const std::string& token, const std::string& name);
+  // From now on, it also measures queues with jobs that it has never served.
+  void search_for_queues() { searching_ = gauges().run(); }
   Pending use_queue(Caller caller, const std::string& name, const std::variant<Take, Settle>& request);
   Pending put_back(Caller caller, RepeatedPut put);
   // For another engine's answer to a `Take` whose caller has gone.
@@ -81,6 +86,8 @@ class Objects {
   };
 
   Tenant& tenant_of(const std::string& token);
+  QueueGauges& gauges();
+  Task<Done> measure_if_allowed(World& world, std::string token, std::string name, CallPtr call);
   CallPtr call_of(Caller& caller);
   Key* key_awaiting(const std::string& token, const Commit& commit);
   // Finds or makes the object, and runs it after `use` has had it.
@@ -95,6 +102,9 @@ class Objects {
   LeaseTimes lease_times_;
   std::map<std::string, Tenant> tenants_;  // By token. Each has work.
   uint64_t jobs_ = 0;
+  std::unique_ptr<World> engines_world_;
+  std::unique_ptr<QueueGauges> gauges_;
+  Task<Done> searching_;
 };
 
 }  // namespace metalog::objects

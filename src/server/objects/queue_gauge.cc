@@ -14,7 +14,7 @@ void QueueGauge::ask(CallPtr call) {
 }
 
 Task<Done> QueueGauge::run() {
-  const bool is_kept = ++world_.gauges <= kMostKept;
+  const bool is_kept = sizes_ != nullptr;
   for (bool goes_on = true; goes_on || !askers_.empty();) {
     const std::vector<CallPtr> askers = std::exchange(askers_, {});
     const Reply<QueueSize> size = co_await measure();
@@ -27,13 +27,11 @@ Task<Done> QueueGauge::run() {
                                     R"(,"delayed":)", size->delayed, R"(,"oldest_age_ms":)",
                                     size->oldest_age_ms(world_.timers.unix_ms()), '}')});
     }
-    if (size) sizes_.set(cell_.tag(), *size);
-    const bool may_have_jobs = size ? size->depth > 0 : size.error().retry;
-    goes_on = is_kept && (may_have_jobs || now() < used_at_ + kKeptWhenEmpty);
+    if (size && is_kept) sizes_->set(cell_.tag(), *size);
+    goes_on = is_kept && (may_have_jobs(size) || now() < used_at_ + kKeptWhenEmpty);
     if (goes_on && askers_.empty()) co_await sleep_until(now() + kPeriod);
   }
-  sizes_.set(cell_.tag(), std::nullopt);
-  --world_.gauges;
+  if (is_kept) sizes_->set(cell_.tag(), std::nullopt);
   co_return Done();
 }
 

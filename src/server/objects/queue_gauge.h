@@ -7,12 +7,14 @@
 
 namespace metalog::objects {
 
+inline bool may_have_jobs(const Reply<QueueSize>& size) {
+  return size ? size->depth > 0 : size.error().retry;
+}
+
 class QueueGauge final : public Object {
  public:
-  // For each token.
-  static constexpr size_t kMostKept = 1000;
-
-  QueueGauge(World& world, const std::string& name, QueueSizes& sizes)
+  // Without `sizes`, it only answers those who ask.
+  QueueGauge(World& world, const std::string& name, QueueSizes* sizes)
       : Object(world),
         cell_(world, kQueueKind, name),
         prompt_{{world, name, false}},
@@ -23,6 +25,7 @@ class QueueGauge final : public Object {
   void note_use() { used_at_ = now(); }
   void ask(CallPtr call);
 
+  Task<Reply<QueueSize>> measure();
   Task<Done> run() override;
 
  private:
@@ -35,7 +38,6 @@ class QueueGauge final : public Object {
     uint64_t passed_by_then = 0;  // What LaneValue::passed will be when the cursor is at `upto`.
   };
 
-  Task<Reply<QueueSize>> measure();
   Task<Reply<Done>> add_lane(Count& count, const LaneValue& value, QueueSize& size);
   // Of the items after the cursor.
   Task<Reply<uint64_t>> count_backlog(Count& count, const LaneValue& value);
@@ -43,7 +45,7 @@ class QueueGauge final : public Object {
   Cell cell_;
   Count prompt_;
   Count delayed_;
-  QueueSizes& sizes_;
+  QueueSizes* const sizes_;
   Time used_at_ = Time::min();
   std::vector<CallPtr> askers_;
 };

@@ -1,6 +1,7 @@
 // What the metrics show of queues.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -19,7 +20,7 @@ struct QueueSize {
   }
 };
 
-// The sizes of the queues that an engine has lately served. Any thread may use it.
+// The sizes of the queues that an engine measures. Any thread may use it.
 class QueueSizes {
  public:
   void set(const std::string& name, const std::optional<QueueSize>& size) {
@@ -30,8 +31,11 @@ class QueueSizes {
     const std::lock_guard lock(mutex_);
     return sizes_;
   }
+  // True for one caller, whose thread is then the one to search for queues.
+  bool claim_search() { return !has_searcher_.exchange(true); }
 
  private:
+  std::atomic<bool> has_searcher_ = false;
   mutable std::mutex mutex_;
   std::map<std::string, QueueSize> sizes_;
 };

@@ -11,9 +11,10 @@ namespace {
 using Cells = std::deque<Cell>;
 using KeyStates = std::vector<KeyState>;
 
-Cells cells_of(World& world, const std::vector<std::string>& keys) {
+Cells cells_of(World& world, const std::vector<std::string>& keys, const Call& call) {
   Cells cells;
-  for (const std::string& key : keys) cells.emplace_back(world, kStateKind, key);
+  for (const std::string& key : keys)
+    cells.emplace_back(world, kStateKind, key).stop_looking_at(call.wait_until + call.patience);
   return cells;
 }
 
@@ -128,7 +129,7 @@ Task<Reply<uint64_t>> write_all(Cells& cells, KeyStates keys, const Commit& comm
 }  // namespace
 
 Task<Done> get_states(World& world, std::vector<std::string> keys, CallPtr call) {
-  Cells cells = cells_of(world, keys);
+  Cells cells = cells_of(world, keys, *call);
   std::set<std::string> lost;
   while (!call->has_ended()) {
     std::optional<uint64_t> upto;
@@ -157,7 +158,7 @@ Task<Done> get_states(World& world, std::vector<std::string> keys, CallPtr call)
 }
 
 Task<Done> begin_transaction(World& world, Transact transact, CallPtr call) {
-  Cells cells = cells_of(world, transact.keys);
+  Cells cells = cells_of(world, transact.keys, *call);
   const size_t home = home_among(transact.keys);
   const bool asks_priority = transact.losses > 0 && transact.losses % Cell::kLossesForPriority == 0;
   uint64_t floor = 0;
@@ -185,7 +186,7 @@ Task<Done> begin_transaction(World& world, Transact transact, CallPtr call) {
 }
 
 Task<Done> commit_transaction(World& world, Commit commit, CallPtr call) {
-  Cells cells = cells_of(world, commit.keys);
+  Cells cells = cells_of(world, commit.keys, *call);
   const auto read = [&](size_t i) { return confirm(cells[i], commit.turn.lasts[i], commit.version); };
   const Reply<KeyStates> keys = co_await for_all(cells.size(), read);
   if (!keys) call->fail(keys.error());

@@ -29,9 +29,8 @@ struct World {
   // Another writer has got in ahead of an append to this key or queue.
   std::function<void(const std::string& tag)> on_race{};
   std::shared_ptr<const Notary> notary{};  // Null if the cluster has no tokens.
-  // Objects that have no call, and stay in memory to time leases or to measure queues.
+  // Objects that have no call, and stay in memory to time leases.
   size_t lease_keepers = 0;
-  size_t gauges = 0;
   // The tags whose request for priority is on its way. A crowd would otherwise append one for each caller.
   std::set<std::string> asking_priority{};
 };
