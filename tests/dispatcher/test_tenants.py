@@ -114,6 +114,13 @@ class Tenants(test_calls.FunctionCase):
             self.cluster.run("append", "a/1", "x", "--token", token)
             self.assertIn("forbidden", self.refusal("append", "b/1", "x", "--token", token))
 
+    def test_an_http_caller_that_has_gone_is_not_counted_among_the_old_tokens(self):
+        self.assertEqual(self.caller("--read", "a/")("GET", "tail")[0], 200)
+        urls = [self.cluster.nodes("engine")[0]["http"]]
+        advice = metalog("secret", self.cluster.secret, "--add")
+        eventually("it has the secret", lambda: f" {metrics(urls)['secrets_fingerprint']:.0f}," in advice)
+        eventually("none is left", lambda: metrics(urls)["client_connections_with_old_tokens"] == 0)
+
     def test_a_token_gets_no_key_that_outlasts_it(self):
         old = self.flags[1]
         keys = self.function_keys("payroll/", old)

@@ -17,6 +17,7 @@ BY_NAME = {
     "turn": "1-0",
     "url": "http://127.0.0.1:1/a?b",
 }
+NAME_LIMITS = 200, 230, 255
 BODY = '{"states":[[1]],"operations":[{"id":"a","op":{"b":1e5},"answer":null}]}'
 
 
@@ -25,8 +26,13 @@ def value_of(parameter: dict) -> str:
     return BY_NAME.get(parameter["name"]) or schema.get("enum", [BY_TYPE.get(schema.get("type"), "a")])[0]
 
 
-def request_for(method: str, path: str, parameters: list[dict]) -> str:
-    query = urlencode({it["name"]: value_of(it) for it in parameters}, quote_via=quote)
+def request_for(method: str, path: str, parameters: list[dict], name_bytes: int = 1) -> str:
+    """Names are padded to `name_bytes` with a character that JSON spells in six."""
+    values = {it["name"]: value_of(it) for it in parameters}
+    padded = {
+        name: value.ljust(name_bytes, "\1") if value == "a" else value for name, value in values.items()
+    }
+    query = urlencode(padded, quote_via=quote)
     body = BODY if "requestBody" in API["paths"][path][method] else ""
     headers = f"Host: localhost\r\nIdempotency-Key: k\r\nContent-Length: {len(body)}\r\n"
     return f"{method.upper()} {path}?{query} HTTP/1.1\r\n{headers}\r\n{body}"
@@ -43,6 +49,10 @@ def main() -> None:
                 given = [it for it in parameters if it.get("required") or it["name"] == name]
                 seed = Path(sys.argv[1], f"{method}{path.replace('/', '-')}-{name}")
                 seed.write_bytes(request_for(method, path, given).encode())
+            for size in NAME_LIMITS:
+                needed = [it for it in parameters if it.get("required")]
+                seed = Path(sys.argv[1], f"{method}{path.replace('/', '-')}-{size}")
+                seed.write_bytes(request_for(method, path, needed, size).encode())
 
 
 if __name__ == "__main__":

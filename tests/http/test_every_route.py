@@ -176,6 +176,16 @@ class EveryRoute(unittest.TestCase):
                     for tag in self.written_since(tail):
                         self.assertTrue(is_allowed and row.writes and tag.startswith(row.writes), tag)
 
+    def test_escaped_names_at_the_limits_get_a_plain_answer(self):
+        token = self.cluster.token("--all")
+        for (route, row), size in itertools.product(ROWS.items(), (200, 201, 230, 231, 255, 256, 4000)):
+            query = self.query_of(row)
+            for name in query.keys() & {"tag", "key", "name", "id", "prefix", "tenant", "event"}:
+                query[name] = f'z/{next(self.numbers)}"\\'.ljust(size, "\1")
+            error, answer = self.by_http(token, route, query)
+            self.assertIsInstance(json.loads(answer), dict)
+            self.assertIn(error, (None, "invalid", "too_large", "not_found", "conflict"), (route, size))
+
     def test_a_tenant_past_its_rate_is_refused_by_name(self):
         for route, row in ROWS.items():
             if route == "GET rights":  # It never reaches the log.

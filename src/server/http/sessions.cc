@@ -4,6 +4,8 @@ namespace metalog::http {
 namespace {
 
 constexpr size_t kBlockingReadsInASession = 32;
+constexpr size_t kMostKept = 16;
+constexpr std::chrono::seconds kLongestKept{10};
 
 }  // namespace
 
@@ -11,8 +13,21 @@ Sessions::Held Sessions::for_call(const std::string& token) {
   Open& open = open_for(token);
   if (Held session = open.for_calls.lock()) return session;
   Held session = connect(token);
-  open.for_calls = recent_.at(opened_for_calls_++ % recent_.size()) = session;
+  open.for_calls = session;
+  keep(session);
   return session;
+}
+
+// An idle session counts as its token's client, also for an operator who waits until old tokens are unused.
+void Sessions::keep(const Held& session) {
+  if (recent_->empty()) {
+    timer_.expires_after(kLongestKept);
+    timer_.async_wait([weak = std::weak_ptr(recent_)](const boost::system::error_code& /*cancelled*/) {
+      if (const auto recent = weak.lock()) recent->clear();
+    });
+  }
+  if (recent_->size() == kMostKept) recent_->pop_front();
+  recent_->push_back(session);
 }
 
 Sessions::Held Sessions::for_blocking_read(const std::string& token) {
