@@ -162,9 +162,12 @@ TEST_F(Copies, KeepTheKeyOfAnAbandonedStepAndNotItsClaim) {
   begin();
   claim("charge");
   add("abandon/2", R"("upto":2)");
+  claim("book");
+  claim("insure");
+  add("abandon/5", R"("upto":5,"steps":["book"])");
   step("label", kFailure);
   fail_at("label");
-  EXPECT_THAT(copied(true), IsEmpty());
+  EXPECT_THAT(copied(true), ElementsAre("call/insure/1", "called/insure/1"));
   EXPECT_TRUE(keeps_key("charge"));
 }
 

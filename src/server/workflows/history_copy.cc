@@ -91,7 +91,6 @@ class Copier {
                         {"start/", "refused/", "moved/"}))
       reached_out_ = std::min(reached_out_, record.seq);
     if (name.starts_with("alarm/")) alarms_.emplace(name, record.seq);
-    if (name.starts_with(kAbandonPrefix)) abandoned_upto_ = std::max(abandoned_upto_, fields["upto"].count());
     was_cancelled_ |= name == kCancelId;
     own_.push_back({name, &record});
   }
@@ -265,7 +264,7 @@ class Copier {
       if (is_kept(*step) && (record == step->outcome || !step->succeeded))
         place(record->seq, name, record->data);
       if (record == step->first_call && record->seq < cut_ && is_resumed(*step) &&
-          (step->outcome != nullptr || step->last_call > abandoned_upto_))
+          !step->is_abandoned())
         place_closed_claim(name, *record);
     } else if (name.starts_with(wire::kSignalPrefix) ||
                (record->seq < cut_ && begins_with_any(name, {"patch/", "wait/"}))) {
@@ -303,7 +302,6 @@ class Copier {
   RecordedSteps steps_;
   const Record* result_ = nullptr;
   bool was_cancelled_ = false;
-  uint64_t abandoned_upto_ = 0;  // The claims up to here no longer bind the code.
   // The first time that it signalled or started another workflow, and that it signalled itself.
   uint64_t reached_out_ = UINT64_MAX;
   uint64_t signalled_itself_ = UINT64_MAX;

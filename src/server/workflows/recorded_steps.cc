@@ -25,6 +25,16 @@ void take_claim(RecordedStep& step, const client::Record& record, const json::Vi
   step.may_hide_calls |= !fields["patches"].exists();
 }
 
+// Gives the record up to which it covers all steps, which is zero if it names some.
+uint64_t take_abandoning(RecordedSteps& steps, const json::View& fields) {
+  const uint64_t upto = fields["upto"].count();
+  const bool names_steps = fields["steps"].for_each_element([&](const json::View& name) {
+    if (const auto step = steps.find(name.text()); step != steps.end())
+      step->second.abandoned_upto = std::max(step->second.abandoned_upto, upto);
+  });
+  return names_steps ? 0 : upto;
+}
+
 const RecordedStep* find(const RecordedSteps& steps, Bytes name) {
   const auto found = steps.find(name);
   return found == steps.end() ? nullptr : &found->second;
@@ -50,8 +60,10 @@ const RecordedStep* RecordedStep::covering_undo() const {
 }
 
 void collect_steps(std::span<NamedRecord> records, RecordedSteps& steps) {
+  uint64_t abandoned_upto = 0;
   for (NamedRecord& own : records) {
     const auto fields = json::View::of(own.record->data);
+    if (own.name.starts_with(kAbandonPrefix)) abandoned_upto = std::max(abandoned_upto, take_abandoning(steps, fields));
     const bool is_claim = own.name.starts_with(kClaimPrefix);
     const std::string id(is_claim ? fields["step"].text() : own.name);
     if (!id.starts_with(kStepPrefix)) continue;
@@ -63,6 +75,7 @@ void collect_steps(std::span<NamedRecord> records, RecordedSteps& steps) {
     own.step = &step;
   }
   for (auto& [name, step] : steps) {
+    step.abandoned_upto = std::max(step.abandoned_upto, abandoned_upto);
     if (step.within.starts_with(kStepPrefix))
       step.outer = find(steps, Bytes(step.within).substr(kStepPrefix.size()));
     const RecordedStep* undo = find(steps, text(kUndoPrefix, name));

@@ -21,12 +21,14 @@ struct RecordedStep {
   // An undo also takes back the effects of the steps inside its own.
   const RecordedStep* covering_undo() const;
   bool was_undone() const { return covering_undo() != nullptr && covering_undo()->succeeded; }
+  bool is_abandoned() const { return outcome == nullptr && last_call <= abandoned_upto; }
   bool is_in_doubt() const { return !succeeded && may_have_had_effect() && !was_undone(); }
 
   Bytes name;
   uint64_t began = 0;  // Its first record.
   const client::Record* first_call = nullptr;
   uint64_t last_call = 0;
+  uint64_t abandoned_upto = 0;  // Its claims up to here no longer bind the code.
   size_t calls = 0;
   bool may_hide_calls = false;  // An SDK of 0.4.0 has called it, and those didn't claim inner steps.
   std::optional<bool> was_stopped_in_doubt;
