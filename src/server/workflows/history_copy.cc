@@ -263,8 +263,7 @@ class Copier {
       // The claims of a step that has failed say whether to undo it.
       if (is_kept(*step) && (record == step->outcome || !step->succeeded))
         place(record->seq, name, record->data);
-      if (record == step->first_call && record->seq < cut_ && is_resumed(*step) &&
-          !step->is_abandoned())
+      if (record == step->first_call && record->seq < cut_ && is_resumed(*step) && !step->is_abandoned())
         place_closed_claim(name, *record);
     } else if (name.starts_with(wire::kSignalPrefix) ||
                (record->seq < cut_ && begins_with_any(name, {"patch/", "wait/"}))) {

@@ -63,7 +63,8 @@ void collect_steps(std::span<NamedRecord> records, RecordedSteps& steps) {
   uint64_t abandoned_upto = 0;
   for (NamedRecord& own : records) {
     const auto fields = json::View::of(own.record->data);
-    if (own.name.starts_with(kAbandonPrefix)) abandoned_upto = std::max(abandoned_upto, take_abandoning(steps, fields));
+    if (own.name.starts_with(kAbandonPrefix))
+      abandoned_upto = std::max(abandoned_upto, take_abandoning(steps, fields));
     const bool is_claim = own.name.starts_with(kClaimPrefix);
     const std::string id(is_claim ? fields["step"].text() : own.name);
     if (!id.starts_with(kStepPrefix)) continue;
