@@ -41,6 +41,13 @@ TEST_F(Twins, ASilentIncumbentIsDisplacedAndThenRefused) {
   EXPECT_EQ(second_.count(kRefused), 0);
 }
 
+TEST_F(Twins, AnIncumbentThatTheMetalogHasElsewhereGivesWay) {
+  first_.run([&](Env& env) { env.advertise({second_.member()}); });
+  second_.keeps_greeting = &peer_.member();
+  EXPECT_TRUE(peer_.sees("0: hello"));
+  EXPECT_EQ(second_.count(kRefused), 0);
+}
+
 TEST(NameCheck, AStallIsNotTakenForTheIncumbentsSilence) {
   using enum NameCheck::Verdict;
   NameCheck check;

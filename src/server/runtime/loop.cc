@@ -70,6 +70,10 @@ class Loop::Boot final : public Env {
   void introduce(const Member& member) override { peers_.introduce(member); }
   void advertise(const std::vector<Member>& members) override {
     if (loop_.options_.seeds != nullptr) loop_.options_.seeds->set(members);
+    const Member& self = loop_.options_.node;
+    const auto listed = std::ranges::find(members, self.name, &Member::name);
+    peers_.set_rightful_endpoint(
+        listed != members.end() && listed->endpoint != self.endpoint ? listed->endpoint : "");
   }
   void hang_up(Address peer) override { peers_.hang_up(peer); }
   size_t backlog_bytes(Address peer) const override {

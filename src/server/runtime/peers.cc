@@ -12,6 +12,7 @@ constexpr Duration kFirstBackoff = 5ms;
 constexpr unsigned kMaxBackoffDoublings = 4;
 // Two dials that cross finish within this of each other.
 constexpr Duration kCrossingTime = 500ms;
+constexpr Duration kRivalPersists = 500ms;
 constexpr int kLineBit = 63;
 
 uint64_t key_of(Address peer, size_t line) { return static_cast<uint64_t>(peer) | line << kLineBit; }
@@ -120,8 +121,19 @@ bool Peers::turn_twin_away(PeerArrival& arrival, const Actor& actor) {
   return true;
 }
 
+// A retired host may have started while the node that now has its name was down. It must give way, but not to
+// a late hello of its own earlier boot. A pong that names no newcomer has the peer ask again at the next
+// dial.
+void Peers::on_ping(Address from, BootId newcomer) {
+  if (rightful_endpoint_.empty() || newcomer == env_.boot) return env_.send(from, wire::Pong{newcomer});
+  if (std::exchange(rival_, newcomer) != newcomer) rival_since_ = env_.now;
+  if (env_.now - rival_since_ < kRivalPersists) return env_.send(from, wire::Pong{});
+  env_.halt(text("another process runs under this node's name, which the cluster has at ", rightful_endpoint_,
+                 ": run each node only once"));
+}
+
 void Peers::on_name_check(Address from, Peer& peer, const Message& message, Actor& actor) {
-  if (const auto ping = message.as<wire::Ping>()) env_.send(from, wire::Pong{ping->newcomer});
+  if (const auto ping = message.as<wire::Ping>()) on_ping(from, ping->newcomer);
   const auto pong = message.as<wire::Pong>();
   if (!pong || !peer.name_check.on_pong(pong->newcomer)) return;
   const std::string& host = peer.name_check.newcomers_host();

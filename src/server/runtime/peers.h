@@ -22,6 +22,8 @@ class Peers {
       : env_(env), space_(space), dial_(std::move(dial)), lost_(lost), security_(security) {}
 
   void introduce(const Member& member);
+  // Where the metalog has this node's name, if that is not here. Otherwise empty.
+  void set_rightful_endpoint(std::string endpoint) { rightful_endpoint_ = std::move(endpoint); }
   void on_arrival(PeerArrival arrival, Actor& actor);
   void on_dialed(Address peer, Result<Dialed> outcome, Actor& actor);
   // The poller's key is the peer's address, and sometimes also the top bit.
@@ -74,6 +76,7 @@ class Peers {
   bool turn_twin_away(PeerArrival& arrival, const Actor& actor);
   // Halts, unless the newest metalog that either side knows gives the name to this boot.
   Failure on_name_taken(const wire::NameTaken& taken, const Actor& actor);
+  void on_ping(Address from, BootId newcomer);
   void on_name_check(Address from, Peer& peer, const Message& message, Actor& actor);
   void adopt(Address address, Address opener, Line line, Actor& actor);
   Status prove_secret(Connection& connection);
@@ -91,6 +94,9 @@ class Peers {
   uint64_t security_changes_ = 0;
   boost::unordered_flat_map<Address, std::unique_ptr<Peer>> peers_;
   std::map<Address, Whereabouts> nodes_;
+  std::string rightful_endpoint_;
+  BootId rival_{};      // The last other boot that was heard to claim this name,
+  Time rival_since_{};  // and when it first was.
   Time socket_used_at_{};
   uint64_t messages_ = 0;
   uint64_t dropped_bytes_ = 0;
