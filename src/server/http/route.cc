@@ -63,10 +63,10 @@ bool Exchange::has_sound_parameters() {
   return !mistake;
 }
 
-void Exchange::start_read(client::Read read, Response (*render)(const client::Page&)) {
+void Exchange::start_read(client::Read read, Response (*render)(const client::Page&), const Reader& reader) {
   read.timeout = timeout;
-  auto send = [respond = respond, render](client::Session& through, const client::Read& sent) {
-    through.read(sent, answer_through(&through, respond, render));
+  auto send = [respond = respond, render, reader](client::Session& through, const client::Read& sent) {
+    reader(through, sent, answer_through(&through, respond, render));
   };
   call.blocking = read.wait > 0ms;
   if (call.blocking && !mark) {

@@ -14,6 +14,8 @@ namespace metalog::http {
 // One request, from when its handler takes its parameters until it is on its way. Answering may end the
 // request's life, so a handler doesn't touch it after that.
 struct Exchange {
+  using Reader = std::function<void(client::Session&, const client::Read&, client::Callback<client::Page>)>;
+
   // The session for the request. Null if anything in its parameters is wrong, which has then been answered.
   client::Session* begin();
   // As `begin`, for a call that must not be made without the caller's own date.
@@ -27,7 +29,8 @@ struct Exchange {
   bool has_sound_parameters();
 
   // In place of `begin`, for a request that is one read, which may wait.
-  void start_read(client::Read read, Response (*render)(const client::Page&));
+  void start_read(client::Read read, Response (*render)(const client::Page&),
+                  const Reader& reader = &client::Session::read);
 
   client::Passed take_since() const { return {date.arrived_after, date.since}; }
   // The Idempotency-Key. Empty if there is none.

@@ -212,17 +212,7 @@ void await_result(Exchange& exchange) {
   const std::string id = exchange.query.take_needed("id");
   client::Read read = client::Read::by_id(id, wire::kResultId);
   read.wait = exchange.query.take_seconds("wait").value_or(0ms);
-  read.timeout = exchange.timeout;
-  const auto send = [respond = exchange.respond](client::Session& through, const client::Read& sent) {
-    read_result(through, sent, Exchange::answer_through(&through, respond, answer_with_result));
-  };
-  exchange.call.blocking = read.wait > 0ms;
-  if (exchange.call.blocking && !exchange.mark) {
-    if (exchange.has_sound_parameters())
-      exchange.call.carrier = exchange.blocking_reads.start(exchange.token, read, send);
-  } else if (client::Session* session = exchange.begin()) {
-    send(*session, read);
-  }
+  exchange.start_read(read, answer_with_result, read_result);
 }
 
 void retry_workflow(Exchange& exchange) {
