@@ -99,6 +99,16 @@ TEST_F(ObjectLosses, ADeletedQueueDeliversOnlyLaterJobs) {
   EXPECT_EQ(bodies_of(take(second, {9, 1h, 5})), "3");
 }
 
+TEST_F(ObjectLosses, TheEndOfALeaseDeletesNoJobThatWasPutAfterARelease) {
+  put("1");
+  EXPECT_EQ(bodies_of(take(first, {1, 1s, 5})), "1");
+  release("jobs");
+  put("2");
+  cluster.run_for(2s);
+  trim_all();
+  EXPECT_THAT(bodies_of(take(second, {9, 1h, 5})), testing::EndsWith("2"));
+}
+
 TEST_F(ObjectLosses, ADeadLetterWithoutRoomStopsNeitherJobsNorTrims) {
   const std::string dead_letters = dead_letters_of("jobs");
   first.full_tags = {items_of(dead_letters)};

@@ -74,7 +74,7 @@ class LateRoutes(unittest.TestCase):
         gate = Gate(self.engine, lambda message: sign in message)
         self.addCleanup(gate.close)
         call = self.pool.submit(
-            CLIENTS[client], gate.endpoint, method, f"/v1/{path}?{urlencode(parameters)}", body
+            CLIENTS[client], gate.endpoint, method, f"/v1/{path}?{urlencode(parameters)}".rstrip("?"), body
         )
         gate.await_held()
         gate.strand_held(retry)

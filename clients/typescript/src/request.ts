@@ -260,7 +260,7 @@ export function api(method: string, path: string, options: ApiOptions): Request<
   out.u8(wire.CALL_SUBTYPE);
   out.u32(0);
   sizedName("the method", method, MAX_TAG_BYTES);
-  sizedBytes(Buffer.from([path, query.toString()].filter(Boolean).join(path.includes("?") ? "&" : "?")));
+  sizedBytes(Buffer.from(`${path}${path.includes("?") ? "&" : "?"}${query.toString()}`));
   if (id === undefined) out.u8(0);
   else sizedName("the request ID", id, MAX_ID_BYTES);
   sizedBytes(

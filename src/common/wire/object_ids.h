@@ -9,6 +9,7 @@ inline constexpr Bytes kStateKind = "$state/";
 inline constexpr Bytes kOperationKind = "$op/";
 inline constexpr Bytes kMarkKind = "$mark/";
 inline constexpr Bytes kPriorityKind = "$priority/";
+inline constexpr Bytes kLeaseKind = "$lease/";
 inline constexpr Bytes kFenceKind = "$fence/";
 inline constexpr Bytes kQueueKind = "$queue/";
 

@@ -6,7 +6,8 @@
 namespace metalog::engine {
 
 // No trim frees a waiting job or a workflow's signal, so those must leave room for the appends that finish
-// them. A signal may be what its workflow needs to end, so signals get half of the reserve.
+// them. A signal may be what its workflow needs to end, so signals get half of the reserve, as dead letters
+// do.
 wire::QuotaRoom Meter::room_for(const RecordView& first, uint64_t size_bytes) const {
   using enum wire::QuotaRoom;
   const uint64_t limit = quota_.stored_bytes;
@@ -15,12 +16,12 @@ wire::QuotaRoom Meter::room_for(const RecordView& first, uint64_t size_bytes) co
   const uint64_t reserve = limit / 4;
   if (stored >= limit + reserve) return kNone;
   const bool is_job = first.tag.ends_with(kItemsEnding);
-  // A take needs these two, whose tags may not be held yet.
-  if (first.id.starts_with(kQueueKind) ||
-      (is_job && first.tag.substr(0, first.tag.size() - kItemsEnding.size()).ends_with(kDeadLettersEnding)))
-    return kSome;
+  // A take needs these and the dead letters, whose tags may not be held yet.
+  if (first.id.starts_with(kQueueKind) || first.id.starts_with(kLeaseKind)) return kSome;
   if ((is_job || first.id.starts_with(wire::kSignalPrefix)) && stored + size_bytes > limit + reserve / 2)
     return kNone;
+  if (is_job && first.tag.substr(0, first.tag.size() - kItemsEnding.size()).ends_with(kDeadLettersEnding))
+    return kSome;
   return stored < limit ? kSome : is_job ? kNone : kReserve;
 }
 

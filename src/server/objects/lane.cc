@@ -128,22 +128,29 @@ Task<Reply<Lane::Found>> Lane::find_ready(LaneValue& value, size_t wanted) {
   co_return ready;
 }
 
-Task<bool> Lane::bury(LaneValue& value, std::set<uint64_t>& buried) {
+Task<bool> Lane::bury(LaneValue& value, std::function<void(uint64_t)> on_buried) {
   const std::vector<OpenJob> before = value.open;
   const Reply<Found> dying = co_await fetch(value, kDying, kMostJobsInARound);
   if (!dying) co_return false;
-  std::map<uint64_t, Task<Reply<client::Appended>>> appends;
-  for (const auto& [seq, item] : dying->items) appends[seq] = append_dead_letter(item);
-  bool has_all = true;
-  for (const auto& append : appends) {
-    const Reply<client::Appended> appended = co_await append.second;
-    if (appended) value.drop(append.first);
-    has_all &= appended.ok();
-  }
   for (const OpenJob& job : before) {
-    if (value.find(job.seq) == nullptr) buried.insert(job.seq);
+    if (value.find(job.seq) == nullptr) on_buried(job.seq);
+  }
+  std::vector<Task<bool>> burials;
+  burials.reserve(dying->items.size());
+  for (const auto& [seq, item] : dying->items) burials.push_back(bury_one(item, on_buried));
+  bool has_all = true;
+  for (const Task<bool>& burial : burials) {
+    const bool is_buried = co_await burial;
+    has_all &= is_buried;
   }
   co_return has_all;
+}
+
+// Each is told at once, since the others may be waiting for the room of its item.
+Task<bool> Lane::bury_one(const client::Record& item, const std::function<void(uint64_t)>& on_buried) {
+  const Reply<client::Appended> appended = co_await append_dead_letter(item);
+  if (appended) on_buried(item.seq);
+  co_return appended.ok();
 }
 
 // The dead letters' tag may get room only once the backlog is trimmed, and no trim passes the item of a dying

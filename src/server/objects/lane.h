@@ -64,12 +64,13 @@ class Lane {
 
   // Opens jobs until `wanted` can be delivered now.
   Task<Reply<Found>> find_ready(LaneValue& value, size_t wanted);
-  // Copies dying jobs to the dead letters, and adds their numbers to `buried`. False if any has failed.
-  Task<bool> bury(LaneValue& value, std::set<uint64_t>& buried);
+  // Copies dying jobs to the dead letters, and tells each one's number. False if any has failed.
+  Task<bool> bury(LaneValue& value, std::function<void(uint64_t)> on_buried);
 
  private:
   // Reads the items of the jobs that are due in that phase. Jobs whose items were erased are dropped.
   Task<Reply<Found>> fetch(LaneValue& value, OpenJob::Phase phase, size_t most);
+  Task<bool> bury_one(const client::Record& item, const std::function<void(uint64_t)>& on_buried);
   Task<Reply<client::Appended>> append_dead_letter(const client::Record& item);
   Task<Reply<client::Appended>> append_copy(const std::string& tag, std::string id, std::string data);
 

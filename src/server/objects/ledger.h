@@ -68,6 +68,8 @@ class Ledger : public Object {
   using Round = std::vector<Waiter*>;
 
   virtual bool only_looks(const Request& /*request*/) const { return false; }
+  // Whether a round that no call has asked for must hold the tag all the same.
+  virtual Task<Reply<bool>> is_still_used(const Snapshot& /*snapshot*/) { co_return false; }
   // Sees each value that is in the log. Returns when a round is due even if no call comes.
   virtual Time observe(const Value& /*value*/) { return kNever; }
   // Changes the value and gives verdicts. All that counts only if the value can then be written.
@@ -179,7 +181,10 @@ class Ledger : public Object {
     if (!reduced) co_return reduced.error();
     Reply<uint64_t> seq = snapshot->seq;
     if (std::string bytes = encoded(value); bytes != encoded(*before)) {
-      const client::Hold hold = is_used ? client::Hold::kHold : client::Hold::kUnchanged;
+      Reply<bool> holds = true;
+      if (!is_used) holds = co_await is_still_used(*snapshot);
+      if (!holds) co_return holds.error();
+      const client::Hold hold = *holds ? client::Hold::kHold : client::Hold::kUnchanged;
       seq = co_await write(round, snapshot->last, std::move(bytes), hold);
       if (!seq) {
         for (Waiter* waiter : round)
@@ -207,7 +212,8 @@ class Ledger : public Object {
       if (!waiter->is_lessee()) continue;
       options.since = older_of(options.since, call.date.since);
       const uint64_t digest = hash64(call.id, call.date.upto.value_or(0));
-      if (digests.insert(digest).second) leases.push_back({"$lease/" + std::to_string(digest), ""});
+      if (digests.insert(digest).second)
+        leases.push_back({std::string(kLeaseKind) + std::to_string(digest), ""});
     }
     return cell_.write(last, std::move(value), std::move(leases), options);
   }

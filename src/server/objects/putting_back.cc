@@ -53,8 +53,10 @@ Answer answer_to_put(const Appended& appended) {
 
 Task<Done> put_back(World& world, RepeatedPut put, CallPtr call) {
   call->in_doubt = true;
-  const Reply<uint64_t> letter = co_await find_taken_letter(world, put);
-  // A lasting error doesn't count, since a producer needs no right to read.
+  // A producer needs no right to read.
+  World engines{world.notary ? world.notary->connect() : world.log, world.timers, world.lease_times};
+  const Reply<uint64_t> letter = co_await find_taken_letter(engines, put);
+  // After a lasting error, no consumer can have taken a letter either.
   if (!letter && letter.error().retry) call->fail(letter.error());
   if (letter && *letter != 0) {
     const std::string item = item_for(put.body, put.delay, put.id);

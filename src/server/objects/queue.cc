@@ -52,6 +52,14 @@ std::string Queue::value_after_deletion(uint64_t last) {
   return encoded(QueueValue{.prompt = {.cursor = last}, .delayed = {.cursor = last}});
 }
 
+// A job that was put after a release must not come to lie before a value that a trim then takes.
+Task<Reply<bool>> Queue::is_still_used(const Snapshot& snapshot) {
+  const client::Read read{.tag = prompt_.tag(), .after = snapshot.seq, .limit = 1};
+  const Reply<client::Page> later = co_await world_.read(read);
+  if (!later && !failed_with(later, ErrorCode::kTrimmed)) co_return later.error();
+  co_return !later || !later->empty();
+}
+
 std::optional<Receipt> Receipt::parse(Bytes text) {
   Receipt receipt;
   const char* dash = std::from_chars(text.begin(), text.end(), receipt.seq).ptr;
@@ -125,11 +133,16 @@ Task<Reply<Done>> Queue::reduce(QueueValue& value, const Snapshot& snapshot, con
 
 // It runs beside the rounds, since the dead letters' tag may have no room, or no shard.
 Task<Done> Queue::bury(QueueValue value) {
-  const Task<bool> prompt = prompt_.bury(value.prompt, buried_);
-  const bool has_delayed = co_await delayed_.bury(value.delayed, buried_);
+  const auto on_buried = [this](uint64_t seq) {
+    buried_.insert(seq);
+    on_dead_letter_();
+    note_news();
+  };
+  const Task<bool> prompt = prompt_.bury(value.prompt, on_buried);
+  const Task<bool> delayed = delayed_.bury(value.delayed, on_buried);
+  const bool has_delayed = co_await delayed;
   const bool has_prompt = co_await prompt;
   if (!has_prompt || !has_delayed) next_burial_ = now() + kBurialPause;
-  if (!buried_.empty()) on_dead_letter_();
   note_news();
   co_return Done();
 }

@@ -61,6 +61,7 @@ class Queue final : public Ledger<QueueValue, std::variant<Take, Settle>> {
  private:
   static std::string value_after_deletion(uint64_t last);
 
+  Task<Reply<bool>> is_still_used(const Snapshot& snapshot) override;
   Time observe(const QueueValue& value) override;
   Task<Reply<Done>> reduce(QueueValue& value, const Snapshot& snapshot, const Round& round) override;
   void on_waiting(const QueueValue& value) override;

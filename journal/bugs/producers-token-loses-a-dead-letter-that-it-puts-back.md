@@ -1,0 +1,11 @@
+# A token that may only append lost the dead letter that it put back
+
+**Found by.** A model that tested an earlier fix.
+
+**How it showed.** Its `put` was a `duplicate`, and the letter was then acknowledged.
+
+**Cause.** [The search for the letter](dead-letter-that-is-put-back-is-lost.md) had the caller's rights, and took `forbidden` for none.
+
+**Fix.** It has the engine's rights. The append keeps the caller's.
+
+**Test.** The case of this name in tests/cases.
