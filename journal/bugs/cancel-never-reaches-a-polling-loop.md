@@ -6,6 +6,6 @@
 
 **Cause:** That turned true only when an operation got the error, and a checkpoint began the count of steps anew.
 
-**Fix:** It is also true after 100 steps past the cancel, or after one if a checkpoint has carried the cancel. Making it true at once would let more workflows return without their undos. It is [a patch of the SDK's own](../held-tasks.md#unfinished-workflows), so old rounds replay as before.
+**Fix:** It is also true after 100 steps past the cancel, and checkpoints carry that count. At first it was true one step after such a checkpoint. The property test then made a forward step, since its programs take `cancelled` to mean that they are compensating. It is [a patch of the SDK's own](../held-tasks.md#unfinished-workflows), so old rounds replay as before.
 
 **Test:** The case of this name, and `tests/sdk/test_workflow_ends.py`.

@@ -39,7 +39,7 @@ class Ends(Stories):
 
     @story()
     def test_a_loop_of_plain_steps_learns_of_the_cancel(self, prefix):
-        for steps, made in (150, 100), (5, 1):
+        for steps, made in (150, 100), (30, 10):
             workflow.start(self.client, id := f"{prefix}/{steps}", steps)
             workflow.cancel(self.client, id)
             self.call(id, "asking_for_the_cancel")

@@ -1,0 +1,9 @@
+# A cancel at a handler's plain wait loses the refund
+
+**Found by:** A model acting as tester. It is open.
+
+**How it showed:** A delivery failed, and its handler waited for the parcel's return before the refund. A cancel interrupted that wait.
+
+**Why it is open:** Take a handler that waits for "returned" and then refunds, and one that waits for "new card" after a decline and then charges. They make the same calls and leave the same history. The first must not be interrupted, and the manual promises that the second is, or a cancel would never end it. Halting at such a wait, as the finder suggested, would halt the second too. So no default suits both (reasoned). `cancellable=False` or `undo=` says which is meant.
+
+**Test:** The case of this name, which is expected to fail.

@@ -1,0 +1,9 @@
+# A reused ID drops a charge
+
+**Found by:** A model acting as tester. It is open.
+
+**How it showed:** Two orders had one ID and no `key=`, with a forgetting in between. The bank took the second charge for a repeat.
+
+**Why it is open:** Take a backup B. In one future an order runs and is forgotten, which gives the state S. In another, other work is forgotten, and gives the same S. In the first, an order that starts in S needs other keys than one that starts in B. In the second, an order starts in S, B is restored, and the order is started again, which needs the same keys. No rule does both (reasoned). Only the caller knows, and says so with `key=`.
+
+**Test:** The case of this name, which is expected to fail.
