@@ -186,7 +186,7 @@ void MixedCalls::read_range() {
     range.prefix = std::array{"", "hot/", "job/1"}[random_.below(3)];
     range.share.count = 1 + static_cast<uint32_t>(random_.below(3));
     range.share.index = static_cast<uint32_t>(random_.below(range.share.count));
-    range.batches = random_.chance(0.5);
+    range.batches = random_.chance(0.5) && (marks_backward_ || !range.backward);
   }
   read(range);
 }

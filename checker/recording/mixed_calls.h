@@ -17,6 +17,8 @@ class MixedCalls {
   void erase_one();
   // The newest appends, whatever became of them.
   const std::deque<AppendCall>& recent_appends() const { return recent_appends_; }
+  // For cluster version 1, which keeps the wrong marks that release 0.4.0 gives in a backward scan.
+  void mark_batches_only_forward() { marks_backward_ = false; }
   void saw_trim(uint64_t before) { trimmed_before_ = std::max(trimmed_before_, before); }
 
  private:
@@ -38,6 +40,7 @@ class MixedCalls {
 
   Channels& channels_;
   Random random_;
+  bool marks_backward_ = true;
   std::string id_prefix_;
   uint64_t next_id_ = 0;
   uint64_t tail_ = 0;

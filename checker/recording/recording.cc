@@ -44,21 +44,23 @@ class Recording {
         persist([&] { return done; },
                 [&] { channel.read(client::Read::tail(), [&](const auto& reply) { done = note(reply); }); });
     if (!reached) return reached;
-    if (!settings_.probe && has_retention(channel))
+    const auto status = settings_.probe ? std::nullopt : status_by(channel);
+    if (status && status->supplement.version < kSecondClusterVersion) mixed_.mark_batches_only_forward();
+    if (status && status->additions.policy.retention != Retention())
       return Failure{
           "the cluster has a retention, whose trims a history can't tell from lost records: use --keep"};
     if (settings_.probe) name_probe_tags(ClusterId{channel.session().cluster_id().value_or(0)});
     return history_.finish();
   }
 
-  // False also if the cluster doesn't say, as to a token without the admin right.
-  bool has_retention(Channel& channel) {
+  // Empty if the cluster doesn't say, as to a token without the admin right.
+  std::optional<wire::ClusterStatus> status_by(Channel& channel) {
     std::optional<wire::ClusterStatus> status;
     channel.session().admin(encoded(wire::Command(wire::StatusCommand{})), [&](const auto& reply) {
       if (reply) status = decode<wire::ClusterStatus>(*reply);
     });
     while (channels_.pending() > 0) loop_.poll(10ms);
-    return status && status->additions.policy.retention != Retention();
+    return status;
   }
 
   // Lets a reader of the history tell which shard's work a call was.

@@ -6,7 +6,7 @@
 
 **Cause:** `batch_continues` always meant a higher number, though the manual says a later record of the scan. Both checkers and a story had copied the mistake.
 
-**Fix:** The scanner marks each row in the order of the scan. Refusing the combination was simpler, but it can be done rightly. Replicas of 0.4.0 still give the old flags until they are upgraded.
+**Fix:** The scanner marks each row in the order of the scan. Refusing the combination was simpler, but it can be done rightly. This needs [cluster version 2](mixed-backward-scan-marks-batches-both-ways.md).
 
 **Cost:** None.
 

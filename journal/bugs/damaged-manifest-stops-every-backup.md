@@ -6,7 +6,7 @@
 
 **Cause:** The manifest had one copy, and the pieces mean nothing without it.
 
-**Fix:** A finished backup writes a spare copy just before the manifest, by the same ticket. Backups and restores read the spare only if the manifest is damaged, and a restore says that it did. If 0.4.0 has written to the folder since, the spare is of an earlier backup, whose pieces are then either whole or refused by their checksums.
+**Fix:** A finished backup writes a spare copy just before the manifest, by the same ticket. Backups and restores read the spare only if the manifest is damaged, and a restore says that it did. This needs [cluster version 2](stale-spare-manifest-restores-an-older-backup.md).
 
 **Cost:** One more small file, and three syncs for each backup.
 

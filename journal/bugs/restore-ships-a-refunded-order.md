@@ -6,7 +6,7 @@
 
 **Cause:** A restore paused only registered functions.
 
-**Fix:** It pauses all until `metalog functions resume`. The registry's record gets the field `resumed`, with the restore's ID. Release 0.4.0 ignores that field, and drops it when it changes the registry, which errs toward a pause.
+**Fix:** It pauses all until `metalog functions resume`. The registry's record gets the field `resumed`, with the restore's ID. That was first done at every cluster version, [which was a mistake](upgrade-after-a-restore-pauses-the-files-functions.md).
 
 The plain rule, "paused unless `resumed` is the last restore", would have stopped every workflow in the middle of an upgrade, on any cluster that 0.4.0 had ever restored. So only a restore by this release counts, and its ID says so. These ways to say it were weighed:
 

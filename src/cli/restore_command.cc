@@ -179,7 +179,11 @@ class RestoreCommand {
     if (Status status = folders.finish(); !status) return status;
     std::cout << "Restored " << describe_cut() << " to " << nodes.size() << " nodes.\n"
               << "Erasures that came after the backup are undone, so erase those tags again.\n"
-              << "No workflow's function is called until you run `metalog functions resume`.\n";
+              << (manifest_.state.version() >= kSecondClusterVersion
+                      ? "No workflow's function is called until you run `metalog functions resume`.\n"
+                      : "Registered functions wait for `metalog functions resume`. Since this backup has "
+                        "cluster version 1, those of the file don't: take them out until you have checked "
+                        "the workflows.\n");
     if (!old->empty())
       std::cout
           << "Their earlier data is kept. No erasure reaches it, so delete it when you no longer need it:\n";

@@ -242,7 +242,8 @@ Result<State> restored_state(const backup::Manifest& manifest, const SequencerOp
   };
   // The cut's incarnation must end exactly there, or these entries would pass for those that followed it
   // before.
-  order(entry::NewIncarnation{id_for_restore(kPausingRestoreBits | (hash & 0xffff) << 32 | low_half)});
+  const uint64_t top_bits = cut.version() >= kSecondClusterVersion ? kPausingRestoreBits : 0;
+  order(entry::NewIncarnation{id_for_restore(top_bits | (hash & 0xffff) << 32 | low_half)});
   order(entry::Membership{options.members});
   // A host that was left out may have batches of epochs that its anchor doesn't know of yet. Those epochs
   // must end here, with nothing ordered, or its batches would pass for the new history's.
