@@ -4,6 +4,6 @@
 
 **How it showed:** A delivery failed, and its handler waited for the parcel's return before the refund. A cancel interrupted that wait.
 
-**Why it is open:** Take a handler that waits for "returned" and then refunds, and one that waits for "new card" after a decline and then charges. They make the same calls and leave the same history. The first must not be interrupted, and the manual promises that the second is, or a cancel would never end it. Halting at such a wait, as the finder suggested, would halt the second too. So no default suits both (reasoned). `cancellable=False` or `undo=` says which is meant.
+**Why it is open:** Take a handler that waits for "returned" and then refunds, and one that waits for "new card" after a decline and then charges. They make the same calls and leave the same history. The first must not be interrupted, and the manual promises that the second is, or a cancel would never end it. Halting at such a wait, as the finder suggested, was tried in Python. The case then passed, but the second workflow failed in every run, and its undo never ran. So no default suits both. `cancellable=False` or `undo=` says which is meant.
 
 **Test:** The case of this name, which is expected to fail.

@@ -4,6 +4,6 @@
 
 **How it showed:** Of three charges whose waits queued at p-limit, one was refunded after a cancel. Every run then failed, and named the wait.
 
-**Why it is open:** The limiter's next wait and a handler's wait for a returned parcel both begin in the turn in which the error is given, from reactions to the same rejected promise. Giving the error to the first gives it to the second, which then skips its refund in silence. Today both fail loudly, and go on when their signal comes (reasoned). `cancellable: true` says which is meant.
+**Why it is open:** The limiter's next wait and a handler's wait for a returned parcel both begin in the turn in which the error is given, from reactions to the same rejected promise. Giving the error to such waits once the function has ended was tried. The case then passed, but such a handler skipped its refund in silence. Today it refunds when its signal comes. `cancellable: true` says which is meant.
 
 **Test:** The case of this name, which is expected to fail.
