@@ -21,4 +21,4 @@ A tenant without a quota costs one test of a pointer for each request, and two m
 - An engine that dies loses up to 200 ms of its counts, and so does a leader. A report whose answer a dying leader lost is counted twice.
 - Bytes that are reported only after their trim start a walk of their own. Without that, a full tenant stayed refused by an empty log, where no trim could follow. If the log has grown meanwhile, they count until the next trim.
 - A walk needs every shard. While one is down, trims give nothing back.
-- A workflow that needs more than the reserve waits for an operator, since even its cancellation is an append.
+- A workflow whose steps need more than the reserve waits for an operator, since even its cancellation is an append.

@@ -8,4 +8,6 @@
 
 **Fix:** The right doesn't cover a tag that ends with `/$items`. The queue couldn't pass over such records instead, since a real job may have an ID that begins with `signal/`. The other objects pass over any number of signals.
 
+A signal still becomes its tag's last record. So it breaks a writer's `if_last`, and by reading, a steady flood of them can keep a key's writers from winning. Only the shard could refuse that, and it doesn't know which tags are objects.
+
 **Test:** `tests/objects/test_forgeries.py`.
