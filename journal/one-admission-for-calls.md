@@ -18,11 +18,11 @@ Only the chosen column was built, so the rest is reasoning.
 | --- | --- | --- |
 | What is reserved? | An estimate, before the handler runs. | The bytes that it really reads. A burst would be admitted whole before any call had grown, and then most would fail halfway. |
 | Wait or refuse? | Wait. | Refusing at once. A thousand small transactions would be refused for memory that they never use. |
-| How many lines? | Three: keys, lists, and the rest. | One. Lists need every shard, so with one shard down they would hold up all transactions. |
+| How many lines? | Four: reads of keys, commits, lists, and the rest. | One. Lists need every shard, so with one shard down they would hold up all transactions. |
 | What if the caller goes? | A call in the line leaves it. One that has begun keeps its memory until its handler ends. | Giving the memory back. Reads can't be taken back, so a caller that begins and withdraws would have no bound. |
 
 ## Costs and limits
 - Lists and the calls on schedules, functions and limits take one more read of the tail.
 - Calls on one key, on queues and locks, and the log's own routes never wait here.
-- Transactions that are stuck on a dead shard can fill their tenant's share, which is about 500 of two keys by default. Its other transactions then wait too.
+- Transactions that are stuck on a dead shard can fill their tenant's share, which is about 400 of two keys by default. Its other transactions then wait too. About ten tenants with stuck commits, or six with stuck restarts, hold up everyone's calls of that kind.
 - The estimates aren't upper bounds. A list reads 32 histories at once, and each may have a result of 1 MiB.

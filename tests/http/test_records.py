@@ -189,7 +189,6 @@ class Records(unittest.TestCase):
         for headers in (
             {"Origin": "http://a.example"},
             {"Sec-Fetch-Site": "cross-site"},
-            {"Accept-Language": "en"},
             {"Host": "a.example"},
             {"Host": "notlocalhost"},
             {"Host": "localhost.a.example"},
@@ -199,8 +198,6 @@ class Records(unittest.TestCase):
                     self.api.call(method, "/v1/records", None, headers, {"tag": "web"}), 403, "forbidden"
                 )
         self.assertEqual(self.seqs(tag="web"), [])
-        nodes_fetch = {"Accept-Language": "*", "Sec-Fetch-Mode": "cors"}
-        self.assertEqual(self.api.raw("GET", "/trace", None, nodes_fetch)[0], 200)
 
     def test_other_paths_and_methods_are_refused(self):
         self.assertEqual(self.api.raw("GET", "/v2/records")[0], 404)

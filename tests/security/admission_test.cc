@@ -6,6 +6,7 @@
 
 #include "server/http/api.h"
 #include "server/http/request_parser.h"
+#include "server/http/web_pages.h"
 #include "server/runtime/system.h"
 
 namespace metalog::http {
@@ -33,6 +34,21 @@ class HttpAdmission : public testing::Test {
   const ServerOptions options_{.security = &security};
   Api api_{context_, options_, budgets_};
 };
+
+TEST(WebPages, AreToldFromProgramsOnOtherMachines) {
+  const auto is_refused = [](const std::string& headers) {
+    const std::string request = "GET / HTTP/1.1\r\nHost: db1.example\r\n" + headers + "\r\n\r\n";
+    RequestParser parser;
+    Bytes input = request;
+    EXPECT_FALSE(parser.parse(input));
+    return refuse_web_page(parser.request(), false).has_value();
+  };
+  EXPECT_TRUE(is_refused("Accept-Language: en\r\nAccept-Encoding: gzip, deflate"));
+  EXPECT_TRUE(is_refused("Accept-Language: *\r\nAccept-Encoding: gzip, deflate"));
+  EXPECT_FALSE(is_refused("Accept-Encoding: gzip, deflate"));
+  EXPECT_FALSE(is_refused("Accept-Language: *\r\nSec-Fetch-Mode: cors"));
+  EXPECT_FALSE(is_refused("Accept-Language: *\r\nAccept-Encoding: gzip,br"));
+}
 
 TEST_F(HttpAdmission, AKnownTokenEndsWithItsSecret) {
   const std::string header = "Authorization: Bearer " + token();

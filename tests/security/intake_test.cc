@@ -37,7 +37,7 @@ class HttpIntake : public testing::Test {
     context.poll();
   }
 
-  Budgets budgets{120, 3 * 64 * kMiB, 10s};
+  Budgets budgets{120, 4 * 64 * kMiB, 10s};
   boost::asio::io_context context;
   std::vector<Handled> handled;
   std::vector<unsigned> statuses;
@@ -61,12 +61,27 @@ TEST_F(HttpIntake, LargeCallsWaitBehindTheirTenantsAndHoldUpNoOthers) {
   call("flood", "/v1/state", "key=a&key=b&timeout=3000");
   call("flood", "/v1/records");
   ASSERT_EQ(handled.size(), 6);
-  call("third", kRestart);
+  for (size_t i = 0; i < handled.size(); ++i) answer(i);
+  EXPECT_EQ(statuses, std::vector<unsigned>(103, 200));
+}
+
+TEST_F(HttpIntake, ManyTenantsTakeTurnsWithinABound) {
+  for (int i = 0; i < 100; ++i) call("flood", kRestart);
+  for (int i = 0; i < 100; ++i) call(std::to_string(i), kRestart);
+  ASSERT_EQ(handled.size(), 8);
   answer(0);
-  ASSERT_EQ(handled.size(), 7);
-  EXPECT_EQ(handled.back().tenant, "third");
-  for (size_t i = 1; i < handled.size(); ++i) answer(i);
-  EXPECT_EQ(statuses, std::vector<unsigned>(104, 200));
+  ASSERT_EQ(handled.size(), 9);
+  EXPECT_EQ(handled.back().tenant, "5");
+}
+
+TEST_F(HttpIntake, StuckCommitsHoldUpNeitherReadsNorAnotherTenant) {
+  std::string query = "timeout=3000";
+  for (int i = 0; i < 32; ++i) query += "&key=" + std::to_string(i);
+  for (int i = 0; i < 300; ++i) call(std::to_string(i / 60), "/v1/state/commit", query);
+  const size_t stuck = handled.size();
+  call("0", "/v1/state", query);
+  call("other", "/v1/state/commit", query);
+  EXPECT_EQ(handled.size(), stuck + 2);
 }
 
 TEST_F(HttpIntake, AnAbandonedCallLeavesTheLineButKeepsTheMemoryThatItsHandlerUses) {

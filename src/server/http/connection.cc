@@ -421,7 +421,7 @@ Budgets::Budgets(size_t max_connections, size_t memory_bytes, Duration callers_p
       stranger_bytes({.limit = memory_bytes / 2}),
       many_connections(max_connections / 4),
       first_reserved_file(files_for_clients()),
-      work_bytes(memory_bytes / 3),
+      work_bytes(memory_bytes / 4),
       patience(callers_patience) {}
 
 void serve_connection(asio::ip::tcp::socket socket, const TlsContext* tls, Service& service, Budgets& budgets,

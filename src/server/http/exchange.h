@@ -36,9 +36,9 @@ struct Request {
   std::string precondition;  // The name of a header such as If-Match, if it has one.
   bool from_web_page = false;
   // Over plain HTTP to another machine, a browser leaves out the headers that say so. But it always names a
-  // language, and Node's `fetch`, which does too, adds Sec-Fetch-Mode.
+  // language. Node and Deno do too, and add Sec-Fetch-Mode or accept Brotli, which no page can do there.
   bool names_language = false;
-  bool names_fetch_mode = false;
+  bool is_unlike_a_page = false;
   bool from_console = false;  // It has the header Metalog-Console.
   std::string body;
   Time arrived_after{};

@@ -130,7 +130,8 @@ Intake::Intake(Sessions& sessions, Budgets& budgets, bool has_tokens, Handle han
       budgets_(budgets),
       has_tokens_(has_tokens),
       handle_(std::move(handle)),
-      lines_{WorkLine(budgets.work_bytes), WorkLine(budgets.work_bytes), WorkLine(budgets.work_bytes)} {}
+      lines_{WorkLine(budgets.work_bytes), WorkLine(budgets.work_bytes), WorkLine(budgets.work_bytes),
+             WorkLine(budgets.work_bytes)} {}
 
 Call Intake::serve(const Request& request, const Respond& respond) {
   const Needs needs = needs_of(request);

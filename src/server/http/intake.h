@@ -31,7 +31,7 @@ class Intake {
   Budgets& budgets_;
   const bool has_tokens_;
   const Handle handle_;
-  std::array<WorkLine, 3> lines_;  // By Work.
+  std::array<WorkLine, 4> lines_;  // By Work.
   // Reads can't be taken back. So a call keeps its memory until its handler ends, even if its caller has
   // gone.
   std::set<std::shared_ptr<Ticket>> gathering_;

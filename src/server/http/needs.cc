@@ -47,7 +47,8 @@ constexpr auto kRules = std::to_array<Rule>({
 Needs needs_for_keys(const Request& request) {
   const size_t keys =
       std::clamp<size_t>(QueryString(request.query).take_all("key").size(), 1, objects::kMaxKeys);
-  return {false, (keys - 1) * 2 * objects::kMaxValueBytes, Work::kOnKeys};
+  return {false, (keys - 1) * 2 * objects::kMaxValueBytes,
+          request.path == "/v1/state/commit" ? Work::kCommitting : Work::kReadingKeys};
 }
 
 }  // namespace

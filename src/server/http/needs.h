@@ -5,8 +5,9 @@
 
 namespace metalog::http {
 
-// Each has its own memory, so lists that wait for a shard hold up neither transactions nor restarts.
-enum class Work : uint8_t { kOnKeys, kOnWorkflows, kListing };
+// Each has its own memory, so lists that wait for a shard, or commits that wait for a quota, hold up no other
+// kind.
+enum class Work : uint8_t { kReadingKeys, kCommitting, kOnWorkflows, kListing };
 
 struct Needs {
   // Its handler works under the dispatchers' session, which no quota counts.

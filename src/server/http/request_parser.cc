@@ -57,6 +57,9 @@ void RequestParser::on_header_field(Field field, Text name, Text value, Error& e
     case origin:
       request_.from_web_page = true;
       return;
+    case accept_encoding:
+      request_.is_unlike_a_page |= value.find("br") != Bytes::npos;
+      return;
     case accept_language:
       request_.names_language = true;
       return;
@@ -75,7 +78,7 @@ void RequestParser::on_header_field(Field field, Text name, Text value, Error& e
   } else if (beast::iequals(name, "Sec-Fetch-Site")) {
     request_.from_web_page |= !value.empty() && value != "none";
   } else if (beast::iequals(name, "Sec-Fetch-Mode")) {
-    request_.names_fetch_mode = true;
+    request_.is_unlike_a_page = true;
   } else if (beast::iequals(name, "Metalog-Console")) {
     request_.from_console = true;
   } else if (field == if_ || beast::iequals(name.substr(0, 3), "If-")) {

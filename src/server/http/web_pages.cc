@@ -22,7 +22,8 @@ bool names_loopback(std::string_view host) {
 std::optional<Response> refuse_web_page(const Request& request, bool loopback) {
   // A browser lets another origin's page add a header only if this server allows that, which it never does.
   if (request.from_console && names_loopback(request.host)) return std::nullopt;
-  const bool may_be_page = request.from_web_page || (request.names_language && !request.names_fetch_mode);
+  const bool may_be_page =
+      request.from_web_page || (!loopback && request.names_language && !request.is_unlike_a_page);
   if (!may_be_page && (!loopback || names_loopback(request.host))) return std::nullopt;
   return refusal(403, "forbidden",
                  "a cluster without tokens refuses web pages, and host names other than localhost");

@@ -9,6 +9,9 @@ namespace {
 
 // A tenant must leave one byte free for so many that it holds.
 constexpr size_t kHeldForEachFree = 4;
+// A few tenants whose calls are stuck can fill the line. Each other one may still hold this part of the
+// limit.
+constexpr size_t kAssuredPart = 16;
 
 }  // namespace
 
@@ -16,6 +19,11 @@ void WorkLine::join(Place& place) {
   Account& account = accounts_[place.tenant];
   account.waiting.push_back(place);
   if (!std::exchange(account.has_turn, true)) turns_.push_back(place.tenant);
+}
+
+bool WorkLine::has_room(const Account& account, size_t size_bytes) const {
+  if (account.held_bytes < limit_bytes_ / kAssuredPart) return held_bytes_ < 2 * limit_bytes_;
+  return held_bytes_ + size_bytes + account.held_bytes / kHeldForEachFree <= limit_bytes_;
 }
 
 WorkLine::Place* WorkLine::admit_next() {
@@ -28,16 +36,14 @@ WorkLine::Place* WorkLine::admit_next() {
       continue;
     }
     Place& place = account.waiting.front();
-    if (held_bytes_ == 0 ||
-        held_bytes_ + place.size_bytes + account.held_bytes / kHeldForEachFree <= limit_bytes_) {
+    if (has_room(account, place.size_bytes)) {
       account.waiting.pop_front();
       account.held_bytes += place.size_bytes;
       held_bytes_ += place.size_bytes;
       turns_.splice(turns_.end(), turns_, turn);
       return &place;
     }
-    // Others' smaller calls could keep a tenant that has nothing out for ever.
-    if (account.held_bytes == 0) break;
+    if (account.held_bytes == 0) break;  // Then there is room for nobody.
     ++turn;
   }
   return nullptr;

@@ -19,6 +19,7 @@ class WorkLine {
     size_t size_bytes = 0;
   };
 
+  // Tenants that hold next to nothing may take as much again.
   explicit WorkLine(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
   void join(Place& place);
@@ -33,6 +34,7 @@ class WorkLine {
     boost::intrusive::list<Place, boost::intrusive::constant_time_size<false>> waiting;
   };
 
+  bool has_room(const Account& account, size_t size_bytes) const;
   void forget_if_idle(TenantId tenant);
 
   const size_t limit_bytes_;
