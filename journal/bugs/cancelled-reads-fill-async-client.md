@@ -8,6 +8,6 @@
 
 **Fix.** A cancelled call withdraws its operation.
 
-**Cost.** None. The engine still keeps a blocking read until its wait or its connection ends, since the protocol can't take a request back.
+**Cost.** The engine still kept a blocking read, [which was a bug too](cancelled-reads-keep-a-follower-waiting.md).
 
 **Test.** `test_a_cancelled_call_is_no_longer_pending` in `tests/sdk/test_pending_calls.py`.

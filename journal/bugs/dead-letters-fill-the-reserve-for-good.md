@@ -8,4 +8,4 @@
 
 **Fix.** They get half of the reserve, as signals do. The rest are buried as trims make room. That alone failed the case, because a burial dropped its jobs only when all its appends had ended. Now each is dropped as it lands.
 
-**Test.** The case of this name in tests/cases.
+**Test.** `QuotaReserve.GivesDeadLettersOnlyItsHalf`, and the case of this name in tests/cases.

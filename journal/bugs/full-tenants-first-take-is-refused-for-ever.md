@@ -8,4 +8,4 @@
 
 **Fix.** It knows that record too.
 
-**Test.** The case of this name in tests/cases.
+**Test.** `QuotaReserve.IsOpenToAQueuesFirstTake`.

@@ -8,4 +8,4 @@
 
 **Fix.** It has the engine's rights. The append keeps the caller's.
 
-**Test.** The case of this name in tests/cases.
+**Test.** `test_the_right_to_append_is_enough_to_put_a_dead_letter_back` in tests/objects/test_rights.py.

@@ -142,8 +142,13 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
 void Engines::note_reach(size_t index, const Message& answer) { note_reach(index, reach_of(answer)); }
 
 // One shard's trouble brings refusals from every engine, and is no reason to leave one that serves the rest.
-void Engines::note_refused(size_t index, Time asked_at) {
+void Engines::note_refused(size_t index, Time asked_at, bool is_overloaded) {
   Engine& engine = engines_[index];
+  // If it has lately served, this is of a crowd or a quota, and trials would only add to that.
+  if (is_overloaded && engine.failures == 0 && engine.served_at > clock_.read() - silence_limit_) {
+    engine.crowded_at = clock_.last_read();
+    return;
+  }
   if ((engines_.size() > 1 || engine.rotation->has_others) && !engine.suspect && engine.served_at < asked_at)
     suspect(engine, engines_.size() > 1 ? std::min(clock_.read() - asked_at, silence_limit_) : Duration());
 }

@@ -77,7 +77,7 @@ class Engines final : public Connection::Listener {
     engine.suspect = false;
     engine.failures = 0;
   }
-  void note_refused(size_t engine, Time asked_at);
+  void note_refused(size_t engine, Time asked_at, bool is_overloaded);
 
   // Whether what is now in flight to this engine may have arrived.
   bool may_have_received(size_t engine) const;

@@ -347,7 +347,7 @@ void Multiplexer::on_error(Operation& operation, const Error& error) {
   const Request& request = operation.request;
   const SeqNum seq(error.seq);
   if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded)
-    engines_->note_refused(operation.engine, operation.sent_at);
+    engines_->note_refused(operation.engine, operation.sent_at, error.code == ErrorCode::kOverloaded);
   operation.maybe_applied |= error.outcome == Outcome::kUnknown;
   if (request.is_call && request.needs_date && dates_call_anew(operation, error)) return;
   // The caller of a releasing append still waits, so the hold that overtook it is no later than the call.

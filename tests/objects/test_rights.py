@@ -59,3 +59,20 @@ class Rights(unittest.TestCase):
             f'metalog_queue_depth{{queue="{hashlib.sha256(b"a/q").hexdigest()[:16]}"}} 1\n', metrics
         )
         self.assertNotIn("a/q", metrics)
+
+    def test_the_right_to_append_is_enough_to_put_a_dead_letter_back(self):
+        cluster = SecureCluster("--engines", "1")
+        self.addCleanup(cluster.close)
+
+        def queue(*rights):
+            options = {"token": cluster.token("--append", "a/", *rights), "timeout": PATIENCE_S}
+            client = metalog.Client(
+                cluster.nodes("engine")[0]["address"], silence_limit=PATIENCE_S, **options
+            )
+            return metalog.Queue(self.enterContext(client), "a/q", lease=3000, attempts=1)
+
+        producer, consumer = queue(), queue("--read", "a/")
+        producer.put(1, id="job")
+        consumer.take()[0].retry()
+        self.assertTrue(consumer.dead_letters.take(wait=PATIENCE_S))
+        self.assertFalse(producer.put(1, id="job").duplicate)

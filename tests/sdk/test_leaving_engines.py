@@ -14,13 +14,13 @@ from unittest import mock
 import metalog
 
 HELLO, WELCOME, PAGE, ERROR, RESUME, DATED_APPEND, DATED_APPENDED = 1, 2, 6, 10, 14, 16, 17
-TRIMMED, UNAVAILABLE = 5, 10
+TRIMMED, OVERLOADED, UNAVAILABLE = 5, 9, 10
 STORAGE_WAIT = 0.5
 REAL_LOOKUP = socket.getaddrinfo
 
 
 class FakeEngine:
-    """It "serves", is "paused", is "cut off", or "reaches no storage"."""
+    """It "serves", "serves half", is "paused", is "cut off", or "reaches no storage"."""
 
     def __init__(self, mood, host="127.0.0.1", port=0):
         self._mood = mood
@@ -63,6 +63,8 @@ class FakeEngine:
         if self._mood == "reaches no storage":
             time.sleep(STORAGE_WAIT)
             return refusal(UNAVAILABLE)
+        if self._mood == "serves half" and len(self.appends_at) % 2 == 0:
+            return refusal(OVERLOADED)
         return DATED_APPENDED, number + struct.pack("<Q?Q", 1, False, 1)
 
 
@@ -110,3 +112,10 @@ class LeavingEngines(unittest.TestCase):
                 self.assertTrue(times)
                 for refusals, (earlier, later) in enumerate(itertools.pairwise(times), 1):
                     self.assertGreaterEqual(later - earlier, STORAGE_WAIT * 2**refusals)
+
+    def test_an_engine_that_serves_some_calls_and_has_no_room_for_others_is_not_left(self):
+        for append in (python, typescript):
+            with self.subTest(sdk=append.__name__):
+                first, second = self.engine("serves half"), self.engine("serves")
+                append([f"127.0.0.1:{engine.port}" for engine in (first, second)], 5, 60)
+                self.assertEqual((len(first.appends_at), second.appends_at), (9, []))

@@ -32,6 +32,18 @@ class PendingCalls(unittest.TestCase):
 
         return asyncio.run(run())
 
+    def test_the_engine_ends_the_reads_that_were_cancelled(self):
+        async def work(client):
+            reads = [asyncio.create_task(client.read("stuck", wait=3000)) for _ in range(32)]
+            reads += [asyncio.create_task(client.read(prefix="stuck", wait=3000)) for _ in range(32)]
+            await asyncio.to_thread(self.gate.await_held, len(reads))
+            self.gate.open()
+            for read in reads:
+                read.cancel()
+            await asyncio.to_thread(self.gate.await_answers)
+
+        self.run_with_client(work)
+
     def test_tasks_that_wait_for_one_shard_hold_no_other_up(self):
         async def work(client):
             stuck = [asyncio.create_task(client.latest("stuck")) for _ in range(5000)]

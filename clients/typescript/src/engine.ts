@@ -11,7 +11,6 @@ import {
   clusterOf,
   CROWDED,
   DONE,
-  ENVELOPE,
   ERROR,
   failureOf,
   type HeldPage,
@@ -136,8 +135,8 @@ export class Engine {
   forget(operation: Operation): void {
     const { number, request } = operation;
     if (!this.#operations.delete(number) || !this.#connection?.established) return;
-    // The engine would otherwise still give it a job or a lock.
-    if (request.type === ENVELOPE && request.waitMs > 0) this.#connection.send(withdrawal(number), PING, 0);
+    // The engine would otherwise still give it a job or a lock, or keep its read.
+    if (request.waitMs > 0) this.#connection.send(withdrawal(number), PING, 0);
   }
 
   /** A suspect that has rested is trusted again once it serves a strong read. */
@@ -311,10 +310,14 @@ export class Engine {
     const operation = this.#operations.get(number);
     if (operation) {
       this.#operations.delete(number);
-      // One shard's trouble brings refusals from every engine: keep one that serves the rest.
-      const refused = failure.code === "unavailable" || failure.code === "overloaded";
-      const stalled = refused && this.#servedAt < operation.sentAt;
       const { endpoints, silenceLimitMs } = this.owner.settings;
+      // If it has lately served, this is of a crowd or a quota, and trials would only add to that.
+      const isBusy =
+        failure.code === "overloaded" && this.#failures === 0 && this.#servedAt > now - silenceLimitMs;
+      if (isBusy) this.#crowdedAt = now;
+      // One shard's trouble brings refusals from every engine: keep one that serves the rest.
+      const refused = failure.code === "unavailable" || (failure.code === "overloaded" && !isBusy);
+      const stalled = refused && this.#servedAt < operation.sentAt;
       if (stalled && (endpoints.length > 1 || this.#rotation.hasOthers) && !this.suspect)
         this.#distrust(now, endpoints.length > 1 ? Math.min(now - operation.sentAt, silenceLimitMs) : 0);
       this.owner.onFailedAttempt(operation, failure, this.index);

@@ -239,6 +239,11 @@ Token Clients::any_request_of(Address client, Pool pool) const {
   return found == accounts_.end() ? 0 : requests_.any_of(found->second->requests, pool);
 }
 
+std::vector<Token> Clients::requests_of(Address client, Pool pool) const {
+  const auto found = accounts_.find(client);
+  return found == accounts_.end() ? std::vector<Token>() : requests_.all_of(found->second->requests, pool);
+}
+
 void Clients::forget(Address client) {
   const auto found = accounts_.find(client);
   if (found == accounts_.end()) return;

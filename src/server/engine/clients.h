@@ -195,6 +195,7 @@ class Clients {
 
   // The slot of one of its tracked requests. Zero if there is none.
   Token any_request_of(Address client, Pool pool) const;
+  std::vector<Token> requests_of(Address client, Pool pool) const;
   // Its requests must have ended.
   void forget(Address client);
   void end_turn();

@@ -1,5 +1,8 @@
 #include "server/engine/engine.h"
 
+#include <map>
+#include <set>
+
 #include "common/wire/workflow.h"
 #include "server/engine/appends.h"
 #include "server/engine/calls.h"
@@ -166,6 +169,25 @@ class Engine final : public Actor, Feed::Listener {
     abandon(Pool::kHeldLists, held_lists_);
     abandon(Pool::kDates, dates_);
     calls_.abandon_all_of(client, refusal);
+    withdrawn_.erase(client);
+  }
+
+  // Only a search of a client's requests finds one by its number, so one search serves many withdrawals.
+  void withdraw_read(Address client, uint64_t number) {
+    constexpr uint64_t kWithdrawalsForASearch = 64;
+    withdrawn_[client].insert(number);
+    if (++withdrawals_ % kWithdrawalsForASearch != 0) return;
+    for (const auto& numbers : std::exchange(withdrawn_, {})) {
+      const auto end_in = [&](Pool pool, auto& requests) {
+        for (const Token token : clients_.requests_of(numbers.first, pool)) {
+          const Caller& caller = requests.caller_of(token);
+          if (caller.blocking && numbers.second.contains(caller.request))
+            requests.abandon(token, Refusal{wire::ErrorCode::kInvalid, "the read was withdrawn"});
+        }
+      };
+      end_in(Pool::kReads, reads_);
+      end_in(Pool::kScans, scans_);
+    }
   }
 
   void on_entry(const Change& change) override {
@@ -202,8 +224,10 @@ class Engine final : public Actor, Feed::Listener {
               wire::AskDate, wire::ReleasingAppend, wire::Follow>(client, message))
       return;
     if (const auto call = wire::open_envelope<wire::Call>(message)) return serve_decoded(client, *call);
-    if (const auto withdraw = wire::open_envelope<wire::Withdraw>(message))
+    if (const auto withdraw = wire::open_envelope<wire::Withdraw>(message)) {
+      withdraw_read(client, withdraw->call);
       return calls_.withdraw(client, *withdraw);
+    }
     if (const auto resume = message.as<wire::Resume>()) {
       clients_.on_resume(client, *resume);
       return watermarks_.on_resume(client, *resume);
@@ -393,6 +417,8 @@ class Engine final : public Actor, Feed::Listener {
   Calls calls_{context_};
   Watermarks watermarks_{env_, feed_,
                          [this](Address client, const Refusal& why) { abandon_requests(client, why); }};
+  std::map<Address, std::set<uint64_t>> withdrawn_;
+  uint64_t withdrawals_ = 0;
   Dates dates_{context_};
   std::string partitions_;  // Encoded, once someone has asked.
   const std::function<void()> on_trim_;

@@ -48,6 +48,7 @@ class Reads {
                   const std::function<void(const wire::FetchReply&)>& pass_on);
   void on_entry(const Change& change);
   void on_snapshot();
+  const Caller& caller_of(Token token) { return slots_.in_slot_of(token).caller; }
   void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const {

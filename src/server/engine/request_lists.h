@@ -44,6 +44,15 @@ class RequestLists {
     return item.slots == 0 ? 0 : item.base + std::countr_zero(item.slots);
   }
 
+  std::vector<Token> all_of(const List& list, Pool pool) const {
+    std::vector<Token> tokens;
+    for (uint32_t at = list[static_cast<size_t>(pool)]; at != 0; at = items_[at].next) {
+      for (uint64_t slots = items_[at].slots; slots != 0; slots &= slots - 1)
+        tokens.push_back(items_[at].base + std::countr_zero(slots));
+    }
+    return tokens;
+  }
+
  private:
   static constexpr uint32_t kBits = 64;
 

@@ -17,6 +17,7 @@ class Scans {
 
   void start(Caller caller, const wire::Scan& request);
   void on_reply(const wire::FetchReply& reply) { streams_.on_reply(reply); }
+  const Caller& caller_of(Token token) { return slots_.in_slot_of(token).caller; }
   void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
   Time next_timer() const {

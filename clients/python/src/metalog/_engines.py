@@ -39,6 +39,10 @@ class Engine:
         self.suspect = False
         self.failures = 0
 
+    def has_served_since(self, time: float) -> bool:
+        """Then its `overloaded` is of a crowd or a quota, and trials would only add to that."""
+        return not self.failures and self.served_at > time
+
     def pass_trial(self, now: float) -> None:
         self.served_at = now
         self.suspect = False

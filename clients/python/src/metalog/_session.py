@@ -26,6 +26,7 @@ from .request import Request
 _DIAL_STAGGER = 0.25
 _DATE_REQUEST = request.date()
 _PING_REQUEST = request.read(upto=0, limit=0)  # Needs no other node.
+_WITHDRAWAL = Request(_wire.ENVELOPE, _wire.WITHDRAW, _wire.done_of)
 _TRIAL_REQUEST = request.tail()  # Needs the quorum.
 
 
@@ -89,11 +90,10 @@ class Session:
     def withdraw(self, operation: Operation) -> None:
         """Nobody waits for it any more."""
         connection, request = operation.connection, operation.request
-        if connection and connection.operations.pop(operation.number, None) and request.wait:
-            # The engine would otherwise still give it a job or a lock.
-            is_open = connection.established and not connection.closed
-            if is_open and request.kind == _wire.ENVELOPE:
-                connection.send(request, PING, 0, _wire.WITHDRAW + _wire.SINCE.pack(operation.number))
+        was_waiting = connection and connection.operations.pop(operation.number, None) and request.wait
+        if connection and was_waiting and connection.established and not connection.closed:
+            # The engine would otherwise still give it a job or a lock, or keep its read.
+            connection.send(_WITHDRAWAL, PING, 0, _wire.WITHDRAW + _wire.SINCE.pack(operation.number))
         self._release(operation)
 
     def flush(self) -> None:
@@ -313,6 +313,12 @@ class Session:
         # The first number that a trim keeps may be the one after the tail.
         self._settings.mark.note(connection.life, error.seq - (error.code == "trimmed"))
         if operation := connection.operations.pop(number, None):
+            if error.code == "overloaded" and engine.has_served_since(
+                self.clock.now - self._settings.silence_limit
+            ):
+                engine.crowded_at = self.clock.now
+                self._on_failed_attempt(connection, operation, error, error.outcome == "unknown")
+                return
             # One shard's trouble brings refusals from every engine: keep one that serves the rest.
             stalled = error.code in ("unavailable", "overloaded") and engine.served_at <= operation.sent_at
             if stalled and (len(self._engines) > 1 or engine.rotation.has_others) and not engine.suspect:
