@@ -67,6 +67,7 @@ TEST(RestoredPlacement, KeepsLargeShardsApartOnOtherNodes) {
   for (const ShardId shard : {0, 2}) rig.append(rig.cluster.tag_on(shard), 20, kRecordBytes);
   rig.back_up();
   std::vector<Member> members;
+  members.reserve(6);
   for (int i = 0; i < 6; ++i) members.push_back({text("new", i), Role::kStorage, "", text(i), 1});
   const auto plan = backup::plan_placement(*rig.manifest(), {.members = members, .shards = 4, .f = 1});
   for (const Address replica : plan.replicas[0])
