@@ -165,6 +165,80 @@ TEST_F(Limited, CallsKeepTheirPlacesThroughARollingRestartUntilTheirRunsEnd) {
   EXPECT_EQ(admissions["dhl"].size(), 8);
 }
 
+TEST_F(Limited, ASlowRateAdmitsStepsWhileNoFurtherTagCanBeHeld) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 24 * kMiB;
+  begin({{"ship/", "sms", 0, 0.01}});
+  for (int i = 0; i < 20; ++i) start(text("ship/", i), {.signals = 1, .limit = text("sms/", i)});
+  ASSERT_TRUE(await_waiting(20));
+  const std::string data(200'000, 'd');
+  for (int i = 0;; ++i) {
+    const std::string tag = cluster.tag_on(0, text("held", i));
+    const auto reply = await<client::Appended>([&](WireLog& log, auto done) {
+      log.append_one({.tag = tag, .data = data, .id = "hold", .hold = client::Hold::kHold}, done);
+    });
+    cluster.run_for(1s);
+    if (reply) continue;
+    ASSERT_THAT(reply.error().message, testing::HasSubstr("release tags"));
+    break;
+  }
+  signal_many("ship/", 20);
+  EXPECT_TRUE(await_ends(20));
+}
+
+// The call of ship/a has a place, and will run for some seconds more, but its dispatcher has been restarted.
+class Orphaned : public Limited {
+ protected:
+  void begin(uint32_t concurrency) {
+    options.functions[0].timeout = 30s;
+    Limited::begin({{"ship/", "dhl", concurrency}});
+    dispatchers[1].stop();
+    dispatchers[2].stop();
+    cluster.run_for(2s);
+    start("ship/a", {.sleep = 1h, .work = 10s, .limit = "dhl"});
+    cluster.run_for(11s);
+    ASSERT_EQ(admissions["dhl"].size(), 1);
+    dispatchers[0].stop();
+    cluster.run_for(1s);
+  }
+};
+
+TEST_F(Orphaned, SignalsWaitForTheRunAndFreeNoPlace) {
+  begin(1);
+  signal("ship/a");
+  start("ship/b", {.limit = "dhl"});
+  await_acknowledgements();
+  dispatchers[0].boot();
+  cluster.run_for(4s);
+  signal("ship/a");
+  cluster.run_for(admissions["dhl"][0] + 10s - now());
+  EXPECT_EQ(calls["ship/a"].size(), 2);
+  EXPECT_EQ(admissions["dhl"].size(), 1);
+  // This one is the history's last record by the time that the dispatcher looks for the suspension.
+  cluster.run_for(20ms);
+  ASSERT_TRUE(history("ship/a").back().id.starts_with(dispatcher::kSuspendPrefix));
+  signal("ship/a");
+  cluster.run_for(2s);
+  EXPECT_EQ(calls["ship/a"].size(), 3);
+  EXPECT_TRUE(ended.contains("ship/b"));
+}
+
+TEST_F(Orphaned, ASparePlaceGoesToAnotherWorkflow) {
+  begin(2);
+  dispatchers[0].boot();
+  cluster.run_for(4s);
+  start("ship/b", {.limit = "dhl"});
+  EXPECT_TRUE(await_end("ship/b", 2s));
+  EXPECT_EQ(calls["ship/a"].size(), 2);
+}
+
+TEST_F(Orphaned, ARunThatHasDiedIsCalledAgainAfterItsTimeout) {
+  fate = [&](const std::string& id) { return calls[id].size() == 2 ? Fate::kHangs : Fate::kRuns; };
+  begin(1);
+  dispatchers[0].boot();
+  cluster.run_for(30s);
+  EXPECT_EQ(admissions["dhl"].size(), 2);
+}
+
 TEST_F(Limited, WorkflowsThatFailOrEndFreeTheirPlaces) {
   begin({{"ship/", "dhl", 1}});
   fate = [&](const std::string& id) {

@@ -25,6 +25,7 @@ constexpr uint8_t kMostExcusedRefusals = 15;
 constexpr Duration kAnswerGrace = 1s;
 // A gate that has room gives a permit sooner than this.
 constexpr Duration kLongestAsking = 250ms;
+constexpr Duration kOrphanPeriod = 100ms;
 // A million timers may be due together, and notes and answers must be served meanwhile.
 constexpr size_t kTimersInATurn = 256;
 
@@ -290,6 +291,22 @@ void Calls::stop_asking(Limits::Waiter waiter) {
   if (const auto node = asking_.extract(waiter)) node.mapped().first->release(node.mapped().second);
 }
 
+// A second run's suspension or result would be taken for the orphan's, and free its places too early.
+void Calls::await_orphan(ShardId shard, const std::string& id) {
+  Partition* partition = partitions_[shard].get();
+  const auto handle =
+      partition != nullptr && partition->is_ready() ? partition->table().find(id) : std::nullopt;
+  if (!handle) return void(behind_orphans_.erase(id));
+  const bool has_orphan = limits_.orphans().has_run_of(id);
+  if (has_orphan) limits_.drop_permit({shard, *handle});
+  if (has_orphan || limits_.orphans().is_reading())
+    return context_.after(kOrphanPeriod, [this, shard, id] { await_orphan(shard, id); });
+  behind_orphans_.erase(id);
+  if (partition->table().at(*handle).activity != Activity::kIdle) return;
+  partition->table().restore_timer(*handle);
+  on_change(*partition, *handle);
+}
+
 void Calls::start(size_t function, const Lane::Queued& queued) {
   Table& table = partitions_[queued.shard]->table();
   Workflow& workflow = table.at(queued.handle);
@@ -299,6 +316,13 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
   CHECK(workflow.phase < Phase::kLost);
   Route& route = routes_[function];
   const Limits::Waiter waiter{queued.shard, queued.handle};
+  const Orphans& orphans = limits_.orphans();
+  if (orphans.has_run_of(workflow.id()) || (orphans.is_reading() && limits_.is_limited(waiter))) {
+    table.set_activity(queued.handle, Activity::kIdle);
+    const std::string id(workflow.id());
+    if (behind_orphans_.insert(id).second) await_orphan(queued.shard, id);
+    return;
+  }
   std::unique_ptr<Limits::Permit> permit = limits_.take_permit(waiter);
   // Without a note to see, a run that has no place would only suspend again, which would reset its backoff.
   if (is_slow(queued.queue) && !permit && workflow.phase != Phase::kRunning && limits_.is_limited(waiter))

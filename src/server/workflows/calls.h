@@ -76,6 +76,7 @@ class Calls {
   void fire_timers();
   void fire_wall_timers();
   void start(size_t function, const Lane::Queued& queued);
+  void await_orphan(ShardId shard, const std::string& id);
   void ask_for_permit(Lane& lane, const Lane::Queued& queued);
   void stop_asking(Limits::Waiter waiter);
   void close(size_t function, uint64_t number, const Answer& instead);
@@ -101,7 +102,8 @@ class Calls {
   std::deque<Route> routes_;
   std::set<Deadline> deadlines_;  // Of the open calls.
   std::map<Limits::Waiter, std::pair<Lane*, Queue>>
-      asking_;  // Each keeps a place while it asks for a permit.
+      asking_;                            // Each keeps a place while it asks for a permit.
+  std::set<std::string> behind_orphans_;  // These workflows are idle, though they are due.
   size_t seats_ = 1;
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
   Time wall_timers_at_{};

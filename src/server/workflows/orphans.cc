@@ -23,9 +23,13 @@ std::vector<Orphan> parse(const client::Record& record) {
   }
 }
 
-// A run that fails closes its claim, and nobody is left to record the failure.
 bool ends_run(const client::Record& record) {
-  return phase_after(record.id) != Phase::kRunning || without_round(record.id).starts_with(kClaimEndPrefix);
+  return phase_after(record.id) == Phase::kWaiting || phase_after(record.id) == Phase::kEnded;
+}
+
+// A run that fails closes its claim, and nobody is left to record the failure.
+bool shows_failure(const client::Record& record) {
+  return phase_after(record.id) == Phase::kRetrying || without_round(record.id).starts_with(kClaimEndPrefix);
 }
 
 }  // namespace
@@ -66,19 +70,30 @@ uint32_t Orphans::places_at(uint64_t gate) const {
 void Orphans::adopt(const Orphan& orphan) {
   if (orphan.places == 0 || orphan.until_ms <= context_.log_time_ms()) return;
   places_[orphan.gate] += orphan.places;
-  watch(orphan);
+  ids_.insert(orphan.id);
+  watch(orphan, orphan.suspension, false);
 }
 
-void Orphans::watch(const Orphan& orphan) {
-  context_.log.read(client::Read::latest(orphan.id), [this, orphan](const Reply<client::Page>& page) {
-    const std::optional<client::Record> last = page ? page->first() : std::nullopt;
-    const bool is_gone = page ? !last : page.error().code == ErrorCode::kTrimmed;
-    const bool is_over = last && last->seq > orphan.suspension && ends_run(*last);
-    if (!is_gone && !is_over && context_.log_time_ms() < orphan.until_ms)
-      return context_.after(kWatchPeriod, [this, orphan] { watch(orphan); });
-    places_.at(orphan.gate) -= orphan.places;
-    if (places_.at(orphan.gate) == 0) places_.erase(orphan.gate);
+void Orphans::watch(const Orphan& orphan, uint64_t after, bool seems_over) {
+  context_.log.read({.tag = orphan.id, .after = after}, [=, this](const Reply<client::Page>& page) {
+    if (!page && page.error().code == ErrorCode::kTrimmed) return drop(orphan);
+    bool is_over = seems_over;
+    for (const client::Record& record : page ? *page : client::Page()) {
+      if (ends_run(record)) return drop(orphan);
+      // A failure that steps follow was an earlier call's. Signals and the like say nothing of the run.
+      is_over = shows_failure(record) || (is_over && wire::is_note(record.id));
+    }
+    if (page && page->more) return watch(orphan, page->next, is_over);
+    if ((page && is_over) || context_.log_time_ms() >= orphan.until_ms) return drop(orphan);
+    context_.after(kWatchPeriod,
+                   [=, this, next = page ? page->next : after] { watch(orphan, next, is_over); });
   });
+}
+
+void Orphans::drop(const Orphan& orphan) {
+  ids_.erase(ids_.find(orphan.id));
+  places_.at(orphan.gate) -= orphan.places;
+  if (places_.at(orphan.gate) == 0) places_.erase(orphan.gate);
 }
 
 }  // namespace metalog::dispatcher

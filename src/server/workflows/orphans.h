@@ -2,6 +2,8 @@
 // taken until the workflow's history shows that the run is over, or the call would have timed out.
 #pragma once
 
+#include <set>
+
 #include "server/workflows/context.h"
 
 namespace metalog::dispatcher {
@@ -24,15 +26,19 @@ class Orphans {
   void read();
   bool is_reading() const { return reads_ > 0; }
   uint32_t places_at(uint64_t gate) const;
+  bool has_run_of(Bytes id) const { return ids_.contains(id); }
 
  private:
   void adopt(const Orphan& orphan);
-  void watch(const Orphan& orphan);
+  // `seems_over` is what the history up to `after` shows.
+  void watch(const Orphan& orphan, uint64_t after, bool seems_over);
+  void drop(const Orphan& orphan);
 
   Context& context_;
   uint64_t position_ = 0;
   size_t reads_ = 0;
   std::map<uint64_t, uint32_t> places_;  // By gate.
+  std::multiset<std::string, std::less<>> ids_;
 };
 
 }  // namespace metalog::dispatcher

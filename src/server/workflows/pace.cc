@@ -88,7 +88,10 @@ void Pace::append(uint32_t count, double begin_ms) {
       is_reserving_ = false;
       return;
     }
-    if (reply.error().code != ErrorCode::kConflict) return give_up(Context::kPause);
+    if (reply.error().code != ErrorCode::kConflict) {
+      context_.note_error(reply.error());
+      return give_up(Context::kPause);
+    }
     last_ = reply.error().seq;  // If that record is trimmed, no read tells its number.
     read_last(count);
   };

@@ -1,4 +1,5 @@
 // The part of Admission that deals with holds.
+#include "common/wire/workflow.h"
 #include "server/storage/replica/admission.h"
 
 namespace metalog::storage {
@@ -14,6 +15,12 @@ constexpr Duration kHoldBack = 500ms;
 
 Ruling refuse_as_late(SeqNum last) {
   return {Ruling::Kind::kAnswer, {.status = AppendStatus::kLate, .seq = last}};
+}
+
+// Steps under a rate limit wait for such a record, and their workflows must end to give held space back.
+bool reserves_a_rate(const Proposal& proposal) {
+  const Bytes tag = proposal.records[0].tag;
+  return wire::is_dispatchers(tag) && tag.substr(wire::kDispatchersPrefix.size()).starts_with("limits/");
 }
 
 }  // namespace
@@ -120,7 +127,7 @@ Ruling Admission::rule_on_hold(const Proposal& proposal, HoldChange change) {
       return {.hold = {HoldChange::kHoldIfNew, tag, last, forgotten, known_forgetting, {}, hold_.ended_at()}};
   }
 
-  if (context_.held_disk.is_crowded(context_.log.stored_bytes())) {
+  if (context_.held_disk.is_crowded(context_.log.stored_bytes()) && !reserves_a_rate(proposal)) {
     Hold hold;
     if (lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
     if (hold.state() != HoldState::kHeld)
