@@ -8,7 +8,7 @@ uint64_t nth_lowest(const Operation& page, size_t n) {
   return page.records[page.backward ? page.records.size() - 1 - n : n].seq;
 }
 
-bool must_hear_of_forgetting(const Operation& read) { return read.after > 0 && !read.key; }
+bool must_hear_of_forgetting(const Operation& read) { return read.after > 0; }
 
 }  // namespace
 

@@ -49,7 +49,7 @@ class NaiveLog {
     std::vector<uint64_t> seqs = matches(request, upto);
     if (request.backward) std::ranges::reverse(seqs);
     wire::Page page{.upto = SeqNum(upto), .next = request.backward ? request.after : SeqNum(upto)};
-    const bool is_behind = is_behind_forgetting(request, upto);
+    const bool is_behind = is_behind_forgetting(request, upto) && (request.id.empty() || seqs.empty());
     page.more = seqs.size() > request.limit ||
                 (is_behind && request.backward && !seqs.empty() && seqs.size() == request.limit);
     seqs.resize(std::min<size_t>(seqs.size(), request.limit));
@@ -93,8 +93,8 @@ class NaiveLog {
   bool is_behind_forgetting(const wire::Read& request, uint64_t upto) const {
     const uint64_t after = request.after.value;
     const auto tag = tags_.find(Bytes(request.tag));
-    return !request.tag.empty() && request.id.empty() && 0 < after && after < upto &&
-           after + 1 < forgotten_before_ && (tag == tags_.end() || tag->second.front() > after);
+    return !request.tag.empty() && 0 < after && after < upto && after + 1 < forgotten_before_ &&
+           (tag == tags_.end() || tag->second.front() > after);
   }
 
   bool holds(uint64_t seq, const std::vector<RecordView>& batch) const {

@@ -18,10 +18,12 @@ wire::QuotaRoom Meter::room_for(const RecordView& first, uint64_t size_bytes) co
   const bool is_job = first.tag.ends_with(kItemsEnding);
   // A take needs these and the dead letters, whose tags may not be held yet.
   if (first.id.starts_with(kQueueKind) || first.id.starts_with(kLeaseKind)) return kSome;
+  // The last dead letter may reach past the half, if it leaves room for the value that drops its job.
+  if (is_job && first.tag.substr(0, first.tag.size() - kItemsEnding.size()).ends_with(kDeadLettersEnding))
+    return stored <= limit + reserve / 2 && stored + size_bytes <= limit + reserve - reserve / 8 ? kSome
+                                                                                                 : kNone;
   if ((is_job || first.id.starts_with(wire::kSignalPrefix)) && stored + size_bytes > limit + reserve / 2)
     return kNone;
-  if (is_job && first.tag.substr(0, first.tag.size() - kItemsEnding.size()).ends_with(kDeadLettersEnding))
-    return kSome;
   return stored < limit ? kSome : is_job ? kNone : kReserve;
 }
 
