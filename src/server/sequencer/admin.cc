@@ -289,9 +289,13 @@ Admin::Answer Admin::run(const wire::DrainCommand& command) {
   if (auto refused = refuse_shrinking(next, tip.policy().pins)) return std::move(*refused);
   State draining = tip;
   CHECK(draining.apply(encode_entry(tip.hash(), next)).ok());
-  if (const auto shard = Mover(clock_, draining, progress_).first_without_room(member->address(), Fit::kEasy))
+  if (const auto shard =
+          Mover(clock_, draining, progress_).first_without_room(member->address(), Fit::kEasy)) {
+    if (progress_.is_freeing_room())
+      return waiting_for("storage nodes to delete the replicas that have left them");
     return refusal(
         text("no other storage node has room for shard ", *shard, ": add one or trim the log first"));
+  }
   return change_members(next);
 }
 

@@ -217,8 +217,14 @@ Address Mover::newcomer(ShardId shard, const std::vector<const Member*>& open,
   });
   for (;;) {
     const Address best = placement_.best_addition(others, nodes);
-    if (best == Address{} || rooms_.fit(shard, best) >= least) return best;
-    std::erase(nodes, tip_.member_at(best));
+    if (best == Address{}) return best;
+    // Weights say nothing of bytes, so another of the node's loops may have the room that this one lacks.
+    const Member* node = tip_.member_at(best);
+    for (uint8_t i = 0; i < node->loops; ++i) {
+      const Address loop = node->address(static_cast<uint8_t>((loop_of(best) + i) % node->loops));
+      if (rooms_.fit(shard, loop) >= least) return loop;
+    }
+    std::erase(nodes, node);
   }
 }
 

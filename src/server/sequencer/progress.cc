@@ -8,6 +8,8 @@
 namespace metalog {
 namespace {
 
+// A loop that has deleted no segment for so long has freed what it can.
+constexpr Duration kLongestDeletionGap = 3s;
 // Storage loops need a moment to find a new leader.
 constexpr Duration kNewLeaderGrace = 50ms;
 // After a broken connection, a live loop is heard again within this.
@@ -89,7 +91,27 @@ void Progress::on_report(const wire::Report& report, Address relay) {
 
 void Progress::on_room(wire::Room room) {
   const auto found = loops_.find(room.loop);
-  if (found != loops_.end() && found->second.boot == room.boot) found->second.room = std::move(room);
+  if (found == loops_.end() || found->second.boot != room.boot) return;
+  LoopProgress& loop = found->second;
+  const bool has_lost_one =
+      loop.room && !std::ranges::includes(room.shards, loop.room->shards, {}, &wire::ShardBytes::shard,
+                                          &wire::ShardBytes::shard);
+  if (has_lost_one || (clock_.now() < loop.frees_room_until && room.stored_bytes < loop.least_stored_bytes)) {
+    loop.frees_room_until = clock_.now() + kLongestDeletionGap;
+    loop.least_stored_bytes = room.stored_bytes;
+  }
+  loop.room = std::move(room);
+}
+
+bool Progress::is_freeing_room() const {
+  return std::ranges::any_of(loops_, [&](const auto& it) {
+    const LoopProgress& loop = it.second;
+    const auto has_left = [&](const wire::ShardBytes& one) {
+      return one.shard < tip_.shard_count() && !tip_.shard(one.shard).has_replica(it.first);
+    };
+    return loop.room && live(it.first) &&
+           (clock_.now() < loop.frees_room_until || std::ranges::any_of(loop.room->shards, has_left));
+  });
 }
 
 void Progress::on_shard_report(const wire::Report& sender, const wire::ShardReport& report) {

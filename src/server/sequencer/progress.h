@@ -38,6 +38,8 @@ struct LoopProgress {
   std::vector<wire::KeptBytes> kept;
   MetaIndex kept_as_of;
   std::optional<wire::Room> room;
+  Time frees_room_until{};          // It deletes the segments of a replica that has left it, a few at a time.
+  uint64_t least_stored_bytes = 0;  // Since that replica left.
 };
 
 class Progress {
@@ -50,6 +52,8 @@ class Progress {
   // The report is from the boot that `tip` names. `relay` is zero if it came directly.
   void on_report(const wire::Report& report, Address relay);
   void on_room(wire::Room room);
+  // Whether some loop may be about to have more room, since a replica has just left it.
+  bool is_freeing_room() const;
   void note_restart(Address loop);
   // Whether it has restarted under load, and has had too little time since it caught up to take its primaries
   // back and fill its caches. The next restart would then find the cluster still short of capacity.

@@ -93,5 +93,33 @@ TEST_F(FourNodes, TakeBackACopyWhoseRoomAnotherProgramHasTaken) {
   EXPECT_EQ(replicas_on(1), 6);
 }
 
+class TwoLoopsEach : public Story, public testing::WithParamInterface<size_t> {
+ protected:
+  TwoLoopsEach()
+      : Story({.storage_nodes = 4,
+               .loops = 2,
+               .shards = 4,
+               .log = {.segment_bytes = 128 * kKiB,
+                       .capacity_bytes = kCapacityBytes,
+                       .scrub_bytes_per_second = 0},
+               .index = {.table_postings = 1024}}) {}
+};
+
+TEST_P(TwoLoopsEach, ALargeShardGoesToTheLoopThatHasRoomForIt) {
+  for (const ShardId large : {1, 2}) {
+    for (size_t bytes = 0; bytes < kCapacityBytes * 55 / 100; bytes += kRecordBytes)
+      append_many(cluster.tag_on(large), 1, kRecordBytes);
+  }
+  cluster.run_for(2s);
+  carry_out(cluster, wire::DrainCommand{cluster.storage(GetParam()).member.name});
+  // The next drain needs the room of the replicas that have only just moved back.
+  carry_out(cluster, wire::AddCommand{cluster.storage(GetParam()).member});
+  const wire::Command next = wire::DrainCommand{cluster.storage((GetParam() + 1) % 4).member.name};
+  const Answer first = engine(0).insist(next);
+  EXPECT_TRUE(first.ok()) << first.text;
+  carry_out(cluster, next);
+}
+INSTANTIATE_TEST_SUITE_P(Drained, TwoLoopsEach, testing::Range<size_t>(0, 4));
+
 }  // namespace
 }  // namespace metalog::sim
