@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "common/actor/small_file.h"
+#include "server/storage/trouble.h"
 
 namespace metalog::storage {
 namespace {
@@ -108,6 +109,7 @@ Time Anchor::poll(const State& state, const SyncedLog& log) {
                          status] { *status = rewrite_small_file(disk, kFile, format, encoded(point)); },
                         [this, point, status, erasures = state.erasures().count()] {
                           saving_ = false;
+                          note_outcome(env_, "save the anchor", *status, problem_);
                           if (!*status) return;
                           saved_ = point;
                           erasures_ = erasures;

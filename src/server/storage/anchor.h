@@ -31,6 +31,8 @@ class Anchor {
   // The newest entry that the disk says it has seen.
   wire::SeenEntry seen() const;
   const SyncedLog& synced_log() const { return saved_.log; }
+  // Empty unless the last save failed.
+  const std::string& problem() const { return problem_; }
   // Saves at the next poll. Call it when a replica comes, since an older placement would delete it.
   void hurry() { save_at_ = {}; }
   // Call it every turn once the State has been accepted. Returns when to call it again.
@@ -55,6 +57,7 @@ class Anchor {
   MetaIndex members_index_;
   bool saving_ = false;
   Time save_at_{};
+  std::string problem_;
 };
 
 // Answers a sequencer that needs this loop's consent to lead. False for any other message. A loop that waits

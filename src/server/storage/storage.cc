@@ -203,6 +203,7 @@ class Storage final : public Actor, private Feed::Listener {
     purger_.describe(health);
     log_->describe(health);
     index_->describe(health);
+    if (!anchor_.problem().empty()) health.problem = anchor_.problem();
     if (congestion_.stuck()) health.problem = "its disk hangs";
     if (log_->full()) health.problem = "the disk is full";
     if (is_stuck_read_only()) health.problem = tail_check_->problem();

@@ -42,5 +42,18 @@ TEST_F(RefusingDisk, LetsItsReplicaCatchUpUnderSteadyTrimsOnceItHasRoom) {
   EXPECT_TRUE(cluster.watcher().holds(node.host(), 0, missed));
 }
 
+TEST_F(RefusingDisk, ShowsThatItsAnchorOrAPurgeCannotBeSaved) {
+  const Node& node = cluster.storage(0);
+  for (const char* name : {"anchor", "purged"}) {
+    node.disk().options.unopenable = name;
+    engine(0).erase({tag, append(tag, name)});
+    cluster.run_for(3s);
+    EXPECT_THAT(node.host().health().problem, testing::HasSubstr("keeps trying")) << name;
+    node.disk().options = {};
+    cluster.run_for(3s);
+    EXPECT_EQ(node.host().health().problem, "");
+  }
+}
+
 }  // namespace
 }  // namespace metalog::sim

@@ -195,5 +195,29 @@ TEST_F(OnlyHeldCopy, OutlastsAShiftAfterAPassWasGivenUp) {
 }
 
 // One disk fills while the others go on. The trim leaves little, but doesn't reach that disk's last record.
+struct CrowdedByHolds : Story {
+  CrowdedByHolds()
+      : Story({.shards = 1,
+               .log = {.segment_bytes = 64 * kKiB, .capacity_bytes = 4 * kMiB},
+               .id_grace_records = 0}) {}
+
+  Answer hold(size_t number) {
+    return engine(0).append(text("case/", number), "first",
+                            {.data = std::string(50'000, 'd'), .hold = wire::HoldChange::kHold});
+  }
+};
+
+TEST_F(CrowdedByHolds, TakesNewOnesAfterReleasesThoughTheTrimPointCannotRise) {
+  size_t count = 0;
+  for (; hold(count).ok(); ++count) {
+    trim(cluster.state().tail() + 1);
+    cluster.run_for(200ms);
+  }
+  ASSERT_EQ(hold(count).error, ErrorCode::kDiskFull);
+  for (size_t i = 0; i < count; ++i) EXPECT_TRUE(engine(0).insist(Release{text("case/", i)}).ok());
+  cluster.run_for(3s);
+  EXPECT_TRUE(hold(count).ok());
+}
+
 }  // namespace
 }  // namespace metalog::sim

@@ -128,6 +128,20 @@ Status fill_and_sync(File& file, uint64_t from, uint64_t to) {
   return file.sync();
 }
 
+constexpr Duration kLookInterval = 1s;
+
+std::string name_of(size_t file) { return text("metalog-", file); }
+
+// Null unless the file was missing, and could be made.
+std::shared_ptr<File> make_if_missing(Disk& disk, const std::string& name, uint64_t size_bytes) {
+  if (const auto found = disk.open(name, {}); found || found.failure().error_number != ENOENT) return nullptr;
+  const auto file = disk.open(name, {.create = true, .direct = true});
+  if (!file) return nullptr;
+  if (fill_and_sync(**file, 0, size_bytes) && disk.sync_folder()) return *file;
+  std::ignore = disk.remove(name);
+  return nullptr;
+}
+
 }  // namespace
 
 LogFile::LogFile(Env& env, size_t file_bytes, std::function<void()> on_durable)
@@ -137,7 +151,7 @@ Result<LogFile::Bodies> LogFile::recover() {
   Bodies bodies;
   std::array<Content, 2> contents;
   for (size_t i = 0; i < files_.size(); ++i) {
-    auto file = env_.disk().open(text("metalog-", i), {.create = true, .direct = true});
+    auto file = env_.disk().open(name_of(i), {.create = true, .direct = true});
     if (!file) return file.failure();
     files_[i] = *file;
     const Result<uint64_t> size = files_[i]->size();
@@ -175,15 +189,17 @@ bool LogFile::can_write(bool checkpoint) const {
 void LogFile::write(Bytes body, bool checkpoint) {
   CHECK(can_write(checkpoint) && (checkpoint || !needs_checkpoint()));
   if (std::exchange(voids_other_, false)) void_file(*files_[current_]);
+  if (env_.now >= look_at_) look_for_removals();
   if (checkpoint) {
     current_ = 1 - current_;
+    if (replacements_[current_]) files_[current_] = std::exchange(replacements_[current_], nullptr);
     ++generation_;
     nonce_ = env_.random.next();
     offset_ = 0;
     limit_ = std::max(file_bytes_, 4 * body.size());
   }
   const Chunk chunk{.cluster = env_.cluster, .generation = generation_, .nonce = nonce_, .body = body};
-  Write& write = writes_.emplace_back(Write{.checkpoint = checkpoint});
+  Write& write = writes_.emplace_back(Write{.file = files_[current_], .checkpoint = checkpoint});
   const std::span<char> blocks = allocate_zeros(write.memory, stored_size(chunk));
   char* const content = blocks.data() + sizeof(uint64_t);
   const char* const end = encode_at(content, chunk);
@@ -191,6 +207,26 @@ void LogFile::write(Bytes body, bool checkpoint) {
   files_[current_]->start_durable_write(offset_, {blocks.data(), blocks.size()},
                                         [this, &write](const Status& status) { finish(write, status); });
   offset_ += blocks.size();
+}
+
+// Writes to a file that was removed succeed, but no boot finds them.
+void LogFile::look_for_removals() {
+  look_at_ = kNever;
+  const auto made = std::make_shared<Files>();
+  env_.disk().start_job(
+      [&disk = env_.disk(), size_bytes = file_bytes_, made] {
+        for (size_t i = 0; i < made->size(); ++i) (*made)[i] = make_if_missing(disk, name_of(i), size_bytes);
+      },
+      [this, made] {
+        look_at_ = env_.now + kLookInterval;
+        for (size_t i = 0; i < made->size(); ++i) {
+          if (!(*made)[i]) continue;
+          replacements_[i] = (*made)[i];
+          limit_ = 0;
+          env_.note_damage();
+          env_.log(Severity::kWarning, text(name_of(i), " was missing, and is written again"));
+        }
+      });
 }
 
 // It may have a later generation than this boot knows of, and would pass for the newest at the next.

@@ -34,19 +34,25 @@ class LogFile {
 
  private:
   struct Write {
+    std::shared_ptr<File> file;
     BlockMemory memory;
     bool checkpoint = false;
     bool is_callers = true;
     bool finished = false;
   };
 
+  using Files = std::array<std::shared_ptr<File>, 2>;
+
+  void look_for_removals();
   void void_file(File& file);
   void finish(Write& write, const Status& status);
 
   Env& env_;
   const size_t file_bytes_;
   const std::function<void()> on_durable_;
-  std::array<std::shared_ptr<File>, 2> files_;
+  Files files_;
+  Files replacements_;  // For files that were removed. Each is used from its next checkpoint on.
+  Time look_at_{};
   size_t current_ = 1;
   bool unreadable_ = false;
   bool voids_other_ = false;

@@ -7,6 +7,7 @@
 #include "server/storage/erase/erased_tags.h"
 #include "server/storage/index/upkeep/job.h"
 #include "server/storage/replica/saved_replica.h"
+#include "server/storage/trouble.h"
 
 namespace metalog::storage {
 namespace {
@@ -130,6 +131,7 @@ void Purger::save() {
       },
       [this](const Status& status) {
         CHECK(stage_ == Stage::kSaving);
+        note_outcome(context_.env, "record a purge", status, problem_);
         stage_ = status ? Stage::kIdle : Stage::kMarking;
         save_at_ = status ? Time() : context_.env.now + kRetryDelay;
         if (!status) return;
@@ -139,6 +141,7 @@ void Purger::save() {
 }
 
 void Purger::describe(Health& health) const {
+  if (!problem_.empty()) health.problem = problem_;
   const uint64_t ordered = context_.state().erasures().count();
   health.gauge("storage_unpurged_erasures", "Erasures whose data may still be on this disk.",
                ordered - std::min(ordered, context_.purged));

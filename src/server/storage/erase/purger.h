@@ -42,6 +42,7 @@ class Purger {
   MetaIndex goal_index_;  // The metalog had so many erasures by this entry.
   uint64_t checkpoint_ = 0;
   Time save_at_{};
+  std::string problem_;
 };
 
 }  // namespace metalog::storage

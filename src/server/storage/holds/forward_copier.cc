@@ -20,6 +20,7 @@ constexpr int kRestsPerAbandonedPass = 2;
 // A backup's shards take turns, so each may ask only every few seconds.
 constexpr Duration kCopierPatience = 10s;
 constexpr Duration kScrubInterval = 250ms;
+constexpr Duration kRecountInterval = 1s;
 
 bool is_tight(const Context& context) {
   return context.held_disk.free_bytes() < 2 * context.log.reserve_bytes() || context.log.full();
@@ -94,6 +95,7 @@ void ForwardCopier::poll() {
     context_.next_steps.erase(replica_log_.shard());
   }
   if (discard_after_checkpoint_) discard_front();
+  if (!pass_ && has_commands()) recount_if_crowded();
   if (!pass_) return tend_file();
 
   const Result<Pass::Stage> stage =
@@ -101,6 +103,14 @@ void ForwardCopier::poll() {
   if (!stage) return give_up(stage.failure());
   if (*stage == Pass::Stage::kDone) return end_pass();
   if (*stage == Pass::Stage::kAbandoned) abandon_pass({});
+}
+
+// Holds that are refused add no record, so no later trim may come to count what commands have released.
+void ForwardCopier::recount_if_crowded() {
+  if (file().empty() || context_.env.now < recount_at_) return;
+  recount_at_ = context_.env.now + kRecountInterval;
+  if (!context_.log.full() && context_.held_disk.is_crowded(context_.log.stored_bytes()))
+    reflect(replica_log_.settled().length);
 }
 
 void ForwardCopier::on_copy(const PulledCopy& copy) {

@@ -47,6 +47,7 @@ class ForwardCopier {
   void follow_purge();
   void follow_damage();
   bool waits_for_copier();
+  void recount_if_crowded();
   void tend_file();
   void discard_front();
   void scrub();
@@ -85,6 +86,7 @@ class ForwardCopier {
 
   uint64_t scrubbed_bytes_ = 0;
   Time scrub_at_{};
+  Time recount_at_{};
 };
 
 }  // namespace metalog::storage

@@ -12,7 +12,7 @@ Inventory take_inventory(const std::vector<std::string>& names, const std::vecto
   const auto has = [&](FileId file, Bytes prefix) {
     return std::ranges::binary_search(names, file_name(file, prefix));
   };
-  Inventory inventory;
+  Inventory inventory{.has_drafts = std::ranges::count(names, kDraftsFile) > 0};
   std::set<FileId> listed;
   std::set<FileId> missing;
   for (const Segment& segment : segments) {

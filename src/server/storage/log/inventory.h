@@ -9,6 +9,7 @@
 namespace metalog::wal {
 
 struct Inventory {
+  bool has_drafts = false;
   std::vector<Segment> missing;     // In the log's order.
   std::vector<SegmentId> uncopied;  // They are sealed, and no file has a copy of their table.
   std::vector<std::string> strays;  // Copies of tables, and mended parts, that no segment needs.

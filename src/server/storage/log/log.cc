@@ -172,7 +172,8 @@ class SegmentedLog final : public Log {
     FreshReads::Blocks blocks{portion->segment, block_of(first->position),
                               blocks_for(end_of(last->location()))};
     if (old_tail_.draft_of(blocks.end - 1) != nullptr) --blocks.end;
-    if (!maintenance_.fresh_reads().demand(blocks, since, shared_.env.now)) return Lookup::kWait;
+    if (!writer_.write_out(blocks.end) || !maintenance_.fresh_reads().demand(blocks, since, shared_.env.now))
+      return Lookup::kWait;
     for (auto batch = table->from(shard, first->first).begin; range.begin < last->end(); ++batch) {
       const std::optional<uint64_t> bad = repairs_.next_bad(block_of(batch->position));
       if (bad && *bad < blocks_for(end_of(batch->location()))) return Lookup::kDamaged;

@@ -258,7 +258,7 @@ Time Maintenance::count_files() {
         }
         return remove_strays(disk, inventory);
       },
-      [this, found] {
+      [this, found, had_drafts = writer_.has_draft_file()] {
         count_at_ = shared_.env.now + std::max(save_gap(), kMinCountGap);
         if (!*found) return;
         uncopied_tables_ = std::move((*found)->uncopied);
@@ -266,8 +266,21 @@ Time Maintenance::count_files() {
           reread_block_ = *back;
           next_reread_ = shared_.env.now;
         }
+        if (had_drafts && !(*found)->has_drafts && writer_.drop_draft_file()) replace_drafts();
       });
   return kNever;
+}
+
+void Maintenance::replace_drafts() {
+  shared_.env.note_damage();
+  shared_.env.log(Severity::kWarning, text(kDraftsFile, " is missing, and is made anew"));
+  auto drafts = std::make_shared<Result<DraftFile>>(DraftFile());
+  start(
+      [&disk = shared_.env.disk(), drafts] {
+        *drafts = DraftFile::reset(disk);
+        return *drafts ? Status() : drafts->failure();
+      },
+      [this, drafts] { writer_.set_draft_file(std::move(**drafts)); });
 }
 
 // Those of an earlier version's segments, and those that were lost or had no room.

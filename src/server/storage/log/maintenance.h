@@ -33,6 +33,7 @@ class Maintenance {
   Time seal();
   Time save();
   Time count_files();
+  void replace_drafts();
   Time load_table();
   Time finish_mending();
   Time reread();

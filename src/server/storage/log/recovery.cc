@@ -114,6 +114,8 @@ class Recovery {
   Status restore_listed(const Segment& segment) {
     if (files_.contains(segment.file)) {
       if (segment.sealed()) {
+        // Otherwise each would cost a boot of its own.
+        if (!expected_ && holds_another_segment(segment)) return lose(segment);
         shared_.catalog.put(segment);
         return {};
       }
@@ -127,7 +129,23 @@ class Recovery {
       shared_.catalog.put(lost);
       return {};
     }
-    if (expected_) return missing(file_name(segment.file));
+    return expected_ ? missing(file_name(segment.file)) : lose(segment);
+  }
+
+  // As when the manifest is from an earlier life of the folder.
+  bool holds_another_segment(const Segment& segment) {
+    auto file = SegmentFile::open(disk_, segment.file);
+    if (!file) return false;
+    const auto header = file->header(shared_.env.cluster);
+    const bool is_other = header ? header->salt != segment.salt : header.failure().error_number == EBADMSG;
+    if (!is_other || load_table_copy(disk_, shared_.env.cluster, segment)) return false;
+    BatchTable table;
+    const Status status = file->load_table(segment, shared_.env.cluster, table);
+    return !status && status.failure().error_number == EBADMSG;
+  }
+
+  Status lose(const Segment& segment) {
+    if (files_.erase(segment.file) > 0) tail_.stale_files.push_back(segment.file);
     warn(text(file_name(segment.file), " is lost: its shards fetch the rest of their logs from their peers"));
     shared_.layout.lose(segment.id);
     return {};

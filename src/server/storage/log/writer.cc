@@ -90,6 +90,24 @@ SegmentId Writer::close_segment() {
   return closed_below_ = next_segment_;
 }
 
+bool Writer::write_out(uint64_t end) {
+  for (const auto& image : std::span(images_).subspan(open_)) {
+    if (end <= image->segment.id) break;
+    const size_t count = std::min<uint64_t>(end - image->segment.id, blocks_for(image->used));
+    if (count <= image->written_blocks) continue;
+    if (count == blocks_for(image->used)) pad(*image);
+    return false;
+  }
+  return true;
+}
+
+bool Writer::drop_draft_file() {
+  if (has_old_drafts() || std::ranges::count(writes_, Write::Kind::kDraft, &Write::kind) > 0) return false;
+  drafts_ = {};
+  if (!images_.empty()) pad(*images_.back());
+  return true;
+}
+
 // Purges may close many segments within the recent part, each long before it is full.
 void Writer::shrink(Image& image) {
   const size_t used_blocks = blocks_for(image.used);

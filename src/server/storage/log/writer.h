@@ -12,7 +12,7 @@ class Writer {
  public:
   Writer(Shared& shared, DiskSpace& space, SegmentId next_segment);
 
-  // Call it before the first poll.
+  // Call it before the first poll, and after `drop_draft_file`.
   void set_draft_file(DraftFile drafts) { drafts_ = std::move(drafts); }
 
   // Sets the batch's position, and returns its segment.
@@ -22,6 +22,11 @@ class Writer {
   // Ends the open segment, and erases the drafts once it is durable. Returns the lowest ID that a later one
   // may have.
   SegmentId close_segment();
+  // Whether the blocks below `end` are in their segments' files, and none only in a draft. If not, they soon
+  // will be.
+  bool write_out(uint64_t end);
+  // Stops using the file of drafts. False if that has to wait for a write to it.
+  bool drop_draft_file();
   bool has_old_drafts() const { return old_drafts_ != OldDrafts::kNone; }
   // Changes the copy in memory of a sealed segment's block, if there is one.
   void overwrite(uint64_t block, Bytes payload);

@@ -1,5 +1,7 @@
 #include "server/storage/index/upkeep/scrubber.h"
 
+#include <cerrno>
+
 #include "server/storage/index/upkeep/job.h"
 
 namespace metalog::tag_index {
@@ -20,6 +22,30 @@ Status check(const Run& run, const Section& section) {
   Mirror mirror;
   const Result<Summary> summary = run.read_section(section, mirror);
   return summary ? Status() : summary.failure();
+}
+
+Status copy_to(Disk& disk, const std::string& name, const Run& run) {
+  const auto file = disk.open(name, {.create = true});
+  if (!file) return file.failure();
+  const BlockMemory memory = allocate_block_memory(kMiB);
+  for (uint64_t offset = 0; offset < run.size_bytes(); offset += kMiB) {
+    const size_t size_bytes = std::min<uint64_t>(kMiB, run.size_bytes() - offset);
+    Status status = run.file->read(offset, {memory.get(), size_bytes});
+    if (status) status = (*file)->write(offset, {memory.get(), size_bytes});
+    if (!status) return status;
+  }
+  const Status status = (*file)->sync();
+  return status ? disk.sync_folder() : status;
+}
+
+// A file that was removed still reads as long as it is open, but the next boot would miss it. Returns what to
+// log.
+std::string restore_if_removed(Disk& disk, const Run& run) {
+  const std::string name = run_name(run.info.number);
+  if (const auto file = disk.open(name, {}); file || file.failure().error_number != ENOENT) return "";
+  const Status status = copy_to(disk, name, run);
+  if (!status) std::ignore = disk.remove(name);
+  return text(name, " was missing, and ", status ? "is written again" : status.failure().message);
 }
 
 }  // namespace
@@ -45,9 +71,18 @@ Time Scrubber::poll(const Runs& runs) {
 
   reading_ = true;
   start_job(
-      env_.disk(), [run, section = &run->parts[part_].sections[section_]] { return check(*run, *section); },
-      [this](const Status& status) {
+      env_.disk(),
+      [&disk = env_.disk(), run, section = &run->parts[part_].sections[section_]] {
+        std::string loss = restore_if_removed(disk, *run);
+        return std::pair(std::move(loss), check(*run, *section));
+      },
+      [this](const std::pair<std::string, Status>& result) {
+        const auto& [loss, status] = result;
         reading_ = false;
+        if (!loss.empty()) {
+          env_.note_damage();
+          env_.log(Severity::kWarning, loss);
+        }
         if (!status) on_damage_(status.failure());
       });
   return kNever;
