@@ -14,6 +14,9 @@ The stricter checker then found one more way, at seed 1593. A release that a hol
 
 **Rejected.** Writing the hold's number into the log's entry changes a format. Keeping it in a spare field of the posting fails when two holds' give-ups share a point, since the index keeps only one of them.
 
-**Old data.** A give-up that 0.4.0 has indexed stands at its value. If its hold's record lies at or above that value, and no pass has stored the floor yet, the tag now keeps those records.
+**A first mistake.** At first every replica applied the new rule to all holds. A second tester showed three faults of that. Replicas of 0.4.0 and of the new release disagreed during an upgrade. A give-up that 0.4.0 had
+indexed below its hold's record was ignored. And a repeated give-up, for which 0.4.0 had logged nothing, was undone, so trimmed records came back.
 
-**Test.** `Seeds/HoldModel.*` takes 1,296 tags through every sequence of four changes, with trims, passes, restarts and rebuilds between, and compares each replica with a model of the manual. The checker now ends a give-up with its hold.
+So the log now decides. From the second cluster version on, the primary marks each hold as *renewing*, and only such a hold ends earlier give-ups. The bug therefore stays for holds that are made before an upgrade is finalized.
+
+**Test.** `Seeds/HoldModel.*` takes 1,296 tags through every sequence of four changes, with trims, passes, restarts and rebuilds between, and compares each replica with a model of the manual. The checker now ends a give-up with its hold. `ReleasesAtTheFirstVersion.*` covers the upgrade.

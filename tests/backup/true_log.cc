@@ -145,7 +145,7 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
         hold.on_trim(then.before);
         if (!forgotten || *kept != seqs[next.value] || hold.keeps_records()) continue;
       }
-      hold.on_hold(seqs[next.value], then.before, forgotten ? then.before : SeqNum());
+      hold.on_hold(seqs[next.value], then.before, forgotten ? then.before : SeqNum(), holder);
     }
   }
   for (auto& [tag, hold] : holds) hold.on_trim(cut.trims().before);

@@ -8,7 +8,8 @@ using enum wire::HoldChange;
 
 class Releases : public Story {
  protected:
-  Releases() : Story({.id_grace_records = 10}) {}
+  explicit Releases(const SoftwareRelease& software = this_release())
+      : Story({.id_grace_records = 10, .release = software}) {}
 
   SeqNum hold(const std::string& id) { return append(tag, id, {.hold = kHold}); }
   void trim_all(bool forget = false) { trim(cluster.state().tail() + 1, forget); }
@@ -64,6 +65,34 @@ TEST_F(Releases, AloneFreeAnIdThatAFurtherTagsHoldKeeps) {
     release();
     EXPECT_TRUE(engine(0).insist(payment).ok());
   }
+}
+
+struct ReleasesAtTheFirstVersion : Releases {
+  ReleasesAtTheFirstVersion() : Releases({"first", kFirstClusterVersion}) {}
+};
+
+// A primary of release 0.4.0 logs nothing for the second give-up, and its replicas may be beside these.
+TEST_F(ReleasesAtTheFirstVersion, KeepTheirRuleUntilAHoldFollowsTheUpgrade) {
+  const SeqNum first = hold("first");
+  release(first + 1);
+  release();
+  const SeqNum second = hold("second");
+  cluster.run_for(1s);
+  const Offset length = shard(0).ordered.length;
+  release(first + 1);
+  EXPECT_EQ(shard(0).ordered.length, length);
+  trim(first + 1);
+  release(second + 1);
+  release();
+
+  cluster.install(this_release());
+  for (const Node& node : cluster.nodes()) node.restart();
+  cluster.settle();
+  carry_out(cluster, wire::FinalizeCommand{this_release().newest});
+  const SeqNum third = hold("third");
+  lap();
+  EXPECT_EQ(engine(0).read(tag).error, ErrorCode::kTrimmed);
+  EXPECT_THAT(engine(0).read(tag, first).seqs(), ElementsAre(second, third));
 }
 
 TEST_F(Releases, ASecondReleaseBringsNothingBack) {

@@ -20,6 +20,15 @@ enum class HoldState : uint8_t {
   kEnded,     // They are trimmed, and the held file may still have their IDs.
 };
 
+// A *renewing* hold of a released tag ends the earlier give-ups. Any other keeps them, as all holds of
+// release 0.4.0 did. Replicas must agree on that, so the primary sets this bit in the holder, from the second
+// cluster version on.
+inline constexpr uint8_t kRenewing = 4;
+inline bool is_renewing(wire::Holder holder) { return (static_cast<uint8_t>(holder) & kRenewing) != 0; }
+inline wire::Holder with_renewing(wire::Holder holder, bool renews) {
+  return static_cast<wire::Holder>((static_cast<uint8_t>(holder) & ~kRenewing) | (renews ? kRenewing : 0));
+}
+
 // What the held file says of a tag. It reflects all events up to some point, but no release that a trim has
 // yet to pass. So it is never kReleased.
 struct StoredHold {
@@ -37,10 +46,10 @@ struct StoredHold {
   SeqNum copied_from;       // The file has the records from the floor on, and IDs of older ones from here on.
   SeqNum copied_before;
   uint64_t bytes = 0;   // Of its chunks.
-  SeqNum began_by;      // The first that asked for a hold after the last release.
+  SeqNum began_by;      // The record whose hold began or renewed the floor.
   SeqNum drop_below;    // Unless it is zero, the file's IDs below this go
   SeqNum drop_at;       // once the ID point has reached this.
-  uint64_t holder = 0;  // A wire::Holder.
+  uint64_t holder = 0;  // A wire::Holder, which is renewing if the hold `began_by` was.
 };
 
 // A stored hold with its later events applied, as of one trim point.
@@ -60,7 +69,7 @@ class Hold {
     return keeps_records() ? std::min(stored_.floor, trimmed_before) : trimmed_before;
   }
   wire::Holder holder() const {
-    return keeps_records() ? static_cast<wire::Holder>(stored_.holder) : wire::Holder::kProgram;
+    return keeps_records() ? with_renewing(stored_holder(), false) : wire::Holder::kProgram;
   }
   SeqNum newest() const { return stored_.newest; }
   SeqNum began_by() const { return stored_.began_by; }
@@ -112,9 +121,11 @@ class Hold {
     if (seq <= stored_.newest) return false;
     on_trim(trimmed_before);
     const bool begins = !keeps_records();
-    stored_.holder = static_cast<uint64_t>(std::max(holder(), asker));
+    const bool covers_anew = begins || (state_ == HoldState::kReleased && is_renewing(asker));
+    stored_.holder = static_cast<uint64_t>(with_renewing(std::max(holder(), with_renewing(asker, false)),
+                                                         is_renewing(covers_anew ? asker : stored_holder())));
     if (begins) stored_.forgotten_before = forgotten_before;
-    if (state_ != HoldState::kHeld) cover_from(seq, trimmed_before);
+    if (covers_anew) cover_from(seq, trimmed_before);
     stored_.newest = seq;
     state_ = HoldState::kHeld;
     return begins;
@@ -124,10 +135,10 @@ class Hold {
     state_ = HoldState::kReleased;
     released_ = seq;
   }
-  // It comes among those: after the records below `point`, and before the others. So it can't cut a later
-  // hold, even if the stored part is that one.
+  // It comes after the records below `point`, and before the next renewing hold. It can't cut that one, even
+  // if the stored part has it.
   void on_give_up(SeqNum point, SeqNum before) {
-    if (!keeps_records() || point <= stored_.began_by) return;
+    if (!keeps_records() || (is_renewing(stored_holder()) && point <= stored_.began_by)) return;
     stored_.floor = std::max(stored_.floor, before);
     has_given_up_ = true;
   }
@@ -148,6 +159,7 @@ class Hold {
   }
 
  private:
+  wire::Holder stored_holder() const { return static_cast<wire::Holder>(stored_.holder); }
   // An earlier hold may have given up records that no trim has reached, so the file has yet to copy them.
   void cover_from(SeqNum hold, SeqNum trimmed_before) {
     const SeqNum floor = kept_from(trimmed_before);

@@ -9,7 +9,8 @@ constexpr size_t kMaxBusyTags = 1024;
 // Of several holds with no release between, the first may set the floor, and the last is the newest.
 void add_change(std::vector<HoldEvent>& changes, HoldEvent change, std::span<const SeqNum> ends) {
   if (change.kind == HoldEvent::Kind::kReminder) return;
-  if (changes.size() >= 2 && change.holds() && changes.back().holds() && changes.end()[-2].holds()) {
+  if (changes.size() >= 2 && is_renewing(change.holder) == is_renewing(changes.back().holder) &&
+      change.holds() && changes.back().holds() && changes.end()[-2].holds()) {
     const auto end = std::ranges::lower_bound(ends, changes.end()[-2].seq);
     if (end == ends.end() || *end >= change.seq) {
       change.holder = std::max(change.holder, changes.back().holder);
@@ -102,19 +103,19 @@ Lookup Holds::add_events(const ListedTag& listed, SeqNum trimmed_before, Hold& h
   if (lookup != Lookup::kReady) return lookup;
   auto end = commands_.ends.begin();
   auto give_up = commands_.give_ups.begin();
-  const auto apply_commands_before = [&](SeqNum record) {
+  const auto apply_commands_before = [&](SeqNum record, bool with_give_ups) {
     for (; end != commands_.ends.end() && *end < record; ++end) hold.on_release(*end);
-    for (; give_up != commands_.give_ups.end() && give_up->first <= record; ++give_up)
+    for (; with_give_ups && give_up != commands_.give_ups.end() && give_up->first <= record; ++give_up)
       hold.on_give_up(give_up->first, give_up->second);
   };
   const HoldEvent* beginning = nullptr;
   for (const HoldEvent& event : changes_) {
-    apply_commands_before(event.seq);
+    apply_commands_before(event.seq, is_renewing(event.holder));
     if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before, event.holder))
       beginning = &event;
     if (event.kind == HoldEvent::Kind::kRelease) hold.on_release(event.seq);
   }
-  apply_commands_before(SeqNum::max());
+  apply_commands_before(SeqNum::max(), true);
   hold.on_trim(trimmed_before);
   // A replica that settles an end late may date it past a trim that came only after the next hold.
   for (const auto& [ended_at, last] : commands_.dated_ends) {

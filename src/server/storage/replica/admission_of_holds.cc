@@ -133,8 +133,10 @@ Ruling Admission::rule_on_hold(const Proposal& proposal, HoldChange change) {
     if (hold.state() != HoldState::kHeld)
       return {Ruling::Kind::kAnswer, {.status = AppendStatus::kTooMuchHeld}};
   }
+  const wire::Holder holder =
+      with_renewing(proposal.conditions.holder, context_.state().version() >= kSecondClusterVersion);
   return {.hold = {HoldChange::kHold, tag, may_gain_records(tag) ? SeqNum::max() : last, forgotten,
-                   known_forgetting, proposal.conditions.holder, hold_.ended_at()}};
+                   known_forgetting, holder, hold_.ended_at()}};
 }
 
 Ruling Admission::rule_on_guard(const TagKey& tag, const wire::Guard& guard) {
