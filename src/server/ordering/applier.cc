@@ -59,7 +59,9 @@ void Applier::apply_early_entries() {
   while (!early_.empty() && early_.begin()->first <= state_.index() + 1) {
     const auto entry = early_.extract(early_.begin());
     early_bytes_ -= entry.mapped().size();
-    if (entry.key() > state_.index()) apply(entry.mapped());
+    // It may have been sent before a restore. If the histories do differ, the entry that comes in its turn
+    // shows it.
+    if (entry.key() > state_.index() && verify_entry(entry.mapped(), state_.hash())) apply(entry.mapped());
   }
 }
 
