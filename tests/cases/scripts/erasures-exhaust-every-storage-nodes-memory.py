@@ -9,11 +9,10 @@ import re
 import time
 from pathlib import Path
 
-from metalog import Client
-
 from kit.callers import Background
 from kit.case import CONTROL, MIB, given, scratch, verdict
 from kit.nodes import nodes_from_up
+from metalog import Client
 
 RECORD, RATE, LIMIT_MIB, SECONDS = 32 << 10, 3 * MIB, 1024, 40
 c = nodes_from_up(scratch(), "--storage", 3, "--shards", 4, "--engines", 1)
