@@ -1,12 +1,12 @@
-# While a task's cancel is put off, nothing under it takes effect
+# While a task's cancel is put off, no operation under it takes effect
 
 Nothing stops a plain step, so the Python SDK puts an asyncio task's cancel off until the plain steps under it have ended. It also put off the dropping.
 Four cases showed a dead branch that took a signal or a queue's item, made a charge, or never ended.
 
 ## The rule
-While a task owes a cancel, the tasks that it has started are *held*. No wait ends, no marked step is called or given its outcome, and no task that waits at a queue gets an item.
+While a task owes a cancel, the tasks that it has started are *held*. No wait ends, and no marked step is called or given its outcome.
 An unmarked sleep still ends, since it may be a plain step's deadline. Once the cancel is given, asyncio decides whom it reaches, and the others go on.
-A task that itself waits for a queue's item gets its cancel at once.
+A task that is nothing but a queue's `get` gets its cancel at once.
 
 ## What was tried
 `Drops` cancels 310 small trees of steps, waits, queues, shields, `gather` and `TaskGroup`, and replays each.
@@ -16,10 +16,11 @@ A task that itself waits for a queue's item gets its cancel at once.
 | Put the whole cancel off, as 0.4.0 does | 73 take something after the drop. |
 | Cancel the waiting descendants directly | 16 lose a shielded task. The SDK knows who started a task, but not who shields it. |
 | Only cancel a task at a queue at once | A dropped `gather(step, queue.get())` still takes the item. |
-| Hold them | None. |
+| Hold them, also at queues | None. |
 
 The first version gave a marked step that was under way its outcome. Its task then went on to a plain charge, which a direct cancel would have prevented. So outcomes are held too.
 It also cancelled a task at an event or a full queue at once, which [lost a refund](bugs/dropped-branchs-refund-behind-an-event-is-lost.md).
+Holding or cancelling a task at an empty queue [lost refunds too](bugs/dropped-branchs-clerk-never-gets-the-refund.md). So queues work as in 0.4.0 again, and a dropped branch may still take an item.
 
 ## Unfinished workflows
 A history of 0.4.0 may have a dead branch that took a signal, and must replay so. The rule is therefore a patch of the SDK's own, which a run asks for when it first puts a cancel off.
@@ -29,4 +30,3 @@ Only the patch's record names format 6. Naming it in every input would have made
 
 ## Cost
 One small record in a round that puts a cancel off, in an append that is made anyway. A shielded task, or one that nothing awaits, is held too, for as long as its starter's plain steps take.
-A handler that waits for a queue's item when its task is cancelled now fails the run, with the advice to shield it.

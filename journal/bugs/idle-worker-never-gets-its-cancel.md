@@ -1,11 +1,9 @@
-# An idle worker never got its cancel
+# An idle worker never gets its cancel
 
-**Found by:** A model acting as tester.
+**Found by:** A model acting as tester. It is open.
 
 **How it showed:** Another branch polled with plain steps until the worker had ended, which it never did.
 
-**Cause:** Every plain step was taken for one that might free a lock for the cancelled task.
+**Why it is open:** Cancelling a task at `Queue.get` at once was tried, and the case passed. But a handler that takes a terminal from a pool before its refund waits in the same way, and [lost that refund](dropped-branchs-refund-behind-a-pool-is-lost.md). Mark the polls as cancellable.
 
-**Fix:** A task at a queue [gets its cancel at once](../held-tasks.md).
-
-**Test:** The case of this name, and `Drops` in `tests/sdk/test_workflow_drops.py`.
+**Test:** The case of this name, which is expected to fail.

@@ -73,7 +73,6 @@ class Drops(WithClient):
                 elif how == "wait":
                     await context.wait_for(name)
                 elif how == "queue":
-                    how = "queue" if queue.empty() else "no wait"
                     await queue.get()
                 elif how == "shield":
                     shielded.append(asyncio.create_task(next(jobs)))
@@ -121,7 +120,7 @@ class Drops(WithClient):
         problems = {
             "the replay differs": runs[0] != runs[1],
             "a shielded task was cancelled": seen[-1],
-            "it took something": any(how in ("wait", "queue") and "shield" not in name for how, name in late),
+            "it took a signal": any(how == "wait" and "shield" not in name for how, name in late),
             "it called a marked step": any(is_late and "shield" not in name for name, is_late in calls),
             "it left before a plain step": any(how == "plain" and "shield" not in name for how, name in last),
         }
@@ -159,7 +158,7 @@ class Drops(WithClient):
         status = await workflow.show_async(self.client, "under way")
         self.assertCountEqual(status.steps, ["withdraw", "reserve", "confirm", "label"])
 
-    async def test_a_worker_at_its_queue_is_cancelled_though_another_branch_makes_plain_steps(self):
+    async def test_a_queues_get_is_cancelled_though_another_branch_makes_plain_steps(self):
         async def body(context, _):
             worker = asyncio.create_task(asyncio.Queue().get())
             await context.step("first", str)
@@ -225,7 +224,7 @@ class Races(WithClient):
                 await workflow.run_async(self.client, "race", body)
         self.assertEqual(len(orders), 1, orders)
 
-    async def test_a_history_that_began_coroutines_in_another_order_goes_on(self):
+    async def test_only_an_earlier_releases_history_may_have_another_order_of_coroutines(self):
         async def body(context, _):
             dock = asyncio.Lock()
 
@@ -236,9 +235,16 @@ class Races(WithClient):
             for job in asyncio.as_completed([load("first"), load("second")]):
                 await job
 
-        await self.client.append("drawn", '{"workflow_format": 5}', id="input")
-        await self.client.append("drawn", '{"in_step": false}', id="step/second")
-        for _ in range(64):  # Each run draws an order.
-            with contextlib.suppress(workflow.HistoryMismatch):
-                await workflow.run_async(self.client, "drawn", body)
-        self.assertEqual((await workflow.show_async(self.client, "drawn")).steps, ["second", "first"])
+        for id, patches, steps in (
+            ("drawn", "", ["second", "first"]),
+            ("changed", ', "patches": []', ["second"]),
+        ):
+            await self.client.append(id, '{"workflow_format": 5}', id="input")
+            await self.client.append(
+                id, f'{{"step": "step/second", "run": "a"{patches}}}', id=f"call/{0:016}/1"
+            )
+            await self.client.append(id, '{"in_step": false}', id="step/second")
+            for _ in range(40):  # Each run may draw an order.
+                with contextlib.suppress(workflow.HistoryMismatch):
+                    await workflow.run_async(self.client, id, body)
+            self.assertEqual((await workflow.show_async(self.client, id)).steps, steps)

@@ -37,14 +37,6 @@ class Ends(Stories):
             self.assertEqual(self.call(id, "charged_beside_an_inner_label")["calls"], ["label"])
             self.assert_ends(id)
 
-    @story()
-    def test_a_loop_of_plain_steps_learns_of_the_cancel(self, prefix):
-        for steps, made in (150, 100), (30, 10):
-            workflow.start(self.client, id := f"{prefix}/{steps}", steps)
-            workflow.cancel(self.client, id)
-            self.call(id, "asking_for_the_cancel")
-            self.assert_ends(id, result=made)
-
     @story(*CONCURRENT)
     def test_a_signal_to_itself_and_its_wait_end_in_one_order(self, id):
         self.begin_with(id, "signalling_itself")

@@ -10,7 +10,7 @@ import type { Recorder } from "./recorder.js";
 import type { Content } from "./values.js";
 
 const MAX_CHAINED_SLEEPS = 10;
-export const MAX_CHAINED_STEPS = 100;
+const MAX_CHAINED_STEPS = 100;
 const MAX_LATE_STEPS = 1000;
 const MAX_REFUSED_WAITS = 100_000;
 const ADVICE = "await that branch, or say whether the operation is cancellable";
@@ -26,10 +26,6 @@ export class Chain {
     private readonly sleeps: number,
     private readonly steps: number,
   ) {}
-
-  get length(): number {
-    return this.sleeps + this.steps;
-  }
 
   after(isSleep: boolean): Chain {
     return isSleep ? new Chain(this.sleeps + 1, this.steps) : new Chain(this.sleeps, this.steps + 1);

@@ -29,10 +29,7 @@ class SetOrders:
 
         def set_of(items: Iterable[object] = ()) -> Iterable[object]:
             if (tasks := current_tasks()) and not all(map(asyncio.isfuture, items := dict.fromkeys(items))):
-                # An earlier release's runs each drew an order, until one fitted the history.
-                return (
-                    items if tasks.beliefs.hold("given order") else sorted(items, key=lambda _: os.urandom(8))
-                )
+                return items if tasks.keeps_order() else sorted(items, key=lambda _: os.urandom(8))
             made: Iterable[object] = usual_set(items)
             return made
 
