@@ -6,6 +6,6 @@
 
 **Cause.** Their copies left no room for the value that drops the buried jobs.
 
-**Fix.** They get half of the reserve, as signals do. The rest are buried as trims make room. That alone failed the case, because a burial dropped its jobs only when all its appends had ended. Now each is dropped as it lands.
+**Fix.** They leave the reserve's last eighth. The rest are buried as trims make room. That alone failed the case, because a burial dropped its jobs only when all its appends had ended. Now each is dropped as it lands.
 
-**Test.** `QuotaReserve.GivesDeadLettersOnlyItsHalf`, and the case of this name in tests/cases.
+**Test.** `QuotaReserve.KeepsItsEndFromDeadLetters`, and the case of this name in tests/cases.

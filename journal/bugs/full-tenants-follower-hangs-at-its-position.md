@@ -6,8 +6,8 @@
 
 **Cause.** The save timed out, which counts as an outage, so it was repeated for ever before the next read.
 
-**Fix.** After a save has timed out, the follower reads on, and tries again 10 s later. A first fix did so only after `disk_full`, and failed: the engine retries the append itself, so the caller sees `unavailable`. Raising the error would stop the very reader that trims wait for.
+**Fix.** After a save has timed out, the follower reads on, and tries again after each page, for a second. A first fix did so only after `disk_full`, and failed: the engine retries the append itself, so the caller sees `unavailable`. Raising the error would stop the very reader that trims wait for.
 
-**Cost.** Each try waits for the client's timeout, and a crash repeats all that wasn't saved.
+**Cost.** The first try waits for the client's timeout, and a crash repeats all that wasn't saved.
 
 **Test.** The case of this name in tests/cases.

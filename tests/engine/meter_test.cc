@@ -16,9 +16,9 @@ wire::QuotaRoom room_at(uint64_t percent, Bytes tag, Bytes id, uint64_t size = 1
 
 TEST(QuotaReserve, IsOpenToAQueuesFirstTake) { EXPECT_EQ(room_at(120, "a/jobs", "$lease/1"), kSome); }
 
-TEST(QuotaReserve, GivesDeadLettersOnlyItsHalf) {
+TEST(QuotaReserve, KeepsItsEndFromDeadLetters) {
   EXPECT_EQ(room_at(105, "a/jobs/$dead/$items", "1"), kSome);
-  EXPECT_EQ(room_at(115, "a/jobs/$dead/$items", "1"), kNone);
+  EXPECT_EQ(room_at(123, "a/jobs/$dead/$items", "1"), kNone);
   EXPECT_EQ(room_at(99, "a/jobs/$dead/$items", "1", 20), kSome);
   EXPECT_EQ(room_at(105, "a/jobs/$dead/$items", "1", 20), kNone);
 }

@@ -5,8 +5,11 @@ import type { ApiOptions, CallOptions, FollowOptions, Page, Position, Seq } from
 
 /** A follower that finds nothing must still save now and then, or the retention would pass its position. */
 const IDLE_SAVING_MS = 60_000;
-/** After a save has timed out, the follower reads on. There may be no room, and trims may be waiting for it. */
-const PUT_OFF_MS = 10_000;
+/**
+ * After a save has timed out, the follower reads on. There may be no room, and trims may be waiting for it. Further
+ * saves then get only this long, until one succeeds.
+ */
+const BRIEF_MS = 1000;
 
 export async function positionOf(
   client: Client,
@@ -34,6 +37,7 @@ export async function* pagesFromPosition(
   const followed = { name, tag, prefix: prefix === "" ? undefined : prefix, share: share.join("/") };
   let { seq: saved } = await positionOf(client, followed, options);
   let savedAt = -Infinity;
+  let { timeoutMs } = options;
   /** The number before an atomic batch that hasn't ended yet. */
   let beforeBatch: bigint | undefined;
   for await (const page of pagesAfter(saved > after ? saved : after)) {
@@ -44,9 +48,10 @@ export async function* pagesFromPosition(
     const hasNews = page.records.some((record) => !record.id.startsWith("$position/"));
     yield page;
     if (seq <= saved || performance.now() < savedAt + (hasNews ? 0 : IDLE_SAVING_MS)) continue;
-    const saving = { ...options, parameters: { ...followed, seq } };
+    const saving = { ...options, timeoutMs, parameters: { ...followed, seq } };
     const isSaved = (await unlessOutage(client.api("PUT", "/v1/positions", saving))) !== undefined;
-    savedAt = performance.now() + (isSaved ? 0 : PUT_OFF_MS);
+    savedAt = isSaved ? performance.now() : -Infinity;
+    timeoutMs = isSaved ? options.timeoutMs : BRIEF_MS;
     if (isSaved) saved = seq;
   }
 }

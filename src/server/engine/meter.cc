@@ -6,8 +6,7 @@
 namespace metalog::engine {
 
 // No trim frees a waiting job or a workflow's signal, so those must leave room for the appends that finish
-// them. A signal may be what its workflow needs to end, so signals get half of the reserve, as dead letters
-// do.
+// them. A signal may be what its workflow needs to end, so signals get half of the reserve.
 wire::QuotaRoom Meter::room_for(const RecordView& first, uint64_t size_bytes) const {
   using enum wire::QuotaRoom;
   const uint64_t limit = quota_.stored_bytes;
@@ -18,10 +17,9 @@ wire::QuotaRoom Meter::room_for(const RecordView& first, uint64_t size_bytes) co
   const bool is_job = first.tag.ends_with(kItemsEnding);
   // A take needs these and the dead letters, whose tags may not be held yet.
   if (first.id.starts_with(kQueueKind) || first.id.starts_with(kLeaseKind)) return kSome;
-  // The last dead letter may reach past the half, if it leaves room for the value that drops its job.
+  // Dead letters leave room for the values that drop their jobs.
   if (is_job && first.tag.substr(0, first.tag.size() - kItemsEnding.size()).ends_with(kDeadLettersEnding))
-    return stored <= limit + reserve / 2 && stored + size_bytes <= limit + reserve - reserve / 8 ? kSome
-                                                                                                 : kNone;
+    return stored + size_bytes <= limit + reserve - reserve / 8 ? kSome : kNone;
   if ((is_job || first.id.starts_with(wire::kSignalPrefix)) && stored + size_bytes > limit + reserve / 2)
     return kNone;
   return stored < limit ? kSome : is_job ? kNone : kReserve;

@@ -184,11 +184,12 @@ TEST_F(TenantQuotas, JobsAndSignalsLeaveTheReserveToWhatEndsWork) {
   EXPECT_EQ(fill([&] { return record("acme/q/$items", kHold); }), 99);
   EXPECT_EQ(fill(signal), 12);
   EXPECT_TRUE(acme[0].append("acme/flow", "workflow/cancel", {.hold = kHoldIfNew}).ok());
-  // A queue hands out nothing until its dying jobs are among its dead letters.
+  // No trim passes a dying job until it is among the dead letters.
   EXPECT_TRUE(acme[0].call(record("acme/q/$dead/$items", kHold)).ok());
   // It has no value before its first take.
   EXPECT_TRUE(acme[0].append("acme/q", "$queue/1/0", {.hold = kHold}).ok());
-  EXPECT_EQ(fill([&] { return record("acme/q/$dead/$items", kHold); }), 12);
+  EXPECT_EQ(fill([&] { return record("acme/q/$dead/$items", kHold); }), 8);
+  EXPECT_TRUE(acme[0].append("acme/q", "$queue/2/0", {.hold = kHold}).ok());
 }
 
 TEST_F(TenantQuotas, OneLargeJobCannotUseUpTheReserve) {

@@ -10,7 +10,8 @@ from .values import Page, Position
 # A follower that finds nothing must still save now and then, or the retention would pass its position.
 _IDLE_SAVING_SECONDS = 60.0
 # After a save has timed out, the follower reads on. There may be no room, and trims may be waiting for it.
-_PUT_OFF_SECONDS = 10.0
+# Further saves then get only this long, until one succeeds.
+_BRIEF_SECONDS = 1.0
 
 
 class SavedPosition:
@@ -24,12 +25,13 @@ class SavedPosition:
         self._saved_at = -math.inf
         self._before_batch: int | None = None  # The number before an atomic batch that hasn't ended yet.
         self._seq = 0  # As far as it has been saved.
+        self._timeout: float | None = None
 
     def load(self) -> request.Request[Any]:
         return request.api("GET", "/v1/positions", self._parameters)
 
     def note_saved(self, seq: int) -> None:
-        self._seq = seq
+        self._seq, self._timeout = seq, None
 
     def save_after(self, page: Page) -> request.Request[Any] | None:
         """None if the page isn't worth it. Saving is a record too, which mustn't lead to another."""
@@ -44,10 +46,10 @@ class SavedPosition:
         if seq <= self._seq or now < self._saved_at + (0 if has_news else _IDLE_SAVING_SECONDS):
             return None
         self._saved_at = now
-        return request.api("PUT", "/v1/positions", {**self._parameters, "seq": seq})
+        return request.api("PUT", "/v1/positions", {**self._parameters, "seq": seq}, timeout=self._timeout)
 
     def put_off(self) -> None:
-        self._saved_at = time.monotonic() + _PUT_OFF_SECONDS
+        self._saved_at, self._timeout = -math.inf, _BRIEF_SECONDS
 
 
 def position_of(answer: dict[str, Any]) -> Position:
