@@ -26,6 +26,8 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [failure-domains](failure-domains.md): Why an absent domain's replicas aren't rebuilt in the others.
 - [folders-names-and-lives](folders-names-and-lives.md): Detecting a swapped folder, a name in use twice, and a restored history.
 - [consent-of-all](consent-of-all.md): Why one or two sequencers wait for every storage node, and how an operator excuses one.
+- [newcomers](newcomers.md): One rule for quorums, in which a replica that has never caught up doesn't count.
+- [room-for-moves](room-for-moves.md): A copy begins only where it fits.
 
 ## Storage
 - [log-block-checksums](log-block-checksums.md): Why the log checksums blocks and not batches.
@@ -121,6 +123,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [changing-the-secret](changing-the-secret.md): Changing the secret of a running cluster.
 - [real-hosts](real-hosts.md): Keeping a node going when its host stalls, and packaging it.
 - [assumptions](assumptions.md): What the code assumes of the system and its libraries.
+- [one-admission-for-calls](one-admission-for-calls.md): Every call of the API passes one admission.
 
 ## Clients and workflows
 - [shared-state](shared-state.md): Combining a busy key's operations in the engine, and transactions, queues and locks on top of the log.
@@ -138,6 +141,12 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [cancels-and-claims](cancels-and-claims.md): What a cancel stops, undos, and the record that precedes each call of a step.
 - [cost-of-a-workflow](cost-of-a-workflow.md): Where a workflow's CPU and memory go in each SDK, and why twice the rate was missed.
 - [workflows-that-lose-nothing](workflows-that-lose-nothing.md): The cluster's handling of late signals, erased children and failing workflows.
+- [claims-bind-the-code](claims-bind-the-code.md): A claim is the only evidence of a call.
+- [held-tasks](held-tasks.md): What may happen under an asyncio task while its cancel is put off.
+- [restarts-copy-a-prefix](restarts-copy-a-prefix.md): A restart copies a prefix of the history, or is refused.
+- [late-api-calls](late-api-calls.md): One rule for late attempts of API calls.
+- [bulk-calls](bulk-calls.md): Which workflows a bulk call reaches.
+- [open-dispatcher-bugs](open-dispatcher-bugs.md): Designs for three bugs that are still open.
 
 ## Measuring
 - [benchmark-generator](benchmark-generator.md): A load generator that checks every answer cheaply.
