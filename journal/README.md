@@ -78,6 +78,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [backup](backup.md): Copying a running cluster, and restoring it onto other nodes.
 - [restore-identity](restore-identity.md): Telling a second restore from a host that is restored late.
 - [one-cut](one-cut.md): Ending a backup at an exact cut while erasures never let up.
+- [open-bugs-of-the-log](open-bugs-of-the-log.md): Options for the bugs of the log that are still open.
 
 ## Engines
 - [engine-index](engine-index.md): How an engine learns that a tag has changed.
