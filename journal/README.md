@@ -150,6 +150,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [open-dispatcher-bugs](open-dispatcher-bugs.md): Designs for three bugs that are still open.
 
 ## Measuring
+- [fixes-after-0.4.0](fixes-after-0.4.0.md): What the fixes cost the main job, what their testers found, and which tests became weaker.
 - [benchmark-generator](benchmark-generator.md): A load generator that checks every answer cheaply.
 - [baseline](baseline.md): The figures of the first working version.
 - [final-figures](final-figures.md): The figures of 0.2.0 on one machine, its missed targets, and what most held it back.

@@ -9,20 +9,19 @@ import re
 import time
 from pathlib import Path
 
+from core_kit import client_of, cluster
 from kit.callers import Background
-from kit.case import CONTROL, MIB, scratch, verdict
-from kit.nodes import nodes_from_up
-from metalog import Client
+from kit.case import CONTROL, MIB, given, verdict
 
-RECORD, RATE, LIMIT_MIB, SECONDS = 32 << 10, 3 * MIB, 1024, 20
-c = nodes_from_up(scratch(), "--storage", 3, "--shards", 4, "--engines", 1)
-log, writer = (Client([c.nodes["engine0"]["address"]], timeout=60) for _ in range(2))
+RECORD, RATE, LIMIT_MIB, SECONDS = 32 << 10, 3 * MIB, 1024, 40
+c, log = cluster(shards=4)
 sent = erased = 0
 began = time.monotonic()
 
 
 def write():
     global sent
+    writer = client_of(c)
     while True:
         writer.append(f"parcel/{sent}", bytes(RECORD))
         sent += RECORD
@@ -44,6 +43,7 @@ while time.monotonic() < began + SECONDS and max(resident_mib()) <= LIMIT_MIB:
 
 seconds, resident = time.monotonic() - began, resident_mib()
 right = max(resident) <= LIMIT_MIB
+given(not right or sent > 0.8 * RATE * seconds, "the appends were too slow")
 verdict(
     right,
     f"after {seconds:.0f} s, {sent // MIB} MiB of appends and {erased} erasures, "

@@ -1,0 +1,35 @@
+# What the fixes after 0.4.0 cost, and how they were checked
+
+## The main job
+Four runs of each by turns, on one machine with 32 cores that ran nothing else:
+
+```sh
+bench/machine/measure.py "--cores 24 / --warmup 7 --seconds 4 --trim 3 --threads 8 --functions 36000"
+```
+
+| measured | 0.4.0 (9bb59d4a) | 45ebcd88 |
+| --- | --- | --- |
+| steps a second | 0.98M to 1.04M | 0.97M to 1.05M |
+| server CPU for a step | 9.0 to 9.9 µs | 8.8 to 9.9 µs |
+| the p99 of appends | 24 to 28 ms | 24 to 33 ms |
+
+The rate and the CPU don't differ by more than the runs do. Two of the four runs had a longer tail than any of 0.4.0, which so few runs can't tell from noise.
+Workflows, queues, API calls and further tags each gained a record, a read or some bytes. Those costs are counted in their entries, and not measured.
+
+## What testers of the fixes found
+Models that had written none of the fixes tried them on real processes, and found about forty faults. Most were new. Three patterns stand out.
+
+- **A rule that changes an answer needs a gate, even if no byte changes.** The floor of a hold, the marks of a backward scan, the spare manifest and the pause after a restore
+  all passed the pinned layouts, and each did harm beside 0.4.0. Only runs with that release's own program showed it.
+- **A cancel that comes sooner loses a refund somewhere.** Two fixes for hangs, of an idle asyncio worker and of a polling loop, each bred wrong effects, and were taken back.
+- **A story can pass for the wrong reason.** That of the left-out host passed without its fix, because its node started too early to meet the bug.
+
+## Tests that are now weaker
+Second readers compared the changed tests with their earlier forms. These still ask less, and should be tightened:
+
+- The SDKs' property tests draw waits of 1 ms where they drew 0, and tests/sdk/test_workflows.py hides all `patch/$` records.
+- `Drops` no longer checks queues' items, so the case `dropped-task-takes-an-item-from-a-queue` stays in CI.
+- `metalog record` asks for no backward batch marks on a cluster that starts at version 1.
+- `Erasing.ALaterRecordWithTheSameBytesDoesNotSpareAnEarlierOne` runs only at version 1.
+- The checker allows more refusals of a late give-up. A reader also found that it allowed `trimmed` for a read by ID behind a forgetting without demanding it.
+- One test of the archives ends old backoffs by `retry`.
