@@ -31,5 +31,5 @@ Second readers compared the changed tests with their earlier forms. These still 
 - `Drops` no longer checks queues' items, so the case `dropped-task-takes-an-item-from-a-queue` stays in CI.
 - `metalog record` asks for no backward batch marks on a cluster that starts at version 1.
 - `Erasing.ALaterRecordWithTheSameBytesDoesNotSpareAnEarlierOne` runs only at version 1.
-- The checker allows more refusals of a late give-up. A reader also found that it allowed `trimmed` for a read by ID behind a forgetting without demanding it.
+- The checker allows more refusals of a late give-up.
 - One test of the archives ends old backoffs by `retry`.

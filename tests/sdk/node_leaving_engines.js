@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client } from "metalog";
 
-const [count, silenceLimit, ...endpoints] = process.argv.slice(2);
+const [count, silenceLimit, thenWaits, ...endpoints] = process.argv.slice(2);
 const found = ["127.0.0.1", "127.0.0.2"].map((address) => ({ address, family: 4 }));
 dns.lookup = (_host, _options, done) => setImmediate(done, null, found);
 
@@ -14,3 +14,4 @@ for (let i = 0; i < count; i++) {
   await client.append("t", "x");
   await sleep(50);
 }
+if (thenWaits === "True") await client.read("awaited", { waitMs: 100 });

@@ -20,10 +20,11 @@ REAL_LOOKUP = socket.getaddrinfo
 
 
 class FakeEngine:
-    """It "serves", "serves half", is "paused", is "cut off", or "reaches no storage"."""
+    """It "serves", "serves half", is "full of waiters", "paused" or "cut off", or "reaches no storage"."""
 
     def __init__(self, mood, host="127.0.0.1", port=0):
         self._mood = mood
+        self.is_awaited = False
         self._listener = socket.create_server((host, port))
         self.port = self._listener.getsockname()[1]
         self.appends_at = []
@@ -57,6 +58,9 @@ class FakeEngine:
             return refusal(TRIMMED, 1)
         if self._mood == "cut off":
             return refusal(UNAVAILABLE)
+        self.is_awaited |= b"awaited" in rest
+        if self._mood == "full of waiters" and b"awaited" in rest:
+            return refusal(OVERLOADED)
         if kind != DATED_APPEND:
             return PAGE, number + struct.pack("<QQ?I", 0, 0, False, 0)
         self.appends_at.append(time.monotonic())
@@ -73,7 +77,7 @@ def look_up(host, port, **options):
     return [REAL_LOOKUP(address, port, **options)[0] for address in hosts]
 
 
-def python(endpoints, count, silence_limit):
+def python(endpoints, count, silence_limit, then_waits=False):
     with (
         mock.patch("socket.getaddrinfo", look_up),
         metalog.Client(endpoints, timeout=30, silence_limit=silence_limit) as client,
@@ -83,11 +87,13 @@ def python(endpoints, count, silence_limit):
                 client.tail()  # An engine that reaches no storage can serve that.
             client.append("t", "x")
             time.sleep(0.05)
+        if then_waits:
+            client.read("awaited", wait=0.1)
 
 
-def typescript(endpoints, count, silence_limit):
+def typescript(endpoints, count, silence_limit, then_waits=False):
     script = Path(__file__).with_name("node_leaving_engines.js")
-    subprocess.run(["node", script, str(count), str(silence_limit), *endpoints], check=True)
+    subprocess.run(["node", script, str(count), str(silence_limit), str(then_waits), *endpoints], check=True)
 
 
 class LeavingEngines(unittest.TestCase):
@@ -119,3 +125,10 @@ class LeavingEngines(unittest.TestCase):
                 first, second = self.engine("serves half"), self.engine("serves")
                 append([f"127.0.0.1:{engine.port}" for engine in (first, second)], 5, 60)
                 self.assertEqual((len(first.appends_at), second.appends_at), (9, []))
+
+    def test_a_blocking_read_leaves_an_engine_that_has_room_only_for_other_calls(self):
+        for append in (python, typescript):
+            with self.subTest(sdk=append.__name__):
+                first, second = self.engine("full of waiters"), self.engine("serves")
+                append([f"127.0.0.1:{engine.port}" for engine in (first, second)], 1, 600, then_waits=True)
+                self.assertEqual((len(first.appends_at), second.is_awaited), (1, True))

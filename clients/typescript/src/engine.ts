@@ -311,9 +311,10 @@ export class Engine {
     if (operation) {
       this.#operations.delete(number);
       const { endpoints, silenceLimitMs } = this.owner.settings;
+      // Calls that wait keep their room for long, so a further one must try elsewhere.
+      const isPassing = failure.code === "overloaded" && operation.request.waitMs === 0;
       // If it has lately served, this is of a crowd or a quota, and trials would only add to that.
-      const isBusy =
-        failure.code === "overloaded" && this.#failures === 0 && this.#servedAt > now - silenceLimitMs;
+      const isBusy = isPassing && this.#failures === 0 && this.#servedAt > now - silenceLimitMs;
       if (isBusy) this.#crowdedAt = now;
       // One shard's trouble brings refusals from every engine: keep one that serves the rest.
       const refused = failure.code === "unavailable" || (failure.code === "overloaded" && !isBusy);

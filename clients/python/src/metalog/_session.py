@@ -313,9 +313,9 @@ class Session:
         # The first number that a trim keeps may be the one after the tail.
         self._settings.mark.note(connection.life, error.seq - (error.code == "trimmed"))
         if operation := connection.operations.pop(number, None):
-            if error.code == "overloaded" and engine.has_served_since(
-                self.clock.now - self._settings.silence_limit
-            ):
+            # Calls that wait keep their room for long, so a further one must try elsewhere.
+            is_passing = error.code == "overloaded" and not operation.request.wait
+            if is_passing and engine.has_served_since(self.clock.now - self._settings.silence_limit):
                 engine.crowded_at = self.clock.now
                 self._on_failed_attempt(connection, operation, error, error.outcome == "unknown")
                 return
