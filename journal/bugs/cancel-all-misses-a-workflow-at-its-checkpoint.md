@@ -1,11 +1,13 @@
-# Open: cancel all misses a workflow at its checkpoint
+# A bulk cancel missed a workflow at its checkpoint
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by:** a model acting as a tester.
 
-and docs/managing-workflows.md: it acts on those "that matched when the call began and still do". A workflow makes a checkpoint after the call's date, and a trim passes. `cancel-all` then succeeds without it, and it stays listed.
-Seen once in a record (the Python SDK's `cancel_all(dry_run=True)`, which took 1.9 s; seed 503). The script sends the date as the SDK does, and shows it in 3 of 3 on 5436d9f2, and on 0.4.0. Without the trim it passes on both.
-Likely cause, by reading: `standing->start.value_or(standing->round) <= query.upto` (src/server/workflows/catalog.cc:120). Once the start is trimmed, the checkpoint counts as the start. Suggested fix: use the table's `started`, carry the start's number in checkpoints, or fail with `trimmed`. `retry_all` shares the code, and wasn't tried.
+**How it showed:** A workflow made a checkpoint after a bulk cancel's date, and a trim passed. The call succeeded without it.
 
-**State:** No fix has been built yet.
+**Cause:** Once the start's note was trimmed, the checkpoint counted as the start, so the workflow seemed younger than the call. A table that a census had made had the same flaw.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix:** Such a number is now only an upper bound. The workflow stays a candidate, and its input decides. If that was trimmed before the date, the workflow is older than the call. If the trim has passed the date, nothing shows its age, so the call goes on with the others and then fails with `trimmed`, naming it. A new call reaches it.
+
+**Rejected:** The start's number in each checkpoint. It would spare that error, but the released SDKs' checkpoints would still need this rule.
+
+**Test:** `Finding.ADatedSearchNeverSkipsOneWhoseStartIsTrimmed`.

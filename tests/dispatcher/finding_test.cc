@@ -69,6 +69,25 @@ TEST_F(Finding, ThoseWhoseNotesWereTrimmedAreFoundBeforeDuringAndAfterADispatche
     ASSERT_THAT(find({.labels = acme.labels, .limit = 5}), SizeIs(12));
 }
 
+TEST_F(Finding, ADatedSearchNeverSkipsOneWhoseStartIsTrimmed) {
+  start("ship/old", {.signals = 1});
+  await_acknowledgements();
+  const uint64_t before_trim = cluster.state().tail().value;
+  append({.tag = "other", .id = "1"});
+  trim_all();
+  const uint64_t after_trim = cluster.state().tail().value;
+  start("ship/new", {.signals = 1});
+  append({.tag = "ship/old", .data = R"({"round":1,"started":true})", .id = "checkpoint"});
+  const client::Release first_round{.tag = "ship/old", .before = history("ship/old").back().seq};
+  EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release(first_round, done); }));
+  EXPECT_THAT(find({.upto = after_trim}), ElementsAre("ship/old"));
+  begin();
+  cluster.run_for(3s);
+  EXPECT_THAT(find({.upto = after_trim}), ElementsAre("ship/old")) << "in a census's table";
+  trim_all();
+  EXPECT_THAT(find({.upto = before_trim}), ElementsAre("ship/old is unreached"));
+}
+
 TEST_F(Finding, EndedOnesComeNewestFirstAndOnceThoughASuccessorMeetsThemAgain) {
   begin();
   run_to_end("ship/trimmed", {.traits = acme, .result = kFailure});

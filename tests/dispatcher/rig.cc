@@ -322,6 +322,7 @@ std::vector<std::string> Rig::find(dispatcher::Query query) {
     if (!rows) return {describe(rows.error())};
     EXPECT_LE(rows->workflows.size(), query.limit);
     for (const dispatcher::Summary& row : rows->workflows) ids.push_back(row.id);
+    for (const auto& [id, error] : rows->unreached) ids.push_back(id + " is unreached");
     query.cursor = rows->cursor;
     if (query.cursor.empty()) return ids;
   }

@@ -6,6 +6,8 @@
 namespace metalog::dispatcher {
 namespace {
 
+using Candidate = Candidates::Candidate;
+
 constexpr size_t kMostSearchesOfATenant = 32;
 
 }  // namespace
@@ -69,7 +71,7 @@ void Catalog::scan_tables() {
     readers_[index].load([this, index, loaded](const Reply<bool>& reply) {
       if (!reply) return loaded(reply.error());
       // After a gap, it knows no workflow's state.
-      if (!readers_[index].has_met_gap()) scan(readers_[index].table());
+      if (!readers_[index].has_met_gap()) scan(readers_[index]);
       loaded({});
     });
   };
@@ -78,17 +80,20 @@ void Catalog::scan_tables() {
   });
 }
 
-void Catalog::scan(const Table& table) {
+void Catalog::scan(const NoteReader& reader) {
   const Query& query = current_->query;
+  const Table& table = reader.table();
+  // A saved table may be a census's, which takes checkpoints for starts.
+  const uint64_t last_start = std::max(query.upto, reader.saved_position());
   const std::array phases{query.wants(Phase::kRunning), query.wants(Phase::kWaiting),
                           query.wants(Phase::kRetrying), false};
   const unsigned least_failures = query.wants_halted() ? 1 : 0;
   const auto consider = [&](Table::Handle handle) {
     const Workflow& workflow = table.at(handle);
     if (!phases.at(static_cast<size_t>(workflow.phase)) || workflow.failures < least_failures ||
-        workflow.active_s > query.idle_since_ms / 1000 || workflow.started > query.upto)
+        workflow.active_s > query.idle_since_ms / 1000 || workflow.started > last_start)
       return;
-    if (may_be_on_page(workflow.id())) put_on_page(workflow.id());
+    if (may_be_on_page(workflow.id())) put_on_page(workflow.id(), workflow.started);
   };
   if (query.labels.empty()) return table.for_each(consider);
   const LabelHashes wanted = hashes_of(query.labels, layout_.hasher);
@@ -109,16 +114,15 @@ void Catalog::check_held(const std::string& tag) {
   const NoteReader& reader =
       *std::ranges::find(readers_, layout_.note_tags.at(layout_.home_of(tag)), &NoteReader::note_tag);
   if (reader.is_whole() || (!reader.has_met_gap() && reader.table().find(tag))) return;
-  if (is_schedule(tag)) return put_on_page(tag);
+  if (is_schedule(tag)) return put_on_page(tag, 0);
   walk_->add([this, tag](const HeldWalk::Finish& checked) {
     read_standing_of_any_tag(log_, tag, [=, this](const Reply<Standing>& standing) {
       if (!standing) return checked(standing.error());
       const Query& query = current_->query;
       if (standing->state == Standing::State::kLive && standing->dispatched &&
           query.wants(standing->phase.value_or(Phase::kRunning)) &&
-          std::ranges::includes(standing->traits.labels, query.labels) &&
-          standing->start.value_or(standing->round) <= query.upto && may_be_on_page(tag))
-        put_on_page(tag);
+          std::ranges::includes(standing->traits.labels, query.labels) && may_be_on_page(tag))
+        put_on_page(tag, standing->round);
       checked({});
     });
   });
@@ -127,25 +131,26 @@ void Catalog::check_held(const std::string& tag) {
 // It keeps one more than the limit, which shows whether there is a further page.
 bool Catalog::may_be_on_page(Bytes id) const {
   const Query& query = current_->query;
-  return (lowest_.size() <= query.limit || id < lowest_.front()) && id > query.cursor && query.wants_id(id);
+  return (lowest_.size() <= query.limit || id < lowest_.front().id) && id > query.cursor &&
+         query.wants_id(id);
 }
 
-void Catalog::put_on_page(Bytes id) {
-  lowest_.size() > current_->query.limit ? void(std::ranges::pop_heap(lowest_))
+void Catalog::put_on_page(Bytes id, uint64_t begun_by) {
+  lowest_.size() > current_->query.limit ? void(std::ranges::pop_heap(lowest_, {}, &Candidate::id))
                                          : void(lowest_.emplace_back());
-  lowest_.back() = id;
-  std::ranges::push_heap(lowest_);
+  lowest_.back() = {.id = std::string(id), .may_be_later = begun_by > current_->query.upto};
+  std::ranges::push_heap(lowest_, {}, &Candidate::id);
 }
 
 void Catalog::finish_page(const std::optional<client::Error>& error) {
   if (error) return finish(*error);
-  std::ranges::sort_heap(lowest_);
+  std::ranges::sort_heap(lowest_, {}, &Candidate::id);
   Candidates page{.idle_since_ms = current_->query.idle_since_ms};
   if (lowest_.size() > current_->query.limit) {
     lowest_.pop_back();
-    page.cursor = lowest_.back();
+    page.cursor = lowest_.back().id;
   }
-  for (std::string& id : lowest_) page.found.push_back({std::move(id)});
+  page.found = std::exchange(lowest_, {});
   if (current_->query.action == BulkAction::kNone) return finish(page);
   recent_.read(layout_.note_tags, current_->query.upto, [this, page](const auto& failure) mutable {
     if (failure) return finish(*failure);

@@ -34,11 +34,11 @@ class Catalog {
   void begin();
   void date_idle_time(uint64_t after);
   void scan_tables();
-  void scan(const Table& table);
+  void scan(const NoteReader& reader);
   void walk_held_tags();
   void check_held(const std::string& tag);
   bool may_be_on_page(Bytes id) const;
-  void put_on_page(Bytes id);
+  void put_on_page(Bytes id, uint64_t begun_by);
   void finish_page(const std::optional<client::Error>& error);
   void answer(const Reply<Candidates>& reply);
   void finish(const Reply<Candidates>& reply);
@@ -49,7 +49,7 @@ class Catalog {
   FairQueue<Search> waiting_;
   std::map<uint32_t, size_t> searches_;  // By tenant.
   std::optional<Search> current_;
-  std::vector<std::string> lowest_;  // A heap of the lowest IDs so far.
+  std::vector<Candidates::Candidate> lowest_;  // A heap of the lowest IDs so far.
   std::optional<HeldWalk> walk_;
   RecentRequests recent_{log_};
 };

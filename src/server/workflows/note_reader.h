@@ -31,6 +31,7 @@ class NoteReader {
   Table& table() { return *table_; }
   const Table& table() const { return *table_; }
   uint64_t position() const { return position_; }
+  uint64_t saved_position() const { return saved_position_; }
   // How many of the metalog's the saved table reflects.
   uint64_t saved_erasures() const { return saved_erasures_; }
   // The number of the last record that has announced a change of the registry.

@@ -58,6 +58,8 @@ struct Candidates {
     // It has been retried or cancelled since the bulk call's date, perhaps by an attempt whose answer was
     // lost.
     bool was_reached = false;
+    // It may have begun after that date. Once its start is trimmed, a checkpoint stands in for that.
+    bool may_be_later = false;
   };
 
   std::vector<Candidate> found;

@@ -40,19 +40,19 @@ void RecentRequests::read_notes(const std::string& tag, size_t pages, const FanO
 }
 
 void RecentRequests::add_to(Candidates& page, const Query& query) const {
-  std::map<std::string, bool> reached;
-  for (const Candidates::Candidate& candidate : page.found) reached[candidate.id] = false;
+  std::map<std::string, Candidates::Candidate> by_id;
+  for (const Candidates::Candidate& candidate : page.found) by_id[candidate.id] = candidate;
   size_t added = 0;
   for (auto it = requests_.upper_bound(query.cursor); it != requests_.end() && added <= query.limit; ++it) {
     const uint64_t seq = query.action == BulkAction::kRetry ? it->second.retry : it->second.cancel;
     if (seq <= query.upto || !query.wants_id(it->first)) continue;
-    reached[it->first] = true;
+    by_id[it->first] = {.id = it->first, .was_reached = true};
     ++added;
   }
   page.found.clear();
-  for (const auto& [id, was_reached] : reached) {
+  for (const auto& [id, candidate] : by_id) {
     if (page.found.size() == query.limit) return void(page.cursor = page.found.back().id);
-    page.found.push_back({.id = id, .was_reached = was_reached});
+    page.found.push_back(candidate);
   }
 }
 

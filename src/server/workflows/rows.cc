@@ -77,13 +77,30 @@ class RowReader {
     const bool has_changed = row.last > query_.upto;
     const bool was_reached = candidate.was_reached || (query_.action == BulkAction::kCancel && is_cancelled);
     if (!(has_changed && was_reached) && !matches(query_, candidate, row)) return job.finish({});
-    // The tables give only workflows that had started by the date.
-    if (!has_changed || (!candidate.was_reached && !query_.depends_on_time())) return act(job, row);
+    if (!has_changed) return act(job, row);
+    if (!candidate.was_reached && !query_.depends_on_time())
+      return candidate.may_be_later ? act_if_begun(job, row) : act(job, row);
     const auto on_earlier = [this, job, row](const Reply<Summary>& earlier) {
       if (!earlier) return fail(job, earlier.error());
       matches(query_, candidates_[job.index], *earlier) ? act(job, row) : job.finish({});
     };
     read_summary(log_, candidate.id, Detail::kRow, on_earlier, query_.upto);
+  }
+
+  // By the date.
+  void act_if_begun(const Job& job, const Summary& row) {
+    log_.read(
+        client::Read::by_id(row.id, wire::kInputId), [this, job, row](const Reply<client::Page>& input) {
+          if (input)
+            return !input->empty() && input->first()->seq <= query_.upto ? act(job, row) : job.finish({});
+          client::Error error = input.error();
+          if (error.code != ErrorCode::kTrimmed) return fail(job, error);
+          if (error.seq - 1 <= query_.upto) return act(job, row);
+          error.message =
+              "a trim has passed the call's date, so it is unknown whether the workflow had begun by then. "
+              "Call again";
+          fail(job, error);
+        });
   }
 
   void act(const Job& job, const Summary& row) {
