@@ -6,7 +6,7 @@
 
 **Cause.** A job's ID is the request ID of its item, and stays taken.
 
-**Fix.** If the log knows a `put`'s ID, the engine looks for a dead letter with that ID which has been taken and not acknowledged. If there is one, the job is added again, once for that letter. Doing so for any dead letter would let a producer's repeat revive a job that an operator had discarded. For the same reason, a `put` after the acknowledgement stays a duplicate: nothing tells it from such a repeat.
+**Fix.** If the log knows a `put`'s ID, the engine looks for a dead letter with that ID which has been taken and not acknowledged. If there is one, the job is added again, once for that letter. Doing so for any dead letter would let a producer's repeat revive a job that an operator had discarded. For the same reason, a `put` after the acknowledgement [is refused](acknowledged-dead-letter-is-not-put-back.md): nothing tells it from such a repeat.
 
 **Cost.** A repeated `put` takes one more read, and one for each letter that is taken.
 

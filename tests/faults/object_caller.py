@@ -19,6 +19,7 @@ import metalog
 ACCOUNTS = [f"account{n}" for n in range(6)]
 INITIAL = {"changes": 0, "by": None, "balance": 0}
 THREADS = 3
+REFUSALS = {"renew": ["conflict"], "extend": ["conflict"], "ack": ["conflict", "trimmed"]}
 
 
 class Declined(Exception):
@@ -140,9 +141,7 @@ class Caller:
         except Declined:
             facts["outcome"] = "not_applied"
         except metalog.MetalogError as error:
-            if not error.retry and error.code not in {"renew": ["conflict"], "extend": ["conflict"]}.get(
-                kind, ["trimmed"]
-            ):
+            if not error.retry and error.code not in REFUSALS.get(kind, ["trimmed"]):
                 raise
             facts |= {"outcome": error.outcome, "error": str(error)}
         self._note(facts | {"ended": time.time_ns()})

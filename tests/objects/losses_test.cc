@@ -109,6 +109,72 @@ TEST_F(ObjectLosses, TheEndOfALeaseDeletesNoJobThatWasPutAfterARelease) {
   EXPECT_THAT(bodies_of(take(second, {9, 1h, 5})), testing::EndsWith("2"));
 }
 
+TEST_F(ObjectLosses, TheEndOfALeaseDeletesNoJobThatOvertakesItsAppend) {
+  put("1");
+  EXPECT_EQ(bodies_of(take(first, {1, 1s, 5})), "1");
+  release("jobs");
+  first.before_next_append = [&] {
+    second.log().append_one({.tag = items_of("jobs"), .data = item_for("2", 0ms)}, kSucceeds);
+  };
+  cluster.run_for(2s);
+  trim_all();
+  EXPECT_THAT(bodies_of(take(second, {9, 1h, 5})), testing::EndsWith("2"));
+}
+
+TEST_F(ObjectLosses, TheEndOfALeaseAloneBringsBackNoDeletedQueue) {
+  put("1");
+  EXPECT_EQ(bodies_of(take(first, {1, 1s, 5})), "1");
+  release("jobs");
+  cluster.run_for(2s);
+  trim_all();
+  EXPECT_EQ(bodies_of(take(second, {9, 1h, 5})), "");
+}
+
+TEST_F(ObjectLosses, AForgettingBringsBackNoJobOfADeletedQueue) {
+  put("1");
+  put("2");
+  EXPECT_EQ(bodies_of(take(first, {2, 1h, 5})), "12");
+  EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Settle{{2, 1}}));
+  release("jobs");
+  put("3");
+  trim_all(true);
+  EXPECT_EQ(bodies_of(take(second, {9, 1h, 5})), "3");
+}
+
+TEST_F(ObjectLosses, AnEngineThatFirstMeetsADeletedQueueGivesUpItsJobsBeforeAForgetting) {
+  put("1");
+  EXPECT_EQ(bodies_of(take(first, {1, 1h, 5})), "1");
+  first.crash();
+  release("jobs");
+  put("2");
+  trim_all();
+  EXPECT_TRUE(call(second, &Objects::measure_queue, "jobs"));
+  cluster.run_for(1s);
+  put("3");
+  trim_all(true);
+  EXPECT_EQ(bodies_of(take(second, {9, 1h, 5})), "23");
+}
+
+TEST_F(ObjectLosses, NoAcknowledgementOfADeadLetterSucceeds) {
+  const auto acknowledge = [&](uint64_t job) {
+    return call(first, &Objects::use_queue, "jobs", Settle{{job, 1}});
+  };
+  const auto let_die = [&](uint64_t job) {
+    EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Settle{{job, 1}, Settle::Action::kRetry}));
+    cluster.run_for(3s);
+  };
+  for (const char* body : {"1", "2", "3", "4"}) put(body);
+  EXPECT_EQ(bodies_of(take(first, {4, 1h, 1})), "1234");
+  let_die(1);  // It is buried.
+  first.full_tags.insert(items_of(dead_letters_of("jobs")));
+  let_die(2);  // It moves.
+  first.full_tags.insert(items_of("jobs"));
+  let_die(3);  // It stays.
+  for (uint64_t job = 1; job <= 3; ++job)
+    EXPECT_TRUE(failed_with(acknowledge(job), ErrorCode::kConflict)) << job;
+  for (int repeat = 0; repeat < 2; ++repeat) EXPECT_EQ(acknowledge(4)->status, 200);
+}
+
 TEST_F(ObjectLosses, ADeadLetterWithoutRoomStopsNeitherJobsNorTrims) {
   const std::string dead_letters = dead_letters_of("jobs");
   first.full_tags = {items_of(dead_letters)};

@@ -21,6 +21,8 @@ class ObjectServer::DelayingLog final : public Log {
   void append(const client::Batch& batch, client::Callback<client::Appended> done) override {
     if (server_.full_tags.contains(std::string(batch.tag)))
       return refuse(done, {.code = ErrorCode::kDiskFull, .retry = true});
+    if (const auto overtake = std::exchange(server_.before_next_append, nullptr))
+      return append_after(overtake, batch, done);
     server_.offers_sent += batch.entries.back().data.find(R"("offer":)") != Bytes::npos ? 1 : 0;
     server_.log().append(batch, done);
   }
@@ -32,9 +34,23 @@ class ObjectServer::DelayingLog final : public Log {
   }
   void partitions(client::Callback<std::string> /*done*/) override { FAIL(); }
   void admin(Bytes /*command*/, client::Callback<std::string> /*done*/) override { FAIL(); }
-  void erasures(uint64_t /*after*/, client::Callback<std::string> /*done*/) override { FAIL(); }
+  void erasures(uint64_t after, client::Callback<std::string> done) override {
+    server_.log().erasures(after, done);
+  }
 
  private:
+  void append_after(const std::function<void()>& overtake, const client::Batch& batch,
+                    const client::Callback<client::Appended>& done) {
+    CHECK(batch.entries.size() == 1);
+    const auto send = [&server = server_, batch, done, tag = std::string(batch.tag),
+                       data = std::string(batch.entries[0].data), id = std::string(batch.entries[0].id)] {
+      server.log().append_one(
+          {.tag = tag, .data = data, .id = id, .if_last = batch.if_last, .hold = batch.hold}, done);
+    };
+    server_.cluster_.world().scheduler().after(1ms, overtake);
+    server_.cluster_.world().scheduler().after(200ms, send);
+  }
+
   template <class T>
   void refuse(const client::Callback<T>& done, const Error& error) {
     server_.log().read(client::Read::tail(), [done, error](const auto& /*tail*/) { done(error); });

@@ -71,6 +71,25 @@ class Queues(ObjectCase):
             letter.ack()
         self.assertEqual([(job.id, job.body, job.attempt) for job in queue.take(9)], [("job", "mended", 1)])
 
+    def test_a_dead_letter_that_was_acknowledged_is_not_put_back_in_silence(self):
+        queue = Queue(self.client, self.name, lease=FOR_EVER, attempts=1)
+        queue.put("it keeps the next one's item from being trimmed")
+        queue.take()
+        queue.put("body", id="job")
+        for in_time in True, True, False:
+            queue.take()[0].retry()
+            (letter,) = queue.dead_letters.take(wait=PATIENCE_S)
+            if in_time:
+                queue.put(letter.body, id=letter.id)
+            letter.ack()
+            if in_time:
+                self.assertTrue(queue.put(letter.body, id=letter.id).duplicate)
+        for _ in range(2):
+            with self.assertRaisesRegex((metalog.IdReused, metalog.Trimmed), "under a new ID"):
+                queue.put(letter.body, id=letter.id)
+            self.await_held_bytes(self.name + "/$dead/$items", 0)
+        self.assertEqual(queue.take(), [])
+
     def test_retries_extensions_and_stale_receipts(self):
         self.queue.put(1)
         (first,) = self.queue.take()

@@ -65,8 +65,7 @@ ObjectHost::ObjectHost(const RouteContext& context)
                 .seed = random_id(),
                 .connect = std::bind_front(log_for, std::ref(sessions_)),
                 .on_race = [this](const std::string& key) { forwarder_.note_race(key); },
-                .notary_for = std::bind_front(make_notary, std::cref(context.options),
-                                              std::bind_front(log_for, std::ref(sessions_))),
+                .notary_for = std::bind_front(make_notary, std::cref(context.options)),
                 .queue_sizes = context.options.queue_sizes,
                 .own_token = context.options.dispatchers_password,
                 .tenant_of =

@@ -15,8 +15,8 @@ uint64_t seal_with(const Secret& secret, Bytes statement) {
 
 class TokenNotary final : public objects::Notary {
  public:
-  TokenNotary(const ServerOptions& options, Connect connect, std::string token)
-      : options_(options), connect_(std::move(connect)), token_(std::move(token)) {}
+  TokenNotary(const ServerOptions& options, std::string token)
+      : options_(options), token_(std::move(token)) {}
 
   bool token_may_append(Bytes tag) const override {
     const Result<Rights> rights = check_token(options_.security->secrets(), token_, unix_time_ms());
@@ -29,22 +29,17 @@ class TokenNotary final : public objects::Notary {
     return std::ranges::any_of(options_.security->secrets().all(),
                                [&](const Secret& secret) { return seal_with(secret, statement) == seal; });
   }
-  std::shared_ptr<dispatcher::Log> connect() const override {
-    return connect_(options_.dispatchers_password);
-  }
 
  private:
   const ServerOptions& options_;
-  const Connect connect_;
   const std::string token_;
 };
 
 }  // namespace
 
-std::shared_ptr<const objects::Notary> make_notary(const ServerOptions& options, Connect connect,
-                                                   std::string token) {
+std::shared_ptr<const objects::Notary> make_notary(const ServerOptions& options, std::string token) {
   if (options.security == nullptr) return nullptr;
-  return std::make_shared<TokenNotary>(options, std::move(connect), std::move(token));
+  return std::make_shared<TokenNotary>(options, std::move(token));
 }
 
 }  // namespace metalog::http

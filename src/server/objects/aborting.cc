@@ -48,7 +48,7 @@ Companion sealed_mark(const Cell& home, uint64_t home_last) {
 
 Task<Reply<Done>> rule_out_commit(World& world, const Offer& offer) {
   if (!is_proved(world, offer)) co_return co_await rule_out_unproved(world, offer);
-  World engines{world.notary ? world.notary->connect() : world.log, world.timers, world.lease_times};
+  World engines = world.as_engine();
   Cell home(engines, kStateKind, offer.mark.home);
   co_return co_await home.fence(offer.home_last);
 }

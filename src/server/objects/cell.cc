@@ -169,6 +169,14 @@ Task<Reply<Done>> Cell::fence(uint64_t if_last) {
   co_return Done();
 }
 
+// Only a condition that fails tells it.
+Task<Reply<uint64_t>> Cell::last_number(uint64_t other) {
+  const Reply<client::Appended> appended = co_await note(kFenceKind, other);
+  if (appended) co_return other;
+  if (!failed_with(appended, ErrorCode::kConflict)) co_return appended.error();
+  co_return appended.error().seq;
+}
+
 // If it fails, the next one makes up for it.
 Task<Done> Cell::tidy() {
   if (std::exchange(owes_tidying_, false)) std::ignore = co_await world_.give_up(tag_, written_, written_);

@@ -68,6 +68,9 @@ class Cell {
                               WriteOptions options = {});
   // Makes sure that no write with this condition lands from now on.
   Task<Reply<Done>> fence(uint64_t if_last);
+  // The number of the tag's last record, also if that is trimmed. `other` must be that of another tag's
+  // record.
+  Task<Reply<uint64_t>> last_number(uint64_t other);
   // Asks other writers to give way until a client's next attempt has come. Gives its record's number.
   Task<Reply<client::Appended>> reserve() { return note(kReservationKind, std::nullopt); }
   // A record of no data, which shows in its further tags that it was appended.

@@ -30,6 +30,10 @@ void LaneValue::drop(uint64_t seq) {
   std::erase_if(open, [seq](const OpenJob& job) { return job.seq == seq; });
 }
 
+bool LaneValue::has_finished(uint64_t seq) const {
+  return seq <= cursor && !std::ranges::binary_search(open, seq, {}, &OpenJob::seq);
+}
+
 bool LaneValue::is_sound() const {
   return std::ranges::adjacent_find(open, std::greater_equal(), &OpenJob::seq) == open.end() &&
          (open.empty() || open.back().seq <= cursor);
@@ -157,13 +161,13 @@ Task<bool> Lane::bury_one(const client::Record& item, const std::function<void(u
 // job. So then the job moves to the end of its own tag, which is held, and can still grow.
 Task<Reply<client::Appended>> Lane::append_dead_letter(const client::Record& item) {
   const bool has_moved = item.data.starts_with(kDyingStart);
-  const std::string id = std::to_string(has_moved ? json::View::of(item.data)["dying"].count() : item.seq);
+  const uint64_t first = has_moved ? json::View::of(item.data)["dying"].count() : item.seq;
   const std::string rest = json_of_job(item) + "}";
-  const Task<Reply<client::Appended>> appending = append_copy(dead_tag_, id, "{" + rest);
+  const Task<Reply<client::Appended>> appending = append_copy(dead_tag_, id_of_letter(first), "{" + rest);
   const Reply<client::Appended> appended = co_await appending;
   if (has_moved || !failed_with(appended, ErrorCode::kDiskFull)) co_return appended;
   const Task<Reply<client::Appended>> moving =
-      append_copy(tag_, "$dying/" + id, text(kDyingStart, id, ',', rest));
+      append_copy(tag_, id_of_dying(first), text(kDyingStart, first, ',', rest));
   const Reply<client::Appended> moved = co_await moving;
   co_return moved;
 }

@@ -13,6 +13,11 @@ inline std::string items_of(Bytes queue) { return std::string(queue).append(kIte
 // It is a queue too.
 inline std::string dead_letters_of(Bytes queue) { return std::string(queue).append(kDeadLettersEnding); }
 
+// The request ID of a job's dead letter, from the number of its item,
+inline std::string id_of_letter(uint64_t item) { return std::to_string(item); }
+// and that of the item to which it moves while the dead letters have no room.
+inline std::string id_of_dying(uint64_t item) { return "$dying/" + id_of_letter(item); }
+
 // An item that the cursor has passed, and that isn't done.
 struct OpenJob {
   enum class Phase : uint8_t { kWaiting, kLeased, kDying };
@@ -29,6 +34,7 @@ struct OpenJob {
 struct LaneValue {
   OpenJob* find(uint64_t seq);
   void drop(uint64_t seq);
+  bool has_finished(uint64_t seq) const;
   bool is_sound() const;
   // It needs no earlier item.
   uint64_t first_needed() const { return open.empty() ? cursor + 1 : open.front().seq; }

@@ -68,8 +68,9 @@ class Ledger : public Object {
   using Round = std::vector<Waiter*>;
 
   virtual bool only_looks(const Request& /*request*/) const { return false; }
-  // Whether a round that no call has asked for must hold the tag all the same.
-  virtual Task<Reply<bool>> is_still_used(const Snapshot& /*snapshot*/) { co_return false; }
+  // Whether a round that no call has asked for must hold the tag all the same, for what came after that
+  // value.
+  virtual Task<Reply<bool>> was_used_after(uint64_t /*seq*/) { co_return false; }
   // Sees each value that is in the log. Returns when a round is due even if no call comes.
   virtual Time observe(const Value& /*value*/) { return kNever; }
   // Changes the value and gives verdicts. All that counts only if the value can then be written.
@@ -150,7 +151,7 @@ class Ledger : public Object {
       co_return Done();
     }
     losses_ = 0;
-    if (!seq && lease_due_ != kNever) lease_due_ = seq.error().retry ? now() + 1s : kNever;
+    if (!seq && (lease_due_ != kNever || unheld_after_)) lease_due_ = seq.error().retry ? now() + 1s : kNever;
     for (const Waiter* waiter : round) {
       if (!seq) waiter->call->fail(seq.error());
       if (!seq || !waiter->verdict) continue;
@@ -180,10 +181,15 @@ class Ledger : public Object {
     const Reply<Done> reduced = co_await reduce(value, *snapshot, round);
     if (!reduced) co_return reduced.error();
     Reply<uint64_t> seq = snapshot->seq;
-    if (std::string bytes = encoded(value); bytes != encoded(*before)) {
-      Reply<bool> holds = true;
-      if (!is_used) holds = co_await is_still_used(*snapshot);
-      if (!holds) co_return holds.error();
+    std::string bytes = encoded(value);
+    const bool has_changed = bytes != encoded(*before);
+    if (snapshot->seq == 0) unheld_after_.reset();
+    Reply<bool> holds = is_used;
+    if (!is_used && (has_changed || unheld_after_))
+      holds = co_await was_used_after(unheld_after_.value_or(snapshot->seq));
+    if (!holds) co_return holds.error();
+    if (has_changed && !*holds && !unheld_after_ && after_loss_ != nullptr) unheld_after_ = snapshot->seq;
+    if (has_changed || (*holds && unheld_after_)) {
       const client::Hold hold = *holds ? client::Hold::kHold : client::Hold::kUnchanged;
       seq = co_await write(round, snapshot->last, std::move(bytes), hold);
       if (!seq) {
@@ -193,6 +199,8 @@ class Ledger : public Object {
       }
       lease_due_ = observe(value);
     }
+    if (*holds || !has_changed) unheld_after_.reset();
+    has_news_ |= unheld_after_.has_value();
     if (std::ranges::any_of(
             round, [](const Waiter* waiter) { return !waiter->verdict && !waiter->call->has_ended(); })) {
       watch(watching_, cell_.tag(), std::max(*seq, snapshot->last));
@@ -263,6 +271,8 @@ class Ledger : public Object {
   std::list<Waiter> waiters_;
   bool has_news_ = false;
   Time lease_due_ = kNever;
+  // A use may land just before a value that holds nothing. So another round follows, and looks from here.
+  std::optional<uint64_t> unheld_after_;
   unsigned losses_ = 0;  // In a row.
   Task<Done> watching_;
 };

@@ -26,6 +26,11 @@ Time Lock::observe(const LockValue& value) {
 }
 
 Task<Reply<Done>> Lock::reduce(LockValue& value, const Snapshot& snapshot, const Round& round) {
+  Reply<uint64_t> offset = 0;
+  if (std::ranges::any_of(
+          round, [](const Waiter* waiter) { return std::holds_alternative<Acquire>(waiter->request); }))
+    offset = co_await fence_offset_.get(world_);
+  if (!offset) co_return offset.error();
   const LockValue stored = value;
   if (value.phase == kHeld && value.fence == 0) value.fence = snapshot.seq;
   const std::string before = encoded(value);
@@ -42,7 +47,8 @@ Task<Reply<Done>> Lock::reduce(LockValue& value, const Snapshot& snapshot, const
     if (acquire != nullptr && waiter->call->has_ended()) Line(value.line).leave(acquire->id);
   }
   end_expired_lease(value);
-  serve_line(value, acquirers);
+  // The tail has reached the record of the last grant, which came after that grant's own tail.
+  serve_line(value, acquirers, *offset == 0 ? 0 : *offset + snapshot.tail + 1);
   if (encoded(value) == before) value = stored;
   co_return Done();
 }
@@ -94,7 +100,7 @@ void Lock::serve_holder(LockValue& value, Waiter& waiter) {
   }
 }
 
-void Lock::serve_line(LockValue& value, const Round& acquirers) {
+void Lock::serve_line(LockValue& value, const Round& acquirers, uint64_t next_fence) {
   for (const Waiter* waiter : acquirers) {
     const std::string& id = std::get<Acquire>(waiter->request).id;
     if (id != Line::id_in(value.holder)) Line(value.line).join(id, tickets_.at(id));
@@ -111,7 +117,10 @@ void Lock::serve_line(LockValue& value, const Round& acquirers) {
       value.holder = acquire.id;
       waiter->gets_lease = std::exchange(value.phase, kHeld) != kHeld;
       waiter->gets_lease ? begin_lease(value, acquire.lease) : renew_lease(value, acquire.lease);
-      if (waiter->gets_lease) granted_ = value.lease_id;
+      if (waiter->gets_lease) {
+        granted_ = value.lease_id;
+        value.fence = next_fence;
+      }
       waiter->decide_by([fence = value.fence](uint64_t seq) {
         return Answer{200, text(R"({"fence":)", fence == 0 ? seq : fence, '}')};
       });

@@ -1,8 +1,9 @@
-// A lock with a lease. Its fencing number is that of the record which granted it.
+// A lock with a lease. Its fencing number is that of the record which granted it, until the log is restored.
 #pragma once
 
 #include <variant>
 
+#include "server/objects/fence_offset.h"
 #include "server/objects/ledger.h"
 
 namespace metalog::objects {
@@ -38,8 +39,10 @@ using LockRequest = std::variant<Acquire, Renew, Unlock, InspectLock>;
 
 class Lock final : public Ledger<LockValue, LockRequest> {
  public:
-  Lock(World& world, std::string name)
-      : Ledger(world, kLockKind, std::move(name)), expiries_(world.lease_times.of(cell_.tag())) {}
+  Lock(World& world, std::string name, FenceOffset& fence_offset)
+      : Ledger(world, kLockKind, std::move(name)),
+        fence_offset_(fence_offset),
+        expiries_(world.lease_times.of(cell_.tag())) {}
 
  private:
   bool only_looks(const LockRequest& request) const override {
@@ -52,10 +55,11 @@ class Lock final : public Ledger<LockValue, LockRequest> {
   void give_tickets(LockValue& value, const Round& acquirers);
   void end_expired_lease(LockValue& value);
   void serve_holder(LockValue& value, Waiter& waiter);
-  void serve_line(LockValue& value, const Round& acquirers);
+  void serve_line(LockValue& value, const Round& acquirers, uint64_t next_fence);
   void renew_lease(LockValue& value, Milliseconds lease);
   void begin_lease(LockValue& value, Milliseconds lease);
 
+  FenceOffset& fence_offset_;
   const std::shared_ptr<Expiries> expiries_;
   std::map<std::string, uint64_t> tickets_;  // Of this object's waiters, by their IDs.
   uint64_t last_ticket_ = 0;

@@ -1,8 +1,7 @@
-// What the engine does for one token's transactions with its own secret and rights.
+// What the engine does for one token's transactions with its own secret.
 #pragma once
 
 #include "common/base/buffer.h"
-#include "server/workflows/log.h"
 
 namespace metalog::objects {
 
@@ -14,8 +13,6 @@ class Notary {
   // Only the cluster's engines can make this number.
   virtual uint64_t seal(Bytes statement) const = 0;
   virtual bool has_sealed(Bytes statement, uint64_t seal) const = 0;
-  // The log, with every right.
-  virtual std::shared_ptr<dispatcher::Log> connect() const = 0;
 };
 
 }  // namespace metalog::objects

@@ -8,8 +8,9 @@ Objects::Tenant& Objects::tenant_of(const std::string& token) {
   const auto found = tenants_.find(token);
   if (found != tenants_.end()) return found->second;
   return tenants_
-      .emplace(token, Tenant{{options_.connect(token), timers_, lease_times_, options_.on_race,
-                              options_.notary_for(token)}})
+      .emplace(token,
+               Tenant{{options_.connect(token), timers_, lease_times_, options_.on_race,
+                       options_.notary_for(token), std::bind_front(options_.connect, options_.own_token)}})
       .first->second;
 }
 
@@ -130,10 +131,13 @@ void Objects::with_queue(const std::string& token, const std::string& name,
 
 Objects::Pending Objects::use_queue(Caller caller, const std::string& name,
                                     const std::variant<Take, Settle>& request) {
-  caller.done = [this, token = caller.token, name,
+  caller.done = [this, token = caller.token, name, request, deadline = timers_.now() + caller.timeout,
                  done = std::move(caller.done)](const Reply<Answer>& reply) {
     if (reply) note_use_of_queue(token, name);
-    done(reply);
+    if (!reply || reply->status != kJobIsGone) return done(reply);
+    start_job({token, deadline - timers_.now(), done}, [&](World& world, CallPtr call) {
+      return confirm_done(world, name, std::get<Settle>(request).receipt.seq, std::move(call));
+    });
   };
   const CallPtr call = call_of(caller);
   with_queue(caller.token, name, [&](Queue& queue) { queue.add(request, call); });
@@ -170,7 +174,9 @@ Task<Done> Objects::measure_if_allowed(World& world, std::string token, std::str
 
 Objects::Pending Objects::use_lock(Caller caller, const std::string& name, LockRequest request) {
   const CallPtr call = call_of(caller);
-  with<Lock>(caller.token, {Kind::kLock, name}, [&](Lock& lock) { lock.add(std::move(request), call); });
+  with<Lock>(
+      caller.token, {Kind::kLock, name}, [&](Lock& lock) { lock.add(std::move(request), call); },
+      fence_offset_);
   return call;
 }
 

@@ -2,10 +2,10 @@
 // own token, and has no sockets or clocks of its own.
 #pragma once
 
+#include "server/objects/dead_letters.h"
 #include "server/objects/key.h"
 #include "server/objects/lock.h"
 #include "server/objects/position.h"
-#include "server/objects/putting_back.h"
 #include "server/objects/queue_gauges.h"
 #include "server/objects/transaction.h"
 
@@ -100,6 +100,7 @@ class Objects {
   const ObjectsOptions options_;
   Timers timers_;
   LeaseTimes lease_times_;
+  FenceOffset fence_offset_;
   std::map<std::string, Tenant> tenants_;  // By token. Each has work.
   uint64_t jobs_ = 0;
   std::unique_ptr<World> engines_world_;

@@ -21,7 +21,8 @@ LeaseId lease_of(const OpenJob& job) { return {job.seq, job.deliveries, job.rene
 
 }  // namespace
 
-// An acknowledgement counts even after its lease, since the work is done. Repeats do nothing.
+// An acknowledgement counts even after its lease, since the work is done, unless the job has died. Repeats do
+// nothing.
 Reply<Answer> Queue::settle_job(QueueValue& value, const Settle& settle) const {
   OpenJob* job = value.find(settle.receipt.seq);
   const bool is_leased =
@@ -29,8 +30,9 @@ Reply<Answer> Queue::settle_job(QueueValue& value, const Settle& settle) const {
   const uint64_t ms = settle.time.count();
   switch (settle.action) {
     case Settle::Action::kAck:
-      if (job != nullptr && job->phase != kDying && job->deliveries >= settle.receipt.delivery)
-        value.drop(settle.receipt.seq);
+      if (job == nullptr) return Answer{kJobIsGone, ""};
+      if (job->phase == kDying) return has_died();
+      if (job->deliveries >= settle.receipt.delivery) value.drop(settle.receipt.seq);
       break;
     case Settle::Action::kRetry:
       if (is_leased) end_delivery(*job, ms == 0 ? 0 : world_.timers.unix_ms() + ms);
@@ -53,8 +55,8 @@ std::string Queue::value_after_deletion(uint64_t last) {
 }
 
 // A job that was put after a release must not come to lie before a value that a trim then takes.
-Task<Reply<bool>> Queue::is_still_used(const Snapshot& snapshot) {
-  const client::Read read{.tag = prompt_.tag(), .after = snapshot.seq, .limit = 1};
+Task<Reply<bool>> Queue::was_used_after(uint64_t seq) {
+  const client::Read read{.tag = prompt_.tag(), .after = seq, .limit = 1};
   const Reply<client::Page> later = co_await world_.read(read);
   if (!later && !failed_with(later, ErrorCode::kTrimmed)) co_return later.error();
   co_return !later || !later->empty();

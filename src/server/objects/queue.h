@@ -9,6 +9,10 @@
 namespace metalog::objects {
 
 inline constexpr Bytes kNoJobs = R"({"jobs":[]})";
+// The status of a round's answer to an acknowledgement whose job is either done or a dead letter.
+inline constexpr unsigned kJobIsGone = 410;
+
+inline Error has_died() { return conflict("the job's last attempt had ended, so it is a dead letter"); }
 
 struct QueueValue {
   // Null if it isn't open.
@@ -61,7 +65,7 @@ class Queue final : public Ledger<QueueValue, std::variant<Take, Settle>> {
  private:
   static std::string value_after_deletion(uint64_t last);
 
-  Task<Reply<bool>> is_still_used(const Snapshot& snapshot) override;
+  Task<Reply<bool>> was_used_after(uint64_t seq) override;
   Time observe(const QueueValue& value) override;
   Task<Reply<Done>> reduce(QueueValue& value, const Snapshot& snapshot, const Round& round) override;
   void on_waiting(const QueueValue& value) override;

@@ -41,10 +41,33 @@ Task<Reply<QueueSize>> QueueGauge::measure() {
   const Reply<QueueValue> value = value_in<QueueValue>(*snapshot);
   if (!value) co_return value.error();
   QueueSize size;
+  last_value_ = std::max(last_value_, snapshot->seq);
+  if (snapshot->seq == 0 && sizes_ != nullptr && !giving_up_.is_running())
+    giving_up_ = give_up_deleted_jobs(*snapshot);
   Reply<Done> added = co_await add_lane(prompt_, value->prompt, size);
   if (added) added = co_await add_lane(delayed_, value->delayed, size);
   if (!added) co_return added.error();
   co_return size;
+}
+
+// Only the number of a deleted queue's last value says which jobs went with it, and a forgetting takes that.
+// They would then be a new queue's. If this fails, the next measurement tries again.
+Task<Done> QueueGauge::give_up_deleted_jobs(Snapshot empty) {
+  const std::string& items = prompt_.lane.tag();
+  uint64_t upto = last_value_;
+  if (empty.is_lost) {
+    const client::Read read = client::Read::latest(items);
+    const Reply<client::Page> newest = co_await world_.read(read);
+    if (!newest || newest->empty()) co_return Done();
+    const Reply<uint64_t> last = co_await cell_.last_number(newest->begin()->seq);
+    if (last && *last <= empty.last) upto = std::max(upto, *last);
+  }
+  if (upto <= deleted_upto_) co_return Done();
+  const Reply<client::Page> tail = co_await world_.read(client::Read::tail());
+  if (!tail) co_return Done();
+  const Reply<std::string> released = co_await world_.give_up(items, upto + 1, tail->upto);
+  if (released) deleted_upto_ = upto;
+  co_return Done();
 }
 
 Task<Reply<Done>> QueueGauge::add_lane(Count& count, const LaneValue& value, QueueSize& size) {

@@ -13,7 +13,7 @@ inline bool may_have_jobs(const Reply<QueueSize>& size) {
 
 class QueueGauge final : public Object {
  public:
-  // Without `sizes`, it only answers those who ask.
+  // Without `sizes`, it only answers those who ask. With them, it needs the engine's rights.
   QueueGauge(World& world, const std::string& name, QueueSizes* sizes)
       : Object(world),
         cell_(world, kQueueKind, name),
@@ -38,6 +38,7 @@ class QueueGauge final : public Object {
     uint64_t passed_by_then = 0;  // What LaneValue::passed will be when the cursor is at `upto`.
   };
 
+  Task<Done> give_up_deleted_jobs(Snapshot empty);
   Task<Reply<Done>> add_lane(Count& count, const LaneValue& value, QueueSize& size);
   // Of the items after the cursor.
   Task<Reply<uint64_t>> count_backlog(Count& count, const LaneValue& value);
@@ -46,8 +47,11 @@ class QueueGauge final : public Object {
   Count prompt_;
   Count delayed_;
   QueueSizes* const sizes_;
+  uint64_t last_value_ = 0;  // The number of the newest that it has seen.
+  uint64_t deleted_upto_ = 0;
   Time used_at_ = Time::min();
   std::vector<CallPtr> askers_;
+  Task<Done> giving_up_;
 };
 
 }  // namespace metalog::objects

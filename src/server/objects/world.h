@@ -22,13 +22,16 @@ struct World {
   Task<Reply<client::Appended>> append(const client::Batch& batch) const;
   // Lets trims take the held tag's records below `before`.
   Task<Reply<std::string>> give_up(std::string_view tag, uint64_t before, uint64_t upto) const;
+  // The same, with the engine's own rights.
+  World as_engine() const { return {connect_as_engine ? connect_as_engine() : log, timers, lease_times}; }
 
   std::shared_ptr<Log> log;
   Timers& timers;
   LeaseTimes& lease_times;
   // Another writer has got in ahead of an append to this key or queue.
   std::function<void(const std::string& tag)> on_race{};
-  std::shared_ptr<const Notary> notary{};  // Null if the cluster has no tokens.
+  std::shared_ptr<const Notary> notary{};                     // Null if the cluster has no tokens.
+  std::function<std::shared_ptr<Log>()> connect_as_engine{};  // Null if `log` is the engine's own.
   // Objects that have no call, and stay in memory to time leases.
   size_t lease_keepers = 0;
   // The tags whose request for priority is on its way. A crowd would otherwise append one for each caller.

@@ -1,0 +1,142 @@
+#include "server/objects/dead_letters.h"
+
+#include "client/json/answers.h"
+#include "server/objects/queue.h"
+
+namespace metalog::objects {
+namespace {
+
+using client::Appended;
+using client::Page;
+
+constexpr size_t kMostReadsAtOnce = 64;
+
+std::string id_of_put_back(uint64_t letter) { return text("$back/", letter); }
+
+// The number of the record, or zero. It fails as `trimmed` if the tag has lost any after `after`.
+Task<Reply<uint64_t>> find_by_id(const World& world, const std::string& tag, std::string (*id_of)(uint64_t),
+                                 uint64_t after) {
+  const std::string id = id_of(after);
+  client::Read read = client::Read::by_id(tag, id);
+  read.after = after;
+  const Reply<Page> page = co_await world.read(read);
+  if (!page) co_return page.error();
+  co_return page->empty() ? 0 : page->begin()->seq;
+}
+
+Task<Reply<QueueValue>> value_of(World& world, const std::string& queue) {
+  Cell cell(world, kQueueKind, queue);
+  const Reply<Snapshot> snapshot = co_await cell.look();
+  if (!snapshot) co_return snapshot.error();
+  co_return value_in<QueueValue>(*snapshot);
+}
+
+// The newest letter that has the job's ID and is taken, after the record that has the ID, or zero.
+Task<Reply<uint64_t>> find_taken_letter(World& world, const RepeatedPut& put, const LaneValue& letters) {
+  uint64_t first = 0;
+  if (!failed_with(put.verdict, ErrorCode::kTrimmed))
+    first = put.verdict ? put.verdict->seq : put.verdict.error().seq;
+  std::vector<OpenJob> taken = letters.open;
+  std::erase_if(taken, [&](const OpenJob& letter) { return letter.deliveries == 0 || letter.seq <= first; });
+  const std::string tag = items_of(dead_letters_of(put.queue));
+  while (!taken.empty()) {
+    std::vector<std::pair<uint64_t, Task<Reply<Page>>>> reads;
+    for (; !taken.empty() && reads.size() < kMostReadsAtOnce; taken.pop_back())
+      reads.emplace_back(taken.back().seq,
+                         world.read({.tag = tag, .after = taken.back().seq - 1, .limit = 1}));
+    for (const auto& read : reads) {
+      const Reply<Page> page = co_await read.second;
+      if (!page && !failed_with(page, ErrorCode::kTrimmed)) co_return page.error();
+      const std::optional<client::Record> letter = page ? page->first() : std::nullopt;
+      if (letter && letter->seq == read.first && id_of_job(*letter) == put.id) co_return read.first;
+    }
+  }
+  co_return 0;
+}
+
+// Follows the job through each of its deaths. It fails if the last letter is gone, or may be.
+Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const LaneValue& letters) {
+  const std::string items = items_of(put.queue);
+  const std::string dead_items = items_of(dead_letters_of(put.queue));
+  for (uint64_t item = put.verdict->seq;;) {
+    const Reply<uint64_t> letter = co_await find_by_id(world, dead_items, id_of_letter, item);
+    if (failed_with(letter, ErrorCode::kTrimmed)) {
+      const Reply<QueueValue> jobs = co_await value_of(world, put.queue);
+      if (!jobs) co_return jobs.error();
+      if (!(put.delay == 0ms ? jobs->prompt : jobs->delayed).has_finished(item)) co_return Done();
+    }
+    if (!letter) co_return letter.error();
+    if (*letter == 0 || !letters.has_finished(*letter)) co_return Done();
+    const Reply<uint64_t> back = co_await find_by_id(world, items, id_of_put_back, *letter);
+    if (!back) co_return back.error();
+    if (*back == 0) co_return Error{.code = ErrorCode::kIdReused, .seq = put.verdict->seq};
+    item = *back;
+  }
+}
+
+// Zero if the log's verdict stands.
+Task<Reply<uint64_t>> find_letter_to_put_back(World& world, const RepeatedPut& put) {
+  const std::string dead_letters = dead_letters_of(put.queue);
+  const Reply<QueueValue> letters = co_await value_of(world, dead_letters);
+  if (!letters) co_return letters.error();
+  const Reply<uint64_t> letter = co_await find_taken_letter(world, put, letters->prompt);
+  if (!letter || *letter != 0 || !put.verdict) co_return letter;
+  const Reply<Done> confirmed = co_await confirm_duplicate(world, put, letters->prompt);
+  if (!confirmed) co_return confirmed.error();
+  co_return 0;
+}
+
+}  // namespace
+
+bool is_repeat(const Reply<Appended>& verdict) {
+  if (verdict) return verdict->duplicate;
+  return verdict.error().code == ErrorCode::kIdReused ||
+         (verdict.error().code == ErrorCode::kTrimmed && !verdict.error().retry);
+}
+
+Answer answer_to_put(const Appended& appended) {
+  return {appended.duplicate ? 200U : 201U, json::of(appended)};
+}
+
+Task<Done> put_back(World& world, RepeatedPut put, CallPtr call) {
+  call->in_doubt = true;
+  // A producer needs no right to read.
+  World engines = world.as_engine();
+  const Reply<uint64_t> letter = co_await find_letter_to_put_back(engines, put);
+  // After any other lasting error, no consumer can have taken a letter either.
+  if (!letter && letter.error().retry) call->fail(letter.error());
+  if (!letter && is_repeat(letter.error())) {
+    Error refusal = letter.error();
+    refusal.message =
+        "this ID's job has left the queue, and no dead letter of it is left to put back. To run it again, "
+        "put it under a new ID";
+    put.verdict = refusal;
+  }
+  if (letter && *letter != 0) {
+    const std::string item = item_for(put.body, put.delay, put.id);
+    const std::string id = id_of_put_back(*letter);
+    const client::Batch::Entry entry{item, id};
+    const std::string tag = items_of(put.queue);
+    client::Batch batch{.tag = tag, .entries = {&entry, 1}, .hold = client::Hold::kHold};
+    if (call->date.since) batch.passed = client::Passed{world.timers.now(), call->date.since};
+    put.verdict = co_await world.append(batch);
+  }
+  call->answer(put.verdict ? Reply(answer_to_put(*put.verdict)) : put.verdict.error());
+  co_return Done();
+}
+
+Task<Done> confirm_done(World& world, std::string queue, uint64_t item, CallPtr call) {
+  const std::string items = items_of(queue);
+  const std::string dead_items = items_of(dead_letters_of(queue));
+  const std::array searches{find_by_id(world, dead_items, id_of_letter, item),
+                            find_by_id(world, items, id_of_dying, item)};
+  for (const Task<Reply<uint64_t>>& search : searches) {
+    const Reply<uint64_t> found = co_await search;
+    if (!found && found.error().retry) call->fail(found.error());
+    if (found && *found != 0) call->fail(has_died());
+  }
+  call->answer(Answer{200, "{}"});
+  co_return Done();
+}
+
+}  // namespace metalog::objects

@@ -1,0 +1,32 @@
+import tempfile
+import unittest
+
+import metalog
+from local_cluster import LocalCluster
+from watching import PATIENCE_S
+
+
+class Restores(unittest.TestCase):
+    def test_fences_rise_through_any_engine_though_one_backup_is_restored_twice(self):
+        cluster = LocalCluster("--engines", "2")
+        self.addCleanup(cluster.close)
+        backup = self.enterContext(tempfile.TemporaryDirectory()) + "/backup"
+        fences = []
+
+        def hold_through_each_engine():
+            for engine in cluster.nodes("engine") * 2:
+                with metalog.Client(engine["address"], timeout=PATIENCE_S) as client:
+                    with metalog.Lock(client, "press", lease=PATIENCE_S) as fence:
+                        fences.append(fence)
+                    client.release("press")
+                    client.trim(client.tail() + 1)
+
+        cluster.run("backup", backup)
+        hold_through_each_engine()
+        for _ in range(2):
+            cluster.run("down")
+            cluster.run("restore", backup)
+            cluster.run("up")
+            hold_through_each_engine()
+        self.assertEqual(fences, sorted(set(fences)))
+        self.assertLess(fences[-1], 2**53)
