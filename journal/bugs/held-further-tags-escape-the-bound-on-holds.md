@@ -1,15 +1,11 @@
-# Open: held further tags escape the bound on holds
+# Held further tags escaped the bound on holds
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by.** A model acting as a tester.
 
-once held records take half of a loop's space, new holds fail with `disk_full`.
+**How it showed.** Eight held tags got 48 MiB as further tags, on loops of 64 MiB, and a new hold was still accepted.
 
-Eight held tags get 48 MiB as further tags, on loops of 64 MiB. `held` lists all 48 MiB, and a new hold is still accepted. With the same bytes under home tags, it is refused.
+**Cause.** The estimate of held bytes took no samples of links. The story then showed a second cause: the index keeps one sample for a number, so a record with several tags on one shard counted for only one of them, and always the same.
 
-Cause: only `ReplicaLog::settle_postings` calls `sample_for_holds`. Links get their postings in `OpenLinks::close`, so `HeldEstimate` misses them until a trim has them copied.
+**Fix.** A link is sampled when it is closed. A sample is one of the record's tags, drawn by its number, and stands for all of them.
 
-Suggested fix: sample a link's postings when it is closed.
-
-**State:** No fix has been built yet.
-
-**Test:** The case of this name, which is expected to fail.
+**Test.** `CrowdedByFurtherTags.TakesNoNewHold`.

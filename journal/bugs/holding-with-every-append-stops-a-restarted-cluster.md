@@ -1,17 +1,22 @@
-# Open: holding with every append stops a restarted cluster
+# Holding with every append stopped a restarted cluster
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by.** A model acting as a tester.
 
-and A5. docs/appending-and-reading.md passes `hold=True` with every deposit, and so does shared state (`Cell::write`).
+**How it showed.** One tag had 6 million appends with `hold=True`. After a restart, all storage nodes were at full CPU and silent for 120 s. A trim did the same for 10 s.
 
-One tag has 6 million appends with `hold=True`, which is 100 a second for 17 hours. After a restart of the storage nodes, all of them were at full CPU and silent for 120 s: no append to any tag worked, and `/metrics` didn't answer. If only the first append holds, they serve after 0.5 s. A trim alone does it too: with 8 million, one trim stopped another tag's append for over 10 s, so that it failed, and the next for 3 s, with failovers. The loops then had 1.6 GiB each (control: 0.2 s, no failover, 0.8 GiB).
+**Cause.** Each such append is an event in the index. After a boot or a pass, one lookup read all of the tag's, and began again after each disk read. The estimate of held bytes did that for hundreds of samples in one turn.
 
-Cause: each such append is a posting in the events' space, and `Holds::find_changes` reads *all* of the tag's in one lookup (`all_from`, limit `UINT32_MAX`) whenever `busy_tags_` lacks the tag: after a boot, and after every pass (`end_copying_forward`). From cold files that lookup fails until every block is loaded, 256 reads at a time, and each try decodes and merges all that is loaded. `HeldEstimate::poll` makes that try once for each of its hundreds of samples in one turn, on every replica, and they are all of this tag. `perf` shows `Group::decode` and `absorb`.
+**Fix.** One rule covers holds, releases, ends and give-ups. A `HoldFold` applies them in pages of at most 4,096 of a kind, and a tag gets one page in a turn. A busy tag's fold is kept, so the next lookup reads only what is new.
+Events that the stored hold reflects aren't read at all, and a fold of 1,024 changes or more is never evicted. No format and no answer changes.
 
-Suggested fix: add no event for a hold that only prolongs one (keep just the newest), or read the events in bounded pages and keep the folded result across turns and passes. In `HeldEstimate`, look each tag up once, and stop at the first wait.
+| option | verdict |
+| --- | --- |
+| Add no event for a hold that only prolongs one. | Stored indexes have those events already, and pairs of holds and releases would still pile up. |
+| Read only the newest give-up. | A renewing hold's floor depends on the give-ups before it, and release 0.4.0 filed them at other points. |
+| Keep a shortened list of changes, as before. | Each pattern of changes needs its own rule for shortening. |
 
-Elsewhere, by reading: with more than 1,024 busy tags in a shard, `busy_tags_` is cleared over and over, so each append reads its tag's whole history of holds.
+A temporary build had pages of three, kept every fold, and compared each lookup with the old code. The two never differed in the simulator's random runs.
 
-**State:** No fix has been built yet.
+**Cost.** After a restart, calls that need such a tag's hold wait until its changes since the last pass have been read once. Other tags don't wait.
 
-**Test:** The case of this name, which is expected to fail.
+**Test.** `ABusyHold.*`.

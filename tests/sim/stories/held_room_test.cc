@@ -219,5 +219,20 @@ TEST_F(CrowdedByHolds, TakesNewOnesAfterReleasesThoughTheTrimPointCannotRise) {
   EXPECT_TRUE(hold(count).ok());
 }
 
+struct CrowdedByFurtherTags : Story {
+  CrowdedByFurtherTags() : Story({.log = {.segment_bytes = 64 * kKiB, .capacity_bytes = 8 * kMiB}}) {}
+};
+
+TEST_F(CrowdedByFurtherTags, TakesNoNewHold) {
+  std::vector<std::string> held;
+  for (size_t i = 0; i < 8; ++i)
+    append(held.emplace_back(cluster.tag_on(1, text("depot", i))), "first",
+           {.hold = wire::HoldChange::kHold});
+  for (size_t i = 0; i < 24; ++i) append(tag, text(i), {.data = std::string(40'000, 'd'), .also = held});
+  cluster.run_for(5s);
+  EXPECT_EQ(engine(0).append("one more", "first", {.hold = wire::HoldChange::kHold}).error,
+            ErrorCode::kDiskFull);
+}
+
 }  // namespace
 }  // namespace metalog::sim

@@ -115,6 +115,16 @@ void HeldDisk::start_load(const Range& range) {
       });
 }
 
+HeldDisk::Outcome HeldDisk::start_pause() {
+  auto outcome = std::make_shared<std::optional<Status>>();
+  env_.disk().start_job([] {},
+                        [this, outcome] {
+                          outcome->emplace();
+                          ++loads_finished_;
+                        });
+  return outcome;
+}
+
 HeldDisk::Outcome HeldDisk::start_write(const std::shared_ptr<const HeldFileInfo>& file,
                                         std::shared_ptr<const std::string> bytes, uint64_t spare_bytes) {
   auto outcome = std::make_shared<std::optional<Status>>();

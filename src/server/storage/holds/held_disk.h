@@ -48,6 +48,8 @@ class HeldDisk {
   Lookup read(const HeldFileInfo& file, Location location, Bytes& bytes);
   const PendingReads& pending_reads() const { return reads_; }
   uint64_t loads_finished() const { return loads_finished_; }
+  // For a lookup that has done enough in this turn. It reads nothing, and finishes as a load does.
+  Outcome start_pause();
   // They are durable once the outcome is a success. It is ENOSPC if less than `spare_bytes` would stay free.
   Outcome start_write(const std::shared_ptr<const HeldFileInfo>& file,
                       std::shared_ptr<const std::string> bytes, uint64_t spare_bytes);

@@ -15,15 +15,30 @@ int spacing_bits(const Log& log) {
   return std::countr_zero(std::bit_floor(std::max(log.stored_bytes() / kSamples, kLeastSpacingBytes)));
 }
 
+// A record is a sample if it covers a multiple of the spacing, and then stands for that much of the log. Each
+// of its tags may need a copy, and the index keeps one sample for a number, so one tag stands for them all.
+void sample_record(const Log& log, Holds& holds, std::span<const TaggedPosting> of_record) {
+  const Posting& posting = of_record.front().posting;
+  const uint64_t begin = posting.location.position;
+  const uint64_t end = begin + posting.location.size_bytes;
+  if (begin / kLeastSpacingBytes == end / kLeastSpacingBytes) return;
+  const int bits = spacing_bits(log);
+  const uint64_t covered = (end >> bits) - (begin >> bits);
+  const TagKey& tag = of_record[hash64(encoded(posting.seq), 0) % of_record.size()].tag;
+  if (covered > 0) holds.add_sample({tag, posting.seq, (covered << bits) * of_record.size()});
+}
+
 }  // namespace
 
-// A record is a sample if it covers a multiple of the spacing, and then stands for that much of the log.
-void sample_for_holds(const Log& log, Holds& holds, const TagKey& tag, SeqNum seq, Location location) {
-  const uint64_t end = location.position + location.size_bytes;
-  if (location.position / kLeastSpacingBytes == end / kLeastSpacingBytes) return;
-  const int bits = spacing_bits(log);
-  const uint64_t covered = (end >> bits) - (location.position >> bits);
-  if (covered > 0) holds.add_sample({tag, seq, covered << bits});
+void sample_for_holds(const Log& log, Holds& holds, std::span<const TaggedPosting> settled) {
+  if (!holds.any()) return;
+  for (auto first = settled.begin(); first != settled.end();) {
+    const auto is_of_another = [&](const TaggedPosting& next) {
+      return next.posting.seq != first->posting.seq;
+    };
+    const auto last = std::find_if(first + 1, settled.end(), is_of_another);
+    sample_record(log, holds, {std::exchange(first, last), last});
+  }
 }
 
 void HeldEstimate::poll() {

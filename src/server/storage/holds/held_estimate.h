@@ -6,8 +6,8 @@
 
 namespace metalog::storage {
 
-// Call it for each tag of a record that settles.
-void sample_for_holds(const Log& log, Holds& holds, const TagKey& tag, SeqNum seq, Location location);
+// Call it for the postings that settle. Those of one record stand together.
+void sample_for_holds(const Log& log, Holds& holds, std::span<const TaggedPosting> settled);
 
 class HeldEstimate {
  public:

@@ -57,6 +57,7 @@ class Hold {
  public:
   Hold() = default;
   explicit Hold(const StoredHold& stored) : stored_(stored), state_(stored.state()) {}
+  bool operator==(const Hold&) const = default;
 
   HoldState state() const { return state_; }
   bool keeps_records() const { return state_ == HoldState::kHeld || state_ == HoldState::kReleased; }
@@ -75,6 +76,7 @@ class Hold {
   SeqNum began_by() const { return stored_.began_by; }
   // Since then. Once a pass has gone past a give-up, only a floor above the hold's own record shows it.
   bool has_given_up() const { return has_given_up_ || stored_.floor > stored_.began_by; }
+  bool was_renewed_since(SeqNum point) const { return is_renewing(stored_holder()) && point <= began_by(); }
   // The trim point at the newest release that took the tag's records at once, since trims had passed them
   // all. Forgettings spare the tag until the ID point is past that. Zero if there is none, or it had no
   // window.
@@ -138,7 +140,7 @@ class Hold {
   // It comes after the records below `point`, and before the next renewing hold. It can't cut that one, even
   // if the stored part has it.
   void on_give_up(SeqNum point, SeqNum before) {
-    if (!keeps_records() || (is_renewing(stored_holder()) && point <= stored_.began_by)) return;
+    if (!keeps_records() || was_renewed_since(point)) return;
     stored_.floor = std::max(stored_.floor, before);
     has_given_up_ = true;
   }

@@ -53,8 +53,33 @@ Posting pack(const HoldCommand& command) {
 }
 SeqNum unpack_value(const Posting& posting) { return SeqNum(posting.location.position); }
 
-std::pair<SeqNum, SeqNum> unpack_give_up(const Posting& posting) {
-  return {posting.seq, unpack_value(posting)};
+// One tag's commands under one key. Their values rise with their points.
+struct CommandKey {
+  // Where it stands among the tag's records.
+  SeqNum place_of(const Posting& posting) const {
+    return kind == HoldCommand::Kind::kEnd ? unpack_value(posting) : posting.seq;
+  }
+  void unpack(const Posting& posting, HoldPage& page) const {
+    if (kind == HoldCommand::Kind::kGiveUp)
+      return page.give_ups.push_back({posting.seq, unpack_value(posting)});
+    page.ends.push_back(unpack_value(posting));
+    if (posting.time_ms != 0) page.dated_ends.push_back({SeqNum(posting.time_ms), unpack_value(posting)});
+  }
+
+  TagKey key;
+  HoldCommand::Kind kind;
+};
+
+constexpr size_t kCommandKeys = std::tuple_size_v<decltype(HoldCursor::commands)>;
+
+std::array<CommandKey, kCommandKeys> command_keys(const TagKey& tag) {
+  using enum HoldCommand::Kind;
+  const Keys keys(tag);
+  return {{{keys.of(Filing::kEnd), kEnd},
+           {keys.of(Filing::kPassedEnd), kEnd},
+           {old_end_key(tag), kEnd},
+           {keys.of(Filing::kGiveUp), kGiveUp},
+           {old_give_up_key(tag), kGiveUp}}};
 }
 
 Posting pack(const Forgetting& forgetting, SeqNum seq) {
@@ -72,11 +97,21 @@ Sample unpack_sample(const Posting& posting) {
   return {{posting.time_ms, posting.location.position}, posting.seq, posting.location.size_bytes * kKiB};
 }
 
-PostingRange all_from(SeqNum from) { return {.after = std::max(from, SeqNum(1)) - 1, .limit = UINT32_MAX}; }
+PostingRange first_from(SeqNum from, size_t count) {
+  return {.after = std::max(from, SeqNum(1)) - 1, .limit = count};
+}
+PostingRange all_from(SeqNum from) { return first_from(from, UINT32_MAX); }
 // It leaves no markers.
 Trims all_below(SeqNum before) { return {.before = before, .forgettings = {{SeqNum(), before}}}; }
 
 }  // namespace
+
+void HoldPage::clear() {
+  events.clear();
+  ends.clear();
+  give_ups.clear();
+  dated_ends.clear();
+}
 
 void HoldEvents::add(const TagKey& tag, const HoldEvent& event) { index_.add(events_, tag, pack(event)); }
 
@@ -109,31 +144,45 @@ Lookup HoldEvents::append(ShardId space, const TagKey& key, SeqNum from, T (*unp
   return lookup;
 }
 
-Lookup HoldEvents::find(const TagKey& tag, SeqNum from, std::vector<HoldEvent>& found) const {
-  found.clear();
-  return append(events_, tag, from, unpack_event, found);
-}
+Lookup HoldEvents::next_page(const TagKey& tag, bool with_commands, HoldCursor& cursor,
+                             HoldPage& page) const {
+  constexpr size_t kLimit = HoldPage::kMaxOfAKind;
+  Lookup lookup = index_.find(events_, tag, first_from(cursor.events, kLimit), postings_);
+  // The page ends where the first of its lists is cut short.
+  SeqNum upto = postings_.size() == kLimit ? postings_.back().seq : SeqNum::max();
+  const auto keys = with_commands ? command_keys(tag) : decltype(command_keys(tag))();
+  std::array<std::vector<Posting>, kCommandKeys> commands;
+  for (size_t i = 0; with_commands && i < kCommandKeys; ++i) {
+    const PostingRange range = first_from(cursor.commands[i], kLimit);
+    lookup = std::max(lookup, index_.find(commands_, keys[i].key, range, commands[i]));
+    if (commands[i].size() == kLimit) upto = std::min(upto, keys[i].place_of(commands[i].back()));
+  }
+  if (lookup != Lookup::kReady) return lookup;
 
-Lookup HoldEvents::find(const TagKey& tag, SeqNum from, Commands& found) const {
-  found = {};
-  const Keys keys(tag);
-  const PostingRange newest{.after = all_from(from).after, .limit = 1, .backward = true};
-  Lookup lookup = index_.find(commands_, keys.of(Filing::kDate), newest, postings_);
-  found.has_date = !postings_.empty();
-  const auto append_values = [&](const TagKey& key, std::vector<SeqNum>& values) {
-    lookup = std::max(lookup, append(commands_, key, from, unpack_value, values));
-  };
-  for (const Filing filing : {Filing::kEnd, Filing::kPassedEnd}) {
-    append_values(keys.of(filing), found.ends);
-    for (const Posting& end : postings_) {
-      if (end.time_ms != 0) found.dated_ends.emplace_back(end.time_ms, unpack_value(end));
+  page.clear();
+  unpack({postings_.begin(), std::ranges::upper_bound(postings_, upto, {}, &Posting::seq)}, page.events);
+  if (!page.events.empty()) cursor.events = page.events.back().seq + 1;
+  cursor.passed += page.events.size();
+  for (size_t i = 0; i < kCommandKeys; ++i) {
+    for (const Posting& posting : commands[i]) {
+      if (keys[i].place_of(posting) > upto) continue;
+      keys[i].unpack(posting, page);
+      if (std::exchange(cursor.commands[i], posting.seq) != posting.seq) ++cursor.passed;
     }
   }
-  append_values(old_end_key(tag), found.ends);
-  for (const TagKey& key : {keys.of(Filing::kGiveUp), old_give_up_key(tag)})
-    lookup = std::max(lookup, append(commands_, key, from, unpack_give_up, found.give_ups));
-  std::ranges::sort(found.ends);
-  std::ranges::sort(found.give_ups);
+  std::ranges::sort(page.ends);
+  std::ranges::sort(page.give_ups);
+  page.is_last = upto == SeqNum::max();
+  return lookup;
+}
+
+Lookup HoldEvents::has_command(const TagKey& tag, SeqNum from, bool& found) const {
+  Lookup lookup = index_.find(commands_, Keys(tag).of(Filing::kDate), first_from(from, 1), postings_);
+  found = !postings_.empty();
+  for (const CommandKey& filed : command_keys(tag)) {
+    lookup = std::max(lookup, index_.find(commands_, filed.key, first_from(from, 1), postings_));
+    found |= !postings_.empty();
+  }
   return lookup;
 }
 

@@ -1,6 +1,7 @@
 // What the index has of one shard's holds. Only this class knows how that is packed into postings.
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "common/wire/hold_change.h"
@@ -37,14 +38,41 @@ struct HoldCommand {
   SeqNum ended_at;  // As Hold::ended_at.
 };
 
-// What a tag's commands have done.
-struct Commands {
-  bool empty() const { return ends.empty() && give_ups.empty() && !has_date; }
+struct GiveUp {
+  auto operator<=>(const GiveUp&) const = default;
 
-  std::vector<SeqNum> ends;                         // Their values, rising.
-  std::vector<std::pair<SeqNum, SeqNum>> give_ups;  // Each one's point and value, rising.
-  bool has_date = false;
-  std::vector<std::pair<SeqNum, SeqNum>> dated_ends;  // Each one's `ended_at`, and its value.
+  SeqNum point;
+  SeqNum before;
+};
+
+struct DatedEnd {
+  auto operator<=>(const DatedEnd&) const = default;
+
+  SeqNum ended_at;
+  SeqNum last;
+};
+
+// All that changed a tag's hold in one stretch of the log.
+struct HoldPage {
+  static constexpr size_t kMaxOfAKind = 4096;
+
+  void clear();
+
+  std::vector<HoldEvent> events;  // These three rise.
+  std::vector<SeqNum> ends;       // Their values.
+  std::vector<GiveUp> give_ups;
+  std::vector<DatedEnd> dated_ends;
+  bool is_last = true;
+};
+
+// Where a tag's next page begins, under each of the keys that it has in the index. A command may take the
+// place of the one before it, so the last under each key is read again.
+struct HoldCursor {
+  HoldCursor(SeqNum events_from, SeqNum commands_from) : events(events_from) { commands.fill(commands_from); }
+
+  SeqNum events;
+  std::array<SeqNum, 5> commands;
+  uint64_t passed = 0;  // Postings.
 };
 
 // A tag of one record, which stands for so many bytes of the log.
@@ -70,9 +98,10 @@ class HoldEvents {
   void add_passed_end(const TagKey& tag, SeqNum date, Offset offset);
   void add_crossed(const TagKey& tag, SeqNum hold, std::span<const Forgetting> forgettings);
 
+  // Advances the cursor if it is ready. After the last page, the next has what was added since.
+  Lookup next_page(const TagKey& tag, bool with_commands, HoldCursor& cursor, HoldPage& page) const;
+  Lookup has_command(const TagKey& tag, SeqNum from, bool& found) const;
   // These replace the content of `found` with all that stand at `from` or higher, rising.
-  Lookup find(const TagKey& tag, SeqNum from, std::vector<HoldEvent>& found) const;
-  Lookup find(const TagKey& tag, SeqNum from, Commands& found) const;
   Lookup find(SeqNum from, std::vector<Sample>& found) const;
   Lookup find_crossed(const TagKey& tag, SeqNum hold, std::vector<Forgetting>& found) const;
   // The log's length just after the newest of those, or zero.

@@ -4,21 +4,10 @@ namespace metalog::storage {
 namespace {
 
 constexpr size_t kChangesOfABusyTag = 64;
-constexpr size_t kMaxBusyTags = 1024;
-
-// Of several holds with no release between, the first may set the floor, and the last is the newest.
-void add_change(std::vector<HoldEvent>& changes, HoldEvent change, std::span<const SeqNum> ends) {
-  if (change.kind == HoldEvent::Kind::kReminder) return;
-  if (changes.size() >= 2 && is_renewing(change.holder) == is_renewing(changes.back().holder) &&
-      change.holds() && changes.back().holds() && changes.end()[-2].holds()) {
-    const auto end = std::ranges::lower_bound(ends, changes.end()[-2].seq);
-    if (end == ends.end() || *end >= change.seq) {
-      change.holder = std::max(change.holder, changes.back().holder);
-      changes.pop_back();
-    }
-  }
-  changes.push_back(change);
-}
+constexpr size_t kMaxNewBusyTags = 1024;
+// Its fold takes less than a byte for each of them, so it stays however many such tags there are.
+constexpr size_t kChangesOfAVeryBusyTag = 1024;
+static_assert(kChangesOfAVeryBusyTag < HoldPage::kMaxOfAKind);
 
 }  // namespace
 
@@ -68,61 +57,60 @@ void Holds::add_command(const TagKey& tag, HoldCommand command, SeqNum cut_point
   points_.newest_event = std::max(points_.newest_event, points_.newest_command);
 }
 
-Lookup Holds::find_changes(const TagKey& tag) const {
-  changes_.clear();
-  if (points_.newest_event < copied_forward()) return Lookup::kReady;
-  const auto busy = busy_tags_.find(tag);
-  const bool is_known = busy != busy_tags_.end() && !busy->second.empty();
-  const Lookup lookup =
-      events_.find(tag, is_known ? busy->second.back().seq + 1 : copied_forward(), changes_);
-  if (lookup != Lookup::kReady || (!is_known && changes_.size() < kChangesOfABusyTag)) return lookup;
-  if (!is_known && busy_tags_.size() == kMaxBusyTags) busy_tags_.clear();
-  std::vector<HoldEvent>& known = busy_tags_[tag];
-  for (const HoldEvent& change : changes_) add_change(known, change, commands_.ends);
-  changes_ = known;
+Lookup Holds::fold_page(const TagKey& tag, HoldFold& fold, HoldCursor& cursor) const {
+  const Lookup lookup = events_.next_page(tag, points_.newest_command >= copied_forward(), cursor, page_);
+  if (lookup == Lookup::kReady) fold.add(page_);
   return lookup;
 }
 
-Lookup Holds::find_commands(const TagKey& tag, SeqNum from) const {
-  if (points_.newest_command >= from) return events_.find(tag, from, commands_);
-  commands_ = {};
-  return Lookup::kReady;
+Lookup Holds::catch_up(const TagKey& tag, BusyTag& busy) const {
+  if ((busy.pause && !*busy.pause) || busy.awaited_loads == index_.loads_finished()) return Lookup::kWait;
+  const Lookup lookup = fold_page(tag, busy.fold, busy.cursor);
+  if (lookup == Lookup::kWait && index_.pending_reads().size() > 0)
+    busy.awaited_loads = index_.loads_finished();
+  return lookup == Lookup::kReady ? pause_if_behind(busy) : lookup;
+}
+
+Lookup Holds::pause_if_behind(BusyTag& busy) const {
+  busy.pause = page_.is_last ? nullptr : disk_.start_pause();
+  return busy.pause ? Lookup::kWait : Lookup::kReady;
+}
+
+Holds::BusyTag& Holds::remember(const TagKey& tag, BusyTag busy) const {
+  if (++new_busy_tags_ > std::max(kMaxNewBusyTags, busy_tags_.size() / 2)) {
+    erase_if(busy_tags_, [](const auto& item) { return item.second.cursor.passed < kChangesOfAVeryBusyTag; });
+    new_busy_tags_ = 0;
+  }
+  return busy_tags_.insert_or_assign(tag, std::move(busy)).first->second;
 }
 
 Lookup Holds::add_events(const ListedTag& listed, SeqNum trimmed_before, Hold& hold,
                          std::vector<Forgetting>& crossed) const {
+  if (points_.newest_event < copied_forward()) return Lookup::kReady;
   const TagKey& tag = listed.tag;
-  Lookup lookup = find_commands(tag, copied_forward());
-  if (lookup != Lookup::kReady) return lookup;
-  // A command may be younger than the list, and follow a hold that it lacks.
-  if (!commands_.empty() || listed.events.empty()) {
-    lookup = find_changes(tag);
-  } else {
-    HoldEvents::unpack(listed.events, changes_);
-  }
-  if (lookup != Lookup::kReady) return lookup;
-  auto end = commands_.ends.begin();
-  auto give_up = commands_.give_ups.begin();
-  const auto apply_commands_before = [&](SeqNum record, bool with_give_ups) {
-    for (; end != commands_.ends.end() && *end < record; ++end) hold.on_release(*end);
-    for (; with_give_ups && give_up != commands_.give_ups.end() && give_up->first <= record; ++give_up)
-      hold.on_give_up(give_up->first, give_up->second);
+  const auto finish = [&](Lookup lookup, const HoldFold& fold) {
+    if (lookup != Lookup::kReady) return lookup;
+    hold = fold.at_trim(trimmed_before);
+    const SeqNum beginning = fold.crossed_beginning();
+    return beginning == SeqNum() ? lookup : events_.find_crossed(tag, beginning, crossed);
   };
-  const HoldEvent* beginning = nullptr;
-  for (const HoldEvent& event : changes_) {
-    apply_commands_before(event.seq, is_renewing(event.holder));
-    if (event.holds() && hold.on_hold(event.seq, event.floor, event.forgotten_before, event.holder))
-      beginning = &event;
-    if (event.kind == HoldEvent::Kind::kRelease) hold.on_release(event.seq);
+  if (const auto busy = busy_tags_.find(tag); busy != busy_tags_.end() && busy->second.stored == hold)
+    return finish(catch_up(tag, busy->second), busy->second.fold);
+
+  HoldFold fold(hold);
+  // A command may be younger than the list, and follow a hold that it lacks.
+  bool has_command = false;
+  if (!listed.events.empty() && find_command(tag, copied_forward(), has_command) == Lookup::kReady &&
+      !has_command) {
+    page_.clear();
+    HoldEvents::unpack(listed.events, page_.events);
+    fold.add(page_);
+    return finish(Lookup::kReady, fold);
   }
-  apply_commands_before(SeqNum::max(), true);
-  hold.on_trim(trimmed_before);
-  // A replica that settles an end late may date it past a trim that came only after the next hold.
-  for (const auto& [ended_at, last] : commands_.dated_ends) {
-    if (last < hold.lost_below()) hold.on_passed_end(ended_at, last);
-  }
-  if (beginning == nullptr || beginning->kind != HoldEvent::Kind::kCrossedHold) return lookup;
-  return events_.find_crossed(tag, beginning->seq, crossed);
+  HoldCursor cursor(std::max(copied_forward(), hold.newest()), copied_forward());
+  Lookup lookup = fold_page(tag, fold, cursor);
+  if (cursor.passed >= kChangesOfABusyTag) lookup = pause_if_behind(remember(tag, {hold, fold, cursor}));
+  return finish(lookup, fold);
 }
 
 Lookup Holds::tags(SeqNum before, ListedTags& list) const {
@@ -155,9 +143,14 @@ Lookup Holds::tags(SeqNum before, ListedTags& list) const {
   return lookup;
 }
 
+Lookup Holds::find_command(const TagKey& tag, SeqNum from, bool& found) const {
+  found = false;
+  return points_.newest_command >= from ? events_.has_command(tag, from, found) : Lookup::kReady;
+}
+
 Lookup Holds::find_command_since(const TagKey& tag, SeqNum since, bool& maybe) const {
-  const Lookup lookup = find_commands(tag, since);
-  maybe = since < commands_lost_before_ || !commands_.empty();
+  const Lookup lookup = find_command(tag, since, maybe);
+  maybe |= since < commands_lost_before_;
   return lookup;
 }
 

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "server/storage/holds/held_file.h"
-#include "server/storage/holds/hold_events.h"
+#include "server/storage/holds/hold_fold.h"
 
 namespace metalog::storage {
 
@@ -114,9 +114,22 @@ class Holds {
   void replace_file(std::unique_ptr<HeldFile> next);
 
  private:
-  // These fill `changes_` and `commands_`. The first needs the second to have been called.
-  Lookup find_changes(const TagKey& tag) const;
-  Lookup find_commands(const TagKey& tag, SeqNum from) const;
+  // A writer may hold with every append, or give records up as often.
+  struct BusyTag {
+    Hold stored;
+    HoldFold fold;
+    HoldCursor cursor;
+    // Many lookups may wait for it, and only one of them reads in a turn.
+    HeldDisk::Outcome pause;
+    std::optional<uint64_t> awaited_loads;
+  };
+
+  Lookup find_command(const TagKey& tag, SeqNum from, bool& found) const;
+  Lookup fold_page(const TagKey& tag, HoldFold& fold, HoldCursor& cursor) const;
+  Lookup catch_up(const TagKey& tag, BusyTag& busy) const;
+  // Call it after a page. It waits unless that was the last.
+  Lookup pause_if_behind(BusyTag& busy) const;
+  BusyTag& remember(const TagKey& tag, BusyTag busy) const;
 
   Env& env_;
   Index& index_;
@@ -127,10 +140,9 @@ class Holds {
   SeqNum commands_lost_before_;  // The index may lack the commands below this.
   std::unique_ptr<HeldFile> file_;
   HoldEvents events_;
-  mutable std::vector<HoldEvent> changes_;
-  mutable Commands commands_;
-  // A writer may hold with every append. For such a tag, this has the changes so far that matter.
-  mutable boost::unordered_flat_map<TagKey, std::vector<HoldEvent>> busy_tags_;
+  mutable HoldPage page_;
+  mutable boost::unordered_flat_map<TagKey, BusyTag> busy_tags_;
+  mutable size_t new_busy_tags_ = 0;  // Since those that are cheap to read again were last dropped.
 };
 
 }  // namespace metalog::storage

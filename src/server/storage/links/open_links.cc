@@ -96,7 +96,8 @@ void OpenLinks::truncate(Offset end) {
   ++news_;
 }
 
-SeqNum OpenLinks::close(Offset offset) {
+SeqNum OpenLinks::close(Offset offset, std::vector<TaggedPosting>& indexed) {
+  indexed.clear();
   const auto found = links_.find(offset);
   if (found == links_.end()) return {};
   const OpenLink& link = found->second;
@@ -107,7 +108,10 @@ SeqNum OpenLinks::close(Offset offset) {
     const IdHashes id = context_.further_id(link.home_tag, link.id_hash);
     posting.id_hash = id.hash;
     posting.id_check = id.check;
-    for (const TagKey& tag : link.tags) context_.index.add(shard_, tag, posting);
+    for (const TagKey& tag : link.tags) {
+      context_.index.add(shard_, tag, posting);
+      indexed.push_back({tag, posting});
+    }
   }
   erase(found);
   return seq;

@@ -24,8 +24,9 @@ class OpenLinks {
   void add_outcome(const OutcomeEntry& outcome_entry, Offset offset);
   // The entries from `end` on are dead.
   void truncate(Offset end);
-  // The link's outcome is ordered: indexes its record, and returns that's number, or zero.
-  SeqNum close(Offset link);
+  // The link's outcome is ordered: indexes its record, and returns that's number, or zero. Its postings
+  // replace the content of `indexed`.
+  SeqNum close(Offset link, std::vector<TaggedPosting>& indexed);
 
   // Takes the new completions. The log must have the links of all records up to `through`. It is `complete`
   // if it has settled all that is ordered.

@@ -276,7 +276,10 @@ bool ReplicaLog::settle(const PendingBatch& batch) {
     max_seq_ = std::max(max_seq_, last);
   }
   hold_changes_.settle(batch.end, seq_range, through_before);
-  for (const Offset link : batch.outcome_entries) max_seq_ = std::max(max_seq_, links_.close(link));
+  for (const Offset link : batch.outcome_entries) {
+    max_seq_ = std::max(max_seq_, links_.close(link, context_.settled_postings));
+    sample_for_holds(context_.log, holds_, context_.settled_postings);
+  }
 
   settled_ = batch.end;
   return true;
@@ -296,9 +299,7 @@ void ReplicaLog::settle_postings(Offset end, const SeqRange& numbers) {
   std::vector<TaggedPosting>& settled = context_.settled_postings;
   context_.index.order_pending(shard_, end, numbers, settled);
   context_.live.on_settled(settled, is_read_here());
-  if (!holds_.any()) return;
-  for (const auto& [tag, posting] : settled)
-    sample_for_holds(context_.log, holds_, tag, posting.seq, posting.location);
+  sample_for_holds(context_.log, holds_, settled);
 }
 
 const SeqRange* ReplicaLog::seq_range_of(Ordinal record) {
