@@ -6,11 +6,11 @@
 
 #include "common/wire/admin.h"
 #include "common/wire/connectivity.h"
-#include "common/wire/consent.h"
 #include "common/wire/feed.h"
 #include "common/wire/report.h"
 #include "common/wire/scan.h"
 #include "common/wire/shard.h"
+#include "common/wire/witness.h"
 #include "server/ordering/entry.h"
 #include "server/sequencer/raft/messages.h"
 #include "server/storage/replica/messages.h"
@@ -112,7 +112,7 @@ std::string describe_message(const World& world, const Message& message) {
       printer.print_as_one_of<Verify, Verified, PauseStream>(message) ||
       printer.print_as_one_of<raft::VoteRequest, raft::VoteReply, raft::AppendEntries, raft::Snapshot>(
           message) ||
-      printer.print_as_one_of<raft::AppendEntriesReply, raft::Resign>(message) ||
+      printer.print_as_one_of<raft::AppendEntriesReply, raft::Resign, Witness, Witnessed>(message) ||
       printer.print_as_one_of<Subscribe, CatchUp, Update, SnapshotPiece, HintsUp, HintsDown>(message) ||
       printer.print_as_one_of<Probe, ProbeReply, Presence, NotLeading, Disconnected, AskSeen, Seen>(
           message) ||

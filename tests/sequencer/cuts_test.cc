@@ -1,4 +1,5 @@
 // Cuts, epochs and removals, from reports that each test makes up.
+#include "common/wire/witness.h"
 #include "sequencer/rig.h"
 #include "server/sequencer/raft/messages.h"
 
@@ -16,6 +17,7 @@ class Script {
     }
     for (const Address loop : loops)
       reports.push_back({.replica = loop, .boot = BootId{100 + reports.size()}, .shards = {{}}});
+    for (const Address loop : loops) add_witness(loop);
     run_for(50ms);
     EXPECT_EQ(shard().primary, loops[0]);
     for (wire::Report& report : reports) report.shards[0].epoch = Epoch(1);
@@ -57,6 +59,16 @@ class Script {
   std::set<size_t> silent;
 
  private:
+  void add_witness(Address loop) {
+    Host& host = rig.world.add_host("witness", loop);
+    host.on_receive = [&host](Address from, const Message& message) {
+      if (const auto cut = message.as<wire::Witness>())
+        host.send(from, wire::Witnessed{cut->entry, cut->witness});
+    };
+    // That opens the connections.
+    for (const Host* sequencer : rig.sequencers) host.send(sequencer->address(), wire::Witnessed{});
+  }
+
   static RigOptions scripted(RigOptions options) {
     options.shards = 1;
     options.scripted = true;

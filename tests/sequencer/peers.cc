@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "common/wire/consent.h"
+#include "common/wire/witness.h"
 
 namespace metalog::test {
 namespace {
@@ -53,6 +53,7 @@ void FakeStore::receive(Address from, const Message& message) {
   if (const auto ask = message.as<wire::AskSeen>())
     env_.send(from,
               wire::Seen{.asker = ask->asker, .anchored = {.index = MetaIndex(knobs_.has_anchor ? 1 : 0)}});
+  if (const auto cut = message.as<wire::Witness>()) env_.send(from, wire::Witnessed{cut->entry, env_.self});
   const auto batch = message.as<Replicate>();
   const auto found = batch ? replicas_.find(batch->shard) : replicas_.end();
   if (found == replicas_.end() || found->second.epoch != batch->epoch || knobs_.disk_full) return;

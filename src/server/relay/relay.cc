@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "common/wire/erasure.h"
+#include "common/wire/witness.h"
 #include "server/ordering/feed.h"
 #include "server/ordering/publisher.h"
 #include "server/relay/command_proxy.h"
@@ -37,6 +38,16 @@ class Relay final : public Actor, Feed::Listener {
         if (const auto ask = message.as<wire::AskBoundary>();
             ask && role_of(from) == Role::kSequencer && role_of(ask->primary) == Role::kStorage)
           env_.send(ask->primary, message);
+        return;
+      case wire::Witness::kType:
+        if (const auto ask = message.as<wire::Witness>();
+            ask && role_of(from) == Role::kSequencer && role_of(ask->witness) == Role::kStorage)
+          env_.send(ask->witness, message);
+        return;
+      case wire::Witnessed::kType:
+        if (const auto answer = message.as<wire::Witnessed>();
+            answer && from == answer->witness && role_of(answer->leader) == Role::kSequencer)
+          env_.send(answer->leader, message);
         return;
       case wire::HintsDown::kType:
         if (const auto hints = message.as<wire::HintsDown>();

@@ -93,6 +93,7 @@ void Leader::on_report(const wire::Report& report, Address relay) {
     if (registered != BootId{}) progress_.note_restart(report.replica);
   }
   progress_.on_report(report, relay);
+  raft_.witnesses().on_report(report, relay);
   // A loop whose relay has stalled can't tell that from a quiet log, and would soon lose its primaries.
   if (relay == Address() && progress_.absence(report.replica) > kTrailing + progress_.usual_absence()) {
     const State& committed = raft_.log().committed();
@@ -107,6 +108,7 @@ Time Leader::poll() {
   progress_.observe(raft_.log().commit());
   timekeeper_.begin_turn();
   admin_.poll();
+  if (raft_.witnesses().may_object()) return clock_.now() + 2 * kReviewInterval;
   const Time next_cut = cut();
   if (clock_.now() >= review_at_ && in_flight() < kMaxInFlight) review();
   // Heartbeats and reports bring enough turns for the reviews, except when nothing is heard at all.

@@ -4,6 +4,7 @@
 
 #include "common/actor/small_file.h"
 #include "server/storage/trouble.h"
+#include "server/storage/witness.h"
 
 namespace metalog::storage {
 namespace {
@@ -42,6 +43,8 @@ Result<Anchor> Anchor::read(Env& env) {
     std::string fields = *content;
     fields.resize(encoded_size(Point{}));
     anchor.saved_ = decode<Point>(fields).value_or(Point{});
+    if (const wire::SeenEntry cut = Witness::read(env); cut.incarnation == anchor.saved_.incarnation)
+      anchor.saved_.index = std::max(anchor.saved_.index, cut.index);
   } else if (content.failure().error_number == EPROTO) {
     anchor.foreign_ = content.failure().message;
   } else if (content.failure().error_number == EBADMSG) {
@@ -52,7 +55,8 @@ Result<Anchor> Anchor::read(Env& env) {
   return anchor;
 }
 
-std::optional<std::string> Anchor::objection(const State& state, bool current) const {
+std::optional<std::string> Anchor::objection(const State& state, bool current,
+                                             const wire::SeenEntry& witnessed) const {
   if (foreign_) return foreign_;
   if (saved_.origin == 0 || state.origin() == 0) return std::nullopt;
   if (state.origin() != saved_.origin) {
@@ -62,8 +66,10 @@ std::optional<std::string> Anchor::objection(const State& state, bool current) c
   if (!current) return std::nullopt;
   // A restored metalog may have grown past this disk's tail, with other records under the same epochs and
   // offsets.
+  const MetaIndex seen =
+      std::max(saved_.index, witnessed.incarnation == saved_.incarnation ? witnessed.index : MetaIndex());
   const bool continues = saved_.incarnation == IncarnationId{} ||
-                         state.incarnations().continues(saved_.incarnation, saved_.index, saved_.tail);
+                         state.incarnations().continues(saved_.incarnation, seen, saved_.tail);
   if (continues && state.tail() >= saved_.tail) return std::nullopt;
   const bool is_just_restored =
       is_of_restore(saved_.incarnation) && saved_.incarnation != IncarnationId{saved_.origin};
@@ -82,8 +88,9 @@ std::optional<std::string> Anchor::objection(const State& state, bool current) c
            "used that it can't tell whether it was restored meanwhile: once `metalog status` shows that "
            "every shard serves, move this folder aside and start the node again";
   }
-  return "the sequencers' metalog was restored from a copy that is older than this disk, which may have the "
-         "only copy of later records. To keep those, put back the sequencers' newest folders" +
+  return "the sequencers' metalog has lost entries, or was restored from a copy that is older than this "
+         "disk, which may have the only copy of later records. To keep those, put back the sequencers' "
+         "newest folders" +
          how_to_join(state);
 }
 

@@ -20,8 +20,9 @@ class Anchor {
   static Result<Anchor> read(Env& env);
 
   // Why this loop must not follow the metalog, if it mustn't. `current` says that the State is newer than
-  // anything that an earlier boot saw.
-  std::optional<std::string> objection(const State& state, bool current) const;
+  // anything that an earlier boot saw. `witnessed` is the last cut that this boot has witnessed.
+  std::optional<std::string> objection(const State& state, bool current,
+                                       const wire::SeenEntry& witnessed = {}) const;
   // Whether the disk has said which metalog it followed.
   bool known() const { return saved_.origin != 0; }
   // Whether the disk says that it has seen this entry, so that no metalog without it is followed.

@@ -23,6 +23,7 @@
 #include "server/storage/trim/refill_estimate.h"
 #include "server/storage/trim/room_gauge.h"
 #include "server/storage/unopened.h"
+#include "server/storage/witness.h"
 
 namespace metalog {
 namespace storage {
@@ -102,6 +103,7 @@ class Storage final : public Actor, private Feed::Listener {
       if (Replica* replica = find_for(*ask)) replica->on_ask_boundary(from, *ask);
       return;
     }
+    if (const auto cut = message.as<wire::Witness>()) return witness_.on_request(from, *cut);
     if (const auto refill = message.as<wire::Refill>()) return on_refill(*refill);
     if (const auto pull = message.as<BackupPull>()) {
       if (Replica* replica = find_for(*pull)) replica->on_backup_pull(from, *pull);
@@ -136,6 +138,7 @@ class Storage final : public Actor, private Feed::Listener {
       context_.wake_at(
           anchor_.poll(feed_.state(), log_->is_read_only() ? anchor_.synced_log() : log_->synced()));
     }
+    witness_.poll(anchor_.seen().incarnation);
     if (leftovers_) context_.wake_at(leftovers_->poll());
     if (withheld_) context_.wake_at(withheld_->poll());
     context_.wake_at(log_->poll());
@@ -353,7 +356,8 @@ class Storage final : public Actor, private Feed::Listener {
   void follow_metalog() {
     const State& state = feed_.state();
     const BootId named = state.boot_of(env_.self);
-    if (const auto objection = anchor_.objection(state, named == env_.boot)) return env_.halt(*objection);
+    if (const auto objection = anchor_.objection(state, named == env_.boot, witness_.synced()))
+      return env_.halt(*objection);
     if (standstill_ && named == retired(env_.boot)) return;
     if (named != env_.boot) {
       if (registered_ || leftovers_) {
@@ -619,6 +623,7 @@ class Storage final : public Actor, private Feed::Listener {
   HeldDisk held_disk_;
   Context context_;
   Anchor anchor_;
+  Witness witness_{env_};
   Checkpointer checkpointer_;
   Purger purger_;
   std::optional<Leftovers> leftovers_;    // While the whole loop waits to hear that they are spare.

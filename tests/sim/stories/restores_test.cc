@@ -112,7 +112,10 @@ TEST_F(Restores, OfARunningClustersCopyAreNoticedToo) {
 // With no copy of its newest entries left, the metalog is as if it had been restored.
 class LastChunksLostEverywhere : public Restores {
  protected:
-  LastChunksLostEverywhere() {
+  explicit LastChunksLostEverywhere(const ClusterOptions& options = {.shards = 1}) : Restores(options) {
+    // A write that nobody waits for then ends long after the acknowledgement.
+    for (Host* host : cluster.hosts(Role::kStorage))
+      host->disk().options = {.min_latency = 20ms, .max_latency = 21ms};
     for (Host* host : cluster.hosts(Role::kSequencer)) sound_blocks_[host] = blocks_of(*host).size();
     append("lost", 1);
   }
@@ -126,6 +129,17 @@ class LastChunksLostEverywhere : public Restores {
     cluster.run_for(10ms);
     for (Host* host : hosts) host->boot();
     cluster.run_for(3s);
+  }
+
+  void expect_no_number_to_be_given_again() {
+    std::vector<Host*> all = hosts_with_disks();
+    for (const Role role : {Role::kEngine, Role::kRelay})
+      std::ranges::copy(cluster.hosts(role), std::back_inserter(all));
+    restart_with_damage(all);
+    for (ShardId id = 0; id < cluster.options().shards; ++id)
+      EXPECT_FALSE(cluster.engine(0).call(append_of(cluster.tag_on(id), "new"), 1s).ok()) << id;
+    const auto has_halted = [](const Host* host) { return host->halt_reason().has_value(); };
+    EXPECT_GT(std::ranges::count_if(cluster.hosts(Role::kStorage), has_halted), cluster.options().f);
   }
 
   void expect_storage_to_halt() {
@@ -154,7 +168,18 @@ TEST_F(LastChunksLostEverywhere, StorageThatRanForASecondMoreHalts) {
   expect_storage_to_halt();
 }
 
-TEST_F(LastChunksLostEverywhere, AClientIsToldEvenIfNoDiskRemembersThem) {
+TEST_F(LastChunksLostEverywhere, StorageThatLostPowerAtTheAcknowledgementHalts) {
+  expect_no_number_to_be_given_again();
+}
+
+struct LastChunksLostInALargeCluster : LastChunksLostEverywhere {
+  LastChunksLostInALargeCluster()
+      : LastChunksLostEverywhere({.storage_nodes = 15, .shards = 5, .relays = 2, .tuning = {.fan_out = 4}}) {}
+};
+
+TEST_F(LastChunksLostInALargeCluster, ShardsWithoutAWitnessStopToo) { expect_no_number_to_be_given_again(); }
+
+TEST_F(LastChunksLostEverywhere, AClientIsTold) {
   const wire::Resume late = mark_now();
   std::vector<Host*> all = hosts_with_disks();
   std::ranges::copy(cluster.hosts(Role::kEngine), std::back_inserter(all));

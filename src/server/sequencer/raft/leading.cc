@@ -20,7 +20,8 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
   if (!tip) return env_.halt(tip.failure().message);
   leader_ = env_.self;
   office_.emplace(Office{std::move(*tip), Followers(env_, clock_, log_, agreed_clock_, elected_by_all),
-                         MetaIndex::max(), clock_.now(), !elected_by_all.empty()});
+                         Witnesses(env_, clock_, log_), MetaIndex::max(), clock_.now(),
+                         !elected_by_all.empty()});
   office_->followers.set_members(sequencers_);
   if (log_.last() == MetaIndex()) {
     propose(setup_.founding());
@@ -47,7 +48,8 @@ void Raft::step_office() {
   // An earlier term's entry on a majority can still be overwritten, until one of this term follows it.
   // After an election by all, a sequencer that lacked the first entry could still side with a displaced twin.
   const MetaIndex durable = awaits_all() ? followers().durable_on_all() : followers().durable_on_majority();
-  if (durable >= office_->first) commit_to(durable);
+  // No storage node can witness before the new incarnation has begun, and then each saves its anchor at once.
+  if (durable >= office_->first) commit_to(awaits_all() ? durable : office_->witnesses.poll(durable));
 
   // By then, followers whose disks have hung together with this one have said so.
   if (disk_wait() >= 2 * kDiskHangsAfter && resign())

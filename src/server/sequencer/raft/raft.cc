@@ -28,6 +28,11 @@ bool Raft::receive(Address from, const Message& message) {
     if (consent_) consent_->on_answer(from, *seen);
     return true;
   }
+  if (const auto answer = message.as<wire::Witnessed>()) {
+    if (leading() && (role_of(from) == Role::kStorage || role_of(from) == Role::kRelay))
+      office_->witnesses.on_answer(*answer);
+    return true;
+  }
   if (const auto excuse = message.as<Excuse>()) {
     env_.send(from, ExcuseReply{take_excuse(excuse->name), has_leader()});
     return true;
@@ -83,7 +88,7 @@ void Raft::step() {
 Time Raft::flush() {
   if (!spares_its_disk() && !log_.lacks_committed()) log_.flush();
   if (leading()) {
-    const Time next = office_->followers.send();
+    const Time next = std::min(office_->followers.send(), office_->witnesses.due());
     if (office_->successor == Address{}) return next;
     step_down(office_->successor);
   }

@@ -18,6 +18,7 @@
 #include "server/sequencer/raft/campaign.h"
 #include "server/sequencer/raft/consent.h"
 #include "server/sequencer/raft/followers.h"
+#include "server/sequencer/raft/witnesses.h"
 
 namespace metalog::raft {
 
@@ -69,6 +70,7 @@ class Raft {
   // The entry must fit `tip`, which applies it at once.
   MetaIndex propose(const Entry& entry);
   const Followers& followers() const { return office_->followers; }
+  Witnesses& witnesses() { return office_->witnesses; }
   void invite(const Member& joiner);
   // Passes the lead to a voter that is up to date, in `flush`. False if there is none.
   // With `heir`, no other will do.
@@ -78,6 +80,7 @@ class Raft {
   struct Office {
     State tip;
     Followers followers;
+    Witnesses witnesses;
     MetaIndex first;  // Its TermStart.
     Time since;
     bool elected_by_all = false;

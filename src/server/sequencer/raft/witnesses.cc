@@ -1,0 +1,125 @@
+#include "server/sequencer/raft/witnesses.h"
+
+#include <algorithm>
+#include <set>
+
+#include "server/ordering/tree.h"
+
+namespace metalog::raft {
+namespace {
+
+constexpr size_t kMostWitnesses = 9;
+constexpr Duration kChoiceInterval = 100ms;
+// How long a witness may be late. Once most have answered, a paused shard must not hold up the others.
+constexpr Duration kPatience = 150ms;
+constexpr Duration kPatienceWithTheRest = 3ms;
+
+// One loop of each node that holds the first shards, which spreads them over the failure domains.
+std::vector<Address> witnesses_in(const State& state) {
+  std::set<Address> nodes;
+  std::vector<Address> loops;
+  for (ShardId id = 0; id < state.shard_count(); ++id) {
+    for (const Address replica : state.shard(id).replicas) {
+      if (nodes.insert(state.member_at(replica)->address()).second) loops.push_back(replica);
+      if (loops.size() == kMostWitnesses) return loops;
+    }
+  }
+  return loops;
+}
+
+}  // namespace
+
+MetaIndex Witnesses::poll(MetaIndex durable) {
+  due_ = kNever;
+  if (log_.committed().version() < kSecondClusterVersion) return durable;
+  if (clock_.now() >= choose_at_) choose();
+  MetaIndex last_cut = durable;
+  while (last_cut > log_.commit() && !is_cut(log_.at(last_cut))) last_cut = last_cut - 1;
+  if (last_cut <= log_.commit()) return durable;
+
+  for (Witness& witness : witnesses_) ask(witness, last_cut);
+  for (MetaIndex index = log_.commit() + 1; index <= last_cut; ++index) {
+    if (is_cut(log_.at(index)) && !is_witnessed(index)) return index - 1;
+  }
+  due_ = kNever;
+  return durable;
+}
+
+void Witnesses::choose() {
+  choose_at_ = clock_.now() + kChoiceInterval;
+  const std::vector<Witness> former = std::exchange(witnesses_, {});
+  const State& state = log_.committed();
+  const Tree tree(state.members(), env_.tuning.fan_out);
+  is_large_ = tree.is_large();
+  for (const Address loop : witnesses_in(state)) {
+    if (const auto found = std::ranges::find(former, loop, &Witness::address); found != former.end()) {
+      witnesses_.push_back(*found);
+      continue;
+    }
+    witnesses_.push_back({loop, is_large_ ? tree.relays().front()->address() : loop});
+  }
+}
+
+void Witnesses::ask(Witness& witness, MetaIndex cut) {
+  const Time now = clock_.now();
+  if (witness.synced >= cut) return;
+  if (witness.synced >= witness.asked) witness.owes_since = now;
+  const bool is_news = cut > witness.asked && now < witness.owes_since + kPatience;
+  if (is_news || now >= witness.ask_at) {
+    const State& state = log_.committed();
+    // A new leader has inherited this cut, and nobody has looked for it yet.
+    if (const Member* member = state.term() < log_.term() ? state.member_at(witness.way) : nullptr)
+      env_.introduce(*member);
+    const wire::Witness request{{state.incarnations().current(), cut}, witness.address, env_.self};
+    env_.send(witness.way, request);
+    if (!is_large_ && witness.way != witness.address) env_.send(witness.address, request);
+    witness.asked = cut;
+    witness.ask_at = now + env_.frames.timeout(witness.way, is_news ? 0 : ++witness.repeats);
+  }
+  due_ = std::min(due_, witness.ask_at);
+}
+
+// All but f of them have f+1 replicas of each of their shards.
+bool Witnesses::is_witnessed(MetaIndex cut) {
+  const size_t missing = std::ranges::count_if(witnesses_, [&](const auto& one) { return one.synced < cut; });
+  const bool has_most = 2 * missing < witnesses_.size();
+  if (has_most && missing <= log_.committed().f()) return true;
+  Time awaited_until{};
+  for (const Witness& witness : witnesses_) {
+    if (witness.synced >= cut || clock_.now() < witness.congested_until) continue;
+    const Duration patience = 2 * missing <= witnesses_.size() ? kPatienceWithTheRest : kPatience;
+    awaited_until = std::max(awaited_until, witness.owes_since + patience);
+  }
+  if (clock_.now() >= awaited_until) return true;
+  due_ = std::min(due_, awaited_until);
+  return false;
+}
+
+void Witnesses::on_answer(const wire::Witnessed& answer) {
+  const auto witness = std::ranges::find(witnesses_, answer.witness, &Witness::address);
+  if (witness == witnesses_.end() || answer.entry.index <= witness->synced ||
+      answer.entry.incarnation != log_.committed().incarnations().current())
+    return;
+  witness->synced = answer.entry.index;
+  witness->owes_since = clock_.now();
+  witness->repeats = 0;
+  if (answer.is_congested) witness->congested_until = clock_.now() + kPatience;
+}
+
+void Witnesses::on_report(const wire::Report& report, Address relay) {
+  const auto witness = std::ranges::find(witnesses_, report.replica, &Witness::address);
+  if (witness == witnesses_.end()) return;
+  witness->follows |=
+      report.replaces == report.boot && report.incarnation == log_.committed().incarnations().current();
+  witness->way = relay == Address() ? witness->address : relay;
+}
+
+bool Witnesses::may_object() const {
+  const State& state = log_.committed();
+  if (witnesses_.size() < kMostWitnesses || state.tail() == SeqNum() || state.lineage().restore())
+    return false;
+  const size_t following = std::ranges::count_if(witnesses_, &Witness::follows);
+  return state.tail() == state.incarnations().kept.back().tail_before && 2 * following < witnesses_.size();
+}
+
+}  // namespace metalog::raft

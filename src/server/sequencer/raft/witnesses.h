@@ -1,0 +1,56 @@
+// If every sequencer loses its newest entries, their disks look as after an ordinary power loss, and the
+// numbers of acknowledged records would be given out again. So the leader commits a cut only when storage
+// nodes, its *witnesses*, have synced the fact that the cut exists. They halt on a metalog that lacks it.
+//
+// Witnesses guard only against that fault, so late ones don't stop the log.
+#pragma once
+
+#include "common/base/awake_clock.h"
+#include "common/wire/report.h"
+#include "common/wire/witness.h"
+#include "server/sequencer/raft/log.h"
+
+namespace metalog::raft {
+
+class Witnesses {
+ public:
+  Witnesses(Env& env, const AwakeClock& clock, const Log& log) : env_(env), clock_(clock), log_(log) {}
+
+  // `durable` is an entry of the leader's term that a majority has synced. Returns how far it may commit.
+  MetaIndex poll(MetaIndex durable);
+  // When to poll again.
+  Time due() const { return due_; }
+  void on_answer(const wire::Witnessed& answer);
+  // Of any loop's registered boot. `relay` is zero if it came directly.
+  void on_report(const wire::Report& report, Address relay);
+  // In a large cluster most nodes are no witnesses, and would go on beside those that halt. So after an
+  // election by all, no shard may begin an epoch or be cut until most witnesses follow this metalog.
+  bool may_object() const;
+
+ private:
+  struct Witness {
+    Address address{};
+    Address way{};  // Itself, or a relay.
+    bool follows = false;
+    MetaIndex asked;
+    MetaIndex synced;
+    Time ask_at{};
+    Time owes_since{};       // It has been asked for more than it has synced, without progress.
+    Time congested_until{};  // A wait for it would add its queue to every append once more.
+    unsigned repeats = 0;
+  };
+
+  void choose();
+  void ask(Witness& witness, MetaIndex cut);
+  bool is_witnessed(MetaIndex cut);
+
+  Env& env_;
+  const AwakeClock& clock_;
+  const Log& log_;
+  std::vector<Witness> witnesses_;
+  bool is_large_ = false;
+  Time choose_at_{};
+  Time due_ = kNever;
+};
+
+}  // namespace metalog::raft
