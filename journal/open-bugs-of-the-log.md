@@ -2,10 +2,6 @@
 
 These were thought through, and nothing here was built or measured.
 
-## All sequencers lose the newest entries
-`sequencers-newest-entries-are-lost-unnoticed`. After such a loss, every disk may be exactly as if the cut had never been committed, so no boot can tell it from an ordinary power cut. Saving the anchor more often
-only narrows the window. A cure needs a durable write outside the sequencers between the commit and the acknowledgement, such as a storage loop's anchor. That adds a sync and a message to every append.
-
 ## A release waits for a higher trim
 `disks-full-of-ids-stay-full-after-a-release` and `forgetting-misses-a-released-tag`. A stray attempt and a new call have the same date until the trim point moves, so [the clock alone can't free a released tag's IDs](window-of-request-ids.md#a-release-after-a-forgetting).
 Saving `Reclaimer::passed_` in the checkpoint would mend the first case as it is written, but not a release that comes before the pass. A whole cure must let a call's date rise without an append.

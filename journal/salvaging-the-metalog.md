@@ -49,7 +49,7 @@ So a granted pre-vote now carries the sender's newest entries, from its log and 
 That waits for nothing, and an election by voters ignores it.
 
 ## What is left
-- That last second.
+- That last second, which [witnesses](witnesses.md) have since closed.
 - Failed reads at different places don't mend each other. Those sequencers wait, and destroy nothing.
 
 `tests/sequencer/damage_test.cc` has the stories.

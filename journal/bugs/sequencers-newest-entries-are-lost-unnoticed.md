@@ -1,9 +1,11 @@
-# Open: sequencers newest entries are lost unnoticed
+# The sequencers' newest entries were lost unnoticed
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by:** a model acting as a tester.
 
-The exception in docs/promises.md. Every node is killed within a second of eight appends, and the sequencers' folders go back to just before them. The cluster serves again without a word, and up to eight records have other numbers. With two seconds before the kill, the storage nodes halt. Cause: `Anchor::poll` saves once a second.
+**How it showed:** Every node was killed within a second of eight appends, and the sequencers' folders went back to just before them. The cluster served again without a word, and up to eight records had other numbers.
 
-**State:** No fix has been built yet. [Another entry](../open-bugs-of-the-log.md) weighs the options.
+**Cause:** Only the storage loops' anchors could tell, and `Anchor::poll` saves once a second.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix:** The leader commits a cut only when [witnesses](../witnesses.md) among the storage nodes have synced its place. They halt on a metalog that lacks it, and keep their data.
+
+**Test:** `LastChunksLostEverywhere.StorageThatLostPowerAtTheAcknowledgementHalts` and `LastChunksLostInALargeCluster.ShardsWithoutAWitnessStopToo`.

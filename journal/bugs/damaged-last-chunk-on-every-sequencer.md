@@ -1,0 +1,11 @@
+# A damaged last chunk on every sequencer passed for a torn write
+
+**Found by:** a model that read the code.
+
+**How it showed:** Every node was killed at an acknowledgement, and that cut's chunk got a flipped bit on each sequencer. The cluster served again without the record, and the next one got its number.
+
+**Cause:** No sound chunk followed the damage, so the sequencers elected the longest prefix that was left.
+
+**Fix:** [Witnesses](../witnesses.md) halt on that prefix.
+
+**Test:** `LastChunksLostEverywhere.StorageThatLostPowerAtTheAcknowledgementHalts`.

@@ -1,0 +1,37 @@
+# Witnesses of a cut
+
+## The problem
+If every sequencer lost its newest entries, and all nodes stopped within a second, the cluster went on and gave acknowledged records' numbers out again. Drives that lie about syncs do that, and so does a
+flipped bit in each sequencer's last chunk. [Salvaging](salvaging-the-metalog.md) needs a sound chunk behind the damage, and the storage loops' anchors were up to a second old.
+
+After such a loss, every disk may be exactly as if the power had failed just before the cut was synced. A cluster must start after that. So any cure needs one more durable write, outside the sequencers, between their sync and the acknowledgement.
+
+## Options
+Only the last was built.
+
+| option | why not, or why |
+| --- | --- |
+| Save the anchor more often, or judge by the numbers that primaries log. | Nobody waits for those writes, so the last cut stays in doubt. |
+| Acknowledge only when a later cut says that the record's number is in its shard's log. | It needs no new format, but it doubles an append's way, and a reader would still see the number sooner. |
+| Have the primary hold its answer until f+1 replicas have synced that they saw the cut. | Every loop would sync once more for each cut, and again reads aren't covered. |
+| Write to storage at the same time as to the followers. | After an ordinary power loss, storage could know of a cut that no sequencer has. It would have to give the entries back, which makes it a Raft member. |
+| **The leader commits a cut only when some storage nodes have synced its place.** | One check covers acknowledgements, reads and fences, and its cost doesn't grow with the cluster. |
+
+## Who must answer
+Up to nine nodes are asked, and the leader waits for all but f. In a cluster of that size, f+1 replicas of every shard then halt.
+In a larger one the other nodes would go on. So after an election by all, its leader begins no epoch until five of the nine follow the metalog.
+
+A commit is a prefix, so a cut that waited for dead witnesses would block the very entries that replace them. So a witness gets 150 ms, and only 3 ms once half have answered, which keeps a paused group from holding up the order.
+
+## What failed
+- The first version wrote to the witnesses directly. Twelve stories showed that in a large cluster only hubs may talk to the leader. A request now goes the way that the witness's last report came.
+- Its request also named a tail, one past the committed one. But a cut may order no record, so that would have halted sound clusters. The entry's place is enough.
+- A flooded loop answers a turn or two late, and every tenant's appends waited for that. The quiet tenant of `SoDoesOneThatSharesItsEngineWithAFloodOfLinks` passed its limit in 8 of 19 seeds, against 2 of 18 without witnesses (simulated).
+  A patience of 50 ms made it 13. Now a witness says when it is congested, and isn't awaited then, which gives 4.
+
+## What it costs
+An append syncs three times in a row, not two, and takes one more round trip. Each witness writes one block for each cut, or for several under load.
+A cluster of nine or more storage nodes takes no append after a start of all its sequencers while most witnesses are down.
+
+## What is left
+The guard lapses for a witness that is late or congested, until its write ends. The loss then also needs every sequencer to lose synced data, and all nodes to stop within that moment.
