@@ -101,7 +101,7 @@ prepare: build/build.ninja build-sanitize/build.ninja test-packages typescript .
 packages:
 	@tools/install-packages tools/packages.txt
 
-test-packages: .tools/prometheus node_modules/.package-lock.json
+test-packages: .tools/prometheus .tools/python node_modules/.package-lock.json
 	@tools/install-packages tools/test-packages.txt
 
 # Unpacked, since installing it would start a server.
@@ -117,6 +117,10 @@ build/build.ninja: | packages
 build-sanitize/build.ninja: | packages
 	@tools/install-packages tools/lint-packages.txt
 	$(CONFIGURE) -B build-sanitize -DCMAKE_CXX_COMPILER=clang++ -DMETALOG_SANITIZE=address,undefined,fuzzer-no-link
+
+# For the cases that need a newer Python than Debian's. They are skipped where there is no micromamba.
+.tools/python:
+	-micromamba create -q -y -p $(CURDIR)/.tools/python -c conda-forge python=3.14
 
 .tools/ruff:
 	micromamba create -q -y -p $(CURDIR)/.tools/ruff -c conda-forge ruff

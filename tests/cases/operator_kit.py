@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import metalog
-from kit.case import BIN, free_port, given, scratch, spawn, until
+from kit.case import BIN, free_port, given, old_binary, scratch, spawn, until
 from kit.hosts import Local
 
 # A case's code defines `ship`. `NEW` says whether this is the deploy after the upgrade, `HAS_UNDO` whether
@@ -43,10 +43,6 @@ http.createServer(workflow.nodeHandler(new Client({ endpoints: [endpoint] }),
 """
 
 
-def old_binary():
-    binary = os.environ.get("METALOG_OLD_BINARY", "")
-    given(os.access(binary, os.X_OK), "set METALOG_OLD_BINARY to build/bin/metalog in a checkout of 0.3.0")
-    return os.path.abspath(binary)
 
 
 def listens(port):
@@ -62,7 +58,7 @@ class Upgraded:
         root, self.port, self.code, self.typescript = scratch(), free_port(), code, typescript
         self.ledger = Path(root, "ledger")
         self.ledger.touch()
-        binary = old_binary() if from_old else BIN
+        binary = old_binary("0.3.0") if from_old else BIN
         function = f"ship/=http://127.0.0.1:{self.port}/"
         small = ("--shards", 2, "--engines", 1, "--set", "storage.segment=1MiB")
         self.cluster = Local(root + "/c", *small, "--function", function, *flags, binary=binary)

@@ -4,12 +4,12 @@ import os
 import signal
 import subprocess
 
-from kit.case import BIN, given, must_run, run, scratch, until
+from kit.case import BIN, given, must_run, needs, run, scratch, until
 from kit.nodes import Nodes
 from metalog import Client
 
 NEW, OLD = BIN, os.environ.get("METALOG_OLD_BINARY", "")
-given(os.access(OLD, os.X_OK), "set METALOG_OLD_BINARY to the program of release 0.4.0")
+needs(os.access(OLD, os.X_OK), "a build of 0.4.0, as METALOG_OLD_BINARY")
 
 
 class Releases(Nodes):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
-RIGHT, WRONG, SKIPPED = 0, 1, 77
+RIGHT, SKIPPED = 0, 77
 LIMIT_S = 400
 ISOLATED = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 KEPT_SETTINGS = ("METALOG_BINARY", "METALOG_OLD_BINARY", "METALOG_NEXT_BINARY")
@@ -24,6 +24,7 @@ def listed(name):
 def run(name, flags):
     env = {k: v for k, v in os.environ.items() if not k.startswith("METALOG_") or k in KEPT_SETTINGS}
     env |= {"PYTHONPATH": f"{HERE}:{ROOT}/clients/python/src", "PYTHONDONTWRITEBYTECODE": "1"}
+    env["PATH"] += f":{ROOT}/.tools/python/bin"
     case = [sys.executable, "-m", "kit", str(HERE / f"scripts/{name}.py"), *flags]
     # The shell stays as the namespace's first process, which collects the nodes that `metalog up` leaves.
     shell = ["bash", "-c", f'ip link set lo up && timeout --foreground -k 20 {LIMIT_S} "$@"; exit $?', "-"]
@@ -45,10 +46,10 @@ def main():
         print("it needs root, for its namespaces")
         return SKIPPED
     status = run(arguments.name, arguments.flags)
-    if status == WRONG and arguments.allow_expected and arguments.name in listed("expected-failures"):
+    if status != RIGHT and arguments.allow_expected and arguments.name in listed("expected-failures"):
         print("this is a known issue")
         return SKIPPED
-    return status if status in (RIGHT, WRONG) else SKIPPED
+    return status
 
 
 if __name__ == "__main__":

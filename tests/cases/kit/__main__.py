@@ -8,9 +8,9 @@ import signal
 import sys
 import traceback
 
-from kit.case import SetupFailed, cleanups, option
+from kit.case import SetupFailed, Skipped, cleanups, option
 
-SETUP_FAILED = 2
+SETUP_FAILED, SKIPPED = 2, 77
 
 
 def give_up(*_):
@@ -26,6 +26,9 @@ def main():
         raise SetupFailed("it gave no verdict")
     except SystemExit as end:
         return int(end.code)
+    except Skipped as reason:
+        print(f"skipped: {reason}")
+        return SKIPPED
     except BaseException as error:
         traceback.print_exc(file=sys.stdout)
         print(f"setup failed: {error!r}")

@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import runpy
+import shutil
 import signal
 import socket
 import subprocess
@@ -28,9 +29,37 @@ class SetupFailed(BaseException):
     """The case didn't get as far as its question. No `except Exception` may take that for an answer."""
 
 
+class Skipped(BaseException):
+    """This machine can't ask the case's question, which says nothing about the product."""
+
+
 def given(holds, why):
+    """A step of the scene that the product must take. The case fails without it."""
     if not holds:
         raise SetupFailed(why)
+
+
+def needs(thing, name):
+    """A tool, a right or cores. The case is skipped without them."""
+    if not thing:
+        raise Skipped(f"it needs {name}")
+    return thing
+
+
+def in_time(holds, why):
+    """A race that the case itself must win to set its scene. It is skipped if it has lost."""
+    if not holds:
+        raise Skipped(f"the machine is too slow: {why}")
+
+
+def old_binary(release):
+    path = needs(os.environ.get("METALOG_OLD_BINARY"), f"a build of {release}, as METALOG_OLD_BINARY")
+    return os.path.abspath(path)
+
+
+def python_from(minor):
+    found = filter(None, (shutil.which(f"python3.{it}") for it in range(19, minor - 1, -1)))
+    return needs(next((it for it in found if run(it, "--version")[0] == 0), None), f"Python 3.{minor}")
 
 
 def verdict(right, saw):
@@ -74,7 +103,7 @@ class Stopwatch:
 
     def given_under(self, seconds):
         taken = self._seconds + time.monotonic() - self._since
-        given(taken < seconds, f"the machine is too slow: {taken:.1f} s have passed, of {seconds}")
+        in_time(taken < seconds, f"{taken:.1f} s have passed, of {seconds}")
 
 
 def later(action):

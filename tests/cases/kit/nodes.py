@@ -12,7 +12,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from kit.case import BIN, given, later, send_signal, until
+from kit.case import BIN, given, later, needs, send_signal, until
 from kit.local import Engine
 
 
@@ -41,7 +41,7 @@ def failing_reads(paths, when, trace):
     """Words that run a node so that those reads of these files (counted by thread) fail with EIO. The files
     aren't touched.
     """
-    given(shutil.which("strace"), "it needs strace")
+    needs(shutil.which("strace"), "strace")
     return [
         "strace",
         "-D",
@@ -169,4 +169,4 @@ def go_without_io_uring():
     steps = [(0x20, 0, 0, 0), (0x15, 0, 1, setup), (6, 0, 0, enosys), (6, 0, 0, allow)]
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
     program = struct.pack("HP", len(steps), ctypes.addressof(code))
-    given(ctypes.CDLL(None).prctl(22, 2, program, 0, 0) == 0, "it needs seccomp")
+    needs(ctypes.CDLL(None).prctl(22, 2, program, 0, 0) == 0, "seccomp")

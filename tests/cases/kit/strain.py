@@ -5,7 +5,7 @@ import os
 import subprocess
 import tempfile
 
-from kit.case import BIN, given, later, sh, spawn
+from kit.case import BIN, given, later, needs, sh, spawn
 from kit.secured import SecuredCluster
 
 CORES = sorted(os.sched_getaffinity(0))[:9]
@@ -16,7 +16,7 @@ class Strained(SecuredCluster):
     """Its data is in memory, which keeps other programs' disk load out of the figures."""
 
     def __init__(self, settings, server_cores=TWO_THIRDS):
-        given(len(CORES) >= 6, "it needs six cores")
+        needs(len(CORES) >= 6, "six cores")
         sh(f"mount -t tmpfs -o size=11g none {tempfile.gettempdir()}")
         super().__init__(3, 3, 3, shards=18, settings={"storage.segment": "64MiB", **settings})
         self.server_cores, self.load_cores = CORES[:server_cores], CORES[server_cores:]

@@ -9,7 +9,7 @@ workflows have the function's only place. In the control it has no such wait.
 
 import time
 
-from kit.case import CONTROL, Stopwatch, given, until, verdict
+from kit.case import CONTROL, Stopwatch, given, in_time, until, verdict
 from kit.workflows import World
 
 SOURCE = """
@@ -38,7 +38,7 @@ with w:
     started = time.monotonic()
     given(charge.reached.wait(60), "it didn't charge")
     waited, watch = time.monotonic() - started, Stopwatch()
-    given(CONTROL or waited > 2 * TIMEOUT, f"it waited only {waited:.1f} s")
+    in_time(CONTROL or waited > 2 * TIMEOUT, f"it waited only {waited:.1f} s")
     w.signal(ID, "in stock", False)
     until(lambda: "refund" in w.bank.effects(ID), TIMEOUT / 3, gap=0.01)
     charge.opened.set()

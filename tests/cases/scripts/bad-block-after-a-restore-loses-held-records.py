@@ -9,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from kit.case import BIN, CONTROL, MIB, given, must_run, scratch, spawn, until, verdict
+from kit.case import BIN, CONTROL, MIB, given, in_time, must_run, scratch, spawn, until, verdict
 from kit.network import Net
 from metalog import MetalogError
 
@@ -59,7 +59,7 @@ with Net(sequencers=1, engines=1, shards=1, settings=SETTINGS, own_disks="storag
     given(until(lambda: copied_bytes() > 50 * MIB, 60, 0.02), "the backup copied too little")
     # The pause stands for a larger log.
     copying.send_signal(signal.SIGSTOP)
-    given(copying.poll() is None, "the backup had ended")
+    in_time(copying.poll() is None, "the backup had ended")
     for name in stored:
         c.thaw(name)
     log.erase("person")
@@ -70,7 +70,7 @@ with Net(sequencers=1, engines=1, shards=1, settings=SETTINGS, own_disks="storag
         c.stop(name)
     must_run(BIN, "restore", backup, "--config", c.file)
     segments = sorted(Path(c.path(DAMAGED)).glob("loop-0/segment-*"))
-    given(len(segments) > 40, "the backup lacks the log between the release and the hold")
+    in_time(len(segments) > 40, "the backup lacks the log between the release and the hold")
     if not CONTROL:
         with open(segments[len(segments) // 3], "r+b") as segment:
             segment.seek(100_000)

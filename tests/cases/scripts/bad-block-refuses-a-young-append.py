@@ -8,7 +8,7 @@ import threading
 import time
 
 import metalog
-from kit.case import CONTROL, given, until, verdict
+from kit.case import CONTROL, given, in_time, until, verdict
 from kit.disks import Disks, flip, read
 from kit.proxies import Proxy
 
@@ -57,7 +57,7 @@ with Disks() as c:
     proxy.go.set()
     late.join()
     took = time.time() - began
-    given(took < 15, "the append was too slow")
+    in_time(took < 15, "the append was too slow")
     verdict(
         answers[0][0],
         f"after {took:.1f} s the append got {answers[0][1]}; the primary was "

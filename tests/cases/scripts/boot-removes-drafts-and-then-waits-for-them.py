@@ -12,7 +12,7 @@ import signal
 import sys
 import time
 
-from kit.case import CONTROL, given, run, scratch, sh, spawn, until, verdict
+from kit.case import CONTROL, given, needs, run, scratch, sh, spawn, until, verdict
 from kit.nodes import nodes_from_up
 from stress_kit import tampering
 
@@ -34,7 +34,7 @@ stores = c.named("storage")
 disks = [f"{c.dir}/{name}" for name in stores if REAL]
 for disk in disks:
     mkfs = "mkfs.ext4" if CONTROL else "mkfs.btrfs"
-    given(shutil.which(mkfs), f"it needs {mkfs}")
+    needs(shutil.which(mkfs), mkfs)
     sh(f"mv {disk} {disk}.old && mkdir {disk} && truncate -s 200M {disk}.img")
     sh(f"{mkfs} -q {disk}.img && mount -o loop {disk}.img {disk} && cp -a {disk}.old/. {disk}")
 c.start()

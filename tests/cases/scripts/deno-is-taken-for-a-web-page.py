@@ -4,11 +4,11 @@ the PATH, asks for the tail with plain `fetch`. It must get 200, as from 0.4.0. 
 
 import shutil
 
-from kit.case import CONTROL, given, run, verdict
+from kit.case import CONTROL, given, needs, run, verdict
 from kit.secured import SecuredCluster
 
 program = ["node", "--input-type=module", "-e"] if CONTROL else ["deno", "eval"]
-given(shutil.which(program[0]), f"there is no {program[0]}")
+needs(shutil.which(program[0]), program[0])
 with SecuredCluster(secret=False) as c:
     url = f"http://127.0.0.1:{c.engine.http_port}/v1/tail"
     status, said = run(*program, f'const r = await fetch("{url}"); console.log(r.status + await r.text())')

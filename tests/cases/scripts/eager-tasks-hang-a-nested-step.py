@@ -1,13 +1,12 @@
 """With asyncio's eager task factory (Python 3.12 and later), a step whose function calls another step must
-finish, or fail with an error. It needs python3.12 or later on the PATH, and exits with 2 otherwise. With
+finish, or fail with an error. It needs python3.12 or later on the PATH. With
 --control the loop has the usual task factory.
 """
 
 import os
-import shutil
 import subprocess
 
-from kit.case import CONTROL, PYTHON_SDK, given, run, verdict
+from kit.case import CONTROL, PYTHON_SDK, given, python_from, verdict
 from kit.local import small_cluster
 
 PROGRAM = """
@@ -26,9 +25,7 @@ async def main():
         print(type(error).__name__)
 asyncio.run(main())
 """
-found = filter(None, (shutil.which(f"python3.{minor}") for minor in range(19, 11, -1)))
-python = next((it for it in found if run(it, "--version")[0] == 0), None)
-given(python, "no Python 3.12 or later")
+python = python_from(12)
 with small_cluster() as c:
     env = {**os.environ, "METALOG_ENDPOINT": c.nodes("engine")[0]["address"], "PYTHONPATH": PYTHON_SDK}
     done = subprocess.run(

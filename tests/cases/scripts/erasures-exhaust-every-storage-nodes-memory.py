@@ -11,7 +11,7 @@ from pathlib import Path
 
 from core_kit import client_of, cluster
 from kit.callers import Background
-from kit.case import CONTROL, MIB, given, verdict
+from kit.case import CONTROL, MIB, in_time, verdict
 
 RECORD, RATE, LIMIT_MIB, SECONDS = 32 << 10, 3 * MIB, 1024, 40
 c, log = cluster(shards=4)
@@ -43,7 +43,7 @@ while time.monotonic() < began + SECONDS and max(resident_mib()) <= LIMIT_MIB:
 
 seconds, resident = time.monotonic() - began, resident_mib()
 right = max(resident) <= LIMIT_MIB
-given(not right or sent > 0.8 * RATE * seconds, "the appends were too slow")
+in_time(not right or sent > 0.8 * RATE * seconds, "the appends were too slow")
 verdict(
     right,
     f"after {seconds:.0f} s, {sent // MIB} MiB of appends and {erased} erasures, "

@@ -7,13 +7,13 @@ working with flipped bits on a minority of the sequencers (docs/promises.md). Th
 import shutil
 from pathlib import Path
 
-from kit.case import BIN, CONTROL, given, must_run, scratch, spawn, until, verdict
+from kit.case import BIN, CONTROL, given, must_run, needs, scratch, spawn, until, verdict
 from kit.disks import flip
 from kit.hosts import Hosts, append, ids
 from kit.nodes import go_without_io_uring
 
 go_without_io_uring()
-given(shutil.which("strace"), "it needs strace")
+needs(shutil.which("strace"), "strace")
 root = scratch()
 c = Hosts(root + "/c", ["127.0.0.1", "127.0.0.2", "127.0.0.3"], "--shards", 4)
 c.start()

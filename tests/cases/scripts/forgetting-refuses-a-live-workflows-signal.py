@@ -6,7 +6,7 @@ be accepted. --control: the trim forgets nothing.
 import http.client
 import time
 
-from kit.case import CONTROL, given, until, verdict
+from kit.case import CONTROL, given, in_time, until, verdict
 from kit.workflows import World
 
 PYTHON = """
@@ -27,5 +27,5 @@ with World() as w:
     path = f"/v1/workflows/signal?id={id}&event=deposit&since={tail.headers['Metalog-Since']}"
     web.request("POST", path, "7", {"Idempotency-Key": "second"})
     answer = web.getresponse()
-    given(time.monotonic() < began + 10, "the call was old indeed")
+    in_time(time.monotonic() < began + 10, "the call was old indeed")
     verdict(answer.status == 201, f"the signal got {answer.status} {answer.read().decode()}")

@@ -6,7 +6,7 @@ import asyncio
 import os
 
 import metalog
-from kit.case import CONTROL, given, verdict
+from kit.case import CONTROL, given, in_time, verdict
 from kit.local import Cluster, configured_engine
 from kit.proxies import Proxy
 
@@ -20,7 +20,7 @@ def main():
             loop.run_until_complete(client.append("other", "x"))
         call = loop.create_task(client.append("invoice/1", "charge"))
         loop.run_until_complete(asyncio.sleep(0.05))
-        given(proxy.holding.wait(0.3), "nothing was sent")
+        in_time(proxy.holding.wait(0.3), "nothing was sent")
         source, sink = os.pipe()
         if (child := os.fork()) == 0:
             try:

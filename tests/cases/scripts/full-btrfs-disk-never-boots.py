@@ -9,11 +9,11 @@ import signal
 import sys
 import time
 
-from kit.case import CONTROL, finish, given, option, run, scratch, sh, until
+from kit.case import CONTROL, finish, given, needs, option, run, scratch, sh, until
 from kit.nodes import nodes_from_up
 
 kind = "ext4" if CONTROL else option("--fs", "btrfs")
-given(shutil.which(f"mkfs.{kind}"), f"it needs mkfs.{kind}")
+needs(shutil.which(f"mkfs.{kind}"), f"mkfs.{kind}")
 c = nodes_from_up(
     scratch() + "/c", "--shards", 1, "--engines", 1, "--set", "storage.segment=4MiB", start=False
 )

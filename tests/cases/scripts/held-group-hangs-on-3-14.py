@@ -2,12 +2,9 @@
 workflow ends. --control: no branch polls.
 """
 
-import shutil
 import sys
 
-from kit.case import given, run, vary
+from kit.case import python_from, vary
 
-found = filter(None, (shutil.which(f"python3.{minor}") for minor in range(19, 13, -1)))
-sys.executable = next((it for it in found if run(it, "--version")[0] == 0), None)
-given(sys.executable, "no Python 3.14 or later")
+sys.executable = python_from(14)
 vary("held-group-hangs-beside-a-polling-branch")

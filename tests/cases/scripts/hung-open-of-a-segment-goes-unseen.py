@@ -6,12 +6,12 @@ import os
 import shutil
 
 import metalog
-from kit.case import CONTROL, given, scratch, spawn, until, verdict
+from kit.case import CONTROL, given, needs, scratch, spawn, until, verdict
 from kit.nodes import go_without_io_uring, nodes_from_up
 from metalog import request
 
 go_without_io_uring()
-given(shutil.which("strace"), "it needs strace")
+needs(shutil.which("strace"), "strace")
 folder = scratch()
 settings = ["storage.recent=8MiB", "storage.segment=8MiB"]
 shape = ["--storage", 3, "--shards", 1, "--engines", 1]

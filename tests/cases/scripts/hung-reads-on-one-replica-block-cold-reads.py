@@ -10,12 +10,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import metalog
-from kit.case import CONTROL, finish, given, scratch, spawn
+from kit.case import CONTROL, finish, needs, scratch, spawn
 from kit.nodes import go_without_io_uring, nodes_from_up
 from metalog import request
 
 go_without_io_uring()
-given(shutil.which("strace"), "it needs strace")
+needs(shutil.which("strace"), "strace")
 folder = scratch()
 settings = ["storage.recent=8MiB", "storage.segment=8MiB", "storage.live=0", "storage.scrub_per_second=0"]
 shape = ["--storage", 3, "--shards", 1, "--engines", 1]

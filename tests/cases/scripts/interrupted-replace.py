@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 
-from kit.case import BIN, CONTROL, given, scratch, spawn, verdict
+from kit.case import BIN, CONTROL, given, in_time, scratch, spawn, verdict
 from kit.hosts import Local, nodes_of
 
 root = scratch()
@@ -19,8 +19,8 @@ if not CONTROL:
     first.stdout.readline()  # "Waiting for the change of members to take effect..."
     time.sleep(0.05)
     first.send_signal(signal.SIGINT)
-    given(first.wait() != 0, "the first run finished before the interrupt")
-    given("relay0" in [n["name"] for n in nodes_of(c.file)], "the first run had done all its work")
+    in_time(first.wait() != 0, "the first run finished before the interrupt")
+    in_time("relay0" in [n["name"] for n in nodes_of(c.file)], "the first run had done all its work")
     time.sleep(1)
 status, out = c.run(*words)
 left = "relay0" in [n["name"] for n in nodes_of(c.file)]

@@ -6,11 +6,11 @@ delay of one second. Right: every wall clock is right, so it is delivered after 
 import glob
 
 import metalog
-from kit.case import CONTROL, given, scratch, verdict
+from kit.case import CONTROL, given, needs, scratch, verdict
 from kit.nodes import nodes_from_up
 
 libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-given(libraries, "it needs libfaketime")
+needs(libraries, "libfaketime")
 AHEAD = ["env", f"LD_PRELOAD={libraries[0]}", "FAKETIME=+1d", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
 
 c = nodes_from_up(scratch(), "--engines", 1, "--shards", 4, "--set", "storage.segment=4MiB")

@@ -3,16 +3,13 @@ and refunds in `except* Cancelled`. The outer group also waits for an invoice. U
 refund every charge. --control: the outer group has no wait of its own.
 """
 
-import shutil
 import sys
 
-from kit.case import CONTROL, finish, given, run, until
+from kit.case import CONTROL, finish, given, python_from, until
 from kit.workflows import World
 from metalog import workflow
 
-found = filter(None, (shutil.which(f"python3.{minor}") for minor in range(19, 12, -1)))
-sys.executable = next((it for it in found if run(it, "--version")[0] == 0), None)
-given(sys.executable, "no Python 3.13 or later")
+sys.executable = python_from(13)
 SOURCE = """
 def book(context, what, mark):
     return context.step(what, lambda key: bank(what, key, context.id), cancellable=mark)

@@ -8,12 +8,12 @@ import threading
 import time
 
 import metalog
-from kit.case import CONTROL, given, scratch, spawn, verdict
+from kit.case import CONTROL, needs, scratch, spawn, verdict
 from kit.nodes import go_without_io_uring, nodes_from_up
 from metalog import request
 
 go_without_io_uring()
-given(shutil.which("strace"), "it needs strace")
+needs(shutil.which("strace"), "strace")
 folder = scratch()
 settings = ["storage.recent=8MiB", "storage.segment=8MiB", "storage.live=0", "storage.scrub_per_second=0"]
 shape = ["--storage", 3, "--shards", 1, "--engines", 1]

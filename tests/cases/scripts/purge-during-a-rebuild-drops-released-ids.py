@@ -6,7 +6,7 @@ replica becomes the primary. Right: the attempt makes no second record. The cont
 import shutil
 import signal
 
-from kit.case import CONTROL, given, sh, until, verdict
+from kit.case import CONTROL, given, in_time, sh, until, verdict
 from kit.network import Net
 from metalog import Entry, MetalogError, request
 
@@ -49,7 +49,7 @@ with (
         # With a fix the purge may have to wait for the log, so this needn't come true.
         until(lambda: c.metric(lost, "storage_unpurged_erasures") == 1, 1, 0.01)
         until(lambda: c.metric(lost, "storage_unpurged_erasures") == 0, 4)
-    given(not is_whole(), "the link wasn't slow")
+    in_time(not is_whole(), "the link wasn't slow")
     sh(f"tc qdisc del dev v{c.number[lost]} root")
     for _ in range(6):
         given(until(is_whole, 30), "the replicas didn't catch up")

@@ -10,13 +10,13 @@ import threading
 import time
 
 import metalog
-from kit.case import CONTROL, given, scratch, spawn, until, verdict
+from kit.case import CONTROL, given, needs, scratch, spawn, until, verdict
 from kit.nodes import go_without_io_uring, nodes_from_up
 from metalog import request
 
 TAGS, RECORD_BYTES = 3000, 17_000
 go_without_io_uring()
-given(shutil.which("strace"), "it needs strace")
+needs(shutil.which("strace"), "strace")
 settings = ["storage.recent=8MiB", "storage.live=0", *(["storage.scrub_per_second=0"] if CONTROL else [])]
 shape = ["--storage", 3, "--shards", 1, "--engines", 1]
 c = nodes_from_up(scratch(), *shape, *(w for s in settings for w in ("--set", s)))

@@ -12,7 +12,7 @@ import shutil
 import struct
 import time
 
-from kit.case import CONTROL, given, later, option, sh, until, verdict
+from kit.case import CONTROL, given, in_time, later, needs, option, sh, until, verdict
 from kit.network import Net
 from metalog import Entry
 
@@ -22,7 +22,7 @@ SETTINGS = f'[retention]\nage = "{option("--age", 8)}s"\n[storage]\nsegment = "4
 
 def slow_device():
     """What is routed by table 7 comes back after the delay."""
-    given(os.path.exists("/dev/net/tun"), "it needs /dev/net/tun")
+    needs(os.path.exists("/dev/net/tun"), "/dev/net/tun")
     tun, set_interface, bare_packets = os.open("/dev/net/tun", os.O_RDWR), 0x400454CA, 0x1001
     fcntl.ioctl(tun, set_interface, struct.pack("16sH22x", b"slow", bare_packets))
     sh("ip link set slow up txqueuelen 20000 && ip route add default dev slow table 7")
@@ -70,5 +70,5 @@ with Net(routed=True, sequencers=1, engines=1, shards=1, settings=SETTINGS) as c
     given(until(lambda: "starts again" in c.log(lost), 20), "its peers still had the whole log")
     is_whole = until(lambda: all(r["healthy"] for r in shard()["replica_status"]), 40, 1)
     took = time.monotonic() - began
-    given(shard()["records"] - before["records"] > 0.8 * RATE * took, "the load was too slow")
+    in_time(shard()["records"] - before["records"] > 0.8 * RATE * took, "the load was too slow")
     verdict(is_whole, f"{lost} is {'' if is_whole else 'not '}rebuilt after {took:.0f} s; MB: {stored_mb()}")

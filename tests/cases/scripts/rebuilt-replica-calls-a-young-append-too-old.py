@@ -5,7 +5,7 @@ another. Its attempt arrives less than 15 s after the trim, so it must succeed. 
 import shutil
 import time
 
-from kit.case import CONTROL, given, scratch, verdict
+from kit.case import CONTROL, given, in_time, scratch, verdict
 from kit.nodes import nodes_from_up
 from metalog import Client, Entry, MetalogError, request
 
@@ -24,5 +24,5 @@ with Client(c.nodes["engine0"]["address"]) as log:
         right, saw = True, log.call(call)
     except MetalogError as error:
         right, saw = False, error
-given(time.monotonic() - began < 14, "the replicas were rebuilt too slowly")
+in_time(time.monotonic() - began < 14, "the replicas were rebuilt too slowly")
 verdict(right, f"after {time.monotonic() - began:.1f} s: {saw}")

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import metalog
 from kit import workflows
-from kit.case import CONTROL, PYTHON_SDK, finish, given, until
+from kit.case import CONTROL, PYTHON_SDK, finish, given, needs, until
 from metalog import workflow
 
 SOURCE = """
@@ -33,7 +33,7 @@ async def patched(context, _):
     context.step(name, charging(context.id), attempts=1)
 """
 
-given("METALOG_OLD_BINARY" in os.environ, "it needs METALOG_OLD_BINARY")
+needs("METALOG_OLD_BINARY" in os.environ, "METALOG_OLD_BINARY")
 old_sdk = str(Path(os.environ["METALOG_OLD_BINARY"]).parents[2] / "clients/python/src")
 with workflows.World(set="dispatcher.timeout=3s") as w:
     workflows.PYTHON_SDK = PYTHON_SDK if CONTROL else old_sdk

@@ -8,11 +8,11 @@ import shutil
 import signal
 import time
 
-from kit.case import BIN, CONTROL, given, must_run, scratch, until, verdict
+from kit.case import BIN, CONTROL, given, must_run, needs, scratch, until, verdict
 from kit.hosts import Hosts, append
 
 root = scratch()
-given(os.geteuid() == 0, "needs root")
+needs(os.geteuid() == 0, "root")
 hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 c = Hosts(
     root + "/c",

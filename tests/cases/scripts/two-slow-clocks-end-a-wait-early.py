@@ -7,7 +7,7 @@ stay open, and take the signal that follows.
 
 import time
 
-from kit.case import CONTROL, finish, given, until
+from kit.case import CONTROL, finish, given, in_time, until
 from kit.workflows import World, sdks
 
 PYTHON = """
@@ -44,7 +44,7 @@ with World() as w:
         w.signal(id, "paid", "paid")
         given(until(lambda id=id: w.has_ended(id)), w.describe(id))
         seconds = time.monotonic() - began
-        given(seconds < 200, "the machine is too slow")
+        in_time(seconds < 200, f"{seconds:.0f} s have passed")
         findings.append(
             (sdk, w.show(id).result == ["paid", "packed"], f"{w.describe(id)} after {seconds:.0f} s of 240")
         )

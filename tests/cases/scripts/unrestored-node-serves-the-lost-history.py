@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from kit.case import BIN, CONTROL, given, must_run, scratch, until, verdict
+from kit.case import BIN, CONTROL, given, in_time, must_run, scratch, until, verdict
 from kit.hosts import Hosts, append
 from kit.local import Engine
 
@@ -56,7 +56,7 @@ began = time.time()
 must_run(BIN, "backup", root + "/backup", "--insecure", "--config", c.file)
 lost = write_for(began + 0.85 - time.time(), "parcel", "lost")
 c.stop()
-given(lost > 10, "the machine was too slow for that second")
+in_time(lost > 10, "too few appends came in that second")
 
 c.restore(
     root + "/backup",

@@ -2,14 +2,11 @@
 serve, with all its records. The control adds no node. METALOG_OLD_BINARY names the old program.
 """
 
-import os
-
-from kit.case import BIN, CONTROL, given, scratch, verdict
+from kit.case import BIN, CONTROL, given, old_binary, scratch, verdict
 from kit.hosts import Local, append, ids, nodes_of
 from kit.local import Engine
 
-old = os.environ.get("METALOG_OLD_BINARY")
-given(old, "METALOG_OLD_BINARY must name a build of 0.2.0")
+old = old_binary("0.2.0")
 root = scratch()
 c = Local(root + "/c", "--engines", 1, binary=old)
 acked = append(c.url(), "r", 200)

@@ -7,13 +7,12 @@ sends a notice, and fails. In the control it sends no notice. - `refused`: the f
 is refused, as "already paid". In the control the new release has made the unrecorded charge too.
 """
 
-import os
 import time
 from pathlib import Path
 
 import kit.local
 import kit.workflows
-from kit.case import BIN, CONTROL, PYTHON_SDK, TS_SDK, finish, given, until
+from kit.case import BIN, CONTROL, PYTHON_SDK, TS_SDK, finish, old_binary, until
 from kit.workflows import World, sdks
 
 PYTHON = """
@@ -54,8 +53,7 @@ async function deadline(context, control) {
   throw new workflow.TerminalError("too late");
 }
 """
-old = os.environ.get("METALOG_OLD_BINARY")
-given(old, "METALOG_OLD_BINARY must name a build of 0.3.0")
+old = old_binary("0.3.0")
 clients = Path(old).resolve().parents[2] / "clients"
 
 

@@ -9,7 +9,7 @@ import os
 from pathlib import Path
 
 from kit import workflows
-from kit.case import CONTROL, PYTHON_SDK, given, until, verdict
+from kit.case import CONTROL, PYTHON_SDK, needs, until, verdict
 from metalog import workflow
 
 SOURCE = """
@@ -22,7 +22,7 @@ async def ship(context, _):
     return sum([await it for it in asyncio.as_completed([load(0), load(1)])])
 """
 
-given("METALOG_OLD_BINARY" in os.environ, "it needs METALOG_OLD_BINARY")
+needs("METALOG_OLD_BINARY" in os.environ, "METALOG_OLD_BINARY")
 with workflows.World() as w:
     workflows.PYTHON_SDK = str(Path(os.environ["METALOG_OLD_BINARY"]).parents[2] / "clients/python/src")
     w.serve("aio", SOURCE)

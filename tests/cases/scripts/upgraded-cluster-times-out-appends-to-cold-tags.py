@@ -11,12 +11,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import metalog
-from kit.case import BIN, CONTROL, given, scratch, verdict
+from kit.case import BIN, CONTROL, given, old_binary, scratch, verdict
 from kit.hosts import Local, nodes_of
 from metalog import request
 
-old = os.environ.get("METALOG_OLD_BINARY")
-given(old, "METALOG_OLD_BINARY must name a build of a4a6fed")
+old = old_binary("a4a6fed")
 shape = ["--engines", 1, "--shards", 16, "--storage", 1, "--f", 0, "--storage-loops", 1]
 c = Local(scratch() + "/c", *shape, binary=BIN if CONTROL else old)
 engines = [n["address"] for n in nodes_of(c.file) if n["role"] == "engine"]

@@ -5,21 +5,19 @@ build, and `--stay` never upgrades it. METALOG_OLD_BINARY names the program of a
 """
 
 import glob
-import os
 import shutil
 import sys
 import time
 
 import metalog
-from kit.case import BIN, CONTROL, given, option, scratch, spawn, verdict
+from kit.case import BIN, CONTROL, given, needs, old_binary, option, scratch, spawn, verdict
 from kit.hosts import Local, nodes_of
 from kit.nodes import go_without_io_uring
 from metalog import request
 
 go_without_io_uring()
-old = os.environ.get("METALOG_OLD_BINARY")
-given(old, "METALOG_OLD_BINARY must name a build of a4a6fed")
-given(shutil.which("strace"), "it needs strace")
+old = old_binary("a4a6fed")
+needs(shutil.which("strace"), "strace")
 root = scratch()
 shape = ["--engines", 1, "--shards", 1, "--storage", 3, "--storage-loops", 1]
 settings = [
