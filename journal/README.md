@@ -170,6 +170,8 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [independent-check](independent-check.md): A second checker of the promises, and its results.
 - [faults-on-separate-machines](faults-on-separate-machines.md): Both checks under real power loss.
 - [judging-erasures](judging-erasures.md): Making both checkers strict about erasures.
+- [contradictions](contradictions.md): How 17 disagreements between pages of the manual were settled.
+- [cases-that-can-fail](cases-that-can-fail.md): Why a case that breaks down fails, and is no longer skipped.
 - [changed-fault-tests](changed-fault-tests.md): A second reading of each fault test that was changed after it failed.
 - [reading-the-shortcuts](reading-the-shortcuts.md): A second reading of the fast paths, and a move that let one domain acknowledge alone.
 - [tests-under-stalls](tests-under-stalls.md): Making tests independent of the machine's speed.

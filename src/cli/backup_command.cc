@@ -116,8 +116,8 @@ void add_backup_command(CLI::App& app) {
       ->excludes(dir, config);
   flags->secret.add_to(command);
   command.add_option("--rate", flags->rate,
-                     "The most that it takes from one storage loop in a second. Default: 6MiB, and more "
-                     "while the log is quiet or trims outrun it");
+                     "The most that it takes from one storage loop in a second. Default: 6MiB or three "
+                     "times the log's growth, and more while the log is quiet or trims outrun it");
   command.add_flag("--quick", flags->quick, "Checks only the sizes of the files that the folder has");
   command
       .add_option("--timeout", flags->timeout_seconds, "Seconds without progress, after which it gives up")
