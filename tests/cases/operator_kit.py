@@ -43,8 +43,6 @@ http.createServer(workflow.nodeHandler(new Client({ endpoints: [endpoint] }),
 """
 
 
-
-
 def listens(port):
     with socket.socket() as probe:
         return probe.connect_ex(("127.0.0.1", port)) == 0
