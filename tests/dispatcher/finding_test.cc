@@ -88,6 +88,63 @@ TEST_F(Finding, ADatedSearchNeverSkipsOneWhoseStartIsTrimmed) {
   EXPECT_THAT(find({.upto = before_trim}), ElementsAre("ship/old is unreached"));
 }
 
+class SelfRun : public Finding {
+ protected:
+  void begin_own(const char* id) {
+    append({.tag = id, .data = R"({"value":1})", .id = "input", .hold = client::Hold::kHold});
+    append({.tag = id, .data = "{}", .id = dispatcher::kSelfRunId});
+  }
+};
+
+TEST_F(SelfRun, AreListedThroughTrimsAndTakeoversAndNeverCalled) {
+  options.save_within = 1s;
+  begin_own("ship/1");
+  EXPECT_THAT(find({}), SizeIs(1));
+  begin_own("ship/2");
+  trim_all();
+  EXPECT_THAT(find({}), SizeIs(2));
+  begin();
+  begin_own("ship/3");
+  signal("ship/3");
+  EXPECT_TRUE(*cancel("ship/2", false));
+  cluster.run_for(4s);
+  trim_all();
+  restart_all();
+  cluster.run_for(4s);
+  EXPECT_THAT(find({.state = "running"}), SizeIs(3));
+  EXPECT_THAT(find({.wants_self_run = false}), IsEmpty());
+  EXPECT_THAT(calls, IsEmpty());
+}
+
+TEST_F(SelfRun, LeaveTheTablesHoweverTheyEndAndGetNoResultFromTheCluster) {
+  begin();
+  for (const char* id : {"ship/done", "ship/erased", "ship/released", "ship/adopted"}) begin_own(id);
+  const uint64_t date = cluster.state().tail().value;
+  append({.tag = "ship/done", .data = "{}", .id = "result", .hold = client::Hold::kEndWorkflow});
+  erase("ship/erased");
+  release("ship/released");
+  start("ship/adopted", {.signals = 1});
+  ASSERT_TRUE(await_waiting(1));
+  trim_all();
+  const uint64_t trimmed = cluster.state().tail().value;
+  cluster.run_for(5s);
+  EXPECT_THAT(find({.upto = date}), ElementsAre("ship/adopted"));
+  const auto later =
+      await<client::Page>([&](WireLog& log, auto done) { log.read({.after = trimmed}, done); });
+  for (const client::Record& record : *later) EXPECT_NE(record.id, "result");
+  cluster.run_for(options.save_within);
+  EXPECT_THAT(list(), ElementsAre(Pair("ship/adopted", "waiting")));
+}
+
+TEST_F(SelfRun, AreIdleOnlySinceTheirLastRecord) {
+  begin_own("ship/1");
+  const uint64_t began_ms = summary_of("ship/1").active_ms;
+  cluster.run_for(10s);
+  EXPECT_THAT(find({.idle_since_ms = began_ms + 5000}), SizeIs(1));
+  append({.tag = "ship/1", .data = "{}", .id = "step/poll"});
+  EXPECT_THAT(find({.idle_since_ms = began_ms + 5000}), IsEmpty());
+}
+
 TEST_F(Finding, EndedOnesComeNewestFirstAndOnceThoughASuccessorMeetsThemAgain) {
   begin();
   run_to_end("ship/trimmed", {.traits = acme, .result = kFailure});

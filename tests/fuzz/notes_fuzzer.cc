@@ -19,7 +19,8 @@ constexpr Bytes kNoteTag = "notes";
 
 void check_counts(const Table& table) {
   size_t counted = 0;
-  for (const Phase phase : {Phase::kRunning, Phase::kWaiting, Phase::kRetrying, Phase::kLost})
+  for (const Phase phase :
+       {Phase::kRunning, Phase::kWaiting, Phase::kRetrying, Phase::kLost, Phase::kSelfRun})
     counted += table.count(phase);
   size_t walked = 0;
   table.for_each([&](Table::Handle handle) {
@@ -68,6 +69,7 @@ std::vector<std::string> seeds() {
   add("a", wire::kResultId, R"({"error":"no","step":"pay"})");
   add("b", wire::kResultId, kLostResult);
   add("c", kErasedId, "");
+  add("d", kSelfRunId, "{}");
   add("d", kRetryPrefix, "");
   add(kNoteTag, kGonePrefix, gone_data("b", 3));
   // A header of version 2, and one row: its ID, phase, timer, start, failures, wall timer and parents.

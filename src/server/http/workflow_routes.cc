@@ -143,7 +143,9 @@ void retry_all(WorkflowFinder& finder, Exchange& exchange) {
                           dispatcher::Log& log, const Summary& row, const auto& done) {
     retry(log, {row.id, passed}, done);
   };
-  act_on_all(finder, exchange, take_query(exchange.query), BulkAction::kRetry, action);
+  dispatcher::Query query = take_query(exchange.query);
+  query.wants_self_run = false;
+  act_on_all(finder, exchange, query, BulkAction::kRetry, action);
 }
 
 void cancel_all(WorkflowFinder& finder, Exchange& exchange) {

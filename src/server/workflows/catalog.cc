@@ -85,8 +85,8 @@ void Catalog::scan(const NoteReader& reader) {
   const Table& table = reader.table();
   // A saved table may be a census's, which takes checkpoints for starts.
   const uint64_t last_start = std::max(query.upto, reader.saved_position());
-  const std::array phases{query.wants(Phase::kRunning), query.wants(Phase::kWaiting),
-                          query.wants(Phase::kRetrying), false};
+  std::array<bool, kPhases> phases{};
+  for (size_t phase = 0; phase < kPhases; ++phase) phases.at(phase) = query.wants(static_cast<Phase>(phase));
   const unsigned least_failures = query.wants_halted() ? 1 : 0;
   const auto consider = [&](Table::Handle handle) {
     const Workflow& workflow = table.at(handle);
@@ -119,8 +119,8 @@ void Catalog::check_held(const std::string& tag) {
     read_standing_of_any_tag(log_, tag, [=, this](const Reply<Standing>& standing) {
       if (!standing) return checked(standing.error());
       const Query& query = current_->query;
-      if (standing->state == Standing::State::kLive && standing->dispatched &&
-          query.wants(standing->phase.value_or(Phase::kRunning)) &&
+      if (standing->state == Standing::State::kLive && (standing->dispatched || standing->is_self_run()) &&
+          query.wants(standing->dispatched ? standing->phase.value_or(Phase::kRunning) : Phase::kSelfRun) &&
           std::ranges::includes(standing->traits.labels, query.labels) && may_be_on_page(tag))
         put_on_page(tag, standing->round);
       checked({});

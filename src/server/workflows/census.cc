@@ -61,6 +61,7 @@ void Census::take(const std::string& tag, const Standing& standing) {
   if (standing.dispatched && customer != nullptr)
     customer->on_live(tag, standing.start.value_or(standing.round),
                       standing.parent_is_proven ? standing.parent : "", standing.traits);
+  if (standing.is_self_run() && customer != nullptr) customer->on_self_run(tag, standing.round);
   for (const auto& [id, child] : standing.children) {
     if (customer_for(id) != nullptr) child.start ? check_child(tag, id, *child.start) : tell(tag, id);
   }

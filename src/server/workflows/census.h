@@ -15,6 +15,7 @@ class Census {
  public:
   struct Customer {
     std::function<void(Bytes id, uint64_t started, Bytes parent, const Traits&)> on_live;
+    std::function<void(Bytes id, uint64_t round)> on_self_run;
     std::function<void(Bytes id, uint64_t started)> on_erased;
     // By then each parent has been told whose child in this partition is gone.
     std::function<void()> on_done;

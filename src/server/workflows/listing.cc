@@ -64,7 +64,7 @@ void Listing::read_held_tags(Done done) {
   walk_.emplace(log_, readers_.size(), prefix_, HeldWalk::Visitor{on_tag, std::move(done)});
 }
 
-// No table has a workflow that its own process runs.
+// No table has a workflow that a process with an SDK before 0.5.0 runs itself.
 void Listing::check(const std::string& tag, bool table_is_whole) {
   walk_->add([=, this](const Finish& finish) {
     read_standing_of_any_tag(log_, tag, [=, this](const Reply<Standing>& standing) {

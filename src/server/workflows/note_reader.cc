@@ -53,7 +53,7 @@ void NoteReader::read_pieces(const SavedTable& saved, uint64_t after) {
     if (page->more) return read_pieces(saved, page->next);
     position_ = saved_position_ = saved.as_of;
     saved_erasures_ = saved.erasures;
-    whole_ = saved.has_parents;
+    whole_ = saved.is_whole;
     catch_up();
   };
   log_.read({.tag = table_tag_, .after = after, .upto = saved.last, .limit = 1}, lifetime_.guard(on_page));

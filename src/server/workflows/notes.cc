@@ -136,7 +136,7 @@ uint64_t retry_at_ms(uint64_t failed_at_ms, unsigned failures, uint64_t salt) {
 
 Table::Handle add_started(Table& table, Bytes id, uint64_t started, Bytes parent) {
   const Table::Handle handle = table.add(id);
-  if (table.at(handle).phase == Phase::kLost) {
+  if (table.at(handle).phase >= Phase::kLost) {
     table.set_phase(handle, Phase::kRunning);
     table.set_activity(handle, Activity::kIdle);
   }
@@ -145,17 +145,25 @@ Table::Handle add_started(Table& table, Bytes id, uint64_t started, Bytes parent
   return handle;
 }
 
+void add_self_run(Table& table, Bytes id, uint64_t began) {
+  const auto known = table.find(id);
+  if (!known || table.at(*known).phase >= Phase::kLost)
+    table.set_phase(add_started(table, id, began, ""), Phase::kSelfRun);
+}
+
 Bytes parent_among(Bytes packed_also) {
   ShortBytes first;
   return take(packed_also, first) ? first : Bytes();
 }
 
 void make_running(Table& table, Table::Handle handle) {
-  if (table.at(handle).phase != Phase::kLost) table.set_phase(handle, Phase::kRunning);
+  if (table.at(handle).phase < Phase::kLost) table.set_phase(handle, Phase::kRunning);
   table.set_timer(handle, Workflow::kNoTime);
 }
 
 void make_lost(Table& table, Table::Handle handle) {
+  // Without a start, it isn't the cluster's to end.
+  if (table.at(handle).phase == Phase::kSelfRun) table.at(handle).started = 0;
   table.set_phase(handle, Phase::kLost);
   table.set_timer(handle, Workflow::kNoTime);
 }
@@ -166,12 +174,20 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
   if (note.tag == note_tag || wire::is_dispatchers(note.tag)) return std::nullopt;
   if (is_tombstone(note)) return apply_tombstone(table, note);
   if (!wire::is_note(note.id)) return std::nullopt;
+  if (note.id == kSelfRunId) add_self_run(table, note.tag, note.seq);
   auto handle = table.find(note.tag);
+  const bool is_self_run = handle && table.at(*handle).phase == Phase::kSelfRun;
   // An operator's retry also brings back a workflow that the table lacks.
-  if (note.id == kStartId || (!handle && note.id.starts_with(kRetryPrefix))) {
-    handle = add_started(table, note.tag, note.seq, parent_among(note.packed_also));
+  if (note.id == kStartId || ((!handle || is_self_run) && note.id.starts_with(kRetryPrefix))) {
+    // One that is handed over keeps its age.
+    const bool has_begun = is_self_run && !json::View::of(note.data)["nonce"].exists();
+    handle = add_started(table, note.tag, has_begun ? uint64_t{table.at(*handle).started} : note.seq,
+                         parent_among(note.packed_also));
     table.at(*handle).is_new = true;
     Traits::parse(note.data).store(table, *handle);
+  } else if (is_self_run) {
+    if (note.id == wire::kResultId) table.erase(*handle);
+    return std::nullopt;
   }
   if (!handle || table.at(*handle).phase == Phase::kLost) return std::nullopt;
   Workflow& workflow = table.at(*handle);

@@ -9,6 +9,8 @@
 namespace metalog::dispatcher {
 
 using wire::kStartId;
+// In place of a start, if the workflow's own process runs it.
+inline constexpr Bytes kSelfRunId = "workflow/run";
 inline constexpr Bytes kCancelId = "workflow/cancel";
 using wire::kSuspendPrefix;
 inline constexpr Bytes kFailurePrefix = "workflow/failure/";
@@ -86,11 +88,13 @@ uint64_t retry_at_ms(uint64_t failed_at_ms, unsigned failures, uint64_t salt);
 
 // Takes a record that was read under `note_tag`. Gives the workflow that it changed, unless that has ended.
 std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const client::Record& note);
-// It takes the place of a lost workflow with that ID. The parent may be empty.
+// It takes the place of a lost or self-run workflow with that ID. The parent may be empty.
 Table::Handle add_started(Table& table, Bytes id, uint64_t started, Bytes parent);
+// The same, but it leaves a workflow that the cluster runs as it is.
+void add_self_run(Table& table, Bytes id, uint64_t began);
 // Of a start's further tags, packed. A child's start has just that one.
 Bytes parent_among(Bytes packed_also);
-// A lost one stays lost.
+// A lost or self-run one stays so.
 void make_running(Table& table, Table::Handle handle);
 void make_lost(Table& table, Table::Handle handle);
 

@@ -59,12 +59,15 @@ void Partition::take_census() {
     const auto known = table().find(id);
     if (known && table().at(*known).started > missed_upto) return;
     const uint64_t started = std::min(round, missed_upto);
-    const bool is_new = !known || table().at(*known).phase == Phase::kLost;
+    const bool is_new = !known || table().at(*known).phase >= Phase::kLost;
     // Only its parent's check may know its parent.
     const std::string its_parent(parent.empty() && !is_new ? parent_among(table().parents(*known)) : parent);
     const Table::Handle handle = add_started(table(), id, started, its_parent);
     traits.store(table(), handle);
     if (is_new) on_change(handle);
+  };
+  const auto on_self_run = [this, missed_upto = position()](Bytes id, uint64_t round) {
+    if (!table().find(id)) add_self_run(table(), id, std::min(round, missed_upto));
   };
   const auto on_erased = [this](Bytes id, uint64_t started) {
     if (!table().find(id)) lose(add_started(table(), id, started, ""));
@@ -74,7 +77,8 @@ void Partition::take_census() {
     save_at_ = context_.now();
   };
   awaits_census_ = true;
-  census_.ask(shard_, {lifetime_.guard(on_live), lifetime_.guard(on_erased), lifetime_.guard(on_done)});
+  census_.ask(shard_, {lifetime_.guard(on_live), lifetime_.guard(on_self_run), lifetime_.guard(on_erased),
+                       lifetime_.guard(on_done)});
 }
 
 void Partition::begin() {
@@ -87,7 +91,9 @@ void Partition::begin() {
 }
 
 void Partition::on_change(Table::Handle handle, const client::Record& note) {
-  table().at(handle).phase == Phase::kLost ? lost_.add(handle) : listener_.on_change(*this, handle, note);
+  const Phase phase = table().at(handle).phase;
+  if (phase == Phase::kLost) lost_.add(handle);
+  if (phase < Phase::kLost) listener_.on_change(*this, handle, note);
 }
 
 void Partition::lose(Table::Handle handle) {

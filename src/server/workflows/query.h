@@ -22,6 +22,7 @@ struct Query {
   bool wants(Outcome outcome) const { return state == "ended" || state == name_of(outcome); }
   // A halted workflow is retrying, or running after a note.
   bool wants(Phase phase) const {
+    if (phase == Phase::kSelfRun) return wants_self_run && !wants_halted() && wants(Phase::kRunning);
     if (phase >= Phase::kLost) return false;
     return state.empty() || state == name_of(phase) || (wants_halted() && phase != Phase::kWaiting);
   }
@@ -45,6 +46,7 @@ struct Query {
   BulkAction action = BulkAction::kNone;
   std::vector<std::string> readable{""};  // The prefixes that the caller may read.
   bool wants_schedules = false;           // Their tags, in place of workflows.
+  bool wants_self_run = true;
   size_t limit = 100;
   // From the page before. It is an ID, or among those that have ended a sequence number.
   std::string cursor;

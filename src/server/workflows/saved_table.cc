@@ -56,7 +56,7 @@ using PieceHeader = Parts<HeaderStart, HeaderEnd>;  // Rows follow it.
 using Row = Parts<RowStart, RowEnd>;
 
 PieceHeader header_naming(const SavedTable& newest) {
-  return {{kVersion, newest.as_of, newest.first, newest.last}, {newest.erasures, newest.has_parents}};
+  return {{kVersion, newest.as_of, newest.first, newest.last}, {newest.erasures, newest.is_whole}};
 }
 
 bool take_header(Bytes& piece, PieceHeader& header) {
@@ -128,13 +128,14 @@ bool load_piece(Table& table, Bytes piece) {
   while (!piece.empty()) {
     RowStart row;
     RowEnd end;
-    if (!take(piece, row) || row.phase >= Phase::kEnded) return false;
+    if (!take(piece, row) || row.phase == Phase::kEnded || row.phase > Phase::kSelfRun) return false;
     if (header.start.version > 1 && !take(piece, end)) return false;
     if (broken_tag_limit(row.id) || (wire::is_dispatchers(row.id) && !is_schedule(row.id)) ||
         !are_tags(end.parents))
       return false;
     const Table::Handle handle = table.add(row.id);
     table.set_phase(handle, row.phase);
+    if (row.phase == Phase::kSelfRun && (row.due_ms != Workflow::kNoTime || row.wall_due_ms)) return false;
     table.set_timer(handle, row.phase == Phase::kRunning ? Workflow::kNoTime : row.due_ms);
     table.set_wall_timer(handle, row.wall_due_ms.value_or(Workflow::kNoTime));
     table.at(handle).started = uint64_t{end.started_high} << 32 | row.started_low;
@@ -156,6 +157,18 @@ TableSaver::TableSaver(Context& context, const Table& table, OutcomeIndex& index
       table_tag_(table_tag_for(note_tag_)),
       done_(std::move(done)),
       own_{as_of, kThisPiece, kThisPiece, erasures} {
+  // Those that begin from now on are among the later notes.
+  if (table_.count(Phase::kSelfRun) == 0) {
+    begin();
+    return;
+  }
+  context_.log.cluster_version(lifetime_.guard([this](const Reply<ClusterVersion>& version) {
+    own_.is_whole = takes_self_run_ = version && *version >= kSecondClusterVersion;
+    version ? begin() : finish(false);
+  }));
+}
+
+void TableSaver::begin() {
   find_saved_table(context_.log, table_tag_,
                    lifetime_.guard([this](const Reply<SavedTable>& found, uint64_t last) {
                      if (!found) return finish(false);
@@ -174,6 +187,7 @@ void TableSaver::write_piece(uint64_t if_last) {
   auto next = table_.first_from(cursor_);
   for (; next && piece.size() < full_bytes; next = table_.first_from(*next + 1)) {
     const Workflow& workflow = table_.at(*next);
+    if (workflow.phase == Phase::kSelfRun && !takes_self_run_) continue;
     const uint64_t started = workflow.started;
     encode(piece, Row{{workflow.id(), workflow.phase, workflow.due_ms, static_cast<uint32_t>(started),
                        workflow.failures, table_.wall_timer(*next)},

@@ -14,8 +14,8 @@ struct SavedTable {
   uint64_t as_of = 0;
   uint64_t first = 0;  // Its pieces. Zero if there is no table yet.
   uint64_t last = 0;
-  uint64_t erasures = 0;    // It reflects so many of the metalog's.
-  bool has_parents = true;  // False for a table of version 1.
+  uint64_t erasures = 0;  // It reflects so many of the metalog's.
+  bool is_whole = true;   // If not, it lacks parents, as in version 1, or self-run workflows.
 };
 
 // Also gives the tag's last record, or zero if none is kept.
@@ -34,6 +34,7 @@ class TableSaver {
              uint64_t erasures, std::function<void(bool saved)> done);
 
  private:
+  void begin();
   void write_piece(uint64_t if_last);
   void append(Bytes piece, uint64_t if_last, bool complete);
   void on_written(const Reply<client::Appended>& reply, bool complete);
@@ -50,6 +51,7 @@ class TableSaver {
   SavedTable own_;
   Table::Handle cursor_ = 0;
   bool tag_looks_new_ = false;
+  bool takes_self_run_ = false;
   Lifetime lifetime_;
 };
 

@@ -31,6 +31,8 @@ struct Standing {
     std::string note;  // The request ID for its outcome.
   };
 
+  bool is_self_run() const { return state == State::kLive && !dispatched && evidence != 0; }
+
   State state = State::kUnstarted;
   uint64_t last = 0;            // The tag's last record, if that can be read.
   uint64_t result = 0;          // Of one that has ended.

@@ -90,6 +90,7 @@ void Summarizer::take(const client::Record& record) {
   oldest_ = record.seq;
   if (!knows_activity_) take_activity(record);
   if (record.tag != summary_.id) return;
+  newest_ms_ = std::max(newest_ms_, record.time_ms);
   if (record.id == wire::kResultId) return take_result(record);
   if (record.id.starts_with(kRestartedPrefix) && successor_.empty())
     successor_ = json::View::of(record.data)["as"].text().substr(0, kMaxTagBytes);
@@ -164,8 +165,10 @@ void Summarizer::take_round(const client::Record& record) {
   summary_.has_begun = true;
   summary_.input = round["value"].spelling();
   summary_.traits = Traits::parse(record.data);
+  summary_.is_dispatched |= record.id != kInputId && round["started"].exists();
+  // A workflow that its own process runs waits without a note.
+  if (!summary_.is_dispatched && summary_.phase != Phase::kEnded) summary_.active_ms = newest_ms_;
   if (record.id == kInputId) return;
-  summary_.is_dispatched |= round["started"].exists();
   // Signals and a cancel may lie between a checkpoint and what it covers.
   needs_after_ = round["covers"].exists() ? round["covers"].count() : record.seq;
   if (round["was_cancelled"].spelling() != "true" && !round["cancel"].is_object()) return;

@@ -81,6 +81,7 @@ class Summarizer {
 
   Summary summary_;
   uint64_t oldest_ = UINT64_MAX;
+  uint64_t newest_ms_ = 0;
   uint64_t needs_after_ = 0;
   std::string successor_;
   bool knows_activity_ = false;

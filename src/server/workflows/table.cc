@@ -7,7 +7,7 @@ namespace metalog::dispatcher {
 static_assert(sizeof(Workflow) == 29);
 
 Bytes name_of(Phase phase) {
-  constexpr std::array<Bytes, 5> kNames{"running", "waiting", "retrying", "lost", "ended"};
+  constexpr std::array<Bytes, kPhases> kNames{"running", "waiting", "retrying", "lost", "ended", "running"};
   return kNames.at(static_cast<size_t>(phase));
 }
 

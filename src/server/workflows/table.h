@@ -21,7 +21,10 @@ enum class Phase : uint8_t {
   kRetrying,
   kLost,  // Its history is gone. It stays until its parent has been told.
   kEnded,
+  kSelfRun,  // Its own process runs it, so only lists need it. No note but a start or a result changes that.
 };
+
+inline constexpr size_t kPhases = static_cast<size_t>(Phase::kSelfRun) + 1;
 
 // What this dispatcher is doing about it.
 enum class Activity : uint8_t {
@@ -195,7 +198,7 @@ class Table {
   boost::unordered_flat_map<Handle, uint32_t> fair_keys_;
   boost::unordered_flat_map<Handle, LabelHashes> labels_;
   boost::unordered_flat_map<Handle, LimitWait> limit_waits_;
-  std::array<size_t, 4> counts_{};
+  std::array<size_t, kPhases> counts_{};
   size_t active_ = 0;
   size_t allocated_bytes_ = 0;
   size_t parent_bytes_ = 0;
