@@ -222,6 +222,30 @@ TEST_F(Orphaned, SignalsWaitForTheRunAndFreeNoPlace) {
   EXPECT_TRUE(ended.contains("ship/b"));
 }
 
+TEST_F(Orphaned, APlaceStaysTakenUntilEveryStepOfAFailedRunHasEnded) {
+  begin(1);
+  append({.tag = "ship/a", .data = R"({"step":"step/book","run":"1"})", .id = "call/b/1"});
+  append({.tag = "ship/a", .data = R"({"step":"step/mail","run":"2"})", .id = "call/m/1"});
+  append({.tag = "ship/a", .data = "{}", .id = "called/m/1"});
+  start("ship/b", {.limit = "dhl"});
+  dispatchers[0].boot();
+  EXPECT_FALSE(await_end("ship/b", 4s));
+  fate = [](const std::string& id) { return id == "ship/a" ? Fate::kFails : Fate::kRuns; };
+  append({.tag = "ship/a", .data = "{}", .id = "step/book"});
+  EXPECT_TRUE(await_end("ship/b", 2s));
+}
+
+TEST_F(Orphaned, ADroppedStepKeepsItsPlaceAndNotItsWorkflow) {
+  begin(1);
+  append({.tag = "ship/a", .data = R"({"step":"step/book","run":"1"})", .id = "call/b/1"});
+  append({.tag = "ship/a", .data = R"({"until":0})", .id = "workflow/suspend/1"});
+  start("ship/b", {.limit = "dhl"});
+  dispatchers[0].boot();
+  EXPECT_FALSE(await_end("ship/b", 5s));
+  EXPECT_EQ(calls["ship/a"].size(), 3);
+  EXPECT_TRUE(await_end("ship/b", 30s));
+}
+
 TEST_F(Orphaned, ASparePlaceGoesToAnotherWorkflow) {
   begin(2);
   dispatchers[0].boot();
@@ -237,6 +261,18 @@ TEST_F(Orphaned, ARunThatHasDiedIsCalledAgainAfterItsTimeout) {
   dispatchers[0].boot();
   cluster.run_for(30s);
   EXPECT_EQ(admissions["dhl"].size(), 2);
+}
+
+TEST_F(Limited, APlaceOutlastsItsRunUntilTheAnswerAndTheWorkflowGoesOn) {
+  options.functions[0].timeout = 10s;
+  begin({{"ship/", "dhl", 1}});
+  fate = [&](const std::string& id) { return calls[id].size() == 2 ? Fate::kRunsUnanswered : Fate::kRuns; };
+  start("ship/1", {.sleep = 100ms, .limit = "dhl"});
+  EXPECT_TRUE(await_end("ship/1", 900ms));
+  start_many("ship/later/", 2, {.limit = "dhl"});
+  ASSERT_TRUE(await_ends(3, 25s));
+  EXPECT_EQ(most_within(9s, "dhl"), 1);
+  EXPECT_EQ(total("dispatcher_failed_calls_total"), 0);
 }
 
 TEST_F(Limited, WorkflowsThatFailOrEndFreeTheirPlaces) {

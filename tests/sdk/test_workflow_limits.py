@@ -1,9 +1,11 @@
 """A step with a limit is called only in a call that has a place for it."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from metalog import workflow
-from workflow_stories import CONCURRENT, Stories, story
+from watching import PATIENCE_S
+from workflow_stories import CONCURRENT, Gate, Stories, story
 
 
 class Limits(Stories):
@@ -36,6 +38,19 @@ class Limits(Stories):
                 len(self.call(id, "limited_branches", fields=self.places(id, given))["calls"]), given
             )
         self.assert_ends(id)
+
+    @story("node")  # Python cancels the call.
+    def test_the_answer_waits_for_a_dropped_call_and_the_result_does_not(self, id):
+        self.begin_with(id, "limited_race")
+        gate = Gate(self.client)
+        call = self.begin_call(id, "limited_race", fields=self.places(id), holds={"label": gate.tag})
+        gate.await_run()
+        self.signal(id, "stop")
+        workflow.result(self.client, id, timeout=PATIENCE_S)
+        with ThreadPoolExecutor() as threads:
+            answered_early, _ = wait([answer := threads.submit(call)], timeout=0.5)
+            gate.open()
+        self.assertEqual((answered_early, answer.result()["status"]), (set(), 200))
 
     @story()
     def test_a_cancel_needs_no_place(self, id):

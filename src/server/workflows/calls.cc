@@ -138,7 +138,7 @@ void Calls::on_change(Partition& partition, Table::Handle handle, const client::
     const bool is_open = workflow.activity == Activity::kCalled || workflow.activity == Activity::kSuspended;
     table.set_activity(handle, is_open ? Activity::kSuspended : Activity::kIdle);
   }
-  if (workflow.activity == Activity::kSuspended) note_end_of_run(workflow, note);
+  if (workflow.activity == Activity::kSuspended) note_end_of_run(table, handle, note);
   if (workflow.phase == Phase::kWaiting && table.limit_wait(handle) != nullptr)
     enqueue_if_admitted(partition, handle);
   if (workflow.phase == Phase::kRunning) {
@@ -157,16 +157,23 @@ void Calls::enqueue_if_admitted(Partition& partition, Table::Handle handle) {
 }
 
 // A suspension names its call. Those of earlier releases' SDKs don't, but then an operator's word will do.
-void Calls::note_end_of_run(const Workflow& workflow, const client::Record& note) {
+void Calls::note_end_of_run(Table& table, Table::Handle handle, const client::Record& note) {
+  const Workflow& workflow = table.at(handle);
   const std::optional<size_t> function = function_for(workflow.id());
   if (!function) return;
   auto& calls = routes_[*function].open;
+  const auto is_current = [&](const auto& it) {
+    return it.second.target.call == workflow.call && it.second.target.id == workflow.id();
+  };
   auto open = calls.end();
   if (note.id.starts_with(kSuspendPrefix)) open = calls.find(json::View::of(note.data)["call"].count());
-  if (note.id.starts_with(kRetryPrefix))
-    open = std::ranges::find_if(calls, [&](const auto& it) { return it.second.target.id == workflow.id(); });
-  if (open != calls.end() && open->second.target.id == workflow.id())
-    open->second.over_since = std::min(open->second.over_since, context_.now());
+  if (note.id.starts_with(kRetryPrefix)) open = std::ranges::find_if(calls, is_current);
+  if (open == calls.end() || !is_current(*open)) return;
+  open->second.over_since = std::min(open->second.over_since, context_.now());
+  if (!open->second.permit) return;
+  // Its answer may wait for a dropped step, and the workflow must not.
+  table.set_activity(handle, Activity::kIdle);
+  table.restore_timer(handle);
 }
 
 void Calls::close_finished_calls() {
@@ -179,7 +186,7 @@ void Calls::close_finished_calls() {
       const bool has_ended =
           partition != nullptr && partition->is_whole() && !partition->table().find(open.target.id);
       if (has_ended) open.over_since = std::min(open.over_since, now);
-      if (open.over_since <= now - kAnswerGrace) lost.push_back(number);
+      if (open.over_since <= now - kAnswerGrace && !open.permit) lost.push_back(number);
     }
     for (const uint64_t number : lost) close(function, number, {Answer::Kind::kDone});
   }
@@ -222,7 +229,7 @@ void Calls::bequeath(const std::function<void()>& done) {
   for (const auto& [at, function, number] : deadlines_) {
     const Open& open = routes_[function].open.at(number);
     if (!open.permit) continue;
-    calls.push_back({open.target.id, open.admitted, open.permit->gate_key(), open.permit->places(),
+    calls.push_back({open.target.id, open.position, open.permit->gate_key(), open.permit->places(),
                      context_.log_time_ms() + (at - context_.now()) / 1ms});
   }
   limits_.orphans().bequeath(calls, done);
@@ -232,8 +239,10 @@ Time Calls::poll(bool may_call) {
   const Time now = context_.now();
   while (!deadlines_.empty() && deadlines_.begin()->at <= now) {
     const auto [at, function, number] = *deadlines_.begin();
-    const Duration timeout = routes_[function].open.at(number).timeout;
-    close(function, number, {.error = text("no answer within ", timeout / 1.0s, " s")});
+    const Open& open = routes_[function].open.at(number);
+    close(function, number,
+          open.over_since == kNever ? Answer{.error = text("no answer within ", open.timeout / 1.0s, " s")}
+                                    : Answer{Answer::Kind::kDone});
   }
   if (now >= close_at_) close_finished_calls();
   if (first_due_ms_ < context_.log_time_ms()) fire_timers();
@@ -345,7 +354,7 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
                                route.function->timeout,
                                queued.queue,
                                std::move(permit),
-                               admitted});
+                               partitions_[queued.shard]->position()});
   context_.caller.call(
       {number, route.function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(),
        queued.queue == Queue::kSuspects, places, admitted},

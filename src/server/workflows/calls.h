@@ -45,8 +45,9 @@ class Calls {
     Time began;
     Duration timeout{};
     Queue queue{};
+    // A step that the run has dropped may go on, so only the answer or the timeout ends this.
     std::unique_ptr<Limits::Permit> permit;
-    uint64_t admitted = 0;     // As in Call.
+    uint64_t position = 0;     // Its run's records lie after this.
     Time over_since = kNever;  // The log has shown that its run is over.
   };
 
@@ -71,7 +72,7 @@ class Calls {
   void route_again();
   void enqueue(Partition& partition, Table::Handle handle, Queue cause);
   void enqueue_if_admitted(Partition& partition, Table::Handle handle);
-  void note_end_of_run(const Workflow& workflow, const client::Record& note);
+  void note_end_of_run(Table& table, Table::Handle handle, const client::Record& note);
   void close_finished_calls();
   void fire_timers();
   void fire_wall_timers();

@@ -2,11 +2,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/base/json_view.h"
 #include "server/workflows/notes.h"
 
 namespace metalog::dispatcher {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Orphan, id, suspension, gate, places, until_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Orphan, id, after, gate, places, until_ms)
 
 namespace {
 
@@ -23,16 +24,32 @@ std::vector<Orphan> parse(const client::Record& record) {
   }
 }
 
-bool ends_run(const client::Record& record) {
-  return phase_after(record.id) == Phase::kWaiting || phase_after(record.id) == Phase::kEnded;
-}
-
-// A run that fails closes its claim, and nobody is left to record the failure.
-bool shows_failure(const client::Record& record) {
-  return phase_after(record.id) == Phase::kRetrying || without_round(record.id).starts_with(kClaimEndPrefix);
-}
-
 }  // namespace
+
+// What the history shows of an orphan, up to `after`.
+struct Orphans::Run : Orphan {
+  void take(const client::Record& record) {
+    if (record.tag != id) return;
+    const Phase phase = phase_after(record.id);
+    has_ended |= phase == Phase::kWaiting || phase == Phase::kEnded;
+    // Nobody is left to note this run's failure, so that was an earlier one's.
+    has_failed &= phase != Phase::kRetrying;
+    const Bytes name = without_round(record.id);
+    if (name.starts_with(kClaimEndPrefix)) {
+      has_failed = true;
+      std::erase_if(claims, [&](const auto& it) { return it.second == name.substr(kClaimEndPrefix.size()); });
+    } else if (!name.starts_with(kClaimPrefix)) {
+      claims.erase(std::string(name));
+    } else if (const auto claim = json::View::of(record.data); claim["run"].exists() && !has_ended) {
+      claims[claim["step"].text()] = name.substr(kClaimPrefix.size());
+    }
+  }
+
+  std::map<std::string, std::string> claims;  // The open ones, by step.
+  bool has_failed = false;
+  bool has_ended = false;
+  bool keeps_workflow = true;
+};
 
 void Orphans::bequeath(const std::vector<Orphan>& calls, const std::function<void()>& done) {
   if (calls.empty()) return done();
@@ -71,29 +88,32 @@ void Orphans::adopt(const Orphan& orphan) {
   if (orphan.places == 0 || orphan.until_ms <= context_.log_time_ms()) return;
   places_[orphan.gate] += orphan.places;
   ids_.insert(orphan.id);
-  watch(orphan, orphan.suspension, false);
+  watch(std::make_shared<Run>(Run{orphan}));
 }
 
-void Orphans::watch(const Orphan& orphan, uint64_t after, bool seems_over) {
-  context_.log.read({.tag = orphan.id, .after = after}, [=, this](const Reply<client::Page>& page) {
-    if (!page && page.error().code == ErrorCode::kTrimmed) return drop(orphan);
-    bool is_over = seems_over;
-    for (const client::Record& record : page ? *page : client::Page()) {
-      if (ends_run(record)) return drop(orphan);
-      // A failure that steps follow was an earlier call's. Signals and the like say nothing of the run.
-      is_over = shows_failure(record) || (is_over && wire::is_note(record.id));
+void Orphans::watch(const std::shared_ptr<Run>& run) {
+  context_.log.read({.tag = run->id, .after = run->after}, [this, run](const Reply<client::Page>& page) {
+    if (!page && page.error().code == ErrorCode::kTrimmed) return drop(*run);
+    if (page) {
+      for (const client::Record& record : *page) run->take(record);
+      run->after = page->next;
+      if (page->more) return watch(run);
+      if (run->has_ended) free_workflow(*run);
+      if ((run->has_ended || run->has_failed) && run->claims.empty()) return drop(*run);
     }
-    if (page && page->more) return watch(orphan, page->next, is_over);
-    if ((page && is_over) || context_.log_time_ms() >= orphan.until_ms) return drop(orphan);
-    context_.after(kWatchPeriod,
-                   [=, this, next = page ? page->next : after] { watch(orphan, next, is_over); });
+    if (context_.log_time_ms() >= run->until_ms) return drop(*run);
+    context_.after(kWatchPeriod, [this, run] { watch(run); });
   });
 }
 
-void Orphans::drop(const Orphan& orphan) {
-  ids_.erase(ids_.find(orphan.id));
-  places_.at(orphan.gate) -= orphan.places;
-  if (places_.at(orphan.gate) == 0) places_.erase(orphan.gate);
+void Orphans::free_workflow(Run& run) {
+  if (std::exchange(run.keeps_workflow, false)) ids_.erase(ids_.find(run.id));
+}
+
+void Orphans::drop(Run& run) {
+  free_workflow(run);
+  places_.at(run.gate) -= run.places;
+  if (places_.at(run.gate) == 0) places_.erase(run.gate);
 }
 
 }  // namespace metalog::dispatcher

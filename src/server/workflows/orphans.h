@@ -1,5 +1,6 @@
 // The limited calls that dispatchers left open when they were stopped. Their runs go on, so their places stay
-// taken until the workflow's history shows that the run is over, or the call would have timed out.
+// taken until the workflow's history shows that the run and its calls of steps are over, or the call would
+// have timed out.
 #pragma once
 
 #include <set>
@@ -9,8 +10,8 @@
 namespace metalog::dispatcher {
 
 struct Orphan {
-  std::string id;           // Its workflow's.
-  uint64_t suspension = 0;  // Under which it was admitted.
+  std::string id;      // Its workflow's.
+  uint64_t after = 0;  // Its run's records follow this number.
   uint64_t gate = 0;
   uint32_t places = 0;
   uint64_t until_ms = 0;
@@ -29,10 +30,12 @@ class Orphans {
   bool has_run_of(Bytes id) const { return ids_.contains(id); }
 
  private:
+  struct Run;
+
   void adopt(const Orphan& orphan);
-  // `seems_over` is what the history up to `after` shows.
-  void watch(const Orphan& orphan, uint64_t after, bool seems_over);
-  void drop(const Orphan& orphan);
+  void watch(const std::shared_ptr<Run>& run);
+  void free_workflow(Run& run);
+  void drop(Run& run);
 
   Context& context_;
   uint64_t position_ = 0;
