@@ -21,6 +21,8 @@ TEST(AnswerParser, TellsRefusalsAndSuspectsFromFailures) {
   for (const int status : {429, 503}) EXPECT_EQ(parsed(status, "").kind, Kind::kRefused);
   for (const int status : {409, 500, 502}) EXPECT_EQ(parsed(status, "").kind, Kind::kFailed);
   EXPECT_EQ(parsed(409, "metalog-workflow: suspect\r\n").kind, Kind::kSuspect);
+  EXPECT_FALSE(parsed(409, "metalog-workflow: suspect\r\n").has_spare_attempts);
+  EXPECT_TRUE(parsed(409, "metalog-workflow: suspect\r\nmetalog-attempts: spare\r\n").has_spare_attempts);
 }
 
 TEST(AnswerParser, TakesTheFailingStepAndOnlyEndsOfClaims) {

@@ -147,6 +147,30 @@ TEST_F(Fairness, SuspectsAreCalledOneAtATimeBesideTheOthers) {
   EXPECT_THAT(failures_of("ship/bad0"), IsEmpty());
 }
 
+TEST_F(Fairness, SuspectsWithSpareAttemptsGoInGrowingGroupsBetweenThoseWithout) {
+  begin(64);
+  fate = [](const std::string& id) {
+    return id.starts_with("ship/last") ? Fate::kRunsOnlyAlone : Fate::kRunsOnlyAsSuspect;
+  };
+  start_many("ship/", 200, {.work = 1s});
+  start_many("ship/last", 6, {.work = 1s});
+  EXPECT_TRUE(await_end("ship/last5", 20s));
+  EXPECT_LT(ended.size(), 100);
+  EXPECT_LT(time_ends(206), 30);
+}
+
+TEST_F(Fairness, ACrashLeavesAGroupOfOne) {
+  begin(64);
+  fate = [](const std::string& /*id*/) { return Fate::kRunsOnlyAsSuspect; };
+  for (int i = 0; i < 100; ++i) start(id_at(0), {.work = 1s});
+  cluster.run_until("the group has grown", [&] { return open_calls() == 8 && ended.size() == 7; });
+  fate = [](const std::string& /*id*/) { return Fate::kCrashesAsSuspect; };
+  cluster.run_for(2s);
+  fate = [](const std::string& /*id*/) { return Fate::kRunsOnlyAsSuspect; };
+  cluster.run_for(1500ms);
+  EXPECT_EQ(ended.size(), 7 + 8 + 1);
+}
+
 TEST_F(Fairness, APlatformWithFewInstancesIsKeptBusy) {
   begin(64);
   std::deque<Time> ends;

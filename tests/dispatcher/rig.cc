@@ -101,7 +101,7 @@ void DispatcherProcess::call(const dispatcher::Call& call,
                              std::function<void(const dispatcher::Answer&)> done) {
   const dispatcher::Function& function = *call.function;
   EXPECT_TRUE(call.id.starts_with(function.prefix));
-  open_[call.number] = {function.prefix, std::move(done), call.is_alone};
+  open_[call.number] = {function.prefix, std::move(done), call.is_alone, call.is_in_group};
   if (call.places > 0) {
     const std::string& limit = open_[call.number].limit = rig_.plan_of(std::string(call.id)).limit;
     size_t open = 0;
@@ -130,9 +130,13 @@ double DispatcherProcess::metric(Bytes name) const {
 }
 
 size_t DispatcherProcess::open_calls(Bytes prefix, bool only_alone) const {
-  return std::ranges::count_if(open_, [&](const auto& open) {
-    return open.second.prefix == prefix && (open.second.is_alone || !only_alone);
-  });
+  size_t count = 0;
+  bool has_group = false;
+  for (const auto& [number, open] : open_) {
+    if (open.prefix != prefix || (only_alone && !open.is_alone)) continue;
+    if (!only_alone || !open.is_in_group || !std::exchange(has_group, true)) ++count;
+  }
+  return count;
 }
 
 size_t DispatcherProcess::admitted_calls(Bytes limit) const {
@@ -241,11 +245,15 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
   const std::string id(call.id);
   calls[id].push_back(cluster.world().now());
   Fate drawn = fate(id);
-  if (drawn == Fate::kRunsOnlyAlone && call.is_alone) drawn = Fate::kRuns;
+  if (drawn == Fate::kRunsOnlyAlone && call.is_alone && !call.is_in_group) drawn = Fate::kRuns;
+  if (drawn == Fate::kRunsOnlyAsSuspect && call.is_alone) drawn = Fate::kRuns;
+  if (drawn == Fate::kCrashesAsSuspect && call.is_alone) drawn = Fate::kFails;
   cluster.world().scheduler().after(drawn == Fate::kRuns ? plans_[id].work : 100us, [=, this] {
     if (drawn == Fate::kRuns) run(id, call, answer);
     if (drawn == Fate::kRunsUnanswered) run(id, call, [](const dispatcher::Answer& /*lost*/) {});
     if (drawn == Fate::kRunsOnlyAlone) answer({Kind::kSuspect});
+    if (drawn == Fate::kRunsOnlyAsSuspect || drawn == Fate::kCrashesAsSuspect)
+      answer({.kind = Kind::kSuspect, .has_spare_attempts = true});
     if (drawn == Fate::kRefused) answer({Kind::kRefused, "HTTP 503"});
     if (drawn == Fate::kFails) answer({.error = error()});
     if (drawn == Fate::kThrottled) answer({Kind::kRefused, "HTTP 429", 30s});

@@ -34,6 +34,8 @@ enum class Fate {
   kThrottled,
   kRefused,
   kRunsOnlyAlone,
+  kRunsOnlyAsSuspect,  // In a group too.
+  kCrashesAsSuspect,
 };
 
 class Rig;
@@ -51,6 +53,7 @@ class DispatcherProcess final : dispatcher::Caller {
   void stop() { stopping_ = true; }
   Host& host() { return host_; }
   double metric(Bytes name) const;
+  // Among those that are alone, a group counts as one.
   size_t open_calls(Bytes prefix, bool only_alone = false) const;
   size_t admitted_calls(Bytes limit) const;
 
@@ -59,6 +62,7 @@ class DispatcherProcess final : dispatcher::Caller {
     std::string prefix;
     std::function<void(const dispatcher::Answer&)> done;
     bool is_alone = false;
+    bool is_in_group = false;
     std::string limit;
   };
 

@@ -6,6 +6,7 @@ from workflow_checks import key_of
 from workflow_stories import CONCURRENT, Stories, story
 
 IN_COMPANY, ALONE = {"alone": False}, {"alone": True}
+IN_GROUP = ALONE | {"group": True}
 
 
 class Claims(Stories):
@@ -88,7 +89,9 @@ class Claims(Stories):
             before = self.ids(id)
             self.call(id, "counted", status=409, fields=IN_COMPANY)
             self.assertEqual(self.ids(id), before)
-            self.call(id, "counted", fields=ALONE)
+            if attempts == 2:
+                self.call(id, "counted", status=409, fields=IN_GROUP)
+            self.call(id, "counted", fields=ALONE if attempts == 2 else IN_GROUP)
             self.assert_ends(id, result="charge")
             for finish in hung:
                 finish()

@@ -37,7 +37,8 @@ Answer AnswerParser::answer(uint64_t now_ms) const {
                         body.empty() ? "" : ": ", body),
           .retry_after = is_busy ? retry_after(retry_after_, http_date_, now_ms) : 0s,
           .step = step_,
-          .claims = claims_};
+          .claims = claims_,
+          .has_spare_attempts = has_spare_attempts_};
 }
 
 void AnswerParser::on_response_impl(int status, Text /*reason*/, int /*version*/, Error& /*error*/) {
@@ -55,6 +56,7 @@ void AnswerParser::on_header_field(Field field, Text name, Text value, Error& /*
     for (const std::string& end : boost::split(ends, content, boost::is_any_of(", ")))
       dispatcher::FailedCall::add_claim(claims_, end);
   }
+  if (boost::beast::iequals(name, "Metalog-Attempts")) has_spare_attempts_ = value == "spare";
   if (!boost::beast::iequals(name, "Metalog-Workflow")) return;
   says_gone_ |= value == "gone";
   says_suspect_ |= value == "suspect";

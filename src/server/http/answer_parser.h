@@ -24,6 +24,7 @@ class AnswerParser final : public GuardedParser<false> {
   unsigned status_ = 0;
   bool says_gone_ = false;
   bool says_suspect_ = false;
+  bool has_spare_attempts_ = false;
   std::string step_;
   std::vector<std::string> claims_;
   std::string location_;

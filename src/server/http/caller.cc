@@ -352,6 +352,7 @@ class CallingThread {
     body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
     body_.append(R"(,"call":)").append(std::to_string(call.number));
     body_.append(R"(,"alone":)").append(call.is_alone ? "true" : "false");
+    if (call.is_in_group) body_ += R"(,"group":true)";
     if (call.places > 0) body_ += text(R"(,"admitted":)", call.admitted, R"(,"places":)", call.places);
     boost::algorithm::hex_lower(keys.voucher, std::back_inserter(body_ += R"(,"voucher":")"));
     body_.append(R"(","time":)").append(std::to_string(call.time_ms)).append(to->body_end);

@@ -29,7 +29,11 @@ constexpr Duration kOrphanPeriod = 100ms;
 // A million timers may be due together, and notes and answers must be served meanwhile.
 constexpr size_t kTimersInATurn = 256;
 
-bool is_slow(Queue queue) { return queue == Queue::kRetries || queue == Queue::kSuspects; }
+bool is_slow(Queue queue) { return queue == Queue::kRetries || has_suspects(queue); }
+
+Queue queue_of_suspect(const Answer& answer) {
+  return answer.has_spare_attempts ? Queue::kSpareSuspects : Queue::kSuspects;
+}
 
 // An answer's body may quote the workflow's data, and no erasure reaches a node's log.
 std::string without_body(const std::string& error) {
@@ -202,8 +206,8 @@ void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause) {
   Table& table = partition.table();
   Workflow& workflow = table.at(handle);
   if (is_schedule(workflow.id())) return scheduler_.wake(workflow.id());
-  const bool is_suspect = cause == Queue::kAdmitted && workflow.queue == Queue::kSuspects;
-  const Queue queue = is_suspect                                        ? Queue::kSuspects
+  const bool is_suspect = cause == Queue::kAdmitted && has_suspects(workflow.queue);
+  const Queue queue = is_suspect                                        ? workflow.queue
                       : workflow.failures > 0 && cause != Queue::kAsked ? Queue::kRetries
                                                                         : cause;
   const bool moves_up = workflow.activity == Activity::kQueued && workflow.queue != queue &&
@@ -341,6 +345,7 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
   workflow.call = static_cast<uint16_t>(number);
   workflow.queue = Queue::kWoken;
   route.lane.occupy(queued.queue);
+  route.lane.note_call(queued.queue);
   const LimitWait* wait = table.limit_wait(queued.handle);
   const uint32_t places = permit                                           ? permit->places()
                           : wait != nullptr && !limits_.is_limited(waiter) ? wait->places
@@ -357,7 +362,7 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
                                partitions_[queued.shard]->position()});
   context_.caller.call(
       {number, route.function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(),
-       queued.queue == Queue::kSuspects, places, admitted},
+       has_suspects(queued.queue), queued.queue == Queue::kSpareSuspects, places, admitted},
       [this, function, number](const Answer& answer) { on_answer(function, number, answer); });
 }
 
@@ -387,6 +392,7 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
     partition->table().restore_timer(*suspended);
     on_change(*partition, *suspended);
   }
+  lane.note_answer(open.queue, answer);
   const bool is_excused = excuses(route, open, answer, called ? &partition->table().at(*called) : nullptr);
   if (answer.kind >= Answer::Kind::kRefused && context_.now() >= route.quiet_until) {
     route.quiet_until = context_.now() + kReportPeriod;
@@ -400,7 +406,7 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
   }
   lane.release(open.queue);
   if (!called) return;
-  if (is_excused) return requeue(lane, open, *called, answer.kind);
+  if (is_excused) return requeue(lane, open, *called, answer);
   if (answer.kind == Answer::Kind::kGone) return check_history(open.target, answer.kind);
   partition->after_notes(
       [this, target = std::move(open.target)] { check_history(target, Answer::Kind::kDone); });
@@ -411,7 +417,8 @@ bool Calls::excuses(Route& route, const Open& open, const Answer& answer, Workfl
   if (answer.kind != Answer::Kind::kRefused) {
     throttle.on_other_answer();
     if (workflow != nullptr) workflow->refusals = 0;
-    return answer.kind == Answer::Kind::kSuspect && open.queue != Queue::kSuspects;
+    return answer.kind == Answer::Kind::kSuspect && open.queue != Queue::kSuspects &&
+           open.queue != queue_of_suspect(answer);
   }
   ++refusals_;
   throttle.pause_until(context_.now() + std::min(answer.retry_after, kLongestPause));
@@ -424,11 +431,11 @@ bool Calls::excuses(Route& route, const Open& open, const Answer& answer, Workfl
   return true;
 }
 
-void Calls::requeue(Lane& lane, Open& open, Table::Handle handle, Answer::Kind answer) {
+void Calls::requeue(Lane& lane, Open& open, Table::Handle handle, const Answer& answer) {
   Table& table = partitions_[open.target.shard]->table();
   Workflow& workflow = table.at(handle);
   table.set_activity(handle, Activity::kQueued);
-  workflow.queue = answer == Answer::Kind::kSuspect ? Queue::kSuspects : open.queue;
+  workflow.queue = answer.kind == Answer::Kind::kSuspect ? queue_of_suspect(answer) : open.queue;
   if (open.permit && !is_slow(workflow.queue))
     limits_.return_permit({open.target.shard, handle}, std::move(open.permit));
   // A suspect that hangs keeps the one place for a whole timeout. Those that have done so often get keys of

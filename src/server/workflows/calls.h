@@ -84,7 +84,7 @@ class Calls {
   void on_answer(size_t function, uint64_t number, const Answer& answer);
   // Whether the workflow is to be called again without that counting as its failure.
   bool excuses(Route& route, const Open& open, const Answer& answer, Workflow* workflow);
-  void requeue(Lane& lane, Open& open, Table::Handle handle, Answer::Kind answer);
+  void requeue(Lane& lane, Open& open, Table::Handle handle, const Answer& answer);
   // The workflow, if it is in that state of this call.
   std::optional<Table::Handle> find(const Target& target, Activity activity) const;
   // For an answer that no note bears out.

@@ -49,9 +49,10 @@ struct Call {
   Bytes id;
   uint32_t attempt = 0;
   uint64_t time_ms = 0;
-  bool is_alone = false;  // No other suspect of this function is being called.
-  uint32_t places = 0;    // So many steps may be called,
-  uint64_t admitted = 0;  // under the limit that the suspension with this number names.
+  bool is_alone = false;     // No other suspect of this function is being called,
+  bool is_in_group = false;  // or else only such as have attempts to spare.
+  uint32_t places = 0;       // So many steps may be called,
+  uint64_t admitted = 0;     // under the limit that the suspension with this number names.
 };
 
 struct Answer {
@@ -68,6 +69,7 @@ struct Answer {
   Duration retry_after{};           // The function asks for no calls for so long.
   std::string step;                 // That failed, if the function names one.
   std::vector<std::string> claims;  // As in FailedCall.
+  bool has_spare_attempts = false;  // Of a suspect.
 };
 
 class Caller {

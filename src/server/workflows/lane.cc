@@ -3,6 +3,12 @@
 #include <numeric>
 
 namespace metalog::dispatcher {
+namespace {
+
+// Later suspects have another cause.
+constexpr Duration kGroupMemory = 1s;
+
+}  // namespace
 
 Lane::Lane(const Function& function, const std::string& own_name, Pools& pools)
     : throttle(function.concurrency),
@@ -34,7 +40,29 @@ size_t Lane::ready(Queue queue) const {
   };
   // Retries may hang until their timeout, so they leave a quarter of the places to workflows that are well.
   if (queue == Queue::kRetries) return up_to(std::max<size_t>(concurrency_ * 3 / 4 / seats_, 1));
-  return queue == Queue::kSuspects ? up_to(suspects_place_.room()) : queued(queue);
+  if (!has_suspects(queue)) return queued(queue);
+  // A whole group takes the one place.
+  if (suspects_place_.room() == 0 || busy(Queue::kSuspects) > 0) return 0;
+  if (queue == Queue::kSpareSuspects)
+    return std::min(up_to(group_size_), queued(Queue::kSuspects) > 0 ? group_turns_ : SIZE_MAX);
+  const bool is_groups_turn =
+      busy(Queue::kSpareSuspects) > 0 || (queued(Queue::kSpareSuspects) > 0 && group_turns_ > 0);
+  return is_groups_turn ? 0 : up_to(1);
+}
+
+void Lane::note_call(Queue queue) {
+  if (queue == Queue::kSuspects) group_turns_ = group_size_;
+  if (queue == Queue::kSpareSuspects && group_turns_ > 0) --group_turns_;
+}
+
+void Lane::note_answer(Queue queue, const Answer& answer) {
+  if (queue != Queue::kSpareSuspects) return;
+  // A run that names its failed step has outlived that.
+  if (answer.kind == Answer::Kind::kDone || !answer.step.empty()) {
+    group_size_ = std::min(group_size_ + 1, concurrency_);
+  } else if (answer.kind >= Answer::Kind::kRefused) {
+    group_size_ = 1;
+  }
 }
 
 std::optional<Lane::Queued> Lane::take(Time now) {
@@ -47,7 +75,10 @@ std::optional<Lane::Queued> Lane::take(Time now) {
 }
 
 void Lane::report_demand(Time now) {
-  suspects_place_.set_demand(busy(Queue::kSuspects), busy(Queue::kSuspects) + queued(Queue::kSuspects), now);
+  const uint32_t taken = std::min(busy(Queue::kSuspects) + busy(Queue::kSpareSuspects), 1U);
+  suspects_place_.set_demand(taken, taken + queued(Queue::kSuspects) + queued(Queue::kSpareSuspects), now);
+  if (busy(Queue::kSpareSuspects) + queued(Queue::kSpareSuspects) > 0) group_at_ = now;
+  if (now > group_at_ + kGroupMemory) group_size_ = 1;
   size_t demand = busy();
   for (size_t queue = 0; queue < kQueues; ++queue) demand += ready(static_cast<Queue>(queue));
   places_.set_demand(busy(), std::max<size_t>(busy(), std::min(demand, throttle.window(now))), now);

@@ -34,6 +34,9 @@ class Lane {
   std::optional<Queued> take(Time now);
   void occupy(Queue queue) { ++busy_.at(static_cast<size_t>(queue)); }
   void release(Queue queue) { CHECK(busy_.at(static_cast<size_t>(queue))-- > 0); }
+  // The group of suspects doubles while their calls end well, and is a single one after a crash.
+  void note_call(Queue queue);
+  void note_answer(Queue queue, const Answer& answer);
   // Call it before any heartbeat that follows a change.
   void report_demand(Time now);
 
@@ -55,6 +58,9 @@ class Lane {
       busy_{};  // Open calls, and failed ones that keep their place a little longer.
   size_t turn_ = 0;
   size_t seats_ = 1;
+  size_t group_size_ = 1;
+  Time group_at_{};         // When there last was one.
+  size_t group_turns_ = 0;  // So many more may begin before a suspect that must be alone.
 };
 
 }  // namespace metalog::dispatcher

@@ -45,8 +45,10 @@ enum class Queue : uint8_t {
   kAsked,     // By an operator's retry.
   kAdmitted,  // By a limit.
   kSuspects,
+  kSpareSuspects,  // Their steps have attempts to spare, so they may be called beside each other.
 };
-inline constexpr size_t kQueues = static_cast<size_t>(Queue::kSuspects) + 1;
+inline constexpr size_t kQueues = static_cast<size_t>(Queue::kSpareSuspects) + 1;
+constexpr bool has_suspects(Queue queue) { return queue >= Queue::kSuspects; }
 
 Bytes name_of(Phase phase);
 
