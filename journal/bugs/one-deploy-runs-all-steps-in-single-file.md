@@ -1,13 +1,19 @@
-# Open: one deploy runs all steps in single file
+# Partly open: one deploy runs all steps in single file
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by:** a model acting as a tester.
 
-docs/managing-workflows.md says that workflows are called one at a time after a step "that keeps crashing or blocking its process". Here no step does. Twelve workflows are in a step with `attempts=2`, and their process is killed once. On the healthy successor their steps of 1 s run strictly one after another, in 12.3 s against the control's 1.1 s (2 of 2 runs). Without `attempts`, two kills do the same (`--twice`, 1 of 1). At that rate, 1,000 steps of 10 s would take nearly three hours.
+**How it showed:** Twelve workflows were in a step with `attempts=2` when their process was killed once. On its healthy successor, their steps of 1 s ran one after another, in 12.3 s against 1.1 s. Without `attempts`, two kills did the same (`--twice`).
 
-Cause: `Claims.are_suspect` (`_claims.py`) takes one or two open claims for guilt, and `Lane` (`src/server/workflows/lane.cc`) has one place for all of a function's suspects. Suggested fix: double the places after each call that ends well, and go back to one after a crash.
+**Cause:** Open claims make a workflow a suspect, and a function had one place for all of those.
 
-946cf7cd met this queue and went around it: `check_cancel` now opens all gates first, "since a suspect that waits at its gate would hold up the other suspects". In that test only engines die. An outside system that hangs for two timeouts should do the same (read).
+**Fix:** The SDKs' answer 409 now says whether the step has attempts to spare. Such suspects are called in a group, which begins with one, doubles while its calls end well, and is one again after a crash. The twelve take 4.2 s.
+A whole group takes the one place, so the dispatchers' heartbeats don't change. The SDK refuses to make a last attempt in a group.
 
-**State:** No fix has been built yet. [Another entry](../open-dispatcher-bugs.md) weighs the options.
+**Still open:** A last attempt that follows a lost one is made alone, so the case fails without `--twice`.
 
-**Test:** The case of this name, which is expected to fail.
+**Tried:** Letting last attempts into the groups. The case then passed, in 4.2 s. But beside one step that does kill its process, 1, 1, 3, 4 and 4 of 11 healthy orders with `attempts=2` went to their fallback, in five runs.
+
+**Why no rule does both:** After the first kill, each of the twelve histories has one open claim, whether a deploy killed the process or any one of the steps did. Suppose that a rule calls two of them, A and B, at once after a deploy. Up to then, all looks the same if A is a step that kills its process, since it hasn't been called again. So the rule calls them together there too, and the platform may give both to one process.
+B's second call then dies. Either B fails though it is healthy, or it gets a third call against `attempts=2`. Both are wrong outcomes, where single file only takes time.
+
+**Test:** `Fairness.SuspectsWithSpareAttemptsGoInGrowingGroupsBetweenThoseWithout`, `Fairness.ACrashLeavesAGroupOfOne`, and the case with `--twice`.
