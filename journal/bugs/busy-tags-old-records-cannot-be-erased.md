@@ -1,17 +1,19 @@
-# Open: busy tags old records cannot be erased
+# A busy tag's old records couldn't be erased
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by.** A model acting as a tester.
 
-(it erases "up to `--upto`") and C22 (no such limit is listed).
+**How it showed.** `erase --upto N` failed for good with `conflict` once the tag had more than 16,384 later records.
 
-`erase --upto N` fails for good with `conflict`, "the call is too old", once the tag has more than 16,384 records after N. Nothing is trimmed or held, so this isn't `held-tags-old-records-cannot-be-erased`. The only way to remove the old data is to destroy all the later records.
+**Cause.** An erasure's boundary was the end of the log, and it listed every later record as spared.
 
-Cause: `Boundaries::advance` takes the log's end as the boundary and lists every later record as spared, up to `kMaxSpared`.
+**Fix.** If they are too many, the primary looks for a *narrow* boundary, whose offset is just after the last erased record. Links are judged by their attempts, which aren't in the records' order. So it reads all the tag's records in the log, takes the highest attempt
+of the erased ones, and spares the later ones below that. It can't read trimmed records. But at most 10,000 appends are ever under way, so after a gap the highest attempt of the next 10,000 covers them.
+Repeats of the call join the search, which may outlast one call's timeout.
 
-Suggested fix: put the boundary just after the tag's last record up to `upto`, so that only records which were in flight beside it need sparing. That would mend the known case too.
+The metalog kept the highest boundary of each shard, by offset, as a shortcut. A narrow one with a low attempt would have hidden an earlier erasure's links. It now keeps the highest of each part, and narrow boundaries need cluster version 2.
 
-Elsewhere, by reading: spared records count a third each toward the 100,000 listed erasures. So with one storage node down, about 19 such erasures make every further one fail with "100000 erasures wait".
+**Rejected.** Judging a link by the tail at its append's arrival needs no attempts, but the home's log doesn't have that tail, so the primary couldn't tell which records to spare.
 
-**State:** No fix has been built yet. [Another entry](../open-bugs-of-the-log.md) weighs the options.
+**What remains.** The call is still refused if it must spare more than 16,384 records. That takes a tag with trimmed records, an `upto` within 10,000 linked appends of those, and later appends with several linked records each.
 
-**Test:** The case of this name, which is expected to fail.
+**Test.** `ErasingAPart.*`.

@@ -1,12 +1,15 @@
-# Open: disks full of ids stay full after a release
+# Disks that IDs had filled stayed full after a release
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by.** A model acting as a tester.
 
-docs/monitoring.md: a loop that trimmed IDs have filled "takes appends again only after `retention.ids`, so give it more room, or shorten that setting".
-The disks are full with an empty log. The operator releases one held tag, restarts the storage nodes in turn, shortens the window to 1 s, and keeps trimming. 40 s later the cluster still takes no append (4 of 4 runs). Without the release it recovers.
-Cause: after a command, `Holds::ids_due_at` is one past the trim point. That needs a higher trim, and so an append, which the full disk refuses. A restart loses `Reclaimer::passed_`, so all the older IDs get that date too.
-Suggested fix: let the window pass a release by the clock, with no further trim. Saving `passed_` in the checkpoint would also keep a restart from beginning every ID's window again.
+**How it showed.** The disks were full with an empty log. The operator released one held tag, restarted the storage nodes and shortened `retention.ids` to 1 s. The cluster never took an append again.
 
-**State:** No fix has been built yet. [Another entry](../open-bugs-of-the-log.md) weighs the options.
+**Cause.** A pass that follows a release may leave that tag's IDs in the index, so what it has passed is due only after a higher trim. A restart forgot the earlier passes, and all older IDs got that date too. A higher trim needs an append.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix.** The checkpoint keeps the newest pass that needs no further trim. It is a last field of the replicas' state, which release 0.4.0 doesn't read.
+
+**Rejected.** [The clock alone can't free a released tag's IDs](forgetting-misses-a-released-tag.md).
+
+**What remains.** If the release comes between a trim and its pass, that one trim's IDs still wait for the next. Those of all earlier trims go, and so do that trim's records.
+
+**Test.** `IdsInALongWindow.LeaveWithNoFurtherTrimAfterAnotherTagsReleaseAndARestart`.

@@ -1,17 +1,15 @@
-# Open: erased tag names the wrong place to read on
+# An erased tag named the wrong place to read on
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by.** A model acting as a tester.
 
-and L23. docs/errors.md: `seq` "is the first number kept". docs/lifetime.md: "you can read forward from the number that the error names".
+**How it showed.** A tag had 3,000 erased records and then a new one. A read failed with "erased up to 1000", and reading on from there failed again.
 
-A tag has 3,000 erased records and then a new one. The read fails with "erased up to 1000; read on with --after 1000", and doing so fails again. Each error covers only one page, so a caller that handles `trimmed` once, as after a trim, fails.
+**Cause.** The error named the last erased record of one page.
 
-Cause: `Answerer::answer_kept` and `add_item` take `last_trimmed` from the page's postings.
+**Fix.** A tag's own erased records are its oldest. So the replica takes the next 32,768 postings, stops at the first that may be under a further tag, and finds the last erased one by a binary search. If all were erased, the engine asks again from there, for up to half of the call's time.
 
-Suggested fix: go on through the postings to the first record that isn't the tag's own erased one. Up to the erasure's `upto`, `id_hash != 0` tells that without reading the records.
+For that, a posting must show whether it is under a further tag. In the log its two hashes are now equal, and in a held file it has none. Both belong to cluster version 2, which no release has had.
 
-Elsewhere (seen once): a backward read names the number after the newest erased record as the first kept, though an older record that has the tag as a further tag is kept. A reader that goes on from there misses it.
+**Rejected.** Reading every erased record would make a read of a large erased tag as slow as a replay. The erasure's `upto` is lost once the metalog stops listing it.
 
-**State:** No fix has been built yet.
-
-**Test:** The case of this name, which is expected to fail.
+**Test.** `ErasingAPart.LetsAReaderGoOnFromTheNumberThatItIsTold`.

@@ -1,12 +1,19 @@
-# Open: forgetting misses a released tag
+# Open: a forgetting misses a released tag
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by.** A model acting as a tester.
 
-docs/lifetime.md: `trim --before N --forget` "makes the tags whose records were all below `N` look as if they had never been used", and "`--wait` waits for it".
-A held tag is trimmed before N and then released. `trim --before N --forget --wait` prints "The tags are forgotten." But the tag still reads as `trimmed`, and `if_last=0` conflicts. Repeating the command never helps: it takes a higher N, and so in an idle log another append.
-Cause: `State::spared_before` spares the tag until a forgetting's ID point has passed its release, which needs a later trim. `Admin::run(TrimCommand)` answers done by the point alone.
-Suggested fix: date releases by the window's clock as well, and forget again when that has passed. Or state the exception, and have the command say it.
+**How it showed.** A held tag was trimmed before N and then released. `trim --before N --forget --wait` returned, but the tag still read as `trimmed`. It takes a higher N, and so in an idle log another append.
 
-**State:** No fix has been built yet. [Another entry](../open-bugs-of-the-log.md) weighs the options.
+**Cause.** A forgetting spares a tag until the ID point has passed the trim point of its release.
 
-**Test:** The case of this name, which is expected to fail.
+**Why no server can mend it.** A call is dated by the trim point. Let one begin after the trim, with the date N, and be told `duplicate` for the held record, while a second attempt of it waits in a paused engine's socket.
+The tag is released and forgotten at N, and the engine wakes. It now reads the same bytes as from a new call with that ID, whose date is N too. A tag that is new must take the new call, and one dated call must never make two records. Both can't hold.
+So the date must be able to rise without a trim, which changes every client and the meaning of HTTP's `since`.
+
+| option | verdict |
+| --- | --- |
+| Let the tag read as new, and go on refusing its old IDs. | That was built once, and [was a bug](../window-of-request-ids.md#a-release-after-a-forgetting): the tag could never take its first ID again. |
+| Refuse the forgetting. | In a busy cluster some tag has nearly always been released since the last trim. |
+| Have the cluster append a record and trim it. | That would trim the users' records from N on too. |
+
+**Test.** The case of this name, which is expected to fail.

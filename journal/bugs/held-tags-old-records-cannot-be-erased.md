@@ -1,12 +1,15 @@
-# Open: held tags old records cannot be erased
+# A held tag's old records couldn't be erased
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by.** A model acting as a tester.
 
-docs/lifetime.md: it "erases the tag's records up to `--upto`". docs/promises.md: under a held tag "all promises still apply". docs/errors.md allows `conflict` for an erasure that "came too late".
-Once a trim has passed any later record of a held tag, a new `erase --upto N` always fails: "the call is too old". So its old data can be erased only together with all its newer records below the trim point.
-Cause: `Boundaries::look_for_trimmed` gives up, since the digests of spared records need their batches, which are freed. By reading, it also refuses any tag once a forgetting has passed N.
-Suggested fix: spare trimmed records by number in held files, and keep their digests there. Or state the limit, and name it in the error.
+**How it showed.** Once a trim had passed a later record of a held tag, `erase --upto N` always failed with `conflict`.
 
-**State:** No fix has been built yet. [Another entry](../open-bugs-of-the-log.md) weighs the options.
+**Cause.** A spared record was named by its ID and its batch or attempt, which a held copy has lost. It must be named, since a replica that lags, a link or a backup may have it only in a log.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix.** From cluster version 2 on, a held copy is spared by a digest of its ID and data. That also spares an older entry with the same ID and data, whose bytes stay on the disk anyway.
+
+**Rejected.** Letting the erasure cover the later records in the logs, once they are copied, needs no list. But a replica that was down, or a backup, would then lose them.
+
+**What remains.** The call is refused if trims have passed more than 16,384 of the later records, or if the tag has lost one of them.
+
+**Test.** `ErasingAPart.LeavesHeldRecordsThatATrimHasPassed` and `ErasingAPart.IsRefusedIfAHeldTagHasGivenUpALaterRecord`.

@@ -230,7 +230,13 @@ class Audit {
     all.resize(std::min(kMostTagsToRead, all.size()));
     for (const wire::HeldTag& held : all) {
       if (held.records == 0 || !sound()) continue;
-      const Answer page = insist(Read{.tag = held.tag, .after = held.first - 1, .limit = 1});
+      Answer page = insist(Read{.tag = held.tag, .after = held.first - 1, .limit = 1});
+      // The error for an erased record names the last of those that follow it in the range.
+      if (page.error == wire::ErrorCode::kTrimmed && page.seq > held.first + 1) {
+        const Answer alone =
+            insist(Read{.tag = held.tag, .after = held.first - 1, .upto = held.first, .limit = 1});
+        if (alone.error) page = alone;
+      }
       const bool erased = page.error == wire::ErrorCode::kTrimmed && page.seq == held.first + 1 &&
                           !workload_.mark_of(held.tag).empty();
       if (sound() && !erased && page.seqs() != std::vector{held.first})

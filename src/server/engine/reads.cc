@@ -285,6 +285,11 @@ void Reads::check_only_last(Read& read) {
 void Reads::refuse_as_trimmed(Read& read, const wire::FetchReply& reply) {
   const SeqNum last = reply.last_trimmed;
   if (last < reply.kept_from) return refuse(read, trimmed(reply.kept_from));
+  // The error should name the last of the erased records, but must come before the caller gives up.
+  if (const Time now = context_.env.now; reply.more && now - read.caller.began < read.caller.deadline - now) {
+    read.query.after = last - 1;
+    return fetch_afresh(read);
+  }
   refuse(read, {wire::ErrorCode::kTrimmed, text("the tag's records up to ", last, " are erased"), last + 1});
 }
 

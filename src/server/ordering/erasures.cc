@@ -66,7 +66,10 @@ bool Erasures::covers(const TagKey& tag, SeqNum seq) const {
 void Erasures::add(Erasure erasure, ShardId home, SeqNum tail) {
   CHECK(erasure.upto <= tail);
   if (boundaries_.size() <= home) boundaries_.resize(home + 1);
-  boundaries_[home] = std::max(boundaries_[home], erasure.boundary);
+  // A narrow boundary may have a higher offset than another, and yet a lower attempt.
+  const auto [lower, higher] = std::minmax({boundaries_[home], erasure.boundary});
+  boundaries_[home] = higher;
+  if (lower.epoch == higher.epoch) boundaries_[home].attempt = std::max(lower.attempt, higher.attempt);
   newest_[erasure.tag] = ++count_;
   weight_ += erasure.weight();
   upto_ = tail;

@@ -61,10 +61,9 @@ void Eraser::on_boundary(Address from, wire::TellBoundary told) {
     return;
   }
   if (!told.erasure) {
-    return refuse(
-        told.commander, ErrorCode::kConflict,
-        "the call is too old to tell the tag's later records from those to erase. One with a new `upto` "
-        "erases those too");
+    return refuse(told.commander, ErrorCode::kConflict,
+                  "`upto` is too old to tell the tag's later records from those to erase. A later one "
+                  "erases those too");
   }
   if (told.erasure->upto <= tip.tail() && gathered_.size() < kMaxGathered)
     gathered_.push_back({told.commander, std::move(*told.erasure)});

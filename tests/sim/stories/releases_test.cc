@@ -69,6 +69,13 @@ TEST_F(Releases, AloneFreeAnIdThatAFurtherTagsHoldKeeps) {
 
 struct ReleasesAtTheFirstVersion : Releases {
   ReleasesAtTheFirstVersion() : Releases({"first", kFirstClusterVersion}) {}
+
+  void upgrade() {
+    cluster.install(this_release());
+    for (const Node& node : cluster.nodes()) node.restart();
+    cluster.settle();
+    carry_out(cluster, wire::FinalizeCommand{this_release().newest});
+  }
 };
 
 // A primary of release 0.4.0 logs nothing for the second give-up, and its replicas may be beside these.
@@ -85,14 +92,37 @@ TEST_F(ReleasesAtTheFirstVersion, KeepTheirRuleUntilAHoldFollowsTheUpgrade) {
   release(second + 1);
   release();
 
-  cluster.install(this_release());
-  for (const Node& node : cluster.nodes()) node.restart();
-  cluster.settle();
-  carry_out(cluster, wire::FinalizeCommand{this_release().newest});
+  upgrade();
   const SeqNum third = hold("third");
   lap();
   EXPECT_EQ(engine(0).read(tag).error, ErrorCode::kTrimmed);
   EXPECT_THAT(engine(0).read(tag, first).seqs(), ElementsAre(second, third));
+}
+
+TEST_F(ReleasesAtTheFirstVersion, AloneFreeAnIdThatAFurtherTagsHoldKeepsAfterTheUpgrade) {
+  std::vector<SeqNum> kept{hold("opening")};
+  std::vector<Append> payments;
+  for (const std::string& home : {cluster.tag_on(0, "shipment"), other_tag})
+    kept.push_back(engine(0).insist(payments.emplace_back(append_of(home, "payment", {.also = {tag}}))).seq);
+  lap();
+  trim_all(true);
+  upgrade();
+  for (const Append& payment : payments) EXPECT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
+  EXPECT_EQ(engine(0).read(tag).seqs(), kept);
+}
+
+TEST_F(ReleasesAtTheFirstVersion, AloneFreeAnIdThatAFurtherTagsHoldHasYetToCopy) {
+  hold("opening");
+  const SeqNum earlier = append_many(tag, 300).back();
+  const Append payment = append_of(other_tag, "payment", {.also = {tag}});
+  const SeqNum paid = engine(0).insist(payment).seq;
+  append_many(cluster.tag_on(0, "filler"), 300);
+  upgrade();
+  trim_all(true);
+  EXPECT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
+  const SeqNum next = append(other_tag, "another", {.also = {tag}});
+  EXPECT_THAT(engine(0).read(tag, earlier).seqs(), ElementsAre(paid, next));
+  EXPECT_EQ(cluster.primary(0).host().metric("storage_held_bytes"), 0);
 }
 
 TEST_F(Releases, ASecondReleaseBringsNothingBack) {

@@ -47,6 +47,26 @@ TEST_F(YoungIds, OutlastTheRebuildOfEveryReplicaAndARestart) {
   }
 }
 
+struct IdsInALongWindow : YoungIds {
+  IdsInALongWindow() : YoungIds({.shards = 1, .id_window = kUsualWindow, .network_repeats = false}) {}
+};
+
+// A disk that they have filled takes no append, so no higher trim can come.
+TEST_F(IdsInALongWindow, LeaveWithNoFurtherTrimAfterAnotherTagsReleaseAndARestart) {
+  append("held", "first", {.hold = wire::HoldChange::kHold});
+  append_ids(tag, 3);
+  trim(cluster.state().tail() + 1);
+  cluster.run_for(16s);
+  EXPECT_TRUE(engine(0).insist(Release{"held"}).ok());
+  cluster.power_cycle_all();
+  cluster.settle();
+  const SeqNum now = cluster.state().trims().before;
+  expect_known_repeat(dated(tag, "0", now));
+  cluster.run_for(kUsualWindow);
+  expect_known_repeat(dated("held", "first", now));
+  EXPECT_TRUE(engine(0).call(dated(tag, "0", now)).ok());
+}
+
 TEST_F(YoungIds, AreCopiedThoughTheyFillSeveralPages) {
   constexpr size_t kTags = 40;
   constexpr size_t kIds = 500;

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "common/wire/erasure.h"
+#include "server/storage/erase/narrow_boundary.h"
 #include "server/storage/replica/key_owners.h"
 
 namespace metalog::storage {
@@ -22,22 +22,32 @@ class Boundaries {
  private:
   enum class Progress { kWaiting, kDone, kErased, kTooOld, kForeign };
 
+  // It may take longer than a call waits, so repeats join it.
   struct Search {
-    Address asker{};  // The leader, or a relay.
     std::string tag;
     Erasure erasure;
-    SeqNum searched;             // `spared` has the tag's records up to here,
+    SeqNum searched;             // It has looked at the tag's records up to here,
     std::optional<SeqNum> last;  // and needs them up to here. Empty while some have no number yet.
+    std::optional<NarrowBoundary> narrowing;  // While there is one, the records go to it, and none is spared.
+    bool is_narrowed = false;
+    std::deque<std::pair<wire::Commander, Address>> askers;  // The leader, or a relay.
   };
 
   Progress advance(Search& search);
-  Progress look_for_trimmed(const Search& search);
+  void tell(Search& search, Progress progress);
+  // The next ones, into `postings_`.
+  Progress find_postings(Search& search);
+  // Whether the tag may have had a record from `first` on that can't be read any more.
+  Lookup find_loss(const TagKey& tag, const Hold& hold, SeqNum first, bool& lost);
+  Lookup look_at(Search& search, const Posting& posting);
+  // Goes on from the end of the records, or from too many of them.
+  Progress turn_round(Search& search) const;
 
   Context& context_;
   const ReplicaLog& replica_log_;
   TagHistory history_;
   KeyOwners& owners_;
-  std::map<wire::Commander, Search> searches_;
+  std::map<std::pair<std::string, SeqNum>, Search> searches_;
   std::vector<Posting> postings_;
 };
 

@@ -11,7 +11,9 @@ bool is_redacted(const Entry& entry) {
 }
 
 bool spares(const Erasure& erasure, const Entry& entry, const Batch& batch) {
-  return !erasure.spared.empty() && std::ranges::binary_search(erasure.spared, digest_of(entry, batch));
+  return !erasure.spared.empty() &&
+         (std::ranges::binary_search(erasure.spared, digest_of(entry, batch)) ||
+          std::ranges::binary_search(erasure.spared, digest_of_copy(entry.record)));
 }
 
 // For a record or a link of the erasure's tag.
@@ -30,6 +32,8 @@ uint64_t digest_of(const Entry& entry, const Batch& batch) {
                                                                : std::pair(attempt.epoch, attempt.counter);
   return hash64(entry.record.id, hash64(encoded(epoch), place));
 }
+
+uint64_t digest_of_copy(const RecordView& record) { return hash64(record.data, hash64(record.id)); }
 
 bool Redactor::covers_record(const Entry& record, const Batch& batch, Offset offset) const {
   const Erasure* erasure = erasures_.find(hasher_(record.record.tag));

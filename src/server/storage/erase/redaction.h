@@ -13,6 +13,9 @@ namespace metalog::storage {
 // Names a record and its links among all entries of its home tag, even beside an earlier one with the same
 // bytes. Only a record without links needs its batch.
 uint64_t digest_of(const Entry& entry, const Batch& batch = {});
+// The same for a held copy, which has lost its place. It also names any earlier record with that ID and data.
+// Erasures have these from the second cluster version on.
+uint64_t digest_of_copy(const RecordView& record);
 
 // What the log is told of each record's and link's home tag.
 inline uint64_t sweep_key(const TagKey& tag) { return tag.high; }

@@ -95,6 +95,8 @@ void ForwardCopier::poll() {
     context_.next_steps.erase(replica_log_.shard());
   }
   if (discard_after_checkpoint_) discard_front();
+  if (indexes_further_ids() && !context_.index.congested() && file().index_further_ids() == Lookup::kReady)
+    context_.wake_at(context_.env.now);
   if (!pass_ && has_commands()) recount_if_crowded();
   if (!pass_) return tend_file();
 

@@ -23,7 +23,7 @@ class ForwardCopier {
   bool copy_forward_to(SeqNum before);
   // Repeats the last pass unless the file reflects the log's entries below `length`, which are settled.
   void reflect(Offset length);
-  bool is_busy() const { return pass_.has_value(); }
+  bool is_busy() const { return pass_ || indexes_further_ids(); }
   void on_copy(const PulledCopy& copy);
   // A rewrite or a shift would make the copier begin again, so those wait for it.
   void note_copying(CopyProgress progress, bool is_done);
@@ -37,6 +37,7 @@ class ForwardCopier {
   };
 
   HeldFile& file() const { return holds_.file(); }
+  bool indexes_further_ids() const { return !file().has_further_ids() && !file().damaged(); }
   SeqNum next_step(SeqNum before) const;
   bool is_ahead_of_others() const;
   bool has_commands() const { return holds_.points().newest_command >= holds_.copied_forward(); }

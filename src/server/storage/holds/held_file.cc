@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "common/wire/codec.h"
+#include "server/storage/replica/entry.h"
 
 namespace metalog::storage {
 namespace {
@@ -100,6 +101,10 @@ void sign(char* chunk, uint64_t position) {
   store(chunk + checked_bytes, hash64({chunk, checked_bytes}, position));
 }
 
+uint32_t further_hash(ClusterId cluster, const RecordView& record) {
+  return IdHashes::of(hash64(record.tag, id_hash(cluster, record.id))).hash;
+}
+
 // The size of the sound chunks that `bytes` begins with.
 size_t sound_prefix(Bytes bytes, uint64_t position) {
   size_t sound = 0;
@@ -137,7 +142,9 @@ HeldFile::HeldFile(Env& env, Index& index, HeldDisk& disk, ShardId shard, uint8_
       copies_(space_of(shard, generation == 0 ? HoldSpace::kCopies0 : HoldSpace::kCopies1)),
       info_(std::make_shared<HeldFileState>(HeldFileState{info})) {
   if (info.number != 0) disk.track(info_);
-  if (empty()) drop_postings();
+  if (!empty()) return;
+  drop_postings();
+  further_ids_end_ = 0;
 }
 
 void HeldFile::drop_postings() {
@@ -176,10 +183,57 @@ Lookup HeldFile::find_copies(const TagKey& tag, const PostingRange& range, std::
 
 Lookup HeldFile::find_id(const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) {
   found.clear();
-  if (!may_have(tag)) return Lookup::kReady;
-  const Lookup lookup = index_.find_id(copies_, tag, id_hash, found);
+  return may_have(tag) ? find_id_under(tag, id_hash, found) : Lookup::kReady;
+}
+
+Lookup HeldFile::find_id_under(const TagKey& key, uint32_t id_hash, std::vector<Posting>& found) {
+  const Lookup lookup = index_.find_id(copies_, key, id_hash, found);
   std::erase_if(found, [&](const Posting& copy) { return position_of(copy.location) < begin(); });
   return lookup;
+}
+
+// No client knows the file's number, so none can make a tag that has such a key. Under that of the seals
+// stands how far the file's further IDs are indexed.
+TagKey HeldFile::further_key(const TagKey& tag) const {
+  const Hash128 hash = secure_hash128(encoded(tag), info_->number);
+  return {hash.high, hash.low};
+}
+
+Lookup HeldFile::find_further_id(const TagKey& tag, const RecordView& record, std::vector<Posting>& found) {
+  found.clear();
+  if (!may_have(tag)) return Lookup::kReady;
+  if (!has_further_ids()) return Lookup::kWait;
+  return find_id_under(further_key(tag), further_hash(env_.cluster, record), found);
+}
+
+Lookup HeldFile::index_further_ids() {
+  if (!further_ids_end_) {
+    const Lookup lookup =
+        index_.find(copies_, further_key(kSealsKey), {.limit = 1, .backward = true}, scratch_);
+    if (lookup != Lookup::kReady) return lookup;
+    further_ids_end_ = scratch_.empty() ? 0 : scratch_.front().seq.value;
+  }
+  further_ids_end_ = std::max(*further_ids_end_, begin());
+  Bytes chunks;
+  const Lookup lookup = read_chunks(*further_ids_end_, chunks);
+  if (lookup == Lookup::kReady && !chunks.empty()) add_further_ids(chunks);
+  if (has_further_ids()) disk_.start_pause();  // The lookups that have waited ask again.
+  return lookup;
+}
+
+void HeldFile::add_further_ids(Bytes chunks) {
+  uint64_t& position = *further_ids_end_;
+  for (Chunk chunk; !chunks.empty();) {
+    const Location location{kCopyBit + position, load<uint32_t>(chunks.data())};
+    CHECK(take_chunk(chunks, std::nullopt, chunk));
+    position += location.size_bytes;
+    const auto* copy = std::get_if<CopyHeader>(&chunk.header);
+    if (copy == nullptr || copy->id_hash != 0) continue;
+    if (Entry entry; take_entry(chunk.content, entry))
+      index_.add(copies_, further_key(chunk.tag),
+                 {copy->seq, 0, location, further_hash(env_.cluster, entry.record)});
+  }
+  index_.add(copies_, further_key(kSealsKey), {SeqNum(position), 0, {kCopyBit + position, 1}});
 }
 
 Lookup HeldFile::note(Lookup lookup) {
@@ -342,6 +396,7 @@ Status HeldFile::poll(uint64_t spare_bytes, size_t least_bytes) {
       return **outcome_;
     }
     seal(*written);
+    if (has_further_ids()) add_further_ids(*written);
     index_chunks(*written);
   }
   if (unwritten_.size() < least_bytes) return {};

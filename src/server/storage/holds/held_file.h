@@ -2,6 +2,7 @@
 // at its end and can be cut off at its front, and its postings. The checkpoint says which part counts.
 #pragma once
 
+#include "common/wire/record.h"
 #include "server/storage/holds/held_disk.h"
 #include "server/storage/holds/hold.h"
 #include "server/storage/holds/spaces.h"
@@ -64,6 +65,12 @@ class HeldFile {
   void set_tags(std::span<const uint64_t> hashes);
   Lookup find_copies(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
   Lookup find_id(const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found);
+  // The copies under a further tag that may have this record's home tag and ID. It waits until it
+  // `has_further_ids`.
+  Lookup find_further_id(const TagKey& tag, const RecordView& record, std::vector<Posting>& found);
+  // Releases up to 0.4.0 indexed none of those. Each call does so for a page of what they wrote.
+  Lookup index_further_ids();
+  bool has_further_ids() const { return empty() || further_ids_end_ == info_->size_bytes; }
   // As Index::scan, of the holds.
   Lookup scan(std::optional<TagKey>& cursor, TagPage& page) {
     return index_.scan(roster_, {}, SeqNum(2), cursor, page);
@@ -98,6 +105,10 @@ class HeldFile {
   Lookup read_unsealed(uint64_t position, uint64_t end, Bytes& chunks);
   void seal(Bytes chunks);
   void index_chunks(Bytes chunks);
+  Lookup find_id_under(const TagKey& key, uint32_t id_hash, std::vector<Posting>& found);
+  TagKey further_key(const TagKey& tag) const;
+  // For the chunks that begin at `further_ids_end_`.
+  void add_further_ids(Bytes chunks);
   Lookup note(Lookup lookup);
 
   Env& env_;
@@ -112,6 +123,7 @@ class HeldFile {
   std::shared_ptr<const std::string> writing_;
   HeldDisk::Outcome outcome_;
   bool damaged_ = false;
+  std::optional<uint64_t> further_ids_end_;  // Empty until the index has told it.
   std::vector<Posting> scratch_;
 };
 

@@ -321,6 +321,8 @@ Lookup Pass::copy_page(Work& work) {
       if (Entry entry; keeps_data) {
         if (!take_entry(entries_[i], entry)) return Lookup::kDamaged;
         if (work.name.empty() && context_.key_of(entry.record.tag) == work.tag) work.name = entry.record.tag;
+        if (may_be_further({copy.id_hash, copy.id_check}) && context_.key_of(entry.record.tag) != work.tag)
+          copy.id_hash = 0;
         append_copy(entry_, entry.record, context_.redactor().is_erased(entry, page[i].seq));
       } else if (take_entry(entries_[i], entry)) {
         copy.time_ms = id_digest(context_.env.cluster, entry.record.id);

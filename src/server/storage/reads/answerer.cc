@@ -7,6 +7,7 @@ namespace metalog::storage {
 namespace {
 
 constexpr size_t kSamplePostings = 256;
+constexpr size_t kMaxSkippedPostings = 32'768;
 constexpr size_t kMaxUsualBytes = 32 * kKiB;
 constexpr size_t kPrefetchedPostings = 3;
 constexpr size_t kFewRecords = 2;
@@ -127,12 +128,35 @@ Lookup Answerer::answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::Fe
     if (!fetch.backward && taken > 0 && refused != is_erased_here(fetch, postings_[taken], entry)) break;
     add_item(fetch, postings_[taken], entry, reply);
   }
-  if (reply.status != wire::FetchStatus::kOk) return Lookup::kReady;
+  if (reply.status != wire::FetchStatus::kOk)
+    return fetch.backward ? Lookup::kReady : skip_erased(fetch, snapshot, reply);
   keep_live(fetch);
   reply.more = taken < found || found == wanted;
   const Lookup lookup = fetch.backward && !reply.more ? check_trimmed(fetch, reply) : Lookup::kReady;
   const bool is_page = lookup == Lookup::kReady && reply.status == wire::FetchStatus::kOk;
   return is_page && fetch.follows ? check_forgotten(fetch, reply) : lookup;
+}
+
+// An erasure takes a tag's own records from the oldest on, so only a few of them need to be read.
+Lookup Answerer::skip_erased(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply) {
+  Lookup lookup =
+      history_.find_held(fetch.tag, {reply.last_trimmed, snapshot, kMaxSkippedPostings}, postings_);
+  if (lookup != Lookup::kReady) return lookup;
+  const auto own_end = std::ranges::find_if(postings_, [](const Posting& posting) {
+    return may_be_further({posting.id_hash, posting.id_check});
+  });
+  const auto is_erased = [&](const Posting& posting) {
+    Entry entry;
+    if (lookup == Lookup::kReady)
+      lookup = loads_ == Loads::kNone ? Lookup::kWait : history_.read(fetch.tag, posting, entry);
+    return lookup == Lookup::kReady && is_erased_here(fetch, posting, entry);
+  };
+  if (own_end == postings_.begin() || !is_erased(postings_.front())) return lookup;
+  const auto end =
+      is_erased(own_end[-1]) ? own_end : std::partition_point(postings_.begin() + 1, own_end, is_erased);
+  reply.last_trimmed = end[-1].seq;
+  reply.more = end - postings_.begin() == kMaxSkippedPostings;
+  return lookup;
 }
 
 // An erased history must never look complete, so only the record's further tags show its tombstone.

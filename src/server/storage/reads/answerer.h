@@ -30,6 +30,8 @@ class Answerer {
   Lookup answer_tag(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
   // Goes by `hold_`.
   Lookup answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
+  // Raises `last_trimmed` over the erased records that follow it.
+  Lookup skip_erased(const wire::Fetch& fetch, SeqNum snapshot, wire::FetchReply& reply);
   bool is_erased_here(const wire::Fetch& fetch, const Posting& posting, const Entry& entry) const;
   void add_item(const wire::Fetch& fetch, const Posting& posting, const Entry& entry,
                 wire::FetchReply& reply);

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "common/wire/shard.h"
-#include "server/storage/reads/tag_history.h"
+#include "server/storage/holds/unhashed_ids.h"
 #include "server/storage/replica/batch_writer.h"
 #include "server/storage/replica/key_owners.h"
 
@@ -95,6 +95,7 @@ class Admission {
   // one.
   Lookup find_id(const TagKey& tag, Bytes id, const RecordView& record,
                  std::optional<wire::ShardAppendReply>& earlier, SeqNum& trimmed);
+  Lookup find_held_repeat(const TagKey& tag, const RecordView& record, uint32_t further_hash, SeqNum& kept);
   Ruling wait_for(Lookup lookup);
   std::optional<Ruling> rule_on_keys(const Proposal& proposal);
   // Goes by `hold_`.
@@ -135,6 +136,7 @@ class Admission {
   BatchWriter& writer_;
   TagHistory history_;
   KeyOwners& owners_;
+  UnhashedIds unhashed_ids_{context_, replica_log_};
   std::vector<PendingPosting> pending_;
   // Of the tag that is being ruled on. Most rulings meet nothing below the trim point, and so go without it.
   Hold hold_;

@@ -40,29 +40,48 @@ Lookup Admission::find_loss_by_command(const TagKey& tag, SeqNum since, bool& lo
 
 Lookup Admission::find_held_repeat(const RecordView& record, SeqNum& kept) {
   Lookup all = Lookup::kReady;
-  if (record.also.empty() || !replica_log_.holds().any()) return all;
-  const Trims& trims = context_.state().trims();
-  const uint32_t hash =
-      further_id_hashes(context_.key_of(record.tag), id_hash(context_.env.cluster, record.id)).hash;
-  const auto is_same = [&](const Entry& entry) {
-    return entry.record.tag == record.tag && entry.record.id == record.id;
-  };
+  if (record.also.empty() || !replica_log_.holds().any() ||
+      context_.state().version() < kSecondClusterVersion)
+    return all;
+  const uint32_t hash = context_.further_hash(record);
   record.for_each_also([&](Bytes also) {
     const TagKey tag = context_.key_of(also);
-    if (context_.state().home_of(tag) != replica_log_.shard() || is_new_id(tag, hash)) return;
-    Hold hold;
-    std::optional<Identified> found;
-    const bool is_settled =
-        replica_log_.through() >= trims.at && replica_log_.hold_changes().first_command(tag) == Offset::max();
-    Lookup lookup = is_settled ? history_.hold_at_trim(tag, hold) : Lookup::kWait;
-    if (lookup == Lookup::kReady && hold.kept_from(trims.before) < trims.before)
-      lookup = history_.identify(tag, hash, hold.floor(), is_same, found);
-    // Above the trim point the home tag has the ID itself, and gives the better answer.
-    if (found && found->posting.seq < trims.before && !context_.is_erased(found->entry, found->posting.seq))
-      kept = std::max(kept, found->posting.seq);
-    all = std::max(all, lookup);
+    if (context_.state().home_of(tag) == replica_log_.shard())
+      all = std::max(all, find_held_repeat(tag, record, hash, kept));
   });
   return all;
+}
+
+Lookup Admission::find_held_repeat(const TagKey& tag, const RecordView& record, uint32_t further_hash,
+                                   SeqNum& kept) {
+  const Trims& trims = context_.state().trims();
+  std::vector<Posting> found;
+  const Lookup copied = replica_log_.holds().file().find_further_id(tag, record, found);
+  if (copied == Lookup::kReady && found.empty() && !unhashed_ids_.any() &&
+      context_.index.lacks_id(replica_log_.shard(), tag, further_hash))
+    return Lookup::kReady;
+  if (replica_log_.through() < trims.at || replica_log_.hold_changes().first_command(tag) != Offset::max())
+    return Lookup::kWait;
+  Hold hold;
+  Lookup lookup = history_.hold_at_trim(tag, hold);
+  if (lookup != Lookup::kReady || hold.kept_from(trims.before) == trims.before) return lookup;
+  std::vector<Posting> logged;
+  lookup = std::max(copied, context_.index.find_id(replica_log_.shard(), tag, further_hash, logged));
+  lookup = std::max(lookup, unhashed_ids_.find(tag, further_hash, found));
+  if (lookup != Lookup::kReady) return lookup;
+  std::ranges::copy_if(logged, std::back_inserter(found), [&](const Posting& posting) {
+    return posting.seq >= replica_log_.holds().copied_forward();
+  });
+  for (const Posting& posting : found) {
+    // Above the trim point the home tag has the ID itself, and gives the better answer.
+    if (posting.seq < hold.floor() || posting.seq >= trims.before) continue;
+    Entry entry;
+    if (lookup = history_.read(tag, posting, entry); lookup != Lookup::kReady) return lookup;
+    if (entry.record.tag == record.tag && entry.record.id == record.id &&
+        !context_.is_erased(entry, posting.seq))
+      kept = std::max(kept, posting.seq);
+  }
+  return lookup;
 }
 
 Ruling Admission::rule_on_further_tags(const Proposal& proposal) {

@@ -48,6 +48,9 @@ struct Context {
   IdHashes further_id(const TagKey& home_tag, uint32_t id_hash) const {
     return state().version() >= kSecondClusterVersion ? further_id_hashes(home_tag, id_hash) : IdHashes();
   }
+  uint32_t further_hash(const RecordView& record) const {
+    return further_id_hashes(key_of(record.tag), id_hash(env.cluster, record.id)).hash;
+  }
   TagKey key_of(Bytes tag) const { return hasher()(tag); }
   ShardId home_of(Bytes tag) const { return state().home_of_slot(slot_of(env.cluster, tag)); }
   const NoteTag& note_tag(ShardId shard) {

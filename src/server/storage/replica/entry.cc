@@ -164,7 +164,8 @@ IdHashes id_hashes(ClusterId cluster, Bytes id) {
 
 IdHashes further_id_hashes(const TagKey& home_tag, uint32_t id_hash) {
   const auto bytes = std::bit_cast<std::array<char, sizeof(TagKey)>>(home_tag);
-  return IdHashes::of(hash64({bytes.data(), bytes.size()}, id_hash));
+  const uint32_t hash = IdHashes::of(hash64({bytes.data(), bytes.size()}, id_hash)).hash;
+  return {hash, hash};
 }
 
 uint64_t id_digest(ClusterId cluster, Bytes id) {

@@ -125,8 +125,11 @@ struct IdHashes {
 };
 IdHashes id_hashes(ClusterId cluster, Bytes id);
 inline uint32_t id_hash(ClusterId cluster, Bytes id) { return id_hashes(cluster, id).hash; }
-// For the record's posting under a further tag. It stands for the home tag and the ID together.
+// For the record's posting under a further tag. It stands for the home tag and the ID together. Its halves
+// are equal.
 IdHashes further_id_hashes(const TagKey& home_tag, uint32_t id_hash);
+// If not, the posting is under its record's home tag.
+inline bool may_be_further(IdHashes posted) { return posted.hash == 0 || posted.hash == posted.check; }
 // Stands for the ID in a held file's copy that has no entry. Its highest bit is set, which tells it from a
 // time.
 uint64_t id_digest(ClusterId cluster, Bytes id);

@@ -6,7 +6,6 @@ namespace {
 using wire::AppendStatus;
 using wire::ShardAppendReply;
 
-constexpr size_t kMaxPendingAppends = 10'000;
 constexpr size_t kMaxPendingBytes = 64 * kMiB;
 constexpr size_t kMaxAskers = 8;
 constexpr size_t kMaxKeptLinkBytes = kMiB;

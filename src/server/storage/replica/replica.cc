@@ -26,7 +26,7 @@ constexpr uint32_t kCopyPauseDoublings = 5;
 struct Replica::Parts {
   Parts(Context& context, ShardId shard, SavedReplica saved)
       : replica_log(context, shard, std::move(saved.replica_log), saved.holds, saved.outcomes),
-        reclaimer(context, replica_log, std::move(saved.truncation_points)),
+        reclaimer(context, replica_log, std::move(saved.truncation_points), saved.due_ids),
         puller(context, replica_log, reclaimer),
         mender(context, replica_log, reclaimer),
         fetcher(context, replica_log),
@@ -35,6 +35,7 @@ struct Replica::Parts {
         held_estimate(context, replica_log),
         read_back(context.env, context.feed) {
     replica_log.holds().file().set_begin(saved.held_begin_bytes);
+    replica_log.set_unhashed_through(saved.unhashed_through);
   }
 
   ReplicaLog replica_log;
@@ -87,7 +88,10 @@ std::optional<SavedReplica> Replica::save() const {
                        context_.log.copy_id(shard_, replica_log.settled().length - 1)},
                       replica_log.holds().save(),
                       replica_log.outcomes().save(),
-                      replica_log.holds().file().begin()};
+                      replica_log.holds().file().begin(),
+                      kNoPurgeMark,
+                      parts_->reclaimer.due_ids(),
+                      replica_log.unhashed_through()};
 }
 
 wire::ShardReport Replica::report() const {

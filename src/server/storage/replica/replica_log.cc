@@ -146,7 +146,7 @@ void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) 
   const TagKey home_tag = entry.home_key != nullptr ? *entry.home_key : context_.key_of(record.tag);
   staged_keys_.push_back(sweep_key(home_tag));
   const IdHashes id = id_hashes(context_.env.cluster, record.id);
-  post(home_tag, id);
+  post(home_tag, may_be_further(id) ? IdHashes{id.hash} : id);
   const bool is_linked = entry.kind == EntryKind::kLinkedRecord;
   if (is_linked) pending_linked_.add_record(end_.records, entry.link.attempt, entry.continues);
   record.for_each_also([&](Bytes also) {
@@ -184,6 +184,7 @@ void ReplicaLog::add_pending(const Batch& batch, uint64_t position) {
   CHECK(batch.first == closed().length && batch.end() == end_.length);
   context_.index.place_pending(shard_, batch.first, position);
   links_.place(batch.first, position);
+  if (context_.state().version() < kSecondClusterVersion) unhashed_length_ = end_.length;
   const Location location{position, static_cast<uint32_t>(batch.entries.size())};
   pending_.push_back({batch.epoch, end_, location, std::exchange(staged_outcomes_, {}),
                       end_.length <= ordering().ordered.length});
@@ -281,6 +282,7 @@ bool ReplicaLog::settle(const PendingBatch& batch) {
     sample_for_holds(context_.log, holds_, context_.settled_postings);
   }
 
+  if (settled_.length < unhashed_length_) unhashed_through_ = max_seq_;
   settled_ = batch.end;
   return true;
 }

@@ -36,6 +36,9 @@ class ReplicaLog {
   SeqNum through() const { return through_; }
   // The newest that is indexed. On a replica that lags, a link's record may lie beyond `through`.
   SeqNum max_seq() const { return max_seq_; }
+  // Under a further tag, the postings up to this number may have no hash of their ID.
+  SeqNum unhashed_through() const { return unhashed_through_; }
+  void set_unhashed_through(SeqNum seq) { unhashed_through_ = seq; }
   bool complete() const { return settled_.length >= ordering().ordered.length; }
   // The log still has the records past this number, trimmed or not.
   SeqNum deleted_through() const { return deleted_through_; }
@@ -124,6 +127,8 @@ class ReplicaLog {
   SeqNum through_;
   SeqNum max_seq_;
   SeqNum deleted_through_;
+  SeqNum unhashed_through_;
+  Offset unhashed_length_;  // The same for the entries that are pending.
   std::deque<PendingBatch> pending_;
   size_t pending_bytes_ = 0;
   std::deque<Unsynced> unsynced_;

@@ -12,11 +12,19 @@ struct SavedLog {
   uint64_t copy_id = 0;  // Of the last settled entry.
 };
 
+// The index may drop the IDs below `before` once the ID point has reached `due_at`.
+struct DueIds {
+  SeqNum before;
+  SeqNum due_at;
+};
+
 struct SavedReplica : SavedLog {
   SavedHolds holds;
   SavedOutcomes outcomes;
   uint64_t held_begin_bytes = 0;       // Where the held file now begins.
   uint64_t purge_mark = kNoPurgeMark;  // As Log::purge_mark, for the held file that this names.
+  DueIds due_ids;
+  SeqNum unhashed_through;  // As in ReplicaLog.
 };
 
 // Each later version's fields follow all the rest, since the earlier ones end there.
@@ -25,6 +33,8 @@ inline std::string encode_replicas(const std::vector<SavedReplica>& replicas) {
   for (const SavedReplica& replica : replicas) state += encoded(replica.holds) + encoded(replica.outcomes);
   for (const SavedReplica& replica : replicas) state += encoded(replica.held_begin_bytes);
   for (const SavedReplica& replica : replicas) state += encoded(replica.purge_mark);
+  for (const SavedReplica& replica : replicas)
+    state += encoded(replica.due_ids) + encoded(replica.unhashed_through);
   return state;
 }
 
@@ -53,6 +63,10 @@ inline std::vector<SavedReplica> decode_replicas(Bytes state) {
   }
   for (SavedReplica& replica : replicas) {
     if (!state.empty() && !take(state, replica.purge_mark)) return {};
+  }
+  for (SavedReplica& replica : replicas) {
+    replica.unhashed_through = replica.replica_log.max_seq;
+    if (!state.empty() && !(take(state, replica.due_ids) && take(state, replica.unhashed_through))) return {};
   }
   return replicas;
 }

@@ -17,7 +17,7 @@ constexpr uint64_t kCheapCopyRecords = 50'000;
 }  // namespace
 
 Reclaimer::Reclaimer(Context& context, ReplicaLog& replica_log,
-                     std::vector<TruncationPoint> truncation_points)
+                     std::vector<TruncationPoint> truncation_points, const DueIds& due_ids)
     : context_(context),
       replica_log_(replica_log),
       truncation_points_(std::move(truncation_points)),
@@ -25,6 +25,14 @@ Reclaimer::Reclaimer(Context& context, ReplicaLog& replica_log,
       release_after_checkpoint_(0) {
   CHECK(!truncation_points_.empty());
   replica_log.note_base(base());
+  Trims trims = context.index.reclaimed(replica_log.shard());
+  if (std::exchange(trims.before, due_ids.before) < due_ids.before)
+    passed_.push_back({std::move(trims), due_ids.due_at});
+}
+
+DueIds Reclaimer::due_ids() const {
+  const auto later = std::ranges::upper_bound(passed_, context_.state().trims().before, {}, &Passed::due_at);
+  return later == passed_.begin() ? DueIds() : DueIds{later[-1].trims.before, later[-1].due_at};
 }
 
 void Reclaimer::adopt(const TruncationPoint& truncation_point) {

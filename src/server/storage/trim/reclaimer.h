@@ -3,18 +3,23 @@
 #pragma once
 
 #include "server/storage/holds/forward_copier.h"
+#include "server/storage/replica/saved_replica.h"
 
 namespace metalog::storage {
 
 class Reclaimer {
  public:
   // The first truncation point is the base. There is always one.
-  Reclaimer(Context& context, ReplicaLog& replica_log, std::vector<TruncationPoint> truncation_points);
+  Reclaimer(Context& context, ReplicaLog& replica_log, std::vector<TruncationPoint> truncation_points,
+            const DueIds& due_ids);
   Reclaimer(const Reclaimer&) = delete;
   ~Reclaimer() { context_.trims_awaiting_writes.erase(replica_log_.shard()); }
 
   const std::vector<TruncationPoint>& truncation_points() const { return truncation_points_; }
   const TruncationPoint& base() const { return truncation_points_.front(); }
+  // The newest that need no further trim. A boot would date them by its own pass, and after a release that
+  // date takes an append, which a full disk refuses.
+  DueIds due_ids() const;
   // No lower trim point takes all of the log below `end`.
   SeqNum trimmed_from(Offset end) const;
 
@@ -54,12 +59,12 @@ class Reclaimer {
     SeqNum tail;  // When they were seen.
   };
 
-  // Their part of the log may go. The index keeps its IDs until the ID point has reached `due_at`.
   struct Kept {
     Offset from;
     Time until;
   };
 
+  // Their part of the log may go. The index keeps its IDs until the ID point has reached `due_at`.
   struct Passed {
     Trims trims;
     SeqNum due_at;

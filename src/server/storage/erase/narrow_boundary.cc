@@ -1,0 +1,40 @@
+#include "server/storage/erase/narrow_boundary.h"
+
+namespace metalog::storage {
+namespace {
+
+// A repeat that raced with an erased record has links with the same data, and a slightly higher attempt.
+constexpr size_t kSlackAttempts = 4096;
+
+}  // namespace
+
+// Of that many appends after a record, one began its attempt after the record was written.
+void NarrowBoundary::note_gap() {
+  if (has_later_) return;
+  *this = {};
+  doubtful_appends_ = kMaxPendingAppends;
+}
+
+// An attempt is of the epoch that orders its record, and a boundary follows all that is of earlier epochs.
+void NarrowBoundary::add(const Entry& record, const Batch& batch, bool is_erased) {
+  epoch_is_over_ |= has_later_ && batch.epoch != epoch_;
+  if (is_final()) return;
+  if (epoch_ != Epoch() && batch.epoch != epoch_) *this = {};
+  epoch_ = batch.epoch;
+  if (!has_later_) offset_ = is_erased ? batch.end() : std::max(offset_, batch.first);
+  has_later_ |= !is_erased;
+  if (record.kind != EntryKind::kLinkedRecord) return;
+  attempts_ = std::max(attempts_, record.link.attempt.counter + 1);
+  if (!is_erased) ++later_attempts_;
+  if (!record.continues && doubtful_appends_ > 0) --doubtful_appends_;
+}
+
+bool NarrowBoundary::is_final() const {
+  return epoch_is_over_ || (doubtful_appends_ == 0 && later_attempts_ >= kSlackAttempts);
+}
+
+std::optional<Boundary> NarrowBoundary::boundary() const {
+  return has_later_ ? std::optional(Boundary{epoch_, offset_, attempts_}) : std::nullopt;
+}
+
+}  // namespace metalog::storage
