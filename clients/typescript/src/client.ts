@@ -110,6 +110,11 @@ export class Client {
     return this.#call(() => request.ASK_DATE, options);
   }
 
+  /** The tail of the last backup that the log was restored from, or 0. It is known once a call has read the log. */
+  restoredAt(): bigint {
+    return this.#session.mark.restoredAt;
+  }
+
   /** Deletes the records below `before`. */
   async trim(before: Seq, options: TrimOptions = {}): Promise<void> {
     const trim = request.trim(before, options.forget ?? false);

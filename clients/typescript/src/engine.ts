@@ -14,6 +14,7 @@ import {
   ERROR,
   failureOf,
   type HeldPage,
+  LAST_RESTORE,
   LIFE,
   LIST_HELD,
   Malformed,
@@ -261,6 +262,11 @@ export class Engine {
     if (answer.type === NEW_TRIM_POINT) {
       answer.skip(12);
       connection.trimmedBefore = answer.u64();
+      return;
+    }
+    if (answer.type === LAST_RESTORE) {
+      answer.skip(8);
+      mark.restoredAt = answer.u64();
       return;
     }
     if (answer.type === LIFE) {

@@ -15,6 +15,7 @@ export const PROGRESS = 12;
 export const CROWDED = 26;
 export const RESUME = 14;
 export const LIFE = 15;
+export const LAST_RESTORE = 27;
 export const DATED_APPEND = 16;
 export const DATED_APPENDED = 17;
 export const RELEASE = 19;

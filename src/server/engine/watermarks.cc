@@ -20,7 +20,9 @@ const Refusal& behind() {
 }  // namespace
 
 void Watermarks::on_resume(Address client, const wire::Resume& resume) {
-  const auto [watermark, first] = watermarks_.try_emplace(client, Watermark{resume.incarnation, resume.seq});
+  const bool wants_restore = (resume.wishes & wire::Resume::kTellRestore) != 0;
+  const auto [watermark, first] =
+      watermarks_.try_emplace(client, Watermark{resume.incarnation, resume.seq, wants_restore});
   // Without a metalog nothing is answered, so the verdict can wait for the first incarnation.
   if (first && incarnation_ != IncarnationId{}) judge(client, watermark->second);
 }
@@ -33,8 +35,10 @@ void Watermarks::judge(Address client, Watermark& watermark) {
   if (watermark.incarnation == IncarnationId{} ||
       state.incarnations().reaches(watermark.incarnation, watermark.seq)) {
     in_doubt_.erase(client);
-    if (watermark.incarnation != incarnation_)
-      watermark = {};  // It holds for good, even when its incarnation is forgotten.
+    // It holds for good, even when its incarnation is forgotten.
+    if (watermark.incarnation != incarnation_) watermark.incarnation = {};
+    if (const auto restore = watermark.wants_restore ? state.incarnations().last_restore() : std::nullopt)
+      env_.send(client, wire::LastRestore{.backups_tail = state.incarnations().find(*restore)->tail_before});
     env_.send(client, wire::Incarnation{.incarnation = incarnation_, .tail = state.tail()});
   } else if (state.incarnations().knows(watermark.incarnation)) {
     declare_lost(client);

@@ -36,6 +36,7 @@ class Watermarks {
   struct Watermark {
     IncarnationId incarnation{};
     SeqNum seq;
+    bool wants_restore = false;
   };
 
   const Refusal* find_refusal(Address client) const;

@@ -6,7 +6,8 @@ from . import _wire
 
 _RESUME = Struct("<IBQIQQ")
 _LIFE = Struct("<9xQQ")
-_TELL_TRIM_POINTS, _TELL_CROWDED, _TELL_MISSING = 1, 2, 4
+_LAST_RESTORE = Struct("<9xQ")
+_TELL_TRIM_POINTS, _TELL_CROWDED, _TELL_MISSING, _TELL_RESTORE = 1, 2, 4, 8
 
 
 class Mark:
@@ -14,6 +15,7 @@ class Mark:
 
     def __init__(self) -> None:
         self._life_and_seq = (0, 0)
+        self.restored_at = 0  # The tail of the last backup that the log was restored from.
 
     def resume(self) -> bytes:
         """The message that follows a connection's hello."""
@@ -21,7 +23,7 @@ class Mark:
             _RESUME.size - _wire.U32.size,
             _wire.RESUME,
             0,
-            _TELL_TRIM_POINTS | _TELL_CROWDED | _TELL_MISSING,
+            _TELL_TRIM_POINTS | _TELL_CROWDED | _TELL_MISSING | _TELL_RESTORE,
             *self._life_and_seq,
         )
 
@@ -45,3 +47,6 @@ class Mark:
         if known_life == old_life or tail >= seq:
             self._life_and_seq = (life, max(seq, tail))
         return int(life)
+
+    def on_last_restore(self, message: bytes) -> None:
+        (self.restored_at,) = _LAST_RESTORE.unpack(message)

@@ -271,6 +271,9 @@ class Session:
         if kind == _wire.NEW_TRIM_POINT:
             connection.trimmed_before = _wire.new_trim_point_of(message)
             return
+        if kind == _wire.LAST_RESTORE:
+            self._settings.mark.on_last_restore(message)
+            return
         if kind == _wire.LIFE:
             if self._settings.mark.is_unjudged(connection.resumed_seq, message):
                 self.on_lost(connection, "the log has started again, so the client must show its mark anew")

@@ -24,6 +24,12 @@ export class Reader {
     this.history = new History(tag);
   }
 
+  /** Whether a restore may have lost a part of this workflow's past, so that no record's absence proves anything. */
+  wasRestored(): boolean {
+    const input = this.history.get("input");
+    return "restored" in this.history.start || (!!input && input.seq <= this.client.restoredAt());
+  }
+
   /**
    * False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a search, so
    * it is gone only if none came meanwhile.

@@ -47,6 +47,9 @@ class Claims:
     def were_made(self) -> bool:
         return any(it.run for it in self._all())
 
+    def may_lack_a_call(self) -> bool:
+        return self.may_be_incomplete or self._recorder.was_restored()
+
     def count_before(self, seq: int) -> int:
         return sum(it.seq < seq for it in self._all())
 
@@ -74,7 +77,7 @@ class Claims:
             await self._recorder.append_now(own.end, {"error": cause[:_MAX_FAILURE_CHARACTERS]})
 
     def stop(self, has_called: bool) -> None:
-        by_others = any(it.run != self.run for it in self._all()) or self.may_be_incomplete
+        by_others = any(it.run != self.run for it in self._all()) or self.may_lack_a_call()
         self._put({"step": self._step, "stop": True, "in_doubt": has_called or by_others})
 
     def is_stopped(self) -> bool:

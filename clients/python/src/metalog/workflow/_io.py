@@ -32,6 +32,10 @@ class _Io(Generic[AnyClient]):
     def client(self) -> AnyClient:
         return self._client
 
+    @property
+    def restored_at(self) -> int:
+        return self._client._settings.mark.restored_at
+
     def renewed(self) -> Self:
         return type(self)(self._users)
 

@@ -23,6 +23,12 @@ class Reader:
         self._read_ended: asyncio.Event | None = None  # A blocking run never has to wait for it.
         self._reads_begun = self._reads_done = 0
 
+    def was_restored(self) -> bool:
+        """Whether a restore may have lost a part of this workflow's past, so that no record's absence proves
+        anything."""
+        input = self.history.get("input")
+        return "restored" in self.history.start or (input is not None and input.seq <= self.io.restored_at)
+
     async def open_if_kept(self) -> bool:
         """False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a
         search, so it is gone only if none came meanwhile."""
