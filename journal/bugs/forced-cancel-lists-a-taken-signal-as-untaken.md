@@ -1,12 +1,13 @@
-# Open: forced cancel lists a taken signal as untaken
+# A forced cancel lists a taken signal as untaken
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by:** A model acting as tester.
 
-Promise W5, docs/workflows.md: `show` counts and lists the signals that a workflow ended without taking. It is the only way to find money that was accepted and never handled.
-A workflow had `tip` waiting, took `payment`, credited it, and then kept failing. After `cancel --force`, the SDK and HTTP both gave a count of 2 and the list `[payment]`: the credited signal is listed, and the unhandled one isn't. Refunding by that list pays the wrong one.
-Cause: `Cancellation::record_result` (src/server/workflows/cancellation.cc) writes the last suspension's count with an empty list, and readers add every later signal. No page says so.
-Suggested fix: the server can't know what a run took, so mark the record as inexact and have `show` say that. For a right list, let suspensions and failures carry the untaken IDs, or use the steps' `waits` counts, which say how many of each event were taken.
+**How it showed:** A workflow had `tip` waiting, took `payment`, credited it, and then kept failing. After `cancel --force`, `show` gave a count of 2 and the list `[payment]`. Refunding by that list pays the wrong one.
 
-**State:** No fix has been built yet.
+**Cause:** Only a replay knew which signals had been taken. The engine wrote the last suspension's count with an empty list, and readers added every later signal.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix:** A run's next claim, `counts/` record or suspension names the last signal that it has taken of each event. At a forced end, the engine reads the round and its backlog, and lists the rest. Two other ways were only reasoned. The steps' counts of waits include those that timed out or were dropped, and overlapping steps have none. A whole list in each claim would take up to 15 KB a step while a backlog is drained.
+
+**Cost:** About 20 bytes for each signal, no further append, and a second read of the round at a forced end. A function on the SDK of 0.4.0 still gets the old list. A signal still counts as untaken if all that has followed from it is a signal that was sent beside other operations.
+
+**Test:** The case of this name, and the three stories of forced ends in `tests/sdk/test_workflow_ends.py`.

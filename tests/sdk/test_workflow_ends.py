@@ -2,7 +2,7 @@
 
 import json
 
-from metalog import Trimmed, workflow
+from metalog import Trimmed, request, workflow
 from watching import eventually
 from workflow_checks import key_of
 from workflow_stories import CONCURRENT, Stories, story
@@ -21,6 +21,42 @@ class Ends(Stories):
             twins_gate.open()
             self.assertEqual((answer()["status"], twin()["status"]), (200, 200))
             self.assertEqual(self.assert_ends(id, result=total).untaken_count, untaken)
+
+    def assert_force_leaves(self, id, *names):
+        self.client.call(request.api("POST", "/v1/workflows/cancel", {"id": id, "force": True}))
+        shown = self.client.call(request.api("GET", "/v1/workflows/show", {"id": id}))
+        for status in shown, self.assert_ends(id, "cancelled")._asdict():
+            self.assertEqual([it["id"] for it in status["untaken"]], list(names))
+            self.assertEqual(status["untaken_count"], len(names))
+
+    @story()
+    def test_a_forced_end_leaves_out_a_signal_whose_step_has_been_called(self, id):
+        self.signal(id, "tipped", name="tip")
+        self.begin_with(id, "labels", True)
+        for name in "first", "second":
+            self.signal(id, "packed", name=name)
+        self.call(id, "labels", status=500, fails=["old label"])
+        self.assert_force_leaves(id, "tip", "second")
+
+    @story()
+    def test_and_one_that_has_led_to_another_signal(self, id):
+        self.begin_with(id, "order", {"id": f"{id}/till", "starts": False})
+        self.signal(id, "paid")
+        answer, gate = self.stalled(id, "order", "workflow/suspend/")
+        self.assert_force_leaves(id)
+        gate.open()
+        answer()
+
+    @story()
+    def test_a_forced_end_lists_what_is_left_of_a_backlog(self, prefix):
+        for size in 1, 20_000:  # Only small signals are copied before a checkpoint.
+            workflow.start(self.client, id := f"{prefix}/{size}", [["b"], ["a"], ["b", "never"]])
+            for name in "a1", "a2", "b1", "b2", "b3":
+                self.signal(id, name[0], "x" * size, name)
+            self.call(id, "rounds")
+            self.trim()
+            self.signal(id, "c", name="c1")
+            self.assert_force_leaves(id, "a2", "b3", "c1")
 
     @story()
     def test_a_negative_length_of_time_has_passed(self, id):

@@ -3,6 +3,7 @@
 #include "server/workflows/erased_workflows.h"
 #include "server/workflows/notes.h"
 #include "server/workflows/request_parts.h"
+#include "server/workflows/untaken_signals.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -59,7 +60,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
     if (standing.state == State::kGone) return force_ ? look_for_workflow() : done_(gone(standing));
     if (standing.state == State::kUnstarted || standing.evidence == 0) return done_(unstarted());
     if (is_later(standing.round)) return done_(started_later(standing.round));
-    if (force_) return find_parent();
+    if (force_) return list_untaken(log_, to_.id, standing, then(&Cancellation::on_untaken));
     // A trim may have taken the first cancel, whose request ID would have kept this one out.
     if (standing.was_cancelled) return done_(true);
     append(kCancelId, text('{', kFormatField, field("reason", reason_), '}'), Hold::kHoldIfNew);
@@ -82,6 +83,11 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
       return done_(invalid("the tag has lost records, and nothing shows that it is a workflow"));
     is_later(evidence) ? done_(started_later(evidence))
                        : append(wire::kResultId, kLostResult, Hold::kEndWorkflow);
+  }
+
+  void on_untaken(const std::string& untaken) {
+    untaken_ = untaken;
+    find_parent();
   }
 
   // Whoever may append to the workflow could have named any parent, and this call may have wider rights. Once
@@ -136,11 +142,8 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
 
   void end() { record_result(text(R"({"classes":["Cancelled"])", error_field(), '}')); }
 
-  // No run lists the signals that are left, so all since the last count are given as untaken.
   void record_result(const std::string& result) {
-    const std::string untaken =
-        text(R"({"count":)", standing_.untaken, R"(,"signals":[],"seen":)", standing_.untaken_at, '}');
-    const std::array<client::Batch::Entry, 2> entries{{{untaken, kUntakenId}, {result, wire::kResultId}}};
+    const std::array<client::Batch::Entry, 2> entries{{{untaken_, kUntakenId}, {result, wire::kResultId}}};
     log_.append({to_.id, entries, {}, {}, Hold::kEndWorkflow, to_.passed},
                 [self = shared_from_this(), result](const Appended& reply) {
                   if (reply || reply.error().code != ErrorCode::kIdReused) return self->finish(reply);
@@ -167,6 +170,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   const bool force_;
   Callback<bool> done_;
   Standing standing_;
+  std::string untaken_;
 };
 
 }  // namespace

@@ -21,6 +21,7 @@ import { type Content, decode, encode } from "./values.js";
 
 export const COPY_PREFIX = "kept/";
 const LISTED_SIGNALS = 100;
+const REPORTED_EVENTS = 10_000;
 /** In place of an event, so that such a signal is listed too. */
 const UNREADABLE = "(unreadable)";
 const MAX_NAME_BYTES = 80;
@@ -65,6 +66,9 @@ export class Inbox {
   #spanBytes = 0;
   readonly #taken = new Map<string, [seq: bigint, place: bigint]>();
   #repeats = new Set<bigint>();
+  /** Each event's last signal that was taken. */
+  readonly #toReport = new Map<string, bigint>();
+  readonly #reported = new Set<unknown>();
 
   constructor(tag: string) {
     this.#tag = tag;
@@ -87,6 +91,20 @@ export class Inbox {
     this.#held.delete(held.signal.seq);
     this.#liveBytes -= sizeOf(held.signal);
     this.#noteTaken(held);
+    if (this.#reported.has(jsonOf(held.signal.seq))) this.#toReport.delete(event);
+    else this.#toReport.set(event, held.signal.seq);
+  }
+
+  /** The field by which the run's next record tells a forced end which signals have been taken. */
+  report({ mayFail = false } = {}): JsonSeq[] | undefined {
+    if (this.#toReport.size === 0) return undefined;
+    const taken = [...this.#toReport.values()].sort((one, other) => Number(one - other));
+    if (!mayFail) this.#toReport.clear();
+    return taken.slice(-REPORTED_EVENTS).map(jsonOf);
+  }
+
+  noteReport({ taken }: Content): void {
+    if (Array.isArray(taken)) for (const seq of taken) this.#reported.add(seq);
   }
 
   /** It is given each record of the round. */
@@ -139,6 +157,8 @@ export class Inbox {
   /** Its fields of a checkpoint that follows the last record. Afterwards it can serve the next round. */
   checkpoint(): SavedInbox & { workflow_format?: number } {
     const [ids, backlog] = [this.#ids.save(), this.#summary()];
+    this.#toReport.clear();
+    this.#reported.clear();
     return backlog ? { ...ids, backlog } : ids;
   }
 

@@ -52,8 +52,10 @@ export class WaitCounts {
       this.code.reach(this.#idWithoutReceiver(alone)); // Format 3 gave that to signals too.
       // A wait's own number already says how many there were for its event.
       if (this.#sinceAny.size <= (alone instanceof Wait ? 1 : 0)) return;
-      if (!alone.position()) this.#recorder.put(id, { waits: Object.fromEntries(this.#sinceAny) });
-      else if (!this.#history.get(id)) return;
+      if (!alone.position()) {
+        const taken = alone instanceof Send ? this.#history.inbox?.report() : undefined;
+        this.#recorder.put(id, { waits: Object.fromEntries(this.#sinceAny), taken });
+      } else if (!this.#history.get(id)) return;
     }
     this.#sinceAny.clear();
   }

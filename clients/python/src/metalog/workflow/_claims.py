@@ -164,6 +164,6 @@ class Claims:
         return not self._attempts and claim in self._all()[_SHARED_CLAIM - 1 :]
 
     def _put(self, fields: Content) -> None:
-        fields |= self._history.format_field()
+        fields |= self._history.format_field() | self._history.report_taken()
         id = f"{CALL_PREFIX}{self.step_key()[:16]}/{len(self._all()) + 1}"
         self._recorder.put_known(id, encode(fields), fields)

@@ -18,6 +18,7 @@ from ._values import Content, decode, encode
 COPY_PREFIX = "kept/"
 _STORED_COPY = re.compile(r"(?:([0-9]+)/)?(kept/.*)", re.DOTALL)
 _LISTED_SIGNALS = 100
+_REPORTED_EVENTS = 10_000
 _UNREADABLE = "(unreadable)"  # In place of an event, so that such a signal is listed too.
 _MAX_NAME_BYTES = 80
 _MAX_BACKLOG_BYTES = 128 << 10
@@ -38,6 +39,8 @@ class Inbox:
         self._span_bytes = 0
         self._taken: dict[str, tuple[int, int]] = {}
         self._repeats: set[int] = set()
+        self._to_report: dict[str, int] = {}  # Each event's last signal that was taken.
+        self._reported: set[int] = set()
 
     def __len__(self) -> int:
         return len(self._places)
@@ -52,6 +55,21 @@ class Inbox:
             del self._queues[event]
         self._live_bytes -= _size_of(signal)
         self._note_taken(event, signal.seq, self._places.pop(signal.seq))
+        if signal.seq in self._reported:
+            self._to_report.pop(event, None)
+        else:
+            self._to_report[event] = signal.seq
+
+    def report(self, may_fail: bool) -> Content:
+        """The field by which the run's next record tells a forced end which signals have been taken."""
+        taken = sorted(self._to_report.values())[-_REPORTED_EVENTS:]
+        if not may_fail:
+            self._to_report.clear()
+        return {"taken": taken} if taken else {}
+
+    def note_report(self, fields: Content) -> None:
+        if isinstance(taken := fields.get("taken"), list):
+            self._reported.update(it for it in taken if isinstance(it, int))
 
     def add(self, entry: Entry) -> None:
         """It is given each record of the round."""
@@ -100,7 +118,7 @@ class Inbox:
 
     def checkpoint(self) -> Content:
         """Its fields of a checkpoint that follows the last record. Afterwards it can serve the next round."""
-        backlog = self._summary()
+        backlog, self._to_report, self._reported = self._summary(), {}, set()
         return self._ids.save() | ({"backlog": backlog} if backlog else {})
 
     def listing(self, after: int = 0, before: float = math.inf) -> Content:

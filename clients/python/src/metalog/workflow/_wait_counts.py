@@ -45,7 +45,8 @@ class WaitCounts:
             if len(self._since_any) <= isinstance(alone, Wait):
                 return
             if not alone.position():
-                self._recorder.put(self._id_for(alone), {"waits": self._since_any})
+                taken = self._history.report_taken() if isinstance(alone, Send) else {}
+                self._recorder.put(self._id_for(alone), {"waits": self._since_any} | taken)
             elif not self._history.get(self._id_for(alone)):
                 return
             self._since_any = {}
