@@ -8,7 +8,7 @@
 
 **Fix:** Nothing has followed from that timeout, so it can be taken back. The result has a condition, and if such a signal has come, the run records that and replays. Two other ways were only reasoned. Giving the timeout before it is recorded would let twins disagree about a cancel. A call that closes the inbox needs the shards' help and changed programs.
 
-**Left:** An awaited child tells its parent first, in an append that can have no condition on its own tag. It still lists such signals as untaken, and so does a workflow that makes a step after its last poll. Only the call that closes the inbox would mend those.
+**Left:** [An awaited child](awaited-child-drops-accepted-signals.md) needed more.
 
 **Cost:** One replay for each timeout that is taken back. A sender that never pauses keeps the workflow going.
 

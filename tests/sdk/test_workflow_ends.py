@@ -22,6 +22,23 @@ class Ends(Stories):
             self.assertEqual((answer()["status"], twin()["status"]), (200, 200))
             self.assertEqual(self.assert_ends(id, result=total).untaken_count, untaken)
 
+    @story()
+    def test_an_awaited_child_takes_or_refuses_each_signal_too(self, id):
+        self.begin_with(id, "parent_of_a_till", child := f"{id}/child")
+        answer, first, second = self.stalled(child, "draining", "workflow/c", "workflow/c")
+        self.signal(child, "cash", 1, "first")
+        first.open()
+        second.await_run()  # It has taken that signal, and closes again.
+        twin, gate = self.stalled(child, "draining", "workflow/child/")
+        self.assertFalse(workflow.signal(self.client, child, "cash", 10))
+        self.signal(child, "cash", 1, "first")
+        gate.open()
+        second.open()
+        self.assertEqual((answer()["status"], twin()["status"]), (200, 200))
+        self.call(id, "parent_of_a_till")
+        self.assert_ends(id, result=1)
+        self.assertEqual(self.assert_ends(child, result=1).untaken_count, 0)
+
     def assert_force_leaves(self, id, *names):
         self.client.call(request.api("POST", "/v1/workflows/cancel", {"id": id, "force": True}))
         shown = self.client.call(request.api("GET", "/v1/workflows/show", {"id": id}))

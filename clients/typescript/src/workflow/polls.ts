@@ -2,7 +2,7 @@
 //
 // A signal that comes between that timeout and the result would be accepted, and never taken. But nothing has
 // followed from the timeout yet. So the run takes it back, with the record `wait/N+/EVENT`, and replays.
-import { NEWEST_FORMAT } from "./entries.js";
+import { CLOSED, NEWEST_FORMAT } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import { type Operation, Wait } from "./operations.js";
@@ -42,12 +42,13 @@ export class Polls {
       throw new HistoryMismatch(`a timeout of ${this.#history.tag} has been taken back`);
   }
 
-  /** Appends the result, unless a signal has come for the last polls. */
-  async endWith(result: Content, checkCode: () => void): Promise<void> {
+  /** Appends the result, unless a signal has come for the last polls. Without one, it only closes the workflow. */
+  async endWith(result: Content | undefined, checkCode: () => void): Promise<void> {
     const history = this.#history;
-    for (let conflicts = 0; conflicts < MAX_CONFLICTS && !history.hasEnded; conflicts++) {
+    for (let conflicts = 0; conflicts < MAX_CONFLICTS && !history.hasEnded && !history.get(CLOSED); conflicts++) {
       const poll = this.#last?.find((it) => history.inbox?.first(it.event));
       if (poll) await this.recorder.extend({ [poll.reopening]: { workflow_format: NEWEST_FORMAT } });
+      else if (!result) await this.recorder.extend({ [CLOSED]: {} });
       else
         await this.recorder.extend(history.inbox?.size ? { untaken: history.untaken(), result } : { result });
       checkCode();

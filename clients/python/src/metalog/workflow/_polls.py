@@ -6,7 +6,7 @@ followed from the timeout yet. So the run takes it back, with the record `wait/N
 
 from collections.abc import Callable
 
-from ._entries import NEWEST_FORMAT
+from ._entries import CLOSED, NEWEST_FORMAT
 from ._errors import HistoryMismatch
 from ._operations import Operation, Wait
 from ._recorder import Recorder
@@ -42,14 +42,17 @@ class Polls:
         if len(self._history.reopened) != self._reopened:
             raise HistoryMismatch(f"a timeout of {self._history.tag} has been taken back")
 
-    async def end_with(self, result: bytes, check_code: Callable[[], None]) -> None:
-        """If the workflow has ended with polls, it appends the result unless a signal has come for those."""
+    async def end_with(self, result: bytes | None, check_code: Callable[[], None]) -> None:
+        """If the workflow has ended with polls, it appends the result unless a signal has come for those.
+        Without a result, it only closes the workflow to further signals."""
         history = self._history
         for _ in range(_MAX_CONFLICTS if self._last else 0):
-            if history.has_ended:
+            if history.has_ended or history.get(CLOSED):
                 return
             if poll := next((it for it in self._last if history.inbox.first(it.event)), None):
                 batch = {poll.reopening: encode({"workflow_format": NEWEST_FORMAT})}
+            elif result is None:
+                batch = {CLOSED: b"{}"}
             elif history.count_untaken():
                 batch = {"untaken": encode(history.untaken()), "result": result}
             else:
