@@ -168,6 +168,30 @@ class Drops(WithClient):
 
         self.assertTrue(await workflow.run_async(self.client, "worker", body))
 
+    async def test_plain_polls_hold_up_a_cancel_at_a_queue_unless_that_was_joined(self):
+        async def body(context, is_joined):
+            queue = asyncio.Queue()
+
+            async def work():
+                while True:
+                    await context.step(await queue.get(), str)
+                    queue.task_done()
+
+            worker = asyncio.create_task(work())
+            queue.put_nowait("pack")
+            await (queue.join() if is_joined else context.step("rest", str))
+            worker.cancel()
+            for n in range(120):
+                await context.step(f"poll {n}", str)
+            queue.put_nowait("refund")
+            await asyncio.wait([worker])
+            raise ConnectionError
+
+        for is_joined in False, True, True:  # The last is a replay.
+            with self.assertRaises(ConnectionError):
+                await workflow.run_async(self.client, id := f"idle/{is_joined}", body, is_joined)
+            self.assertEqual("refund" not in (await workflow.show_async(self.client, id)).steps, is_joined)
+
     async def test_a_drop_that_format_5_has_passed_keeps_its_order(self):
         async def body(context, _):
             taken = []
