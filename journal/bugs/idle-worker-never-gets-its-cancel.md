@@ -1,9 +1,15 @@
 # An idle worker never gets its cancel
 
-**Found by:** A model acting as tester. It is open.
+**Found by:** A model acting as tester.
 
-**How it showed:** Another branch polled with plain steps until the worker had ended, which it never did.
+**How it showed:** A worker was ended as asyncio's manual does it, with `join`, `cancel` and `gather`. Another branch polled with plain steps until that was done, which it never was.
 
-**Why it is open:** Cancelling a task at `Queue.get` at once was tried, and the case passed. But a handler that takes a terminal from a pool before its refund waits in the same way, and [lost that refund](dropped-branchs-refund-behind-a-pool-is-lost.md). Mark the polls as cancellable.
+**Cause:** A cancelled task that waits outside the context is left alone while any plain step is under way, since that step may free it for a refund.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix:** It gets its cancel once other tasks have made 100 plain steps, if it waits at a queue that has been joined and has had no item since.
+
+An earlier fix cancelled at once at any `Queue.get`, and [lost the refund of a handler at a pool](dropped-branchs-refund-behind-a-pool-is-lost.md). The count alone would lose it behind a line of 100 others, and so would a test for an empty queue if the handler awaits a reply (reasoned). Nothing joins a pool or a queue of replies.
+
+**Cost:** asyncio has no call that says whether a queue was joined, so the SDK reads two of its private fields. A task at an event, a lock or another queue still waits for as long as the polls go on. Mark those as cancellable.
+
+**Test:** The case of this name, and `test_plain_polls_hold_up_a_cancel_at_a_queue_unless_that_was_joined` in `tests/sdk/test_workflow_drops.py`.

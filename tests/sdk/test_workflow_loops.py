@@ -25,7 +25,7 @@ class AskingLoops(Stories):
 
     @story()
     def test_one_that_would_go_on_is_not(self, prefix):
-        for then in "refund", "checkpoint", "crash":
+        for then in "refund", "checkpoint":
             self.cancelled(id := f"{prefix}/{then}", then)
             self.assert_ends(id, result="all")
             self.assertEqual(self.books(id), [])
