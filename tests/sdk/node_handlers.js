@@ -99,3 +99,22 @@ test("a call adds no run to one that has timed out and still reads", async () =>
   await post();
   assert.deepEqual(statuses, [502, 200, 200]);
 });
+
+test("a run that has replayed past its timeout works alone for as long again", async (t) => {
+  const [call, statuses] = [await callOf("node/long"), []];
+  let now = performance.now();
+  t.mock.method(performance, "now", () => now);
+  const post = async () => statuses.push((await handle(new Request("http://localhost/", call))).status);
+  async function work() {
+    if (statuses.length === 0 && statuses.push("twin")) await post();
+    now += 30_000;
+  }
+  async function body(context) {
+    now += 100_000;
+    for (let n = 0; n < 9; n++) await context.step(String(n), work);
+  }
+  const patient = new Client({ timeoutMs: 3_600_000, silenceLimitMs: 3_600_000 });
+  const handle = workflow.fetchHandler(patient, { "node/": body });
+  await post();
+  assert.deepEqual([statuses, (await workflow.show(patient, "node/long")).steps.length], [["twin", 502, 200], 4]);
+});

@@ -8,6 +8,7 @@ import json
 import os
 import subprocess
 import unittest
+import unittest.mock
 import wsgiref.util
 import wsgiref.validate
 
@@ -113,6 +114,30 @@ class Handlers(unittest.TestCase):
         post()
         post()
         self.assertEqual(statuses, [502, 200, 200])
+
+    def test_a_run_that_has_replayed_past_its_timeout_works_alone_for_as_long_again(self):
+        clock, statuses = self.enterContext(unittest.mock.patch("metalog.workflow._dispatch.time")), []
+        clock.monotonic.return_value = 0
+
+        def post():
+            environ = {"REQUEST_METHOD": "POST", "HTTP_METALOG_SIGNATURE": self.signature}
+            environ |= {"CONTENT_LENGTH": str(len(self.body)), "wsgi.input": io.BytesIO(self.body)}
+            app(environ, lambda status, _: statuses.append(int(status[:3])))
+
+        def work(_):
+            if not statuses:
+                statuses.append("twin")
+                post()
+            clock.monotonic.return_value += 30
+
+        def body(context, _):
+            clock.monotonic.return_value += 100
+            for n in range(9):
+                context.step(str(n), work)
+
+        app = workflow.wsgi_app(self.client, {"": body})
+        post()
+        self.assertEqual((statuses, len(workflow.show(self.client, self.id()).steps)), (["twin", 502, 200], 4))
 
     def test_node(self):
         environment = {**os.environ, "METALOG_ENDPOINT": self.endpoint}
