@@ -141,8 +141,8 @@ def repeats_in(books):
     return [f"{what} twice" for what, count in Counter(books).items() if count > 1]
 
 
-def problems_with(books, claims, plan, is_completed, is_ordered):
-    """Unless `is_ordered`, a call has outlasted its timeout, and its undo may have overtaken it."""
+def problems_with(books, claims, plan, is_completed, timed_out):
+    """An undo may overtake only the payments in `timed_out`, whose calls it has awaited for a whole timeout."""
     yield from repeats_in(books)
     doubted = {what.split()[1] for what in books if what.startswith("doubt")}
     if "close" not in books or any(claims[f"step/{it}"] < 2 for it in doubted):
@@ -158,5 +158,5 @@ def problems_with(books, claims, plan, is_completed, is_ordered):
             yield f"it completed, and had to pay just {due}"
     elif not refunded.keys() <= charged.keys() <= undone.keys():
         yield "its refunds don't match its charges"
-    elif is_ordered and charged and max(charged.values()) > min(undone.values()):
+    elif any(at > min(undone.values()) for name, at in charged.items() if name not in timed_out):
         yield "an undo overtook a charge"

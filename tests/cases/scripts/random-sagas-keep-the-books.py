@@ -20,6 +20,18 @@ BATCH = min(WORKFLOWS // 2, 100)
 draw, counts, problems = random.Random(option("--seed", 1)), Counter(), []
 
 
+def timed_out(id):
+    """The payments of an overdue run that had a call open for a whole timeout before the first undo."""
+    records = {it.id: it for it in w.client.records(id)} if id in w.overdue else {}
+    claims = [(it, json.loads(it.data)) for it in records.values() if it.id.startswith("call/")]
+    undone_at = min((it.time for it, claim in claims if claim["step"].startswith("step/$undo")), default=0)
+    return {
+        claim["step"].removeprefix("step/").removeprefix("new ")
+        for it, claim in claims
+        if it.id.replace("call", "called") not in records and it.time + 1000 * TIMEOUT <= undone_at
+    }
+
+
 class Order:
     def __init__(self, number, has_restore):
         sdks = ["py+aio+ts", "aio+ts", "aio+ts", "aio"][number % BATCH % 4]
@@ -61,7 +73,7 @@ class Order:
             calls = (it for it in w.client.records(id) if it.id.startswith("call/"))
             claims = Counter(json.loads(it.data)["step"] for it in calls)
             # What it did after the backup is unknown to its history, so only its keys can protect it.
-            found = problems_with(books, claims, plan, state == "completed", id not in w.overdue)
+            found = problems_with(books, claims, plan, state == "completed", timed_out(id))
             if found := list(repeats_in(books) if self.has_lost_records else found):
                 problems.append(f"{name} is {state}: {found}. Plan: {plan}. Books: {books}. Log: {w.ids(id)}")
 
