@@ -116,5 +116,8 @@ test("a run that has replayed past its timeout works alone for as long again", a
   const patient = new Client({ timeoutMs: 3_600_000, silenceLimitMs: 3_600_000 });
   const handle = workflow.fetchHandler(patient, { "node/": body });
   await post();
-  assert.deepEqual([statuses, (await workflow.show(patient, "node/long")).steps.length], [["twin", 502, 200], 4]);
+  assert.deepEqual(
+    [statuses, (await workflow.show(patient, "node/long")).steps.length],
+    [["twin", 502, 200], 4],
+  );
 });

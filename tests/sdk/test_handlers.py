@@ -137,7 +137,9 @@ class Handlers(unittest.TestCase):
 
         app = workflow.wsgi_app(self.client, {"": body})
         post()
-        self.assertEqual((statuses, len(workflow.show(self.client, self.id()).steps)), (["twin", 502, 200], 4))
+        self.assertEqual(
+            (statuses, len(workflow.show(self.client, self.id()).steps)), (["twin", 502, 200], 4)
+        )
 
     def test_node(self):
         environment = {**os.environ, "METALOG_ENDPOINT": self.endpoint}

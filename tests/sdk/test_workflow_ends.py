@@ -40,7 +40,7 @@ class Ends(Stories):
         self.assertEqual(self.assert_ends(child, result=1).untaken_count, 0)
 
     def assert_force_leaves(self, id, *names):
-        self.client.call(request.api("POST", "/v1/workflows/cancel", {"id": id, "force": True}))
+        self.cluster.run("workflows", "cancel", id, "--force")
         shown = self.client.call(request.api("GET", "/v1/workflows/show", {"id": id}))
         for status in shown, self.assert_ends(id, "cancelled")._asdict():
             self.assertEqual([it["id"] for it in status["untaken"]], list(names))

@@ -96,7 +96,8 @@ class Inbox {
   }
 
   void take(uint64_t seq) {
-    if (const auto signal = signals_.find(seq); signal != signals_.end()) take_upto(signal->second.event_hash, seq);
+    if (const auto signal = signals_.find(seq); signal != signals_.end())
+      take_upto(signal->second.event_hash, seq);
   }
 
   void take_upto(uint64_t event_hash, uint64_t seq) {
@@ -123,7 +124,9 @@ class Inbox {
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
   Listing(Log& log, std::string id, const Standing& standing, Callback<std::string> done)
-      : log_(log), id_(std::move(id)), count_only_(untaken_data(standing.untaken, "", standing.untaken_at)),
+      : log_(log),
+        id_(std::move(id)),
+        count_only_(untaken_data(standing.untaken, "", standing.untaken_at)),
         done_(std::move(done)) {}
 
   void read_checkpoint(uint64_t seq) {

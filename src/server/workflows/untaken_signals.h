@@ -5,8 +5,8 @@
 
 namespace metalog::dispatcher {
 
-// Gives the data of a live workflow's record `untaken`. A signal is taken once a run has recorded that, which it does
-// before it acts on the signal.
+// Gives the data of a live workflow's record `untaken`. A signal is taken once a run has recorded that, which
+// it does before it acts on the signal.
 void list_untaken(Log& log, std::string id, const Standing& standing, Callback<std::string> done);
 
 }  // namespace metalog::dispatcher

@@ -142,7 +142,7 @@ def repeats_in(books):
 
 
 def problems_with(books, claims, plan, is_completed, timed_out):
-    """An undo may overtake only the payments in `timed_out`, whose calls it has awaited for a whole timeout."""
+    """An undo may overtake only the payments in `timed_out`, which it has awaited for a whole timeout."""
     yield from repeats_in(books)
     doubted = {what.split()[1] for what in books if what.startswith("doubt")}
     if "close" not in books or any(claims[f"step/{it}"] < 2 for it in doubted):

@@ -33,7 +33,8 @@ export class AskingLoop {
   }
 
   noteGoingOn(): void {
-    if (this.#isOnTrial) throw new WrongBelief(`${this.#history.tag} goes on though it was told of its cancel`);
+    if (this.#isOnTrial)
+      throw new WrongBelief(`${this.#history.tag} goes on though it was told of its cancel`);
   }
 
   noteUndo(): void {

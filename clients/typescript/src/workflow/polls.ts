@@ -45,7 +45,11 @@ export class Polls {
   /** Appends the result, unless a signal has come for the last polls. Without one, it only closes the workflow. */
   async endWith(result: Content | undefined, checkCode: () => void): Promise<void> {
     const history = this.#history;
-    for (let conflicts = 0; conflicts < MAX_CONFLICTS && !history.hasEnded && !history.get(CLOSED); conflicts++) {
+    for (
+      let conflicts = 0;
+      conflicts < MAX_CONFLICTS && !history.hasEnded && !history.get(CLOSED);
+      conflicts++
+    ) {
       const poll = this.#last?.find((it) => history.inbox?.first(it.event));
       if (poll) await this.recorder.extend({ [poll.reopening]: { workflow_format: NEWEST_FORMAT } });
       else if (!result) await this.recorder.extend({ [CLOSED]: {} });
