@@ -10,7 +10,6 @@ namespace metalog::wire {
 // kRestored.
 struct Resume {
   static constexpr uint8_t kType = 14;
-  static constexpr uint32_t kTellRestore = 8;
   static constexpr uint32_t kTellMissing = 4;
   static constexpr uint32_t kTellCrowded = 2;
   static constexpr uint32_t kTellTrimPoint = 1;
@@ -32,6 +31,7 @@ struct Incarnation {
 // It precedes each Incarnation of a log that has been restored, if the Resume has asked for it.
 struct LastRestore {
   static constexpr uint8_t kType = 27;
+  static constexpr uint32_t kWish = 8;
   uint64_t request = 0;  // Zero.
   SeqNum backups_tail;
 };

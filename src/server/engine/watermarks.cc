@@ -20,7 +20,7 @@ const Refusal& behind() {
 }  // namespace
 
 void Watermarks::on_resume(Address client, const wire::Resume& resume) {
-  const bool wants_restore = (resume.wishes & wire::Resume::kTellRestore) != 0;
+  const bool wants_restore = (resume.wishes & wire::LastRestore::kWish) != 0;
   const auto [watermark, first] =
       watermarks_.try_emplace(client, Watermark{resume.incarnation, resume.seq, wants_restore});
   // Without a metalog nothing is answered, so the verdict can wait for the first incarnation.
