@@ -165,11 +165,11 @@ void Appends::confirm_end(Append& append) {
   if (answer.epoch_offset.epoch != context_.state().shard(append.shard).epoch ||
       answer.forgotten_before < context_.state().trims().forgotten_before())
     return back_off(append);
-  refuse(append,
-         {ErrorCode::kEnded,
-          answer.seq == SeqNum() ? "the workflow can take nothing more: its history is trimmed or erased"
-                                 : "the workflow has ended, and takes nothing more",
-          answer.seq});
+  refuse(append, {ErrorCode::kEnded,
+                  answer.seq < context_.state().trims().before
+                      ? "the workflow can take nothing more: its history is trimmed or erased"
+                      : "the workflow has ended, and takes nothing more",
+                  answer.seq});
 }
 
 void Appends::start_check(const Append& append) {

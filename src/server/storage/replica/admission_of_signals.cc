@@ -33,7 +33,10 @@ Ruling Admission::rule_on_start(const Proposal& proposal) {
   SeqNum lost;
   if (const Lookup lookup = history_.marker(proposal.tag, hold_, {}, lost); lookup != Lookup::kReady)
     return wait_for(lookup);
-  return lost == SeqNum() ? ruling : refuse_as_ended({});
+  if (lost == SeqNum()) return ruling;
+  // A caller that may not read learns by the number that nothing is left to show that the workflow has run.
+  const bool is_unknown = !hold_.keeps_records() && context_.state().version() >= kSecondClusterVersion;
+  return refuse_as_ended(is_unknown ? lost : SeqNum());
 }
 
 // If its workflow has been forgotten, it would keep the next one's start out.
