@@ -4,6 +4,10 @@
 
 **How it showed:** After 10,500 deposits, checkpoints and a trim, a repeat of the first was taken.
 
-**Why it is open:** Telling every repeat from every new ID takes memory that grows with their number, and a checkpoint is one record of bounded size. A higher bound only moves the case. A real fix would keep older IDs in held records of their own, which every run would have to consult. That wasn't tried. The manual now names the bound where it describes `signal`.
+**Why it is open:** Telling every repeat from every new ID takes space that grows with their number. But the manual promises that a workflow with checkpoints can live for ever, and no trim would free that space. At 100 signals a second, the digests alone take 138 MB a day, so a tenant with a quota would at last have all its appends refused.
+
+One fix was built, in blocking Python. A checkpoint appended the digests that it forgot to a second held tag, and each run looked its round's signals up there. The repeat was ignored, and runs were no slower on a busy machine (medians of 106 ms against 144 ms, measured once). But the second tag stayed held after a forced cancel. By reasoning, it would also outlive an erasure, and a run on the SDK of 0.4.0 would count a signal that its twin ignores. Those faults could be mended, and the growth can't, so it was dropped.
+
+An operator who wants that trade can make it: a repeat is also refused for as long as `retention.ids` after the first has been trimmed.
 
 **Test:** The case of this name, which is expected to fail.

@@ -6,4 +6,6 @@
 
 **Why it is open:** Take a backup B. In one future an order runs and is forgotten, which gives the state S. In another, other work is forgotten, and gives the same S. In the first, an order that starts in S needs other keys than one that starts in B. In the second, an order starts in S, B is restored, and the order is started again, which needs the same keys. No rule does both (reasoned). Only the caller knows, and says so with `key=`.
 
+A second model checked this. The argument leaves out that the two orders have different inputs, so it tried a digest of the input as the default key. The case passed. But an order whose input has a time in it was charged twice when it was started again after a restore, as the manual says to. And two orders with the same input would still share their keys. Refusing the second start needs the same knowledge as giving it other keys.
+
 **Test:** The case of this name, which is expected to fail.

@@ -4,6 +4,10 @@
 
 **How it showed:** Its first step was a plain charge, which nothing stops.
 
-**Why it is open:** A first plain step may as well refund what its starter has charged, or free a dock in `finally`. The history is the same, and the manual promises that step. So ending such a workflow without a run would lose refunds (reasoned). `undo=` or `cancellable=True` stops the charge.
+**Why it is open:** A first plain step may as well refund what its starter has charged, and the manual promises that step. The two programs differ only in what the step's function does.
+
+A second model tried the narrowest fix, in Python: only the first turn's plain steps are stopped, and only if the cancel precedes every claim, so that `finally` still runs. The case passed, but a workflow whose first step is a refund then ended as cancelled without it. `undo=` or `cancellable=True` stops the charge.
+
+The same goes for plain steps that queue at a limiter when a cancel comes, since refunds queue there too.
 
 **Test:** The case of this name, which is expected to fail.
