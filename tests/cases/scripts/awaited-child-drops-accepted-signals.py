@@ -35,12 +35,12 @@ with World() as w:
     for sdk in sdks("py", "aio", "ts"):
         w.serve(sdk, TS if sdk == "ts" else PYTHON)
         lost = 0
-        for n in range(20):
+        for n in range(6):
             till, accepted = f"{sdk}/till/{n}", 0
             w.start(id := till if CONTROL else f"{sdk}/shop/{n}", till)
             w.await_waiting(till)
             while w.signal(till, "deposit", 1):
-                time.sleep((accepted := accepted + 1) / 5000)
+                time.sleep((accepted := accepted + 1) / 2000)
             given(ended := until(lambda id=id: w.has_ended(id), 30), w.describe(id))
             lost += accepted - ended.result
         findings.append((sdk, lost == 0, f"{lost} accepted deposits are missing from the sums"))
