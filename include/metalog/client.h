@@ -47,6 +47,7 @@ class Client {
 
   // Gives each of the cursor's pages to `visit`, until that returns false, and fetches one page ahead
   // meanwhile. After an error the cursor stands behind the last page visited, so the call can be repeated.
+  // If `visit` throws, the cursor stands before that page.
   [[nodiscard]] std::optional<Error> for_each_page(Cursor& cursor,
                                                    const std::function<bool(const Page&)>& visit);
 

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_a_blocking_read_leaves_an_engine_that_has_room_only_for_other_calls`, for Python and TypeScript. The C++ client's line has no test.
+**Test:** `test_a_blocking_read_leaves_an_engine_that_has_room_only_for_other_calls`, for Python and TypeScript. For C++, `Retry.OnlyABlockingReadLeavesAnEngineThatHasServedAndIsFull`.

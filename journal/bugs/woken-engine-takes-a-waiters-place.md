@@ -8,6 +8,6 @@
 
 **Fix.** Each place has a ticket, which the waiter's engine remembers, so it returns to the same place. The ticket is part of the place's text, which release 0.4.0 takes for another waiter's ID, so the value keeps its format.
 
-**Cost.** If the lock is released in the moment between the two rounds, the next waiter still goes first. During an upgrade, a waiter that fails over to an engine of 0.4.0 joins at the end.
+**Cost.** If the lock is released in the moment between the two rounds, the next waiter still goes first. Tickets [need cluster version 2](rollback-leaves-a-free-lock-to-nobody.md).
 
 **Test.** `Waiters.KeepTheirPlacesWhenAnEarlierAttemptEnds`.

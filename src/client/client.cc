@@ -158,13 +158,19 @@ std::optional<Error> Client::for_each_page(Cursor& cursor, const std::function<b
   for (auto coming = read_async(cursor.read()); coming.valid();) {
     const Reply<Page> page = coming.get();
     if (!page) return page.error();
+    Cursor before = cursor;
     cursor.advance(*page);
     // A read that waits would stay pending for long after `visit` has had enough.
     Read next = cursor.read();
     const bool fetches_ahead = page->more || next.wait <= Milliseconds::zero();
     if (fetches_ahead) next.wait = {};
     if (!cursor.done() && fetches_ahead) coming = read_async(next);
-    if (!visit(*page)) break;
+    try {
+      if (!visit(*page)) break;
+    } catch (...) {
+      cursor = std::move(before);
+      throw;
+    }
     if (!cursor.done() && !fetches_ahead) coming = read_async(next);
   }
   return std::nullopt;

@@ -25,7 +25,8 @@ SeqNum reach_of(const Message& answer) {
   if (const auto appended = answer.as<wire::Appended>()) return appended->seq;
   if (const auto conflict = answer.as<wire::Conflict>()) return conflict->error.seq;
   const auto error = answer.as<wire::Error>();
-  if (!error) return {};
+  // A call's new date needn't be a sequence number.
+  if (!error || (error->code == wire::ErrorCode::kConflict && error->retry)) return {};
   // The first number that a trim keeps may be the one after the tail.
   return error->code == wire::ErrorCode::kTrimmed ? std::max(error->seq, SeqNum(1)) - 1 : error->seq;
 }

@@ -114,6 +114,22 @@ TEST(Client, AFollowerThatStopsLeavesNoReadPending) {
   EXPECT_TRUE(client.tail());
 }
 
+TEST(Client, APageWhoseVisitorThrewComesAgain) {
+  const FakeCluster cluster(1);
+  Client client(patient(cluster));
+  for (int record = 0; record < 3; ++record) ASSERT_TRUE(client.append(Append{.tag = "t"}));
+  Cursor cursor = Cursor::snapshot({.tag = "t", .limit = 1});
+  std::vector<uint64_t> visited;
+  const auto visit = [&](const Page& page) {
+    visited.push_back(page.begin()->seq);
+    if (visited.size() == 2) throw std::runtime_error("the database is away");
+    return true;
+  };
+  EXPECT_THROW(std::ignore = client.for_each_page(cursor, visit), std::runtime_error);
+  EXPECT_FALSE(client.for_each_page(cursor, visit));
+  EXPECT_EQ(visited, (std::vector<uint64_t>{1, 2, 2, 3}));
+}
+
 TEST(Client, ReadsNoRecordByIdWithALimitOfZero) {
   Request request;
   ASSERT_FALSE(prepare(Read{.tag = "t", .limit = 0, .id = "a"}, request));

@@ -53,6 +53,16 @@ TEST(Retry, LeavesSuchAnEngineInItsVeryFirstCall) {
   }
 }
 
+TEST(Retry, OnlyABlockingReadLeavesAnEngineThatHasServedAndIsFull) {
+  FakeCluster cluster(2);
+  Client client({.endpoints = cluster.endpoints(), .timeout = 60s, .silence_limit = 10min});
+  ASSERT_TRUE(client.append(kAppend));
+  cluster.set_mood(0, Mood::kIsOverloaded);
+  EXPECT_FALSE(client.append(kHastyAppend));
+  EXPECT_EQ(cluster.appends_at(1), 0U);
+  EXPECT_TRUE(client.read({.tag = kAppend.tag, .wait = 1s}));
+}
+
 TEST(Retry, ReturnsToTheFirstEngineOnceItServes) {
   FakeCluster cluster(2);
   cluster.set_mood(0, Mood::kRefuses);

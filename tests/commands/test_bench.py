@@ -7,6 +7,7 @@ from typing import Any
 
 from command_case import CommandCase
 from local_cluster import METALOG
+from secure_cluster import SecureCluster
 
 
 class Bench(CommandCase):
@@ -81,6 +82,23 @@ class Bench(CommandCase):
         self.assertEqual(self.bench("scan")["steps"], 1)
         for job in ("hot", "waiters", "--simple", "--sticky", "--connection-per-function"):
             self.bench(job, "--functions", "20", "--warmup", "0", seconds=1)
+
+    def test_only_timeouts_are_results_of_a_burst(self) -> None:
+        cluster = SecureCluster("--engines", "1", "--shards", "1")
+        self.addCleanup(cluster.close)
+        self.target = [
+            "--endpoint",
+            cluster.nodes("engine")[0]["address"],
+            "--token",
+            cluster.token("--read", "*"),
+        ]
+        for seconds in 1, 4, 16:  # A stall can take up all of a run.
+            flags = f"--rate 50 --burst-rate 99 --burst-seconds 1 --warmup 0 --seconds {seconds} --json"
+            result = self.attempt("bench", *flags.split())
+            if b"forbidden" in result.stdout:
+                break
+        self.assertEqual(result.returncode, 1)
+        self.assertIn(b"operations failed", result.stderr)
 
     def test_a_wrong_answer_fails_the_command(self) -> None:
         result = self.attempt("bench", "replay", "--name", "never-filled", "--records", "20", "--json")

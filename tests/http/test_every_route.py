@@ -200,3 +200,20 @@ class EveryRoute(unittest.TestCase):
                     return "is over its quota" in self.by_http(*call, timeout=0.05)[1]
 
                 eventually(f"{route} is refused", is_refused)
+
+    def test_a_clients_call_uses_up_its_own_tenants_rate_and_no_others(self):
+        def connect(tenant):
+            token = self.cluster.token("--all", "--tenant", tenant)
+            self.root.call(request.api("PUT", "/v1/quotas", {"tenant": tenant, "rate": 1}))
+            return metalog.Client(self.engine["address"], token=token, timeout=0.2, retry=False)
+
+        for route, row in ROWS.items():
+            tenant, query = f"caller{next(self.numbers)}", self.query_of(row)
+            with connect(tenant) as client, connect(f"idle-{tenant}") as neighbour:
+                refusal = f"tenant {tenant} is over its quota"
+
+                def is_refused(call=(client, route, query), refusal=refusal):
+                    return any(refusal in self.by_call(*call)[1] for _ in range(3))
+
+                eventually(f"{route} is refused", is_refused)
+                self.assertNotIn("quota", str(neighbour.gather([request.tail()])))

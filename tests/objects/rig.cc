@@ -78,7 +78,8 @@ void ObjectServer::boot() {
       .clock = {[this] { return host_.env().now; }, [this] { return host_.env().wall_clock_ms(); },
                 [](Time /*time*/) {}},
       .seed = host_.env().random.next(),
-      .connect = [this](const std::string& token) { return std::make_shared<DelayingLog>(*this, token); }});
+      .connect = [this](const std::string& token) { return std::make_shared<DelayingLog>(*this, token); },
+      .cluster_version = [this] { return cluster_version; }});
   host_.on_poll = [this] {
     for (const std::function<void()>& arrival : std::exchange(arrivals_, {})) arrival();
     const Time next = log_->poll();

@@ -32,6 +32,7 @@ class ObjectServer {
   std::set<std::string> full_tags;              // Appends to these are refused.
   std::set<std::string> expired_tokens;
   std::function<void()> before_next_append;  // That append waits long enough for this to land first.
+  ClusterVersion cluster_version = kSecondClusterVersion;
   size_t offers_sent = 0;
 
  private:

@@ -32,6 +32,36 @@ TEST_F(Waiters, KeepTheirOrderBeyondTheLinesPlaces) {
   expect_their_order(fence);
 }
 
+TEST_F(Waiters, HavePlainPlacesAtVersionOneAndKeepThemAfterIt) {
+  const uint64_t fence = fence_of(acquire(first, "holder", 0s));
+  first.cluster_version = ClusterVersion(1);
+  queue_up(first, 2);
+  first.log().read(client::Read::latest("lock"), [](const Reply<client::Page>& page) {
+    EXPECT_THAT(decode<LockValue>(page->begin()->data).value().line, testing::ElementsAre("0", "1"));
+  });
+  cluster.run_for(100ms);
+  first.cluster_version = kSecondClusterVersion;
+  queue_up(first, 2);
+  expect_their_order(fence);
+}
+
+TEST_F(Waiters, GetTurnsWithoutADateAtVersionOne) {
+  for (const ClusterVersion version : {ClusterVersion(1), kSecondClusterVersion}) {
+    first.cluster_version = version;
+    for (const bool applies : {true, false}) {
+      const auto asking = first.ask([=](Objects& objects, Caller caller) {
+        caller.date.since = 1;
+        const std::string key = text(version.value, applies);
+        applies ? objects.apply(caller, key, {{"id", "1"}, 1, {}, kNever})
+                : objects.transact(caller, {{key}, "id", 1});
+      });
+      const Reply<Answer> turn = result_of(cluster, asking);
+      EXPECT_EQ(Turn::parse(json_in(turn)["turn"].text()).value().since.has_value(), version.value > 1);
+      EXPECT_EQ(json_in(turn)["since"].count(), version.value - 1);
+    }
+  }
+}
+
 TEST_F(Waiters, KeepTheirPlacesWhenAnEarlierAttemptEnds) {
   const uint64_t fence = fence_of(acquire(first, "holder", 0s));
   const auto earlier = acquire(first, "0", 1s);

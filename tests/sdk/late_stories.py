@@ -185,7 +185,7 @@ def changing_a_quota(route, limit):
     def tell(log, name):
         tenant = name.rstrip("/")
         api(log, "PUT", "quotas", tenant=tenant, rate=1)
-        yield {"tenant": tenant, "if_version": api(log, "GET", "quotas")["version"], **limit}, ""
+        yield {"tenant": tenant, **limit}, ""
         api(log, "PUT", "quotas", tenant=tenant, rate=3)
         yield listed(log, "quotas", tenant)
 

@@ -70,7 +70,7 @@ class LateRoutes(unittest.TestCase):
         story = STORIES[route][0](self.log, name)
         parameters, body = next(story)
         # A call that replaces is first told its `upto`, by an attempt that can do nothing.
-        sign = b"upto=" if self.routes[route] == "Replaces" else b"/v1/"
+        sign = b"upto=" if self.routes[route] == "Replaces" or path == "quotas" else b"/v1/"
         gate = Gate(self.engine, lambda message: sign in message)
         self.addCleanup(gate.close)
         call = self.pool.submit(

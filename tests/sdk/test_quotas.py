@@ -2,10 +2,13 @@
 
 import json
 import os
+import signal
 import subprocess
+import sys
 import unittest
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import metalog
@@ -19,6 +22,32 @@ import { Client } from "metalog";
 const client = new Client({ retry: false });
 await client.append("acme/plain", "x").catch((error) => console.log(error.message));
 await client.close();
+"""
+# A stall may time out a follower's first request, and then it begins again.
+NODE_FOLLOWS = """
+import { Client } from "metalog";
+const client = new Client({ timeoutMs: 1000 });
+for (let count = 0; count < 1000; ) {
+  try {
+    for await (const _ of client.follow("acme/events", { position: "acme/node", pageSize: 1 }))
+      if (++count === 1000) break;
+  } catch (error) {
+    if (!error.retry) throw error;
+  }
+}
+console.log("all");
+await client.close();
+"""
+PYTHON_FOLLOWS = """
+import itertools, metalog
+client, last = metalog.Client(timeout=1), None
+while not last:
+    try:
+        records = client.follow("acme/events", position="acme/python", page_size=1)
+        last = next(itertools.islice(records, 999, None))
+    except metalog.MetalogError as error:
+        assert error.retry
+print("all")
 """
 FULL = "tenant acme is over its quota of 1048576 stored bytes"
 
@@ -65,12 +94,31 @@ class Quotas(unittest.TestCase):
             return str(error)
         return ""
 
-    def test_a_full_tenants_call_on_an_object_names_the_quota(self):
+    def fill(self):
         self.do("quota", "set", "acme", "--stored", "1MiB", "--prefix", "acme/")
         once = self.client(retry=False)
         eventually("it is full", lambda: FULL in self.refusal(lambda: once.append("acme/1", bytes(500_000))))
+
+    def test_a_full_tenants_call_on_an_object_names_the_quota(self):
+        self.fill()
         target = "/v1/positions?name=acme/copier&seq=1&timeout=0.2"
         eventually("the refusal has its name", lambda: FULL in self.http("PUT", target, self.token)[1])
+
+    def test_a_full_tenants_read_that_times_out_does_not_name_the_quota(self):
+        self.fill()
+        for node in self.cluster.nodes("sequencer"):
+            os.kill(node["pid"], signal.SIGSTOP)
+            self.addCleanup(os.kill, node["pid"], signal.SIGCONT)
+        self.http("POST", "/v1/records?tag=acme/1&timeout=0.3", self.token, bytes(500_000))
+        self.assertEqual(self.http("GET", "/v1/state?key=acme/key&timeout=0.1", self.token)[0], 503)
+
+    def test_a_full_tenants_followers_do_not_wait_for_a_save_at_each_page(self):
+        self.client().append_batch("acme/events", [metalog.Entry("")] * 1000)
+        self.fill()
+        programs = ["node", "--input-type=module", "-e", NODE_FOLLOWS], [sys.executable, "-c", PYTHON_FOLLOWS]
+        with ThreadPoolExecutor() as pool:
+            outputs = pool.map(lambda words: self.output("timeout", str(PATIENCE_S), *words), programs)
+            self.assertEqual(list(outputs), ["all\n"] * 2)
 
     def test_a_full_tenants_workflow_ends_and_a_trim_makes_room(self):
         self.do("quota", "set", "acme", "--stored", "1MiB", "--prefix", "acme/")

@@ -250,7 +250,12 @@ class BenchCommand {
     if (results.totals.wrong_answers > 0)
       return Failure{text(results.totals.wrong_answers, " answers were wrong")};
     // A flood is meant to offer more than can be done in time.
-    if (results.error_count() > 0 && !arguments_.settings.calls_may_fail())
+    const auto is_timeout = [](const bench::NamedCount& error) {
+      return error.name == name_of(client::ErrorCode::kOverloaded) ||
+             error.name == name_of(client::ErrorCode::kUnavailable);
+    };
+    if (results.error_count() > 0 &&
+        !(arguments_.settings.calls_may_fail() && std::ranges::all_of(results.errors, is_timeout)))
       return Failure{
           text(results.error_count(), " operations failed, the first with: ", results.first_error)};
     return {};

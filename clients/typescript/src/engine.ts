@@ -282,8 +282,9 @@ export class Engine {
     const now = connection.silentSince;
     if (answer.type === ERROR) {
       const failure = failureOf(answer);
-      // The first number that a trim keeps may be the one after the tail.
-      mark.note(connection.life, (failure.seq ?? 0n) - (failure.code === "trimmed" ? 1n : 0n));
+      // A call's new date needn't be a sequence number, and the first that a trim keeps may be after the tail.
+      if (failure.code !== "conflict" || !failure.retry)
+        mark.note(connection.life, (failure.seq ?? 0n) - (failure.code === "trimmed" ? 1n : 0n));
       return this.#onRefusal(number, failure, now);
     }
     const operation = this.#operations.get(number);

@@ -10,6 +10,8 @@ const IDLE_SAVING_MS = 60_000;
  * saves then get only this long, until one succeeds.
  */
 const BRIEF_MS = 1000;
+/** Once such a save has timed out too, a follower that is behind makes none for this long. */
+const PAUSE_MS = 10_000;
 
 export async function positionOf(
   client: Client,
@@ -37,7 +39,8 @@ export async function* pagesFromPosition(
   const followed = { name, tag, prefix: prefix === "" ? undefined : prefix, share: share.join("/") };
   let { seq: saved } = await positionOf(client, followed, options);
   let savedAt = -Infinity;
-  let { timeoutMs } = options;
+  let hasFailed = false;
+  let pausedUntil = -Infinity;
   /** The number before an atomic batch that hasn't ended yet. */
   let beforeBatch: bigint | undefined;
   for await (const page of pagesAfter(saved > after ? saved : after)) {
@@ -48,10 +51,13 @@ export async function* pagesFromPosition(
     const hasNews = page.records.some((record) => !record.id.startsWith("$position/"));
     yield page;
     if (seq <= saved || performance.now() < savedAt + (hasNews ? 0 : IDLE_SAVING_MS)) continue;
-    const saving = { ...options, timeoutMs, parameters: { ...followed, seq } };
+    if (page.more && performance.now() < pausedUntil) continue;
+    const timeoutMs: number | undefined = hasFailed ? BRIEF_MS : options.timeoutMs;
+    const saving: ApiOptions = { ...options, timeoutMs, parameters: { ...followed, seq } };
     const isSaved = (await unlessOutage(client.api("PUT", "/v1/positions", saving))) !== undefined;
     savedAt = isSaved ? performance.now() : -Infinity;
-    timeoutMs = isSaved ? options.timeoutMs : BRIEF_MS;
+    pausedUntil = hasFailed && !isSaved ? performance.now() + PAUSE_MS : -Infinity;
+    hasFailed = !isSaved;
     if (isSaved) saved = seq;
   }
 }

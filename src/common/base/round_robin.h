@@ -35,6 +35,13 @@ class RoundRobin {
     return true;
   }
 
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [key, queue] : queues_) {
+      for (const auto& item : queue) visit(item);
+    }
+  }
+
   // Returns how many items it has removed.
   template <class Predicate>
   size_t erase_if(Predicate is_unwanted) {

@@ -650,8 +650,14 @@ void Appends::abandon(Token token, const std::optional<Refusal>& refusal) {
 void Appends::poll() {
   fencing_.drain(slots_, [&](Append& append) { on_fence(append); });
   slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
-  for (Credits* credits : {&plain_credits_, &linked_credits_, &batch_credits_})
+  for (Credits* credits : {&plain_credits_, &linked_credits_, &batch_credits_}) {
+    credits->shed(slots_, [&](Append& append) {
+      end_metering(append, append.sends > 0);
+      context_.clients.put_off(append.caller, append.shard, append.sends > 0);
+      close(append);
+    });
     credits->grant(slots_, [&](Append& append) { send(append); });
+  }
   if (accepted_count_ > 0 && slots_.size() > 0) context_.feed.expect_entry();
 }
 

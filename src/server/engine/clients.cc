@@ -16,6 +16,7 @@ constexpr size_t kBytesForAFreeOne = 4;
 constexpr Duration kCrowdedPeriod = 10ms;
 constexpr uint64_t kArrivalsForEachQueued = 8;
 constexpr Duration kLongestPause = 1s;
+constexpr Duration kPutOffFor = 1s;  // From the request's arrival.
 constexpr size_t kMaxLargePages = 8;
 constexpr size_t kMaxLargePagesEach = 4;
 constexpr size_t kMaxLargePagesOfATenant = 6;  // Unless it is the only one.
@@ -184,7 +185,25 @@ bool Clients::fits_in_turn(const Caller& caller, size_t page_bytes) {
   return true;
 }
 
+void Clients::put_off(const Caller& caller, ShardId shard, bool maybe_applied) {
+  put_off_.push({std::min(caller.began + kPutOffFor, caller.deadline), caller.client, caller.request, shard,
+                 maybe_applied});
+  release(caller);
+}
+
+void Clients::refuse_put_off() {
+  const size_t most_kept = stopping_ ? 0 : budget_bytes_ / 8 / sizeof(PutOff);
+  for (; put_off_.size() > most_kept || next_timer() <= env_.now; put_off_.pop()) {
+    const PutOff& next = put_off_.top();
+    if (!accounts_.contains(next.client)) continue;
+    refuse(
+        {next.client, next.request},
+        {ErrorCode::kUnavailable, text("timed out waiting for shard ", next.shard), {}, next.maybe_applied});
+  }
+}
+
 void Clients::end_turn() {
+  if (!put_off_.empty()) refuse_put_off();
   ++turn_;
   page_bytes_ = 0;
   env_.awaits_answer = total_.bytes[0] > 0;

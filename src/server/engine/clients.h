@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
+#include <queue>
 #include <string>
 
 #include "common/actor/actor.h"
@@ -121,6 +122,8 @@ class Clients {
   void stop() { stopping_ = true; }
   bool is_stopping() const { return stopping_; }
   bool has_blocking_reads() const { return total_.bytes[1] > 0; }
+  // Requests hold half of what one client may.
+  bool is_short_of_memory() const { return total_.bytes[0] > budget_bytes_ / 4; }
   // Reserves more for a request that was admitted, if its client's share allows.
   [[nodiscard]] bool reserve(Caller& caller, size_t size_bytes) {
     // No share binds while half of the budget is free.
@@ -179,6 +182,9 @@ class Clients {
     if (may_send(caller, result.size())) answer(caller, wire::Done{caller.request, result});
   }
   void refuse(const Caller& caller, const Refusal& refusal);
+  // Frees the memory of a request whose shard is silent, and refuses it a while later. At once, its client
+  // would keep repeating it, and as `overloaded`, would slow its calls to all shards.
+  void put_off(const Caller& caller, ShardId shard, bool maybe_applied);
   // The `missing` items are left out if there is no room for them.
   void refuse_as_conflict(const Caller& caller, const Refusal& refusal, Bytes missing);
   void release(const Caller& caller) {
@@ -199,9 +205,21 @@ class Clients {
   // Its requests must have ended.
   void forget(Address client);
   void end_turn();
+  Time next_timer() const { return put_off_.empty() ? kNever : put_off_.top().due; }
   void describe(Health& health) const;
 
  private:
+  struct PutOff {
+    auto operator<=>(const PutOff&) const = default;
+
+    Time due;
+    Address client{};
+    uint64_t request = 0;
+    ShardId shard = 0;
+    bool maybe_applied = false;
+  };
+
+  void refuse_put_off();
   [[gnu::noinline]] void tell_trim_point(const Caller& caller);
   static constexpr size_t kRequestOverheadBytes = 768;  // A slot, with its small buffers.
   // A page this small is cheaper to send than to think about.
@@ -232,6 +250,7 @@ class Clients {
   Usage total_;
   std::map<TenantId, Tenant> tenants_;
   RequestLists requests_;
+  std::priority_queue<PutOff, std::vector<PutOff>, std::greater<>> put_off_;
   uint64_t turn_ = 0;
   size_t page_bytes_ = 0;  // Sent in this turn.
   boost::unordered_flat_map<Address, std::unique_ptr<Account>> accounts_;

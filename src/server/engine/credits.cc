@@ -72,6 +72,18 @@ Duration Credits::end_wait(const Loan& loan) const {
   return env_.now - std::max(loan.since, credit.moving_since);
 }
 
+std::vector<Token> Credits::stalled_tokens() {
+  std::vector<Token> tokens;
+  if (env_.now < shed_at_ || !clients_.is_short_of_memory()) return tokens;
+  shed_at_ = env_.now + kSheddingGap;
+  for (const auto& [key, credit] : credits_) {
+    if (env_.now - credit->silent_since >= env_.tuning.longest_queue)
+      credit->lines.for_each([&](Token token) { tokens.push_back(token); });
+  }
+  std::ranges::sort(tokens);  // The table's order must decide nothing.
+  return tokens;
+}
+
 void Credits::prune(const LoanOf& loan_of) {
   CHECK(freed_.empty());
   for (const auto& [key, credit] : credits_)

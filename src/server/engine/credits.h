@@ -9,6 +9,7 @@
 //
 // What has no credit waits here, where a tenant's clients take turns. A client whose requests wait for long
 // is told to send fewer, and if they wait for much longer, its further ones are refused.
+// If memory runs short, those that wait for a shard which answers nothing go back to their clients.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -45,6 +46,7 @@ struct Credit {
   // The lines have moved from the first time to the second. A wait for a shard that is down is no overload.
   Time moving_since;
   Time moved_at;
+  Time silent_since;  // No answer has come since, though requests were under way.
 };
 
 // A request's part of a credit.
@@ -75,12 +77,14 @@ class Credits {
     if (credit == nullptr || credit->tenant != borrower.tenant) credit = &turn_to(borrower.tenant, shard);
     loan.credit = credit;
     loan.cost = static_cast<uint32_t>(cost);
+    if (credit->loans == 0 && credit->lines.empty()) credit->silent_since = env_.now;
     credit->has_room() && credit->lines.empty() ? lend(loan) : join_line(loan, borrower);
     return loan.state == Loan::State::kHeld;
   }
   // The request was answered.
   void repay(Loan& loan, bool congested) {
     if (loan.state == Loan::State::kHeld) {
+      loan.credit->silent_since = env_.now;
       loan.credit->slow_less_quick += congested || has_queued(loan) ? 1 : -kWeightOfQuick;
       if (loan.since >= loan.credit->round_began) end_round(*loan.credit);
     }
@@ -113,6 +117,16 @@ class Credits {
     if (tokens_ > 2 * waiting_ + 1024 || credits_.size() >= prune_at_) prune(loan_of);
   }
 
+  // Calls `end` for each request that keeps memory from others while it waits for a silent shard.
+  template <class T, class End>
+  void shed(Slots<T>& slots, End end) {
+    if (waiting_ == 0) return;
+    for (const Token token : stalled_tokens()) {
+      if (T* request = slots.find(token); request != nullptr && request->loan.state == Loan::State::kWaiting)
+        end(*request);
+    }
+  }
+
   size_t waiting() const { return waiting_; }
 
  private:
@@ -122,6 +136,7 @@ class Credits {
   static constexpr size_t kLeastCredit = 4 * kRequestCost;
   static constexpr int kWeightOfQuick = 4;
   static constexpr size_t kKeptCredits = 8192;
+  static constexpr Duration kSheddingGap = 20ms;
 
   [[gnu::noinline]] Credit& turn_to(TenantId tenant, ShardId shard);
   void lend(Loan& loan) const {
@@ -146,6 +161,7 @@ class Credits {
   // Zero if no request waits that there is credit for.
   Token lend_to_next(const LoanOf& loan_of);
   Duration end_wait(const Loan& loan) const;
+  std::vector<Token> stalled_tokens();
   void prune(const LoanOf& loan_of);
 
   const Env& env_;
@@ -156,6 +172,7 @@ class Credits {
   std::vector<Credit*> freed_;   // They may have room for a request that waits.
   size_t waiting_ = 0;
   size_t tokens_ = 0;
+  Time shed_at_;
 };
 
 }  // namespace metalog::engine

@@ -53,7 +53,8 @@ class Engine final : public Actor, Feed::Listener {
         appends_(context_, reads_, options.network_repeats),
         scans_(context_, options.memory_bytes / 8),
         commands_(context_, reads_),
-        on_trim_(options.on_trim) {}
+        on_trim_(options.on_trim),
+        on_version_(options.on_version) {}
 
   void receive(Address from, const Message& message) override {
     if (role_of(from) == Role::kClient) return on_request(from, message);
@@ -108,7 +109,8 @@ class Engine final : public Actor, Feed::Listener {
     clients_.end_turn();
     if (std::exchange(wants_turn_, false)) return env_.now;
     return std::min({next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(),
-                     commands_.next_timer(), held_lists_.next_timer(), dates_.next_timer()});
+                     commands_.next_timer(), held_lists_.next_timer(), dates_.next_timer(),
+                     clients_.next_timer()});
   }
 
   void lost(Address peer) override {
@@ -193,7 +195,7 @@ class Engine final : public Actor, Feed::Listener {
   void on_entry(const Change& change) override {
     watermarks_.follow_incarnation();
     note_date();
-    if (!change.only_cut) clients_.follow_quotas(meters_);
+    if (!change.only_cut) follow_settings();
     seq_ranges_.on_entry(feed_.state(), change);
     appends_.on_entry(change);
     reads_.on_entry(change);
@@ -202,13 +204,18 @@ class Engine final : public Actor, Feed::Listener {
   void on_snapshot() override {
     watermarks_.follow_incarnation();
     note_date();
-    clients_.follow_quotas(meters_);
+    follow_settings();
     seq_ranges_.on_snapshot(feed_.state());
     appends_.on_snapshot();
     reads_.on_snapshot();
   }
 
   void on_new_upstream() override { commands_.resend(); }
+
+  void follow_settings() {
+    clients_.follow_quotas(meters_);
+    on_version_(feed_.state().version());
+  }
 
   // A turn at once has the driver look at the sockets, so that the next requests are dated after this trim.
   void note_date() {
@@ -422,6 +429,7 @@ class Engine final : public Actor, Feed::Listener {
   Dates dates_{context_};
   std::string partitions_;  // Encoded, once someone has asked.
   const std::function<void()> on_trim_;
+  const std::function<void(ClusterVersion)> on_version_;
   bool wants_turn_ = false;
 };
 

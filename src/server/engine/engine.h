@@ -7,6 +7,7 @@
 
 #include "common/actor/actor.h"
 #include "common/actor/env.h"
+#include "common/base/release.h"
 #include "common/wire/client.h"
 #include "server/routing/gateways.h"
 
@@ -23,6 +24,8 @@ struct EngineOptions {
   // Requests are dated by when their sockets were last seen empty, so whoever watches those should look
   // again.
   std::function<void()> on_trim = [] {};
+  // It is called before any answer that reflects the new version.
+  std::function<void(ClusterVersion)> on_version = [](ClusterVersion /*version*/) {};
 };
 
 // Clients are addresses with Role::kClient. The driver has dealt with their Hello and their rights.

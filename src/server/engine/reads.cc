@@ -373,6 +373,11 @@ void Reads::poll() {
   slots_.fire_timers(context_.env.now, [&](Read& read) { on_timer(read); });
   wake();
   if (vigil_.has_lost_touch()) refuse_sleepers();
+  credits_.shed(slots_, [&](Read& read) {
+    if (read.append != 0 || read.caller.blocking) return;
+    context_.clients.put_off(read.caller, read.shard, false);
+    close(read);
+  });
   credits_.grant(slots_, [&](Read& read) { fetch(read); });
   merger_.end_turn(context_.env.now);
 }

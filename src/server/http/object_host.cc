@@ -19,9 +19,11 @@ std::shared_ptr<objects::Log> log_for(Sessions& sessions, const std::string& tok
 }
 
 // A call's own deadline comes while the session is still repeating what a quota refuses.
-client::Error explained(client::Error error, const client::Session& session) {
+client::Error explained(client::Error error, const client::Session& session, bool only_reads) {
   const std::optional<client::Error> refusal = session.recent_refusal();
   if (error.code != client::ErrorCode::kUnavailable || !refusal) return error;
+  // All of a token's calls share the session.
+  if (only_reads && refusal->code == client::ErrorCode::kDiskFull) return error;
   error.code = refusal->code;
   error.message = refusal->message;
   return error;
@@ -30,9 +32,11 @@ client::Error explained(client::Error error, const client::Session& session) {
 // The session is the one that the token's objects use, so its mark covers their answers.
 objects::Caller caller_for(Exchange& exchange, Duration wait) {
   const Sessions::Held session = exchange.sessions.for_call(exchange.token);
-  auto done = [session, answer = Exchange::answer_through(session.get(), exchange.respond, answer_as_given)](
+  auto done = [session, only_reads = exchange.request.method == "GET",
+               answer = Exchange::answer_through(session.get(), exchange.respond, answer_as_given)](
                   const client::Reply<objects::Answer>& reply) {
-    reply ? answer(reply) : answer(client::Reply<objects::Answer>(explained(reply.error(), *session)));
+    reply ? answer(reply)
+          : answer(client::Reply<objects::Answer>(explained(reply.error(), *session, only_reads)));
   };
   return {exchange.token,  exchange.timeout.value_or(client::Options().timeout),
           std::move(done), wait,
@@ -66,6 +70,7 @@ ObjectHost::ObjectHost(const RouteContext& context)
                 .connect = std::bind_front(log_for, std::ref(sessions_)),
                 .on_race = [this](const std::string& key) { forwarder_.note_race(key); },
                 .notary_for = std::bind_front(make_notary, std::cref(context.options)),
+                .cluster_version = context.options.cluster_version,
                 .queue_sizes = context.options.queue_sizes,
                 .own_token = context.options.dispatchers_password,
                 .tenant_of =

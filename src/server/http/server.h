@@ -34,6 +34,8 @@ struct ServerOptions {
   std::vector<std::string> listed_engines{};
   std::string own_address{};
   StatusRenderer render_status{};
+  // As this engine knows it. Any thread may call it.
+  std::function<ClusterVersion()> cluster_version = [] { return ClusterVersion(); };
   std::shared_ptr<objects::QueueSizes> queue_sizes = std::make_shared<objects::QueueSizes>();
 };
 

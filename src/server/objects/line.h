@@ -11,15 +11,16 @@ namespace metalog::objects {
 
 class Line {
  public:
-  // A place is a byte that no ID has, a ticket, a space and the waiter's ID. Release 0.4.0 writes just the
-  // ID, and takes any place for one.
+  // A place is a byte that no ID has, a ticket, a space and the waiter's ID. At cluster version 1 it is just
+  // the ID.
   explicit Line(std::vector<std::string>& places) : places_(places) {}
 
   static Bytes id_in(Bytes place);
 
   // That of its place, or else one that follows all others and `least`.
   uint64_t ticket_for(Bytes id, uint64_t least) const;
-  // If the line is full, the highest ticket goes without a place.
+  // If the line is full, the highest ticket goes without a place. With no ticket, which is zero, it joins at
+  // the end.
   void join(Bytes id, uint64_t ticket);
   void leave(Bytes id);
 

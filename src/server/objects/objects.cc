@@ -10,7 +10,8 @@ Objects::Tenant& Objects::tenant_of(const std::string& token) {
   return tenants_
       .emplace(token,
                Tenant{{options_.connect(token), timers_, lease_times_, options_.on_race,
-                       options_.notary_for(token), std::bind_front(options_.connect, options_.own_token)}})
+                       options_.notary_for(token), std::bind_front(options_.connect, options_.own_token),
+                       options_.cluster_version}})
       .first->second;
 }
 

@@ -20,6 +20,7 @@ struct ObjectsOptions {
   std::function<void(const std::string& tag)> on_race = [](const std::string& /*tag*/) {};
   std::function<std::shared_ptr<const Notary>(const std::string& token)> notary_for =
       [](const std::string& /*token*/) { return nullptr; };
+  std::function<ClusterVersion()> cluster_version = [] { return kSecondClusterVersion; };
   std::shared_ptr<QueueSizes> queue_sizes = std::make_shared<QueueSizes>();
   std::string own_token{};  // The engine's, under which queues are measured for those.
   QueueGauges::TenantOf tenant_of = [](const std::string& /*token*/) { return TenantId(); };

@@ -32,6 +32,7 @@ struct World {
   std::function<void(const std::string& tag)> on_race{};
   std::shared_ptr<const Notary> notary{};                     // Null if the cluster has no tokens.
   std::function<std::shared_ptr<Log>()> connect_as_engine{};  // Null if `log` is the engine's own.
+  std::function<ClusterVersion()> cluster_version{};          // It is current after a strong read.
   // Objects that have no call, and stay in memory to time leases.
   size_t lease_keepers = 0;
   // The tags whose request for priority is on its way. A crowd would otherwise append one for each caller.

@@ -10,7 +10,14 @@ class DeadShard : public Story {
   static constexpr ShardId kDead = 2;
 
   // Each shard has storage nodes of its own.
-  DeadShard() : Story({.storage_nodes = 9, .shards = 3, .id_grace_records = 0}) {}
+  explicit DeadShard(ClusterOptions options = {}) : Story(with_three_shards(std::move(options))) {}
+
+  static ClusterOptions with_three_shards(ClusterOptions options) {
+    options.storage_nodes = 9;
+    options.shards = 3;
+    options.id_grace_records = 0;
+    return options;
+  }
 
   void kill() {
     for (Host* host : replicas_of(kDead)) host->power_loss();
@@ -47,6 +54,40 @@ class DeadShard : public Story {
 
   size_t completions() { return shard(kDead).links.completions.size(); }
 };
+
+class DeadShardAndSmallEngines : public DeadShard {
+ protected:
+  DeadShardAndSmallEngines() : DeadShard({.engine_memory_bytes = 4 * kMiB}) {}
+
+  // In all they need several times the client's share of the memory.
+  void expect_room_beside(const std::function<Pending(int)>& start) {
+    kill();
+    std::vector<Pending> stuck;
+    std::vector<Pending> healthy;
+    for (int i = 0; i < 2000; ++i) {
+      stuck.push_back(start(i));
+      if (i % 20 == 0) healthy.push_back(engine(0).start(append_of(tag, text(i), {.data = data})));
+      cluster.run_for(5ms);
+    }
+    for (const Pending& call : healthy) ASSERT_TRUE(engine(0).await(call).ok());
+    revive();
+    for (const Pending& call : stuck) {
+      const Answer answer = engine(0).await(call);
+      ASSERT_TRUE(answer.ok() || (answer.arrived && answer.error == ErrorCode::kUnavailable)) << answer;
+    }
+  }
+
+  const std::string data = std::string(kKiB, 'd');
+};
+
+TEST_F(DeadShardAndSmallEngines, ItsAppendsLeaveTheirClientRoomForOtherShards) {
+  expect_room_beside(
+      [&](int i) { return engine(0).start(append_of(other_tag, text(i), {.data = data}), 60s); });
+}
+
+TEST_F(DeadShardAndSmallEngines, SoDoItsReads) {
+  expect_room_beside([&](int /*i*/) { return engine(0).start(Read{.tag = other_tag}, 60s); });
+}
 
 TEST_F(DeadShard, ItsOpenLinkLearnsTheNumberOfADeletedRecord) {
   const SeqNum linked = link_and_kill();

@@ -12,6 +12,8 @@ _IDLE_SAVING_SECONDS = 60.0
 # After a save has timed out, the follower reads on. There may be no room, and trims may be waiting for it.
 # Further saves then get only this long, until one succeeds.
 _BRIEF_SECONDS = 1.0
+# Once such a save has timed out too, a follower that is behind makes none for this long.
+_PAUSE_SECONDS = 10.0
 
 
 class SavedPosition:
@@ -26,12 +28,13 @@ class SavedPosition:
         self._before_batch: int | None = None  # The number before an atomic batch that hasn't ended yet.
         self._seq = 0  # As far as it has been saved.
         self._timeout: float | None = None
+        self._paused_until = -math.inf
 
     def load(self) -> request.Request[Any]:
         return request.api("GET", "/v1/positions", self._parameters)
 
     def note_saved(self, seq: int) -> None:
-        self._seq, self._timeout = seq, None
+        self._seq, self._timeout, self._paused_until = seq, None, -math.inf
 
     def save_after(self, page: Page) -> request.Request[Any] | None:
         """None if the page isn't worth it. Saving is a record too, which mustn't lead to another."""
@@ -45,10 +48,14 @@ class SavedPosition:
         now = time.monotonic()
         if seq <= self._seq or now < self._saved_at + (0 if has_news else _IDLE_SAVING_SECONDS):
             return None
+        if page.more and now < self._paused_until:
+            return None
         self._saved_at = now
         return request.api("PUT", "/v1/positions", {**self._parameters, "seq": seq}, timeout=self._timeout)
 
     def put_off(self) -> None:
+        if self._timeout:
+            self._paused_until = time.monotonic() + _PAUSE_SECONDS
         self._saved_at, self._timeout = -math.inf, _BRIEF_SECONDS
 
 

@@ -313,8 +313,9 @@ class Session:
 
     def _on_refusal(self, connection: Connection, number: int, error: MetalogError) -> None:
         engine = self._engines[connection.index]
-        # The first number that a trim keeps may be the one after the tail.
-        self._settings.mark.note(connection.life, error.seq - (error.code == "trimmed"))
+        if error.code != "conflict" or not error.retry:  # A call's new date needn't be a sequence number.
+            # The first number that a trim keeps may be the one after the tail.
+            self._settings.mark.note(connection.life, error.seq - (error.code == "trimmed"))
         if operation := connection.operations.pop(number, None):
             # Calls that wait keep their room for long, so a further one must try elsewhere.
             is_passing = error.code == "overloaded" and not operation.request.wait
