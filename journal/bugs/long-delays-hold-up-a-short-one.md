@@ -1,11 +1,19 @@
-# 1,024 long delays hold up a short one (open)
+# 1,024 long delays held up a short one
 
 **Found by.** A model acting as a tester.
 
 **How it showed.** Behind that many reminders for next week, a job with a delay of a second wasn't delivered.
 
-**Cause.** All delayed jobs share one lane, which opens at most 1,024.
+**Cause.** All delayed jobs shared one lane, which opens at most 1,024.
 
-**Fix.** None has been built. On paper, a full lane could split by the length of its delays, so that a job waits only behind similar ones. That needs a new format of the queue's value, behind a cluster version. Copying a due job to the other lane needs none, but each take would then search the whole backlog.
+**Fix.** A lane has a range of delays. When it is full, it hands the delays below a power of two to a new lane, which begins at the same cursor. So no job waits for room behind one whose delay is over twice its own. Lanes merge again once they have room, and a value with two lanes is stored as before. Splitting needs cluster version 2.
 
-**Test.** The case of this name in tests/cases, which is expected to fail.
+These were dropped on paper:
+- A fixed lane for each power of two. Every take of every queue would read the items two dozen times.
+- Copying a due job to the lane without delays. Each take would search the whole backlog.
+
+Erased jobs also kept a lane full until they were due. A full lane now drops them.
+
+**Cost.** While a lane is full, each take reads one more item. Each further lane reads all items once more, and adds up to 7 KB to the value.
+
+**Test.** The stories `Delays` in tests/objects.

@@ -17,6 +17,7 @@ std::vector<std::string> seeds() {
   return {"5-7-9",
           "12-1",
           encoded(queue),
+          encoded(QueueLanes()),
           encoded(lock),
           item_for("[1]", 5ms),
           value_of({1, "3"}, &offer),
@@ -30,8 +31,10 @@ void run(Bytes input) {
 
   const Snapshot snapshot{.value = std::string(input)};
   if (const auto lock = value_in<LockValue>(snapshot)) CHECK(decode<LockValue>(encoded(*lock)));
-  if (const auto queue = value_in<QueueValue>(snapshot); queue && queue->prompt.is_sound()) {
-    LaneValue lane = queue->prompt;
+  if (const auto queue = value_in<QueueLanes>(snapshot)) {
+    QueueLanes merged = *queue;
+    merged.merge();
+    LaneValue& lane = merged.lanes[0].jobs;
     for (const OpenJob& job : lane.open) CHECK(lane.find(job.seq) == &job);
   }
   CHECK(nlohmann::json::accept('{' + json_of_job({1, 1000, "items", "id", input}) + '}'));

@@ -1,7 +1,7 @@
 // The records of an object's tag, by their request IDs:
 //
 //   $state/RANDOM/BYTES  {"version", "state"}, and perhaps a transaction's "offer". Empty if it has no value.
-//   $queue/, $lock/, $position/  The same, with a QueueValue, LockValue or PositionValue, encoded.
+//   $queue/, $lock/, $position/  The same, with a queue's, a lock's or a position's value, encoded.
 //   $op/ID               {"op", "answer"}, in one batch with the state that follows.
 //   $lease/DIGEST        Of a call's ID and `upto`, in one batch with the value that gives that call a lease.
 //   $mark/RANDOM         It commits a transaction's offers.

@@ -24,11 +24,11 @@ Task<Reply<uint64_t>> find_by_id(const World& world, const std::string& tag, std
   co_return page->empty() ? 0 : page->begin()->seq;
 }
 
-Task<Reply<QueueValue>> value_of(World& world, const std::string& queue) {
+Task<Reply<QueueLanes>> value_of(World& world, const std::string& queue) {
   Cell cell(world, kQueueKind, queue);
   const Reply<Snapshot> snapshot = co_await cell.look();
   if (!snapshot) co_return snapshot.error();
-  co_return value_in<QueueValue>(*snapshot);
+  co_return value_in<QueueLanes>(*snapshot);
 }
 
 // The newest letter that has the job's ID and is taken, after the record that has the ID, or zero.
@@ -61,9 +61,9 @@ Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const 
   for (uint64_t item = put.verdict->seq;;) {
     const Reply<uint64_t> letter = co_await find_by_id(world, dead_items, id_of_letter, item);
     if (failed_with(letter, ErrorCode::kTrimmed)) {
-      const Reply<QueueValue> jobs = co_await value_of(world, put.queue);
+      const Reply<QueueLanes> jobs = co_await value_of(world, put.queue);
       if (!jobs) co_return jobs.error();
-      if (!(put.delay == 0ms ? jobs->prompt : jobs->delayed).has_finished(item)) co_return Done();
+      if (!jobs->has_finished(item, put.delay)) co_return Done();
     }
     if (!letter) co_return letter.error();
     if (*letter == 0 || !letters.has_finished(*letter)) co_return Done();
@@ -77,11 +77,11 @@ Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const 
 // Zero if the log's verdict stands.
 Task<Reply<uint64_t>> find_letter_to_put_back(World& world, const RepeatedPut& put) {
   const std::string dead_letters = dead_letters_of(put.queue);
-  const Reply<QueueValue> letters = co_await value_of(world, dead_letters);
+  const Reply<QueueLanes> letters = co_await value_of(world, dead_letters);
   if (!letters) co_return letters.error();
-  const Reply<uint64_t> letter = co_await find_taken_letter(world, put, letters->prompt);
+  const Reply<uint64_t> letter = co_await find_taken_letter(world, put, letters->lanes[0].jobs);
   if (!letter || *letter != 0 || !put.verdict) co_return letter;
-  const Reply<Done> confirmed = co_await confirm_duplicate(world, put, letters->prompt);
+  const Reply<Done> confirmed = co_await confirm_duplicate(world, put, letters->lanes[0].jobs);
   if (!confirmed) co_return confirmed.error();
   co_return 0;
 }

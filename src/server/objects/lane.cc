@@ -1,6 +1,7 @@
 #include "server/objects/lane.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "client/json/answers.h"
 #include "common/base/json_view.h"
@@ -39,10 +40,22 @@ bool LaneValue::is_sound() const {
          (open.empty() || open.back().seq <= cursor);
 }
 
+size_t DelayRange::most_open() const {
+  if (least_ms == 0) return kMaxOpenJobs;
+  return below_ms == UINT64_MAX ? kMaxOpenDelayedJobs : kMaxOpenShorterJobs;
+}
+
 std::string item_for(Bytes body, Milliseconds delay, Bytes id) {
   std::string item = delay == 0ms ? "{" : text(kDelayedStart, delay.count(), ',');
   if (!id.empty()) item += R"("id":)" + json::quoted(id) + ',';
   return item.append(R"("body":)").append(body) + '}';
+}
+
+uint64_t delay_ms_of(const client::Record& item) {
+  if (!item.data.starts_with(kDelayedStart)) return 0;
+  uint32_t delay_ms = 0;
+  std::from_chars(item.data.begin() + kDelayedStart.size(), item.data.end(), delay_ms);
+  return std::max<uint64_t>(delay_ms, 1);
 }
 
 // A record's time never decreases, so it stays ahead after the sequencers' clocks have been.
@@ -63,22 +76,10 @@ std::string json_of_job(const client::Record& item) {
                                    : std::string(body));
 }
 
-Lane::Lane(World& world, const std::string& queue, bool is_delayed)
-    : world_(world),
-      is_delayed_(is_delayed),
-      tag_(items_of(queue)),
-      dead_tag_(items_of(dead_letters_of(queue))) {}
+Items::Items(World& world, const std::string& queue)
+    : world_(world), tag_(items_of(queue)), dead_tag_(items_of(dead_letters_of(queue))) {}
 
-bool Lane::has(const client::Record& item) const {
-  return is_delayed_ == item.data.starts_with(kDelayedStart);
-}
-
-size_t Lane::room_in(const LaneValue& value) const {
-  const size_t most = is_delayed_ ? kMaxOpenDelayedJobs : kMaxOpenJobs;
-  return most - std::min(most, value.open.size());
-}
-
-Task<Reply<Lane::Found>> Lane::fetch(LaneValue& value, OpenJob::Phase phase, size_t most) {
+Task<Reply<Items::Found>> Items::fetch(LaneValue& value, OpenJob::Phase phase, size_t most) {
   std::map<uint64_t, Task<Reply<Page>>> reads;
   const uint64_t unix_ms = world_.timers.unix_ms();
   for (const OpenJob& job : value.open) {
@@ -99,15 +100,16 @@ Task<Reply<Lane::Found>> Lane::fetch(LaneValue& value, OpenJob::Phase phase, siz
   co_return ready;
 }
 
-Task<Reply<Lane::Found>> Lane::find_ready(LaneValue& value, size_t wanted) {
+Task<Reply<Items::Found>> Items::find_ready(Lane& lane, size_t wanted) {
+  LaneValue& value = lane.jobs;
   wanted = std::min(wanted, kMostJobsInARound);
   const Reply<Found> due_again = co_await fetch(value, kWaiting, wanted);
   if (!due_again) co_return due_again;
   Found ready = *due_again;
   // A run of items that aren't ready is passed in ever longer steps.
   size_t others = 0;
-  while (ready.items.size() < wanted && room_in(value) > 0 && others < kMostPassedInARound) {
-    const size_t limit = std::min(wanted - ready.items.size() + others, room_in(value));
+  while (ready.items.size() < wanted && lane.room() > 0 && others < kMostPassedInARound) {
+    const size_t limit = std::min(wanted - ready.items.size() + others, lane.room());
     const client::Read read{.tag = tag_, .after = value.cursor, .limit = static_cast<uint32_t>(limit)};
     const Reply<Page> page = co_await world_.read(read);
     if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > value.cursor + 1) {
@@ -119,8 +121,9 @@ Task<Reply<Lane::Found>> Lane::find_ready(LaneValue& value, size_t wanted) {
       if (ready.items.size() == wanted) break;
       value.cursor = item.seq;
       others += 1 + item.data.size() / kKiB;
-      if (!has(item)) continue;
-      const uint64_t due_ms = is_delayed_ ? due_ms_of(item, world_.timers.unix_ms()) : 0;
+      const uint64_t delay_ms = delay_ms_of(item);
+      if (!lane.delays.has(delay_ms)) continue;
+      const uint64_t due_ms = delay_ms > 0 ? due_ms_of(item, world_.timers.unix_ms()) : 0;
       const bool is_dying = item.data.starts_with(kDyingStart);
       value.open.push_back({.seq = item.seq, .phase = is_dying ? kDying : kWaiting, .ms = due_ms});
       ++value.passed;
@@ -132,7 +135,7 @@ Task<Reply<Lane::Found>> Lane::find_ready(LaneValue& value, size_t wanted) {
   co_return ready;
 }
 
-Task<bool> Lane::bury(LaneValue& value, std::function<void(uint64_t)> on_buried) {
+Task<bool> Items::bury(LaneValue& value, std::function<void(uint64_t)> on_buried) {
   const std::vector<OpenJob> before = value.open;
   const Reply<Found> dying = co_await fetch(value, kDying, kMostJobsInARound);
   if (!dying) co_return false;
@@ -151,7 +154,7 @@ Task<bool> Lane::bury(LaneValue& value, std::function<void(uint64_t)> on_buried)
 }
 
 // Each is told at once, since the others may be waiting for the room of its item.
-Task<bool> Lane::bury_one(const client::Record& item, const std::function<void(uint64_t)>& on_buried) {
+Task<bool> Items::bury_one(const client::Record& item, const std::function<void(uint64_t)>& on_buried) {
   const Reply<client::Appended> appended = co_await append_dead_letter(item);
   if (appended) on_buried(item.seq);
   co_return appended.ok();
@@ -159,7 +162,7 @@ Task<bool> Lane::bury_one(const client::Record& item, const std::function<void(u
 
 // The dead letters' tag may get room only once the backlog is trimmed, and no trim passes the item of a dying
 // job. So then the job moves to the end of its own tag, which is held, and can still grow.
-Task<Reply<client::Appended>> Lane::append_dead_letter(const client::Record& item) {
+Task<Reply<client::Appended>> Items::append_dead_letter(const client::Record& item) {
   const bool has_moved = item.data.starts_with(kDyingStart);
   const uint64_t first = has_moved ? json::View::of(item.data)["dying"].count() : item.seq;
   const std::string rest = json_of_job(item) + "}";
@@ -174,7 +177,7 @@ Task<Reply<client::Appended>> Lane::append_dead_letter(const client::Record& ite
 
 // The job's number in the ID makes a repeat harmless. If that ID is refused, a second copy is better than
 // none.
-Task<Reply<client::Appended>> Lane::append_copy(const std::string& tag, std::string id, std::string data) {
+Task<Reply<client::Appended>> Items::append_copy(const std::string& tag, std::string id, std::string data) {
   client::Batch::Entry entry{data, id};
   const client::Batch batch{.tag = tag, .entries = {&entry, 1}, .hold = client::Hold::kHold};
   Reply<client::Appended> appended = co_await world_.append(batch);

@@ -1,5 +1,4 @@
-// A queue's jobs in the order in which they were put. A queue has two lanes, so that no number of jobs that
-// were put with a delay can hold up the others.
+// A lane has those of a queue's jobs whose delays lie in one range, in the order in which they were put.
 #pragma once
 
 #include "common/wire/object_ids.h"
@@ -44,14 +43,36 @@ struct LaneValue {
   std::vector<OpenJob> open;  // In the order of their numbers.
 };
 
+struct DelayRange {
+  auto operator<=>(const DelayRange&) const = default;
+  bool has(uint64_t delay_ms) const { return delay_ms >= least_ms && delay_ms < below_ms; }
+  size_t most_open() const;
+
+  uint64_t least_ms = 0;
+  uint64_t below_ms = 0;
+};
+
+struct Lane {
+  size_t room() const { return delays.most_open() - std::min(delays.most_open(), jobs.open.size()); }
+  // Whether it is this lane's, and isn't done.
+  bool has_job(uint64_t seq, uint64_t delay_ms) const {
+    return seq > jobs.cursor ? delays.has(delay_ms) : !jobs.has_finished(seq);
+  }
+
+  DelayRange delays;  // Of the jobs that it has yet to open.
+  LaneValue jobs{};
+};
+
 // The data of an item's record. It has the job's `id` only if that isn't the record's request ID.
 std::string item_for(Bytes body, Milliseconds delay, Bytes id = {});
+uint64_t delay_ms_of(const client::Record& item);
 uint64_t due_ms_of(const client::Record& item, uint64_t unix_ms);
 std::string id_of_job(const client::Record& item);
 // The members "id" and "body".
 std::string json_of_job(const client::Record& item);
 
-class Lane {
+// A queue's tag of items. Every lane reads it, and passes over the others' items.
+class Items {
  public:
   // Items by their numbers.
   struct Found {
@@ -59,17 +80,14 @@ class Lane {
     bool has_more = false;  // It was cut short by the limits of a round.
   };
 
-  Lane(World& world, const std::string& queue, bool is_delayed);
-  Lane(const Lane&) = delete;
-  Lane& operator=(const Lane&) = delete;
+  Items(World& world, const std::string& queue);
+  Items(const Items&) = delete;
+  Items& operator=(const Items&) = delete;
 
   const std::string& tag() const { return tag_; }
-  // Both lanes read the same tag, and each passes over the other's items.
-  bool has(const client::Record& item) const;
-  size_t room_in(const LaneValue& value) const;
 
   // Opens jobs until `wanted` can be delivered now.
-  Task<Reply<Found>> find_ready(LaneValue& value, size_t wanted);
+  Task<Reply<Found>> find_ready(Lane& lane, size_t wanted);
   // Copies dying jobs to the dead letters, and tells each one's number. False if any has failed.
   Task<bool> bury(LaneValue& value, std::function<void(uint64_t)> on_buried);
 
@@ -81,7 +99,6 @@ class Lane {
   Task<Reply<client::Appended>> append_copy(const std::string& tag, std::string id, std::string data);
 
   World& world_;
-  const bool is_delayed_;
   const std::string tag_;
   const std::string dead_tag_;
 };

@@ -21,6 +21,11 @@ Reply<Value> value_in(const Snapshot& snapshot) {
   return invalid(text("record ", snapshot.seq, " is malformed, or of a later release"));
 }
 
+template <class Value>
+std::string stored_form_of(const Value& value) {
+  return encoded(value);
+}
+
 template <class Value, class Request>
 class Ledger : public Object {
  public:
@@ -181,8 +186,8 @@ class Ledger : public Object {
     const Reply<Done> reduced = co_await reduce(value, *snapshot, round);
     if (!reduced) co_return reduced.error();
     Reply<uint64_t> seq = snapshot->seq;
-    std::string bytes = encoded(value);
-    const bool has_changed = bytes != encoded(*before);
+    std::string bytes = stored_form_of(value);
+    const bool has_changed = bytes != stored_form_of(*before);
     if (snapshot->seq == 0) unheld_after_.reset();
     Reply<bool> holds = is_used;
     if (!is_used && (has_changed || unheld_after_))

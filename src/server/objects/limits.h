@@ -20,6 +20,8 @@ inline constexpr size_t kMaxJobsTaken = 100;
 inline constexpr size_t kMaxOpenJobs = 4096;
 // The same, among the jobs that were put with a delay.
 inline constexpr size_t kMaxOpenDelayedJobs = 1024;
+// Once those are full, each range of shorter delays has this many more.
+inline constexpr size_t kMaxOpenShorterJobs = 256;
 inline constexpr uint32_t kMaxDelaySeconds = 30 * 24 * 3600;
 
 std::optional<Error> fault_in_name(Bytes name);

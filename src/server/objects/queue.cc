@@ -23,7 +23,7 @@ LeaseId lease_of(const OpenJob& job) { return {job.seq, job.deliveries, job.rene
 
 // An acknowledgement counts even after its lease, since the work is done, unless the job has died. Repeats do
 // nothing.
-Reply<Answer> Queue::settle_job(QueueValue& value, const Settle& settle) const {
+Reply<Answer> Queue::settle_job(QueueLanes& value, const Settle& settle) const {
   OpenJob* job = value.find(settle.receipt.seq);
   const bool is_leased =
       job != nullptr && job->phase == kLeased && job->deliveries == settle.receipt.delivery;
@@ -56,7 +56,7 @@ std::string Queue::value_after_deletion(uint64_t last) {
 
 // A job that was put after a release must not come to lie before a value that a trim then takes.
 Task<Reply<bool>> Queue::was_used_after(uint64_t seq) {
-  const client::Read read{.tag = prompt_.tag(), .after = seq, .limit = 1};
+  const client::Read read{.tag = items_.tag(), .after = seq, .limit = 1};
   const Reply<client::Page> later = co_await world_.read(read);
   if (!later && !failed_with(later, ErrorCode::kTrimmed)) co_return later.error();
   co_return !later || !later->empty();
@@ -78,9 +78,9 @@ void Queue::take_back(const Answer& answer) {
   });
 }
 
-Time Queue::observe(const QueueValue& value) {
+Time Queue::observe(const QueueLanes& value) {
   const Time time = now();
-  first_needed_ = std::min(value.prompt.first_needed(), value.delayed.first_needed());
+  first_needed_ = value.first_needed();
   if (given_up_before_ == 0) given_up_before_ = first_needed_;  // Whoever got so far has seen to that.
   if (time >= next_giving_up_ && !giving_up_.is_running()) {
     next_giving_up_ = time + kTidyingGap;
@@ -90,8 +90,8 @@ Time Queue::observe(const QueueValue& value) {
   has_unburied_ = false;
   Expiries before = std::exchange(*expiries_, {});
   std::set<uint64_t> buried = std::exchange(buried_, {});
-  for (const LaneValue* lane : {&value.prompt, &value.delayed}) {
-    for (const OpenJob& job : lane->open) {
+  for (const Lane& lane : value.lanes) {
+    for (const OpenJob& job : lane.jobs.open) {
       if (job.phase == kDying) has_unburied_ |= !buried_.insert(buried.extract(job.seq)).inserted;
       if (job.phase != kLeased) continue;
       expiries_->insert(before.extract(lease_of(job)));
@@ -105,9 +105,7 @@ Time Queue::observe(const QueueValue& value) {
              : due;
 }
 
-Task<Reply<Done>> Queue::reduce(QueueValue& value, const Snapshot& snapshot, const Round& round) {
-  if (!value.prompt.is_sound() || !value.delayed.is_sound())
-    co_return invalid(text("record ", snapshot.seq, " is malformed"));
+Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, const Round& round) {
   tail_ = snapshot.tail;
   // First, since only a job that the log has as dying can't be acknowledged or extended any more.
   for (const uint64_t seq : buried_) value.drop(seq);
@@ -121,30 +119,64 @@ Task<Reply<Done>> Queue::reduce(QueueValue& value, const Snapshot& snapshot, con
       wanted += std::get<Take>(waiter->request).most;
     }
   }
-  end_expired_leases(value.prompt);
-  end_expired_leases(value.delayed);
-  const Task<Reply<Lane::Found>> finding = prompt_.find_ready(value.prompt, wanted);
-  const Reply<Lane::Found> delayed = co_await delayed_.find_ready(value.delayed, wanted);
-  const Reply<Lane::Found> prompt = co_await finding;
-  if (!prompt || !delayed) co_return (prompt ? delayed : prompt).error();
-  Lane::Found ready{prompt->items, prompt->has_more || delayed->has_more};
-  ready.items.insert(delayed->items.begin(), delayed->items.end());
-  deliver(value, std::move(ready), round);
+  for (Lane& lane : value.lanes) end_expired_leases(lane.jobs);
+  const Reply<Items::Found> ready = co_await find_ready(value, wanted);
+  if (!ready) co_return ready.error();
+  deliver(value, *ready, round);
   co_return Done();
 }
 
+Task<Reply<Items::Found>> Queue::find_ready(QueueLanes& value, size_t wanted) {
+  Items::Found ready;
+  if (wanted == 0) co_return ready;
+  value.merge();
+  std::vector<Task<Reply<Items::Found>>> searches;
+  searches.reserve(value.lanes.size());
+  for (Lane& lane : value.lanes) searches.push_back(items_.find_ready(lane, wanted));
+  for (const Task<Reply<Items::Found>>& search : searches) {
+    const Reply<Items::Found> found = co_await search;
+    if (!found) co_return found;
+    ready.items.insert(found->items.begin(), found->items.end());
+    ready.has_more |= found->has_more;
+  }
+  const Reply<bool> has_split = co_await split_a_full_lane(value);
+  if (!has_split) co_return has_split.error();
+  ready.has_more |= *has_split;
+  co_return ready;
+}
+
+Task<Reply<bool>> Queue::split_a_full_lane(QueueLanes& value) {
+  if (world_.cluster_version() < kSecondClusterVersion) co_return false;
+  for (size_t index = 1; index < value.lanes.size(); ++index) {
+    if (value.lanes[index].room() > 0) continue;
+    const uint64_t newest = value.lanes[index].jobs.open.back().seq;
+    const client::Read read{.tag = items_.tag(), .after = newest - 1, .limit = 1};
+    const Reply<client::Page> page = co_await world_.read(read);
+    if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > newest) {
+      value.lanes[index]
+          .jobs.open.clear();  // They are erased, and would keep their places until they were due.
+      co_return true;
+    }
+    if (!page) co_return page.error();
+    if (!page->empty() && value.split(index, delay_ms_of(*page->begin()))) co_return true;
+  }
+  co_return false;
+}
+
 // It runs beside the rounds, since the dead letters' tag may have no room, or no shard.
-Task<Done> Queue::bury(QueueValue value) {
+Task<Done> Queue::bury(QueueLanes value) {
   const auto on_buried = [this](uint64_t seq) {
     buried_.insert(seq);
     on_dead_letter_();
     note_news();
   };
-  const Task<bool> prompt = prompt_.bury(value.prompt, on_buried);
-  const Task<bool> delayed = delayed_.bury(value.delayed, on_buried);
-  const bool has_delayed = co_await delayed;
-  const bool has_prompt = co_await prompt;
-  if (!has_prompt || !has_delayed) next_burial_ = now() + kBurialPause;
+  std::vector<Task<bool>> burials;
+  burials.reserve(value.lanes.size());
+  for (Lane& lane : value.lanes) burials.push_back(items_.bury(lane.jobs, on_buried));
+  for (const Task<bool>& burial : burials) {
+    const bool has_all = co_await burial;
+    if (!has_all) next_burial_ = now() + kBurialPause;
+  }
   note_news();
   co_return Done();
 }
@@ -157,7 +189,7 @@ void Queue::end_expired_leases(LaneValue& value) {
   }
 }
 
-void Queue::deliver(QueueValue& value, Lane::Found ready, const Round& round) {
+void Queue::deliver(QueueLanes& value, Items::Found ready, const Round& round) {
   for (Waiter* waiter : round) {
     const auto* take = std::get_if<Take>(&waiter->request);
     if (take == nullptr || waiter->call->has_ended()) continue;
@@ -184,14 +216,15 @@ void Queue::deliver(QueueValue& value, Lane::Found ready, const Round& round) {
   if (ready.has_more) note_news();
 }
 
-void Queue::on_waiting(const QueueValue& value) {
-  if (prompt_.room_in(value.prompt) > 0) watch(watching_prompt_, prompt_.tag(), value.prompt.cursor);
-  if (delayed_.room_in(value.delayed) > 0) watch(watching_delayed_, delayed_.tag(), value.delayed.cursor);
+void Queue::on_waiting(const QueueLanes& value) {
+  uint64_t cursor = UINT64_MAX;
   uint64_t due_ms = UINT64_MAX;
-  for (const LaneValue* lane : {&value.prompt, &value.delayed}) {
-    for (const OpenJob& job : lane->open)
+  for (const Lane& lane : value.lanes) {
+    if (lane.room() > 0) cursor = std::min(cursor, lane.jobs.cursor);
+    for (const OpenJob& job : lane.jobs.open)
       due_ms = std::min(due_ms, job.phase == kWaiting ? job.ms : UINT64_MAX);
   }
+  if (cursor != UINT64_MAX) watch(watching_items_, items_.tag(), cursor);
   const uint64_t left_ms = due_ms - std::min(due_ms, world_.timers.unix_ms());
   round_due_ = std::min(round_due_, now() + Milliseconds(std::min<uint64_t>(left_ms, UINT32_MAX)));
 }
@@ -207,7 +240,7 @@ Task<Done> Queue::give_up_items() {
   const uint64_t before = first_needed_;
   if (before <= given_up_before_) co_return Done();
   const Reply<std::string> released =
-      co_await world_.give_up(prompt_.tag(), before, std::max(tail_, before - 1));
+      co_await world_.give_up(items_.tag(), before, std::max(tail_, before - 1));
   if (released) given_up_before_ = std::max(given_up_before_, before);
   co_return Done();
 }

@@ -3,8 +3,7 @@
 
 #include <variant>
 
-#include "server/objects/lane.h"
-#include "server/objects/ledger.h"
+#include "server/objects/queue_lanes.h"
 
 namespace metalog::objects {
 
@@ -13,19 +12,6 @@ inline constexpr Bytes kNoJobs = R"({"jobs":[]})";
 inline constexpr unsigned kJobIsGone = 410;
 
 inline Error has_died() { return conflict("the job's last attempt had ended, so it is a dead letter"); }
-
-struct QueueValue {
-  // Null if it isn't open.
-  OpenJob* find(uint64_t seq) { return prompt.find(seq) != nullptr ? prompt.find(seq) : delayed.find(seq); }
-  void drop(uint64_t seq) {
-    prompt.drop(seq);
-    delayed.drop(seq);
-  }
-
-  uint8_t format = 1;
-  LaneValue prompt;
-  LaneValue delayed;
-};
 
 // Names one delivery.
 struct Receipt {
@@ -50,12 +36,11 @@ struct Settle {
   Milliseconds time{};  // The delay of a retry, or the new lease.
 };
 
-class Queue final : public Ledger<QueueValue, std::variant<Take, Settle>> {
+class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
  public:
   Queue(World& world, const std::string& name, std::function<void()> on_dead_letter)
       : Ledger(world, kQueueKind, name, value_after_deletion),
-        prompt_(world, name, false),
-        delayed_(world, name, true),
+        items_(world, name),
         on_dead_letter_(std::move(on_dead_letter)),
         expiries_(world.lease_times.of(name)) {}
 
@@ -66,19 +51,20 @@ class Queue final : public Ledger<QueueValue, std::variant<Take, Settle>> {
   static std::string value_after_deletion(uint64_t last);
 
   Task<Reply<bool>> was_used_after(uint64_t seq) override;
-  Time observe(const QueueValue& value) override;
-  Task<Reply<Done>> reduce(QueueValue& value, const Snapshot& snapshot, const Round& round) override;
-  void on_waiting(const QueueValue& value) override;
+  Time observe(const QueueLanes& value) override;
+  Task<Reply<Done>> reduce(QueueLanes& value, const Snapshot& snapshot, const Round& round) override;
+  void on_waiting(const QueueLanes& value) override;
   Task<Done> tidy() override;
 
-  Reply<Answer> settle_job(QueueValue& value, const Settle& settle) const;
-  Task<Done> bury(QueueValue value);
+  Reply<Answer> settle_job(QueueLanes& value, const Settle& settle) const;
+  Task<Done> bury(QueueLanes value);
   void end_expired_leases(LaneValue& value);
-  void deliver(QueueValue& value, Lane::Found ready, const Round& round);
+  Task<Reply<Items::Found>> find_ready(QueueLanes& value, size_t wanted);
+  Task<Reply<bool>> split_a_full_lane(QueueLanes& value);
+  void deliver(QueueLanes& value, Items::Found ready, const Round& round);
   Task<Done> give_up_items();
 
-  Lane prompt_;
-  Lane delayed_;
+  Items items_;
   const std::function<void()> on_dead_letter_;
   const std::shared_ptr<Expiries> expiries_;
   std::set<uint64_t> buried_;  // Jobs that the value still has as dying.
@@ -90,8 +76,7 @@ class Queue final : public Ledger<QueueValue, std::variant<Take, Settle>> {
   Time next_giving_up_{};
   Task<Done> giving_up_;
   Task<Done> burying_;
-  Task<Done> watching_prompt_;
-  Task<Done> watching_delayed_;
+  Task<Done> watching_items_;
 };
 
 }  // namespace metalog::objects

@@ -38,25 +38,27 @@ Task<Done> QueueGauge::run() {
 Task<Reply<QueueSize>> QueueGauge::measure() {
   const Reply<Snapshot> snapshot = co_await cell_.look();
   if (!snapshot) co_return snapshot.error();
-  const Reply<QueueValue> value = value_in<QueueValue>(*snapshot);
+  const Reply<QueueLanes> value = value_in<QueueLanes>(*snapshot);
   if (!value) co_return value.error();
   QueueSize size;
   last_value_ = std::max(last_value_, snapshot->seq);
   if (snapshot->seq == 0 && sizes_ != nullptr && !giving_up_.is_running())
     giving_up_ = give_up_deleted_jobs(*snapshot);
-  Reply<Done> added = co_await add_lane(prompt_, value->prompt, size);
-  if (added) added = co_await add_lane(delayed_, value->delayed, size);
-  if (!added) co_return added.error();
+  std::map<DelayRange, Count> before = std::exchange(counts_, {});
+  for (const Lane& lane : value->lanes) counts_.insert(before.extract(lane.delays));
+  for (const Lane& lane : value->lanes) {
+    const Reply<Done> added = co_await add_lane(counts_[lane.delays], lane, size);
+    if (!added) co_return added.error();
+  }
   co_return size;
 }
 
 // Only the number of a deleted queue's last value says which jobs went with it, and a forgetting takes that.
 // They would then be a new queue's. If this fails, the next measurement tries again.
 Task<Done> QueueGauge::give_up_deleted_jobs(Snapshot empty) {
-  const std::string& items = prompt_.lane.tag();
   uint64_t upto = last_value_;
   if (empty.is_lost) {
-    const client::Read read = client::Read::latest(items);
+    const client::Read read = client::Read::latest(items_);
     const Reply<client::Page> newest = co_await world_.read(read);
     if (!newest || newest->empty()) co_return Done();
     const Reply<uint64_t> last = co_await cell_.last_number(newest->begin()->seq);
@@ -65,19 +67,20 @@ Task<Done> QueueGauge::give_up_deleted_jobs(Snapshot empty) {
   if (upto <= deleted_upto_) co_return Done();
   const Reply<client::Page> tail = co_await world_.read(client::Read::tail());
   if (!tail) co_return Done();
-  const Reply<std::string> released = co_await world_.give_up(items, upto + 1, tail->upto);
+  const Reply<std::string> released = co_await world_.give_up(items_, upto + 1, tail->upto);
   if (released) deleted_upto_ = upto;
   co_return Done();
 }
 
-Task<Reply<Done>> QueueGauge::add_lane(Count& count, const LaneValue& value, QueueSize& size) {
+Task<Reply<Done>> QueueGauge::add_lane(Count& count, const Lane& lane, QueueSize& size) {
+  const LaneValue& value = lane.jobs;
   const uint64_t unix_ms = world_.timers.unix_ms();
   // It stops before the lane's oldest job that hasn't been erased.
   uint64_t gone_upto = value.open.empty() ? value.cursor : value.open.front().seq - 1;
   gone_upto = std::max(gone_upto, count.gone_upto);
   std::optional<uint64_t> due_ms;
   for (uint32_t limit = 1; !due_ms; limit = std::min(2 * limit, 1000U)) {
-    const client::Read read{.tag = count.lane.tag(), .after = gone_upto, .limit = limit};
+    const client::Read read{.tag = items_, .after = gone_upto, .limit = limit};
     const Reply<client::Page> page = co_await world_.read(read);
     if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > gone_upto + 1) {
       gone_upto = page.error().seq - 1;
@@ -85,7 +88,7 @@ Task<Reply<Done>> QueueGauge::add_lane(Count& count, const LaneValue& value, Que
     }
     if (!page) co_return page.error();
     for (const client::Record& item : *page) {
-      if (count.lane.has(item)) due_ms = due_ms_of(item, unix_ms);
+      if (lane.has_job(item.seq, delay_ms_of(item))) due_ms = due_ms_of(item, unix_ms);
       if (due_ms) break;
       gone_upto = item.seq;
     }
@@ -94,10 +97,10 @@ Task<Reply<Done>> QueueGauge::add_lane(Count& count, const LaneValue& value, Que
   count.gone_upto = gone_upto;
   if (!due_ms) co_return Done();
   if (size.oldest_time_ms == 0 || *due_ms < size.oldest_time_ms) size.oldest_time_ms = *due_ms;
-  const Reply<uint64_t> backlog = co_await count_backlog(count, value);
+  const Reply<uint64_t> backlog = co_await count_backlog(count, lane);
   if (!backlog) co_return backlog.error();
   size.depth += *backlog;
-  size.delayed += &count == &delayed_ ? *backlog : 0;  // No take has found them due.
+  size.delayed += lane.delays.least_ms > 0 ? *backlog : 0;  // No take has found them due.
   for (const OpenJob& job : value.open) {
     if (job.seq <= gone_upto) continue;
     ++size.depth;
@@ -107,9 +110,10 @@ Task<Reply<Done>> QueueGauge::add_lane(Count& count, const LaneValue& value, Que
   co_return Done();
 }
 
-Task<Reply<uint64_t>> QueueGauge::count_backlog(Count& count, const LaneValue& value) {
+Task<Reply<uint64_t>> QueueGauge::count_backlog(Count& count, const Lane& lane) {
+  const LaneValue& value = lane.jobs;
   // The earlier count holds only while its first item is there: an erasure takes items that are never passed.
-  const client::Read probe{.tag = count.lane.tag(), .after = count.from, .limit = 1};
+  const client::Read probe{.tag = items_, .after = count.from, .limit = 1};
   const Reply<client::Page> first = co_await world_.read(probe);
   count.from = std::max(value.cursor, count.gone_upto);
   if (!first || count.from >= count.upto || value.passed > count.passed_by_then) {
@@ -117,14 +121,14 @@ Task<Reply<uint64_t>> QueueGauge::count_backlog(Count& count, const LaneValue& v
     count.passed_by_then = value.passed;
   }
   for (bool more = true; more;) {
-    const client::Read read{.tag = count.lane.tag(), .after = count.upto};
+    const client::Read read{.tag = items_, .after = count.upto};
     const Reply<client::Page> page = co_await world_.read(read);
     if (failed_with(page, ErrorCode::kTrimmed))
       co_return Error{.retry = true, .message = "the queue lost items while they were being counted"};
     if (!page) co_return page.error();
     for (const client::Record& item : *page) {
       count.upto = item.seq;
-      count.passed_by_then += count.lane.has(item) ? 1 : 0;
+      count.passed_by_then += lane.delays.has(delay_ms_of(item)) ? 1 : 0;
     }
     more = page->more;
   }

@@ -15,11 +15,7 @@ class QueueGauge final : public Object {
  public:
   // Without `sizes`, it only answers those who ask. With them, it needs the engine's rights.
   QueueGauge(World& world, const std::string& name, QueueSizes* sizes)
-      : Object(world),
-        cell_(world, kQueueKind, name),
-        prompt_{{world, name, false}},
-        delayed_{{world, name, true}},
-        sizes_(sizes) {}
+      : Object(world), cell_(world, kQueueKind, name), items_(items_of(name)), sizes_(sizes) {}
 
   // It goes on measuring for a while after this, and for as long as the queue has jobs.
   void note_use() { used_at_ = now(); }
@@ -30,7 +26,6 @@ class QueueGauge final : public Object {
 
  private:
   struct Count {
-    Lane lane;
     uint64_t gone_upto = 0;  // It has no job up to here.
     // The backlog was last counted between these two.
     uint64_t from = 0;
@@ -39,13 +34,13 @@ class QueueGauge final : public Object {
   };
 
   Task<Done> give_up_deleted_jobs(Snapshot empty);
-  Task<Reply<Done>> add_lane(Count& count, const LaneValue& value, QueueSize& size);
+  Task<Reply<Done>> add_lane(Count& count, const Lane& lane, QueueSize& size);
   // Of the items after the cursor.
-  Task<Reply<uint64_t>> count_backlog(Count& count, const LaneValue& value);
+  Task<Reply<uint64_t>> count_backlog(Count& count, const Lane& lane);
 
   Cell cell_;
-  Count prompt_;
-  Count delayed_;
+  const std::string items_;
+  std::map<DelayRange, Count> counts_;
   QueueSizes* const sizes_;
   uint64_t last_value_ = 0;  // The number of the newest that it has seen.
   uint64_t deleted_upto_ = 0;
