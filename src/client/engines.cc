@@ -143,15 +143,20 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
 void Engines::note_reach(size_t index, const Message& answer) { note_reach(index, reach_of(answer)); }
 
 // One shard's trouble brings refusals from every engine, and is no reason to leave one that serves the rest.
-void Engines::note_refused(size_t index, Time asked_at, bool is_overloaded) {
+void Engines::note_refused(size_t index, Time asked_at, ErrorCode code, bool waits) {
   Engine& engine = engines_[index];
+  // Calls that wait keep their room for long, so a further one must try elsewhere.
+  const bool is_passing = code == ErrorCode::kOverloaded && !waits;
   // If it has lately served, this is of a crowd or a quota, and trials would only add to that.
-  if (is_overloaded && engine.failures == 0 && engine.served_at > clock_.read() - silence_limit_) {
+  if (is_passing && engine.failures == 0 && engine.served_at > clock_.read() - silence_limit_) {
     engine.crowded_at = clock_.last_read();
     return;
   }
-  if ((engines_.size() > 1 || engine.rotation->has_others) && !engine.suspect && engine.served_at < asked_at)
+  if ((engines_.size() > 1 || engine.rotation->has_others) && !engine.suspect &&
+      engine.served_at < asked_at) {
+    engine.fails_trial = code == ErrorCode::kUnavailable && engine.failures > 0;
     suspect(engine, engines_.size() > 1 ? std::min(clock_.read() - asked_at, silence_limit_) : Duration());
+  }
 }
 
 bool Engines::may_have_received(size_t index) const {
@@ -195,10 +200,13 @@ void Engines::end_trial(size_t index, const Message& answer) {
   engine.on_trial = false;
   // A token that may not read gets a final error, and could not tell a good engine by anything else.
   const auto error = answer.as<wire::Error>();
-  if (!error || !error->retry) {
+  const bool has_others = engine.rotation->has_others && retry_;
+  if (has_others && engine.fails_trial && engine.suspect) {
+    on_lost(index, "it keeps refusing calls");
+  } else if (!error || !error->retry) {
     engine.served_at = engine.silent_since;
     engine.suspect = false;
-  } else if (error->code == wire::ErrorCode::kUnavailable && engine.rotation->has_others && retry_) {
+  } else if (error->code == wire::ErrorCode::kUnavailable && has_others) {
     on_lost(index, std::string(error->message));  // The name's next address may do better.
   } else {
     suspect(engine);

@@ -77,7 +77,7 @@ class Engines final : public Connection::Listener {
     engine.suspect = false;
     engine.failures = 0;
   }
-  void note_refused(size_t engine, Time asked_at, bool is_overloaded);
+  void note_refused(size_t engine, Time asked_at, ErrorCode code, bool waits);
 
   // Whether what is now in flight to this engine may have arrived.
   bool may_have_received(size_t engine) const;
@@ -112,6 +112,8 @@ class Engines final : public Connection::Listener {
     Time crowded_at;
     bool suspect = false;
     bool on_trial = false;
+    // One that reaches no storage would pass every trial, and its name would stay with it.
+    bool fails_trial = false;
     uint32_t failures = 0;  // Since it last served a call that needs storage.
     Time rest_until;
   };

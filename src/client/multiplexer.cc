@@ -346,10 +346,8 @@ bool Multiplexer::on_rare_answer(Operation& operation, const Message& answer) {
 void Multiplexer::on_error(Operation& operation, const Error& error) {
   const Request& request = operation.request;
   const SeqNum seq(error.seq);
-  // Calls that wait keep their room for long, so a further one must try elsewhere.
   if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded)
-    engines_->note_refused(operation.engine, operation.sent_at,
-                           error.code == ErrorCode::kOverloaded && request.wait <= Duration());
+    engines_->note_refused(operation.engine, operation.sent_at, error.code, request.wait > Duration());
   operation.maybe_applied |= error.outcome == Outcome::kUnknown;
   if (request.is_call && request.needs_date && dates_call_anew(operation, error)) return;
   // The caller of a releasing append still waits, so the hold that overtook it is no later than the call.

@@ -68,7 +68,7 @@ TEST_F(Slowness, SilentAddressesArePassedAndLeaveNothingOpen) {
 }
 
 TEST(Names, AnAddressWhoseEngineIsPausedOrCutOffIsLeft) {
-  for (const fake::Mood mood : {fake::Mood::kFrozen, fake::Mood::kRefuses}) {
+  for (const fake::Mood mood : {fake::Mood::kFrozen, fake::Mood::kRefuses, fake::Mood::kReachesNoStorage}) {
     fake::FakeCluster cluster(2, fake::FakeCluster::BehindOneName());
     cluster.set_mood(0, mood);
     const std::string port = std::to_string(Endpoint::parse(cluster.endpoints()[0])->port);

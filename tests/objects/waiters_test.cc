@@ -103,6 +103,34 @@ TEST_F(Waiters, SeeALeaseEndThoughEachTokenExpiresWithinIt) {
   }
 }
 
+TEST_F(Waiters, WithATokenEachLeaveTheHolderRoomToRenew) {
+  const uint64_t fence = fence_of(acquire(first, "holder", 0s));
+  for (int count = 0; count < 200; ++count) {
+    waiting.push_back((count % 4 == 0 ? second : first)
+                          .ask(
+                              [count](Objects& objects, Caller caller) {
+                                caller.token = text(count);
+                                objects.use_lock(std::move(caller), "lock", Acquire{text(count), 10s});
+                              },
+                              10min));
+  }
+  for (int renewals = 0; renewals < 6; ++renewals) {
+    cluster.run_for(20ms);
+    ASSERT_TRUE(call(renewals % 2 == 0 ? first : second, &Objects::use_lock, "lock", Renew{fence, 10s}));
+  }
+  cluster.run_for(2s);
+  EXPECT_EQ(json_in(call(first, &Objects::use_lock, "lock", InspectLock()))["waiting"].count(), 128);
+  EXPECT_LT(tail(), 400);
+}
+
+TEST_F(Waiters, AreSentAwayIfTheirFirstRoundHangs) {
+  first.read_delays = {{"lock", 1min}, {"jobs", 1min}};
+  queue_up(first, 1);
+  waiting.push_back(take(first, {1, 1h, 5}, 10min));
+  cluster.run_for(ObjectServer::kTimeout + 100ms);
+  EXPECT_FALSE(waiting[0].is_running() || waiting[1].is_running());
+}
+
 TEST_F(Waiters, AreSentAwayByAnEngineThatCannotReachTheLog) {
   EXPECT_NE(fence_of(acquire(second, "holder", 0s)), 0);
   queue_up(first, 1);

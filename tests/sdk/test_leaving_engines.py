@@ -102,7 +102,7 @@ class LeavingEngines(unittest.TestCase):
 
     def test_an_address_whose_engine_is_paused_or_cut_off_is_left(self):
         for append in (python, typescript):
-            for mood in ("paused", "cut off"):
+            for mood in ("paused", "cut off", "reaches no storage"):
                 with self.subTest(sdk=append.__name__, mood=mood):
                     first = self.engine(mood)
                     second = self.engine("serves", "127.0.0.2", first.port)

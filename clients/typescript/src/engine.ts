@@ -89,6 +89,8 @@ export class Engine {
   #servedAt = -Infinity;
   #crowdedAt = -Infinity;
   #onTrial = false;
+  /** One that reaches no storage would pass every trial, and its name would stay with it. */
+  #failsTrial = false;
 
   constructor(
     private readonly owner: Owner,
@@ -163,7 +165,7 @@ export class Engine {
   close(): void {
     this.#connection?.close();
     this.#connection = undefined;
-    this.welcomed = this.#onTrial = false;
+    this.welcomed = this.#onTrial = this.#failsTrial = false;
   }
 
   /**
@@ -326,8 +328,10 @@ export class Engine {
       // One shard's trouble brings refusals from every engine: keep one that serves the rest.
       const refused = failure.code === "unavailable" || (failure.code === "overloaded" && !isBusy);
       const stalled = refused && this.#servedAt < operation.sentAt;
-      if (stalled && (endpoints.length > 1 || this.#rotation.hasOthers) && !this.suspect)
+      if (stalled && (endpoints.length > 1 || this.#rotation.hasOthers) && !this.suspect) {
+        this.#failsTrial = failure.code === "unavailable" && this.#failures > 0;
         this.#distrust(now, endpoints.length > 1 ? Math.min(now - operation.sentAt, silenceLimitMs) : 0);
+      }
       this.owner.onFailedAttempt(operation, failure, this.index);
     } else if (number === TRIAL) {
       this.#endTrial(failure, now);
@@ -338,10 +342,13 @@ export class Engine {
 
   #endTrial(failure: Failure | undefined, now: number): void {
     this.#onTrial = false;
-    if (!failure?.retry) {
+    const hasOthers = this.#rotation.hasOthers && this.owner.settings.retry;
+    if (hasOthers && this.#failsTrial && this.suspect) {
+      this.#onLost("it keeps refusing calls");
+    } else if (!failure?.retry) {
       this.#servedAt = now;
       this.suspect = false;
-    } else if (failure.code === "unavailable" && this.#rotation.hasOthers && this.owner.settings.retry) {
+    } else if (failure.code === "unavailable" && hasOthers) {
       this.#onLost(failure.message); // The name's next address may do better.
     } else {
       this.#distrust(now);

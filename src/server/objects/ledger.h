@@ -35,6 +35,7 @@ class Ledger : public Object {
 
   void add(Request request, CallPtr call) {
     waiters_.push_back({std::move(request), std::move(call)});
+    expect_round(waiters_.back());
     note_news();
   }
 
@@ -59,6 +60,7 @@ class Ledger : public Object {
     bool gets_lease = false;         // By that verdict.
     bool goes_on_elsewhere = false;  // No further round sees it, so it keeps its place in a line.
     bool has_open_write = false;     // An earlier round's may have carried it out.
+    Timers::Timer impatience{};      // While it awaits the end of a round.
 
     bool is_lessee() const { return gets_lease && call->date.since && !call->id.empty(); }
     // The round's value is written even if the call times out first, so the doubt begins here.
@@ -73,6 +75,8 @@ class Ledger : public Object {
   using Round = std::vector<Waiter*>;
 
   virtual bool only_looks(const Request& /*request*/) const { return false; }
+  // As in Turnstiles. Zero is for a call that a lease depends on.
+  virtual uint64_t rank_of(const Request& /*request*/) const { return 1; }
   // Whether a round that no call has asked for must hold the tag all the same, for what came after that
   // value.
   virtual Task<Reply<bool>> was_used_after(uint64_t /*seq*/) { co_return false; }
@@ -130,9 +134,26 @@ class Ledger : public Object {
     co_return Done();
   }
 
+  // A call's wait is for other callers, and not for a log that this engine may be cut off from.
+  void expect_round(Waiter& waiter) {
+    if (waiter.impatience || waiter.call->wait_until <= now()) return;
+    waiter.impatience = world_.timers.at(now() + std::max(waiter.call->patience, kLeastPatience), [&waiter] {
+      waiter.goes_on_elsewhere |= !waiter.call->has_ended();
+      waiter.call->fail({.retry = true, .message = "timed out waiting for the log"});
+    });
+  }
+
+  Task<Turnstiles::Pass> await_turn() const {
+    uint64_t rank = UINT64_MAX;
+    for (const Waiter& waiter : waiters_) rank = std::min(rank, rank_of(waiter.request));
+    return world_.turnstiles->enter(cell_.tag(), rank);
+  }
+
   // A round is for those who came before its read, so even one that writes nothing gives them a current
   // answer.
   Task<Done> serve_round() {
+    std::optional<Turnstiles::Pass> pass;
+    if (losses_ > 0) pass = co_await await_turn();
     has_news_ = false;
     round_due_ = kNever;
     waiters_.remove_if(std::mem_fn(&Waiter::goes_on_elsewhere));
@@ -140,10 +161,13 @@ class Ledger : public Object {
     for (Waiter& waiter : waiters_) {
       waiter.verdict = nullptr;
       waiter.gets_lease = false;
+      expect_round(waiter);
       round.push_back(&waiter);
     }
     const Time began = now();
     const Reply<uint64_t> seq = co_await read_and_write(round);
+    if (pass) world_.turnstiles->leave(cell_.tag(), *pass);
+    for (Waiter& waiter : waiters_) waiter.impatience.reset();
     for (const Waiter* waiter : round) waiter->call->in_doubt = waiter->has_open_write;
     if (failed_with(seq, ErrorCode::kConflict)) {
       ++losses_;

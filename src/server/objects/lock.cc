@@ -17,6 +17,13 @@ LeaseId lease_of(const LockValue& value) { return {value.lease_id, 0, 0}; }
 
 }  // namespace
 
+uint64_t Lock::rank_of(const LockRequest& request) const {
+  const auto* acquire = std::get_if<Acquire>(&request);
+  if (acquire == nullptr) return 0;
+  const auto ticket = tickets_.find(acquire->id);
+  return ticket == tickets_.end() ? UINT64_MAX : ticket->second;
+}
+
 Time Lock::observe(const LockValue& value) {
   if (std::exchange(seen_lease_, value.lease_id) != value.lease_id)
     promises_ = value.phase == kPromised && !value.holder.empty() ? promises_ + 1 : 0;

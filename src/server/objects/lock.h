@@ -48,6 +48,7 @@ class Lock final : public Ledger<LockValue, LockRequest> {
   bool only_looks(const LockRequest& request) const override {
     return std::holds_alternative<InspectLock>(request);
   }
+  uint64_t rank_of(const LockRequest& request) const override;
   Time observe(const LockValue& value) override;
   Task<Reply<Done>> reduce(LockValue& value, const Snapshot& snapshot, const Round& round) override;
   void take_back(const Answer& answer) override;

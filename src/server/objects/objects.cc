@@ -11,7 +11,7 @@ Objects::Tenant& Objects::tenant_of(const std::string& token) {
       .emplace(token,
                Tenant{{options_.connect(token), timers_, lease_times_, options_.on_race,
                        options_.notary_for(token), std::bind_front(options_.connect, options_.own_token),
-                       options_.cluster_version}})
+                       options_.cluster_version, &turnstiles_}})
       .first->second;
 }
 

@@ -101,6 +101,7 @@ class Objects {
   const ObjectsOptions options_;
   Timers timers_;
   LeaseTimes lease_times_;
+  Turnstiles turnstiles_{timers_};
   FenceOffset fence_offset_;
   std::map<std::string, Tenant> tenants_;  // By token. Each has work.
   uint64_t jobs_ = 0;

@@ -51,6 +51,9 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   static std::string value_after_deletion(uint64_t last);
 
   Task<Reply<bool>> was_used_after(uint64_t seq) override;
+  uint64_t rank_of(const std::variant<Take, Settle>& request) const override {
+    return std::holds_alternative<Take>(request) ? 1 : 0;
+  }
   Time observe(const QueueLanes& value) override;
   Task<Reply<Done>> reduce(QueueLanes& value, const Snapshot& snapshot, const Round& round) override;
   void on_waiting(const QueueLanes& value) override;

@@ -7,6 +7,7 @@
 #include "server/objects/lease_times.h"
 #include "server/objects/notary.h"
 #include "server/objects/task.h"
+#include "server/objects/turnstiles.h"
 #include "server/workflows/log.h"
 
 namespace metalog::objects {
@@ -33,6 +34,7 @@ struct World {
   std::shared_ptr<const Notary> notary{};                     // Null if the cluster has no tokens.
   std::function<std::shared_ptr<Log>()> connect_as_engine{};  // Null if `log` is the engine's own.
   std::function<ClusterVersion()> cluster_version{};          // It is current after a strong read.
+  Turnstiles* turnstiles = nullptr;                           // Queues, locks and positions need them.
   // Objects that have no call, and stay in memory to time leases.
   size_t lease_keepers = 0;
   // The tags whose request for priority is on its way. A crowd would otherwise append one for each caller.

@@ -90,6 +90,7 @@ class Connection:
         self.resumed_seq = 0  # The mark that it began with.
         self.trimmed_before = 0  # As it has told.
         self.on_trial = False
+        self.fails_trial = False
         self.closed = False
         self.answers_owed = 0
         self.silent_since = 0.0

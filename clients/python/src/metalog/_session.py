@@ -326,6 +326,8 @@ class Session:
             # One shard's trouble brings refusals from every engine: keep one that serves the rest.
             stalled = error.code in ("unavailable", "overloaded") and engine.served_at <= operation.sent_at
             if stalled and (len(self._engines) > 1 or engine.rotation.has_others) and not engine.suspect:
+                # One that reaches no storage would pass every trial, and its name would stay with it.
+                connection.fails_trial = error.code == "unavailable" and engine.failures > 0
                 wasted = min(self.clock.now - operation.sent_at, self._settings.silence_limit)
                 engine.distrust(self.clock.now, wasted if len(self._engines) > 1 else 0)
             self._on_failed_attempt(connection, operation, error, error.outcome == "unknown")
@@ -336,9 +338,12 @@ class Session:
 
     def _end_trial(self, connection: Connection, error: MetalogError | None) -> None:
         connection.on_trial = False
-        if not error or not error.retry:
+        has_others = connection.rotation.has_others and self._settings.retry
+        if has_others and connection.fails_trial and self._engines[connection.index].suspect:
+            self.on_lost(connection, "it keeps refusing calls")
+        elif not error or not error.retry:
             self._engines[connection.index].pass_trial(self.clock.now)
-        elif error.code == "unavailable" and connection.rotation.has_others and self._settings.retry:
+        elif error.code == "unavailable" and has_others:
             self.on_lost(connection, error.message)  # The name's next address may do better.
         else:
             self._engines[connection.index].distrust(self.clock.now)
