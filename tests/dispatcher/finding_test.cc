@@ -15,6 +15,8 @@ constexpr const char* kFailure = R"({"error":"declined","step":"charge"})";
 
 class Finding : public Undispatched {
  protected:
+  using Undispatched::Undispatched;
+
   void begin() {
     boot_all();
     await_seats();
@@ -88,15 +90,19 @@ TEST_F(Finding, ADatedSearchNeverSkipsOneWhoseStartIsTrimmed) {
   EXPECT_THAT(find({.upto = before_trim}), ElementsAre("ship/old is unreached"));
 }
 
-class SelfRun : public Finding {
+class SelfRun : public Finding, public testing::WithParamInterface<ClusterVersion> {
  protected:
+  SelfRun() : Finding(2, {"any", GetParam()}) {}
+
   void begin_own(const char* id) {
     append({.tag = id, .data = R"({"value":1})", .id = "input", .hold = client::Hold::kHold});
     append({.tag = id, .data = "{}", .id = dispatcher::kSelfRunId});
   }
 };
 
-TEST_F(SelfRun, AreListedThroughTrimsAndTakeoversAndNeverCalled) {
+INSTANTIATE_TEST_SUITE_P(, SelfRun, testing::Values(kFirstClusterVersion, kSecondClusterVersion));
+
+TEST_P(SelfRun, AreListedThroughTrimsAndTakeoversAndNeverCalled) {
   options.save_within = 1s;
   begin_own("ship/1");
   EXPECT_THAT(find({}), SizeIs(1));
@@ -114,9 +120,10 @@ TEST_F(SelfRun, AreListedThroughTrimsAndTakeoversAndNeverCalled) {
   EXPECT_THAT(find({.state = "running"}), SizeIs(3));
   EXPECT_THAT(find({.wants_self_run = false}), IsEmpty());
   EXPECT_THAT(calls, IsEmpty());
+  EXPECT_THAT(list(), SizeIs(GetParam() == kFirstClusterVersion ? 0 : 3)) << "in the saved tables";
 }
 
-TEST_F(SelfRun, LeaveTheTablesHoweverTheyEndAndGetNoResultFromTheCluster) {
+TEST_P(SelfRun, LeaveTheTablesHoweverTheyEndAndGetNoResultFromTheCluster) {
   begin();
   for (const char* id : {"ship/done", "ship/erased", "ship/released", "ship/adopted"}) begin_own(id);
   const uint64_t date = cluster.state().tail().value;
@@ -136,7 +143,7 @@ TEST_F(SelfRun, LeaveTheTablesHoweverTheyEndAndGetNoResultFromTheCluster) {
   EXPECT_THAT(list(), ElementsAre(Pair("ship/adopted", "waiting")));
 }
 
-TEST_F(SelfRun, AreIdleOnlySinceTheirLastRecord) {
+TEST_P(SelfRun, AreIdleOnlySinceTheirLastRecord) {
   begin_own("ship/1");
   const uint64_t began_ms = summary_of("ship/1").active_ms;
   cluster.run_for(10s);

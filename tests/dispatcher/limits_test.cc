@@ -9,7 +9,7 @@ using testing::Pair;
 
 class Limited : public Undispatched {
  protected:
-  Limited() : Undispatched(3) {}
+  explicit Limited(const SoftwareRelease& release = this_release()) : Undispatched(3, release) {}
 
   void begin(const std::vector<dispatcher::Limit>& given) {
     options.functions[0].concurrency = 64;
@@ -71,6 +71,60 @@ TEST_F(Limited, EachKeyHasTheLimitToItselfAndLeavesNothingBehind) {
   const SeqNum tail = cluster.state().tail();
   cluster.run_for(10s);
   EXPECT_EQ(cluster.state().tail(), tail);
+}
+
+class ManyKeys : public Limited {
+ protected:
+  using Limited::Limited;
+
+  // Each key gets one call, which stays open.
+  void take_all_places() {
+    options.functions[0].timeout = 1h;
+    begin({{"", "customer", 1}});
+    options.functions[0].concurrency = 1000;
+    change(limits);
+    dispatchers[2].stop();
+    fate = [&](const std::string& id) { return calls[id].size() == 2 ? Fate::kRunsUnanswered : Fate::kRuns; };
+    for (int key = 0; key < 200; ++key, cluster.run_for(10ms))
+      start(text("ship/", key), {.limit = text("customer/", key)});
+    cluster.run_for(1s);
+  }
+  std::string beats() {
+    std::string all;
+    const client::Read read{.tag = dispatcher::kRosterTag, .limit = 100'000};
+    const auto page = await<client::Page>([&](WireLog& log, auto done) { log.read(read, done); });
+    for (const client::Record& beat : *page) all += beat.data;
+    return all;
+  }
+};
+
+TEST_F(ManyKeys, BeatsHaveOnlyChangedBidsAndANewcomerGetsAll) {
+  take_all_places();
+  EXPECT_LT(beats().size(), 200'000);
+  trim_all();
+  dispatchers[2].boot();
+  await_seats();
+  for (int key = 0; key < 240; ++key) start(text("ship/second/", key), {.limit = text("customer/", key)});
+  cluster.run_for(3s);
+  EXPECT_EQ(ended.size(), 240);
+  EXPECT_THAT(most_admitted, Each(Pair(testing::_, 1)));
+}
+
+TEST_F(ManyKeys, TheBidsAreBounded) {
+  options.most_bids = 52;
+  take_all_places();
+  EXPECT_EQ(ended.size(), 100);
+}
+
+class ManyKeysBeforeVersion2 : public ManyKeys {
+ protected:
+  ManyKeysBeforeVersion2() : ManyKeys({"0.4.0", kFirstClusterVersion}) {}
+};
+
+TEST_F(ManyKeysBeforeVersion2, BeatsHaveAllBids) {
+  take_all_places();
+  EXPECT_EQ(ended.size(), 200);
+  EXPECT_EQ(beats().find("base"), std::string::npos);
 }
 
 TEST_F(Limited, FairKeysTakeTurnsAndASignalCostsNoPlaceInTheQueue) {

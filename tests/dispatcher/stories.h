@@ -10,7 +10,8 @@ namespace metalog::sim {
 // The dispatchers are down at first.
 class Undispatched : public testing::Test, protected Rig {
  protected:
-  explicit Undispatched(size_t count = 2) : Rig({.shards = 4}, count) {}
+  explicit Undispatched(size_t count = 2, const SoftwareRelease& release = this_release())
+      : Rig({.shards = 4, .release = release}, count) {}
   void TearDown() override { EXPECT_EQ(cluster.verdict(), ""); }
 
   void start_many(const std::string& stem, size_t count, const Plan& plan = {}) {

@@ -40,6 +40,10 @@ struct Options {
   // or this old.
   Duration save_within = 10min;
   size_t piece_bytes = 256 * kKiB;
+  size_t most_repeated_bids = 4;  // If there are more, a beat has only those that have changed.
+  // A million customers may each have a limit's gate, and each gate that has a turn makes a bid.
+  size_t most_opening_gates = 64;
+  size_t most_bids = 10'000;                // They must fit into one record.
   size_t most_unwritten_entries = 250'000;  // Of a partition's index of outcomes.
 };
 
@@ -120,6 +124,17 @@ class Context : public World {
   uint64_t log_time_ms() const { return (now() - log_epoch_) / 1ms; }
   bool is_log_ahead() const { return log_time_ms() > wall_clock_ms() + 2s / 1ms; }
 
+  // It may say no for a while after the cluster has got that version, and does so at first.
+  bool has_second_version() {
+    if (!has_second_version_ && now() >= ask_version_at_) {
+      ask_version_at_ = now() + 5s;
+      log.cluster_version([this](const Reply<ClusterVersion>& version) {
+        has_second_version_ |= version && *version >= kSecondClusterVersion;
+      });
+    }
+    return has_second_version_;
+  }
+
   std::string fresh_id(Bytes prefix) { return text(prefix, std::hex, random.next()); }
   void note_error(const client::Error& error) {
     ++log_errors;
@@ -138,6 +153,8 @@ class Context : public World {
   std::multimap<Time, std::function<void()>> timers_;
   Time log_epoch_ = now();  // When the log's clock read zero.
   Time quiet_until_{};
+  Time ask_version_at_{};
+  bool has_second_version_ = false;
 };
 
 }  // namespace metalog::dispatcher

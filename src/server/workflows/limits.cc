@@ -6,8 +6,6 @@
 namespace metalog::dispatcher {
 namespace {
 
-// A million customers may each have a gate, and every heartbeat has the claims of those that have a turn.
-constexpr size_t kMostOpeningGates = 64;
 constexpr Duration kShortestRest = 20ms;
 // A pool's claim also changes with time.
 constexpr Duration kPoolPeriod = 25ms;
@@ -151,7 +149,9 @@ Time Limits::poll() {
     return true;
   });
   for (const auto& rule : rules_) {
-    for (size_t left = rule->line.size(); left > 0 && rule->opening < kMostOpeningGates; --left) {
+    for (size_t left = rule->line.size(); left > 0 && rule->opening < context_.options.most_opening_gates;
+         --left) {
+      if (rule->limit.concurrency > 0 && pools_.size() >= context_.options.most_bids) break;
       Gate& gate = *rule->line.front();
       rule->line.pop_front();
       gate.state = Gate::State::kAtTurn;

@@ -71,6 +71,11 @@ void Pool::apply(const std::string& name, const Bid& bid, uint64_t seq) {
   compute_allotment();
 }
 
+void Pool::forget(const std::string& name) {
+  if (name != own_name_) others_.at(name).reset();
+  compute_allotment();
+}
+
 void Pool::assume(const std::string& name, Bid bid, uint64_t seq) {
   bid.has = std::max(bid.has, bid.asks);
   others_.at(name) = bid;

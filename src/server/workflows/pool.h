@@ -38,6 +38,8 @@ class Pool {
   // Call these for each heartbeat, in the log's order. `members` are sorted, and include the bid's writer.
   void set_members(const std::vector<std::string>& members, size_t seats);
   void apply(const std::string& name, const Bid& bid, uint64_t seq);
+  // In place of `apply`, if the bid is unknown.
+  void forget(const std::string& name);
   // For a pool that is made after that heartbeat, and can't know which of its places the other one has got.
   void assume(const std::string& name, Bid bid, uint64_t seq);
 

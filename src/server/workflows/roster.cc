@@ -1,7 +1,5 @@
 #include "server/workflows/roster.h"
 
-#include <nlohmann/json.hpp>
-
 #include "common/base/hash.h"
 
 namespace metalog::dispatcher {
@@ -25,59 +23,16 @@ constexpr Duration kStandbysPause = 100ms;
 // Every engine reads every beat, so early ones come at most this often from all dispatchers together.
 constexpr Duration kEarlyBeatPeriod = 4ms;
 constexpr int kEarlyBeatsInABurst = 8;
+// A beat for each new key of a limit would outweigh the workflows' own records, so a steady flow is batched.
+constexpr Duration kBatchingPeriod = 50ms;
+constexpr size_t kFullBatch = 32;
+
+Bid bid_for(const std::string& pool, const Bids& bids) {
+  const auto found = bids.find(pool);
+  return found == bids.end() ? Bid() : found->second;
+}
 
 }  // namespace
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, running, waiting, retrying)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, notes, erasures, due_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Bid, has, asks, wants, ticket)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beat, name, members, counts, progress, claims, functions,
-                                                paused, is_early)
-
-std::optional<Beat> Beat::parse(const client::Record& record) {
-  // Earlier releases let any client append here.
-  if (record.tag != kRosterTag || !record.id.starts_with(kBeatPrefix)) return std::nullopt;
-  try {
-    return nlohmann::json::parse(record.data).get<Beat>();
-  } catch (const nlohmann::json::exception&) {
-    return std::nullopt;
-  }
-}
-
-std::string Beat::data() const {
-  return nlohmann::json(*this).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
-
-bool Beat::serves(Bytes id) const {
-  const auto longest_match = [id](const std::vector<std::string>& prefixes) {
-    std::optional<size_t> longest;
-    for (const std::string& prefix : prefixes) {
-      if (id.starts_with(prefix)) longest = std::max(longest, std::optional(prefix.size()));
-    }
-    return longest;
-  };
-  return longest_match(functions) > longest_match(paused);
-}
-
-std::optional<Overview> Overview::of(const client::Page& newest) {
-  std::optional<Overview> overview;
-  std::vector<std::string> uncounted;
-  for (const client::Record& record : newest) {
-    const std::optional<Beat> beat = Beat::parse(record);
-    if (!beat) continue;
-    if (!overview) {
-      uncounted = beat->members;
-      std::ranges::sort(uncounted);
-      overview = {uncounted, record.time_ms};
-    }
-    if (std::erase(uncounted, beat->name) == 0) continue;
-    overview->due_ms = std::min(overview->due_ms, beat->progress.due_ms);
-    overview->counts.running += beat->counts.running;
-    overview->counts.waiting += beat->counts.waiting;
-    overview->counts.retrying += beat->counts.retrying;
-  }
-  return overview;
-}
 
 Roster::Roster(Context& context, Pools& pools, size_t seats, const std::vector<std::string>& note_tags,
                std::function<void(Beat&)> describe, std::function<void()> on_change)
@@ -123,7 +78,7 @@ void Roster::follow() {
       return context_.after(Context::kPause, [this] { follow(); });
     }
     position_ = page.error().seq - 1;
-    for (auto& [name, member] : members_) member.last = {};
+    for (auto& [name, member] : members_) member = {member.beats, member.heard};
     for (auto& [name, pool] : pools_) pool.set_members({}, seats_);
     follow();
   };
@@ -179,27 +134,28 @@ void Roster::take(const client::Record& record, bool first) {
 
 void Roster::update_pools(const Beat& beat, uint64_t seq) {
   const std::vector<std::string> names = first_members(SIZE_MAX);
+  const auto writer = members_.find(beat.name);
   for (auto& [name, pool] : pools_) {
     pool.set_members(names, seats_);
-    const auto bid = beat.claims.find(name);
-    if (members_.contains(beat.name))
-      pool.apply(beat.name, bid == beat.claims.end() ? Bid() : bid->second, seq);
+    if (writer == members_.end()) continue;
+    const std::optional<Bids>& bids = writer->second.bids;
+    bids ? pool.apply(beat.name, bid_for(name, *bids), seq) : pool.forget(beat.name);
   }
 }
 
 void Roster::introduce(const std::string& name, Pool& pool) const {
   pool.set_members(first_members(SIZE_MAX), seats_);
   for (const auto& [other, member] : members_) {
-    if (other == context_.options.name || member.last.name != other) continue;
-    const auto bid = member.last.claims.find(name);
-    pool.assume(other, bid == member.last.claims.end() ? Bid() : bid->second, member.heard);
+    if (other != context_.options.name && member.bids)
+      pool.assume(other, bid_for(name, *member.bids), member.heard);
   }
 }
 
 void Roster::update_members(const Beat& beat, uint64_t seq) {
   if (std::ranges::count(beat.members, beat.name) == 0) return void(members_.erase(beat.name));
   Member& member = members_[beat.name];
-  has_new_pools_ |= beat.name != context_.options.name && beat.functions != member.last.functions;
+  owes_beat_ |= beat.name != context_.options.name && beat.functions != member.last.functions;
+  update_bids(member, beat);
   member.last = beat;
   member.heard = seq;
   if (!beat.is_early) member.beats.push_back(seq);
@@ -209,6 +165,20 @@ void Roster::update_members(const Beat& beat, uint64_t seq) {
                   [since = member.beats.front()](const auto& other) { return other.second.heard < since; });
   if (static_cast<size_t>(std::distance(members_.begin(), members_.find(beat.name))) < seats_)
     calm_at_ = context_.now();
+}
+
+// A newcomer lacks a beat's base, and so do all if a beat that had been given up has landed in between.
+void Roster::update_bids(Member& member, const Beat& beat) {
+  if (beat.base == 0) {
+    member.bids = beat.claims;
+  } else if (member.bids && member.heard == beat.base) {
+    beat.apply_changes(*member.bids);
+  } else {
+    member.bids.reset();
+  }
+  const std::string& self = context_.options.name;
+  owes_all_bids_ |= beat.name == self ? !member.bids : std::ranges::count(beat.lacks, self) > 0;
+  owes_beat_ |= owes_all_bids_ || !member.bids;
 }
 
 void Roster::keep_beating() {
@@ -246,11 +216,13 @@ Time Roster::hurry() {
   // A newcomer takes no place until it knows everyone's bids.
   const auto self = members_.find(context_.options.name);
   const bool has_newcomer = self != members_.end() && self->second.last.members != active_;
-  if (!has_newcomer && !has_new_pools_ &&
+  if (!has_newcomer && !owes_beat_ &&
       std::ranges::none_of(pools_, [](const auto& pool) { return pool.second.is_pressing(); }))
     return kNever;
   if (context_.now() < hurry_at_) return hurry_at_;
-  const Duration period = kEarlyBeatPeriod * std::ssize(active_);
+  const bool batches = told_bids_.size() > kFullBatch && self != members_.end() &&
+                       self->second.last.base != 0 && self->second.last.changes.size() < kFullBatch;
+  const Duration period = std::max(kEarlyBeatPeriod * std::ssize(active_), batches ? kBatchingPeriod : 0s);
   hurry_at_ = std::max(hurry_at_, context_.now() - kEarlyBeatsInABurst * period) + period;
   beat(
       [this] {
@@ -305,18 +277,30 @@ Beat Roster::own_beat() const {
   return beat;
 }
 
-void Roster::beat(std::function<void()> done, bool is_early) {
-  Beat beat = own_beat();
-  beat.is_early = is_early;
+void Roster::add_bids(Beat& beat) {
   for (auto& [name, pool] : pools_) {
     if (const Bid bid = pool.make_bid(); bid != Bid()) beat.claims[name] = bid;
   }
-  has_new_pools_ = false;
+  const Bids earlier = std::exchange(told_bids_, beat.claims);
+  const bool are_many = std::min(earlier.size(), beat.claims.size()) > context_.options.most_repeated_bids;
+  if (context_.has_second_version() && are_many && told_at_ != 0 && !owes_all_bids_)
+    beat.shorten(told_at_, earlier);
+  for (const auto& [name, member] : members_) {
+    if (!member.bids && member.last.base != 0) beat.lacks.push_back(name);
+  }
+  told_at_ = 0;
+  owes_beat_ = owes_all_bids_ = false;
+}
+
+void Roster::beat(std::function<void()> done, bool is_early) {
+  Beat beat = own_beat();
+  beat.is_early = is_early;
+  add_bids(beat);
   ++beats_under_way_;
   context_.log.append_one({.tag = kRosterTag, .data = beat.data(), .id = context_.fresh_id(kBeatPrefix)},
                           [this, done = std::move(done)](const Reply<client::Appended>& appended) {
                             --beats_under_way_;
-                            if (appended) newest_beat_ = std::max(newest_beat_, appended->seq);
+                            if (appended) told_at_ = newest_beat_ = std::max(newest_beat_, appended->seq);
                             if (!appended) {
                               context_.note_error(appended.error());
                               hurry_at_ = context_.now() +

@@ -7,57 +7,11 @@
 
 #include <deque>
 
+#include "server/workflows/beat.h"
 #include "server/workflows/context.h"
 #include "server/workflows/note_watch.h"
-#include "server/workflows/pool.h"
 
 namespace metalog::dispatcher {
-
-inline constexpr Bytes kRosterTag = "$workflows/dispatchers";
-inline constexpr Bytes kBeatPrefix = "beat/";  // Of their request IDs.
-
-// Of workflows.
-struct Counts {
-  bool operator==(const Counts&) const = default;
-
-  uint64_t running = 0;
-  uint64_t waiting = 0;
-  uint64_t retrying = 0;
-};
-
-// What a dispatcher has done, and when it has more to do. By default, it has everything yet to do.
-struct Progress {
-  uint64_t notes = 0;     // It has applied those up to this number,
-  uint64_t erasures = 0;  // and so many of the metalog's erasures.
-  uint64_t due_ms = 0;    // If no more of either come, it is idle until the log's time is past this.
-};
-
-struct Beat {
-  static std::optional<Beat> parse(const client::Record& record);
-  std::string data() const;
-  // Whether its writer would call a function for this workflow.
-  bool serves(Bytes id) const;
-
-  std::string name;
-  std::vector<std::string> members;  // As its writer sees them. It is leaving unless it is among them.
-  Counts counts;                     // Its writer's, for `metalog status`.
-  Progress progress;
-  std::map<std::string, Bid> claims;   // The bids, by pool. Empty ones are left out.
-  std::vector<std::string> functions;  // Their prefixes,
-  std::vector<std::string> paused;     // and those of the paused ones.
-  bool is_early = false;               // It came before its period had passed, so it is no measure of time.
-};
-
-// What the dispatchers at work last said.
-struct Overview {
-  // From the roster's newest records, newest first. Nothing if there is no beat among them.
-  static std::optional<Overview> of(const client::Page& newest);
-
-  std::vector<std::string> dispatchers;
-  uint64_t time_ms = 0;
-  Counts counts;
-  uint64_t due_ms = UINT64_MAX;  // Until then they have no reason to say more.
-};
 
 class Roster {
  public:
@@ -77,7 +31,7 @@ class Roster {
   // The metalog has at least so many.
   void note_erasures(uint64_t count) { erasures_ = std::max(erasures_, count); }
   // Nobody takes a pool's places until all have said that they have none.
-  void note_new_pools() { has_new_pools_ = true; }
+  void note_new_pools() { owes_beat_ = true; }
   // For one that comes and goes with its demand, and can't wait for that.
   void introduce(const std::string& name, Pool& pool) const;
   // Beats ahead of time if a pool needs that. Returns when to call it again.
@@ -92,6 +46,7 @@ class Roster {
     std::deque<uint64_t> beats;  // The sequence numbers of its last ones that weren't early.
     uint64_t heard = 0;          // That of its last one.
     Beat last;
+    std::optional<Bids> bids;
   };
 
   void join();
@@ -99,11 +54,13 @@ class Roster {
   void on_page(const client::Page& page);
   void take(const client::Record& record, bool first);
   void update_members(const Beat& beat, uint64_t seq);
+  void update_bids(Member& member, const Beat& beat);
   void update_pools(const Beat& beat, uint64_t seq);
   std::vector<std::string> first_members(size_t count, uint64_t heard_since = 0) const;
   std::vector<std::string> punctual_members() const;
   void keep_beating();
   Beat own_beat() const;
+  void add_bids(Beat& beat);
   void beat(std::function<void()> done, bool is_early = false);
   // Whether an active one may have something to do, by its last beat.
   bool has_work() const;
@@ -127,7 +84,10 @@ class Roster {
   Time look_at_{};
   Time check_at_{};
   Time hurry_at_{};
-  bool has_new_pools_ = false;  // Here or elsewhere, since its last beat.
+  bool owes_beat_ = false;  // Someone lacks bids, here or elsewhere.
+  bool owes_all_bids_ = false;
+  Bids told_bids_;
+  uint64_t told_at_ = 0;  // Zero unless the beat with those has been acknowledged.
   bool is_beat_due_ = false;
   size_t beats_under_way_ = 0;
   uint64_t newest_beat_ = 0;  // Of its own.

@@ -1,6 +1,6 @@
 # A failed step freed the place of the limited step beside it
 
-**Found by:** two models acting as testers, by reading.
+**Found by:** a model acting as a tester.
 
 **How it showed:** A run makes a slow limited step beside one that fails, and its engine is stopped. The next dispatcher gave the place to another call while the slow step went on.
 
