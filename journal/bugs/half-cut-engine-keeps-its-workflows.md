@@ -10,6 +10,6 @@
 
 **Rejected:** Naming failed partitions in the beats. That needs a new format, misses what a partition needs of other shards, and passes a partition round all dispatchers when its shard is simply down.
 
-**Not covered:** An engine that can't reach a function's URL, which the manual requires of every engine. And two engines that each miss other shards don't divide the partitions accordingly.
+**Not covered:** [A function's URL](engine-cut-from-a-function-keeps-its-workflows.md) came later. Two engines that each miss other shards don't divide the partitions accordingly.
 
 **Test:** The `HalfCutOff` tests in tests/dispatcher/stalls_test.cc.

@@ -10,6 +10,6 @@
 
 **Rejected:** Keeping the bid of the leaver's last beat for one timeout. That needs no format, but would shut a limit for a minute or an hour at each restart.
 
-**Not covered:** A cluster before version 2, an engine that dies, pauses or is cut off, and a dispatcher that starts after a trim has taken the list.
+**Not covered:** A cluster before version 2, and a dispatcher that starts after a trim has taken the list. [An engine that freezes](frozen-engines-calls-leave-their-limit.md) came later.
 
 **Test:** `Limited.CallsKeepTheirPlacesThroughARollingRestartUntilTheirRunsEnd` in tests/dispatcher/limits_test.cc.

@@ -46,6 +46,16 @@ TEST_F(Limited, ConcurrencyHoldsAcrossDispatchersAndOthersDontWait) {
   EXPECT_EQ(calls["ship/99"].size(), 2);
 }
 
+TEST(Pool, APlaceThatAnotherHasTakenUnderARaisedLimitIsNotFree) {
+  dispatcher::Pool pool("a", 1, dispatcher::Pool::Idle::kFreed);
+  pool.set_members({"a", "b"}, 2);
+  pool.apply("b", {.asks = 4, .wants = 4}, 1);
+  pool.set_limit(4);
+  pool.set_demand(0, 4, {});
+  pool.apply("a", pool.make_bid(), 2);
+  EXPECT_EQ(pool.room(), 0);
+}
+
 TEST_F(Limited, RatesHoldAcrossDispatchers) {
   begin({{"ship/", "fast", 0, 100}, {"ship/", "slow", 0, 0.1}});
   start_many("ship/fast", 500, {.limit = "fast"});
@@ -217,6 +227,27 @@ TEST_F(Limited, CallsKeepTheirPlacesThroughARollingRestartUntilTheirRunsEnd) {
   EXPECT_EQ(admissions["dhl"].size(), 4);
   cluster.run_for(8s);
   EXPECT_EQ(admissions["dhl"].size(), 8);
+}
+
+TEST_F(Limited, AFrozenDispatchersCallsKeepTheirPlacesUntilTheirRunsEnd) {
+  options.functions[0].timeout = 1h;
+  begin({{"ship/", "dhl", 6}});
+  fate = [&](const std::string& id) {
+    if (calls[id].size() == 2)
+      log().append_one({.tag = id, .data = R"({"step":"step/limited","run":"1"})", .id = "call/k/1"},
+                       [](const auto& /*reply*/) {});
+    return Fate::kRuns;
+  };
+  start_many("ship/", 24, {.work = 20s, .limit = "dhl"});
+  cluster.run_for(22s);
+  ASSERT_LT(dispatchers[2].admitted_calls("dhl"), 6);
+  for (const size_t frozen : {0, 1}) {
+    dispatchers[frozen].host().pause();
+    cluster.run_for(8s);
+  }
+  EXPECT_EQ(admissions["dhl"].size(), 6);
+  cluster.run_for(8s);
+  EXPECT_EQ(admissions["dhl"].size(), 12);
 }
 
 TEST_F(Limited, ASlowRateAdmitsStepsWhileNoFurtherTagCanBeHeld) {

@@ -82,6 +82,7 @@ void DispatcherProcess::crash() {
   log_.reset();
   open_.clear();
   answers_.clear();
+  probes_.clear();
   stopping_ = false;
 }
 
@@ -89,6 +90,7 @@ Time DispatcherProcess::poll() {
   for (const auto& [number, answer] : std::exchange(answers_, {})) {
     if (const auto open = open_.extract(number)) open.mapped().done(answer);
   }
+  for (const auto& answer : std::exchange(probes_, {})) answer();
   if (stopping_ && dispatcher_->hand_over()) {
     stopping_ = false;
     rig_.cluster.world().scheduler().after(0s, [this] { crash(); });
@@ -115,11 +117,20 @@ void DispatcherProcess::call(const dispatcher::Call& call,
     EXPECT_LE(rig_.open_calls(function.prefix, true), 1);
   }
   rig_.cluster.world().trace(host_.name(), "calls ", call.id, ", attempt ", call.attempt);
+  if (unreachable.contains(function.prefix)) {
+    answers_.emplace_back(call.number, dispatcher::Answer{.error = "can't connect"});
+    return host_.wake();
+  }
   rig_.serve(call, [this, boot = host_.boots(), number = call.number](dispatcher::Answer answer) {
     if (!host_.up() || host_.boots() != boot) return;
     answers_.emplace_back(number, std::move(answer));
     host_.wake();
   });
+}
+
+void DispatcherProcess::probe(const dispatcher::Function& function, std::function<void(bool)> done) {
+  probes_.emplace_back(std::bind_front(done, !unreachable.contains(function.prefix)));
+  host_.wake();
 }
 
 double DispatcherProcess::metric(Bytes name) const {

@@ -57,6 +57,8 @@ class DispatcherProcess final : dispatcher::Caller {
   size_t open_calls(Bytes prefix, bool only_alone = false) const;
   size_t admitted_calls(Bytes limit) const;
 
+  std::set<std::string> unreachable;  // Functions' prefixes.
+
  private:
   struct Open {
     std::string prefix;
@@ -68,6 +70,7 @@ class DispatcherProcess final : dispatcher::Caller {
 
   void call(const dispatcher::Call& call, std::function<void(const dispatcher::Answer&)> done) override;
   void cancel(uint64_t number) override { CHECK(open_.erase(number) == 1); }
+  void probe(const dispatcher::Function& function, std::function<void(bool)> done) override;
   Time poll();
 
   Rig& rig_;
@@ -77,6 +80,7 @@ class DispatcherProcess final : dispatcher::Caller {
   std::optional<dispatcher::Dispatcher> dispatcher_;
   std::map<uint64_t, Open> open_;
   std::vector<std::pair<uint64_t, dispatcher::Answer>> answers_;
+  std::vector<std::function<void()>> probes_;
   bool stopping_ = false;
 };
 

@@ -331,6 +331,7 @@ TEST_F(Undispatched, TwinsThatSaveATableAtOnceLeaveOneOfThemWhole) {
     void call(const dispatcher::Call& /*call*/,
               std::function<void(const dispatcher::Answer&)> /*done*/) override {}
     void cancel(uint64_t /*number*/) override {}
+    void probe(const dispatcher::Function& /*function*/, std::function<void(bool)> /*done*/) override {}
   } caller;
   open_own_tags();
   options.piece_bytes = 60;

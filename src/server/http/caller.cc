@@ -10,6 +10,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
@@ -39,6 +40,7 @@ constexpr Duration kLongestIdle = 30s;
 constexpr Duration kLongestUse = 60s;
 // Routers forget a connection that is silent during a long call.
 constexpr int kKeepAliveSeconds = 60;
+constexpr Duration kLongestProbe = 1900ms;
 
 // Names under localhost are loopback's by RFC 6761, though most systems would ask their name server.
 client::Endpoint to_look_up(client::Endpoint endpoint) {
@@ -413,6 +415,26 @@ class HttpCaller final : public dispatcher::Caller {
   }
 
   void cancel(uint64_t number) override { threads_[take(number).thread].cancel(number); }
+
+  void probe(const dispatcher::Function& function, std::function<void(bool)> done) override {
+    const auto timer = std::make_shared<asio::steady_timer>(context_, kLongestProbe);
+    const auto has_reached = std::make_shared<bool>(false);
+    std::weak_ptr<client::Dialer> dialer;
+    if (const Result<FunctionUrl> url = FunctionUrl::parse(function.url)) {
+      dialer = client::Dialer::start(
+          context_, to_look_up(url->endpoint), client::Dialer::kUsualStagger, [] {},
+          [timer, has_reached](const Result<int>& descriptor) {
+            if (descriptor) ::close(*descriptor);
+            *has_reached = static_cast<bool>(descriptor);
+            timer->cancel();
+          });
+    }
+    timer->async_wait(
+        [timer, dialer, has_reached, done = lifetime_.guard(std::move(done))](const ErrorCode& /*early*/) {
+          if (const auto dialling = dialer.lock()) dialling->cancel();
+          done(*has_reached);
+        });
+  }
 
  private:
   static constexpr size_t kThreads = 2;

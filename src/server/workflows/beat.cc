@@ -8,7 +8,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, running, waiting, retrying)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, notes, erasures, due_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Bid, has, asks, wants, ticket)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beat, name, members, counts, progress, claims, functions,
-                                                paused, is_early, base, changes, lacks)
+                                                paused, is_early, base, changes, unreached, reached,
+                                                is_searching, lacks)
 
 std::optional<Beat> Beat::parse(const client::Record& record) {
   // Earlier releases let any client append here.
@@ -22,7 +23,7 @@ std::optional<Beat> Beat::parse(const client::Record& record) {
 
 std::string Beat::data() const {
   nlohmann::json fields = *this;
-  for (const char* later : {"base", "changes", "lacks"}) {
+  for (const char* later : {"base", "changes", "unreached", "reached", "is_searching", "lacks"}) {
     if (fields[later] == nlohmann::json(fields[later].type())) fields.erase(later);
   }
   return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -50,7 +50,10 @@ struct Beat {
   // The rest needs cluster version 2.
   uint64_t base = 0;  // If it isn't zero, the bids are those of its writer's beat with this number,
   std::map<std::string, std::vector<uint64_t>> changes;  // but for these, whose last zeros are left out.
-  std::vector<std::string> lacks;                        // Its writer has missed a base of these members.
+  std::vector<std::string> unreached;  // Its writer can't connect to the functions with these prefixes,
+  std::vector<std::string> reached;    // and can to these, which another has named.
+  bool is_searching = false;           // For the calls of a dispatcher that was lost.
+  std::vector<std::string> lacks;      // Its writer has missed a base of these members.
 };
 
 // What the dispatchers at work last said.

@@ -53,11 +53,12 @@ uint16_t hash_of_error(Bytes error) {
 
 }  // namespace
 
-Calls::Calls(Context& context, const Partitions& partitions, Pools& pools,
+Calls::Calls(Context& context, const Partitions& partitions, Pools& pools, FunctionReach& reach,
              std::function<void(const std::string& name, Pool&)> on_new_pool)
     : context_(context),
       partitions_(partitions),
       pools_(pools),
+      reach_(reach),
       limits_(context, partitions, pools,
               {.has_function = [this](Bytes id) { return function_for(id).has_value(); },
                .on_admitted =
@@ -131,6 +132,14 @@ std::optional<size_t> Calls::function_for(Bytes id) const {
       longest = i;
   }
   return longest && routes_[*longest].function->is_paused ? std::nullopt : longest;
+}
+
+Duration Calls::timeout_of(std::optional<Bytes> id) const {
+  if (const auto function = id ? function_for(*id) : std::nullopt)
+    return routes_[*function].function->timeout;
+  Duration longest{};
+  for (const Route& route : routes_) longest = std::max(longest, route.function->timeout);
+  return longest;
 }
 
 void Calls::on_change(Partition& partition, Table::Handle handle, const client::Record& note) {
@@ -393,6 +402,7 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
     on_change(*partition, *suspended);
   }
   lane.note_answer(open.queue, answer);
+  reach_.note_call(route.function->prefix, answer.is_from_function());
   const bool is_excused = excuses(route, open, answer, called ? &partition->table().at(*called) : nullptr);
   if (answer.kind >= Answer::Kind::kRefused && context_.now() >= route.quiet_until) {
     route.quiet_until = context_.now() + kReportPeriod;

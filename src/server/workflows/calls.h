@@ -5,6 +5,7 @@
 #pragma once
 
 #include "common/actor/actor.h"
+#include "server/workflows/function_reach.h"
 #include "server/workflows/lane.h"
 #include "server/workflows/limits.h"
 #include "server/workflows/scheduler.h"
@@ -13,7 +14,7 @@ namespace metalog::dispatcher {
 
 class Calls {
  public:
-  Calls(Context& context, const Partitions& partitions, Pools& pools,
+  Calls(Context& context, const Partitions& partitions, Pools& pools, FunctionReach& reach,
         std::function<void(const std::string& name, Pool&)> on_new_pool);
 
   void set_functions(const std::vector<Function>& functions);
@@ -24,6 +25,9 @@ class Calls {
   void forget(ShardId shard);
   // The dispatchers have changed, and one may have left calls open.
   void look_for_orphans() { limits_.orphans().read(); }
+  Limits& limits() { return limits_; }
+  // That of the workflow's function, or else the longest.
+  Duration timeout_of(std::optional<Bytes> id) const;
   // Tells the others of the open calls that have places under a limit.
   void bequeath(const std::function<void()>& done);
   // Starts calls only if `may_call`. Returns when to poll again.
@@ -98,6 +102,7 @@ class Calls {
   Context& context_;
   const Partitions& partitions_;
   Pools& pools_;
+  FunctionReach& reach_;
   Limits limits_;
   Scheduler scheduler_{context_};
   std::deque<Route> routes_;

@@ -68,6 +68,9 @@ struct Answer {
     kFailed,
   };
 
+  // As opposed to a failure of the connection, or a timeout.
+  bool is_from_function() const { return kind != Kind::kFailed || error.starts_with("HTTP "); }
+
   Kind kind = Kind::kFailed;
   std::string error;
   Duration retry_after{};           // The function asks for no calls for so long.
@@ -83,6 +86,8 @@ class Caller {
   // `done` runs later, once, unless the call is cancelled.
   virtual void call(const Call& call, std::function<void(const Answer&)> done) = 0;
   virtual void cancel(uint64_t number) = 0;
+  // Tries to connect, and sends nothing. `done` runs later, within a few seconds.
+  virtual void probe(const Function& function, std::function<void(bool has_reached)> done) = 0;
 };
 
 struct World {

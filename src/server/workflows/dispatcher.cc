@@ -16,6 +16,7 @@ void Dispatcher::set_functions(const std::vector<Function>& functions, uint64_t 
   if (functions == functions_) return;
   if (!std::exchange(functions_, functions)) ask_for_partitions();
   calls_.set_functions(functions);
+  function_reach_.set_functions(functions);
   if (roster_) roster_->note_new_pools();
 }
 
@@ -34,8 +35,11 @@ void Dispatcher::ask_for_partitions() {
     partitions_.resize(layout_.note_tags.size());
     const size_t seats = std::min(context_.options.most_seats, partitions_.size());
     roster_.emplace(
-        context_, pools_, seats, layout_.note_tags, [this](Beat& beat) { describe(beat); },
-        [this] { take_seat(); });
+        context_, pools_, seats, layout_.note_tags,
+        Roster::Hooks{.describe = [this](Beat& beat) { describe(beat); },
+                      .on_change = [this] { take_seat(); },
+                      .on_others_beat = std::bind_front(&FunctionReach::on_beat, &function_reach_),
+                      .on_loss = std::bind_front(&OrphanSearch::begin, &orphan_search_)});
     ask_for_erasures();
   });
 }
@@ -106,7 +110,7 @@ void Dispatcher::on_left_behind(Partition& partition) {
 }
 
 Time Dispatcher::poll() {
-  if (roster_) roster_->set_cut_off(reach_.is_cut_off());
+  if (roster_) roster_->set_cut_off(reach_.is_cut_off() || function_reach_.is_cut_off());
   context_.run_timers();
   // While it is cut off, others take over, and its calls would come on top of theirs.
   const Time next =
@@ -139,6 +143,8 @@ void Dispatcher::describe(Beat& beat) const {
   beat.counts = {count(Phase::kRunning), count(Phase::kWaiting), count(Phase::kRetrying)};
   for (const Function& function : *functions_)
     (function.is_paused ? beat.paused : beat.functions).push_back(function.prefix);
+  function_reach_.describe(beat);
+  beat.is_searching = orphan_search_.is_searching();
   if (!roster_->seat()) return;
   Progress progress{UINT64_MAX, UINT64_MAX, calls_.is_busy() ? 0 : Workflow::kNoTime};
   for (const auto& partition : partitions_) {

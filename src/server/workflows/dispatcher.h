@@ -3,6 +3,7 @@
 #pragma once
 
 #include "server/workflows/calls.h"
+#include "server/workflows/orphan_search.h"
 #include "server/workflows/pace_sweep.h"
 #include "server/workflows/reach.h"
 #include "server/workflows/roster.h"
@@ -50,8 +51,13 @@ class Dispatcher final : Partition::Listener {
   Census census_{context_, layout_};
   Partitions partitions_;
   Pools pools_;
-  Calls calls_{context_, partitions_, pools_,
+  FunctionReach function_reach_{context_};
+  Calls calls_{context_, partitions_, pools_, function_reach_,
                [this](const std::string& name, Pool& pool) { roster_->introduce(name, pool); }};
+  OrphanSearch orphan_search_{
+      context_, partitions_, calls_.limits(), {std::bind_front(&Calls::timeout_of, &calls_), [this] {
+                                                 return roster_->have_all_searched();
+                                               }}};
   TrimSweep sweep_{context_, partitions_};
   std::optional<Roster> roster_;
   PaceSweep pace_sweep_{context_, [this] { return roster_ && roster_->seat() == 0U; }};

@@ -6,13 +6,14 @@
 namespace metalog::dispatcher {
 namespace {
 
+constexpr Bytes kPoolPrefix = "limits/";
 constexpr Duration kShortestRest = 20ms;
 // A pool's claim also changes with time.
 constexpr Duration kPoolPeriod = 25ms;
 constexpr Duration kSweepPeriod = 250ms;
 
 uint64_t key_of(const Limit& limit, const LimitName& name) { return hash64(limit.prefix, name.whole); }
-std::string pool_name(uint64_t key) { return text("limits/", std::hex, key); }
+std::string pool_name(uint64_t key) { return text(kPoolPrefix, std::hex, key); }
 
 }  // namespace
 
@@ -68,6 +69,19 @@ const Limits::Rule* Limits::rule_for(Waiter waiter) const {
   const Table& table = partition->table();
   const LimitWait* wait = table.limit_wait(waiter.handle);
   return wait == nullptr ? nullptr : rule_for(table.at(waiter.handle).id(), wait->name, table.hasher()).get();
+}
+
+bool Limits::shut(const std::string& pool) {
+  if (pool.starts_with(kPoolPrefix)) shut_.insert(pool);
+  return shut_.contains(pool);
+}
+
+std::optional<uint64_t> Limits::shut_gate_of(Waiter waiter) const {
+  const Rule* rule = rule_for(waiter);
+  if (rule == nullptr) return std::nullopt;
+  const uint64_t key =
+      key_of(rule->limit, partitions_[waiter.shard]->table().limit_wait(waiter.handle)->name);
+  return shut_.contains(pool_name(key)) ? std::optional(key) : std::nullopt;
 }
 
 // Its handle may name another workflow by now. That does no harm if it waits at the same gate.
@@ -187,7 +201,7 @@ Time Limits::serve(Gate& gate) {
 }
 
 void Limits::grant(Gate& gate) {
-  if (orphans_.is_reading()) return;
+  if (orphans_.is_reading() || (!shut_.empty() && shut_.contains(pool_name(gate.key)))) return;
   const Limit& limit = gate.rule->limit;
   if (limit.per_second > 0 && !gate.pace)
     gate.pace.emplace(context_, text(wire::kDispatchersPrefix, pool_name(gate.key)), limit.per_second);

@@ -67,6 +67,11 @@ class Limits {
   Time poll();
   size_t waiting() const { return waiting_; }
   Orphans& orphans() { return orphans_; }
+  // That pool's gate gives no permit until `open_all`. False if the pool is no limit's.
+  bool shut(const std::string& pool);
+  void open_all() { shut_.clear(); }
+  // The key of the gate that its last suspension names, if that is shut.
+  std::optional<uint64_t> shut_gate_of(Waiter waiter) const;
 
  private:
   struct Rule {
@@ -111,7 +116,8 @@ class Limits {
   TagHasher hasher_;
   std::vector<std::shared_ptr<Rule>> rules_;
   std::map<uint64_t, Gate> gates_;
-  std::set<uint64_t> active_;  // The gates that have a turn, a permit or a pool.
+  std::set<uint64_t> active_;   // The gates that have a turn, a permit or a pool.
+  std::set<std::string> shut_;  // By their pools' names.
   std::multimap<Time, Gate*> resting_;
   std::map<Waiter, std::unique_ptr<Permit>> permits_;
   size_t waiting_ = 0;

@@ -2,8 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "common/base/json_view.h"
-#include "server/workflows/notes.h"
+#include "server/workflows/run_trace.h"
 
 namespace metalog::dispatcher {
 
@@ -26,28 +25,9 @@ std::vector<Orphan> parse(const client::Record& record) {
 
 }  // namespace
 
-// What the history shows of an orphan, up to `after`.
+// The trace covers the history up to `after`.
 struct Orphans::Run : Orphan {
-  void take(const client::Record& record) {
-    if (record.tag != id) return;
-    const Phase phase = phase_after(record.id);
-    has_ended |= phase == Phase::kWaiting || phase == Phase::kEnded;
-    // Nobody is left to note this run's failure, so that was an earlier one's.
-    has_failed &= phase != Phase::kRetrying;
-    const Bytes name = without_round(record.id);
-    if (name.starts_with(kClaimEndPrefix)) {
-      has_failed = true;
-      std::erase_if(claims, [&](const auto& it) { return it.second == name.substr(kClaimEndPrefix.size()); });
-    } else if (!name.starts_with(kClaimPrefix)) {
-      claims.erase(std::string(name));
-    } else if (const auto claim = json::View::of(record.data); claim["run"].exists() && !has_ended) {
-      claims[claim["step"].text()] = name.substr(kClaimPrefix.size());
-    }
-  }
-
-  std::map<std::string, std::string> claims;  // The open ones, by step.
-  bool has_failed = false;
-  bool has_ended = false;
+  RunTrace trace;
   bool keeps_workflow = true;
 };
 
@@ -85,7 +65,8 @@ uint32_t Orphans::places_at(uint64_t gate) const {
 }
 
 void Orphans::adopt(const Orphan& orphan) {
-  if (orphan.places == 0 || orphan.until_ms <= context_.log_time_ms()) return;
+  // A later search may find it again.
+  if (orphan.places == 0 || has_run_of(orphan.id) || orphan.until_ms <= context_.log_time_ms()) return;
   places_[orphan.gate] += orphan.places;
   ids_.insert(orphan.id);
   watch(std::make_shared<Run>(Run{orphan}));
@@ -95,11 +76,13 @@ void Orphans::watch(const std::shared_ptr<Run>& run) {
   context_.log.read({.tag = run->id, .after = run->after}, [this, run](const Reply<client::Page>& page) {
     if (!page && page.error().code == ErrorCode::kTrimmed) return drop(*run);
     if (page) {
-      for (const client::Record& record : *page) run->take(record);
+      for (const client::Record& record : *page) {
+        if (record.tag == run->id) run->trace.take(record);
+      }
       run->after = page->next;
       if (page->more) return watch(run);
-      if (run->has_ended) free_workflow(*run);
-      if ((run->has_ended || run->has_failed) && run->claims.empty()) return drop(*run);
+      if (run->trace.has_ended) free_workflow(*run);
+      if ((run->trace.has_ended || run->trace.has_failed) && run->trace.claims.empty()) return drop(*run);
     }
     if (context_.log_time_ms() >= run->until_ms) return drop(*run);
     context_.after(kWatchPeriod, [this, run] { watch(run); });

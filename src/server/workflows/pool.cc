@@ -13,7 +13,12 @@ constexpr Duration kTurn = 100ms;
 }  // namespace
 
 void Pool::set_limit(uint32_t limit) {
-  if (std::exchange(limit_, limit) != limit) compute_allotment();
+  if (std::exchange(limit_, limit) == limit) return;
+  // Another may have had this limit sooner, and so have got more than it seemed.
+  for (auto& [name, bid] : others_) {
+    if (bid) bid->has = std::max(bid->has, bid->asks);
+  }
+  compute_allotment();
 }
 
 void Pool::set_demand(uint32_t busy, size_t demand, Time now) {

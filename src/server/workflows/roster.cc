@@ -35,13 +35,8 @@ Bid bid_for(const std::string& pool, const Bids& bids) {
 }  // namespace
 
 Roster::Roster(Context& context, Pools& pools, size_t seats, const std::vector<std::string>& note_tags,
-               std::function<void(Beat&)> describe, std::function<void()> on_change)
-    : context_(context),
-      pools_(pools),
-      seats_(seats),
-      notes_(context, note_tags),
-      describe_(std::move(describe)),
-      on_change_(std::move(on_change)) {
+               Hooks hooks)
+    : context_(context), pools_(pools), seats_(seats), notes_(context, note_tags), hooks_(std::move(hooks)) {
   CHECK(seats_ > 0);
   join();
 }
@@ -100,7 +95,7 @@ void Roster::on_page(const client::Page& page) {
   const std::vector<std::string> expected = punctual_members();
   if (std::tie(active, expected) == std::tie(active_, expected_)) return;
   std::tie(active_, expected_) = std::tie(active, expected);
-  on_change_();
+  hooks_.on_change();
 }
 
 std::vector<std::string> Roster::punctual_members() const {
@@ -130,6 +125,7 @@ void Roster::take(const client::Record& record, bool first) {
   std::ranges::sort(beat->members);
   update_members(*beat, record.seq);
   update_pools(*beat, record.seq);
+  if (beat->name != context_.options.name) hooks_.on_others_beat(*beat);
 }
 
 void Roster::update_pools(const Beat& beat, uint64_t seq) {
@@ -152,7 +148,10 @@ void Roster::introduce(const std::string& name, Pool& pool) const {
 }
 
 void Roster::update_members(const Beat& beat, uint64_t seq) {
-  if (std::ranges::count(beat.members, beat.name) == 0) return void(members_.erase(beat.name));
+  if (std::ranges::count(beat.members, beat.name) == 0) {
+    if (members_.erase(beat.name) > 0) hooks_.on_loss(beat.claims);
+    return;
+  }
   Member& member = members_[beat.name];
   owes_beat_ |= beat.name != context_.options.name && beat.functions != member.last.functions;
   update_bids(member, beat);
@@ -160,11 +159,24 @@ void Roster::update_members(const Beat& beat, uint64_t seq) {
   member.heard = seq;
   if (!beat.is_early) member.beats.push_back(seq);
   if (member.beats.size() > kMissedBeats) member.beats.pop_front();
-  if (member.beats.size() == kMissedBeats)
-    std::erase_if(members_,
-                  [since = member.beats.front()](const auto& other) { return other.second.heard < since; });
+  if (member.beats.size() == kMissedBeats) drop_silent(member.beats.front());
   if (static_cast<size_t>(std::distance(members_.begin(), members_.find(beat.name))) < seats_)
     calm_at_ = context_.now();
+}
+
+void Roster::drop_silent(uint64_t since) {
+  std::erase_if(members_, [&](const auto& it) {
+    if (it.second.heard >= since) return false;
+    if (it.second.bids) hooks_.on_loss(*it.second.bids);
+    return true;
+  });
+}
+
+bool Roster::have_all_searched() const {
+  return active_ == first_members(seats_) && std::ranges::all_of(active_, [&](const std::string& name) {
+           const Beat& last = members_.at(name).last;
+           return last.members == active_ && !last.is_searching;
+         });
 }
 
 // A newcomer lacks a beat's base, and so do all if a beat that had been given up has landed in between.
@@ -194,7 +206,8 @@ void Roster::keep_beating() {
   if (is_stepping_down_)
     step_down_at_ = context_.now() + context_.random.between(kOutOfTouch, 4 * kOutOfTouch);
   const bool has_free_seat = active_.size() < (is_cut_off_ ? 1 : seats_);
-  if (seat() ? works || is_cut_off_ || has_news() : has_free_seat || context_.now() > calm_at_ + kSilence)
+  if (seat() ? works || is_cut_off_ || has_news()
+             : has_free_seat || context_.now() > calm_at_ + kSilence || !own_beat().reached.empty())
     return beat([again] { again(kBeatPeriod); });
   if (seat()) check_own_beat();
   again(kIdlePeriod);
@@ -249,6 +262,8 @@ bool Roster::has_news() const {
   const Member& self = members_.at(context_.options.name);
   const Beat now = own_beat();
   if (now.counts != self.last.counts || now.progress.due_ms != self.last.progress.due_ms) return true;
+  if (!now.unreached.empty() || !now.reached.empty() || now.is_searching != self.last.is_searching)
+    return true;
   if (std::ranges::any_of(pools_, [](const auto& pool) { return pool.second.has_news(); })) return true;
   // One that beats again and again sees work, and will drop those who stay silent.
   return trimmed_beat_ == self.heard || std::ranges::any_of(members_, [&](const auto& other) {
@@ -273,17 +288,18 @@ Beat Roster::own_beat() const {
   Beat beat{.name = context_.options.name, .members = active_};
   std::erase(beat.members, beat.name);
   if (!leaving_ && !is_stepping_down_) beat.members.push_back(beat.name);
-  describe_(beat);
+  hooks_.describe(beat);
   return beat;
 }
 
+// One that is leaving has bequeathed its calls. One that steps down leaves the others to find them.
 void Roster::add_bids(Beat& beat) {
   for (auto& [name, pool] : pools_) {
-    if (const Bid bid = pool.make_bid(); bid != Bid()) beat.claims[name] = bid;
+    if (const Bid bid = pool.make_bid(); bid != Bid() && !leaving_) beat.claims[name] = bid;
   }
   const Bids earlier = std::exchange(told_bids_, beat.claims);
   const bool are_many = std::min(earlier.size(), beat.claims.size()) > context_.options.most_repeated_bids;
-  if (context_.has_second_version() && are_many && told_at_ != 0 && !owes_all_bids_)
+  if (context_.has_second_version() && are_many && told_at_ != 0 && !owes_all_bids_ && !is_stepping_down_)
     beat.shorten(told_at_, earlier);
   for (const auto& [name, member] : members_) {
     if (!member.bids && member.last.base != 0) beat.lacks.push_back(name);
@@ -312,7 +328,7 @@ void Roster::beat(std::function<void()> done, bool is_early) {
 
 void Roster::leave(std::function<void()> done) {
   leaving_ = true;
-  on_change_();
+  hooks_.on_change();
   beat(std::move(done));
 }
 

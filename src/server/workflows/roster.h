@@ -15,10 +15,17 @@ namespace metalog::dispatcher {
 
 class Roster {
  public:
+  struct Hooks {
+    std::function<void(Beat&)> describe;  // It fills in all but the members and the bids.
+    std::function<void()> on_change;
+    std::function<void(const Beat&)> on_others_beat;
+    // Another has been dropped or has left, and these were its bids.
+    std::function<void(const Bids&)> on_loss;
+  };
+
   // At most `seats` dispatchers work, and the others stand by in silence.
-  // `describe` fills in this dispatcher's counts, progress and functions.
   Roster(Context& context, Pools& pools, size_t seats, const std::vector<std::string>& note_tags,
-         std::function<void(Beat&)> describe, std::function<void()> on_change);
+         Hooks hooks);
 
   // Sorted by name.
   const std::vector<std::string>& active() const { return active_; }
@@ -28,6 +35,8 @@ class Roster {
   std::optional<size_t> seat() const;
   // Whether the log has answered lately. If not, others may have taken over.
   bool is_in_touch() const;
+  // Whether each active one has said, with these members, that it isn't searching.
+  bool have_all_searched() const;
   // The metalog has at least so many.
   void note_erasures(uint64_t count) { erasures_ = std::max(erasures_, count); }
   // Nobody takes a pool's places until all have said that they have none.
@@ -54,6 +63,7 @@ class Roster {
   void on_page(const client::Page& page);
   void take(const client::Record& record, bool first);
   void update_members(const Beat& beat, uint64_t seq);
+  void drop_silent(uint64_t since);
   void update_bids(Member& member, const Beat& beat);
   void update_pools(const Beat& beat, uint64_t seq);
   std::vector<std::string> first_members(size_t count, uint64_t heard_since = 0) const;
@@ -72,8 +82,7 @@ class Roster {
   Pools& pools_;
   const size_t seats_;
   NoteWatch notes_;
-  const std::function<void(Beat&)> describe_;
-  const std::function<void()> on_change_;
+  const Hooks hooks_;
   std::map<std::string, Member> members_;
   std::vector<std::string> active_;
   std::vector<std::string> expected_;
