@@ -71,7 +71,7 @@ class Registration(test_calls.FunctionCase):
         self.do("append", "ship/own", '{"workflow_format": 5}', "--id", "input", "--hold")
         self.do("trim", "--before", str(int(self.do("tail")) + 1))
         self.do("workflows", "start", "ship/4", "--label", "customer=acme")
-        self.assertEqual(list(self.listed("--long")), ["ship/1", "ship/2", "ship/3", "ship/4"])
+        self.assertEqual(list(self.listed("--long")), ["ship/1", "ship/2", "ship/3", "ship/4", "ship/own"])
         self.assertEqual(list(self.listed("--limit", "2")), ["ship/1", "ship/2"])
         self.do("workflows", "cancel", "--label", "customer=acme", "--force")
         self.assertEqual(sorted(self.listed()), ["ship/2", "ship/own"])
