@@ -26,7 +26,6 @@ from report import describe, make_report
 from scenarios import SCENARIOS, Run
 
 _MEETING_PORT = 7299
-_LEAD_TIME_S = max(3 / SLOWED_BY, 0.5)  # For the generators to connect.
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -52,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--functions", type=int, default=40_000, help="in all")
     add("--function-hosts", type=int, default=0, help="in all: each has its own TCP connection to an engine")
     add("--seconds", type=float, default=20, help="to measure; scenarios with faults need 20")
+    add("--lead", type=float, default=max(3 / SLOWED_BY, 0.5), help="seconds for the generators to connect")
     add("--warmup", type=float, default=12, help="longer than --trim, so that segments are being reused")
     add("--trim", type=float, default=8, help="seconds of the log to keep")
     add("--history-sample", type=int, default=0, metavar="N", help="checks the history of one tag in N")
@@ -162,7 +162,7 @@ def perform(machine: Machine, meeting: Meeting) -> None:
     clock = meeting.compare_clocks()
     round_trip_ms = round(1000 * statistics.median(meeting.share(clock.round_trip_s)), 2)
     can_cut_off = all(meeting.share(machine.can_cut_off()))
-    begin = meeting.share(time.time())[0] + _LEAD_TIME_S + arguments.warmup
+    begin = meeting.share(time.time())[0] + arguments.lead + arguments.warmup
     run = Run(machine, meeting, begin, round_trip_ms, can_cut_off)
     usage = Usage(run)
     usage.start()

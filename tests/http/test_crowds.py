@@ -60,7 +60,9 @@ class Crowds(unittest.TestCase):
     def assert_others_are_served(self):
         def is_healthy():
             """After a stall of any node, the engine may lack a leader for a moment."""
-            self.assertIn(status := fetch(self.url + "/healthz")[0], (200, 503))
+            status, body = fetch(self.url + "/healthz")
+            if status != 200:
+                self.assertRegex(f"{status} {body}", "^503 .*(sequencer|can't lead)")
             return status == 200
 
         eventually("it is healthy", is_healthy)

@@ -5,6 +5,7 @@ It judges answers and the recorded history, and no latency. Other arguments go t
 """
 
 import argparse
+import contextlib
 import json
 import shlex
 import sys
@@ -26,6 +27,10 @@ LOAD = (
 )
 
 
+class BeganLate(Exception):
+    pass
+
+
 def slowing(binary: str, factor: int) -> str:
     """What to put before a command."""
     if factor == 1:
@@ -37,7 +42,7 @@ def slowing(binary: str, factor: int) -> str:
 
 
 def only_began_late(folder: Path, report: Path) -> bool:
-    """The generators have 4 s to connect, before a start that all machines have agreed on."""
+    """The generators must connect before a start that all machines have agreed on."""
     was_late = any(LATE in log.read_text(errors="replace") for log in folder.glob("*/*/out/*.log"))
     failures = json.loads(report.read_text())["failures"] if report.exists() else []
     return was_late and all(LATE in failure for failure in failures)
@@ -60,16 +65,27 @@ def main() -> int:
     for host in range(len(machines)):
         network.add_host(host)
         Path(f"/run/netns/{network.address(host)}").symlink_to(f"host{host}")
+    host_list = "".join(f"{network.address(i)} {roles}\n" for i, roles in enumerate(machines))
+    # A busy machine may miss the first start. Only a cluster that keeps its clients out misses the second.
+    for lead in ([], ["--lead", "30"]):
+        with contextlib.suppress(BeganLate):
+            return run(arguments, host_list, others + lead)
+    return 1
+
+
+def run(arguments: argparse.Namespace, host_list: str, others: list[str]) -> int:
     with tempfile.TemporaryDirectory() as name:
         hosts, secret = Path(name, "hosts"), Path(name, "secret")
         report = arguments.report or Path(name, "report")
-        hosts.write_text("".join(f"{network.address(i)} {roles}\n" for i, roles in enumerate(machines)))
+        hosts.write_text(host_list)
         sandbox.run(arguments.binary, "secret", secret)
         words = [arguments.scenario, "--binary", arguments.binary, "--dir", name, *LOAD.split()]
         words += ["--secret-file", str(secret), "--report", str(report), *others]
         start = f"nsenter --net=/run/netns/{{host}} {slowing(arguments.binary, arguments.slow)} sh -c"
         if not launch(hosts, start, words):
-            return SKIPPED if only_began_late(Path(name), report) else 1
+            if only_began_late(Path(name), report):
+                raise BeganLate
+            return 1
         result = json.loads(report.read_text())
     assert arguments.scenario == "calm" or (result["history"] and result["events"])
     assert all(load["steps"] > 0 for load in result["loads"].values())

@@ -13,7 +13,7 @@ from gate import Gate
 from local_cluster import LocalCluster
 from test_conformance import COMMANDS
 from test_late_calls import CommandLine, Sdk
-from watching import PATIENCE_S, eventually, is_rightly_refused, pause
+from watching import PATIENCE_S, eventually, metrics, pause
 
 REDATING_S = 9
 READ, ERROR, DATED_APPEND = 5, 10, 16
@@ -59,16 +59,23 @@ class WithAWindow(unittest.TestCase):
 
 
 class Repeats(WithAWindow):
+    def resends(self):
+        return metrics([self.engine["http"]])["engine_resent_appends_total"]
+
     def repeat_slowly(self, **options):
         def check(caller, gate, tag):
             first = self.log.append(tag, "charge", id="once").seq
+            resends = self.resends()
             call = caller.start(gate.endpoint, do="append", tag=tag, data="charge", id="once", **options)
             gate.await_held()
             self.log.trim(first + 1)
             gate.open()
             code, outcome = call()
             self.assertEqual(code, "trimmed")
-            self.assertTrue(is_rightly_refused(outcome, self.engine["http"]), outcome)
+            # After a stall the engine sends a second copy, and then can't vouch for both.
+            self.assertIn(
+                outcome, ["not_applied", "unknown"] if self.resends() > resends else ["not_applied"]
+            )
             self.assertEqual(self.log.tail(), first)
 
         self.for_each_client(check, is_request)

@@ -52,11 +52,3 @@ def metrics(urls: list[str]) -> dict[str, float]:
                 name, value = line.rsplit(" ", 1)
                 sums[name.partition("{")[0].removeprefix("metalog_")] += float(value)
     return sums
-
-
-def is_rightly_refused(outcome: str, engine_url: str) -> bool:
-    """An append that is refused as trimmed is `not_applied`. But after a stall its engine sends a second
-    copy, and then can't vouch for both."""
-    if outcome == "unknown":
-        return metrics([engine_url])["engine_resent_appends_total"] > 0
-    return outcome == "not_applied"

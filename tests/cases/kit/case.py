@@ -116,8 +116,9 @@ def scratch():
 
 
 def free_port():
+    """Above those that `metalog up` and the kernel choose, so that it stays free."""
     while True:
-        port = random.randrange(10000, 32000)
+        port = random.randrange(61000, 65536)
         with socket.socket() as probe:
             try:
                 probe.bind(("127.0.0.1", port))

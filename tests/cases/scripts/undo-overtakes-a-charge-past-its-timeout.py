@@ -5,7 +5,7 @@ late charge must have no effect.
 
 import threading
 
-from kit.case import finish, given, until
+from kit.case import Stopwatch, finish, given, until
 from kit.workflows import World, sdks
 
 PYTHON = """
@@ -43,10 +43,14 @@ def try_with(sdk, name, expected):
         return w.forward(later, *call)
 
     w.route = route
+    watch = Stopwatch()
     w.start(id)
     given(until(lambda: w.has_ended(id) or w.show(id).step == "$undo charge", 120), w.describe(id))
     gate.open()
-    given(until(lambda: w.has_ended(id) and w.bank.calls["charge", id], 120), w.describe(id))
+    given(until(lambda: w.bank.calls["charge", id], 120), w.describe(id))
+    if w.bank.effects(id)[:1] == ["refund"]:
+        watch.given_under(3)  # After three timeouts, a call counts as lost.
+    given(until(lambda: w.has_ended(id), 120), w.describe(id))
     return f"{sdk}, {name}", w.bank.effects(id) == expected, f"the books are {w.bank.effects(id)}"
 
 
