@@ -11,3 +11,12 @@ await a workflow's end in a `given`, so a workflow that stopped for good was a s
 Three cases had been skipped in every run of CI, for want of a newer Python, which `make test` now installs. Those that need an earlier release's build are still skipped there.
 
 Ten cases went back into CI: three about safety from `timed`, and seven from `covered` whose stand-ins cover less.
+
+With stalls of up to 3 s, 2 of 516 runs failed, and both were the tests' fault:
+- The kit drew its ports from the range that `metalog up` draws from, so a node could take one first. That had been a silent skip, and would now have failed CI now and then.
+- `undo-overtakes-a-charge-past-its-timeout` held its charge for longer than the three timeouts that an undo waits. It now has a `Stopwatch`.
+
+## Tests that had been weakened
+- `Scale.*` skipped when its generators missed their start. It now tries once more with 30 s to connect, and fails then.
+- `test_dates` excused `unknown` if its engine had ever sent an append twice. It now asks whether it did during that call.
+- `test_crowds` let `/healthz` fail for any reason, for a while. Only the lack of a leader is excused now.
