@@ -1,10 +1,22 @@
-# Open: restore in place brings erased data back
+# A restore in place brought erased data back
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by:** a model acting as a tester.
 
-docs/lifetime.md: erasing "can't be undone". docs/backups.md says to erase such tags again, but nothing names them. A person's address could be read again after a restore on the same disks.
-Suggested fix: where the old folders can be read, repeat their later erasures, or list those tags.
+**How it showed:** A person's tag was erased after the backup. After a restore on the same disks, the address could be read again, and nothing named the tag.
 
-**State:** No fix has been built yet.
+**Cause:** A restore read only the backup.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix:** Each host reads its sequencers' old metalogs, and writes their later erasures after the restored snapshot, as one uncommitted entry each. The first election needs every sequencer and takes the longest log, so one host's old folder is enough.
+The command says how many it repeats. It warns unless most of the sequencers still had the whole list, since only then must one of them have each erasure.
+
+These other ways were weighed, and not built:
+
+| option | why not |
+| --- | --- |
+| Put the erasures into the restored snapshot. | Every host must compute the same snapshot. A host with no sequencer, or with one that lagged, couldn't join. |
+| Print the tags. | The metalog has only their hashes. |
+| Keep them in a file for the first leader to order. | It needs a format, the leader may be a host without the file, and reads would come first. |
+
+**What remains:** The metalog lists only the newest 16,384 purged erasures, and new hosts have no old metalog. The command warns in both cases. A restore in place no longer undoes a mistaken erasure, though one into empty folders does.
+
+**Test:** `LaterErasures.*` and its neighbours in `tests/backup/later_erasures_test.cc`, and `test_a_restore_in_place_repeats_later_erasures_and_one_elsewhere_warns`.

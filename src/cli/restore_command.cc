@@ -40,6 +40,17 @@ class RestoreCommand {
  private:
   std::string describe_cut() const { return text("the log through record ", manifest_.state.tail()); }
 
+  std::string describe_erasures(const backup::OldMetalogs& old) const {
+    std::string repeated =
+        text("Erasures since the backup that the old folders list, and that stay in force: ",
+             old.erasures().size(), ".\n");
+    if (old.complete_count() >= old.needed_count()) return repeated;
+    return text(repeated, "To know them all takes the old folders of ", old.needed_count(),
+                " of the sequencers, and ", old.complete_count(), " here had the whole list. ",
+                flags_.config.empty() ? "So" : "Unless the other hosts make up that number,",
+                " erased data may be back: erase those tags again.\n");
+  }
+
   Status check() {
     const uint64_t total = manifest_.size_bytes();
     uint64_t done = 0;
@@ -151,9 +162,10 @@ class RestoreCommand {
     if (!state) return state;
     const IncarnationId id = state->incarnations().current();
     if (flags_.join && *flags_.join != id) {
-      return Failure{text("restore ", format_restore_id(*flags_.join),
-                          " wasn't begun with this backup and this configuration: check the ID, and give "
-                          "every host the same of both. Nothing was changed")};
+      return Failure{
+          text("restore ", format_restore_id(*flags_.join),
+               " wasn't begun with this backup and this configuration, or was begun by another release: "
+               "check the ID, and give every host the same of all three. Nothing was changed")};
     }
     // It comes first, so that the other hosts needn't wait for this one.
     if (!flags_.join && !flags_.config.empty())
@@ -167,18 +179,18 @@ class RestoreCommand {
                  const std::function<Status()>& before_start) {
     Result<State> state = draw_or_join(config);
     if (!state) return state.failure();
-    FolderRestore folders(config, nodes, std::move(*state));
+    FolderRestore folders(config, nodes, manifest_, std::move(*state));
     const auto progress = [this](uint64_t done, uint64_t total) {
       line_.show(done, total, in_mebibytes(done) + " checked and written");
     };
-    if (Status built = folders.build(folder_, manifest_, progress); !built) return built;
+    if (Status built = folders.build(folder_, progress); !built) return built;
     installed_ = true;
     const Result<std::vector<std::string>> old = folders.install();
     if (!old) return old.failure();
     if (Status status = before_start(); !status) return status;
     if (Status status = folders.finish(); !status) return status;
     std::cout << "Restored " << describe_cut() << " to " << nodes.size() << " nodes.\n"
-              << "Erasures that came after the backup are undone, so erase those tags again.\n"
+              << describe_erasures(folders.old_metalogs())
               << (manifest_.state.version() >= kSecondClusterVersion
                       ? "No workflow's function is called until you run `metalog functions resume`.\n"
                       : "Registered functions wait for `metalog functions resume`. Since this backup has "

@@ -13,11 +13,17 @@ class LeftOut : public testing::Test, public Rig {
     node.host().disk().options.unopenable = "anchor";
   }
 
+  // The sequencers' old folders are gone, so no erasure of the lost history is repeated.
+  Status restore_without_the_node() {
+    for (const Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->wipe();
+    return restore(cluster, {&node});
+  }
+
   // The node is then the primary, or has halted.
   void restore_the_others(size_t new_records) {
     cluster.run_for(2s);
     node.host().disk().options.unopenable.clear();
-    ASSERT_TRUE(restore(cluster, {&node}));
+    ASSERT_TRUE(restore_without_the_node());
     append("new", new_records);
     ask_only_the_node();
   }
@@ -60,7 +66,7 @@ TEST_P(LeftOutAfterFailovers, ItServesNoRecordOfTheirEpochs) {
   }
   append("lost", 10);
   cluster.run_for(2s);
-  ASSERT_TRUE(restore(cluster, {&node}));
+  ASSERT_TRUE(restore_without_the_node());
   node.crash();  // It starts only once the new history has got as far.
   append("new", 12);
   node.host().disk().options.unopenable.clear();
@@ -97,7 +103,7 @@ struct LeftOutWithABadAnchor : LeftOut {
 
   void expect_only_the_restored_history() {
     cluster.run_for(2s);
-    ASSERT_TRUE(restore(cluster, {&node}));
+    ASSERT_TRUE(restore_without_the_node());
     const auto bad_anchor = node.disk().folder().find("anchor");
     append("new", 120);
     cluster.run_until("the anchor to go", [&] { return node.disk().folder().find("anchor") != bad_anchor; });

@@ -1,5 +1,6 @@
 #include "backup/rig.h"
 
+#include "server/backup/old_metalogs.h"
 #include "server/backup/restore.h"
 
 namespace metalog::sim {
@@ -86,6 +87,7 @@ ClusterOptions Rig::with_same_id(ClusterOptions shape) {
 
 Status Rig::restore(SimCluster& target, const std::vector<const Node*>& except) {
   drawn_bits_ = hash64(encoded(drawn_bits_), cluster.options().seed);
+  complete_metalogs = 0;
   std::vector<const Node*> nodes;
   for (const Node& node : target.nodes()) {
     const bool is_left_out = std::ranges::count(except, &node) > 0;
@@ -111,15 +113,22 @@ Status Rig::join_restore(SimCluster& target, const std::vector<const Node*>& nod
 
   std::optional<Status> ending;
   Workshop workshop(cluster, finished->cluster, folder().backup());
-  const RestoreOptions restoring{workshop.shelf.disk(),
-                                 *finished,
-                                 *state,
-                                 sequencer,
-                                 {.log = shape.log, .index = shape.index},
-                                 nullptr,
-                                 [&](Status status) { ending = std::move(status); }};
+  RestoreOptions restoring{workshop.shelf.disk(),
+                           *finished,
+                           *state,
+                           sequencer,
+                           {.log = shape.log, .index = shape.index},
+                           nullptr,
+                           [&](Status status) { ending = std::move(status); }};
   for (const Node* node : nodes) {
     node->crash();
+    backup::OldMetalogs old(*finished);
+    if (node->role() == Role::kSequencer) {
+      Workshop reader(cluster, finished->cluster, node->host().disk().backup());
+      old.read(reader.shelf.disk(), node->member.address(), true);
+    }
+    restoring.repeated_erasures = old.erasures();
+    complete_metalogs += old.complete_count();
     for (Host* loop : node->loops) {
       ending.reset();
       Host& host = workshop.world.add_host(loop->name(), loop->address(),

@@ -46,6 +46,7 @@ class Rig {
       .speeds_up = false, .save_interval = 20ms, .chunk_bytes = 2 * kKiB, .piece_bytes = 8 * kKiB};
   Host* machine = nullptr;
   std::optional<Result<BackupSummary>> outcome;
+  size_t complete_metalogs = 0;  // As OldMetalogs counts them, over all hosts of the last restore.
 
  private:
   SimCluster* source_ = nullptr;

@@ -121,6 +121,22 @@ class Backup(OperatorCase):
         self.do("erase", "person", "--wait")
         self.assertEqual(files_with(self.cluster.dir, b"1 High Street"), [])
 
+    def test_a_restore_in_place_repeats_later_erasures_and_one_elsewhere_warns(self) -> None:
+        self.start_cluster()
+        self.do("append", "person", "1 High Street")
+        self.back_up()
+        self.do("erase", "person")
+        self.do("down")
+        for _ in range(2):
+            said = self.do("restore", str(self.folder))
+            self.assertIn("stay in force: 1.", said)
+            self.assertNotIn("erase those tags again", said)
+        self.do("up")
+        self.assertIn("erased", self.refusal("read", "person"))
+        self.assertIn(
+            "erase those tags again", self.succeed("restore", self.folder, "--dir", self.other, *SMALL)
+        )
+
     def test_held_records_that_the_log_has_freed_are_restored(self) -> None:
         self.start_cluster()
         self.do("append", "account", "+10", "--hold")
@@ -159,6 +175,7 @@ class Backup(OperatorCase):
         begun = self.succeed(*restore, "sequencer0,storage0").split("--join ")[1].split()[0]
         mistyped = f"{int(begun, 16) ^ 0x100:016x}"
         self.refuse("wasn't begun with this backup", *restore, "storage1", "--join", mistyped)
+        self.refuse("by another release", *restore, "storage1", "--join", mistyped)
         self.assertIn("16 hexadecimal digits", metalog(*restore, "storage1", "--join", begun[1:]).stderr)
         self.assertEqual(list(self.other.glob("storage1/re*")), [])
         for names in ("sequencer1,storage1", "sequencer2,storage2", "storage3"):

@@ -4,6 +4,7 @@
 
 #include "server/backup/index_estimate.h"
 #include "server/backup/job.h"
+#include "server/backup/old_metalogs.h"
 #include "server/backup/pieces.h"
 #include "server/backup/restored_placement.h"
 #include "server/sequencer/placement.h"
@@ -51,6 +52,12 @@ class SequencerRestore final : public Restore {
     if (Status status = log_.recover(); !status) end(status);
     log_.install(options.state);
     log_.set_term(options.state.term());
+    // The first election needs every sequencer, and the longest log wins it. With an uncommitted entry for
+    // each erasure, that is the log of the host that knew of the most.
+    for (const Erasure& erasure : options.repeated_erasures) {
+      const entry::Erase erase{options.state.erasures().compacted(), {erasure}};
+      CHECK(log_.put(log_.last() + 1, encode_entry(log_.hash_at(log_.last()), erase, log_.term())));
+    }
   }
 
  private:
@@ -249,10 +256,8 @@ Result<State> restored_state(const backup::Manifest& manifest, const SequencerOp
   // must end here, with nothing ordered, or its batches would pass for the new history's.
   const Entry next_epoch = std::move(placement);
   for (int ended = 0; ended <= kSkippedEpochs; ++ended) order(next_epoch);
-  // The shards will use the epochs and offsets past the cut again, for records that must stay.
   entry::Erase erase{cut.erasures().compacted(), manifest.later_erasures};
-  for (Erasure& erasure : erase.erasures)
-    erasure.boundary = std::min(erasure.boundary, Boundary{cut.shard(cut.home_of(erasure.tag)).epoch + 1});
+  for (Erasure& erasure : erase.erasures) erasure = backup::limited_to(cut, std::move(erasure));
   if (!erase.erasures.empty()) order(std::move(erase));
   return state;
 }

@@ -32,6 +32,8 @@ struct RestoreOptions {
   // For loops that share a disk. It is given the room that this one will need at its first start, and returns
   // the sum for all that have said so.
   std::function<uint64_t(uint64_t size_bytes)> reserve_room;
+  // From OldMetalogs. Hosts may differ in these, so they are no part of `state`.
+  std::span<const Erasure> repeated_erasures;
 };
 
 // The Env has the address of the sequencer or the storage loop, and an empty folder.

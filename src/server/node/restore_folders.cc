@@ -78,24 +78,34 @@ uint64_t part_of(Address loop, const backup::Manifest& manifest, const State& st
   return bytes;
 }
 
-}  // namespace
-
-bool has_replaced_data(const std::string& dir) {
+Result<std::set<std::string>> replaced_folders(const std::string& dir) {
+  std::set<std::string> found;
   std::error_code error;
   for (fs::directory_iterator entry(dir, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
-    if (entry->path().filename().string().starts_with(kReplacedPrefix)) return true;
+    if (entry->path().filename().string().starts_with(kReplacedPrefix)) found.insert(entry->path());
   }
-  return static_cast<bool>(error);
+  if (error) return system_failure("can't list " + dir, error.value());
+  return found;
 }
 
-Status FolderRestore::build(Disk& folder, const backup::Manifest& manifest, const Progress& progress) {
-  CHECK(config_.cluster == manifest.cluster);
+}  // namespace
+
+bool has_replaced_data(const std::string& dir) {
+  const auto found = replaced_folders(dir);
+  return !found || !found->empty();
+}
+
+Status FolderRestore::build(Disk& folder, const Progress& progress) {
+  CHECK(config_.cluster == manifest_.cluster);
   Status status;
   for (auto node = nodes_.begin(); status && node != nodes_.end(); ++node) status = take_folder(*node);
+  for (const NodeConfig& node : nodes_) {
+    if (status && node.role == Role::kSequencer) read_old_metalogs(node);
+  }
   // A storage loop sees whether its disk has room left, so it comes after a sequencer that may share that.
   for (const Role role : {Role::kSequencer, Role::kStorage}) {
-    if (status) status = fill(role, folder, manifest, progress);
+    if (status) status = fill(role, folder, progress);
   }
   // The mark of an earlier restore stays, since that may have swapped some of the data in.
   for (size_t i = 0; !status && i < marked_.size(); ++i) std::ignore = remove_folder(marked_[i]);
@@ -118,14 +128,23 @@ Status FolderRestore::take_folder(const NodeConfig& node) {
   return make_folders(restoring);
 }
 
-Status FolderRestore::fill(Role role, Disk& folder, const backup::Manifest& manifest,
-                           const Progress& progress) const {
+// An earlier restore may have been interrupted, or of an older backup, so what it has set aside counts too.
+void FolderRestore::read_old_metalogs(const NodeConfig& sequencer) {
+  const auto read = [&](const std::string& dir) {
+    if (const auto disk = RealDisk::for_reading(loop_folder(dir, 0)))
+      old_metalogs_.read(**disk, sequencer.member().address(), dir == dir_of(sequencer));
+  };
+  if (const auto replaced = replaced_folders(dir_of(sequencer))) std::ranges::for_each(*replaced, read);
+  read(dir_of(sequencer));
+}
+
+Status FolderRestore::fill(Role role, Disk& folder, const Progress& progress) const {
   std::vector<std::pair<const NodeConfig*, uint8_t>> waiting;
   uint64_t total = 0;
   for (const NodeConfig& node : nodes_) {
     for (uint8_t loop = 0; node.role == role && loop < node.loops; ++loop) {
       waiting.emplace_back(&node, loop);
-      total += part_of(node.member().address(loop), manifest, state_);
+      total += part_of(node.member().address(loop), manifest_, state_);
     }
   }
   std::mutex mutex;
@@ -153,8 +172,9 @@ Status FolderRestore::fill(Role role, Disk& folder, const backup::Manifest& mani
         const std::lock_guard lock(mutex);
         return reserved_bytes[device] += size_bytes;
       };
-      const RestoreOptions options{folder,          manifest,    state_, config_.sequencer,
-                                   config_.storage, on_progress, end,    reserve_room};
+      const RestoreOptions options{
+          folder,      manifest_, state_,       config_.sequencer,       config_.storage,
+          on_progress, end,       reserve_room, old_metalogs_.erasures()};
       running.try_emplace(waiting.size(),
                           LoopOptions{config_.cluster, node->member(), loop,
                                       [options](Env& env) { return make_restore(env, options); }, end},

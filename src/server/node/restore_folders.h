@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "server/backup/manifest.h"
+#include "server/backup/old_metalogs.h"
 #include "server/node/config.h"
 #include "server/runtime/system.h"
 
@@ -23,11 +23,13 @@ class FolderRestore {
 
   // The configuration has the backup's ID, shards and f. The nodes are among those of it that keep data.
   // `state` is from `restored_state`.
-  FolderRestore(Config config, std::vector<NodeConfig> nodes, State state)
-      : config_(std::move(config)), nodes_(std::move(nodes)), state_(std::move(state)) {}
+  FolderRestore(Config config, std::vector<NodeConfig> nodes, const backup::Manifest& manifest, State state)
+      : config_(std::move(config)), nodes_(std::move(nodes)), manifest_(manifest), state_(std::move(state)) {}
 
   // After a failure, the nodes' folders are as they were.
-  Status build(Disk& folder, const backup::Manifest& manifest, const Progress& progress);
+  Status build(Disk& folder, const Progress& progress);
+  // After `build`: what the sequencers' earlier data says of erasures, which the new data repeats.
+  const backup::OldMetalogs& old_metalogs() const { return old_metalogs_; }
   // Swaps the new data in, and returns the folders that now have the old.
   Result<std::vector<std::string>> install();
   // Lets the nodes start.
@@ -36,11 +38,14 @@ class FolderRestore {
  private:
   std::string dir_of(const NodeConfig& node) const { return config_.path_to(node.dir); }
   Status take_folder(const NodeConfig& node);
-  Status fill(Role role, Disk& folder, const backup::Manifest& manifest, const Progress& progress) const;
+  void read_old_metalogs(const NodeConfig& sequencer);
+  Status fill(Role role, Disk& folder, const Progress& progress) const;
 
   const Config config_;
   const std::vector<NodeConfig> nodes_;
+  const backup::Manifest& manifest_;
   const State state_;
+  backup::OldMetalogs old_metalogs_{manifest_};
   std::vector<Fd> locks_;
   std::vector<std::string> marked_;  // The restoring folders that this restore has made.
 };

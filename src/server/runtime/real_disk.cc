@@ -128,7 +128,7 @@ Result<std::unique_ptr<RealDisk>> RealDisk::for_reading(const std::string& path)
 }
 
 Result<std::shared_ptr<File>> RealDisk::open(const std::string& name, OpenMode mode) {
-  const int flags = (writable_ ? O_RDWR : O_RDONLY) | O_CLOEXEC | (mode.create ? O_CREAT : 0);
+  const int flags = (writable_ ? O_RDWR : O_RDONLY) | O_CLOEXEC | (mode.create && writable_ ? O_CREAT : 0);
   Fd fd(openat(folder_.get(), name.c_str(), flags | (mode.direct ? O_DIRECT : 0), 0640));
   // Some file systems have no direct I/O. Through the page cache it is slower.
   if (!fd && errno == EINVAL) fd = Fd(openat(folder_.get(), name.c_str(), flags, 0640));

@@ -1,0 +1,77 @@
+#include "server/backup/old_metalogs.h"
+
+#include "server/sequencer/raft/log.h"
+#include "server/sequencer/raft/messages.h"
+
+namespace metalog::backup {
+namespace {
+
+// It has a folder, and no peers.
+class FolderEnv final : public Env {
+ public:
+  FolderEnv(ClusterId cluster_id, Address address, Disk& folder)
+      : Env(cluster_id, address, BootId{}, 0), folder_(folder) {}
+
+  Disk& disk() override { return folder_; }
+  void introduce(const Member& /*member*/) override {}
+  size_t backlog_bytes(Address /*peer*/) const override { return 0; }
+  uint64_t wall_clock_ms() const override { return 0; }
+  void log(Severity /*severity*/, const std::string& /*line*/) override {}
+  void reboot(const std::string& /*reason*/) override {}
+  void halt(const std::string& /*reason*/) override {}
+
+ private:
+  Disk& folder_;
+};
+
+bool continues(const State& later, const State& cut) {
+  return later.index() >= cut.index() &&
+         later.incarnations().reaches(cut.incarnations().current(), cut.index());
+}
+
+}  // namespace
+
+Erasure limited_to(const State& cut, Erasure erasure) {
+  erasure.upto = std::min(erasure.upto, cut.tail());
+  erasure.boundary = std::min(erasure.boundary, Boundary{cut.shard(cut.home_of(erasure.tag)).epoch + 1});
+  return erasure;
+}
+
+void OldMetalogs::read(Disk& folder, Address sequencer, bool is_newest) {
+  FolderEnv env(manifest_.cluster, sequencer, folder);
+  raft::Log log(env, {});
+  if (!log.recover()) return;
+  // A disk learns of a commit only with the next write, so an acknowledged erasure may look uncommitted.
+  Result<State> tip = log.tip();
+  if (!tip || !continues(*tip, manifest_.state)) return;
+  const Erasures& listed = tip->erasures();
+  const uint64_t known = manifest_.state.erasures().count();
+  for (uint64_t number = std::max(known, listed.compacted()) + 1; number <= listed.count(); ++number)
+    add(limited_to(manifest_.state, listed.at(number)));
+  Coverage& coverage = coverage_[sequencer];
+  coverage.has_start |= !tip->incarnations().restored_after(manifest_.state.index());
+  coverage.has_end |= is_newest;
+  coverage.has_gap |= listed.outdates(known) || log.lacks_committed();
+  if (is_newest && tip->index() > newest_.index()) newest_ = std::move(*tip);
+}
+
+void OldMetalogs::add(Erasure erasure) {
+  SeqNum& furthest = furthest_[erasure.tag];
+  if (erasure.upto <= furthest || manifest_.state.erasures().covers(erasure.tag, erasure.upto)) return;
+  furthest = erasure.upto;
+  erasures_.push_back(std::move(erasure));
+}
+
+size_t OldMetalogs::complete_count() const {
+  return std::ranges::count_if(coverage_, [this](const auto& one) {
+    const auto& [sequencer, coverage] = one;
+    return newest_.member_at(sequencer) != nullptr && coverage.has_start && coverage.has_end &&
+           !coverage.has_gap;
+  });
+}
+
+size_t OldMetalogs::needed_count() const {
+  return raft::majority_of(std::ranges::count(newest_.members(), Role::kSequencer, &Member::role));
+}
+
+}  // namespace metalog::backup

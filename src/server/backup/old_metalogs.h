@@ -1,0 +1,46 @@
+// An erasure can't be undone, so a restore repeats those that came after its backup. It finds them in what
+// the sequencers' folders held before. docs/protocol/backup.md has the rules.
+#pragma once
+
+#include <map>
+
+#include "server/backup/manifest.h"
+
+namespace metalog::backup {
+
+class OldMetalogs {
+ public:
+  explicit OldMetalogs(const Manifest& manifest) : manifest_(manifest) {}
+
+  // Blocks, and changes no file. A folder that can't be read, or whose history isn't the backup's, adds
+  // nothing. `is_newest` unless an earlier restore has set it aside.
+  void read(Disk& folder, Address sequencer, bool is_newest);
+
+  // Oldest first. None reaches past the backup's cut, and each reaches further than those of its tag before.
+  const std::vector<Erasure>& erasures() const { return erasures_; }
+  // How many sequencers still listed every erasure that they had got since the backup,
+  size_t complete_count() const;
+  // and how many it takes for one of them to have got each.
+  size_t needed_count() const;
+
+ private:
+  // What one sequencer's folders show of the time since the backup.
+  struct Coverage {
+    bool has_start = false;  // A folder that an earlier restore wrote has only what that one found.
+    bool has_end = false;
+    bool has_gap = false;
+  };
+
+  void add(Erasure erasure);
+
+  const Manifest& manifest_;
+  State newest_ = manifest_.state;
+  std::vector<Erasure> erasures_;
+  std::map<TagKey, SeqNum> furthest_;
+  std::map<Address, Coverage> coverage_;
+};
+
+// The shards will use the numbers, epochs and offsets past the cut again, for records that must stay.
+Erasure limited_to(const State& cut, Erasure erasure);
+
+}  // namespace metalog::backup

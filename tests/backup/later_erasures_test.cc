@@ -1,0 +1,116 @@
+// Erasures that come after a backup has ended, and a restore on the same disks. Each sequencer is a host.
+#include "backup/rig.h"
+
+namespace metalog::sim {
+namespace {
+
+class LaterErasures : public testing::Test, public Rig {
+ protected:
+  explicit LaterErasures(const ClusterOptions& shape = {}) : Rig(shape) {
+    for (const char* person : {"ann", "bob", "ann", "eve"}) note(person);
+    back_up();
+  }
+
+  SeqNum note(const std::string& person) {
+    const std::string id = text(person, " at ", ++notes);
+    return client.insist(append_of(person, id, {.data = "address of " + id, .also = {"city"}})).seq;
+  }
+
+  void erase(const std::string& person) { client.erase({person, client.tail()}); }
+
+  std::vector<std::string> restored_data() {
+    EXPECT_TRUE(restore(cluster));
+    return data();
+  }
+
+  // The IDs of the records that have their data. It asks at once, since even the first answer must be right.
+  std::vector<std::string> data() {
+    std::vector<std::string> found;
+    for (const ReadRecord& record : client.insist(Read{.tag = "city"}).records) {
+      if (record.id != kErasedId) found.push_back(record.id);
+    }
+    return found;
+  }
+
+  Client& client = cluster.engine(0);
+  size_t notes = 0;
+};
+
+using testing::ElementsAre;
+
+TEST_F(LaterErasures, StayInForceAndSpareNewRecords) {
+  for (int i = 0; i < 5; ++i) note("ann");
+  erase("ann");
+  EXPECT_THAT(restored_data(), ElementsAre("bob at 2", "eve at 4"));
+  EXPECT_EQ(complete_metalogs, 3);
+  note("ann");
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.find_on_disks("address of ann at 3"), "");
+  cluster.power_cycle_all();
+  EXPECT_THAT(data(), ElementsAre("bob at 2", "eve at 4", "ann at 10"));
+}
+
+TEST_F(LaterErasures, SpareWhatTheySparedBefore) {
+  client.erase({"ann", SeqNum(2)});
+  ASSERT_TRUE(restore(cluster));
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.find_on_disks("address of ann at 1"), "");
+  cluster.power_cycle_all();
+  EXPECT_THAT(data(), ElementsAre("bob at 2", "ann at 3", "eve at 4"));
+}
+
+TEST_F(LaterErasures, OutlastAnInterruptedRestoreAndASecondOne) {
+  erase("ann");
+  ASSERT_TRUE(restore(cluster));
+  EXPECT_THAT(restored_data(), ElementsAre("bob at 2", "eve at 4"));
+  erase("bob");
+  EXPECT_THAT(restored_data(), ElementsAre("eve at 4"));
+  EXPECT_EQ(complete_metalogs, 0);  // The rig keeps no folder that it has replaced.
+}
+
+struct LaterErasuresOnOneHost : LaterErasures, testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Each, LaterErasuresOnOneHost, testing::Range<size_t>(0, 3));
+
+TEST_P(LaterErasuresOnOneHost, ReachTheOthers) {
+  erase("ann");
+  cluster.settle();
+  cluster.sequencer((GetParam() + 1) % 3).crash();
+  erase("bob");
+  cluster.sequencer((GetParam() + 2) % 3).wipe();
+  EXPECT_THAT(restored_data(), ElementsAre("eve at 4"));
+  EXPECT_EQ(complete_metalogs, 2);
+}
+
+struct LaterErasuresPastTheList : LaterErasures {
+  LaterErasuresPastTheList() : LaterErasures({.kept_erasures = 1}) {}
+};
+
+// The sequencers then begin with different entries of one term.
+TEST_F(LaterErasuresPastTheList, AreOwnedUpTo) {
+  erase("ann");
+  cluster.settle();
+  cluster.sequencer(0).crash();
+  erase("bob");
+  cluster.run_for(20s);
+  ASSERT_EQ(cluster.state().erasures().compacted(), 1);
+  EXPECT_THAT(restored_data(), testing::SizeIs(testing::Lt(4)));
+  EXPECT_EQ(complete_metalogs, 1);
+  note("eve");
+  cluster.run_for(1s);
+  for (const Host* sequencer : cluster.hosts(Role::kSequencer)) EXPECT_EQ(sequencer->health().problem, "");
+}
+
+TEST_F(LaterErasures, OfAnotherHistoryTakeNothing) {
+  SimCluster other(same_shape());
+  ASSERT_TRUE(restore(other));
+  for (int i = 0; i < 5; ++i) other.engine(0).insist(append_of("ann", text("other", i)));
+  other.engine(0).erase({"ann", other.engine(0).tail()});
+  note("ann");
+  back_up();
+  ASSERT_TRUE(restore(other));
+  EXPECT_EQ(complete_metalogs, 0);
+  EXPECT_EQ(other.engine(0).insist(Read{.tag = "ann"}).records.size(), 3);
+}
+
+}  // namespace
+}  // namespace metalog::sim
