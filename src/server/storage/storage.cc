@@ -121,6 +121,7 @@ class Storage final : public Actor, private Feed::Listener {
     context_.followers_are_read = gateway_.in_use();
     if (registered_) {
       if (owner_.version() < feed_.state().version()) label_folder();
+      if (owner_.version() >= kSecondClusterVersion) log_->keep_outline();
       checkpointer_.note_progress();
       context_.anchored_erasures = std::max(anchor_.erasures(), context_.purged);
       if (tail_check_ && tail_check_->poll()) allow_writes();

@@ -224,10 +224,62 @@ TEST_F(LostFiles, ABadBlockInEveryOpenSegmentIsNotTakenForATornWrite) {
   const auto flip = [&](const std::string& bytes) {
     for (const Node* node : cluster.nodes(Role::kStorage)) corrupt(*node, bytes);
   };
-  while_all_are_down([&] { flip("mark number 4!"); });
+  while_all_are_down([&] {
+    flip("mark number 4!");
+    set_aside_on_each("outline");
+  });
   expect_all_to_wait("ends before what it had synced");
+  while_all_are_down([&] { put_back(); });
+  cluster.run_for(15s);
+  for (Host* host : hosts) EXPECT_EQ(host->metric("log_bad_blocks"), 1);
   while_all_are_down([&] { flip("lark number 4!"); });
   expect_all_records();
+}
+
+// The records are small, so each bad block has had several batches' headers.
+struct OpenSegments : Story {
+  OpenSegments() : Story({.log = {.segment_bytes = kMiB}}) {
+    for (size_t i = 0; i < 90; ++i) {
+      kept.push_back(append(tag, text(i), {.data = text("mark ", i, std::string(200, '.'))}));
+      append(other_tag, text(i));
+    }
+    cluster.run_for(1100ms);
+    for (const Node* node : cluster.nodes(Role::kStorage)) node->host().power_loss();
+  }
+  void expect_them_to_mend_each_other() {
+    for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+    kept.push_back(append(tag, "after"));
+    cluster.run_for(2s);
+    for (const Node* node : cluster.nodes(Role::kStorage)) {
+      EXPECT_GE(node->host().metric("log_repaired_blocks_total"), 1);
+      node->disk().options.unreadable.reset();
+    }
+    cluster.power_cycle_all();
+    expect_on_every_replica(tag, kept);
+  }
+
+  std::vector<SeqNum> kept;
+};
+
+TEST_F(OpenSegments, WithDifferentBadBlocksMendEachOther) {
+  for (size_t i = 0; i < 3; ++i) corrupt(cluster.storage(i), text("mark ", 30 * i, '.'));
+  expect_them_to_mend_each_other();
+}
+
+TEST_F(OpenSegments, WithDifferentUnreadableSectorsMendEachOther) {
+  for (size_t i = 0; i < 3; ++i) {
+    SimDisk& disk = cluster.storage(i).disk();
+    disk.options.unreadable = {disk.folder().file_with("mark 0."), (2 * i + 1) * kBlockBytes,
+                               (2 * i + 2) * kBlockBytes};
+  }
+  expect_them_to_mend_each_other();
+}
+
+TEST_F(OpenSegments, TakeNoOlderDraftForTheNewest) {
+  for (size_t slot = 0; slot < 2; ++slot) cluster.storage(slot).disk().flip_bit("drafts", slot * kBlockBytes);
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+  expect_on_every_replica(tag, kept);
+  expect_on_every_replica(other_tag, engine(0).read(other_tag).seqs());
 }
 
 TEST_F(LostFiles, ACopyThatBeganAtTheTrimPointKnowsThatItNeedsItsIndex) {

@@ -33,13 +33,6 @@ FileFormat format_of(Magic magic, ClusterId cluster) {
   return {static_cast<uint32_t>(magic), kVersion, cluster};
 }
 
-bool take_batch_header(Bytes& in, StoredBatch& batch) {
-  Mark mark{};
-  if (!take(in, mark) || (mark != Mark::kBatch && mark != Mark::kFreshBatch)) return false;
-  batch.fresh = mark == Mark::kFreshBatch;
-  return take_number(in, batch.shard) && take_number(in, batch.first.value) && take_shape(in, batch);
-}
-
 }  // namespace
 
 std::string file_name(FileId file, Bytes prefix) {
@@ -60,6 +53,10 @@ std::string wrap(Magic magic, ClusterId cluster, Bytes content) {
 }
 
 Result<Bytes> unwrap(Magic magic, ClusterId cluster, Bytes bytes) {
+  return take_wrapped(magic, cluster, bytes);
+}
+
+Result<Bytes> take_wrapped(Magic magic, ClusterId cluster, Bytes& bytes) {
   FileFormat wanted = format_of(magic, cluster);
   Envelope envelope;
   if (!take_envelope(bytes, envelope) || envelope.format.magic != wanted.magic) {
@@ -98,6 +95,13 @@ bool take_shape(Bytes& in, StoredBatch& batch) {
 char* write_batch_header(char* to, const StoredBatch& batch) {
   store(to, batch.fresh ? Mark::kFreshBatch : Mark::kBatch);
   return write_shape(write_varint(write_varint(to + 1, batch.shard), batch.first.value), batch);
+}
+
+bool take_batch_header(Bytes& in, StoredBatch& batch) {
+  Mark mark{};
+  if (!take(in, mark) || (mark != Mark::kBatch && mark != Mark::kFreshBatch)) return false;
+  batch.fresh = mark == Mark::kFreshBatch;
+  return take_number(in, batch.shard) && take_number(in, batch.first.value) && take_shape(in, batch);
 }
 
 void parse_batches(Bytes payloads, uint64_t position, const std::function<void(const StoredBatch&)>& visit) {

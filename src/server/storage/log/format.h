@@ -49,6 +49,7 @@ enum class Magic : uint32_t {
   kSegment = 0x47534c4d,   // "MLSG"
   kManifest = 0x464d4c4d,  // "MLMF"
   kTable = 0x42544c4d,     // "MLTB"
+  kOutline = 0x4c4f4c4d,   // "MLOL"
 };
 
 // Adds the format's version, the cluster's ID and a checksum.
@@ -56,6 +57,8 @@ std::string wrap(Magic magic, ClusterId cluster, Bytes content);
 // Ignores what follows the checksum. Fails with EBADMSG for damage, and EPROTO for another cluster or
 // version.
 Result<Bytes> unwrap(Magic magic, ClusterId cluster, Bytes bytes);
+// The same, and leaves what follows in `bytes`.
+Result<Bytes> take_wrapped(Magic magic, ClusterId cluster, Bytes& bytes);
 
 void write_segment_header(char* block, ClusterId cluster, const SegmentHeader& header);
 Result<SegmentHeader> parse_segment_header(Bytes block, ClusterId cluster);
@@ -78,6 +81,7 @@ inline constexpr size_t kMaxBatchHeaderBytes = 1 + 5 * kMaxVarintBytes;
 
 // Returns the byte after the header.
 char* write_batch_header(char* to, const StoredBatch& batch);
+[[nodiscard]] bool take_batch_header(Bytes& in, StoredBatch& batch);
 
 // Visits the whole batches in the joined payloads of a segment's blocks. The first byte is at `position`.
 void parse_batches(Bytes payloads, uint64_t position, const std::function<void(const StoredBatch&)>& visit);

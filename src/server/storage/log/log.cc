@@ -37,6 +37,8 @@ class SegmentedLog final : public Log {
     if (is_read_only()) old_tail_.cut(std::bind_front(&Writer::set_draft_file, &writer_));
   }
 
+  void keep_outline() override { writer_.keep_outline(); }
+
   std::vector<ShardId> shards() const override {
     std::vector<ShardId> ids;
     for (const ShardLayout& stored : shared_.layout.shards()) {

@@ -73,10 +73,10 @@ class Log {
 
   // Blocks, and reads only the recent tail. Each shard keeps the batches that it holds without a gap, and
   // all of those are durable. Fails with EPROTO for another cluster's or version's files.
-  // A lost segment whose table has a copy only counts as damage.
-  // If it knows of another loss, it changes nothing and fails: with ENOENT for a missing `file`, or with
-  // EBADMSG. Only kWhateverIsLeft opens it then, which ends each span before the loss and frees what follows.
-  // After a failed write or sync the log calls Env::reboot.
+  // A lost segment whose table has a copy only counts as damage, and so do bad blocks that the outline
+  // covers. If it knows of another loss, it changes nothing and fails: with ENOENT for a missing `file`, or
+  // with EBADMSG. Only kWhateverIsLeft opens it then, which ends each span before the loss and frees what
+  // follows. After a failed write or sync the log calls Env::reboot.
   static Result<std::unique_ptr<Log>> open(Env& env, const LogOptions& options,
                                            const std::optional<SyncedLog>& expected = SyncedLog());
   virtual ~Log() = default;
@@ -86,6 +86,8 @@ class Log {
   virtual bool is_read_only() const = 0;
   // Gives up whatever follows the last whole batch.
   virtual void allow_writes() = 0;
+  // From now on it keeps a file that lets a boot read on behind a bad block. Earlier releases have none.
+  virtual void keep_outline() = 0;
 
   // Without those that are empty at offset 0, as a discarded one is.
   virtual std::vector<ShardId> shards() const = 0;

@@ -9,7 +9,7 @@ namespace {
 
 // On a full disk the segment stays unsealed.
 Status close(Disk& disk, ClusterId cluster, ScannedSegment& scanned) {
-  auto& [segment, table, draft] = scanned;
+  auto& [segment, table, draft, first_unsynced] = scanned;
   auto file = SegmentFile::open(disk, segment.file);
   if (!file) return file.failure();
   if (Status status = draft ? file->write_draft(segment, *draft) : Status(); !status) return status;

@@ -13,6 +13,7 @@ struct ScannedSegment {
   Segment segment;
   std::shared_ptr<BatchTable> table;
   std::optional<PlacedDraft> draft;
+  uint64_t first_unsynced = 0;  // Earlier blocks are known to have been synced.
 };
 
 struct FoundTail {

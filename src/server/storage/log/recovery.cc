@@ -1,10 +1,12 @@
 #include "server/storage/log/recovery.h"
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <set>
 
 #include "server/storage/log/manifest.h"
+#include "server/storage/log/outline.h"
 #include "server/storage/log/segment_file.h"
 #include "server/storage/log/table_copy.h"
 
@@ -13,6 +15,13 @@ namespace {
 
 // A boot skips this many block numbers, to pass any that were used in files that are now lost.
 constexpr uint64_t kBootGapBlocks = uint64_t{1} << 20;
+
+// A draft has only whole batches, so it has one whose header it has, or that began in an earlier block.
+bool shows(const PlacedDraft& draft, const StoredBatch& batch) {
+  std::array<char, kMaxBatchHeaderBytes> header;
+  const uint64_t begin = batch.position - (write_batch_header(header.data(), batch) - header.data());
+  return draft.block != block_of(begin) || draft.payload[begin % kPayloadBytes] == header[0];
+}
 
 class Recovery {
  public:
@@ -61,7 +70,11 @@ class Recovery {
     }
     for (const Segment& segment : shared_.catalog.all()) files_.erase(segment.file);
     find_stale_files(start);
-    return Recovered{next,  next_file_, {files_.begin(), files_.end()}, std::move(tail_), start.scrub_block,
+    return Recovered{next,
+                     next_file_,
+                     {files_.begin(), files_.end()},
+                     std::move(tail_),
+                     first_damaged_.value_or(start.scrub_block),
                      is_new};
   }
 
@@ -171,13 +184,41 @@ class Recovery {
                    EBADMSG};
   }
 
+  // An earlier boot has ended the segment there.
+  bool was_cut(const Scan& scan) const {
+    const auto follows = [&](const auto& item) { return item.second.header.follows == scan.end(); };
+    return scan.is_closed || (!scan.batches.empty() && std::ranges::any_of(unlisted_, follows));
+  }
+
+  // Replaces a scan that has ended before the outline does, and then returns the first block to harden.
+  std::optional<uint64_t> read_past_damage(SegmentFile& file, const Segment& segment, uint64_t end_block,
+                                           Result<Scan>& scan) {
+    const Scan outline{read_outline(disk_, shared_.env.cluster, segment)};
+    if (outline.batches.empty() || blocks_for(outline.end()) > end_block) return std::nullopt;
+    if (scan && (scan->end() >= outline.end() || was_cut(*scan))) return std::nullopt;
+    Result<Scan> rest = file.scan(segment, outline.end(), end_block, drafts_);
+    if (!rest) return std::nullopt;
+    // The cut erases the drafts, so a last block that is bad must pass the check of the log's end.
+    const uint64_t last = block_of(outline.end() - 1);
+    const bool is_draft = rest->draft && rest->draft->block == last;
+    if (is_draft ? !shows(*rest->draft, outline.batches.back()) : !file.bad_blocks(segment, last, 1).empty())
+      return std::nullopt;
+    const uint64_t first_unsynced = rest->batches.empty() ? last + 1 : block_of(outline.end());
+    rest->batches.insert(rest->batches.begin(), outline.batches.begin(), outline.batches.end());
+    scan = std::move(rest);
+    if (!first_damaged_) first_damaged_ = segment.id;
+    return first_unsynced;
+  }
+
   // False if it has no batch, or fewer than it is known to have had.
   Result<bool> replay(Segment segment) {
     if (expected_ && expected_->has_drafts && !tail_.has_draft_file) return missing(kDraftsFile);
     auto file = SegmentFile::open(disk_, segment.file);
     if (!file) return file.failure();
     const bool is_closed = segment.end != 0 && segment.end < shared_.durable_position;
-    const auto scan = file->scan(segment, is_closed ? segment.end_block() : UINT64_MAX, drafts_);
+    const uint64_t end_block = is_closed ? segment.end_block() : UINT64_MAX;
+    Result<Scan> scan = file->scan(segment, segment.begin(), end_block, drafts_);
+    const std::optional<uint64_t> first_unsynced = read_past_damage(*file, segment, end_block, scan);
     if (!scan) return scan.failure();
     if (scan->batches.empty() || scan->end() < segment.end) return false;
 
@@ -189,7 +230,7 @@ class Recovery {
       shared_.layout.replay(batch, segment.id);
       shared_.durable_position = segment.end;
     }
-    tail_.segments.push_back({segment, table, scan->draft});
+    tail_.segments.push_back({segment, table, scan->draft, first_unsynced.value_or(segment.id)});
     return true;
   }
 
@@ -197,7 +238,7 @@ class Recovery {
     Segment written = scanned.segment;
     if (scanned.draft) written.end = std::min(written.end, scanned.draft->block * kPayloadBytes);
     auto file = SegmentFile::open(disk_, written.file);
-    const Status status = file ? file->harden(written) : file.failure();
+    const Status status = file ? file->harden(written, scanned.first_unsynced) : file.failure();
     return status && scanned.draft ? drafts_.harden(disk_) : status;
   }
 
@@ -209,7 +250,8 @@ class Recovery {
   FoundDrafts drafts_;
   std::map<SegmentId, Unlisted> unlisted_;
   FoundTail tail_;
-  std::vector<FileId> passed_files_;  // Their segments were freed or replaced before the manifest.
+  std::optional<SegmentId> first_damaged_;  // The scrub begins there.
+  std::vector<FileId> passed_files_;        // Their segments were freed or replaced before the manifest.
 };
 
 }  // namespace

@@ -86,6 +86,7 @@ Result<SegmentFile::Stretch> SegmentFile::read_stretch(const Segment& segment, u
       }
       if (kind == BlockKind::kData && is_signed(blocks.at(i), segment.salt, first + i, BlockKind::kLast)) {
         stretch.payloads.append({blocks.at(i), kPayloadBytes});
+        stretch.has_last = true;
       } else {
         stretch.bad_block = first + i;
       }
@@ -113,16 +114,17 @@ Result<SegmentHeader> SegmentFile::header(ClusterId cluster) {
   return parse_segment_header(block.view(0, 1), cluster);
 }
 
-Result<Scan> SegmentFile::scan(const Segment& segment, uint64_t end_block, const FoundDrafts& drafts) {
-  Result<Stretch> stretch = read_stretch(segment, segment.id + 1, end_block, BlockKind::kData);
+Result<Scan> SegmentFile::scan(const Segment& segment, uint64_t from, uint64_t end_block,
+                               const FoundDrafts& drafts) {
+  Result<Stretch> stretch = read_stretch(segment, block_of(from), end_block, BlockKind::kData);
   if (!stretch) return stretch.failure();
-  auto& [payloads, bad_block] = *stretch;
-  Scan scan;
+  auto& [payloads, bad_block, has_last] = *stretch;
+  Scan scan{.is_closed = has_last};
   if (const Bytes draft = bad_block ? drafts.find(segment.salt, *bad_block) : Bytes(); !draft.empty()) {
     scan.draft = {*bad_block, std::string(draft)};
     payloads.append(draft);
   }
-  parse_batches(payloads.view(), segment.begin(),
+  parse_batches(payloads.view().substr(std::min<size_t>(from % kPayloadBytes, payloads.size())), from,
                 [&](const StoredBatch& batch) { scan.batches.push_back(batch); });
   return scan;
 }
@@ -131,9 +133,10 @@ Status SegmentFile::write_draft(const Segment& segment, const PlacedDraft& draft
   return write(segment, draft.block, draft.payload, BlockKind::kLast);
 }
 
-Status SegmentFile::harden(const Segment& segment) {
+Status SegmentFile::harden(const Segment& segment, uint64_t first_block) {
   if (!file_) return missing(file_name(segment.file));
-  const size_t count = std::min(kMaxUnsyncedBlocks, segment.end_block() - segment.id);
+  if (first_block >= segment.end_block()) return {};
+  const size_t count = std::min(kMaxUnsyncedBlocks, segment.end_block() - first_block);
   const uint64_t offset = segment.file_offset(segment.end_block() - count);
   const Blocks blocks(count);
   if (Status status = file_->read(offset, blocks.span(0, count)); !status) return status;
@@ -179,7 +182,7 @@ Status SegmentFile::load_table(Segment segment, ClusterId cluster, BatchTable& t
 
 Status SegmentFile::rebuild_table(const Segment& segment, BatchTable& table) {
   if (is_absent(disk_->open(file_name(segment.file), {}))) return missing(file_name(segment.file));
-  const auto scanned = scan(segment, segment.end_block(), {});
+  const auto scanned = scan(segment, segment.begin(), segment.end_block(), {});
   if (!scanned) return scanned.failure();
   // A patch ends the scan too, and then only the table knows the batches.
   if (scanned->end() != segment.end) return beyond_repair(segment.file);

@@ -30,6 +30,7 @@ struct Scan {
 
   std::vector<StoredBatch> batches;
   std::optional<PlacedDraft> draft;  // If one ends them.
+  bool is_closed = false;            // They end in a draft that an earlier boot has copied in.
 };
 
 // For a segment that has lost its layout.
@@ -51,11 +52,12 @@ class SegmentFile {
   Status read_one(const Segment& segment, uint64_t block, char* into);
   Result<SegmentHeader> header(ClusterId cluster);
   // The whole batches before the first bad block, or before `end_block`. If the bad block has a draft, that
-  // takes its place, and ends the segment. It fails if that block can't be read.
-  Result<Scan> scan(const Segment& segment, uint64_t end_block, const FoundDrafts& drafts);
+  // takes its place, and ends the segment. It fails if that block can't be read. `from` is the segment's
+  // beginning, or a batch's end.
+  Result<Scan> scan(const Segment& segment, uint64_t from, uint64_t end_block, const FoundDrafts& drafts);
   Status write_draft(const Segment& segment, const PlacedDraft& draft);
   // Makes durable what was scanned. After a failed sync that takes writing it again.
-  Status harden(const Segment& segment);
+  Status harden(const Segment& segment, uint64_t first_block);
   // Writes the table behind the batches, durably, and sets `table_bytes`.
   Status seal(Segment& segment, const BatchTable& table);
   // Gives back the room beyond the table.
@@ -78,6 +80,7 @@ class SegmentFile {
   struct Stretch {
     Buffer payloads;
     std::optional<uint64_t> bad_block;  // If one ended it.
+    bool has_last = false;
   };
 
   SegmentFile(Disk& disk, std::shared_ptr<File> file) : disk_(&disk), file_(std::move(file)) {}

@@ -52,6 +52,7 @@ SegmentId Writer::append(StoredBatch& batch, Bytes entries) {
   end_position_ = image.segment.id * kPayloadBytes + image.used;
   batch.position = end_position_ - entries.size();
   image.table->add(batch);
+  outline_.add(image.segment, batch, header);
 
   unsynced_.push_back({end_position_, batch.end(), static_cast<uint32_t>(size), batch.shard});
   unsynced_bytes_ += size;
@@ -171,7 +172,7 @@ Time Writer::poll() {
   }
   if (old_drafts_ == OldDrafts::kPresent && first_open() >= closed_below_ && retry_at_ == kNever)
     erase_old_drafts();
-  return std::min(start_writes(), retry_at_);
+  return std::min({start_writes(), retry_at_, outline_.poll(shared_.durable_position)});
 }
 
 Time Writer::start_writes() {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "server/storage/log/outline.h"
 #include "server/storage/log/space.h"
 
 namespace metalog::wal {
@@ -14,6 +15,7 @@ class Writer {
 
   // Call it before the first poll, and after `drop_draft_file`.
   void set_draft_file(DraftFile drafts) { drafts_ = std::move(drafts); }
+  void keep_outline() { outline_.enable(); }
 
   // Sets the batch's position, and returns its segment.
   SegmentId append(StoredBatch& batch, Bytes entries);
@@ -131,6 +133,7 @@ class Writer {
   uint64_t unsynced_bytes_ = 0;
   std::deque<Write> writes_;
   DraftFile drafts_;
+  OutlineWriter outline_{shared_.env};
   OldDrafts old_drafts_ = OldDrafts::kNone;
   SegmentId closed_below_ = 0;
   const Blocks placeholder_ = Blocks::zeros(1);
