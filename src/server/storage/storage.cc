@@ -41,7 +41,8 @@ bool is_trimmed(const Log& log) {
 std::unique_ptr<Actor> make_unanchored(Env& env, const StorageOptions& options,
                                        const Result<Anchor>& anchor) {
   wal::Shared log{env, options.log};
-  const bool is_whole = wal::recover(log, SyncedLog()).ok();
+  const Result<wal::Recovered> recovered = wal::recover(log, SyncedLog());
+  const bool is_whole = recovered && !recovered->unread_file;
   std::vector<ShardId> found;
   for (const wal::ShardLayout& shard : log.layout.shards()) {
     if (shard.end() > Offset()) found.push_back(shard.shard);
@@ -124,7 +125,12 @@ class Storage final : public Actor, private Feed::Listener {
       if (owner_.version() >= kSecondClusterVersion) log_->keep_outline();
       checkpointer_.note_progress();
       context_.anchored_erasures = std::max(anchor_.erasures(), context_.purged);
-      if (tail_check_ && tail_check_->poll()) allow_writes();
+      if (tail_check_) {
+        const bool may_write = tail_check_->poll();
+        if (log_->unread_file() && tail_check_->has_found_a_lack())
+          return stop_for(*log_->unread_file(), at_stake());
+        if (may_write) allow_writes();
+      }
       if (is_stuck_read_only()) context_.wake_at(returned_files_.poll());
       // A segment that was given up is being fetched again, and its batches have not been read back.
       if (given_up_.any() && !withheld_ && !log_->is_read_only() && !log_->has_wide_damage())

@@ -26,6 +26,7 @@ bool TailCheck::poll() {
     const std::optional<Offset> stored = is_placed ? stored_length(context_, shard) : ordered;
     knows_all &= stored.has_value();
     if (stored) read_back_.require(shard, {*stored, ordered});
+    has_found_a_lack_ |= stored && *stored < ordered;
     return stored >= ordered;
   });
   context_.wake_at(read_back_.poll());

@@ -20,6 +20,8 @@ class TailCheck {
   void receive(Address from, const Message& message) { read_back_.receive(from, message); }
   // Call it every turn. Returns whether the log may write.
   bool poll();
+  // Whether a poll has found that the log lacks ordered entries.
+  bool has_found_a_lack() const { return has_found_a_lack_; }
 
   // Whether it has taken longer than a restart should.
   bool is_overdue() const { return context_.env.now >= overdue_at_; }
@@ -30,6 +32,7 @@ class TailCheck {
   std::map<ShardId, Offset> ordered_;  // The lengths at the start, of the shards that may fall short.
   ReadBack read_back_{context_.env, context_.feed};
   const Time overdue_at_;
+  bool has_found_a_lack_ = false;
 };
 
 }  // namespace metalog::storage

@@ -188,6 +188,25 @@ TEST_F(BadReads, AndBadBlocksThatEveryReplicaMeetsAtItsBootCutNoLog) {
   expect_all_records();
 }
 
+struct TwoNodes : Story {
+  TwoNodes() : Story({.storage_nodes = 2}) {}
+};
+
+TEST_F(TwoNodes, DoWithoutASpareThatCannotBeRead) {
+  const SeqNum first = append(tag, "first", {.data = std::string(2 * kBlockBytes, 'd')});
+  cluster.run_for(2s);
+  SimDisk& disk = cluster.storage(0).disk();
+  std::string spare;
+  for (const auto& [name, inode] : disk.folder().files()) {
+    if (name.starts_with("segment-") && name != disk.folder().file_with("first")) spare = name;
+  }
+  ASSERT_NE(spare, "");
+  disk.options.unreadable = {.name = spare};
+  cluster.storage(0).restart();
+  expect_on_every_replica(tag, {first, append(tag, "second")});
+  EXPECT_EQ(disk.folder().find(spare), nullptr);
+}
+
 struct BadReadsAfterErasures : Story {
   BadReadsAfterErasures() : Story({.kept_erasures = 1}) {
     for (int i = 0; i < 4; ++i) {

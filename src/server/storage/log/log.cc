@@ -23,6 +23,7 @@ class SegmentedLog final : public Log {
  public:
   SegmentedLog(Shared shared, Recovered recovered)
       : shared_(std::move(shared)),
+        unread_file_(recovered.unread_file),
         space_(shared_, recovered),
         writer_(shared_, space_, recovered.next_segment),
         old_tail_(shared_, std::move(recovered.tail)),
@@ -33,6 +34,7 @@ class SegmentedLog final : public Log {
         maintenance_(shared_, space_, writer_, cache_, repairs_, sweeper_, recovered.scrub_block) {}
 
   bool is_read_only() const override { return old_tail_.stage() == OldTail::Stage::kKept; }
+  const std::optional<Failure>& unread_file() const override { return unread_file_; }
   void allow_writes() override {
     if (is_read_only()) old_tail_.cut(std::bind_front(&Writer::set_draft_file, &writer_));
   }
@@ -391,6 +393,7 @@ class SegmentedLog final : public Log {
   }
 
   Shared shared_;
+  const std::optional<Failure> unread_file_;
   DiskSpace space_;
   Writer writer_;
   OldTail old_tail_;

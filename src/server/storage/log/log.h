@@ -84,7 +84,9 @@ class Log {
   // A loss among the newest writes looks like a torn write. So a log is read-only at first, unless it is new.
   // It then takes no append, and leaves its segments and drafts alone.
   virtual bool is_read_only() const = 0;
-  // Gives up whatever follows the last whole batch.
+  // Why the boot couldn't read a file that no manifest lists. That is a spare, or else the log's end.
+  virtual const std::optional<Failure>& unread_file() const = 0;
+  // Gives up such files, and whatever follows the last whole batch.
   virtual void allow_writes() = 0;
   // From now on it keeps a file that lets a boot read on behind a bad block. Earlier releases have none.
   virtual void keep_outline() = 0;

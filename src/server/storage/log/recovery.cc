@@ -34,6 +34,7 @@ class Recovery {
     if (!manifest) return manifest.failure();
     Manifest start = manifest->value_or(Manifest{});
     if (Status status = read_headers(start); !status) return status.failure();
+    if (!manifest->has_value() && unread_file_) return *unread_file_;
     if (!manifest->has_value() && !unlisted_.empty()) {
       warn("the log has no manifest, so all its segments are read");
       start.position = unlisted_.begin()->second.header.follows;
@@ -53,7 +54,7 @@ class Recovery {
       if (Status status = restore_listed(segment); !status) return status.failure();
     }
     if (Status status = follow_chain(); !status) return status.failure();
-    if (Status status = check_end(); !status) return status.failure();
+    if (Status status = check_end(); !status) return unread_file_.value_or(status.failure());
 
     const bool is_new = !manifest->has_value() && files_.empty();
     // So no crash leaves segments without a manifest, which would look like a loss.
@@ -75,6 +76,7 @@ class Recovery {
                      {files_.begin(), files_.end()},
                      std::move(tail_),
                      first_damaged_.value_or(start.scrub_block),
+                     unread_file_,
                      is_new};
   }
 
@@ -107,11 +109,14 @@ class Recovery {
     }
     for (const FileId id : others) {
       auto file = SegmentFile::open(disk_, id);
-      if (!file) return file.failure();
-      const auto header = file->header(shared_.env.cluster);
+      const auto header = file ? file->header(shared_.env.cluster) : file.failure();
       if (header) unlisted_[header->id] = {id, *header};
       if (header && header->id < block_of(manifest.position)) passed_files_.push_back(id);
-      if (!header && header.failure().error_number != EBADMSG) return header.failure();
+      if (header || header.failure().error_number == EBADMSG) continue;
+      if (header.failure().file.empty()) return header.failure();
+      if (!unread_file_) unread_file_ = header.failure();
+      tail_.stale_files.push_back(id);
+      files_.erase(id);
     }
     return {};
   }
@@ -250,6 +255,7 @@ class Recovery {
   FoundDrafts drafts_;
   std::map<SegmentId, Unlisted> unlisted_;
   FoundTail tail_;
+  std::optional<Failure> unread_file_;
   std::optional<SegmentId> first_damaged_;  // The scrub begins there.
   std::vector<FileId> passed_files_;        // Their segments were freed or replaced before the manifest.
 };

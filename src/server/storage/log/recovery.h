@@ -13,7 +13,8 @@ struct Recovered {
   std::vector<FileId> unused_files;
   FoundTail tail;
   uint64_t scrub_block = 0;
-  bool is_new = false;  // The folder has none of a log's files.
+  std::optional<Failure> unread_file;  // As the Log's.
+  bool is_new = false;                 // The folder has none of a log's files.
 };
 
 // Blocks. Fills in `shared`, and makes what it has found durable. It changes no byte of a segment or a draft.
