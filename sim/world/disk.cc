@@ -144,6 +144,7 @@ Result<std::shared_ptr<File>> SimDisk::open(const std::string& name, OpenMode mo
   if (!inode) {
     if (!mode.create) return missing(name);
     if (Status status = admit_change(); !status) return status.failure();
+    if (folder_.files().size() >= options.most_files) return Failure{"no inode is left", ENOSPC};
     inode = folder_.create(name);
   }
   return std::shared_ptr<File>(std::make_shared<OpenFile>(*this, name, std::move(inode), mode.direct));

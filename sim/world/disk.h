@@ -32,7 +32,8 @@ struct DiskOptions {
   size_t failing_syncs = 0;                     // So many of the next syncs and durable writes fail with EIO.
   size_t failing_reads = 0;
   std::optional<Unreadable> unreadable;
-  std::string hung_file;   // A read of this file that doesn't block never ends.
+  std::string hung_file;  // A read of this file that doesn't block never ends.
+  size_t most_files = SIZE_MAX;
   std::string unopenable;  // Opening a file whose name begins with this fails for want of a descriptor.
 };
 

@@ -42,6 +42,20 @@ TEST_F(RefusingDisk, LetsItsReplicaCatchUpUnderSteadyTrimsOnceItHasRoom) {
   EXPECT_TRUE(cluster.watcher().holds(node.host(), 0, missed));
 }
 
+TEST_F(RefusingDisk, ThatHasNoInodeLeftIsFreedByATrim) {
+  SeqNum last = append_many(tag, 30, 30'000).back();
+  cluster.run_for(2s);
+  for (Host* host : cluster.hosts(Role::kStorage))
+    host->disk().options.most_files = host->disk().folder().files().size();
+  const auto try_append = [&] {
+    return engine(0).call(append_of(tag, text("after ", last), {.data = std::string(30'000, 'd')}), 1s);
+  };
+  while (try_append().ok()) ++last;
+  trim(last);
+  cluster.run_for(20s);
+  append_many(tag, 10, 30'000);
+}
+
 TEST_F(RefusingDisk, ShowsThatItsAnchorOrAPurgeCannotBeSaved) {
   const Node& node = cluster.storage(0);
   for (const char* name : {"anchor", "purged"}) {

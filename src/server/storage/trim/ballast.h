@@ -1,5 +1,6 @@
 // A file that only takes up room. A trim frees nothing until a checkpoint has been written, so if another
-// program has taken the disk's last bytes, this file gives way for that checkpoint.
+// program has taken the disk's last bytes, this file gives way for that checkpoint. A few empty files do the
+// same for inodes.
 #pragma once
 
 #include <optional>
@@ -20,11 +21,13 @@ class Ballast {
   Time release();
 
  private:
+  void make_empty_files();
   // The job returns the file's new size.
-  Time start(std::function<Result<uint64_t>(Disk&, File&)> job);
+  Time start(std::function<Result<uint64_t>(Disk&)> job);
 
   Env& env_;
   std::optional<uint64_t> size_bytes_;  // Unknown at first, and after a failure.
+  Time files_at_{};                     // When to make the empty files. It is kNever while they exist.
   bool running_ = false;
   Time start_at_{};
 };
