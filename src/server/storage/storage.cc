@@ -142,8 +142,8 @@ class Storage final : public Actor, private Feed::Listener {
       // The first checkpoint removes the files of an index that couldn't be opened.
       if (!withheld_ || !index_->checkpoint_state().empty()) checkpointer_.poll();
       if (std::exchange(context_.awaits_anchor, false)) anchor_.hurry();
-      context_.wake_at(
-          anchor_.poll(feed_.state(), log_->is_read_only() ? anchor_.synced_log() : log_->synced()));
+      const bool knows_its_end = !log_->is_read_only() && log_->is_hardened();
+      context_.wake_at(anchor_.poll(feed_.state(), knows_its_end ? log_->synced() : anchor_.synced_log()));
     }
     witness_.poll(anchor_.seen().incarnation);
     if (leftovers_) context_.wake_at(leftovers_->poll());

@@ -56,6 +56,23 @@ TEST_F(RefusingDisk, ThatHasNoInodeLeftIsFreedByATrim) {
   append_many(tag, 10, 30'000);
 }
 
+TEST_F(RefusingDisk, ThatCopiesOnWriteBootsForReadsAndIsFreedByATrim) {
+  const std::string old = cluster.tag_on(0, "old");
+  append_many(old, 60, 30'000);
+  const SeqNum kept = append(tag, "in a draft");
+  cluster.run_for(2s);
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    node->disk().options = {.capacity_bytes = node->disk().folder().used_bytes(), .copies_on_write = true};
+    node->restart();
+  }
+  cluster.run_for(2s);
+  restart_engine(1);
+  EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(kept));
+  EXPECT_EQ(engine(0).call(append_of(tag, "refused"), 2s).error, ErrorCode::kDiskFull);
+  trim(kept);
+  expect_on_every_replica(tag, {kept, append(tag, "after")});
+}
+
 TEST_F(RefusingDisk, ShowsThatItsAnchorOrAPurgeCannotBeSaved) {
   const Node& node = cluster.storage(0);
   for (const char* name : {"anchor", "purged"}) {

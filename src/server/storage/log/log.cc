@@ -35,6 +35,7 @@ class SegmentedLog final : public Log {
 
   bool is_read_only() const override { return old_tail_.stage() == OldTail::Stage::kKept; }
   const std::optional<Failure>& unread_file() const override { return unread_file_; }
+  bool is_hardened() const override { return old_tail_.is_hardened(); }
   void allow_writes() override {
     if (is_read_only()) old_tail_.cut(std::bind_front(&Writer::set_draft_file, &writer_));
   }
@@ -272,7 +273,7 @@ class SegmentedLog final : public Log {
   }
   size_t loading_blocks() const override { return cache_.loading_blocks(); }
   const PendingReads& pending_reads() const override { return shared_.pending_reads; }
-  bool full() const override { return space_.full(writer_.unsynced_bytes()); }
+  bool full() const override { return old_tail_.lacks_room() || space_.full(writer_.unsynced_bytes()); }
   uint64_t room_bytes() const override { return space_.room_bytes(); }
   uint64_t reserve_bytes() const override { return space_.reserve_bytes(); }
   uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }
@@ -285,7 +286,7 @@ class SegmentedLog final : public Log {
     if (shared_.failed) return kNever;
     scratch_.poll(shared_.env.now);
     const bool may_write = old_tail_.stage() == OldTail::Stage::kCut;
-    Time wake = may_write ? writer_.poll() : kNever;
+    Time wake = may_write ? writer_.poll() : old_tail_.poll();
     wake = std::min(wake, advance_round());
     warm_tail_.poll(writer_.added_bytes());
     cache_.poll(writer_.unsynced_bytes() > 0);

@@ -84,6 +84,9 @@ class Log {
   // A loss among the newest writes looks like a torn write. So a log is read-only at first, unless it is new.
   // It then takes no append, and leaves its segments and drafts alone.
   virtual bool is_read_only() const = 0;
+  // False while the disk has had no room to write the log's end again. Then a failed sync of an earlier boot
+  // may have left batches that only seem durable.
+  virtual bool is_hardened() const = 0;
   // Why the boot couldn't read a file that no manifest lists. That is a spare, or else the log's end.
   virtual const std::optional<Failure>& unread_file() const = 0;
   // Gives up such files, and whatever follows the last whole batch.

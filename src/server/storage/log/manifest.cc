@@ -82,7 +82,7 @@ Status save_manifest(Disk& disk, ClusterId cluster, const Manifest& manifest) {
   return write_spare_copy(disk, kCopies[1], bytes);
 }
 
-Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster) {
+Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, bool* had_room) {
   // A copy that can't be read may be sound, so that is no reason to go on without one.
   Result<std::optional<Manifest>> none;
   std::optional<Manifest> newest;
@@ -105,7 +105,11 @@ Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster) {
   }
   if (!newest) return none;
   // It may read back without being durable. Writing the same bytes again can't tear it.
-  if (Status status = write_copy(disk, kCopies[used_copy], used); !status) return status.failure();
+  if (Status status = write_copy(disk, kCopies[used_copy], used); !status) {
+    if (had_room == nullptr || status.failure().error_number != ENOSPC) return status.failure();
+    *had_room = false;
+    return newest;
+  }
   if (Status status = write_spare_copy(disk, kCopies[1 - used_copy], used); !status) return status.failure();
   return newest;
 }

@@ -25,8 +25,9 @@ struct Manifest {
 std::optional<Manifest> parse_manifest(Bytes content);
 
 Status save_manifest(Disk& disk, ClusterId cluster, const Manifest& manifest);
-// Empty if neither copy is sound. Otherwise both copies durably hold what is returned.
-Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster);
+// Empty if neither copy is sound. Otherwise both copies durably hold what is returned, unless `had_room`
+// turns false: a disk that copies on write needs room even for that.
+Result<std::optional<Manifest>> load_manifest(Disk& disk, ClusterId cluster, bool* had_room = nullptr);
 
 // Takes out the segments before `open` that hold nothing live, and returns them.
 std::vector<Segment> take_unused(Manifest& manifest, SegmentId open);

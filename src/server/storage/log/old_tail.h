@@ -20,7 +20,11 @@ struct FoundTail {
   std::vector<ScannedSegment> segments;
   std::vector<FileId> stale_files;  // They may have erased data, so they can't be spares.
   bool has_draft_file = false;
+  bool is_hardened = true;  // If the boot had no room for that, it comes before the cut.
 };
+
+// Blocks. Makes the blocks durable that the segment's own file has.
+Status harden_blocks(Disk& disk, const ScannedSegment& scanned);
 
 class OldTail {
  public:
@@ -34,13 +38,23 @@ class OldTail {
   const char* draft_of(uint64_t block) const;
   bool has_draft_file() const { return found_.has_draft_file; }
 
+  bool is_hardened() const { return found_.is_hardened; }
+  bool lacks_room() const { return lacks_room_; }
+
   // Moves the drafts into their segments, and seals those, which overwrites what follows their batches.
   void cut(std::function<void(DraftFile)> done);
+  // A cut that had no room is repeated. Returns when to call it again.
+  Time poll();
 
  private:
+  void start_cutting();
+
   Shared& shared_;
   FoundTail found_;
   Stage stage_ = Stage::kKept;
+  std::function<void(DraftFile)> done_;
+  bool lacks_room_ = !found_.is_hardened;
+  Time retry_at_ = kNever;
 };
 
 }  // namespace metalog::wal

@@ -30,7 +30,7 @@ class Recovery {
 
   Result<Recovered> run() {
     if (Status status = list_files(); !status) return status.failure();
-    auto manifest = load_manifest(disk_, shared_.env.cluster);
+    auto manifest = load_manifest(disk_, shared_.env.cluster, &tail_.is_hardened);
     if (!manifest) return manifest.failure();
     Manifest start = manifest->value_or(Manifest{});
     if (Status status = read_headers(start); !status) return status.failure();
@@ -240,11 +240,11 @@ class Recovery {
   }
 
   Status harden(const ScannedSegment& scanned) {
-    Segment written = scanned.segment;
-    if (scanned.draft) written.end = std::min(written.end, scanned.draft->block * kPayloadBytes);
-    auto file = SegmentFile::open(disk_, written.file);
-    const Status status = file ? file->harden(written, scanned.first_unsynced) : file.failure();
-    return status && scanned.draft ? drafts_.harden(disk_) : status;
+    Status status = harden_blocks(disk_, scanned);
+    if (status && scanned.draft) status = drafts_.harden(disk_);
+    if (status || status.failure().error_number != ENOSPC) return status;
+    tail_.is_hardened = false;
+    return {};
   }
 
   Shared& shared_;

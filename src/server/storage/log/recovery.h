@@ -17,8 +17,8 @@ struct Recovered {
   bool is_new = false;                 // The folder has none of a log's files.
 };
 
-// Blocks. Fills in `shared`, and makes what it has found durable. It changes no byte of a segment or a draft.
-// `expected` is as for Log::open.
+// Blocks. Fills in `shared`, and makes what it has found durable, if the disk has room for that. It changes
+// no byte of a segment or a draft. `expected` is as for Log::open.
 Result<Recovered> recover(Shared& shared, const std::optional<SyncedLog>& expected);
 
 }  // namespace metalog::wal

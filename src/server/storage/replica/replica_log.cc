@@ -31,6 +31,11 @@ SavedReplicaLog ReplicaLog::save() const {
 
 void ReplicaLog::report_durable(wire::ShardReport& report) const {
   constexpr size_t kEnoughLinked = 4096;
+  // No cut may count on what only seems durable.
+  if (durable_.length > ordering().ordered.length && !context_.log.is_hardened()) {
+    report.durable = ordering().ordered;
+    return;
+  }
   report.durable = durable_;
   std::span<const LinkedRecords> linked =
       pending_linked_.between(ordering().ordered.records, durable_.records);
