@@ -92,6 +92,29 @@ TEST_P(DamageOnSeveral, InDifferentPlacesIsMended) {
   EXPECT_TRUE(go_on());
 }
 
+TEST_P(DamageOnSeveral, BadSectorsInDifferentPlacesAreMended) {
+  for (size_t i = 0; i < GetParam(); ++i)
+    rig.sequencers[i]->disk().options.unreadable = {"metalog-1", 5 * i * kBlockBytes,
+                                                    (5 * i + 2) * kBlockBytes};
+  ASSERT_TRUE(go_on());
+  stop();
+  for (Host* sequencer : rig.sequencers) sequencer->disk().options.unreadable.reset();
+  EXPECT_TRUE(go_on());
+}
+
+TEST_P(DamageOnEverySequencer, BadSectorsInOnePlaceCostNothingOnceTheyPass) {
+  for (const size_t from_end : {1, 2, 8}) {
+    for (size_t i = 0; i < GetParam(); ++i) {
+      const uint64_t begin = (chunks_of(i) - from_end) * kBlockBytes;
+      rig.sequencers[i]->disk().options.unreadable = {"metalog-1", begin, begin + 3 * kBlockBytes};
+    }
+    stop();
+    EXPECT_FALSE(go_on()) << from_end;
+  }
+  for (Host* sequencer : rig.sequencers) sequencer->disk().options.unreadable.reset();
+  EXPECT_TRUE(go_on());
+}
+
 // The bits of each mask say which sequencers have lost that chunk.
 TEST(DamageInTheLastChunks, LosesNothingWhileEachHasOneCopy) {
   for (unsigned last = 0; last < 7; ++last) {

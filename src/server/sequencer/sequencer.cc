@@ -59,7 +59,8 @@ class Sequencer final : public Actor {
 
   Time poll() override {
     if (!started_) return give_up();
-    if (raft_.spares_its_disk() && !raft_.has_leader() && env_.now - booted_at_ >= kReadAgainAfter)
+    const bool lacks_unread = raft_.spares_its_disk() || (log_.has_failed_read() && log_.lacks_committed());
+    if (lacks_unread && !raft_.has_leader() && env_.now - booted_at_ >= kReadAgainAfter)
       env_.reboot("can't read the metalog");
     clock_.advance(env_.now);
     raft_.step();

@@ -18,6 +18,13 @@ struct Body {
   std::vector<Bytes> entries;  // These replace the log from `first` on.
 };
 
+// Then the salvage refuses any log that lacks an entry of the earlier chunks.
+bool show_all_before_as_committed(std::span<const std::string> row) {
+  const std::optional<Body> first = decode<Body>(row.front());
+  const std::optional<Body> last = decode<Body>(row.back());
+  return first && last && last->commit + 1 >= first->first;
+}
+
 }  // namespace
 
 Log::Log(Env& env, LogOptions options)
@@ -29,7 +36,7 @@ Log::Log(Env& env, LogOptions options)
       }) {}
 
 Status Log::recover() {
-  const Result<LogFile::Bodies> bodies = file_.recover();
+  const Result<LogFile::Bodies> bodies = file_.recover(show_all_before_as_committed);
   if (!bodies) return bodies.failure();
   Status replayed;
   for (const std::string& body : bodies->in_sequence) {

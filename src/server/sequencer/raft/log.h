@@ -22,6 +22,7 @@ class Log {
   Status recover();
   // It began empty, since a read failed. Its first write takes the place of what it couldn't read.
   bool unreadable() const { return file_.unreadable(); }
+  bool has_failed_read() const { return file_.has_failed_read(); }
   const Salvage& salvage() const { return salvage_; }
   // Once another sequencer is known to have all that is committed.
   void drop_salvage() { salvage_ = {}; }

@@ -14,6 +14,7 @@ constexpr uint32_t kVersion = 6;
 constexpr uint32_t kOldestVersion = 1;  // Older ones only lack some kinds of entries, and a snapshot's end.
 constexpr size_t kMaxWritesInFlight = 4;
 constexpr int kReadAttempts = 4;
+constexpr size_t kMostBadSectors = 16;  // Each may take seconds.
 
 // On disk a u64 checksum of it comes first, and zeros follow up to the next block.
 struct Chunk {
@@ -68,8 +69,12 @@ bool may_begin_chunk(Bytes in, std::optional<uint64_t> nonce) {
 
 struct Content {
   uint64_t generation = 0;
+  std::optional<uint64_t> nonce;
   std::vector<std::string> bodies;
   bool cut_short = false;  // By a read that failed.
+  // Then these are the last chunks in a row behind it, if the file is known to end with them.
+  std::vector<std::string> last_row;
+  uint64_t last_row_generation = 0;
 };
 
 void salvage(Bytes blocks, ClusterId cluster, std::vector<std::string>& bodies) {
@@ -90,7 +95,7 @@ Result<Content> take_sequence(Bytes& rest, bool whole, ClusterId cluster) {
   const Status own = check_format({first->magic, first->version, first->cluster}, {kMagic, readable, cluster},
                                   "the metalog on this disk");
   if (!own) return own.failure();
-  Content content{.generation = first->generation};
+  Content content{.generation = first->generation, .nonce = first->nonce};
   std::optional<Chunk> chunk = first;
   for (; chunk && chunk->nonce == first->nonce; chunk = take_chunk(ahead)) {
     content.bodies.emplace_back(chunk->body);
@@ -98,6 +103,25 @@ Result<Content> take_sequence(Bytes& rest, bool whole, ClusterId cluster) {
   }
   content.cut_short = !whole && !chunk && may_begin_chunk(rest, first->nonce);
   return content;
+}
+
+// `unread` are offsets in `blocks`. Older generations' chunks may lie further on.
+void find_last_row(Bytes blocks, const std::vector<size_t>& unread, ClusterId cluster, Content& content) {
+  size_t end = 0;
+  uint64_t nonce = 0;
+  for (size_t at = unread.front(); at < blocks.size(); at = std::max(at + kBlockBytes, end)) {
+    Bytes rest = blocks.substr(at);
+    const std::optional<Chunk> chunk = may_begin_chunk(rest, std::nullopt) ? take_chunk(rest) : std::nullopt;
+    if (!chunk || chunk->cluster != cluster || chunk->generation < content.last_row_generation) continue;
+    if (at != end || chunk->nonce != nonce) content.last_row.clear();
+    content.last_row.emplace_back(chunk->body);
+    content.last_row_generation = chunk->generation;
+    nonce = chunk->nonce;
+    end = blocks.size() - rest.size();
+  }
+  const bool may_go_on = std::ranges::count(unread, end) > 0 ||
+                         (end < blocks.size() && may_begin_chunk(blocks.substr(end), nonce));
+  if (may_go_on || nonce != content.nonce.value_or(nonce)) content.last_row.clear();
 }
 
 // `others` gains the sound chunks that don't follow the file's first.
@@ -110,8 +134,12 @@ Result<Content> read_content(File& file, uint64_t size_bytes, ClusterId cluster,
   Result<Content> content = take_sequence(rest, prefix_bytes == size_bytes, cluster);
   if (!content) return content;
   // What looks like the end may be damage. Checksums reject whatever a failed read leaves.
-  for (size_t at = prefix_bytes + kBlockBytes; at < size_bytes && !content->cut_short; at += kBlockBytes)
-    std::ignore = file.read(at, blocks.subspan(at, kBlockBytes));
+  std::vector<size_t> unread{prefix_bytes};
+  for (size_t at = prefix_bytes + kBlockBytes; at < size_bytes; at += kBlockBytes) {
+    if (!file.read(at, blocks.subspan(at, kBlockBytes))) unread.push_back(at);
+    if (content->cut_short && unread.size() > kMostBadSectors) return content;
+  }
+  if (content->cut_short) find_last_row({blocks.data(), size_bytes}, unread, cluster, *content);
   salvage(Bytes(blocks.data(), size_bytes).substr(prefix_bytes - rest.size()), cluster, others);
   return content;
 }
@@ -147,7 +175,7 @@ std::shared_ptr<File> make_if_missing(Disk& disk, const std::string& name, uint6
 LogFile::LogFile(Env& env, size_t file_bytes, std::function<void()> on_durable)
     : env_(env), file_bytes_(whole_blocks(file_bytes)), on_durable_(std::move(on_durable)) {}
 
-Result<LogFile::Bodies> LogFile::recover() {
+Result<LogFile::Bodies> LogFile::recover(const std::function<bool(std::span<const std::string>)>& vouch) {
   Bodies bodies;
   std::array<Content, 2> contents;
   for (size_t i = 0; i < files_.size(); ++i) {
@@ -171,6 +199,11 @@ Result<LogFile::Bodies> LogFile::recover() {
   for (size_t i = 0; i < files_.size(); ++i) {
     const bool may_be_newest = contents[i].generation == 0 || contents[i].generation == generation_;
     if (!contents[i].cut_short || !may_be_newest) continue;
+    has_failed_read_ = true;
+    // An unread first block may be a new checkpoint, in front of an older generation's chunks.
+    const bool is_newest =
+        contents[i].generation > 0 || (generation_ > 0 && contents[i].last_row_generation == generation_ + 1);
+    if (is_newest && !contents[i].last_row.empty() && vouch(contents[i].last_row)) continue;
     unreadable_ = voids_other_ = true;
     current_ = 1 - i;
     return Bodies();

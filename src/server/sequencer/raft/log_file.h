@@ -22,9 +22,11 @@ class LogFile {
     std::vector<std::string> others;       // Older ones, and those behind damage or a torn write.
   };
   // Blocking, and called first. Fails with EPROTO if the files are of another cluster or version.
-  // Returns nothing if a read fails that may have been of the newest.
-  Result<Bodies> recover();
-  // That was so. The first write then goes to that file, and voids the other.
+  // Returns nothing if a read fails that may have been of the newest, unless later chunks of the same file
+  // `vouch` for all that came before them. Then it counts as damage.
+  Result<Bodies> recover(const std::function<bool(std::span<const std::string>)>& vouch);
+  bool has_failed_read() const { return has_failed_read_; }
+  // It has returned nothing. The first write then goes to that file, and voids the other.
   bool unreadable() const { return unreadable_; }
 
   // The next write has to be a checkpoint.
@@ -55,6 +57,7 @@ class LogFile {
   Time look_at_{};
   size_t current_ = 1;
   bool unreadable_ = false;
+  bool has_failed_read_ = false;
   bool voids_other_ = false;
   uint64_t generation_ = 0;
   uint64_t nonce_ = 0;
