@@ -65,6 +65,7 @@ class Ruin {
                                           const wal::Segment& segment) {
     std::vector<LostRange> ranges;
     for (const wal::ShardLayout& shard : manifest.shards) {
+      if (wal::is_remnant(shard.shard)) continue;
       Offset begin = shard.begin;
       for (const wal::Portion& portion : shard.portions) {
         if (portion.segment == segment.id)

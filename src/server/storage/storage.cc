@@ -512,6 +512,7 @@ class Storage final : public Actor, private Feed::Listener {
     CHECK(registered_);  // Only then is the State newer than all that the disk has seen.
     drop_from_index(*index_, shard);
     log_->reset(shard, {});
+    log_->drop_remnant(shard);
     context_.request_checkpoint();
   }
 
@@ -680,7 +681,9 @@ std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
   const Result<storage::Permit> permit = storage::apply_permit(env.disk());
   if (!permit) return unopened(permit.failure());
   const bool has_loss = *permit != storage::Permit::kNone;
-  auto log = Log::open(env, options.log, has_loss ? kWhateverIsLeft : anchor->synced_log());
+  LogOptions log_options = options.log;
+  log_options.keeps_remnants = owner->version() >= kSecondClusterVersion;
+  auto log = Log::open(env, log_options, has_loss ? kWhateverIsLeft : anchor->synced_log());
   if (!log) return unopened(log.failure());
   if (const Status used = has_loss ? storage::remove_permit(env.disk()) : Status(); !used)
     return unopened(used.failure());

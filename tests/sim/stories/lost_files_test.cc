@@ -177,6 +177,35 @@ TEST_F(LostFiles, OneReplicaThatIsWholeAgainRefillsTheOthers) {
   expect_all_records();
 }
 
+TEST_F(LostFiles, WhatFollowsAHoleOutlastsPeersThatAreLostDuringTheRefill) {
+  const std::string filler = cluster.tag_on(0, "filler");
+  kept.push_back(append(tag, "lost", {.data = mark(3)}));
+  append_many(filler, 20, 4000);
+  const Offset past_the_hole = shard(0).ordered.length;
+  append_many(filler, 600, 4000);
+  kept.push_back(append(tag, "last"));
+  cluster.run_for(2s);
+  hosts[0]->crash();
+  SimDisk& disk = hosts[0]->disk();
+  disk.set_aside(table_of(disk.set_aside(segment_with_own_mark(3, disk.folder())).name));
+  bool has_the_hole = false;
+  const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
+    const auto pull = message.as<storage::Pull>();
+    const bool is_later = pull && pull->shard == 0 && pull->from >= past_the_hole;
+    has_the_hole |= is_later;
+    return is_later ? Treatment::kDrop : Treatment::kDeliver;
+  });
+  hosts[0]->boot();
+  ASSERT_TRUE(cluster.run_until("the hole to be filled", [&] { return has_the_hole; }));
+  for (const size_t peer : {1, 2}) {
+    hosts[peer]->crash();
+    hosts[peer]->disk().wipe();
+    hosts[peer]->boot();
+  }
+  network().remove_filter(filter);
+  expect_all_records();
+}
+
 TEST_F(LostFiles, ARunningPeerThatMissesOneIsNoCopy) {
   set_aside_a_segment_and_its_table_on_each();
   cluster.storage(0).restart();

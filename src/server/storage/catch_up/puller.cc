@@ -6,6 +6,7 @@ namespace metalog::storage {
 namespace {
 
 constexpr uint32_t kFirstPageBytes = 64 * kKiB;
+constexpr size_t kRemnantBytesPerTurn = kMiB;
 constexpr uint64_t kFarBehindBytes = 2 * kMiB;
 constexpr Duration kReadTime = 40ms;  // For the peer's disk.
 constexpr Duration kKeeperPatience = 3s;
@@ -169,8 +170,25 @@ void Puller::pause_stream(bool is_paused) {
     context_.send(primary, PauseStream{replica_log_.shard(), is_paused});
 }
 
+void Puller::take_remnant() {
+  for (size_t size_bytes = 0; size_bytes < kRemnantBytesPerTurn;) {
+    Batch batch;
+    if (context_.log.read_remnant(replica_log_.shard(), replica_log_.end().length, batch) != Lookup::kReady ||
+        !has_room(batch) || !replica_log_.add_batch(batch, Offset()))
+      return;
+    size_bytes += batch.entries.size();
+    context_.wake_at(context_.env.now);
+  }
+}
+
 void Puller::poll() {
+  if (may_have_remnant_ && replica_log_.durable().length >= replica_log_.ordering().ordered.length) {
+    context_.log.drop_remnant(replica_log_.shard());
+    may_have_remnant_ = false;
+  }
   if (!behind()) return rest();
+  // Its peers have all failed to give the next batch.
+  if (may_have_remnant_ && failures_ + 1 >= replica_log_.ordering().replicas.size()) take_remnant();
   const Offset end = replica_log_.end().length;
   pause_stream((std::max(replica_log_.ordering().ordered.length, end) - end) * entry_bytes_ >
                kFarBehindBytes);

@@ -51,6 +51,7 @@ class Puller {
   void leave_window();
   size_t take_batches(const Pulled& pulled, bool is_paced);
   void pause_stream(bool is_paused);
+  void take_remnant();
   void pull_page();
   void pull(Offset from, uint32_t limit_bytes);
 
@@ -70,6 +71,7 @@ class Puller {
   uint32_t failures_ = 0;
   bool more_ = false;  // The last answer was useful, and its sender has more.
   bool in_line_ = false;
+  bool may_have_remnant_ = true;
   size_t entry_bytes_ = 0;  // The mean of the last page.
 };
 

@@ -29,6 +29,7 @@ const Portion* Layout::find(ShardId shard, Offset offset) const {
 
 bool Layout::is_live(const StoredBatch& batch, SegmentId segment) const {
   const Portion* portion = find(batch.shard, batch.end() - 1);
+  if (portion == nullptr) portion = find(remnant_of(batch.shard), batch.end() - 1);
   return portion != nullptr && portion->segment == segment;
 }
 
@@ -88,11 +89,32 @@ void Layout::replay(const StoredBatch& batch, SegmentId segment) {
   mark_durable(batch.shard, batch.end());
 }
 
-void Layout::lose(SegmentId segment) {
-  for (const ShardLayout& stored : shards_) {
-    const auto lost = std::ranges::find(stored.portions, segment, &Portion::segment);
-    if (lost == stored.portions.end()) continue;
-    truncate(stored.shard, lost == stored.portions.begin() ? stored.begin : (lost - 1)->end);
+void Layout::lose(std::span<const SegmentId> segments, bool keeps_remnants) {
+  const auto is_lost = [&](const Portion& portion) {
+    return std::ranges::binary_search(segments, portion.segment);
+  };
+  for (const ShardLayout& stored : std::vector(shards_)) {
+    const auto lost = std::ranges::find_if(stored.portions, is_lost);
+    if (lost == stored.portions.end() || is_remnant(stored.shard)) continue;
+    const Offset hole = lost == stored.portions.begin() ? stored.begin : (lost - 1)->end;
+    truncate(stored.shard, hole);
+    if (!keeps_remnants) continue;
+    ShardLayout& remnant = at(remnant_of(stored.shard));
+    std::erase_if(remnant.portions, [&](const Portion& portion) { return portion.end <= stored.end(); });
+    remnant.portions.insert(remnant.portions.begin(), lost, stored.portions.end());
+    remnant.begin = hole;
+  }
+  for (ShardLayout& stored : shards_) {
+    if (!is_remnant(stored.shard)) continue;
+    std::erase_if(stored.portions, is_lost);
+    stored.durable = stored.end();
+  }
+}
+
+void Layout::release_remnants(bool all) {
+  for (size_t i = shards_.size(); i-- > 0 && is_remnant(shards_[i].shard);) {
+    release(shards_[i].shard, all ? Offset::max() : durable(shards_[i].shard ^ kRemnantBit));
+    if (shards_[i].portions.empty()) shards_.erase(shards_.begin() + static_cast<ptrdiff_t>(i));
   }
 }
 

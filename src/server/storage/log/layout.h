@@ -1,6 +1,7 @@
 // Which offsets each shard holds, and in which segments. It costs 16 bytes for each shard in each segment.
 #pragma once
 
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -25,6 +26,11 @@ struct ShardLayout {
   std::vector<Portion> portions;
 };
 
+// A shard's remnant, as log.h describes it, is listed as a further shard. It may have gaps.
+inline constexpr ShardId kRemnantBit = 1 << 15;
+constexpr ShardId remnant_of(ShardId shard) { return shard | kRemnantBit; }
+constexpr bool is_remnant(ShardId shard) { return (shard & kRemnantBit) != 0; }
+
 class Layout {
  public:
   Layout() = default;
@@ -47,8 +53,10 @@ class Layout {
 
   // For recovery: adds a durable batch if it fits, in place of those that it supersedes.
   void replay(const StoredBatch& batch, SegmentId segment);
-  // For recovery: ends each span where it enters the segment.
-  void lose(SegmentId segment);
+  // For recovery: ends each span where it first enters one of these segments, which are in order.
+  void lose(std::span<const SegmentId> segments, bool keeps_remnants);
+  // Lets go of what the spans have durably again, or of all.
+  void release_remnants(bool all);
 
   // A copy in which each span ends at its durable offset.
   Layout durable_part() const;

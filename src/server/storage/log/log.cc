@@ -45,7 +45,7 @@ class SegmentedLog final : public Log {
   std::vector<ShardId> shards() const override {
     std::vector<ShardId> ids;
     for (const ShardLayout& stored : shared_.layout.shards()) {
-      if (stored.end() > Offset()) ids.push_back(stored.shard);
+      if (stored.end() > Offset() && !is_remnant(stored.shard)) ids.push_back(stored.shard);
     }
     return ids;
   }
@@ -150,20 +150,15 @@ class SegmentedLog final : public Log {
   }
 
   Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) override {
-    const Portion* portion = shared_.layout.find(shard, first);
-    if (portion == nullptr) return Lookup::kDamaged;
-    const BatchTable* table = maintenance_.table(portion->segment);
-    if (table == nullptr) return Lookup::kWait;
-    const BatchTable::Range batches = table->from(shard, first);
-    if (batches.begin == batches.end) return Lookup::kDamaged;
+    return read_in(shared_.layout.find(shard, first), shard, first, batch, position);
+  }
 
-    const StoredBatch& found = *batches.begin;
-    batch = {.shard = shard, .epoch = found.epoch, .first = first, .count = found.count};
-    position = found.position;
-    const uint64_t misses = cache_.misses();
-    const Lookup result = read(found.location(), batch.entries);
-    if (take_mark(shard, first) || cache_.misses() != misses) read_ahead(batches, *portion);
-    return result;
+  Lookup read_remnant(ShardId shard, Offset first, Batch& batch) override {
+    uint64_t position = 0;
+    return read_in(shared_.layout.find(remnant_of(shard), first), shard, first, batch, position);
+  }
+  void drop_remnant(ShardId shard) override {
+    if (span(remnant_of(shard)).end > Offset()) release(remnant_of(shard), Offset::max());
   }
 
   Lookup verify(ShardId shard, Span& range, Time since) override {
@@ -286,6 +281,7 @@ class SegmentedLog final : public Log {
     if (shared_.failed) return kNever;
     scratch_.poll(shared_.env.now);
     const bool may_write = old_tail_.stage() == OldTail::Stage::kCut;
+    if (may_write) release_remnants();
     Time wake = may_write ? writer_.poll() : old_tail_.poll();
     wake = std::min(wake, advance_round());
     warm_tail_.poll(writer_.added_bytes());
@@ -308,6 +304,28 @@ class SegmentedLog final : public Log {
 
  private:
   size_t table_cache_bytes() const { return shared_.options.cache_bytes / 4; }
+
+  Lookup read_in(const Portion* portion, ShardId shard, Offset first, Batch& batch, uint64_t& position) {
+    if (portion == nullptr) return Lookup::kDamaged;
+    const BatchTable* table = maintenance_.table(portion->segment);
+    if (table == nullptr) return Lookup::kWait;
+    const BatchTable::Range batches = table->from(shard, first);
+    if (batches.begin == batches.end) return Lookup::kDamaged;
+
+    const StoredBatch& found = *batches.begin;
+    batch = {.shard = shard, .epoch = found.epoch, .first = first, .count = found.count};
+    position = found.position;
+    const uint64_t misses = cache_.misses();
+    const Lookup result = read(found.location(), batch.entries);
+    if (take_mark(shard, first) || cache_.misses() != misses) read_ahead(batches, *portion);
+    return result;
+  }
+
+  void release_remnants() {
+    const uint64_t changes = shared_.layout.changes();
+    shared_.layout.release_remnants(full());
+    if (shared_.layout.changes() != changes) repairs_.drop_dead();
+  }
 
   void note_keys(SegmentId segment, Keys keys) {
     const auto [entry, is_new] = shared_.keys.try_emplace(segment);

@@ -28,6 +28,7 @@ struct LogOptions {
   size_t write_depth = 2;          // Writes in flight, from 1 to 4.
   Duration linger = 1ms;           // How long a busy log may wait to fill a block.
   unsigned reserve_percent = 100;  // Of the room that it usually leaves free on the disk.
+  bool keeps_remnants = false;     // Storage sets it from the second cluster version on.
 };
 
 inline constexpr uint64_t kNoPurgeMark = UINT64_MAX;
@@ -75,8 +76,8 @@ class Log {
   // all of those are durable. Fails with EPROTO for another cluster's or version's files.
   // A lost segment whose table has a copy only counts as damage, and so do bad blocks that the outline
   // covers. If it knows of another loss, it changes nothing and fails: with ENOENT for a missing `file`, or
-  // with EBADMSG. Only kWhateverIsLeft opens it then, which ends each span before the loss and frees what
-  // follows. After a failed write or sync the log calls Env::reboot.
+  // with EBADMSG. Only kWhateverIsLeft opens it then, which ends each span before the loss. After a failed
+  // write or sync the log calls Env::reboot.
   static Result<std::unique_ptr<Log>> open(Env& env, const LogOptions& options,
                                            const std::optional<SyncedLog>& expected = SyncedLog());
   virtual ~Log() = default;
@@ -132,6 +133,10 @@ class Log {
   // The batch that begins at `first`, which is inside the span. kDamaged also if none begins there.
   // It reads ahead. Once the batch is found, all but its entries are filled in, whatever the result.
   virtual Lookup read_batch(ShardId shard, Offset first, Batch& batch, uint64_t& position) = 0;
+  // What followed a lost segment is in no span, but may become the last copy. So it stays as the shard's
+  // *remnant*, until the span has grown past it or the disk is full. This reads it, as `read_batch` does.
+  virtual Lookup read_remnant(ShardId shard, Offset first, Batch& batch) = 0;
+  virtual void drop_remnant(ShardId shard) = 0;
   // Moves `range.begin` past some of these durable batches, once their blocks have been read from the disk at
   // `since` or later. What is in memory doesn't count, since a restart would lose it.
   virtual Lookup verify(ShardId shard, Span& range, Time since) = 0;

@@ -54,6 +54,7 @@ class Recovery {
       if (Status status = restore_listed(segment); !status) return status.failure();
     }
     if (Status status = follow_chain(); !status) return status.failure();
+    if (!lost_.empty()) shared_.layout.lose(lost_, shared_.options.keeps_remnants);
     if (Status status = check_end(); !status) return unread_file_.value_or(status.failure());
 
     const bool is_new = !manifest->has_value() && files_.empty();
@@ -165,7 +166,7 @@ class Recovery {
   Status lose(const Segment& segment) {
     if (files_.erase(segment.file) > 0) tail_.stale_files.push_back(segment.file);
     warn(text(file_name(segment.file), " is lost: its shards fetch the rest of their logs from their peers"));
-    shared_.layout.lose(segment.id);
+    lost_.push_back(segment.id);
     return {};
   }
 
@@ -255,6 +256,7 @@ class Recovery {
   FoundDrafts drafts_;
   std::map<SegmentId, Unlisted> unlisted_;
   FoundTail tail_;
+  std::vector<SegmentId> lost_;
   std::optional<Failure> unread_file_;
   std::optional<SegmentId> first_damaged_;  // The scrub begins there.
   std::vector<FileId> passed_files_;        // Their segments were freed or replaced before the manifest.
