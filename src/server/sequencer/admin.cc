@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "server/sequencer/member_check.h"
+#include "server/sequencer/refiller.h"
 #include "server/sequencer/status.h"
 #include "server/sequencer/upgrade.h"
 
 namespace metalog {
 namespace {
 
+constexpr const char* kShedding = "storage nodes to delete the replicas that have left them";
 constexpr size_t kMaxWaiting = 1024;
 constexpr size_t kMaxMembers = 4096;
 // A storage loop saves its anchor once a second.
@@ -200,6 +202,7 @@ Admin::Answer Admin::run(const wire::AddCommand& command) {
   // Its shards are left out of the balance meanwhile, so the moves may not even have begun.
   if (const Member* away = find_briefly_away())
     return waiting_for(text(away->name, " to come back, or to be removed"));
+  if (is_shedding(raft_.tip(), progress_)) return waiting_for(kShedding);
   return done();
 }
 
@@ -284,15 +287,18 @@ Admin::Answer Admin::run(const wire::DrainCommand& command) {
       return waiting_for(text("another storage node to have room for shard ", *shard));
     return waiting_for(text(left, " replicas to move off ", command.name));
   }
+  return begin_drain(member->address(), Fit::kEasy);
+}
+
+Admin::Answer Admin::begin_drain(Address node, Fit least) {
+  const State& tip = raft_.tip();
   entry::Membership next = membership();
-  next.draining.push_back(member->address());
+  next.draining.push_back(node);
   if (auto refused = refuse_shrinking(next, tip.policy().pins)) return std::move(*refused);
   State draining = tip;
   CHECK(draining.apply(encode_entry(tip.hash(), next)).ok());
-  if (const auto shard =
-          Mover(clock_, draining, progress_).first_without_room(member->address(), Fit::kEasy)) {
-    if (progress_.is_freeing_room())
-      return waiting_for("storage nodes to delete the replicas that have left them");
+  if (const auto shard = Mover(clock_, draining, progress_).first_without_room(node, least)) {
+    if (progress_.is_freeing_room() || is_shedding(tip, progress_)) return waiting_for(kShedding);
     return refusal(
         text("no other storage node has room for shard ", *shard, ": add one or trim the log first"));
   }
@@ -326,8 +332,14 @@ std::optional<Admin::Answer> Admin::refuse_shrinking(const entry::Membership& ne
 Admin::Answer Admin::run(const wire::ReplaceCommand& command) {
   const Member& member = command.member;
   if (const auto flaw = flaw_of(member)) return refusal(*flaw);
-  if (named(member.name) != nullptr) return done();
   const Member* old = named(command.old_name);
+  if (const Member* added = named(member.name)) {
+    const bool stays = old != nullptr && old != added && old->role == Role::kStorage &&
+                       added->role == Role::kStorage && !raft_.tip().is_draining(old->address());
+    // The removal that follows says why it can't be drained.
+    const Answer answer = stays ? begin_drain(old->address(), Fit::kTight) : done();
+    return answer.error ? done() : answer;
+  }
   if (old == nullptr || old->role != Role::kStorage || member.role != Role::kStorage)
     return refusal(text("no storage node is named ", command.old_name, ", or ", member.name, " isn't one"));
   if (const auto obstacle = obstacle_to(member)) return refusal(*obstacle);

@@ -70,6 +70,7 @@ class Admin {
   Answer add_new(const Member& member);
   // One change at a time, so that any two majorities that could be in use overlap.
   bool may_change_members() const { return raft_.tip().members_index() <= raft_.log().commit(); }
+  Answer begin_drain(Address node, Fit least);
   Answer change_members(const entry::Membership& membership);
 
   entry::Membership membership() const { return {raft_.tip().members(), raft_.tip().draining()}; }

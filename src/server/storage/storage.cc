@@ -267,7 +267,9 @@ class Storage final : public Actor, private Feed::Listener {
     refill_check_->poll();
     if (!refill_check_->has_passed()) return;
     standstill_.emplace(env_, feed_,
-                        Failure{"the disk is full, but a new copy of its shards would fit", ENOSPC},
+                        Failure{log_->full() ? "the disk is full, but a new copy of its shards would fit"
+                                             : "a new copy of its shards would leave room for a rebuild",
+                                ENOSPC},
                         AtStake::kPlaced);
   }
 

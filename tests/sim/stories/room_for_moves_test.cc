@@ -12,9 +12,10 @@ constexpr size_t kRecordBytes = 16 * kKiB;
 
 class FourNodes : public Story {
  protected:
-  FourNodes()
-      : Story({.storage_nodes = 4,
+  explicit FourNodes(size_t at_first = 4, Retention retention = {})
+      : Story({.storage_nodes = at_first,
                .shards = kShards,
+               .retention = retention,
                .rebuild_after = 1s,
                .log = {.segment_bytes = 128 * kKiB,
                        .capacity_bytes = kCapacityBytes,
@@ -72,6 +73,40 @@ TEST_F(FourNodes, RefuseADrainThatDoesNotFitButNoReplacement) {
   carry_out(cluster, wire::RemoveCommand{"store0"});
   expect_every_shard_to_serve();
 }
+
+TEST_F(FourNodes, ReplaceALostOneByANodeThatWasAddedBefore) {
+  fill_to(94);
+  cluster.storage(0).crash();
+  const Member added = cluster.add_node(Role::kStorage).member;
+  ASSERT_TRUE(engine(0).insist(wire::Command(wire::AddCommand{added})).ok());
+  cluster.run_for(5s);
+  ASSERT_GT(replicas_on(0), 0);
+  carry_out(cluster, wire::ReplaceCommand{"store0", added});
+  cluster.run_for(5s);
+  EXPECT_EQ(replicas_on(0), 0);
+}
+
+struct GrownToFourNodes : FourNodes {
+  explicit GrownToFourNodes(Retention retention = {}) : FourNodes(3, retention) {}
+
+  void expect_a_rebuild(uint64_t percent) {
+    fill_to(percent);
+    carry_out(cluster, wire::AddCommand{cluster.add_node(Role::kStorage).member});
+    cluster.storage(0).crash();
+    cluster.run_for(20s);
+    EXPECT_EQ(replicas_on(0), 0);
+    expect_every_shard_to_serve();
+    for (Host* host : cluster.hosts(Role::kStorage)) EXPECT_LE(host->reboot_reasons().size(), 1);
+  }
+};
+
+// Its loops leave those bytes to the retention.
+struct GrownUnderARetention : GrownToFourNodes {
+  GrownUnderARetention() : GrownToFourNodes({.age = 24h}) {}
+};
+
+TEST_F(GrownUnderARetention, RebuildBesideTheBytesOfShardsThatHaveMoved) { expect_a_rebuild(73); }
+TEST_F(GrownToFourNodes, ShedThoseIfTheyWouldCrowdOutARebuild) { expect_a_rebuild(85); }
 
 TEST_F(FourNodes, TakeADrainThatFits) {
   fill_to(60);

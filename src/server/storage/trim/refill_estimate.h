@@ -1,6 +1,7 @@
 // A loop's shards share its segments. So a shard that has moved away frees nothing, and a replica that lags
 // on a full disk keeps what trims have passed, since it can't tell what is held. This judges whether a full
-// loop would have room if it emptied its folder and refilled from its peers.
+// loop would have room if it emptied its folder and refilled from its peers. The same holds for one that
+// would be full after its part of a lost node's replicas, since by then it is too late to refill.
 #pragma once
 
 #include <functional>
@@ -22,6 +23,7 @@ class RefillEstimate {
 
  private:
   uint64_t needed_bytes() const;
+  bool crowds_out_a_rebuild(uint64_t live_bytes) const;
 
   Context& context_;
   const PeersBegin peers_begin_;
