@@ -605,7 +605,11 @@ class Storage final : public Actor, private Feed::Listener {
     report_.leaving = leaving_;
     report_.anchored = anchor_.seen().index;
     report_.disk_hangs = congestion_.stuck() || is_stuck_read_only();
-    report_.disk_full = log_->full();
+    // A copy that didn't fit is deleted at once, but the leader must still give that newcomer up.
+    if (all)
+      lacks_room_for_a_copy_ =
+          std::ranges::any_of(hosted_, &Replica::is_newcomer_without_room, &Hosted::replica);
+    report_.disk_full = log_->full() || lacks_room_for_a_copy_;
     if (all && registered_) report_.would_fit = refill_estimate_.would_fit();
     report_.has_replaced_data = has_replaced_data_();
     report_.stored_bytes = log_->stored_bytes();
@@ -650,12 +654,15 @@ class Storage final : public Actor, private Feed::Listener {
   RefillEstimate refill_estimate_{context_, [this](ShardId shard) {
                                     return find(shard) != nullptr ? find(shard)->peers_begin() : Offset();
                                   }};
-  RoomGauge room_gauge_{context_, capacity_bytes_};
+  RoomGauge room_gauge_{context_, capacity_bytes_, [this](ShardId shard) {
+                          return find(shard) != nullptr ? find(shard)->held_bytes() : 0;
+                        }};
   std::optional<BootId> replaces_;
   GivenUpFiles given_up_{env_};
   ReturnedFiles returned_files_{env_};
   bool registered_ = false;
   bool leaving_ = false;
+  bool lacks_room_for_a_copy_ = false;
   std::vector<Hosted> hosted_;
   Scheduler scheduler_{context_};
   FetchBatch fetches_{context_, scheduler_};

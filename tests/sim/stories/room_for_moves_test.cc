@@ -128,6 +128,52 @@ TEST_F(FourNodes, TakeBackACopyWhoseRoomAnotherProgramHasTaken) {
   EXPECT_EQ(replicas_on(1), 6);
 }
 
+// The first shard has only held records that a trim has passed, and the disks set the limit.
+struct AnIdleShardsHeldRecords : Story {
+  static constexpr uint64_t kHeldBytes = 6 * kMiB;
+
+  AnIdleShardsHeldRecords() : Story({.storage_nodes = 4, .shards = 4, .rebuild_after = 1s}) {
+    append(tag, "first", {.hold = wire::HoldChange::kHold});
+    trim(append_many(tag, kHeldBytes / kRecordBytes, kRecordBytes).back() + 1);
+    cluster.run_for(20s);
+    for (const ShardId id : {1, 2, 3}) append_many(cluster.tag_on(id), 20);
+    for (Node* node : cluster.nodes(Role::kStorage))
+      (shard(0).has_replica(node->member.address()) ? dead : spare) = node;
+  }
+  void leave_free(uint64_t size_bytes) const {
+    spare->disk().options.capacity_bytes = spare->disk().folder().used_bytes() + size_bytes;
+  }
+  bool spare_has_it() { return shard(0).has_replica(spare->member.address()); }
+
+  Node* dead = nullptr;
+  Node* spare = nullptr;
+};
+
+TEST_F(AnIdleShardsHeldRecords, AreNotChargedToItsNeighbours) {
+  leave_free(kHeldBytes * 3 / 2);
+  cluster.run_for(2s);
+  dead->crash();
+  cluster.run_for(10s);
+  for (ShardId id = 0; id < 4; ++id) EXPECT_FALSE(shard(id).has_replica(dead->member.address())) << id;
+}
+
+TEST_F(AnIdleShardsHeldRecords, GoToNoNodeThatLacksTheRoom) {
+  leave_free(kHeldBytes * 9 / 10);
+  cluster.run_for(2s);
+  dead->crash();
+  EXPECT_FALSE(cluster.world().run_until([&] { return spare_has_it(); }, 10s));
+}
+
+TEST_F(AnIdleShardsHeldRecords, LeaveANewcomerThatHasLostTheRoom) {
+  const size_t no_copies = cluster.drop({.types = {storage::Pulled::kType}});
+  dead->crash();
+  ASSERT_TRUE(cluster.run_until("a rebuild", [&] { return spare_has_it(); }));
+  leave_free(kHeldBytes / 2);
+  network().remove_filter(no_copies);
+  cluster.run_for(15s);
+  EXPECT_FALSE(spare_has_it());
+}
+
 class TwoLoopsEach : public Story, public testing::WithParamInterface<size_t> {
  protected:
   TwoLoopsEach()

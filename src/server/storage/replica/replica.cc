@@ -124,6 +124,15 @@ bool Replica::may_need_orphans() const {
          replica_log.through() + 1 < context_.state().trims().before;
 }
 
+uint64_t Replica::held_bytes() const {
+  const HeldFile& file = parts_->replica_log.holds().file();
+  return file.info().size_bytes - file.begin();
+}
+
+bool Replica::is_newcomer_without_room() const {
+  return unwritable_copies_ > 0 && context_.state().shard(shard_).is_newcomer(context_.env.self);
+}
+
 size_t Replica::kept_outcomes() const { return parts_->replica_log.outcomes().size(); }
 
 size_t Replica::open_links() const { return parts_->replica_log.links().all().size(); }

@@ -53,6 +53,8 @@ class Replica {
   bool may_need_orphans() const;
   size_t kept_outcomes() const;
   size_t open_links() const;
+  uint64_t held_bytes() const;
+  bool is_newcomer_without_room() const;
   // As OpenLinks::closed.
   std::optional<wire::ClosedLinks> closed_links() const;
   // As Reclaimer::trimmed_from.

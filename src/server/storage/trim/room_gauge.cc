@@ -8,6 +8,15 @@ constexpr Duration kMeasureGapPerUsage = 100us;
 // Measuring loads every segment's table. Below this part of the room, a guess is good enough.
 constexpr uint64_t kMeasuredFromPart = 4;
 
+void divide(uint64_t size_bytes, std::vector<wire::ShardBytes>& shards,
+            const std::function<uint64_t(ShardId)>& entries_of) {
+  double entries = 1;
+  for (const wire::ShardBytes& one : shards) entries += static_cast<double>(entries_of(one.shard));
+  for (wire::ShardBytes& one : shards)
+    one.bytes += static_cast<uint64_t>(static_cast<double>(size_bytes) *
+                                       static_cast<double>(entries_of(one.shard)) / entries);
+}
+
 }  // namespace
 
 void RoomGauge::tell(Address way) {
@@ -32,20 +41,14 @@ void RoomGauge::measure() {
     other_bytes -= std::min(other_bytes, log.measured_bytes());
     measure_at_ = context_.env.now + std::ssize(usages) * kMeasureGapPerUsage;
   }
-  if (room_.shares_disk) other_bytes += context_.held_disk.live_bytes() + context_.index.marker_bytes();
 
-  // Those are divided by the shards' numbers of entries.
-  const auto entries_of = [&](ShardId id) {
-    return static_cast<double>(log.span(id).end - log.span(id).begin);
-  };
-  double entries = 1;
   for (ShardId id = 0; id < state.shard_count(); ++id) {
-    if (!state.shard(id).has_replica(context_.env.self)) continue;
-    room_.shards.push_back({id, measured[id]});
-    entries += entries_of(id);
+    if (state.shard(id).has_replica(context_.env.self))
+      room_.shards.push_back({id, measured[id] + (room_.shares_disk ? held_bytes_(id) : 0)});
   }
-  for (wire::ShardBytes& one : room_.shards)
-    one.bytes += static_cast<uint64_t>(static_cast<double>(other_bytes) * entries_of(one.shard) / entries);
+  divide(other_bytes, room_.shards, [&](ShardId id) { return log.span(id).end - log.span(id).begin; });
+  if (room_.shares_disk)
+    divide(context_.index.marker_bytes(), room_.shards, [&](ShardId id) { return log.span(id).begin.value; });
 }
 
 }  // namespace metalog::storage
