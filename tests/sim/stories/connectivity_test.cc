@@ -119,7 +119,8 @@ TEST_P(Connectivity, AnOutageOfTheSequencersIsExplained) {
   std::vector<Host*> unheard = cluster.hosts(Role::kRelay);
   unheard.push_back(&leader.host());
   cluster.drop({.from = unheard, .to = {&engine(0).host()}});
-  EXPECT_THAT(complaint(),
+  // After about three seconds, that leader gives way and the command succeeds.
+  EXPECT_THAT(engine(0).call(wire::StatusCommand{}, 2s).text,
               HasSubstr("can't reach the leading sequencer: no answer from " + leader.member.name));
 }
 

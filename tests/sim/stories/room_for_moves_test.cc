@@ -74,18 +74,6 @@ TEST_F(FourNodes, RefuseADrainThatDoesNotFitButNoReplacement) {
   expect_every_shard_to_serve();
 }
 
-TEST_F(FourNodes, ReplaceALostOneByANodeThatWasAddedBefore) {
-  fill_to(94);
-  cluster.storage(0).crash();
-  const Member added = cluster.add_node(Role::kStorage).member;
-  ASSERT_TRUE(engine(0).insist(wire::Command(wire::AddCommand{added})).ok());
-  cluster.run_for(5s);
-  ASSERT_GT(replicas_on(0), 0);
-  carry_out(cluster, wire::ReplaceCommand{"store0", added});
-  cluster.run_for(5s);
-  EXPECT_EQ(replicas_on(0), 0);
-}
-
 struct GrownToFourNodes : FourNodes {
   explicit GrownToFourNodes(Retention retention = {}) : FourNodes(3, retention) {}
 
@@ -99,6 +87,18 @@ struct GrownToFourNodes : FourNodes {
     for (Host* host : cluster.hosts(Role::kStorage)) EXPECT_LE(host->reboot_reasons().size(), 1);
   }
 };
+
+TEST_F(GrownToFourNodes, ReplaceALostOneByANodeThatWasAddedBefore) {
+  fill_to(94);
+  cluster.storage(0).crash();
+  const Member added = cluster.add_node(Role::kStorage).member;
+  ASSERT_TRUE(engine(0).insist(wire::Command(wire::AddCommand{added})).ok());
+  cluster.run_for(5s);
+  ASSERT_GT(replicas_on(0), 0);
+  carry_out(cluster, wire::ReplaceCommand{"store0", added});
+  cluster.run_for(5s);
+  EXPECT_EQ(replicas_on(0), 0);
+}
 
 // Its loops leave those bytes to the retention.
 struct GrownUnderARetention : GrownToFourNodes {
