@@ -78,6 +78,8 @@ void Puller::on_replicate(const Replicate& message) {
       context_.pull_window.on_growth((batch.end() - announced_.length) * entry_bytes_);
     announced_ = {batch.epoch, batch.end()};
   }
+  if (context_.log.congested() && batch.first == replica_log_.end().length)
+    deferred_ = {batch.epoch, batch.end()};
   // The stream is whole, however late it is. What was pulled now would only come twice.
   if (has_room(batch) && replica_log_.add_batch(batch, Offset(), std::nullopt, message.home_keys)) rest();
 }

@@ -36,6 +36,8 @@ class Puller {
     return source_ == Address() &&
            replica_log_.end().length >= std::max(announced_.length, replica_log_.ordering().ordered.length);
   }
+  // The primary has sent it this much, so what it lacks of that waits only for the disk.
+  Offset deferred(Epoch epoch) const { return deferred_.epoch == epoch ? deferred_.length : Offset(); }
   // If so, it needs a poll in every turn.
   bool is_in_line() const { return in_line_; }
 
@@ -59,6 +61,7 @@ class Puller {
   ReplicaLog& replica_log_;
   Reclaimer& reclaimer_;
   EpochOffset announced_;  // The longest log that a primary has shown.
+  EpochOffset deferred_;   // The last batch that came while the disk was behind.
   Offset seen_end_;
   std::array<Offset, 2> peers_begins_;
   Time stalled_at_ = kNever;

@@ -95,12 +95,12 @@ std::optional<SavedReplica> Replica::save() const {
 }
 
 wire::ShardReport Replica::report() const {
-  wire::ShardReport report{.shard = shard_,
-                           .epoch = epoch_,
-                           .written = parts_->replica_log.end().length,
-                           .damaged = parts_->replica_log.holds().file().damaged() ||
-                                      parts_->mender.is_damaged() ||
-                                      (parts_->primary && parts_->primary->stuck())};
+  wire::ShardReport report{
+      .shard = shard_,
+      .epoch = epoch_,
+      .written = std::max(parts_->replica_log.end().length, parts_->puller.deferred(epoch_)),
+      .damaged = parts_->replica_log.holds().file().damaged() || parts_->mender.is_damaged() ||
+                 (parts_->primary && parts_->primary->stuck())};
   // Copied markers are in memory only, and the log that follows them is of no use without them.
   if (context_.checkpoints_done >= markers_checkpoint_) parts_->replica_log.report_durable(report);
   return report;
