@@ -42,5 +42,5 @@ A peer's pass over its holds had come a moment later, and so it had freed one mo
 The next 2,000 seeds showed nothing more about repairs.
 
 ## What is left
-- A segment that is lost together with its table's copy still cuts the log there, on a healthy peer's word. So does the loss of an open segment, which has no table yet, but little follows that.
+- A segment that is lost together with its table's copy still cuts the log there, on a healthy peer's word. So does the loss of an open segment, which has no table yet, but little follows that. [A remnant](outlines-and-remnants.md) has since kept what follows.
 - Indexing a log again takes time in proportion to its size, and the replica is missing meanwhile.

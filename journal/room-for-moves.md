@@ -12,7 +12,7 @@ Five times a second, each loop tells the leader its room and each replica's byte
 - A newcomer whose loop is full for five seconds all the same is dropped, unless it alone stands for a failure domain.
 
 Exact sizes need every segment's table, which only loops that were full or had a retention by size used to load. Now a loop does so once it is a quarter full. Before that, it divides its bytes by the shards' numbers of entries.
-Held files and markers are always divided in that way. The rest of the index isn't counted, and falls in the margin.
+Markers are divided by the trimmed entries, and [each replica counts its own held file](bugs/held-records-stop-a-rebuild-that-fits.md). The rest of the index isn't counted, and falls in the margin.
 
 ## Options
 These were weighed, and not built.

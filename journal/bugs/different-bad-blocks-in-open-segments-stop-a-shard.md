@@ -1,9 +1,11 @@
-# Open: different bad blocks in open segments stop a shard
+# Different bad blocks in open segments stopped a shard
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by:** a model acting as a tester.
 
-docs/known-issues.md. Each of three replicas has one bad block, each in another record, and all wait for each other. Cause: `SegmentFile::scan` ends at the first bad block, and `Recovery::check_end` then leads to a `Standstill`, which answers no peer. Suggested fix: open such a log read-only, so that peers can fetch its sound blocks.
+**How it showed:** Each of three replicas had one bad block, each in another record, and all waited for each other.
 
-**State:** No fix has been built yet.
+**Cause:** An open segment has no table, so a boot couldn't find the batches behind a bad block.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix:** [The outline](../outlines-and-remnants.md) says where they lie, and the block is repaired in place.
+
+**Test:** The `OpenSegments` stories, which also have sectors that can't be read.

@@ -1,17 +1,12 @@
-# Open: full btrfs disk never boots
+# A full Btrfs disk never booted
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by:** a model acting as a tester.
 
-docs/monitoring.md: "reads and trims still work", and a trim "works even if another program has taken the disk's last bytes". docs/lifetime.md recommends Btrfs and ZFS.
+**How it showed:** Another program filled the storage nodes' Btrfs disks, and they were restarted. No loop booted, so reads failed and a trim freed nothing.
 
-Another program fills the storage nodes' Btrfs disks, and the nodes are restarted. No loop boots: "starting again: can't write manifest-a: No space left on device", every 5 s. Reads fail, a trim frees nothing, and `/healthz` says only "starting". On ext4, and on Btrfs without the restart, all works.
+**Cause:** A boot writes the manifest and the log's end again, in case an earlier sync failed. A file system that copies on write needs room for that.
 
-Cause: `load_manifest` writes the manifest again, and takes an overwrite to need no room. The ballast is released only by a loop that has booted.
+**Fix:** Without room, the boot goes on, and the loop repeats those writes until they fit, before any other write to the log. Until then it counts as full, and reports no more than is ordered, so no cut counts on bytes that may only seem durable.
+Releasing the ballast at the boot was rejected, because the trim needs it.
 
-Suggested fix: release the ballast when a boot meets ENOSPC, and put these writes off until the log stops being read-only.
-
-Elsewhere: `SegmentFile::harden`, `FoundDrafts::harden` and `write_draft` in `OldTail::cut` assume the same.
-
-**State:** No fix has been built yet.
-
-**Test:** The case of this name, which is expected to fail.
+**Test:** `RefusingDisk.ThatCopiesOnWriteBootsForReadsAndIsFreedByATrim`.
