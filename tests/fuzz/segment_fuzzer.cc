@@ -36,7 +36,7 @@ void use_manifest(Bytes content) {
   std::optional<Manifest> manifest = parse_manifest(content);
   if (!manifest) return;
   Layout layout(manifest->shards);
-  for (const Segment& segment : manifest->segments) layout.lose(segment.id);
+  for (const Segment& segment : manifest->segments) layout.lose({&segment.id, 1}, segment.id % 2 == 0);
   for (const ShardLayout& held : layout.shards()) CHECK(held.portions.empty());
   take_unused(*manifest, UINT64_MAX);
 }

@@ -5,8 +5,8 @@ can be read, since each had a sound copy all along. The control lets the refill 
 
 import os
 import shutil
-import urllib.request
 
+from core_kit import metric
 from kit.case import CONTROL, given, in_time, scratch, until, verdict
 from kit.nodes import nodes_from_up
 
@@ -25,12 +25,8 @@ c.start("storage0")
 
 
 def pulled():
-    try:
-        with urllib.request.urlopen(c.engine("storage0").url + "/metrics", timeout=5) as answer:
-            lines = answer.read().decode().splitlines()
-    except OSError:
-        return 0
-    return sum(float(it.split()[-1]) for it in lines if "storage_pulled_bytes" in it and it[0] != "#")
+    is_up = c.engine("storage0").get("/metrics")[0] == 200
+    return metric(c, "storage0", "storage_pulled_bytes_total") if is_up else 0
 
 
 given(until(lambda: pulled() > 40 * RECORD_BYTES, 60, 0.005), "the refill didn't begin")
