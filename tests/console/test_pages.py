@@ -134,6 +134,16 @@ class Pages(unittest.TestCase):
         page.confirm("Send signal")
         self.assertIn(b'"checked"', self.client.latest(id).data)
 
+    def test_a_dialog_stays_with_its_schedule_while_rows_come_before_it(self):
+        workflow.schedule(self.client, "zebra/", "@yearly")
+        page = self.open("schedules")
+        page.click("Delete")
+        workflow.schedule(self.client, "ant/", "@yearly")
+        self.addCleanup(workflow.unschedule, self.client, "ant/")
+        page.see("ant/", within="tr")
+        page.confirm("Delete")
+        self.assertEqual([it.prefix for it in workflow.schedules(self.client)], ["ant/"])
+
     def test_a_queues_first_dead_letter_shows_on_an_open_page(self):
         queue = metalog.Queue(self.client, "fax", lease=3000, attempts=1)
         queue.put(1)

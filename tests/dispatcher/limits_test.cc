@@ -250,6 +250,20 @@ TEST_F(Limited, AFrozenDispatchersCallsKeepTheirPlacesUntilTheirRunsEnd) {
   EXPECT_EQ(admissions["dhl"].size(), 12);
 }
 
+TEST_F(Limited, ADispatcherThatWakesUsesNoPlaceThatItHasLost) {
+  may_drop_callers = true;
+  begin({{"ship/", "dhl", 6}});
+  start_many("ship/", 600, {.work = 300ms, .limit = "dhl"});
+  cluster.run_for(4s);
+  for (DispatcherProcess& process : dispatchers) {
+    process.host().pause();
+    cluster.run_for(4s);
+    process.host().resume();
+    cluster.run_for(3s);
+  }
+  EXPECT_EQ(most_within(300ms, "dhl"), 6);
+}
+
 TEST_F(Limited, ASlowRateAdmitsStepsWhileNoFurtherTagCanBeHeld) {
   for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 24 * kMiB;
   begin({{"ship/", "sms", 0, 0.01}});

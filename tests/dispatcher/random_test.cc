@@ -1,5 +1,6 @@
 // No wake-up is lost: workflows under the simulator's random faults, with dispatchers and functions that fail
 // too. Nothing prods a workflow after its last signal, so one that a dispatcher missed never ends.
+// random_timing_test.cc checks how soon and how often they are called.
 // METALOG_SEEDS=FIRST,COUNT runs other seeds.
 #include "dispatcher/rig.h"
 #include "server/workflows/retirement.h"
@@ -28,6 +29,8 @@ class RandomRun {
     rig_.limits = {{"", "port", 2}, {"a/", "customer", 1, 20}};
     rig_.may_drop_callers = true;
     rig_.options.most_seats = 1 + seed % 4;
+    rig_.options.most_opening_gates = 1 + seed % 3;
+    rig_.options.most_repeated_bids = 0;
     rig_.options.least_unsaved_bytes = any_scale(random_, 100, 10'000);
     rig_.options.piece_bytes = any_scale(random_, 30, 1000);
     rig_.options.save_within = any_scale(random_, 100ms, 10s);

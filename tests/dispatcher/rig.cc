@@ -95,15 +95,19 @@ Time DispatcherProcess::poll() {
     stopping_ = false;
     rig_.cluster.world().scheduler().after(0s, [this] { crash(); });
   }
-  const Time next = log_->poll();
-  return std::min(next, dispatcher_->poll());
+  Time next = log_->poll();
+  next = std::min(next, dispatcher_->poll());
+  for (const auto& [number, open] : open_)
+    EXPECT_TRUE(host_.env().now < open.deadline && next <= open.deadline) << "a call outlives its timeout";
+  return next;
 }
 
 void DispatcherProcess::call(const dispatcher::Call& call,
                              std::function<void(const dispatcher::Answer&)> done) {
   const dispatcher::Function& function = *call.function;
   EXPECT_TRUE(call.id.starts_with(function.prefix));
-  open_[call.number] = {function.prefix, std::move(done), call.is_alone, call.is_in_group};
+  open_[call.number] = {function.prefix, std::move(done), call.is_alone, call.is_in_group,
+                        host_.env().now + function.timeout};
   if (call.places > 0) {
     const std::string& limit = open_[call.number].limit = rig_.plan_of(std::string(call.id)).limit;
     size_t open = 0;
@@ -259,6 +263,7 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
   if (drawn == Fate::kRunsOnlyAlone && call.is_alone && !call.is_in_group) drawn = Fate::kRuns;
   if (drawn == Fate::kRunsOnlyAsSuspect && call.is_alone) drawn = Fate::kRuns;
   if (drawn == Fate::kCrashesAsSuspect && call.is_alone) drawn = Fate::kFails;
+  if (on_call) on_call(call, drawn);
   cluster.world().scheduler().after(drawn == Fate::kRuns ? plans_[id].work : 100us, [=, this] {
     if (drawn == Fate::kRuns) run(id, call, answer);
     if (drawn == Fate::kRunsUnanswered) run(id, call, [](const dispatcher::Answer& /*lost*/) {});

@@ -65,6 +65,7 @@ class DispatcherProcess final : dispatcher::Caller {
     std::function<void(const dispatcher::Answer&)> done;
     bool is_alone = false;
     bool is_in_group = false;
+    Time deadline;
     std::string limit;
   };
 
@@ -137,6 +138,7 @@ class Rig {
   std::vector<dispatcher::Limit> limits;
   std::deque<DispatcherProcess> dispatchers;
   std::function<Fate(const std::string& id)> fate = [](const std::string& /*id*/) { return Fate::kRuns; };
+  std::function<void(const dispatcher::Call&, Fate)> on_call;
   std::function<std::string()> error = [] { return "out of paper"; };
   std::map<std::string, std::vector<Time>> calls;
   // By the limit's name: when calls with a place began, and the most that were open together.

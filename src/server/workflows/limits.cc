@@ -71,6 +71,11 @@ const Limits::Rule* Limits::rule_for(Waiter waiter) const {
   return wait == nullptr ? nullptr : rule_for(table.at(waiter.handle).id(), wait->name, table.hasher()).get();
 }
 
+void Limits::set_sure_of_places(bool is_sure) {
+  if (std::exchange(is_sure_of_places_, is_sure) && !is_sure)
+    std::erase_if(permits_, [](const auto& it) { return it.second->gate_.pool != nullptr; });
+}
+
 bool Limits::shut(const std::string& pool) {
   if (pool.starts_with(kPoolPrefix)) shut_.insert(pool);
   return shut_.contains(pool);
@@ -203,6 +208,7 @@ Time Limits::serve(Gate& gate) {
 void Limits::grant(Gate& gate) {
   if (orphans_.is_reading() || (!shut_.empty() && shut_.contains(pool_name(gate.key)))) return;
   const Limit& limit = gate.rule->limit;
+  if (limit.concurrency > 0 && !is_sure_of_places_) return;
   if (limit.per_second > 0 && !gate.pace)
     gate.pace.emplace(context_, text(wire::kDispatchersPrefix, pool_name(gate.key)), limit.per_second);
   const uint32_t room = limit.concurrency > 0 ? gate.pool->room() : UINT32_MAX;

@@ -67,6 +67,8 @@ class Limits {
   Time poll();
   size_t waiting() const { return waiting_; }
   Orphans& orphans() { return orphans_; }
+  // While this dispatcher may have lost its pools' places, it has no permits for them but those in use.
+  void set_sure_of_places(bool is_sure);
   // That pool's gate gives no permit until `open_all`. False if the pool is no limit's.
   bool shut(const std::string& pool);
   void open_all() { shut_.clear(); }
@@ -122,6 +124,7 @@ class Limits {
   std::map<Waiter, std::unique_ptr<Permit>> permits_;
   size_t waiting_ = 0;
   Time sweep_at_{};
+  bool is_sure_of_places_ = false;
 };
 
 }  // namespace metalog::dispatcher

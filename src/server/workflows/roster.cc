@@ -122,6 +122,11 @@ void Roster::take(const client::Record& record, bool first) {
     return;
   }
   context_.set_log_time(record.time_ms);
+  if (record.id == sent_id_) {
+    // One slow beat may be a pause. Two are a slow log, which spaces the others' beats out too.
+    const Duration earlier = std::exchange(round_trip_, context_.now() - sent_at_);
+    sure_until_ = sent_at_ + kOutOfTouch - kBeatPeriod + 2 * std::min(earlier, round_trip_);
+  }
   std::ranges::sort(beat->members);
   update_members(*beat, record.seq);
   update_pools(*beat, record.seq);
@@ -313,7 +318,9 @@ void Roster::beat(std::function<void()> done, bool is_early) {
   beat.is_early = is_early;
   add_bids(beat);
   ++beats_under_way_;
-  context_.log.append_one({.tag = kRosterTag, .data = beat.data(), .id = context_.fresh_id(kBeatPrefix)},
+  sent_id_ = context_.fresh_id(kBeatPrefix);
+  sent_at_ = context_.now();
+  context_.log.append_one({.tag = kRosterTag, .data = beat.data(), .id = sent_id_},
                           [this, done = std::move(done)](const Reply<client::Appended>& appended) {
                             --beats_under_way_;
                             if (appended) told_at_ = newest_beat_ = std::max(newest_beat_, appended->seq);

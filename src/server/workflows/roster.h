@@ -35,6 +35,8 @@ class Roster {
   std::optional<size_t> seat() const;
   // Whether the log has answered lately. If not, others may have taken over.
   bool is_in_touch() const;
+  // Whether the others can't have dropped it yet, and so taken its places.
+  bool is_sure_of_places() const { return context_.now() < sure_until_; }
   // Whether each active one has said, with these members, that it isn't searching.
   bool have_all_searched() const;
   // The metalog has at least so many.
@@ -89,6 +91,10 @@ class Roster {
   uint64_t position_ = 0;
   uint64_t erasures_ = 0;
   Time read_at_{};
+  std::string sent_id_;  // Of its last beat,
+  Time sent_at_{};       // and when that went out.
+  Duration round_trip_{};
+  Time sure_until_{};
   Time calm_at_{};  // When an active one was last heard, or had no need to be.
   Time look_at_{};
   Time check_at_{};
