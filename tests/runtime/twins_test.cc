@@ -54,8 +54,8 @@ TEST(NameCheck, AStallIsNotTakenForTheIncumbentsSilence) {
   Time now(1h);
   const auto dial_after = [&](Duration pause) { return check.on_arrival(BootId{2}, "host", now += pause); };
   EXPECT_EQ(dial_after(0s), kAsk);
-  EXPECT_EQ(dial_after(3s), kWait);
-  for (int i = 0; i < 14; ++i) EXPECT_EQ(dial_after(50ms), kWait);
+  EXPECT_EQ(dial_after(30s), kWait);
+  for (int i = 0; i < 194; ++i) EXPECT_EQ(dial_after(50ms), kWait);
   EXPECT_EQ(dial_after(50ms), kAdmit);
 }
 

@@ -42,7 +42,9 @@ class NameCheck {
   const std::string& newcomers_host() const { return host_; }
 
  private:
-  static constexpr Duration kPatience = 1s;
+  // If the incumbent or its host is gone, the question breaks the connection within a second. So this is the
+  // wait for one that has stalled, and which would halt for good if it were displaced.
+  static constexpr Duration kPatience = 10s;
   // Dials come more often, unless this node has stalled, and then the answer may be waiting unread.
   static constexpr Duration kLongestStep = 250ms;
 
