@@ -16,6 +16,6 @@ that its primary logged, and still uses the later date to refuse late attempts. 
 | store the lengths as differences | It gains a factor of three when all shards are busy, and bounds nothing. |
 
 **Cost.** The primary's trim point is the cut's unless a trim overtook the release. If one did, and the tag was next written between the two forgettings that then followed, a replica that replays this after the
-lengths have gone takes the tag for forgotten, where the others answer `trimmed`. No record or request ID is at stake. Logging the true date after such a race would close that.
+lengths have gone takes the tag for forgotten, where the others answer `trimmed`. No record or request ID is at stake. [The true date is now logged](late-replica-forgets-a-spared-tag.md) after such a race.
 
 **Test.** `ManyForgettings*`.

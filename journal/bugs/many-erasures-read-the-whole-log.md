@@ -1,12 +1,17 @@
-# Open: many erasures read the whole log
+# Many erasures read the whole log
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by.** A model acting as a tester.
 
-docs/lifetime.md: a purge "rewrites only the files that have the data, and reads under 1% of the log to find them", and "One purge serves all the erasures that are waiting."
-Erasing 2,000 tags, whose records lay together at the log's end, read 89 and 94 MB of a log of 109 MB. One tag read 1 MB.
-Cause: `may_have_any` asks a segment's filter about each waiting erasure, and each has a false match in a thousand. The journal says so, but the manual doesn't. By reading, every purge also rewrites all held files (`HeldDisk::mark_all_stale`), whether or not they have the data.
-Suggested fix: confirm a match against a sorted list of the segment's keys, and give held files a filter of home tags. Or correct the manual.
+**How it showed.** Erasing 2,000 tags, whose records lay together at the log's end, read about 90 MB of a log of 109 MB. Now it reads 2 MB.
 
-**State:** No fix has been built yet.
+**Cause.** A purge asks each segment's filter about every waiting erasure, and each has a false match in a thousand.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix.** A match is confirmed against a sorted list of the segment's keys, which is wrong once in a million. The list follows the table's copy in its file, where release 0.4.0 ignores it, and is read only after a match.
+
+**Rejected.** A filter that is wrong once in a million takes about seven bytes a record, and every purge would read all of it.
+
+**Cost.** Three bytes of disk for each different home tag of a segment. Sorting the keys takes 25 to 32 ns a record on each replica, off the loop (measured alone, with 250,000 keys, best of ten).
+
+**What remains.** Segments that 0.4.0 wrote have no list. Every purge still rewrites the held files.
+
+**Test.** `Sweep.ReadsNoMoreForThousandsOfKeysThatNoSegmentHas`.

@@ -1,11 +1,11 @@
-# Open: shorter window of ids applies unnoticed
+# A shorter window of IDs applied unnoticed
 
-**Found by:** a model acting as a tester. This is its report.
+**Found by.** A model acting as a tester.
 
-docs/lifetime.md, under the heading that covers `retention.ids`: "While their files differ, the longest retention applies", and docs/operations.md says that `--check` fails then. Two sequencers had an hour, and the leader a second. A repeat made a second record after 8 s, and the check passed. docs/configuration.md describes this rightly.
-Cause: `WindowKeeper` gets the leader's own `options.id_window`.
-Suggested fix: agree on it as on the other retentions.
+**How it showed.** Two sequencers had `retention.ids=1h`, and the leader 1 s. A repeat made a second record after 8 s, and `status --check` passed.
 
-**State:** No fix has been built yet.
+**Cause.** The leader went by its own file.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix.** From cluster version 2 on, each sequencer's window is declared in the metalog, as its other retention is. The longest applies, also while its sequencer is down, and `status` reports a difference. It needed an entry of its own, since the declared policy's layout has been released.
+
+**Test.** `Policy.TheLongestWindowOfIdsAppliesUntilItsSequencerIsRemoved`.

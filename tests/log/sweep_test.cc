@@ -82,9 +82,9 @@ void work(Rig& rig, Random& random) {
   }
 }
 
-double swept_bytes(Rig& rig, Log::Target target) {
+double swept_bytes(Rig& rig, std::vector<Log::Target> targets) {
   const double before = rig.metric("log_swept_bytes_total");
-  rig.log->start_sweep([](const Batch&, std::string&) { return true; }, {target});
+  rig.log->start_sweep([](const Batch&, std::string&) { return true; }, std::move(targets));
   EXPECT_TRUE(rig.world.run_until([&] { return !rig.log->is_sweeping(); }));
   return rig.metric("log_swept_bytes_total") - before;
 }
@@ -92,19 +92,31 @@ double swept_bytes(Rig& rig, Log::Target target) {
 TEST(Sweep, ReadsOnlyTheSegmentThatHasItsKey) {
   Rig rig;
   rig.fill(1000, 1000);
-  const double read = swept_bytes(rig, {key_of(Epoch(500)), 1});
+  const double read = swept_bytes(rig, {{key_of(Epoch(500)), 1}});
   EXPECT_TRUE(read > 0 && read < 2 * rig.options.segment_bytes) << read;
+}
+
+TEST(Sweep, ReadsNoMoreForThousandsOfKeysThatNoSegmentHas) {
+  Rig rig;
+  rig.fill(1000, 1000);
+  Random random(1);
+  for (int round = 0; round < 2; ++round) {
+    std::vector<Log::Target> targets{{key_of(Epoch(500)), random.next()}};
+    while (targets.size() < 5000) targets.push_back({random.next(), random.next()});
+    const double read = swept_bytes(rig, targets);
+    EXPECT_TRUE(read > 0 && read < 2 * rig.options.segment_bytes) << read;
+  }
 }
 
 TEST(Sweep, ReadsSegmentsWithoutKeysOnceForEachTargetWhateverRestarts) {
   Rig rig;
   const std::string entries(1000, 'e');
   for (uint64_t i = 0; i < 200; ++i) rig.log->append({0, Epoch(1), Offset(i), 1, entries});
-  EXPECT_GT(swept_bytes(rig, {7, 1}), 200'000);
+  EXPECT_GT(swept_bytes(rig, {{7, 1}}), 200'000);
   rig.world.run_for(200ms);
   rig.restart();
-  EXPECT_EQ(swept_bytes(rig, {7, 1}), 0);
-  EXPECT_GT(swept_bytes(rig, {7, 2}), 200'000);
+  EXPECT_EQ(swept_bytes(rig, {{7, 1}}), 0);
+  EXPECT_GT(swept_bytes(rig, {{7, 2}}), 200'000);
 }
 
 TEST(Sweep, LeavesNoErasedByteInAnyFileOrCache) {

@@ -250,6 +250,26 @@ TEST(Policy, AShorterRetentionAppliesOnceEverySequencerHasItOrIsRemoved) {
   EXPECT_EQ(rig.state().trims().before, tail + 1);
 }
 
+TEST(Policy, TheLongestWindowOfIdsAppliesUntilItsSequencerIsRemoved) {
+  Rig rig({.id_window = 1s});
+  const SeqNum before = append_some(rig) + 1;
+  Host& changed = *rig.followers()[0];
+  rig.id_window(changed) = 1h;
+  restart_with_policy(rig, changed, rig.policy(changed));
+  changed.power_loss();
+  ASSERT_TRUE(rig.complete(wire::TrimCommand{before}));
+  rig.world.run_for(5s);
+  EXPECT_EQ(rig.state().ids_before(), SeqNum(1));
+  EXPECT_THAT(rig.status().additions.mistakes,
+              testing::ElementsAre(testing::HasSubstr("retention.ids differs")));
+  EXPECT_EQ(window_in_effect(*State::from_snapshot(rig.state().snapshot()), 1s), 1h);
+
+  ASSERT_TRUE(rig.complete(wire::RemoveCommand{changed.name()}));
+  rig.world.run_for(12s);
+  EXPECT_EQ(rig.state().ids_before(), before);
+  EXPECT_THAT(rig.status().additions.mistakes, testing::IsEmpty());
+}
+
 TEST(Policy, NothingIsTrimmedWhileARestartedSequencersFileIsUnknown) {
   Rig rig({.retention = {.age = 2s}});
   append_some(rig);

@@ -57,6 +57,7 @@ Member Rig::start(Role role, const std::string& name) {
     sequencers.push_back(&world.add_host(name, member.address(), [this](Env& env) {
       SequencerOptions options = options_;
       options.policy = policies_.try_emplace(env.self, options_.policy).first->second;
+      options.id_window = windows_.try_emplace(env.self, options_.id_window).first->second;
       return make_sequencer(env, options);
     }));
   } else {

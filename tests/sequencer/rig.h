@@ -49,6 +49,7 @@ class Rig {
   StoreKnobs& knobs(const Host& store) { return knobs_[store.address()]; }
   // What its file says at its next boot.
   Policy& policy(const Host& sequencer) { return policies_[sequencer.address()]; }
+  Duration& id_window(const Host& sequencer) { return windows_[sequencer.address()]; }
   std::vector<Member>& configured_members() { return options_.members; }
   void load(Duration append_every = 2ms);
 
@@ -96,6 +97,7 @@ class Rig {
   SequencerOptions options_;
   std::map<Address, StoreKnobs> knobs_;
   std::map<Address, Policy> policies_;
+  std::map<Address, Duration> windows_;
   std::optional<Subscriber> metalog_;
   std::map<MetaIndex, uint64_t> hashes_;
   std::map<uint64_t, Round> rounds_;

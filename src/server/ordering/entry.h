@@ -168,6 +168,12 @@ struct CaughtUp {
   std::vector<ShardReplica> replicas;
 };
 
+// A sequencer's `retention.ids`, as in a Declaration. Written from the second cluster version on.
+struct WindowDeclaration {
+  Boot boot;
+  Duration window{};
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
@@ -177,7 +183,8 @@ using Entry =
     std::variant<entry::Cut, entry::Founding, entry::Registration, entry::ShardChanges, entry::Membership,
                  entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit, entry::Tick,
                  entry::Declaration, entry::NewIncarnation, entry::OldErase, entry::Erase, entry::LinksClosed,
-                 entry::WindowTick, entry::SetQuota, entry::QuotaUse, entry::Upgrade, entry::CaughtUp>;
+                 entry::WindowTick, entry::SetQuota, entry::QuotaUse, entry::Upgrade, entry::CaughtUp,
+                 entry::WindowDeclaration>;
 
 struct EntryHeader {
   uint64_t hash = 0;

@@ -278,6 +278,13 @@ bool State::take_in(const entry::Declaration& declaration) {
   return true;
 }
 
+bool State::take_in(const entry::WindowDeclaration& declaration) {
+  std::erase_if(declared_windows_,
+                [&](const auto& old) { return old.boot.address == declaration.boot.address; });
+  declared_windows_.push_back(declaration);
+  return true;
+}
+
 bool State::take_in(const entry::NewIncarnation& incarnation) {
   if (incarnation.id == IncarnationId{} || incarnations_.knows(incarnation.id)) return false;
   incarnations_.begin({incarnation.id, index_ + 1, tail_});
@@ -304,6 +311,8 @@ bool State::take_in(const entry::Membership& membership) {
   members_index_ = index_ + 1;
   draining_ = membership.draining;
   std::erase_if(boots_, [this](const entry::Boot& boot) { return member_at(boot.address) == nullptr; });
+  std::erase_if(declared_windows_,
+                [this](const auto& one) { return member_at(one.boot.address) == nullptr; });
   policies_.decide(members_);
   return true;
 }

@@ -138,6 +138,8 @@ class State {
 
   const Policy& policy() const { return policies_.in_effect; }
   const Policies& policies() const { return policies_; }
+  // At most one for each sequencer that is a member.
+  const std::vector<entry::WindowDeclaration>& declared_windows() const { return declared_windows_; }
   const Quotas& quotas() const { return quotas_; }
 
   // Whether some shard has begun. Sequencers that have all lost their disks found a second metalog. Until
@@ -206,6 +208,7 @@ class State {
   bool take_in(const entry::EpochLimit& limit);
   bool take_in(const entry::Tick& tick);
   bool take_in(const entry::Declaration& declaration);
+  bool take_in(const entry::WindowDeclaration& declaration);
   bool take_in(const entry::NewIncarnation& incarnation);
   bool take_in(const entry::OldErase& erase);
   bool take_in(const entry::Erase& erase);
@@ -234,6 +237,7 @@ class State {
   std::optional<uint64_t> served_ms_;
   Timeline timeline_;
   Policies policies_;
+  std::vector<entry::WindowDeclaration> declared_windows_;
   Quotas quotas_;
   uint8_t f_ = 0;
   uint8_t tag_hash_version_ = 0;

@@ -130,7 +130,8 @@ Admin::Answer Admin::run(const wire::StatusCommand& command) {
   add_safe_stops(raft_, progress_, options_.engines, status);
   sightings_.add_to(status);
   status.extras = {first_shard_down(raft_.tip(), progress_), absent_engines(options_.engines, status)};
-  status.supplement.id_window = options_.id_window;
+  status.supplement.id_window = window_in_effect(raft_.tip(), options_.id_window);
+  if (auto dispute = window_dispute(raft_.tip())) status.additions.mistakes.push_back(std::move(*dispute));
   status.supplement.quotas = quota_keeper_.list().quotas;
   status.supplement.restore = raft_.tip().incarnations().last_restore();
   status.supplement.version = raft_.log().committed().version();

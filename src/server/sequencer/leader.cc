@@ -36,10 +36,10 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
       seekers_(seekers),
       progress_(clock, raft.tip(), env.tuning),
       failover_(env, clock, raft.tip(), progress_),
-      declarations_(env, raft, options.policy),
+      declarations_(env, raft, options.policy, options.id_window),
       timekeeper_(env, clock, raft),
       trimmer_(raft.tip(), progress_, timekeeper_),
-      window_keeper_(clock, raft, options.id_window),
+      window_keeper_(clock, raft, declarations_, options.id_window),
       admin_(env, clock, raft, progress_, window_keeper_, quota_keeper_, options, sightings),
       in_touch_at_(clock.now()) {
   // Past this the lead hasn't just gone round: someone kept it, and may have heard those loops.
@@ -71,6 +71,8 @@ void Leader::receive(Address from, const Message& message) {
     progress_.lost(broken->loop, true);
   } else if (const auto reply = message.as<PolicyReply>()) {
     declarations_.on_reply(from, *reply);
+  } else if (const auto window = message.as<WindowReply>()) {
+    declarations_.on_reply(from, *window);
   } else if (auto seekers = message.as<Seekers>(); seekers && raft_.followers().find(from) != nullptr) {
     std::ranges::sort(seekers->loops);
     sought_[from] = {clock_.now(), std::move(seekers->loops)};

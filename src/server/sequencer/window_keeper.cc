@@ -21,10 +21,12 @@ bool has_room_for_forgetting(const State& state) {
 
 }  // namespace
 
-WindowKeeper::WindowKeeper(const AwakeClock& clock, raft::Raft& raft, Duration window)
+WindowKeeper::WindowKeeper(const AwakeClock& clock, raft::Raft& raft, const Declarations& declarations,
+                           Duration window)
     : clock_(clock),
       raft_(raft),
-      window_(window),
+      declarations_(declarations),
+      own_window_(window),
       led_(raft.tip().id_window().led_ms * 1ms),
       advanced_at_(clock.now()),
       last_tick_(raft.tip().index()) {}
@@ -42,19 +44,21 @@ void WindowKeeper::advance(SeqNum forget_wanted) {
   const Trims& trims = raft_.tip().trims();
   const IdWindow& ids = raft_.tip().id_window();
   const Time now = clock_.now();
+  const Duration window = window_in_effect(raft_.tip(), own_window_);
   // Readers see a record until its trim is committed, so the window mustn't run before that.
   if (std::exchange(is_committed_, raft_.log().commit() >= last_tick_)) led_ += now - advanced_at_;
   advanced_at_ = now;
   if (forget_wanted > std::max(ids.forget_wanted, SeqNum(1)) ||
-      (ids.ids_before < trims.before && led_ >= tick_at_)) {
+      (ids.ids_before < trims.before && led_ >= tick_at_ && declarations_.up_to_date())) {
     tick_at_ =
-        led_ + std::min(window_, std::clamp(window_ / kTicksPerWindow, kShortestTickGap, kLongestTickGap));
+        led_ + std::min(window, std::clamp(window / kTicksPerWindow, kShortestTickGap, kLongestTickGap));
     const auto led_ms = static_cast<uint64_t>(led_ / 1ms);
-    const auto window_ms = static_cast<uint64_t>(window_ / 1ms) + 1;  // Both readings are rounded down.
-    const SeqNum aged = window_ == 0s        ? trims.before
+    const auto window_ms = static_cast<uint64_t>(window / 1ms) + 1;  // Both readings are rounded down.
+    const SeqNum aged = window == 0s         ? trims.before
                         : led_ms < window_ms ? SeqNum()
                                              : ids.trim_points.last_by(led_ms - window_ms);
-    raft_.propose(entry::WindowTick{led_ms, std::max(ids.ids_before, aged),
+    raft_.propose(entry::WindowTick{led_ms,
+                                    std::max(ids.ids_before, declarations_.up_to_date() ? aged : SeqNum()),
                                     std::max(ids.forget_wanted, forget_wanted)});
     last_tick_ = raft_.tip().index();
     is_committed_ = false;

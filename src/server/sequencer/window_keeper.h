@@ -1,13 +1,13 @@
 // Moves the ID point up, one window behind the trim point, and forgets tags once it has passed them.
 #pragma once
 
-#include "server/sequencer/raft/raft.h"
+#include "server/sequencer/declarations.h"
 
 namespace metalog {
 
 class WindowKeeper {
  public:
-  WindowKeeper(const AwakeClock& clock, raft::Raft& raft, Duration window);
+  WindowKeeper(const AwakeClock& clock, raft::Raft& raft, const Declarations& declarations, Duration window);
 
   // Proposes the trim at once, and its forgetting when the window allows.
   void trim(const entry::Trim& wanted);
@@ -18,7 +18,8 @@ class WindowKeeper {
 
   const AwakeClock& clock_;
   raft::Raft& raft_;
-  const Duration window_;
+  const Declarations& declarations_;
+  const Duration own_window_;
   Duration led_;        // As IdWindow::led_ms.
   Duration tick_at_{};  // By that clock.
   Time advanced_at_;

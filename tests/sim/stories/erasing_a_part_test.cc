@@ -88,6 +88,32 @@ TEST_F(ErasingAPart, ReachesTheLinksOfABusyTagsTrimmedRecords) {
   for (const std::string& name : {tag, other_tag}) expect_kept(name, upto, 17'000);
 }
 
+// The flags: a trim passes the record, a rival for its place is refused, and the epoch ends soon.
+class ErasingAPartWithFewLinks : public ErasingAPart,
+                                 public testing::WithParamInterface<std::tuple<bool, bool, bool>> {};
+
+TEST_P(ErasingAPartWithFewLinks, ReachesAttemptsThatNoKeptRecordShows) {
+  const auto [is_trimmed, has_rival, fails_over] = GetParam();
+  std::vector<Pending> calls;
+  calls.reserve(2);
+  for (size_t i = 0; i < (has_rival ? 2 : 1); ++i)
+    calls.push_back(engine(0).start(
+        append_of(tag, text("secret ", i), {.data = kSecret, .also = {other_tag}, .if_last = SeqNum()})));
+  for (const Pending& call : calls) engine(0).await(call);
+  const SeqNum upto = engine(0).tail();
+  if (is_trimmed) trim(upto + 1);
+  fill(1000, 1000);
+  if (fails_over) fail_over(0);
+  fill(16'000, 1000);
+  erase(upto);
+  expect_kept(tag, upto, 17'000);
+  append(tag, "next", {.also = {other_tag}});
+  expect_kept(other_tag, upto, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Ways, ErasingAPartWithFewLinks,
+                         testing::Combine(testing::Bool(), testing::Bool(), testing::Bool()));
+
 TEST_F(ErasingAPart, ReadsNoLaterRecordThatHasItAsAFurtherTag) {
   const SeqNum upto = append(other_tag, "secret", {.data = kSecret});
   for (int i = 0; i < 200; ++i) append(tag, text(i), {.data = std::string(20'000, 'd'), .also = {other_tag}});

@@ -49,6 +49,31 @@ TEST_F(ManyForgettings, LeaveARebuiltReplicaTheDateOfAnOldRelease) {
   EXPECT_EQ(read_from(node, spared).error, ErrorCode::kTrimmed);
 }
 
+TEST_F(ManyForgettings, LeaveALateReplicaTheDateOfAReleaseThatATrimOvertook) {
+  trim(append(tag, "old", {.hold = wire::HoldChange::kHold}) + 1);
+  fill(1);
+  const Node& late = *cluster.followers(0)[0];
+  cluster.run_for(1s);
+  late.crash();
+  const size_t slow = cluster.hold({.types = kEntries});
+  const Pending releasing = engine(0).start(Release{tag, {}, cluster.state().tail()});
+  cluster.run_for(2ms);
+  ASSERT_TRUE(engine(0).insist(Trim{cluster.state().trims().before + 1, true}).ok());
+  ASSERT_FALSE(releasing->arrived);
+  network().remove_filter(slow);
+  network().release_held();
+  ASSERT_TRUE(engine(0).await(releasing).ok());
+  append(tag, "new");
+  run_job(300);
+  late.boot();
+  cluster.settle();
+  for (const Duration wait : {0s, 20s}) {
+    cluster.run_for(wait);
+    for (const Node* node : cluster.nodes(Role::kStorage))
+      EXPECT_EQ(read_from(*node, tag).error, ErrorCode::kTrimmed) << node->member.name;
+  }
+}
+
 struct ManyForgettingsAndShards : ManyForgettings {
   ManyForgettingsAndShards() : ManyForgettings(32) {}
 };

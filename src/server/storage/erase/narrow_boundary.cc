@@ -29,12 +29,14 @@ void NarrowBoundary::add(const Entry& record, const Batch& batch, bool is_erased
   if (!record.continues && doubtful_appends_ > 0) --doubtful_appends_;
 }
 
-bool NarrowBoundary::is_final() const {
-  return epoch_is_over_ || (doubtful_appends_ == 0 && later_attempts_ >= kSlackAttempts);
+bool NarrowBoundary::knows_attempts() const {
+  return doubtful_appends_ == 0 && later_attempts_ >= kSlackAttempts;
 }
 
+// If it doesn't know them, the epoch has few later records with links, and all those are spared.
 std::optional<Boundary> NarrowBoundary::boundary() const {
-  return has_later_ ? std::optional(Boundary{epoch_, offset_, attempts_}) : std::nullopt;
+  if (!has_later_) return std::nullopt;
+  return Boundary{epoch_, offset_, knows_attempts() ? attempts_ : UINT64_MAX};
 }
 
 }  // namespace metalog::storage

@@ -18,11 +18,14 @@ class NarrowBoundary {
   void add(const Entry& record, const Batch& batch, bool is_erased);
 
   // No later record would change it.
-  bool is_final() const;
+  bool is_final() const { return epoch_is_over_ || knows_attempts(); }
   // Empty until it has been shown a record that stays.
   std::optional<Boundary> boundary() const;
 
  private:
+  // Whether `attempts_` covers all those that the erasure must.
+  bool knows_attempts() const;
+
   Epoch epoch_;
   Offset offset_;
   uint64_t attempts_ = 0;

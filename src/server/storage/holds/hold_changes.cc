@@ -50,7 +50,14 @@ std::span<const Forgetting> HoldChanges::forgettings_after(SeqNum forgotten_befo
   return {std::ranges::upper_bound(all, forgotten_before, {}, &Forgetting::before), all.end()};
 }
 
+std::vector<HoldEntry> HoldChanges::take_unlogged_dates() {
+  const auto unlogged =
+      std::span(unsettled_dates_).subspan(std::exchange(logged_dates_, unsettled_dates_.size()));
+  return {unlogged.begin(), unlogged.end()};
+}
+
 void HoldChanges::truncate(Offset end) {
+  logged_dates_ = 0;
   logged_forgetting_ = {};
   for (auto* changes : {&with_records_, &commands_}) {
     while (!changes->empty() && changes->back().offset >= end) changes->pop_back();
@@ -71,6 +78,7 @@ void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range, SeqN
 // Readers see the records until the command's cut, so a trim that has overtaken it doesn't begin its window.
 void HoldChanges::settle_command(const Change& change, SeqNum through) {
   const HoldEntry& command = change.entry;
+  if (command.ended_at > command.point) return settle_date(command);
   const auto kind = command.change == HoldChange::kEnd ? HoldCommand::Kind::kEnd : HoldCommand::Kind::kGiveUp;
   const SeqNum cut_point = context_.state().trim_point_of(shard_, change.offset);
   // The primary's trim point is the cut's too, unless a trim overtook the command.
@@ -78,6 +86,17 @@ void HoldChanges::settle_command(const Change& change, SeqNum through) {
   const bool begins_window = command.ended_at != SeqNum() && command.seq < date;
   holds_.add_command(command.tag, {kind, command.seq, command.point, begins_window ? date : SeqNum()},
                      cut_point, change.offset, through);
+  if (begins_window && date > command.point && context_.state().version() >= kSecondClusterVersion)
+    unsettled_dates_.push_back({HoldChange::kEnd, command.tag, command.seq, command.point, {}, {}, date});
+}
+
+void HoldChanges::settle_date(const HoldEntry& date) {
+  holds_.add_date_of_end(date.tag, date.seq, date.ended_at);
+  const auto own = std::ranges::find_if(
+      unsettled_dates_, [&](const HoldEntry& one) { return one.tag == date.tag && one.seq == date.seq; });
+  if (own == unsettled_dates_.end()) return;
+  if (std::cmp_less(own - unsettled_dates_.begin(), logged_dates_)) --logged_dates_;
+  unsettled_dates_.erase(own);
 }
 
 // A trim may come between the primary's ruling and the cut, and a reader may have seen it. So what counts is

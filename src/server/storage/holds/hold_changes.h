@@ -22,6 +22,9 @@ class HoldChanges {
   void add_forgetting(const ForgettingEntry& forgetting);
   // The metalog's forgettings that the log may lack.
   std::vector<ForgettingEntry> unlogged_forgettings() const;
+  // The metalog forgets old trim points, so the log gets the date of each end that a trim has overtaken.
+  // These are the entries that it lacks, each given once in an epoch.
+  std::vector<HoldEntry> take_unlogged_dates();
   // The entries from `end` on are dead.
   void truncate(Offset end);
   // A batch that ends here settles. `seq_range` numbers its records, if it has any. `through` is as
@@ -49,6 +52,7 @@ class HoldChanges {
   void settle_some(const Extent& end, const SeqRange* seq_range, SeqNum through);
   void settle_hold(Change& change, SeqNum seq);
   void settle_command(const Change& change, SeqNum through);
+  void settle_date(const HoldEntry& date);
   // At its cut, or else the present one.
   SeqNum trim_point_of(Ordinal record) const;
 
@@ -57,6 +61,8 @@ class HoldChanges {
   Holds& holds_;
   boost::container::devector<Change> with_records_;
   boost::container::devector<Change> commands_;
+  std::vector<HoldEntry> unsettled_dates_;
+  size_t logged_dates_ = 0;  // At the front of those.
   std::deque<TrimPoint>
       logged_points_;         // For records that were ordered too long ago for the metalog to tell.
   SeqNum logged_forgetting_;  // The log has all that reach no further.

@@ -57,6 +57,13 @@ void Holds::add_command(const TagKey& tag, HoldCommand command, SeqNum cut_point
   points_.newest_event = std::max(points_.newest_event, points_.newest_command);
 }
 
+// Another end of the tag may have come since, and then this one doesn't stand last.
+void Holds::add_date_of_end(const TagKey& tag, SeqNum last, SeqNum ended_at) {
+  if (ended_at < copying_forward_) return;
+  events_.add(tag, HoldCommand{HoldCommand::Kind::kEnd, last, ended_at, ended_at});
+  busy_tags_.erase(tag);
+}
+
 Lookup Holds::fold_page(const TagKey& tag, HoldFold& fold, HoldCursor& cursor) const {
   const Lookup lookup = events_.next_page(tag, points_.newest_command >= copied_forward(), cursor, page_);
   if (lookup == Lookup::kReady) fold.add(page_);

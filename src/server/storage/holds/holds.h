@@ -74,6 +74,8 @@ class Holds {
   // `cut_point` is no lower than the trim point at its cut. `through` is as ReplicaLog::through before its
   // batch.
   void add_command(const TagKey& tag, HoldCommand command, SeqNum cut_point, Offset offset, SeqNum through);
+  // For the end that named this last record.
+  void add_date_of_end(const TagKey& tag, SeqNum last, SeqNum ended_at);
 
   void add_sample(const Sample& sample) { events_.add(sample); }
   // Those from the copied forward point on.

@@ -153,7 +153,8 @@ Time Maintenance::seal() {
        &disk = shared_.env.disk(), cluster = shared_.env.cluster](SegmentFile& file) {
         Status status = file.seal(*segment, *table);
         if (!status) return status;
-        return save_table_copy(disk, cluster, *segment, *table, {keys ? key_filter_of(*segment, *keys) : ""});
+        return save_table_copy(disk, cluster, *segment, *table, {keys ? key_filter_of(*segment, *keys) : ""},
+                               keys ? key_list_of(*keys) : "");
       },
       [this, segment] {
         shared_.catalog.put(*segment);

@@ -20,11 +20,12 @@ constexpr Duration kLongestRest = 500ms;
 Status mark_swept(Disk& disk, ClusterId cluster, Segment segment, FileId clean_file,
                   const Log::Target& last) {
   const SweepHints hints{load_sweep_hints(disk, cluster, segment).key_filter, last.id};
+  const std::string key_list = load_key_list(disk, cluster, segment);
   segment.file = clean_file;
   auto file = SegmentFile::open(disk, clean_file);
   BatchTable table;
   const Status status = file ? file->load_table(segment, cluster, table) : file.failure();
-  return status ? save_table_copy(disk, cluster, segment, table, hints) : status;
+  return status ? save_table_copy(disk, cluster, segment, table, hints, key_list) : status;
 }
 
 }  // namespace
@@ -92,7 +93,7 @@ Sweeper::Step Sweeper::probe() {
   const auto needed = std::make_shared<bool>();
   const auto job = [&disk = shared_.env.disk(), cluster = shared_.env.cluster, segment = copy_->segment(),
                     targets = targets_, needed](SegmentFile* file) {
-    *needed = may_have_any(load_sweep_hints(disk, cluster, segment), *targets);
+    *needed = may_have_any(disk, cluster, segment, *targets);
     return *needed ? Status() : file->shrink(segment);
   };
   return {copy_->segment(), job, [this, needed] {

@@ -15,13 +15,19 @@ struct SweepHints {
 };
 
 std::string key_filter_of(const Segment& segment, std::span<const uint64_t> keys);
-bool may_have_any(const SweepHints& hints, std::span<const Log::Target> targets);
+// Among many targets, some match any filter by chance. So this list follows in the file, and is read only
+// after a match.
+std::string key_list_of(std::span<const uint64_t> keys);
+bool may_have_any(Disk& disk, ClusterId cluster, const Segment& segment,
+                  std::span<const Log::Target> targets);
 
+// Empty if there is none.
+std::string load_key_list(Disk& disk, ClusterId cluster, const Segment& segment);
 SweepHints load_sweep_hints(Disk& disk, ClusterId cluster, const Segment& segment);
 // Empty unless it is sound, and of this very segment.
 std::optional<BatchTable> load_table_copy(Disk& disk, ClusterId cluster, const Segment& segment);
 // Durable on success, unless the disk is full: that leaves no copy.
 Status save_table_copy(Disk& disk, ClusterId cluster, const Segment& segment, const BatchTable& table,
-                       const SweepHints& hints = {});
+                       const SweepHints& hints = {}, const std::string& key_list = {});
 
 }  // namespace metalog::wal

@@ -58,6 +58,7 @@ void BatchWriter::replicate(const Batch& batch) {
 
 void BatchWriter::poll() {
   log_outcomes();
+  log_dates();
   log_numbers();
   flush();
   remind_followers();
@@ -67,6 +68,13 @@ void BatchWriter::log_outcomes() {
   for (const OutcomeEntry& outcome_entry : replica_log_.links().take_outcomes()) {
     make_room(sizeof(OutcomeEntry));
     add({.kind = EntryKind::kOutcome, .outcome_entry = outcome_entry});
+  }
+}
+
+void BatchWriter::log_dates() {
+  for (const HoldEntry& date : replica_log_.hold_changes().take_unlogged_dates()) {
+    make_room(sizeof date);
+    add({.kind = EntryKind::kHold, .hold = date});
   }
 }
 

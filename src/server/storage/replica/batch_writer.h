@@ -32,6 +32,7 @@ class BatchWriter {
  private:
   bool holds_more_than(double part_of_limit) const;
   void log_outcomes();
+  void log_dates();
   void log_numbers();
   void remind_followers();
   void replicate(const Batch& batch);

@@ -75,6 +75,7 @@ struct HoldEntry {
   SeqNum known;
   wire::Holder holder{};  // Of a kHold.
   // A hold: the tag's Hold::ended_at. kEnd: `point`, or zero if a version up to 0.3.0 gave it no window.
+  // From the second cluster version on it may be higher. Then the entry only gives an earlier one's date.
   SeqNum ended_at;
 };
 

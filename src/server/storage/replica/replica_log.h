@@ -56,6 +56,7 @@ class ReplicaLog {
 
   Holds& holds() { return holds_; }
   const Holds& holds() const { return holds_; }
+  HoldChanges& hold_changes() { return hold_changes_; }
   const HoldChanges& hold_changes() const { return hold_changes_; }
   size_t pending_bytes() const { return pending_bytes_; }
 
