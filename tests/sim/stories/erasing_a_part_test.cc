@@ -61,12 +61,22 @@ class ErasingAPart : public Story {
   size_t ids = 0;
 };
 
-TEST_F(ErasingAPart, ListsNoLaterRecordThatHasNoLinks) {
+TEST_F(ErasingAPart, ListsFewOfManyLaterRecords) {
   const SeqNum upto = append_secret();
   fill(17'000, 1000);
   erase(upto);
   expect_kept(tag, upto, 17'000);
-  EXPECT_THAT(cluster.state().erasures().at(1).spared, IsEmpty());
+  EXPECT_LE(cluster.state().erasures().at(1).spared.size(), 1000);
+}
+
+TEST_F(ErasingAPart, ReachesTheTrimmedPartOfABatch) {
+  Append batch = append_of(tag, "secret", {.data = kSecret});
+  batch.records.push_back({.id = "later", .data = kKept});
+  const SeqNum upto = engine(0).insist(batch).seq;
+  trim(upto + 1);
+  fill(17'000, 1000);
+  erase(upto);
+  expect_kept(tag, upto, 17'001);
 }
 
 TEST_F(ErasingAPart, LeavesTheLinksOfManyLaterRecords) {

@@ -21,7 +21,7 @@ void NarrowBoundary::add(const Entry& record, const Batch& batch, bool is_erased
   if (is_final()) return;
   if (epoch_ != Epoch() && batch.epoch != epoch_) *this = {};
   epoch_ = batch.epoch;
-  if (!has_later_) offset_ = is_erased ? batch.end() : std::max(offset_, batch.first);
+  if (!has_later_) offset_ = batch.end();  // The first later record's batch may begin with trimmed ones.
   has_later_ |= !is_erased;
   if (record.kind != EntryKind::kLinkedRecord) return;
   attempts_ = std::max(attempts_, record.link.attempt.counter + 1);
