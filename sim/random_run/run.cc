@@ -3,6 +3,7 @@
 #include "sim/random_run/audit.h"
 #include "sim/random_run/faults.h"
 #include "sim/random_run/full_laggard.h"
+#include "sim/random_run/interrupted_moves.h"
 #include "sim/random_run/mislaid_files.h"
 #include "sim/random_run/operator.h"
 #include "sim/random_run/quota_changes.h"
@@ -126,7 +127,10 @@ void report_halts(SimCluster& cluster) {
 
 RunResult run_seed(const RunOptions& options) {
   Random random(hash64(encoded(options.seed)));
-  SimCluster cluster(draw_cluster(random));
+  ClusterOptions shape = draw_cluster(random);
+  const bool interrupts_moves = options.seed % 11 == 0;
+  if (interrupts_moves) shape_for_moves(shape, random);
+  SimCluster cluster(shape);
   draw_speeds(cluster, random);
   for (Host* engine : cluster.hosts(Role::kEngine)) engine->options.usual_tenants = 1 + options.seed % 3;
   Workload workload(cluster, random.next());
@@ -159,6 +163,8 @@ RunResult run_seed(const RunOptions& options) {
     if (random.chance(0.2) && faults.damage().corrupt_loops().empty()) mislay_files(cluster, random);
     if (random.chance(0.05) && faults.damage().corrupt_loops().empty())
       refill_a_full_laggard(cluster, random);
+    if (interrupts_moves && faults.damage().corrupt_loops().empty())
+      interrupt_moves(cluster, workload, random);
     demand_progress(cluster, workload, faults.damage(), random);
   }
 
