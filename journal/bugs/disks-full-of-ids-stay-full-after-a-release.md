@@ -6,7 +6,7 @@
 
 **Cause.** A pass that follows a release may leave that tag's IDs in the index, so what it has passed is due only after a higher trim. A restart forgot the earlier passes, and all older IDs got that date too. A higher trim needs an append.
 
-**Fix.** The checkpoint keeps the newest pass that needs no further trim. It is a last field of the replicas' state, which release 0.4.0 doesn't read.
+**Fix.** The checkpoint keeps the newest pass that needs no further trim. That field is written from cluster version 2 on.
 
 **Rejected.** [The clock alone can't free a released tag's IDs](forgetting-misses-a-released-tag.md).
 

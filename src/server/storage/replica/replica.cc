@@ -84,12 +84,12 @@ bool matches_log(const Log& log, const SavedReplica& saved) {
 std::optional<SavedReplica> Replica::save() const {
   if (marker_copy_) return std::nullopt;
   const ReplicaLog& replica_log = parts_->replica_log;
-  return SavedReplica{{shard_, replica_log.save(), parts_->reclaimer.truncation_points(),
-                       context_.log.copy_id(shard_, replica_log.settled().length - 1)},
-                      replica_log.holds().save(),
-                      replica_log.outcomes().save(),
-                      replica_log.holds().file().begin(),
-                      kNoPurgeMark,
+  return SavedReplica{{{shard_, replica_log.save(), parts_->reclaimer.truncation_points(),
+                        context_.log.copy_id(shard_, replica_log.settled().length - 1)},
+                       replica_log.holds().save(),
+                       replica_log.outcomes().save(),
+                       replica_log.holds().file().begin(),
+                       kNoPurgeMark},
                       parts_->reclaimer.due_ids(),
                       replica_log.unhashed_through()};
 }

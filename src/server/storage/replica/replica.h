@@ -14,7 +14,7 @@ namespace metalog::storage {
 
 // One that has the markers for this base, and has indexed nothing of the log that follows.
 inline SavedReplica replica_at(ShardId shard, const TruncationPoint& base) {
-  return {{shard, {.settled = base.extent, .max_seq = base.max_seq}, {base}}};
+  return {{{shard, {.settled = base.extent, .max_seq = base.max_seq}, {base}}}};
 }
 
 // Whether the index's checkpoint, which has `saved`, fits the log. If not, the log is indexed again.

@@ -18,21 +18,27 @@ struct DueIds {
   SeqNum due_at;
 };
 
-struct SavedReplica : SavedLog {
+// All that the first cluster version keeps.
+struct FirstSavedReplica : SavedLog {
   SavedHolds holds;
   SavedOutcomes outcomes;
   uint64_t held_begin_bytes = 0;       // Where the held file now begins.
   uint64_t purge_mark = kNoPurgeMark;  // As Log::purge_mark, for the held file that this names.
+};
+
+struct SavedReplica : FirstSavedReplica {
   DueIds due_ids;
   SeqNum unhashed_through;  // As in ReplicaLog.
 };
 
 // Each later version's fields follow all the rest, since the earlier ones end there.
-inline std::string encode_replicas(const std::vector<SavedReplica>& replicas) {
+inline std::string encode_replicas(const std::vector<SavedReplica>& replicas,
+                                   ClusterVersion version = kFirstClusterVersion) {
   std::string state = encoded(std::vector<SavedLog>(replicas.begin(), replicas.end()));
   for (const SavedReplica& replica : replicas) state += encoded(replica.holds) + encoded(replica.outcomes);
   for (const SavedReplica& replica : replicas) state += encoded(replica.held_begin_bytes);
   for (const SavedReplica& replica : replicas) state += encoded(replica.purge_mark);
+  if (version < kSecondClusterVersion) return state;
   for (const SavedReplica& replica : replicas)
     state += encoded(replica.due_ids) + encoded(replica.unhashed_through);
   return state;
@@ -51,7 +57,7 @@ inline std::vector<SavedReplica> decode_replicas(Bytes state) {
   const bool has_holds = !state.empty();
   std::vector<SavedReplica> replicas;
   for (SavedLog& log : logs) {
-    SavedReplica& replica = replicas.emplace_back(SavedReplica{std::move(log)});
+    SavedReplica& replica = replicas.emplace_back(SavedReplica{{std::move(log)}});
     if (has_holds && !(take(state, replica.holds) && take(state, replica.outcomes))) return {};
     if (has_holds || replica.truncation_points.empty()) continue;
     const TruncationPoint& base = replica.truncation_points.front();
