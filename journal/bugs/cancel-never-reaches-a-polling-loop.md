@@ -1,15 +1,15 @@
 # A cancel never reaches a loop of plain steps
 
-**Found by:** A model acting as tester.
+**Found by:** A model acting as tester. It is open.
 
 **How it showed:** The loop asked `context.cancelled` each time, and was still polling 300 steps later.
 
-**Cause:** `cancelled` turned true only when an operation was interrupted, and such a loop has none that can be.
+**Why it is open:** Two fixes passed the case, and were taken out again.
 
-**Fix:** The hundredth question after the cancel is answered with yes, on trial. If the function then ends, that stands. If it begins an operation or returns a checkpoint, nothing of that is recorded, and the round is replayed with no. Checkpoints carry the count.
+The first made `cancelled` true after 100 steps. But programs take that to mean that they were interrupted, and one [refunded a shipped order](cancelled-turns-true-and-a-shipped-order-is-refunded.md).
 
-An earlier fix made `cancelled` true after 100 steps, and a program that took it to mean an interruption [refunded a shipped order](cancelled-turns-true-and-a-shipped-order-is-refunded.md). Counting questions alone wouldn't do either, since a loop over parcels may ask in a `finally` after each.
+The second (869927c4) answered the hundredth question with yes on trial, and replayed with no unless the function then ended at once. So the answer could cause no step. But it could skip some, and [a refund was among those](hundredth-question-loses-the-refund.md). It also missed two loops side by side, and one that an earlier release had taken past that question.
 
-**Cost:** Each run of a round whose trial has failed replays twice. A loop that is followed by a step, even one that only cleans up, still isn't told, since that step may be such a refund. Nor is one beside other pending operations. Mark a step of those as cancellable.
+Up to any number of steps, an endless loop looks like a longer finite one whose next wait would raise `Cancelled` and lead to a refund. So no rule can end the first without skipping that refund. Mark a step of the loop as cancellable.
 
-**Test:** The case of this name, and `tests/sdk/test_workflow_loops.py`.
+**Test:** The case of this name, which is expected to fail.

@@ -2,12 +2,9 @@
 //
 // Such a run leaves records that this one doesn't reach. The round is then replayed without those beliefs,
 // the newest first, until the whole history fits. A replay that doesn't fit has no effect.
-import { HistoryMismatch } from "./errors.js";
+import type { HistoryMismatch } from "./errors.js";
 
 const MAX_REPLAYS = 32;
-
-/** The code itself has refuted one, so the history needn't be at fault. */
-export class WrongBelief extends HistoryMismatch {}
 
 /** Those of one round. */
 export class Beliefs {
@@ -26,7 +23,7 @@ export class Beliefs {
 
   /** Prepares the next replay. If none is left, it throws the first one's mismatch. */
   revise(mismatch: HistoryMismatch): void {
-    if (!this.#mismatch || this.#mismatch instanceof WrongBelief) this.#mismatch = mismatch;
+    this.#mismatch ??= mismatch;
     for (const name of [...(this.#held ?? [])].reverse()) {
       const doubts = [...(this.#doubts[this.#replays] ?? []), name].sort();
       if (!this.#doubts.some((it) => JSON.stringify(it) === JSON.stringify(doubts)))

@@ -9,10 +9,6 @@ from ._errors import HistoryMismatch
 _MAX_REPLAYS = 32
 
 
-class WrongBelief(HistoryMismatch):
-    """The code itself has refuted one, so the history needn't be at fault."""
-
-
 class Beliefs:
     """Those of one round."""
 
@@ -31,8 +27,7 @@ class Beliefs:
 
     def revise(self, mismatch: HistoryMismatch) -> None:
         """Prepares the next replay. If none is left, it raises the first one's mismatch."""
-        if not self._mismatch or isinstance(self._mismatch, WrongBelief):
-            self._mismatch = mismatch
+        self._mismatch = self._mismatch or mismatch
         for name in reversed(self._held):
             if (doubts := self._doubts[self._replays] | {name}) not in self._doubts:
                 self._doubts.append(doubts)
