@@ -88,6 +88,7 @@ void Leader::on_report(const wire::Report& report, Address relay) {
   if (report.boot != registered) {
     // A late report from a boot that has ended can't name the boot that came after it.
     if (report.replaces != registered || raft_.tip().member_at(report.replica) == nullptr) return;
+    if (raft_.witnesses().may_object() && !raft_.witnesses().has(report.replica)) return;
     // A second process is refused when it connects, but only by nodes that the first is connected to.
     const bool goes_by_relay = clock_.now() - progress_.loop(report.replica).relayed_at < Progress::kSilence;
     if (progress_.live(report.replica) && goes_by_relay) return;

@@ -49,6 +49,8 @@ class Restores : public testing::Test {
     cluster.engine(0).host().boot();
   }
 
+  const Folder& backup_of(Host* host) { return backup_[host]; }
+
   wire::Resume mark_now() {
     const SeqNum tail = cluster.engine(0).insist(Read{.limit = 0}).upto;
     return {.incarnation = cluster.state().incarnations().current(), .seq = tail};
@@ -177,7 +179,16 @@ struct LastChunksLostInALargeCluster : LastChunksLostEverywhere {
       : LastChunksLostEverywhere({.storage_nodes = 15, .shards = 5, .relays = 2, .tuning = {.fan_out = 4}}) {}
 };
 
-TEST_F(LastChunksLostInALargeCluster, ShardsWithoutAWitnessStopToo) { expect_no_number_to_be_given_again(); }
+TEST_F(LastChunksLostInALargeCluster, ShardsWithoutAWitnessStopToo) {
+  back_up(false);
+  expect_no_number_to_be_given_again();
+  EXPECT_FALSE(cluster.engine(0).call(Read{.limit = 0}, 1s).ok());
+  for (Host* host : hosts_with_disks()) host->crash();
+  for (Host* host : cluster.hosts(Role::kSequencer)) host->disk().restore(backup_of(host));
+  cluster.power_cycle_all();
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_EQ(cluster.engine(0).tail(), SeqNum(4));
+}
 
 TEST_F(LastChunksLostEverywhere, AClientIsTold) {
   const wire::Resume late = mark_now();

@@ -49,7 +49,8 @@ void Raft::step_office() {
   // After an election by all, a sequencer that lacked the first entry could still side with a displaced twin.
   const MetaIndex durable = awaits_all() ? followers().durable_on_all() : followers().durable_on_majority();
   // No storage node can witness before the new incarnation has begun, and then each saves its anchor at once.
-  if (durable >= office_->first) commit_to(awaits_all() ? durable : office_->witnesses.poll(durable));
+  if (durable >= office_->first && awaits_all()) commit_to(durable);
+  if (durable >= office_->first) commit_to(office_->witnesses.poll(durable));
 
   // By then, followers whose disks have hung together with this one have said so.
   if (disk_wait() >= 2 * kDiskHangsAfter && resign())

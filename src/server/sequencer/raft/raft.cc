@@ -102,7 +102,7 @@ wire::FenceReply Raft::fence(const wire::FenceRequest& request) const {
                          .term = log_.term(),
                          .voter = env_.boot,
                          .asked = request.sent};
-  if (!serving() || !log_.committed().in_use()) {
+  if (!serving() || !log_.committed().in_use() || office_->witnesses.may_object()) {
     reply.authority = voter_ ? wire::Authority::kVoter : wire::Authority::kLearner;
     return reply;
   }

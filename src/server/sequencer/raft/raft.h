@@ -58,7 +58,7 @@ class Raft {
   Address leader() const { return leader_; }
   const Log& log() const { return log_; }
   const std::vector<Address>& sequencers() const { return sequencers_; }
-  // Until a shard has begun, even a leader answers as a mere voter.
+  // Until a shard has begun, and while witnesses may object, even a leader answers as a mere voter.
   wire::FenceReply fence(const wire::FenceRequest& request) const;
   // Never campaigns again.
   void retire() { retired_ = true; }

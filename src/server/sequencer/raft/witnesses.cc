@@ -14,17 +14,29 @@ constexpr Duration kChoiceInterval = 100ms;
 constexpr Duration kPatience = 150ms;
 constexpr Duration kPatienceWithTheRest = 3ms;
 
-// One loop of each node that holds the first shards, which spreads them over the failure domains.
-std::vector<Address> witnesses_in(const State& state) {
+struct Panel {
+  std::vector<Address> loops;  // One of each node.
+  size_t whole_shards = 0;     // So many have all their nodes in it, and share none.
+};
+
+Panel panel_of(const State& state) {
+  Panel panel;
   std::set<Address> nodes;
-  std::vector<Address> loops;
-  for (ShardId id = 0; id < state.shard_count(); ++id) {
-    for (const Address replica : state.shard(id).replicas) {
-      if (nodes.insert(state.member_at(replica)->address()).second) loops.push_back(replica);
-      if (loops.size() == kMostWitnesses) return loops;
+  const auto is_new = [&](Address replica) { return !nodes.contains(with_loop(replica, 0)); };
+  for (const bool only_whole : {true, false}) {
+    for (ShardId id = 0; id < state.shard_count() && nodes.size() < kMostWitnesses; ++id) {
+      const std::vector<Address>& replicas = state.shard(id).replicas;
+      const bool is_whole =
+          nodes.size() + replicas.size() <= kMostWitnesses && std::ranges::all_of(replicas, is_new);
+      if (only_whole && !is_whole) continue;
+      panel.whole_shards += is_whole ? 1 : 0;
+      for (const Address replica : replicas) {
+        if (nodes.size() < kMostWitnesses && nodes.insert(with_loop(replica, 0)).second)
+          panel.loops.push_back(replica);
+      }
     }
   }
-  return loops;
+  return panel;
 }
 
 }  // namespace
@@ -51,7 +63,10 @@ void Witnesses::choose() {
   const State& state = log_.committed();
   const Tree tree(state.members(), env_.tuning.fan_out);
   is_large_ = tree.is_large();
-  for (const Address loop : witnesses_in(state)) {
+  const Panel panel = panel_of(state);
+  // No more may be asked for than are left when f replicas of each shard are down.
+  enough_followers_ = std::min(panel.whole_shards * (state.f() + 1), kMostWitnesses / 2 + 1);
+  for (const Address loop : panel.loops) {
     if (const auto found = std::ranges::find(former, loop, &Witness::address); found != former.end()) {
       witnesses_.push_back(*found);
       continue;
@@ -119,7 +134,7 @@ bool Witnesses::may_object() const {
   if (witnesses_.size() < kMostWitnesses || state.tail() == SeqNum() || state.lineage().restore())
     return false;
   const size_t following = std::ranges::count_if(witnesses_, &Witness::follows);
-  return state.tail() == state.incarnations().kept.back().tail_before && 2 * following < witnesses_.size();
+  return state.tail() == state.incarnations().kept.back().tail_before && following < enough_followers_;
 }
 
 }  // namespace metalog::raft

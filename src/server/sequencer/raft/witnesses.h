@@ -24,8 +24,10 @@ class Witnesses {
   // Of any loop's registered boot. `relay` is zero if it came directly.
   void on_report(const wire::Report& report, Address relay);
   // In a large cluster most nodes are no witnesses, and would go on beside those that halt. So after an
-  // election by all, no shard may begin an epoch or be cut until most witnesses follow this metalog.
+  // election by all, the leader registers only witnesses, and serves nothing, until enough of them follow
+  // this metalog.
   bool may_object() const;
+  bool has(Address loop) const { return std::ranges::count(witnesses_, loop, &Witness::address) > 0; }
 
  private:
   struct Witness {
@@ -48,6 +50,7 @@ class Witnesses {
   const AwakeClock& clock_;
   const Log& log_;
   std::vector<Witness> witnesses_;
+  size_t enough_followers_ = 0;
   bool is_large_ = false;
   Time choose_at_{};
   Time due_ = kNever;
