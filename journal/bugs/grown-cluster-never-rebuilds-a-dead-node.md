@@ -6,7 +6,7 @@
 
 **Cause:** [The check for room](../room-for-moves.md) counted the dead bytes of shards that had moved away. Only a full loop shed those, and that check kept it from getting full.
 
-**Fix:** Dead bytes may lie in the margin. That alone left two shards without a copy, and after a death it is too late to refill. So without a retention, a loop now refills as soon as its dead bytes would crowd out its part of a lost node's replicas, and `member add` waits for that.
+**Fix:** After a death it is too late to refill. So a loop now refills as soon as its dead bytes would crowd out its part of a lost node's replicas, and `member add` waits for that.
 The cost is one more copy of each such loop when a cluster that is over about 70% full grows.
 
-**Test:** `GrownToFourNodes.ShedThoseIfTheyWouldCrowdOutARebuild` and `GrownUnderARetention.RebuildBesideTheBytesOfShardsThatHaveMoved`.
+**Test:** `GrownToFourNodes.ShedThoseIfTheyWouldCrowdOutARebuild` and `GrownUnderARetention.ShedThemToo`.

@@ -36,7 +36,6 @@ Fit Rooms::fit(ShardId shard, Address loop) const {
   if (!room) return Fit::kEasy;
   uint64_t room_bytes = room->room_bytes;
   uint64_t needed_bytes = shard_bytes_[shard];
-  uint64_t dead_bytes = 0;
   for (uint8_t i = 0; i < tip_.member_at(loop)->loops; ++i) {
     const Address sharer = with_loop(loop, i);
     const std::optional<wire::Room>& its = progress_.loop(sharer).room;
@@ -44,14 +43,9 @@ Fit Rooms::fit(ShardId shard, Address loop) const {
     if (sharer != loop) room_bytes += its->stored_bytes;
     const auto reserved = reserved_bytes_.find(sharer);
     needed_bytes += its->stored_bytes + (reserved == reserved_bytes_.end() ? 0 : reserved->second);
-    uint64_t live_bytes = 0;
-    for (const wire::ShardBytes& one : its->shards) live_bytes += one.bytes;
-    dead_bytes += its->stored_bytes - std::min(its->stored_bytes, live_bytes);
   }
   if (needed_bytes > room_bytes) return Fit::kNone;
-  // What is left of shards that have moved away may lie in the margin, since a full loop sheds it by a
-  // refill.
-  return needed_bytes - dead_bytes > room_bytes - room_bytes / kMarginPart ? Fit::kTight : Fit::kEasy;
+  return needed_bytes > room_bytes - room_bytes / kMarginPart ? Fit::kTight : Fit::kEasy;
 }
 
 }  // namespace metalog

@@ -515,6 +515,7 @@ class Storage final : public Actor, private Feed::Listener {
     drop_from_index(*index_, shard);
     log_->reset(shard, {});
     log_->drop_remnant(shard);
+    refill_estimate_.note_move();
     context_.request_checkpoint();
   }
 

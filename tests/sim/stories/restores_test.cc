@@ -186,8 +186,9 @@ TEST_F(LastChunksLostInALargeCluster, ShardsWithoutAWitnessStopToo) {
   for (Host* host : hosts_with_disks()) host->crash();
   for (Host* host : cluster.hosts(Role::kSequencer)) host->disk().restore(backup_of(host));
   cluster.power_cycle_all();
-  ASSERT_TRUE(cluster.settle());
-  EXPECT_EQ(cluster.engine(0).tail(), SeqNum(4));
+  for (ShardId id = 0; id < cluster.options().shards; ++id)
+    EXPECT_TRUE(cluster.engine(0).insist(append_of(cluster.tag_on(id), "new")).ok()) << id;
+  EXPECT_EQ(cluster.engine(0).tail(), SeqNum(4 + cluster.options().shards));
 }
 
 TEST_F(LastChunksLostEverywhere, AClientIsTold) {

@@ -84,6 +84,7 @@ struct GrownToFourNodes : FourNodes {
     cluster.run_for(20s);
     EXPECT_EQ(replicas_on(0), 0);
     expect_every_shard_to_serve();
+    for (const size_t node : {1, 2, 3}) EXPECT_LT(stored_bytes(node), kCapacityBytes * 9 / 10);
     for (Host* host : cluster.hosts(Role::kStorage)) EXPECT_LE(host->reboot_reasons().size(), 1);
   }
 };
@@ -100,12 +101,11 @@ TEST_F(GrownToFourNodes, ReplaceALostOneByANodeThatWasAddedBefore) {
   EXPECT_EQ(replicas_on(0), 0);
 }
 
-// Its loops leave those bytes to the retention.
 struct GrownUnderARetention : GrownToFourNodes {
   GrownUnderARetention() : GrownToFourNodes({.age = 24h}) {}
 };
 
-TEST_F(GrownUnderARetention, RebuildBesideTheBytesOfShardsThatHaveMoved) { expect_a_rebuild(73); }
+TEST_F(GrownUnderARetention, ShedThemToo) { expect_a_rebuild(73); }
 TEST_F(GrownToFourNodes, ShedThoseIfTheyWouldCrowdOutARebuild) { expect_a_rebuild(85); }
 
 TEST_F(FourNodes, TakeADrainThatFits) {

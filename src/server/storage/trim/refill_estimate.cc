@@ -13,6 +13,8 @@ constexpr Duration kPatiencePerGiB = 1s;
 
 }  // namespace
 
+void RefillEstimate::note_move() { moved_until_ = context_.env.now + 2 * kPatience; }
+
 bool RefillEstimate::would_fit() {
   const Log& log = context_.log;
   const Time now = context_.env.now;
@@ -29,17 +31,16 @@ bool RefillEstimate::would_fit() {
                                        crowds_out_a_rebuild(needed);
     fits_since_ = fits && !has_freed ? std::min(fits_since_, now) : kNever;
   }
+  // Otherwise the dead bytes may be those of a trim that is about to free them.
+  const bool is_after_a_move = !log.full() && now < moved_until_;
   return fits_since_ != kNever &&
-         now - fits_since_ >= (log.full() ? kPatience + size_gib * kPatiencePerGiB : kMeasureGap);
+         now - fits_since_ >= (is_after_a_move ? kMeasureGap : kPatience + size_gib * kPatiencePerGiB);
 }
 
-// A retention sheds the dead bytes by itself.
 bool RefillEstimate::crowds_out_a_rebuild(uint64_t live_bytes) const {
   const State& state = context_.state();
   const Log& log = context_.log;
-  if (log.stored_bytes() < log.room_bytes() / 2 || state.version() < kSecondClusterVersion ||
-      state.policy().retention != Retention())
-    return false;
+  if (log.stored_bytes() < log.room_bytes() / 2 || state.version() < kSecondClusterVersion) return false;
   const size_t nodes = std::ranges::count(state.members(), Role::kStorage, &Member::role);
   return state.f() > 0 && nodes > full_replica_count(state.f()) &&
          log.stored_bytes() + live_bytes / (nodes - 1) > log.room_bytes() - log.room_bytes() / kLeastGainPart;

@@ -20,6 +20,8 @@ class RefillEstimate {
 
   // Call it regularly. True once that has been so for a while, in which nothing else has freed any room.
   bool would_fit();
+  // A replica has left.
+  void note_move();
 
  private:
   uint64_t needed_bytes() const;
@@ -28,6 +30,7 @@ class RefillEstimate {
   Context& context_;
   const PeersBegin peers_begin_;
   Time measure_at_{};
+  Time moved_until_{};
   Time fits_since_ = kNever;
   uint64_t stored_bytes_ = 0;  // At the last measurement.
 };
