@@ -24,13 +24,6 @@ Task<Reply<uint64_t>> find_by_id(const World& world, const std::string& tag, std
   co_return page->empty() ? 0 : page->begin()->seq;
 }
 
-Task<Reply<QueueLanes>> value_of(World& world, const std::string& queue) {
-  Cell cell(world, kQueueKind, queue);
-  const Reply<Snapshot> snapshot = co_await cell.look();
-  if (!snapshot) co_return snapshot.error();
-  co_return value_in<QueueLanes>(*snapshot);
-}
-
 // The newest letter that has the job's ID and is taken, after the record that has the ID, or zero.
 Task<Reply<uint64_t>> find_taken_letter(World& world, const RepeatedPut& put, const LaneValue& letters) {
   uint64_t first = 0;
@@ -61,7 +54,7 @@ Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const 
   for (uint64_t item = put.verdict->seq;;) {
     const Reply<uint64_t> letter = co_await find_by_id(world, dead_items, id_of_letter, item);
     if (failed_with(letter, ErrorCode::kTrimmed)) {
-      const Reply<QueueLanes> jobs = co_await value_of(world, put.queue);
+      const Reply<QueueLanes> jobs = co_await value_of_queue(world, put.queue);
       if (!jobs) co_return jobs.error();
       if (!jobs->has_finished(item, put.delay)) co_return Done();
     }
@@ -77,7 +70,7 @@ Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const 
 // Zero if the log's verdict stands.
 Task<Reply<uint64_t>> find_letter_to_put_back(World& world, const RepeatedPut& put) {
   const std::string dead_letters = dead_letters_of(put.queue);
-  const Reply<QueueLanes> letters = co_await value_of(world, dead_letters);
+  const Reply<QueueLanes> letters = co_await value_of_queue(world, dead_letters);
   if (!letters) co_return letters.error();
   const Reply<uint64_t> letter = co_await find_taken_letter(world, put, letters->lanes[0].jobs);
   if (!letter || *letter != 0 || !put.verdict) co_return letter;
