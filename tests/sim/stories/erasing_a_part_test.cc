@@ -12,8 +12,7 @@ class ErasingAPart : public Story {
   ErasingAPart()
       : Story({.metalog_file_bytes = kMiB,
                .log = {.segment_bytes = kMiB, .recent_bytes = kMiB},
-               .index = {.table_postings = 16'384},
-               .id_grace_records = 0}) {}
+               .index = {.table_postings = 16'384}}) {}
 
   SeqNum append_secret(const std::string& id = "secret") {
     return append(tag, id, {.data = kSecret, .also = {other_tag}});
