@@ -1,0 +1,8 @@
+# Open: a read with `upto` gives erased data
+
+**Found by.** A model. [The promises](../../docs/promises.md) leave it out.
+
+**How it shows.** An engine and a replica that are cut off from the sequencers answer a read with `upto`, though an erasure has returned meanwhile.
+
+**Why it stays.** They hear the same whether or not the erasure has happened. So either they refuse every such read, or each erasure waits for every node, or leases make safety depend on clocks.
+The fifth promise lets cut-off nodes serve what is ordered, and programs rely on that. `erase --wait` is the second choice, since it returns only when no member's files have the data.
