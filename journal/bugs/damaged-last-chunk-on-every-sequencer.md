@@ -2,7 +2,7 @@
 
 **Found by:** a model that read the code.
 
-**How it showed:** Every node was killed at an acknowledgement, and that cut's chunk got a flipped bit on each sequencer. The cluster served again without the record, and the next one got its number.
+**How it showed:** Every node was killed at an acknowledgement, and the last cuts' chunks got a flipped bit on each sequencer. The cluster served again, and their records had other numbers.
 
 **Cause:** No sound chunk followed the damage, so the sequencers elected the longest prefix that was left.
 

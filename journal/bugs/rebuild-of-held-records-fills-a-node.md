@@ -8,4 +8,4 @@
 
 **Fix:** A loop also counts as full while it is a newcomer whose last copy didn't fit.
 
-**Test:** `AnIdleShardsHeldRecords.GoToNoNodeThatLacksTheRoom` and `LeaveANewcomerThatHasLostTheRoom`.
+**Test:** `HeldRecordsOfOneGroup.GoToNoNodeThatLacksTheRoom` and `AnIdleShardsHeldRecords.LeaveANewcomerThatHasLostTheRoom`.

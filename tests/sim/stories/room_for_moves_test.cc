@@ -132,7 +132,8 @@ TEST_F(FourNodes, TakeBackACopyWhoseRoomAnotherProgramHasTaken) {
 struct AnIdleShardsHeldRecords : Story {
   static constexpr uint64_t kHeldBytes = 6 * kMiB;
 
-  AnIdleShardsHeldRecords() : Story({.storage_nodes = 4, .shards = 4, .rebuild_after = 1s}) {
+  explicit AnIdleShardsHeldRecords(size_t nodes = 4)
+      : Story({.storage_nodes = nodes, .shards = 4, .rebuild_after = 1s}) {
     append(tag, "first", {.hold = wire::HoldChange::kHold});
     trim(append_many(tag, kHeldBytes / kRecordBytes, kRecordBytes).back() + 1);
     cluster.run_for(20s);
@@ -140,8 +141,8 @@ struct AnIdleShardsHeldRecords : Story {
     for (Node* node : cluster.nodes(Role::kStorage))
       (shard(0).has_replica(node->member.address()) ? dead : spare) = node;
   }
-  void leave_free(uint64_t size_bytes) const {
-    spare->disk().options.capacity_bytes = spare->disk().folder().used_bytes() + size_bytes;
+  static void leave_free(const Node* node, uint64_t size_bytes) {
+    node->disk().options.capacity_bytes = node->disk().folder().used_bytes() + size_bytes;
   }
   bool spare_has_it() { return shard(0).has_replica(spare->member.address()); }
 
@@ -150,25 +151,32 @@ struct AnIdleShardsHeldRecords : Story {
 };
 
 TEST_F(AnIdleShardsHeldRecords, AreNotChargedToItsNeighbours) {
-  leave_free(kHeldBytes * 3 / 2);
+  for (Node* node : cluster.nodes(Role::kStorage))
+    leave_free(node, node == spare ? kHeldBytes * 3 / 2 : kHeldBytes / 2);
   cluster.run_for(2s);
   dead->crash();
   cluster.run_for(10s);
   for (ShardId id = 0; id < 4; ++id) EXPECT_FALSE(shard(id).has_replica(dead->member.address())) << id;
 }
 
-TEST_F(AnIdleShardsHeldRecords, GoToNoNodeThatLacksTheRoom) {
-  leave_free(kHeldBytes * 9 / 10);
+struct HeldRecordsOfOneGroup : AnIdleShardsHeldRecords {
+  HeldRecordsOfOneGroup() : AnIdleShardsHeldRecords(6) {}
+};
+
+TEST_F(HeldRecordsOfOneGroup, GoToNoNodeThatLacksTheRoom) {
+  for (Node* node : cluster.nodes(Role::kStorage)) {
+    if (!shard(0).has_replica(node->member.address())) leave_free(node, kHeldBytes * 9 / 10);
+  }
   cluster.run_for(2s);
   dead->crash();
-  EXPECT_FALSE(cluster.world().run_until([&] { return spare_has_it(); }, 10s));
+  EXPECT_FALSE(cluster.world().run_until([&] { return shard(0).replicas.size() > 3; }, 10s));
 }
 
 TEST_F(AnIdleShardsHeldRecords, LeaveANewcomerThatHasLostTheRoom) {
   const size_t no_copies = cluster.drop({.types = {storage::Pulled::kType}});
   dead->crash();
   ASSERT_TRUE(cluster.run_until("a rebuild", [&] { return spare_has_it(); }));
-  leave_free(kHeldBytes / 2);
+  leave_free(spare, kHeldBytes / 2);
   network().remove_filter(no_copies);
   cluster.run_for(15s);
   EXPECT_FALSE(spare_has_it());
