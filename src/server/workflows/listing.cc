@@ -47,7 +47,7 @@ void Listing::load_next() {
 bool Listing::has_met_gap() const { return std::ranges::any_of(readers_, &NoteReader::has_met_gap); }
 
 void Listing::report(Bytes id, Phase phase, uint64_t until_ms) const {
-  if (id.starts_with(prefix_) && !is_schedule(id) && phase != Phase::kLost && wants(name_of(phase)))
+  if (id.starts_with(prefix_) && !is_schedule(id) && phase < Phase::kLost && wants(name_of(phase)))
     on_found_(id, name_of(phase), phase == Phase::kWaiting ? until_ms : Workflow::kNoTime);
 }
 
@@ -58,13 +58,14 @@ void Listing::read_held_tags(Done done) {
   const auto on_tag = [this](const std::string& tag) {
     const TagKey key = layout_.hasher(tag);
     const NoteReader& reader = readers_.at(layout_.home_of(key));
-    if (is_schedule(tag) || (!reader.has_met_gap() && reader.table().find(key))) return;
+    const auto known = reader.has_met_gap() ? std::nullopt : reader.table().find(key);
+    if (is_schedule(tag) || (known && reader.table().at(*known).phase != Phase::kSelfRun)) return;
     check(tag, reader.is_whole());
   };
   walk_.emplace(log_, readers_.size(), prefix_, HeldWalk::Visitor{on_tag, std::move(done)});
 }
 
-// No table has a workflow that a process with an SDK before 0.5.0 runs itself.
+// The tables lack the self-run workflows of SDKs before 0.5.0, and keep released ones until a trim.
 void Listing::check(const std::string& tag, bool table_is_whole) {
   walk_->add([=, this](const Finish& finish) {
     read_standing_of_any_tag(log_, tag, [=, this](const Reply<Standing>& standing) {
