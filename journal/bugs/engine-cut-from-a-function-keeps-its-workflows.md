@@ -10,6 +10,6 @@
 
 **Rejected:** Stepping down without a witness. Every outage of a function would move all tables round the engines.
 
-**Not covered:** A gateway that accepts one engine's connections and refuses its calls. Two engines that each miss another function take turns, so their workflows go on, but slowly.
+**Not covered:** A gateway that accepts one engine's connections and refuses its calls. If every engine misses some function, [each keeps its workflows](two-cut-off-engines-keep-calling-a-healthy-function-twice.md).
 
 **Test:** The `CutOffFromAFunction` tests in tests/dispatcher/stalls_test.cc, and the case `half-cut-engine-keeps-its-workflows --function`.

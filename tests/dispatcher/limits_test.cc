@@ -56,6 +56,17 @@ TEST(Pool, APlaceThatAnotherHasTakenUnderARaisedLimitIsNotFree) {
   EXPECT_EQ(pool.room(), 0);
 }
 
+TEST(Pool, AnUnusedPlaceGoesIfTheLimitFalls) {
+  dispatcher::Pool pool("a", 2, dispatcher::Pool::Idle::kFreed);
+  pool.set_members({"a", "b"}, 2);
+  pool.apply("b", {.has = 1, .asks = 1, .wants = 1}, 1);
+  pool.set_demand(0, 1, {});
+  pool.apply("a", pool.make_bid(), 2);
+  ASSERT_EQ(pool.room(), 1);
+  pool.set_limit(1);
+  EXPECT_EQ(pool.room(), 0);
+}
+
 TEST_F(Limited, RatesHoldAcrossDispatchers) {
   begin({{"ship/", "fast", 0, 100}, {"ship/", "slow", 0, 0.1}});
   start_many("ship/fast", 500, {.limit = "fast"});

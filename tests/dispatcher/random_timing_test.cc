@@ -103,8 +103,8 @@ class TimedRun {
       process.boot();
       host->resume();
     });
-    // The rig's runs make no claims, so only a clean stop hands their places over.
-    if (kind == 0) return;
+    // It may be back before anyone has taken over.
+    if (kind != 1) return;
     for (auto& [limit, key] : keys_) key.ends.clear();
   }
 
@@ -114,7 +114,10 @@ class TimedRun {
     Key& key = keys_.at(plan.limit);
     if (call.places == 0 || fate != Fate::kRuns) return;
     key.waited = {};
-    ++admissions_;
+    rig_.log().append_one({.tag = call.id,
+                           .data = R"({"step":"step/limited","run":"1"})",
+                           .id = text("call/k/", ++admissions_)},
+                          [](const auto& /*reply*/) {});
     if (plan.limit.starts_with("sms/")) {
       // Each dispatcher may have one start that has waited for the function.
       const auto burst = std::ssize(rig_.dispatchers);

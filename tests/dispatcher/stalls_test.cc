@@ -126,10 +126,15 @@ TEST_P(CutOffFromAFunction, NobodyStepsDownForOneThatIsDown) {
   EXPECT_EQ(ended.size(), 20);
 }
 
-TEST_P(CutOffFromAFunction, TwoThatEachMissAnotherTakeTurns) {
+TEST_P(CutOffFromAFunction, TwoThatEachMissAnotherComeToRest) {
   dispatchers[1].unreachable = {"pay/"};
   start_many("pay/", 20);
-  EXPECT_TRUE(await_ends(40, 10min));
+  cluster.run_for(2min);
+  const double partitions = dispatchers[0].metric("dispatcher_partitions");
+  for (int tenths = 0; tenths < 300; ++tenths, cluster.run_for(100ms))
+    ASSERT_EQ(dispatchers[0].metric("dispatcher_partitions"), partitions);
+  dispatchers[1].unreachable.clear();
+  EXPECT_TRUE(await_ends(40, 2min));
 }
 
 class Retiring : public Undispatched {};

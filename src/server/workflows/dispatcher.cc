@@ -110,7 +110,7 @@ void Dispatcher::on_left_behind(Partition& partition) {
 }
 
 Time Dispatcher::poll() {
-  if (roster_) roster_->set_cut_off(reach_.is_cut_off() || function_reach_.is_cut_off());
+  if (roster_) roster_->set_cut_off(reach_.is_cut_off(), function_reach_.is_cut_off());
   calls_.limits().set_sure_of_places(roster_ && roster_->is_sure_of_places());
   context_.run_timers();
   // While it is cut off, others take over, and its calls would come on top of theirs.

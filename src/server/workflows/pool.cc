@@ -18,6 +18,7 @@ void Pool::set_limit(uint32_t limit) {
   for (auto& [name, bid] : others_) {
     if (bid) bid->has = std::max(bid->has, bid->asks);
   }
+  granted_ = std::min(granted_, left_by_others([](const Bid& other) { return other.has; }));
   compute_allotment();
 }
 

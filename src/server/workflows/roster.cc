@@ -223,8 +223,13 @@ bool Roster::may_step_down() const {
   const auto self = members_.find(context_.options.name);
   if (!is_cut_off_ || !seat() || self == members_.end() || context_.now() < step_down_at_) return false;
   const std::deque<uint64_t>& own = self->second.beats;
+  // Two that each miss another function would hand the workflows back and forth, and call them twice.
+  const auto misses_fewer = [&missed = self->second.last.unreached](const Beat& other) {
+    return other.unreached.size() < missed.size() && std::ranges::includes(missed, other.unreached);
+  };
   return !own.empty() && std::ranges::any_of(members_, [&](const auto& other) {
-    return other.first != self->first && other.second.heard > own.back();
+    return other.first != self->first && other.second.heard > own.back() &&
+           (misses_shard_ || misses_fewer(other.second.last));
   });
 }
 

@@ -47,8 +47,11 @@ class Roster {
   void introduce(const std::string& name, Pool& pool) const;
   // Beats ahead of time if a pool needs that. Returns when to call it again.
   Time hurry();
-  // While it is, it gives its seat up to any other that is alive.
-  void set_cut_off(bool is_cut_off) { is_cut_off_ = is_cut_off; }
+  // While it is, it gives its seat up to any other that is alive, or to one that reaches more functions.
+  void set_cut_off(bool from_shard, bool from_function) {
+    is_cut_off_ = from_shard || from_function;
+    misses_shard_ = from_shard;
+  }
   // Lets the others take over at once.
   void leave(std::function<void()> done);
 
@@ -109,6 +112,7 @@ class Roster {
   uint64_t trimmed_beat_ = 0;
   bool leaving_ = false;
   bool is_cut_off_ = false;
+  bool misses_shard_ = false;
   bool is_stepping_down_ = false;
   Time step_down_at_{};
 };
