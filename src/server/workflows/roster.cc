@@ -227,10 +227,11 @@ bool Roster::may_step_down() const {
   const auto misses_fewer = [&missed = self->second.last.unreached](const Beat& other) {
     return other.unreached.size() < missed.size() && std::ranges::includes(missed, other.unreached);
   };
-  return !own.empty() && std::ranges::any_of(members_, [&](const auto& other) {
-    return other.first != self->first && other.second.heard > own.back() &&
-           (misses_shard_ || misses_fewer(other.second.last));
-  });
+  // The other's beats may always come just before its own.
+  return own.size() >= 2 && std::ranges::any_of(members_, [&](const auto& other) {
+           return other.first != self->first && other.second.heard > own[own.size() - 2] &&
+                  (misses_shard_ || misses_fewer(other.second.last));
+         });
 }
 
 Time Roster::hurry() {

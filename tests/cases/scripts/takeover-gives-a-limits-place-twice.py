@@ -10,7 +10,7 @@ import threading
 import time
 from collections import Counter
 
-from kit.case import CONTROL, Stopwatch, given, option, until, verdict
+from kit.case import CONTROL, Stopwatch, in_time, option, until, verdict
 from kit.workflows import World, _serve
 from metalog import workflow
 
@@ -44,7 +44,7 @@ with World(engines=option("--engines", 3), shards=6) as w:
     time.sleep(1)
     is_slow.set()
     time.sleep(2)
-    given(until(lambda: list(open_calls.values()) == [LIMIT] * KEYS), f"the calls are {open_calls}")
+    in_time(until(lambda: list(open_calls.values()) == [LIMIT] * KEYS), f"the calls are {open_calls}")
     if FAULT == "STOP" and not CONTROL:
         w.pause(victim)
     elif not CONTROL:
