@@ -6,7 +6,7 @@
 
 **Cause:** A run took a missing claim as proof that there had been no call. Nothing told it that a restore had cut its history.
 
-**Fix:** An engine tells each SDK the tail of the last backup that was restored, when it connects. A workflow that began up to there is cut, and passes that on to its checkpoints and children. Each of its steps that is stopped or fails is in doubt, and so is undone.
+**Fix:** An engine tells each SDK the tail of the last backup that was restored, when it connects. A workflow that began up to there is cut, and passes that on to its checkpoints and children. Each of its steps that is stopped or fails is in doubt, and so is undone. At first that also made a stopped `context.apply` apply its operation only to undo it, which a tester noticed. Its state is restored with its claim, so it is left out.
 
 That alone doesn't help the finder's shipment. Its restored history waits for a signal that was lost, so the cancel comes before the code has named the charge or its undo, and no run can get there without that signal's value. Such a cancel therefore ends as failed, with a message that says what to check, as it does when an undo fails for good. A parent still gets `ChildCancelled`, since its handler may have a refund of its own.
 

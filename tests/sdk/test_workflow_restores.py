@@ -13,6 +13,8 @@ PLANS = {
     "checkpoint": ["packed", "checkpoint", "checkpoint", "charge"],
     "child": ["packed", "child", "charge"],
     "completing": ["packed", "charge"],
+    "waiting": None,
+    "counting": None,
 }
 
 
@@ -21,7 +23,7 @@ class Restored(Stories):
     def setUpClass(cls):
         """No run comes before the restore, since nothing of it would be left."""
         super().setUpClass()
-        for kind, (name, plan) in itertools.product(COMMANDS, [*PLANS.items(), ("waiting", None)]):
+        for kind, (name, plan) in itertools.product(COMMANDS, PLANS.items()):
             workflow.start(cls.client, f"{kind}/{name}", plan)
         backup = cls.enterClassContext(tempfile.TemporaryDirectory())
         for command in ["backup", backup], ["down"], ["restore", backup], ["up"], ["down"], ["up"]:
@@ -67,3 +69,9 @@ class Restored(Stories):
         self.call(later, "packed_first")
         self.assertEqual(self.books(later), [])
         self.assert_ends(later, "cancelled")
+
+    @story()
+    def test_shared_state_was_restored_too_and_needs_no_undo(self, _):
+        workflow.cancel(self.client, id := f"{self.kind}/counting")
+        self.assertEqual(self.call(id, "counting")["calls"], [])
+        self.assertIsNone(self.client.latest(f"count/{id}"))

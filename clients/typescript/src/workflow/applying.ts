@@ -21,6 +21,11 @@ function beforeFirstCall({ start, claimsByStep }: History, step: string): bigint
   return "patches" in outermost.fields ? first.seq : outermost.seq;
 }
 
+/** A restore that has lost a claim has lost that call's operation too. */
+function mayHaveApplied(history: History, step: string): boolean {
+  return !!history.formatOfClaims() || !!history.claimsByStep.get(step)?.some(({ run }) => run);
+}
+
 /** The step's function. */
 export function applying<S, Op, Answer>(
   recorder: Recorder,
@@ -71,6 +76,8 @@ export function usingUp<S, Op, Answer>(
 
 /** An operation that is in doubt is finished first. If that fails, it is ruled out instead. */
 export function withAnswer<Answer>(
+  history: History,
+  name: string,
   apply: (id: string) => Promise<Answer>,
   useUp: (id: string) => Promise<boolean>,
   undo?: Undo<Answer>,
@@ -78,6 +85,7 @@ export function withAnswer<Answer>(
   if (typeof undo !== "function") return undo;
   return async (key, done) => {
     if (done.hasValue) return undo(key, done);
+    if (!mayHaveApplied(history, `step/${name}`)) return undefined;
     let value;
     try {
       value = await apply(done.key);

@@ -52,6 +52,8 @@ def applying(
     async def undo(undo_key: str, done: Done) -> None:
         """An operation that is in doubt is finished first. If that fails, it is ruled out instead."""
         if not done.has_value:
+            if not _may_have_applied(history, f"step/{name}"):
+                return
             try:
                 done = Done(done.key, await io.resolve(fn(done.key)), True)
             except TerminalError:
@@ -63,6 +65,11 @@ def applying(
         await io.resolve(options["undo"](undo_key, done))
 
     return options | {"fn": fn, "undo": undo if fn is apply_async else lambda *given: complete(undo(*given))}
+
+
+def _may_have_applied(history: History, step: str) -> bool:
+    """A restore that has lost a claim has lost that call's operation too."""
+    return bool(history.format_field()) or any(it.run for it in history.claims_by_step.get(step, ()))
 
 
 def _before_first_call(history: History, step: str) -> int:
