@@ -14,6 +14,6 @@ These were dropped on paper:
 
 Erased jobs also kept a lane full until they were due. A full lane now drops them.
 
-**Cost.** While a lane is full, each take reads one more item. Each further lane reads all items once more, and adds up to 7 KB to the value.
+**Cost.** While a lane is full, each take reads one more item. Each further lane reads all items once more, and adds up to 30 KB to the value.
 
 **Test.** The stories `Delays` in tests/objects.

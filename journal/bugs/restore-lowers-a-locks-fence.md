@@ -14,6 +14,6 @@ These were dropped on paper:
 
 **Limits.** The clock must not be behind the previous restore, and the lost log must have averaged under two million records a second since then. Copies of the folders that are put back leave no sign of a restore. The metalog forgets a restore after 2,048 further starts of all the sequencers.
 
-**Cost.** A round with an `acquire` asks its own engine for the last restore, which touches no other host.
+**Cost.** A round with an `acquire` asks its own engine for the last restore, which touches no other host. In a restored cluster, an engine that hasn't granted a lock since its start can grant none while the offset's shard is down.
 
 **Test.** `tests/objects/test_restores.py`.

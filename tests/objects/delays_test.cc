@@ -162,6 +162,19 @@ TEST_F(Delays, AnErasureReachesAShelvedJob) {
   EXPECT_EQ(bodies_of(take(second, {9, 1h, 1})), "2");
 }
 
+TEST_F(Delays, FallingOnesHoldUpNoShortOne) {
+  for (int count = 0; count < 22; ++count) put_many(100, 24h - 1min * count);
+  put("1", 1s);
+  EXPECT_EQ(bodies_of(take(first, {1, 1h, 1}, 3s)), "1");
+}
+
+TEST_F(Delays, ASplitLaneHasAsManyPlacesAsTheFirst) {
+  put_many(kMaxOpenDelayedJobs, 1h);
+  put_many(kMaxOpenDelayedJobs, 1s);
+  cluster.run_for(2s);
+  for (int takes = 0; takes < 11; ++takes) EXPECT_NE(bodies_of(take(first, {100, 1h, 1})), "");
+}
+
 TEST_F(Delays, NoLaneIsSplitAtVersionOne) {
   first.cluster_version = ClusterVersion(1);
   put_many(kMaxOpenDelayedJobs, 1h);

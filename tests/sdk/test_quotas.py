@@ -1,5 +1,6 @@
 """An admin sets quotas on a running cluster, and every client is told which one it has met."""
 
+import itertools
 import json
 import os
 import signal
@@ -163,3 +164,20 @@ class Quotas(unittest.TestCase):
         eventually("it is refused", lambda: "quota of 1 calls a second" in self.refusal(tails))
         self.assertEqual(self.do("quota", "remove", "acme"), "")
         eventually("it is free", lambda: not self.refusal(tails))
+
+    def test_one_date_serves_each_tenant_once(self):
+        rates = itertools.count(1)
+
+        def serves_both():
+            """A new leader remembers no changes, so an election may spoil a try."""
+            refusal = self.http(
+                "PUT", f"/v1/quotas?timeout={PATIENCE_S}&tenant=c&rate=1&since=1", self.admin
+            )[1]
+            date = f"since=1&upto={json.loads(refusal)['last']}"
+            first, other, late = (
+                self.change("PUT", f"tenant={it}&rate={next(rates)}&{date}") for it in "aba"
+            )
+            self.assertNotEqual((first, late), (200, 200))
+            return (first, other, late) == (200, 200, 409)
+
+        eventually("both tenants are served", serves_both)

@@ -1,5 +1,6 @@
 // The routes by which an admin sets tenants' quotas.
 #include "common/wire/admin.h"
+#include "common/wire/quota_date.h"
 #include "server/http/quota_json.h"
 #include "server/http/route.h"
 
@@ -31,14 +32,15 @@ Done telling_new_date(client::Session& session, std::optional<client::Millisecon
   };
 }
 
-void serve(Exchange& exchange, std::optional<wire::Quota> quota) {
+void serve(const ServerOptions& options, Exchange& exchange, std::optional<wire::Quota> quota) {
   wire::QuotaCommand command{std::move(quota)};
   if (const auto version = command.quota ? exchange.query.take_number("if_version") : std::nullopt)
     command.if_version = MetaIndex(*version);
   const bool is_dated = command.quota && !command.if_version && exchange.date.since;
   if (is_dated) {
     const uint64_t upto = exchange.query.take_number("upto").value_or(0);
-    command.if_version = upto == 0 ? MetaIndex::max() : MetaIndex(upto - 1);
+    const uint64_t scope = options.cluster_version() >= kSecondClusterVersion ? wire::kOfOwnTenant : 0;
+    command.if_version = upto == 0 ? MetaIndex::max() : MetaIndex((upto - 1) | scope);
   }
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
@@ -47,9 +49,9 @@ void serve(Exchange& exchange, std::optional<wire::Quota> quota) {
   session->admin(encoded(wire::Command{command}), done, exchange.timeout);
 }
 
-void list_quotas(Exchange& exchange) { serve(exchange, std::nullopt); }
+void list_quotas(const ServerOptions& options, Exchange& exchange) { serve(options, exchange, std::nullopt); }
 
-void set_quota(Exchange& exchange) {
+void set_quota(const ServerOptions& options, Exchange& exchange) {
   QueryString& query = exchange.query;
   const std::optional<uint64_t> rate = query.take_number("rate");
   const std::optional<uint64_t> stored_bytes = query.take_number("stored_bytes");
@@ -58,17 +60,20 @@ void set_quota(Exchange& exchange) {
   quota.drop_stars();
   query.require(rate || stored_bytes, "rate or stored_bytes");
   if (rate == 0U || stored_bytes == 0U) query.fail("a limit must be above 0: leave it out to have none");
-  serve(exchange, std::move(quota));
+  serve(options, exchange, std::move(quota));
 }
 
-void remove_quota(Exchange& exchange) { serve(exchange, wire::Quota{exchange.query.take_needed("tenant")}); }
+void remove_quota(const ServerOptions& options, Exchange& exchange) {
+  serve(options, exchange, wire::Quota{exchange.query.take_needed("tenant")});
+}
 
 }  // namespace
 
-Routes quota_routes(const RouteContext& /*context*/) {
-  return {{"GET", "/v1/quotas", list_quotas},
-          {{"PUT", Late::kHasToken}, "/v1/quotas", set_quota},
-          {{"DELETE", Late::kHasToken}, "/v1/quotas", remove_quota}};
+Routes quota_routes(const RouteContext& context) {
+  const auto options = std::cref(context.options);
+  return {{"GET", "/v1/quotas", std::bind_front(list_quotas, options)},
+          {{"PUT", Late::kHasToken}, "/v1/quotas", std::bind_front(set_quota, options)},
+          {{"DELETE", Late::kHasToken}, "/v1/quotas", std::bind_front(remove_quota, options)}};
 }
 
 }  // namespace metalog::http

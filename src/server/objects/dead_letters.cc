@@ -100,9 +100,11 @@ Task<Done> put_back(World& world, RepeatedPut put, CallPtr call) {
   if (!letter && letter.error().retry) call->fail(letter.error());
   if (!letter && is_repeat(letter.error())) {
     Error refusal = letter.error();
-    refusal.message =
-        "this ID's job has left the queue, and no dead letter of it is left to put back. To run it again, "
-        "put it under a new ID";
+    refusal.message = refusal.code == ErrorCode::kTrimmed
+                          ? "a job with this ID was put before, and the dead letters since then are trimmed. "
+                            "If it was one of them and has not been put back, put it under a new ID"
+                          : "this ID's job became a dead letter, which has been acknowledged. To run it "
+                            "again, put it under a new ID";
     put.verdict = refusal;
   }
   if (letter && *letter != 0) {

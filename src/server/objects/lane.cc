@@ -46,10 +46,7 @@ const ShelvedJob* ShelfValue::find(uint64_t seq) const {
   return found != jobs.end() && found->seq == seq ? &*found : nullptr;
 }
 
-size_t DelayRange::most_open() const {
-  if (least_ms == 0) return kMaxOpenJobs;
-  return below_ms == UINT64_MAX ? kMaxOpenDelayedJobs : kMaxOpenShorterJobs;
-}
+size_t DelayRange::most_open() const { return least_ms == 0 ? kMaxOpenJobs : kMaxOpenDelayedJobs; }
 
 std::string item_for(Bytes body, Milliseconds delay, Bytes id) {
   std::string item = delay == 0ms ? "{" : text(kDelayedStart, delay.count(), ',');

@@ -18,10 +18,10 @@ inline constexpr size_t kMaxTurnOperations = 500;
 inline constexpr size_t kMaxJobsTaken = 100;
 // Those that are leased, delayed or due again. Later jobs wait behind them.
 inline constexpr size_t kMaxOpenJobs = 4096;
-// The same, among the jobs that were put with a delay.
+// The same, in each lane of jobs that were put with a delay.
 inline constexpr size_t kMaxOpenDelayedJobs = 1024;
-// Once those are full, each range of shorter delays has this many more.
-inline constexpr size_t kMaxOpenShorterJobs = 256;
+// With all lanes full, a queue's value must still fit a record.
+inline constexpr size_t kMaxShelvedJobs = 1024;
 inline constexpr uint32_t kMaxDelaySeconds = 30 * 24 * 3600;
 
 std::optional<Error> fault_in_name(Bytes name);

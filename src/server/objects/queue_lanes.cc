@@ -59,7 +59,7 @@ bool QueueLanes::split(size_t index, uint64_t newest_delay_ms) {
   const auto outlasts = [due_ms = jobs.open.back().ms](const OpenJob& job) { return job.ms > due_ms; };
   const bool is_short = 2 * std::ranges::count_if(jobs.open, outlasts) > std::ssize(jobs.open);
   uint64_t at_ms = std::bit_floor(std::min(newest_delay_ms, uint64_t{kMaxDelaySeconds} * 1000));
-  if (is_short) at_ms = std::max(2 * at_ms, kLeastSplitMs);
+  if (is_short && 2 * at_ms < delays.below_ms) at_ms = std::max(2 * at_ms, kLeastSplitMs);
   if (at_ms < kLeastSplitMs || at_ms <= delays.least_ms || at_ms >= delays.below_ms) return false;
   const Lane shorter{{std::exchange(delays.least_ms, at_ms), at_ms}, {.cursor = jobs.cursor}};
   lanes.insert(lanes.begin() + static_cast<ptrdiff_t>(index), shorter);

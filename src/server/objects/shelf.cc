@@ -17,14 +17,15 @@ constexpr Duration kPauseAfterAFailure = 10s;
 std::string label_of(uint64_t job, Bytes item) { return text(job, ' ', hash64(item, 0)); }
 
 bool can_enter(const QueueLanes& value, const ShelvedJob& job) {
-  return value.is_open(job.seq) && value.shelf.find(job.seq) == nullptr && job.label >= value.shelf.floor;
+  return value.is_open(job.seq) && value.shelf.find(job.seq) == nullptr && job.label >= value.shelf.floor &&
+         value.shelf.jobs.size() < kMaxShelvedJobs;
 }
 
 // The backlog of a full lane keeps its items in any case.
 std::vector<uint64_t> jobs_to_shelve(const QueueLanes& value, uint64_t unix_ms) {
   std::vector<uint64_t> jobs;
   for (const Lane& lane : value.lanes) {
-    if (lane.room() == 0) return {};
+    if (lane.room() == 0 || value.shelf.jobs.size() >= kMaxShelvedJobs) return {};
     if (lane.delays.has(0)) continue;  // Only a put with a delay looks for a label.
     for (const OpenJob& job : lane.jobs.open) {
       if (job.phase == OpenJob::Phase::kWaiting && job.ms > unix_ms + kLeastWaitMs &&

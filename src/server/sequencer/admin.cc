@@ -148,11 +148,11 @@ Admin::Answer Admin::run(const wire::QuotaCommand& command) {
   if (const std::optional<wire::Quota>& quota = command.quota) {
     if (const auto flaw = flaw_of(*quota, quotas)) return refusal(*flaw);
     const QuotaAccount* account = quotas.find(tenant_named(quota->tenant));
-    if (command.if_version.value_or(quotas.version) == quotas.version) {
-      raft_.propose(entry::SetQuota{*quota});
-    } else if (account == nullptr ? !quota->limits_nothing() : account->quota != *quota) {
-      return {.error = wire::ErrorCode::kConflict,
-              .result = text("the quotas' version is ", quotas.version, ", not ", *command.if_version)};
+    const bool differs = account == nullptr ? !quota->limits_nothing() : account->quota != *quota;
+    if (!quota_keeper_.set(*quota, command.if_version) && differs) {
+      return {
+          .error = wire::ErrorCode::kConflict,
+          .result = text("the quotas' version is ", quotas.version, ", not ", command.if_version.value())};
     }
   }
   return {.result = encoded(quota_keeper_.list())};

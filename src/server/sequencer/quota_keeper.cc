@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/wire/quota_date.h"
+
 namespace metalog {
 namespace {
 
@@ -126,6 +128,22 @@ void QuotaKeeper::count_held(entry::QuotaUse& entry) {
   census_.reset();
   census_at_ = env_.now + std::clamp<Duration>(kPauseForEachCensus * (env_.now - census_at_), kCensusPause,
                                                kLongestCensusPause);
+}
+
+bool QuotaKeeper::set(const wire::Quota& quota, std::optional<MetaIndex> if_version) {
+  const MetaIndex version = raft_.tip().quotas().version;
+  if (version != changes_upto_ || changes_.size() > 2 * wire::kMaxQuotas) {
+    changes_.clear();
+    changes_after_ = changes_upto_ = version;
+  }
+  if (if_version && *if_version != version) {
+    const MetaIndex date(if_version->value ^ wire::kOfOwnTenant);
+    const auto change = changes_.find(quota.tenant);
+    if (date > version || date < (change != changes_.end() ? change->second : changes_after_)) return false;
+  }
+  raft_.propose(entry::SetQuota{quota});
+  changes_[quota.tenant] = changes_upto_ = raft_.tip().quotas().version;
+  return true;
 }
 
 wire::QuotaList QuotaKeeper::list() const {

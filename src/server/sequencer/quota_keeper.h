@@ -18,6 +18,8 @@ class QuotaKeeper {
   void on_page(const wire::FetchReply& reply);
   // Each call asks for at most one page of held tags.
   void poll();
+  // False if the condition doesn't hold, or can't be shown to.
+  [[nodiscard]] bool set(const wire::Quota& quota, std::optional<MetaIndex> if_version);
   wire::QuotaList list() const;
   void describe(Health& health) const;
 
@@ -45,6 +47,10 @@ class QuotaKeeper {
   raft::Raft& raft_;
   std::map<BootId, Reporter> reporters_;
   std::map<TenantId, Use> uses_;
+  // Each tenant's last change between these two versions.
+  std::map<std::string, MetaIndex> changes_;
+  MetaIndex changes_after_;
+  MetaIndex changes_upto_;
   Time ticked_at_;
   std::optional<HeldCensus> census_;
   Time census_at_{};                          // When it began, or when the next may.
