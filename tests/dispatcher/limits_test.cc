@@ -385,6 +385,15 @@ TEST_F(Limited, APlaceOutlastsItsRunUntilTheAnswerAndTheWorkflowGoesOn) {
   EXPECT_EQ(total("dispatcher_failed_calls_total"), 0);
 }
 
+TEST_F(Limited, ATwinsSuspensionSpoilsOnlyOneAdmission) {
+  begin({{"ship/", "dhl", 2}});
+  start("ship/1", {.work = 1s, .limit = "dhl"});
+  cluster.run_for(1500ms);
+  append({.tag = "ship/1", .data = R"({"limit":"dhl"})", .id = "workflow/suspend/1"});
+  EXPECT_TRUE(await_end("ship/1"));
+  EXPECT_EQ(admissions["dhl"].size(), 2);
+}
+
 TEST_F(Limited, WorkflowsThatFailOrEndFreeTheirPlaces) {
   begin({{"ship/", "dhl", 1}});
   fate = [&](const std::string& id) {

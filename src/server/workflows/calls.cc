@@ -396,10 +396,11 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
   if (called) {
     partition->table().set_activity(*called, Activity::kAnswered);
   } else if (const auto suspended = find(open.target, Activity::kSuspended)) {
-    // A note or a timer may have woken it since.
-    partition->table().set_activity(*suspended, Activity::kIdle);
-    partition->table().restore_timer(*suspended);
-    on_change(*partition, *suspended);
+    // If that was a twin's suspension, this run's is on its way, and would spoil a permit for the twin's.
+    const bool lacks_note = answer.kind == Answer::Kind::kDone && open.over_since == kNever &&
+                            partition->table().limit_wait(*suspended) != nullptr;
+    lacks_note ? partition->after_notes([this, target = open.target] { end_suspended_call(target); })
+               : end_suspended_call(open.target);
   }
   lane.note_answer(open.queue, answer);
   reach_.note_call(route.function->prefix, answer.is_from_function());
@@ -420,6 +421,16 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
   if (answer.kind == Answer::Kind::kGone) return check_history(open.target, answer.kind);
   partition->after_notes(
       [this, target = std::move(open.target)] { check_history(target, Answer::Kind::kDone); });
+}
+
+// A note or a timer may have woken the workflow since.
+void Calls::end_suspended_call(const Target& target) {
+  const auto handle = find(target, Activity::kSuspended);
+  if (!handle) return;
+  Partition& partition = *partitions_[target.shard];
+  partition.table().set_activity(*handle, Activity::kIdle);
+  partition.table().restore_timer(*handle);
+  on_change(partition, *handle);
 }
 
 bool Calls::excuses(Route& route, const Open& open, const Answer& answer, Workflow* workflow) {

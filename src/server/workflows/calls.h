@@ -86,6 +86,7 @@ class Calls {
   void stop_asking(Limits::Waiter waiter);
   void close(size_t function, uint64_t number, const Answer& instead);
   void on_answer(size_t function, uint64_t number, const Answer& answer);
+  void end_suspended_call(const Target& target);
   // Whether the workflow is to be called again without that counting as its failure.
   bool excuses(Route& route, const Open& open, const Answer& answer, Workflow* workflow);
   void requeue(Lane& lane, Open& open, Table::Handle handle, const Answer& answer);
