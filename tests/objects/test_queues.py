@@ -84,8 +84,10 @@ class Queues(ObjectCase):
             letter.ack()
             if in_time:
                 self.assertTrue(queue.put(letter.body, id=letter.id).duplicate)
+                self.await_held_bytes(self.name + "/$dead/$items", 0)
+                self.assertTrue(queue.put(letter.body, id=letter.id).duplicate)
         for _ in range(2):
-            with self.assertRaisesRegex((metalog.IdReused, metalog.Trimmed), "under a new ID"):
+            with self.assertRaisesRegex((metalog.IdReused, metalog.Trimmed), "dead letter"):
                 queue.put(letter.body, id=letter.id)
             self.await_held_bytes(self.name + "/$dead/$items", 0)
         self.assertEqual(queue.take(), [])

@@ -11,7 +11,9 @@ using client::Page;
 
 constexpr size_t kMostReadsAtOnce = 64;
 
-std::string id_of_put_back(uint64_t letter) { return text("$back/", letter); }
+constexpr Bytes kPutBackKind = "$back/";  // The letter's request ID follows.
+
+std::string id_of_put_back(uint64_t item) { return text(kPutBackKind, id_of_letter(item)); }
 
 // The number of the record, or zero. It fails as `trimmed` if the tag has lost any after `after`.
 Task<Reply<uint64_t>> find_by_id(const World& world, const std::string& tag, std::string (*id_of)(uint64_t),
@@ -24,8 +26,9 @@ Task<Reply<uint64_t>> find_by_id(const World& world, const std::string& tag, std
   co_return page->empty() ? 0 : page->begin()->seq;
 }
 
-// The newest letter that has the job's ID and is taken, after the record that has the ID, or zero.
-Task<Reply<uint64_t>> find_taken_letter(World& world, const RepeatedPut& put, const LaneValue& letters) {
+// The request ID of the newest letter that has the job's ID and is taken, after the record that has the ID.
+// Empty if there is none.
+Task<Reply<std::string>> find_taken_letter(World& world, const RepeatedPut& put, const LaneValue& letters) {
   uint64_t first = 0;
   if (!failed_with(put.verdict, ErrorCode::kTrimmed))
     first = put.verdict ? put.verdict->seq : put.verdict.error().seq;
@@ -41,10 +44,11 @@ Task<Reply<uint64_t>> find_taken_letter(World& world, const RepeatedPut& put, co
       const Reply<Page> page = co_await read.second;
       if (!page && !failed_with(page, ErrorCode::kTrimmed)) co_return page.error();
       const std::optional<client::Record> letter = page ? page->first() : std::nullopt;
-      if (letter && letter->seq == read.first && id_of_job(*letter) == put.id) co_return read.first;
+      if (letter && letter->seq == read.first && id_of_job(*letter) == put.id)
+        co_return std::string(letter->id);
     }
   }
-  co_return 0;
+  co_return std::string();
 }
 
 // Follows the job through each of its deaths. It fails if the last letter is gone, or may be.
@@ -52,6 +56,12 @@ Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const 
   const std::string items = items_of(put.queue);
   const std::string dead_items = items_of(dead_letters_of(put.queue));
   for (uint64_t item = put.verdict->seq;;) {
+    const Reply<uint64_t> back = co_await find_by_id(world, items, id_of_put_back, item);
+    if (!back) co_return back.error();
+    if (*back != 0) {
+      item = *back;
+      continue;
+    }
     const Reply<uint64_t> letter = co_await find_by_id(world, dead_items, id_of_letter, item);
     if (failed_with(letter, ErrorCode::kTrimmed)) {
       const Reply<QueueLanes> jobs = co_await value_of_queue(world, put.queue);
@@ -60,23 +70,20 @@ Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const 
     }
     if (!letter) co_return letter.error();
     if (*letter == 0 || !letters.has_finished(*letter)) co_return Done();
-    const Reply<uint64_t> back = co_await find_by_id(world, items, id_of_put_back, *letter);
-    if (!back) co_return back.error();
-    if (*back == 0) co_return Error{.code = ErrorCode::kIdReused, .seq = put.verdict->seq};
-    item = *back;
+    co_return Error{.code = ErrorCode::kIdReused, .seq = put.verdict->seq};
   }
 }
 
-// Zero if the log's verdict stands.
-Task<Reply<uint64_t>> find_letter_to_put_back(World& world, const RepeatedPut& put) {
+// Empty if the log's verdict stands.
+Task<Reply<std::string>> find_letter_to_put_back(World& world, const RepeatedPut& put) {
   const std::string dead_letters = dead_letters_of(put.queue);
   const Reply<QueueLanes> letters = co_await value_of_queue(world, dead_letters);
   if (!letters) co_return letters.error();
-  const Reply<uint64_t> letter = co_await find_taken_letter(world, put, letters->lanes[0].jobs);
-  if (!letter || *letter != 0 || !put.verdict) co_return letter;
+  const Reply<std::string> letter = co_await find_taken_letter(world, put, letters->lanes[0].jobs);
+  if (!letter || !letter->empty() || !put.verdict) co_return letter;
   const Reply<Done> confirmed = co_await confirm_duplicate(world, put, letters->lanes[0].jobs);
   if (!confirmed) co_return confirmed.error();
-  co_return 0;
+  co_return letter;
 }
 
 }  // namespace
@@ -95,21 +102,21 @@ Task<Done> put_back(World& world, RepeatedPut put, CallPtr call) {
   call->in_doubt = true;
   // A producer needs no right to read.
   World engines = world.as_engine();
-  const Reply<uint64_t> letter = co_await find_letter_to_put_back(engines, put);
+  const Reply<std::string> letter = co_await find_letter_to_put_back(engines, put);
   // After any other lasting error, no consumer can have taken a letter either.
   if (!letter && letter.error().retry) call->fail(letter.error());
   if (!letter && is_repeat(letter.error())) {
     Error refusal = letter.error();
     refusal.message = refusal.code == ErrorCode::kTrimmed
-                          ? "a job with this ID was put before, and the dead letters since then are trimmed. "
-                            "If it was one of them and has not been put back, put it under a new ID"
+                          ? "a job with this ID was put before, and a trim has made it unknown whether it "
+                            "was done or became a dead letter"
                           : "this ID's job became a dead letter, which has been acknowledged. To run it "
                             "again, put it under a new ID";
     put.verdict = refusal;
   }
-  if (letter && *letter != 0) {
+  if (letter && !letter->empty()) {
     const std::string item = item_for(put.body, put.delay, put.id);
-    const std::string id = id_of_put_back(*letter);
+    const std::string id = text(kPutBackKind, *letter);
     const client::Batch::Entry entry{item, id};
     const std::string tag = items_of(put.queue);
     client::Batch batch{.tag = tag, .entries = {&entry, 1}, .hold = client::Hold::kHold};
