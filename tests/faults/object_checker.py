@@ -72,8 +72,11 @@ def check_keys(calls: list[Call]) -> Breaches:
 
 def check_queue(calls: list[Call]) -> Breaches:
     put, delivered = possible(calls, "put", "job"), set()
+    # Only a job that has died may refuse its acknowledgement, so it can't come again either.
+    refused = [it for it in calls if it["kind"] == "ack" and it.get("error", "").startswith("conflict")]
     acknowledged = {
-        call["job"]: call["ended"] for call in sorted(done(calls, "ack"), key=lambda it: -int(it["ended"]))
+        call["job"]: call["ended"]
+        for call in sorted([*done(calls, "ack"), *refused], key=lambda it: -int(it["ended"]))
     }
     for call in done(calls, "take", "take dead"):
         for job, attempt in call["result"]:
