@@ -49,6 +49,8 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [cold-reads](cold-reads.md): Serving a flood of reads from disk after a power cut.
 - [pacing-a-catch-up](pacing-a-catch-up.md): Rebuilding a replica under load, at a pace that its peers can spare.
 - [salvaging-the-metalog](salvaging-the-metalog.md): How sequencers with damaged files mend each other, and overwrite nothing.
+- [witnesses](witnesses.md): One more sync for each cut, so that a lost end of the metalog halts storage.
+- [outlines-and-remnants](outlines-and-remnants.md): Mending open segments, and keeping what follows a lost one.
 - [rolling-upgrades](rolling-upgrades.md): The cluster version, and how formats are pinned.
 - [the-drill](the-drill.md): Why a cluster at 60% of its peak never made up for a restart: steady tenants, paced moves and a warm-up.
 - [destroying-nothing](destroying-nothing.md): Every place where a node deletes data of its own accord, and the one rule for them.

@@ -85,7 +85,7 @@ class WithCluster(unittest.TestCase):
         self.assertEqual(seen, [seen[0]] * 4)
         # Each twin may claim a step, and a late claim makes the result list its untaken signals.
         ids = [it.id for it in self.client.records("w") if not it.id.startswith(("call/", "untaken"))]
-        self.assertCountEqual(ids, ["input", *(f"step/s{index}" for index in range(30)), "result"])
+        self.assertCountEqual(ids, ["input", "workflow/run", *(f"step/s{n}" for n in range(30)), "result"])
 
     def test_node(self):
         script = Path(__file__).with_name("node_only.js")

@@ -2,8 +2,10 @@
 to the old one. Every tag always has an address, so it has one after a restore. The control doesn't erase.
 """
 
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from kit.case import CONTROL, scratch, verdict
 from kit.local import client_of, small_cluster
@@ -29,7 +31,11 @@ with small_cluster() as c:
             done.set()
         for each in work:
             each.result()
-    for words in ("down",), ("restore", backup), ("up",):
-        c.run(*words)
+    c.run("down")
+    # The disks are lost, or the restore would repeat the erasures that followed the backup.
+    for folder in filter(Path.is_dir, Path(c.dir).glob("s*[0-9]")):
+        shutil.rmtree(folder)
+    c.run("restore", backup)
+    c.run("up")
     without = set(PEOPLE) - {record.tag for record in client_of(c).records() if record.id != "$erased"}
     verdict(not without, f"{len(without)} of {len(PEOPLE)} tags have no address")

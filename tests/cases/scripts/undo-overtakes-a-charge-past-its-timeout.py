@@ -8,6 +8,7 @@ import threading
 from kit.case import Stopwatch, finish, given, until
 from kit.workflows import World, sdks
 
+TIMEOUT_S = 4
 PYTHON = """
 async def refunding(context, _):
     charge = lambda key: bank("charge", key, context.id)
@@ -49,11 +50,11 @@ def try_with(sdk, name, expected):
     gate.open()
     given(until(lambda: w.bank.calls["charge", id], 120), w.describe(id))
     if w.bank.effects(id)[:1] == ["refund"]:
-        watch.given_under(3)  # After three timeouts, a call counts as lost.
+        watch.given_under(3 * TIMEOUT_S)  # After three timeouts, a call counts as lost.
     given(until(lambda: w.has_ended(id), 120), w.describe(id))
     return f"{sdk}, {name}", w.bank.effects(id) == expected, f"the books are {w.bank.effects(id)}"
 
 
-with World(set="dispatcher.timeout=1s") as w:
+with World(set=f"dispatcher.timeout={TIMEOUT_S}s") as w:
     ways = {"refunding": ["charge", "refund"], "fencing": []}
     finish([try_with(sdk, *way) for sdk in sdks("py", "aio", "ts") for way in ways.items()])
