@@ -14,7 +14,7 @@ Ten cases went back into CI: three about safety from `timed`, and seven from `co
 
 With stalls of up to 3 s, 2 of 516 runs failed, and both were the tests' fault:
 - The kit drew its ports from the range that `metalog up` draws from, so a node could take one first. That had been a silent skip, and would now have failed CI now and then.
-- `undo-overtakes-a-charge-past-its-timeout` held its charge for longer than the three timeouts that an undo waits. It now has a `Stopwatch`.
+- `undo-overtakes-a-charge-past-its-timeout` held its charge for longer than the three timeouts that an undo waits. It now has a `Stopwatch`. Two second readers found its 3 s so short that a real failure might be skipped, so the timeouts are four times as long.
 
 ## Tests that had been weakened
 - `Scale.*` skipped when its generators missed their start. It now tries once more with 30 s to connect, and fails then.

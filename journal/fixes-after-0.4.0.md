@@ -16,6 +16,16 @@ bench/machine/measure.py "--cores 24 / --warmup 7 --seconds 4 --trim 3 --threads
 The rate and the CPU don't differ by more than the runs do. Two of the four runs had a longer tail than any of 0.4.0, which so few runs can't tell from noise.
 Workflows, queues, API calls and further tags each gained a record, a read or some bytes. Those costs are counted in their entries, and not measured.
 
+Later fixes added [witnesses](witnesses.md), which account for most of the next table. It has three runs of each by turns.
+
+| measured | 0.4.0 (9bb59d4a) | 84ae619e |
+| --- | --- | --- |
+| steps a second | 1.04M to 1.05M | 0.99M to 1.00M |
+| the median append | 13.2 to 13.8 ms | 16.8 to 17.0 ms |
+| the p99 of appends | 26 to 28 ms | 27 to 29 ms |
+| steps a second with `--hold` | 0.81M to 0.90M | 0.78M to 0.81M |
+| the median append when idle | 0.98 to 1.05 ms | 1.36 to 1.72 ms |
+
 ## What testers of the fixes found
 Models that had written none of the fixes tried them on real processes, and found about forty faults. Most were new. Three patterns stand out.
 

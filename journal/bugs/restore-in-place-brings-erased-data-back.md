@@ -19,4 +19,7 @@ These other ways were weighed, and not built:
 
 **What remains:** The metalog lists only the newest 16,384 purged erasures, and new hosts have no old metalog. The command warns in both cases. A restore in place no longer undoes a mistaken erasure, though one into empty folders does.
 
+**What it broke:** `restore-under-steady-erasures-lacks-an-append` restored in place, and demanded that each person has an address. But a later correction's append is lost with the rest of the log, while its erasure is now repeated. The two cases can't both hold there, and the erasure wins.
+That case is about the backup's own cut, so it now restores onto empty disks.
+
 **Test:** `LaterErasures.*` and its neighbours in `tests/backup/later_erasures_test.cc`, and `test_a_restore_in_place_repeats_later_erasures_and_one_elsewhere_warns`.
