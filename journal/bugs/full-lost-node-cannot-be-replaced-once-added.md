@@ -8,4 +8,4 @@
 
 **Fix:** It begins one then too, if the replicas fit at all.
 
-**Test:** `GrownToFourNodes.ReplaceALostOneByANodeThatWasAddedBefore`.
+**Test:** `ThreeNodesAtFirst.ReplaceALostOneByANodeThatWasAddedBefore`.

@@ -2,10 +2,10 @@
 
 **Found by:** a model acting as a tester.
 
-**How it showed:** In a cluster that had grown and had a retention, a rebuild took two nodes to 98%. Soon every shard failed appends until one had refilled.
+**How it showed:** In a cluster that had grown, a rebuild took two nodes to 98%. Soon every shard failed appends until one had refilled.
 
-**Cause:** The first form of [another fix](grown-cluster-never-rebuilds-a-dead-node.md) let dead bytes lie in the margin, and left them to the retention if there was one.
+**Cause:** An attempt at [another bug](grown-cluster-never-rebuilds-a-dead-node.md) let dead bytes lie in the margin.
 
-**Fix:** Both exceptions are gone. The margin counts every byte, and loops shed dead bytes under a retention too.
+**Fix:** That attempt was taken back.
 
-**Test:** `GrownUnderARetention.ShedThemToo`.
+**Test:** `ThreeNodesAtFirst.NeitherEmptyNorFillANodeForTheBytesOfShardsThatHaveMoved`.

@@ -3,14 +3,12 @@
 #include <algorithm>
 
 #include "server/sequencer/member_check.h"
-#include "server/sequencer/refiller.h"
 #include "server/sequencer/status.h"
 #include "server/sequencer/upgrade.h"
 
 namespace metalog {
 namespace {
 
-constexpr const char* kShedding = "storage nodes to delete the replicas that have left them";
 constexpr size_t kMaxWaiting = 1024;
 constexpr size_t kMaxMembers = 4096;
 // A storage loop saves its anchor once a second.
@@ -203,7 +201,6 @@ Admin::Answer Admin::run(const wire::AddCommand& command) {
   // Its shards are left out of the balance meanwhile, so the moves may not even have begun.
   if (const Member* away = find_briefly_away())
     return waiting_for(text(away->name, " to come back, or to be removed"));
-  if (is_shedding(raft_.tip(), progress_)) return waiting_for(kShedding);
   return done();
 }
 
@@ -299,7 +296,8 @@ Admin::Answer Admin::begin_drain(Address node, Fit least) {
   State draining = tip;
   CHECK(draining.apply(encode_entry(tip.hash(), next)).ok());
   if (const auto shard = Mover(clock_, draining, progress_).first_without_room(node, least)) {
-    if (progress_.is_freeing_room() || is_shedding(tip, progress_)) return waiting_for(kShedding);
+    if (progress_.is_freeing_room())
+      return waiting_for("storage nodes to delete the replicas that have left them");
     return refusal(
         text("no other storage node has room for shard ", *shard, ": add one or trim the log first"));
   }

@@ -14,22 +14,6 @@ constexpr Duration kRoundInterval = 1s;
 
 }  // namespace
 
-bool is_shedding(const State& tip, const Progress& progress) {
-  const bool is_freeing = progress.is_freeing_room();
-  bool may_refill = false;
-  for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
-    for (const Address replica : tip.shard(shard).replicas) {
-      const LoopProgress& loop = progress.loop(replica);
-      const size_t others = progress.count(shard, &Grade::is_writable, replica);
-      if (!is_spare(CopyState::kSound, others, tip.f())) return false;
-      // A loop that has just lost a replica has yet to judge.
-      may_refill |=
-          loop.would_fit || (is_freeing && loop.room && loop.stored_bytes > loop.room->room_bytes / 2);
-    }
-  }
-  return may_refill;
-}
-
 void Refiller::poll() {
   if (clock_.now() - round_began_ < kRoundInterval) return;
   round_began_ = clock_.now();

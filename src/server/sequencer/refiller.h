@@ -7,9 +7,6 @@
 
 namespace metalog {
 
-// Whether a healthy cluster may be about to refill a loop, so that it has room for a rebuild.
-bool is_shedding(const State& tip, const Progress& progress);
-
 class Refiller {
  public:
   Refiller(Env& env, const AwakeClock& clock, const State& tip, const Progress& progress)

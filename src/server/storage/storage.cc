@@ -267,9 +267,7 @@ class Storage final : public Actor, private Feed::Listener {
     refill_check_->poll();
     if (!refill_check_->has_passed()) return;
     standstill_.emplace(env_, feed_,
-                        Failure{log_->full() ? "the disk is full, but a new copy of its shards would fit"
-                                             : "a new copy of its shards would leave room for a rebuild",
-                                ENOSPC},
+                        Failure{"the disk is full, but a new copy of its shards would fit", ENOSPC},
                         AtStake::kPlaced);
   }
 
@@ -515,7 +513,6 @@ class Storage final : public Actor, private Feed::Listener {
     drop_from_index(*index_, shard);
     log_->reset(shard, {});
     log_->drop_remnant(shard);
-    refill_estimate_.note_move();
     context_.request_checkpoint();
   }
 

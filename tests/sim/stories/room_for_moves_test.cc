@@ -12,10 +12,9 @@ constexpr size_t kRecordBytes = 16 * kKiB;
 
 class FourNodes : public Story {
  protected:
-  explicit FourNodes(size_t at_first = 4, Retention retention = {})
+  explicit FourNodes(size_t at_first = 4)
       : Story({.storage_nodes = at_first,
                .shards = kShards,
-               .retention = retention,
                .rebuild_after = 1s,
                .log = {.segment_bytes = 128 * kKiB,
                        .capacity_bytes = kCapacityBytes,
@@ -74,22 +73,11 @@ TEST_F(FourNodes, RefuseADrainThatDoesNotFitButNoReplacement) {
   expect_every_shard_to_serve();
 }
 
-struct GrownToFourNodes : FourNodes {
-  explicit GrownToFourNodes(Retention retention = {}) : FourNodes(3, retention) {}
-
-  void expect_a_rebuild(uint64_t percent) {
-    fill_to(percent);
-    carry_out(cluster, wire::AddCommand{cluster.add_node(Role::kStorage).member});
-    cluster.storage(0).crash();
-    cluster.run_for(20s);
-    EXPECT_EQ(replicas_on(0), 0);
-    expect_every_shard_to_serve();
-    for (const size_t node : {1, 2, 3}) EXPECT_LT(stored_bytes(node), kCapacityBytes * 9 / 10);
-    for (Host* host : cluster.hosts(Role::kStorage)) EXPECT_LE(host->reboot_reasons().size(), 1);
-  }
+struct ThreeNodesAtFirst : FourNodes {
+  ThreeNodesAtFirst() : FourNodes(3) {}
 };
 
-TEST_F(GrownToFourNodes, ReplaceALostOneByANodeThatWasAddedBefore) {
+TEST_F(ThreeNodesAtFirst, ReplaceALostOneByANodeThatWasAddedBefore) {
   fill_to(94);
   cluster.storage(0).crash();
   const Member added = cluster.add_node(Role::kStorage).member;
@@ -101,12 +89,18 @@ TEST_F(GrownToFourNodes, ReplaceALostOneByANodeThatWasAddedBefore) {
   EXPECT_EQ(replicas_on(0), 0);
 }
 
-struct GrownUnderARetention : GrownToFourNodes {
-  GrownUnderARetention() : GrownToFourNodes({.age = 24h}) {}
-};
-
-TEST_F(GrownUnderARetention, ShedThemToo) { expect_a_rebuild(73); }
-TEST_F(GrownToFourNodes, ShedThoseIfTheyWouldCrowdOutARebuild) { expect_a_rebuild(85); }
+TEST_F(ThreeNodesAtFirst, NeitherEmptyNorFillANodeForTheBytesOfShardsThatHaveMoved) {
+  fill_to(76);
+  carry_out(cluster, wire::AddCommand{cluster.add_node(Role::kStorage).member});
+  cluster.run_for(10s);
+  cluster.storage(0).crash();
+  cluster.run_for(10s);
+  for (const size_t node : {1, 2, 3}) {
+    EXPECT_LT(stored_bytes(node), kCapacityBytes * 92 / 100);
+    EXPECT_THAT(cluster.storage(node).host().reboot_reasons(), IsEmpty());
+  }
+  expect_every_shard_to_serve();
+}
 
 TEST_F(FourNodes, TakeADrainThatFits) {
   fill_to(60);

@@ -13,37 +13,20 @@ constexpr Duration kPatiencePerGiB = 1s;
 
 }  // namespace
 
-void RefillEstimate::note_move() { moved_until_ = context_.env.now + 2 * kPatience; }
-
 bool RefillEstimate::would_fit() {
   const Log& log = context_.log;
   const Time now = context_.env.now;
   const auto size_gib = static_cast<int64_t>(log.stored_bytes() / kMiB / kKiB);
-  if (!log.full() && !crowds_out_a_rebuild(log.stored_bytes())) {
+  if (!log.full()) {
     fits_since_ = kNever;
   } else if (now >= measure_at_) {
     measure_at_ = now + kMeasureGap + size_gib * kMeasureGapPerGiB;
     const bool has_freed = log.stored_bytes() < std::exchange(stored_bytes_, log.stored_bytes());
     const uint64_t room_bytes = std::min(log.room_bytes(), stored_bytes_);
-    const uint64_t needed = needed_bytes();
-    const bool fits = log.full() ? needed < room_bytes - room_bytes / kLeastGainPart
-                                 : needed + log.room_bytes() / kLeastGainPart < stored_bytes_ &&
-                                       crowds_out_a_rebuild(needed);
+    const bool fits = needed_bytes() < room_bytes - room_bytes / kLeastGainPart;
     fits_since_ = fits && !has_freed ? std::min(fits_since_, now) : kNever;
   }
-  // Otherwise the dead bytes may be those of a trim that is about to free them.
-  const bool is_after_a_move = !log.full() && now < moved_until_;
-  return fits_since_ != kNever &&
-         now - fits_since_ >= (is_after_a_move ? kMeasureGap : kPatience + size_gib * kPatiencePerGiB);
-}
-
-bool RefillEstimate::crowds_out_a_rebuild(uint64_t live_bytes) const {
-  const State& state = context_.state();
-  const Log& log = context_.log;
-  if (log.stored_bytes() < log.room_bytes() / 2 || state.version() < kSecondClusterVersion) return false;
-  const size_t nodes = std::ranges::count(state.members(), Role::kStorage, &Member::role);
-  return state.f() > 0 && nodes > full_replica_count(state.f()) &&
-         log.stored_bytes() + live_bytes / (nodes - 1) > log.room_bytes() - log.room_bytes() / kLeastGainPart;
+  return fits_since_ != kNever && now - fits_since_ >= kPatience + size_gib * kPatiencePerGiB;
 }
 
 uint64_t RefillEstimate::needed_bytes() const {

@@ -1,7 +1,6 @@
 // A loop's shards share its segments. So a shard that has moved away frees nothing, and a replica that lags
 // on a full disk keeps what trims have passed, since it can't tell what is held. This judges whether a full
-// loop would have room if it emptied its folder and refilled from its peers. The same holds for one that
-// would be full after its part of a lost node's replicas, since by then it is too late to refill.
+// loop would have room if it emptied its folder and refilled from its peers.
 #pragma once
 
 #include <functional>
@@ -20,17 +19,13 @@ class RefillEstimate {
 
   // Call it regularly. True once that has been so for a while, in which nothing else has freed any room.
   bool would_fit();
-  // A replica has left.
-  void note_move();
 
  private:
   uint64_t needed_bytes() const;
-  bool crowds_out_a_rebuild(uint64_t live_bytes) const;
 
   Context& context_;
   const PeersBegin peers_begin_;
   Time measure_at_{};
-  Time moved_until_{};
   Time fits_since_ = kNever;
   uint64_t stored_bytes_ = 0;  // At the last measurement.
 };
