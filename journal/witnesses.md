@@ -19,7 +19,7 @@ Only the last was built.
 
 ## Who must answer
 Up to nine nodes are asked, and the leader waits for all but f. In a cluster of that size, f+1 replicas of every shard then halt.
-In a larger one the other nodes would go on. So after an election by all, its leader [serves nothing](bugs/shards-without-a-witness-follow-a-shortened-metalog.md) until five of the nine follow the metalog, or [as many as the promises leave up](bugs/restart-without-the-largest-zone-serves-nothing.md).
+But other loops would go on. So after an election by all, the leader [serves nothing](bugs/shards-without-a-witness-follow-a-shortened-metalog.md) until half of the witnesses follow the metalog, or [as many as the promises leave up](bugs/restart-without-the-largest-zone-serves-nothing.md).
 
 A commit is a prefix, so a cut that waited for dead witnesses would block the very entries that replace them. So a witness gets 150 ms, and only 3 ms once half have answered, which keeps a paused group from holding up the order.
 
@@ -31,7 +31,7 @@ A commit is a prefix, so a cut that waited for dead witnesses would block the ve
 
 ## What it costs
 An append syncs three times in a row, not two, and takes one more round trip. Each witness writes one block for each cut, or for several under load.
-A cluster of nine or more storage nodes serves nothing after a start of all its sequencers while most witnesses are down, which takes more than f failures.
+A cluster serves nothing after a start of all its sequencers while most witnesses are down, which takes more than f failures.
 
 These were measured on a quiet machine of 32 cores, in four runs each by turns, with the commands of [Performance](../docs/performance.md) for an idle log and for the peak on 24 cores.
 

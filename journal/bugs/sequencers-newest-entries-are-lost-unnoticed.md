@@ -8,4 +8,4 @@
 
 **Fix:** The leader commits a cut only when [witnesses](../witnesses.md) among the storage nodes have synced its place. They halt on a metalog that lacks it, and keep their data.
 
-**Test:** `LastChunksLostEverywhere.StorageThatLostPowerAtTheAcknowledgementHalts` and `LastChunksLostInALargeCluster.ShardsWithoutAWitnessStopToo`.
+**Test:** `LastChunksLostEverywhere.StorageThatLostPowerAtTheAcknowledgementHalts` and `LastChunksLostBesideOtherLoops.ShardsWithoutAWitnessStopToo`.

@@ -8,4 +8,4 @@
 
 **Fix:** It does neither until enough witnesses follow.
 
-**Test:** `LastChunksLostInALargeCluster.ShardsWithoutAWitnessStopToo`.
+**Test:** `LastChunksLostBesideOtherLoops.ShardsWithoutAWitnessStopToo`.

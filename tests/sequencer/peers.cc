@@ -120,7 +120,8 @@ void FakeStore::report() {
                       .leaving = leaving_,
                       .disk_full = knobs_.disk_full,
                       .disk_hangs = knobs_.disk_hangs,
-                      .anchored = state.index()};
+                      .anchored = state.index(),
+                      .incarnation = state.incarnations().current()};
   for (const auto& [shard, replica] : replicas_) {
     const Ordinal records(replica.durable.value);
     report.shards.push_back(

@@ -174,12 +174,16 @@ TEST_F(LastChunksLostEverywhere, StorageThatLostPowerAtTheAcknowledgementHalts) 
   expect_no_number_to_be_given_again();
 }
 
-struct LastChunksLostInALargeCluster : LastChunksLostEverywhere {
-  LastChunksLostInALargeCluster()
-      : LastChunksLostEverywhere({.storage_nodes = 15, .shards = 5, .relays = 2, .tuning = {.fan_out = 4}}) {}
+struct LastChunksLostBesideOtherLoops : LastChunksLostEverywhere, testing::WithParamInterface<bool> {
+  LastChunksLostBesideOtherLoops()
+      : LastChunksLostEverywhere(
+            GetParam()
+                ? ClusterOptions{.storage_nodes = 15, .shards = 5, .relays = 2, .tuning = {.fan_out = 4}}
+                : ClusterOptions{.loops = 4, .shards = 4}) {}
 };
+INSTANTIATE_TEST_SUITE_P(Large, LastChunksLostBesideOtherLoops, testing::Bool());
 
-TEST_F(LastChunksLostInALargeCluster, ShardsWithoutAWitnessStopToo) {
+TEST_P(LastChunksLostBesideOtherLoops, ShardsWithoutAWitnessStopToo) {
   back_up(false);
   expect_no_number_to_be_given_again();
   EXPECT_FALSE(cluster.engine(0).call(Read{.limit = 0}, 1s).ok());

@@ -65,7 +65,7 @@ void Witnesses::choose() {
   is_large_ = tree.is_large();
   const Panel panel = panel_of(state);
   // No more may be asked for than are left when f replicas of each shard are down.
-  enough_followers_ = std::min(panel.whole_shards * (state.f() + 1), kMostWitnesses / 2 + 1);
+  enough_followers_ = std::min(panel.whole_shards * (state.f() + 1), (panel.loops.size() + 1) / 2);
   for (const Address loop : panel.loops) {
     if (const auto found = std::ranges::find(former, loop, &Witness::address); found != former.end()) {
       witnesses_.push_back(*found);
@@ -131,8 +131,7 @@ void Witnesses::on_report(const wire::Report& report, Address relay) {
 
 bool Witnesses::may_object() const {
   const State& state = log_.committed();
-  if (witnesses_.size() < kMostWitnesses || state.tail() == SeqNum() || state.lineage().restore())
-    return false;
+  if (state.tail() == SeqNum() || state.lineage().restore()) return false;
   const size_t following = std::ranges::count_if(witnesses_, &Witness::follows);
   return state.tail() == state.incarnations().kept.back().tail_before && following < enough_followers_;
 }

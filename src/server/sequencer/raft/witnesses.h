@@ -23,7 +23,7 @@ class Witnesses {
   void on_answer(const wire::Witnessed& answer);
   // Of any loop's registered boot. `relay` is zero if it came directly.
   void on_report(const wire::Report& report, Address relay);
-  // In a large cluster most nodes are no witnesses, and would go on beside those that halt. So after an
+  // Loops that are no witnesses would go on beside those that halt. So after an
   // election by all, the leader registers only witnesses, and serves nothing, until enough of them follow
   // this metalog.
   bool may_object() const;
