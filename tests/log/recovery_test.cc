@@ -335,6 +335,24 @@ TEST(LogDamage, AFileThatIsPutBackEndsItsRepair) {
     EXPECT_FALSE(name.starts_with("mending-"));
 }
 
+TEST(LogDamage, TheMendedPartOfALostFileOutlastsAPowerLoss) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Rig rig(seed);
+    rig.fill(200, 1000);
+    rig.world.run_for(5s);
+    rig.host.disk().set_aside(find_on_disk(rig, rig.written[100]).first);
+    ASSERT_TRUE(rig.world.run_until([&] { return rig.log->has_damage(); }));
+    rig.world.run_for(5s);
+    const size_t first = rig.damage().front().second.value;
+    for (size_t i = first; i < first + 10; ++i) rig.log->repair(rig.written[i].batch());
+    rig.world.run_for(200ms);
+    rig.host.power_loss();
+    rig.restart();
+    rig.world.run_for(30s);
+    EXPECT_EQ(rig.read(rig.written[first]), Lookup::kReady) << seed;
+  }
+}
+
 TEST(LogDamage, BatchesThatNoPeerHasHoldUpNoOthers) {
   Rig rig(1, {.segment_bytes = 4 * kMiB, .recent_bytes = 32 * kKiB, .cache_bytes = kMiB});
   rig.fill(120, 100 * kKiB, {0});

@@ -46,7 +46,9 @@ Status write_patches(Disk& disk, std::span<const Patch> patches) {
     if (Status status = (*file)->write(segment.file_offset(first), blocks.view(0, count)); !status)
       return status;
   }
-  return (*file)->sync();
+  if (Status status = (*file)->sync(); !status) return status;
+  // The file may be new, and a peer may give up its own copy once these blocks have been read back.
+  return disk.sync_folder();
 }
 
 Result<SegmentFile> SegmentFile::open(Disk& disk, FileId id) {

@@ -1,0 +1,27 @@
+# Interrupted moves in the simulator
+
+## The problem
+Testers stopped clusters by [killing them amid a rebuild](bugs/kill-during-a-rebuild-stops-the-cluster-for-good.md), by [restarting them amid a move](bugs/restart-during-a-move-stops-the-other-shards.md), and by [adding racks](bugs/new-domain-stops-appends-until-copied.md).
+Random runs had found none of these. Their copies take milliseconds, few of their faults strike all nodes at once, and they demanded progress mostly after all had healed.
+
+## The design
+Every eleventh seed now has a phase, in `sim/random_run/interrupted_moves.cc`, that keeps f+1 sound copies of each ordered entry on nodes that are up. It loses, wipes, drains or adds nodes. Then it ends all storage nodes after a drawn number of changes to their disks,
+or leaves them a drawn number of bytes, and may do so again during their boots. Every shard must then take an append, while the lost nodes stay away. In three runs of ten the copies never end, which stands for a long log.
+The phase makes that premise true by construction. No watcher computes it during the other faults, and a run with damage left on a disk skips the phase.
+
+## What it finds
+Each fix was taken out, as in `tests/sim/mutations/mutations.toml`, and the multiples of 11 were run at 2d2772ae (simulated). The seeds that are named pass with the fix.
+
+| mutation | first failing seed |
+| --- | --- |
+| `an-old-give-up-cuts-a-new-hold` | 33, by the history's checker |
+| `a-newcomer-owes-the-whole-log-at-a-boot` | 55 |
+| `newcomers-switch-the-rule-on-domains-on` | 1375 |
+| `an-unfit-shard-silences-its-loop` | none of 800 |
+
+The last is barely within reach. An unfit shard arises in about one run of five, but the stop needs loops that each withhold what another waits for. With the usual shapes of clusters, none of 1,500 runs of the phase failed. With four to eight shards on 2f+2 nodes, as now,
+two other choices of weights each had one failure, in 400 and in 714 runs. Adding nodes less often, which the second did, gained nothing clear, and was dropped. `Steps/RebuildThatIsKilled.*` remains that bug's guard.
+
+## The sweep
+39,250 fresh seeds from 120000000 on ran at 2d2772ae, e70bb45a and shortly after, the last fifth of them with those dropped weights. A tenth were `beyond-f` and a tenth `garbled`. One failed, and showed [a missing sync](bugs/power-loss-takes-a-half-mended-segment.md).
+Another 4,000 from 110000000 on, each with an early form of the phase, all passed. The aim of 100,000 wasn't reached, and no sweep has run since that fix.
