@@ -6,3 +6,5 @@
 
 **Why it stays.** They hear the same whether or not the erasure has happened. So either they refuse every such read, or each erasure waits for every node, or leases make safety depend on clocks.
 The fifth promise lets cut-off nodes serve what is ordered, and programs rely on that. `erase --wait` is the second choice, since it returns only when no member's files have the data.
+
+**Second reading.** The promise only says that a cut-off node may serve such reads, so refusing them is left to try. A replica that was removed while it was cut off can serve the data even after `erase --wait`.

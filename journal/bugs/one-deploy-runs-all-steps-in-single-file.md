@@ -15,5 +15,6 @@ A whole group takes the one place, so the dispatchers' heartbeats don't change. 
 
 **Why no rule does both:** After the first kill, each of the twelve histories has one open claim, whether a deploy killed the process or any one of the steps did. Suppose that a rule calls two of them, A and B, at once after a deploy. Up to then, all looks the same if A is a step that kills its process, since it hasn't been called again. So the rule calls them together there too, and the platform may give both to one process.
 B's second call then dies. Either B fails though it is healthy, or it gets a third call against `attempts=2`. Both are wrong outcomes, where single file only takes time.
+A second reader found that this holds wherever calls may share a process. On Lambda they don't, so its handler could do without single file.
 
 **Test:** `Fairness.SuspectsWithSpareAttemptsGoInGrowingGroupsBetweenThoseWithout`, `Fairness.ACrashLeavesAGroupOfOne`, and the case with `--twice`.

@@ -6,6 +6,6 @@
 
 **Cause.** A split lane had only 256 places, to keep the value small.
 
-**Fix.** Every lane has 1,024. The shelf is bounded instead, so that the largest value still fits a record.
+**Fix.** Every lane has 1,024.
 
 **Test.** `Delays.ASplitLaneHasAsManyPlacesAsTheFirst`.

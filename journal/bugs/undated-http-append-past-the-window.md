@@ -4,7 +4,7 @@
 
 **How it shows.** A proxy holds an attempt until its call has succeeded elsewhere, a trim has taken that record, and `retention.ids` has passed. The attempt then makes a second record.
 
-**Why no server can fix it.** Take two histories that differ only in who sends the last request: that proxy, or a program that uses the ID for new work, as the promises allow after the window. The engine gets the same bytes at the same time, with the same log. So it must answer both alike, and one of them wrongly.
+**Why it stays.** Take two histories that differ only in who sends the last request: that proxy, or a program that uses the ID for new work, as the promises allow after the window. The engine gets the same bytes at the same time, with the same log. So it must answer both alike. The promises allow it to refuse both, but a second reader agreed that this costs too much.
 To refuse both, it would have to remember every ID for ever, so that a trim never frees the index. Or it would have to refuse every append that has an ID and no date once its tag may have lost a record, which is most of them in a log with a retention.
 
 Only the caller knows when its call began, and `since` is how it says so. All three clients send it.

@@ -1,4 +1,4 @@
-// No number of long delays holds up a shorter one, and a far-off job keeps no finished ones.
+// No number of long delays holds up a shorter one.
 #include "objects/stories.h"
 
 namespace metalog::objects {
@@ -30,7 +30,7 @@ class Delays : public ObjectStories {
       json_in(taken)["jobs"].for_each_element([&](const json::View& given) {
         Job& job = jobs.at(given["body"].count());
         EXPECT_FALSE(std::exchange(job.is_done, true));
-        EXPECT_GE(now() + skipped + 100ms, job.put_at + job.delay);
+        EXPECT_GE(now() + 100ms, job.put_at + job.delay);
         const Settle ack{Receipt::parse(given["receipt"].text()).value()};
         acks.push_back(server.ask(
             [ack](Objects& objects, const Caller& caller) { objects.use_queue(caller, "jobs", ack); }));
@@ -38,19 +38,6 @@ class Delays : public ObjectStories {
       for (const auto& ack : acks) EXPECT_TRUE(result_of(cluster, ack));
       goes_on = !acks.empty();
     }
-  }
-
-  // The log's own time stays behind, so later jobs are due that much sooner.
-  void skip(Milliseconds time) {
-    for (Host* host : {&first.host(), &second.host()}) host->jump_wall_clock(time);
-    skipped += time;
-  }
-
-  bool has_records(const std::string& tag) {
-    bool has_any = false;
-    first.log().read(client::Read::latest(tag), [&](const auto& page) { has_any = page && !page->empty(); });
-    cluster.run_for(100ms);
-    return has_any;
   }
 
   int stored_format() {
@@ -79,7 +66,6 @@ class Delays : public ObjectStories {
     bool is_done = false;
   };
   std::vector<Job> jobs;
-  Duration skipped{};
 };
 
 TEST_F(Delays, EachJobComesOnceAndWithinTwiceItsDelay) {
@@ -98,68 +84,6 @@ TEST_F(Delays, EachJobComesOnceAndWithinTwiceItsDelay) {
   }
   finish_all_that_are_due(first);
   EXPECT_EQ(stored_format(), 1) << "the lanes are merged again";
-}
-
-TEST_F(Delays, FarOffJobsOutliveTheirItemsThroughCrashesAndTrims) {
-  Random& random = cluster.world().random();
-  const auto is_left = [](const Job& job) { return !job.is_done; };
-  for (int step = 0; step < 40 || std::ranges::any_of(jobs, is_left); ++step) {
-    ASSERT_LT(step, 200) << "a job is lost";
-    ObjectServer& server = random.chance(0.5) ? first : second;
-    if (step < 40) put_many(1 + random.below(3), 1min * random.below(60));
-    if (step < 40) put_many(1, 0ms);
-    finish_all_that_are_due(server);
-    cluster.run_for(random.chance(0.5) ? random.between(0ms, 5ms) : 600ms);
-    if (step < 40 && random.chance(0.3)) {
-      server.crash();
-      server.boot();
-    }
-    if (random.chance(0.5)) trim_all();
-    ASSERT_EQ(json_in(call(first, &Objects::measure_queue, "jobs"))["depth"].count(),
-              std::ranges::count_if(jobs, is_left));
-    if (step >= 20) skip(2min);
-  }
-  // A copy that no value has named goes with the next shelved job.
-  put_many(1, 24h);
-  for (int takes = 0; takes < 2; ++takes) {
-    finish_all_that_are_due(first);
-    cluster.run_for(1s);
-    skip(24h);
-  }
-  trim_all();
-  EXPECT_FALSE(has_records(shelf_of("jobs")) || has_records(items_of("jobs")));
-}
-
-TEST_F(Delays, AFarOffJobKeepsNoFinishedOnesFromVersionTwoOn) {
-  put_many(1, 24h);
-  put_many(3, 0ms);
-  for (const ClusterVersion version : {ClusterVersion(1), kSecondClusterVersion}) {
-    first.cluster_version = version;
-    for (int takes = 0; takes < 2; ++takes) {  // The second passes the copy.
-      finish_all_that_are_due(first);
-      cluster.run_for(2s);
-    }
-    trim_all(true);
-    EXPECT_EQ(has_records(items_of("jobs")), version < kSecondClusterVersion);
-  }
-  skip(24h);
-  EXPECT_EQ(bodies_of(take(second, {9, 1ms, 1})), "0");
-  cluster.run_for(2s);
-  EXPECT_THAT(call(first, &Objects::use_queue, dead_letters_of("jobs"), Take{9, 1h, 1})->body,
-              testing::HasSubstr(R"("body":0)"));
-}
-
-TEST_F(Delays, AnErasureReachesAShelvedJob) {
-  for (int count = 0; count < 3; ++count) {
-    if (count == 2) second.log().erase({items_of("jobs"), tail()}, kSucceeds);
-    put_many(1, 24h);
-    finish_all_that_are_due(first);
-    cluster.run_for(2s);
-    trim_all();
-  }
-  EXPECT_EQ(json_in(call(first, &Objects::measure_queue, "jobs"))["depth"].count(), 1);
-  skip(24h);
-  EXPECT_EQ(bodies_of(take(second, {9, 1h, 1})), "2");
 }
 
 TEST_F(Delays, FallingOnesHoldUpNoShortOne) {

@@ -92,22 +92,6 @@ class Queues(ObjectCase):
             self.await_held_bytes(self.name + "/$dead/$items", 0)
         self.assertEqual(queue.take(), [])
 
-    def test_a_far_off_job_keeps_its_id_and_no_finished_jobs(self):
-        first = self.queue.put("reminder", id="job", delay=86400)
-        self.queue.put("now")
-        self.queue.take()[0].ack()
-
-        def has_no_items():
-            self.queue.take()
-            self.trim_all()
-            return not any(held.records for held in self.client.held(self.name + "/$items"))
-
-        eventually("its items are trimmed", has_no_items)
-        again = self.queues[1].put("reminder", id="job", delay=86400)
-        self.assertEqual((again.seq, again.duplicate), (first.seq, True))
-        self.assert_refused("id_reused", self.queue.put, "another", id="job", delay=86400)
-        self.assertEqual((self.queue.size().depth, self.queue.size().delayed), (1, 1))
-
     def test_retries_extensions_and_stale_receipts(self):
         self.queue.put(1)
         (first,) = self.queue.take()

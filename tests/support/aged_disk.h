@@ -15,7 +15,8 @@ inline std::map<std::string, std::string> aged_files(World& world, const std::ve
   std::vector<storage::SavedReplica> replicas;
   for (const uint64_t count : counts) {
     const Extent extent{Offset(count), Ordinal(count), Ordinal(count)};
-    replicas.push_back({{static_cast<ShardId>(replicas.size()), {.settled = extent}, {{.extent = extent}}}});
+    replicas.push_back(
+        {{{static_cast<ShardId>(replicas.size()), {.settled = extent}, {{.extent = extent}}}}});
   }
   Host& host = world.add_host("aged", make_address(Role::kClient, 1 << 20));
   const auto index = Index::open(host.env(), {.table_postings = 64});

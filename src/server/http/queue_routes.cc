@@ -20,14 +20,13 @@ void put(ObjectHost& host, Exchange& exchange) {
   if (const auto fault =
           first_of({fault_in_queue_name(name), fault_in_value("the job", exchange.request.body)}))
     return exchange.respond(failure(*fault));
-  const Caller caller{exchange.token,
-                      exchange.timeout.value_or(client::Options().timeout),
-                      exchange.answer(answer_as_given),
-                      {},
-                      exchange.date};
-  const std::weak_ptr carrier = exchange.call.carrier;
-  const auto on_verdict = [&host, name, id, delay, body = exchange.request.body, carrier,
-                           caller](const Reply<client::Appended>& verdict) {
+  const auto on_verdict = [&host, name, id, delay, body = exchange.request.body,
+                           carrier = std::weak_ptr(exchange.call.carrier),
+                           caller = Caller{exchange.token,
+                                           exchange.timeout.value_or(client::Options().timeout),
+                                           exchange.answer(answer_as_given),
+                                           {},
+                                           exchange.date}](const Reply<client::Appended>& verdict) {
     if (verdict) host.objects().note_use_of_queue(caller.token, name);
     const std::shared_ptr<void> alive = carrier.lock();
     if (!alive || !is_repeat(verdict))
@@ -36,25 +35,13 @@ void put(ObjectHost& host, Exchange& exchange) {
     kept.done = [alive, done = caller.done](const Reply<Answer>& answer) { done(answer); };
     host.objects().put_back(std::move(kept), {name, id, body, delay, verdict});
   };
-  const auto append = [session, passed](const NewJob& job, Duration timeout, const auto& done) {
-    session->append({.tag = items_of(job.queue),
-                     .data = job.item,
-                     .id = job.id,
-                     .timeout = std::max(std::chrono::ceil<Milliseconds>(timeout), 1ms),
-                     .passed = passed,
-                     .hold = client::Hold::kHold},
-                    done);
-  };
-  const NewJob job{name, id, item_for(exchange.request.body, delay)};
-  if (delay == 0ms || id.empty()) return append(job, caller.timeout, on_verdict);
-  Caller looking = caller;
-  looking.done = [=, deadline = monotonic_now() + caller.timeout](const Reply<Answer>& found) {
-    const std::shared_ptr<void> alive = carrier.lock();
-    if (!alive) return;
-    if (!found || found->status != kJobIsGone) return caller.done(found);
-    append(job, deadline - monotonic_now(), on_verdict);
-  };
-  host.objects().find_shelved(std::move(looking), job);
+  session->append({.tag = items_of(name),
+                   .data = item_for(exchange.request.body, delay),
+                   .id = id,
+                   .timeout = exchange.timeout,
+                   .passed = passed,
+                   .hold = client::Hold::kHold},
+                  on_verdict);
 }
 
 void use(ObjectHost& host, Exchange& exchange, const std::variant<Take, Settle>& request,

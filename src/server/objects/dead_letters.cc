@@ -26,6 +26,13 @@ Task<Reply<uint64_t>> find_by_id(const World& world, const std::string& tag, std
   co_return page->empty() ? 0 : page->begin()->seq;
 }
 
+Task<Reply<QueueLanes>> value_of(World& world, const std::string& queue) {
+  Cell cell(world, kQueueKind, queue);
+  const Reply<Snapshot> snapshot = co_await cell.look();
+  if (!snapshot) co_return snapshot.error();
+  co_return value_in<QueueLanes>(*snapshot);
+}
+
 // The request ID of the newest letter that has the job's ID and is taken, after the record that has the ID.
 // Empty if there is none.
 Task<Reply<std::string>> find_taken_letter(World& world, const RepeatedPut& put, const LaneValue& letters) {
@@ -64,7 +71,7 @@ Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const 
     }
     const Reply<uint64_t> letter = co_await find_by_id(world, dead_items, id_of_letter, item);
     if (failed_with(letter, ErrorCode::kTrimmed)) {
-      const Reply<QueueLanes> jobs = co_await value_of_queue(world, put.queue);
+      const Reply<QueueLanes> jobs = co_await value_of(world, put.queue);
       if (!jobs) co_return jobs.error();
       if (!jobs->has_finished(item, put.delay)) co_return Done();
     }
@@ -77,7 +84,7 @@ Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const 
 // Empty if the log's verdict stands.
 Task<Reply<std::string>> find_letter_to_put_back(World& world, const RepeatedPut& put) {
   const std::string dead_letters = dead_letters_of(put.queue);
-  const Reply<QueueLanes> letters = co_await value_of_queue(world, dead_letters);
+  const Reply<QueueLanes> letters = co_await value_of(world, dead_letters);
   if (!letters) co_return letters.error();
   const Reply<std::string> letter = co_await find_taken_letter(world, put, letters->lanes[0].jobs);
   if (!letter || !letter->empty() || !put.verdict) co_return letter;

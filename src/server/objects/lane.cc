@@ -16,7 +16,6 @@ using enum OpenJob::Phase;
 
 constexpr Bytes kDelayedStart = R"({"delay_ms":)";
 constexpr Bytes kDyingStart = R"({"dying":)";  // The number of the job's first item follows.
-constexpr Bytes kShelvedStart = R"({"shelved":)";
 // These bound a round's memory and time.
 constexpr size_t kMostJobsInARound = 256;
 constexpr size_t kMostPassedInARound = 8192;  // A large item counts once for each KiB.
@@ -41,11 +40,6 @@ bool LaneValue::is_sound() const {
          (open.empty() || open.back().seq <= cursor);
 }
 
-const ShelvedJob* ShelfValue::find(uint64_t seq) const {
-  const auto found = std::ranges::lower_bound(jobs, seq, {}, &ShelvedJob::seq);
-  return found != jobs.end() && found->seq == seq ? &*found : nullptr;
-}
-
 size_t DelayRange::most_open() const { return least_ms == 0 ? kMaxOpenJobs : kMaxOpenDelayedJobs; }
 
 std::string item_for(Bytes body, Milliseconds delay, Bytes id) {
@@ -54,12 +48,7 @@ std::string item_for(Bytes body, Milliseconds delay, Bytes id) {
   return item.append(R"("body":)").append(body) + '}';
 }
 
-std::string shelved_copy_of(const client::Record& item) {
-  return text(kShelvedStart, item.seq, ',', json_of_job(item), '}');
-}
-
 uint64_t delay_ms_of(const client::Record& item) {
-  if (item.data.starts_with(kShelvedStart) && !item.packed_also.empty()) return UINT64_MAX;
   if (!item.data.starts_with(kDelayedStart)) return 0;
   uint32_t delay_ms = 0;
   std::from_chars(item.data.begin() + kDelayedStart.size(), item.data.end(), delay_ms);
@@ -85,32 +74,21 @@ std::string json_of_job(const client::Record& item) {
 }
 
 Items::Items(World& world, const std::string& queue)
-    : world_(world),
-      tag_(items_of(queue)),
-      dead_tag_(items_of(dead_letters_of(queue))),
-      shelf_tag_(shelf_of(queue)) {}
+    : world_(world), tag_(items_of(queue)), dead_tag_(items_of(dead_letters_of(queue))) {}
 
-Task<Reply<Items::Found>> Items::fetch(LaneValue& value, const ShelfValue& shelf, OpenJob::Phase phase,
-                                       size_t most) {
-  const auto record_of = [&shelf](uint64_t job) {
-    const ShelvedJob* shelved = shelf.find(job);
-    return shelved != nullptr ? shelved->copy : job;
-  };
+Task<Reply<Items::Found>> Items::fetch(LaneValue& value, OpenJob::Phase phase, size_t most) {
   std::map<uint64_t, Task<Reply<Page>>> reads;
   const uint64_t unix_ms = world_.timers.unix_ms();
   for (const OpenJob& job : value.open) {
-    if (job.phase != phase || (phase != kDying && job.ms > unix_ms) || reads.size() >= most) continue;
-    const uint64_t seq = record_of(job.seq);
-    reads[job.seq] = world_.read({.tag = seq == job.seq ? tag_ : shelf_tag_, .after = seq - 1, .limit = 1});
+    if (job.phase == phase && (phase == kDying || job.ms <= unix_ms) && reads.size() < most)
+      reads[job.seq] = world_.read({.tag = tag_, .after = job.seq - 1, .limit = 1});
   }
   Found ready;
   for (const auto& read : reads) {
     const Reply<Page> page = co_await read.second;
     if (!page && !failed_with(page, ErrorCode::kTrimmed)) co_return page.error();
-    if (page && !page->empty() && page->begin()->seq == record_of(read.first) &&
-        page->begin()->id != kErasedId) {
+    if (page && !page->empty() && page->begin()->seq == read.first) {
       ready.items[read.first] = *page->begin();
-      ready.items[read.first].seq = read.first;
     } else {
       value.drop(read.first);
       ready.has_more = true;
@@ -119,10 +97,10 @@ Task<Reply<Items::Found>> Items::fetch(LaneValue& value, const ShelfValue& shelf
   co_return ready;
 }
 
-Task<Reply<Items::Found>> Items::find_ready(Lane& lane, const ShelfValue& shelf, size_t wanted) {
+Task<Reply<Items::Found>> Items::find_ready(Lane& lane, size_t wanted) {
   LaneValue& value = lane.jobs;
   wanted = std::min(wanted, kMostJobsInARound);
-  const Reply<Found> due_again = co_await fetch(value, shelf, kWaiting, wanted);
+  const Reply<Found> due_again = co_await fetch(value, kWaiting, wanted);
   if (!due_again) co_return due_again;
   Found ready = *due_again;
   // A run of items that aren't ready is passed in ever longer steps.
@@ -154,9 +132,9 @@ Task<Reply<Items::Found>> Items::find_ready(Lane& lane, const ShelfValue& shelf,
   co_return ready;
 }
 
-Task<bool> Items::bury(LaneValue& value, const ShelfValue& shelf, std::function<void(uint64_t)> on_buried) {
+Task<bool> Items::bury(LaneValue& value, std::function<void(uint64_t)> on_buried) {
   const std::vector<OpenJob> before = value.open;
-  const Reply<Found> dying = co_await fetch(value, shelf, kDying, kMostJobsInARound);
+  const Reply<Found> dying = co_await fetch(value, kDying, kMostJobsInARound);
   if (!dying) co_return false;
   for (const OpenJob& job : before) {
     if (value.find(job.seq) == nullptr) on_buried(job.seq);

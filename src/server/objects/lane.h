@@ -12,9 +12,6 @@ inline std::string items_of(Bytes queue) { return std::string(queue).append(kIte
 // It is a queue too.
 inline std::string dead_letters_of(Bytes queue) { return std::string(queue).append(kDeadLettersEnding); }
 
-inline constexpr Bytes kShelfEnding = "/$later";
-inline std::string shelf_of(Bytes queue) { return std::string(queue).append(kShelfEnding); }
-
 // The request ID of a job's dead letter, from the number of its item,
 inline std::string id_of_letter(uint64_t item) { return std::to_string(item); }
 // and that of the item to which it moves while the dead letters have no room.
@@ -38,6 +35,8 @@ struct LaneValue {
   void drop(uint64_t seq);
   bool has_finished(uint64_t seq) const;
   bool is_sound() const;
+  // It needs no earlier item.
+  uint64_t first_needed() const { return open.empty() ? cursor + 1 : open.front().seq; }
 
   uint64_t cursor = 0;        // Every item of the lane up to here is open or done.
   uint64_t passed = 0;        // How many those are.
@@ -64,26 +63,8 @@ struct Lane {
   LaneValue jobs{};
 };
 
-// An open job that needs its item no longer: see shelf.h.
-struct ShelvedJob {
-  uint64_t seq = 0;
-  uint64_t label = 0;  // The numbers of its two records on the shelf.
-  uint64_t copy = 0;
-  uint32_t delay_ms = 0;
-};
-
-struct ShelfValue {
-  // Null if it isn't shelved.
-  const ShelvedJob* find(uint64_t seq) const;
-
-  uint64_t floor = 0;            // Earlier records may have been given up.
-  std::vector<ShelvedJob> jobs;  // In the order of their numbers.
-};
-
 // The data of an item's record. It has the job's `id` only if that isn't the record's request ID.
 std::string item_for(Bytes body, Milliseconds delay, Bytes id = {});
-std::string shelved_copy_of(const client::Record& item);
-// For such a copy, it is one that no lane has.
 uint64_t delay_ms_of(const client::Record& item);
 uint64_t due_ms_of(const client::Record& item, uint64_t unix_ms);
 std::string id_of_job(const client::Record& item);
@@ -106,13 +87,13 @@ class Items {
   const std::string& tag() const { return tag_; }
 
   // Opens jobs until `wanted` can be delivered now.
-  Task<Reply<Found>> find_ready(Lane& lane, const ShelfValue& shelf, size_t wanted);
+  Task<Reply<Found>> find_ready(Lane& lane, size_t wanted);
   // Copies dying jobs to the dead letters, and tells each one's number. False if any has failed.
-  Task<bool> bury(LaneValue& value, const ShelfValue& shelf, std::function<void(uint64_t)> on_buried);
+  Task<bool> bury(LaneValue& value, std::function<void(uint64_t)> on_buried);
 
  private:
   // Reads the items of the jobs that are due in that phase. Jobs whose items were erased are dropped.
-  Task<Reply<Found>> fetch(LaneValue& value, const ShelfValue& shelf, OpenJob::Phase phase, size_t most);
+  Task<Reply<Found>> fetch(LaneValue& value, OpenJob::Phase phase, size_t most);
   Task<bool> bury_one(const client::Record& item, const std::function<void(uint64_t)>& on_buried);
   Task<Reply<client::Appended>> append_dead_letter(const client::Record& item);
   Task<Reply<client::Appended>> append_copy(const std::string& tag, std::string id, std::string data);
@@ -120,7 +101,6 @@ class Items {
   World& world_;
   const std::string tag_;
   const std::string dead_tag_;
-  const std::string shelf_tag_;
 };
 
 }  // namespace metalog::objects

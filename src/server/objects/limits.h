@@ -20,8 +20,6 @@ inline constexpr size_t kMaxJobsTaken = 100;
 inline constexpr size_t kMaxOpenJobs = 4096;
 // The same, in each lane of jobs that were put with a delay.
 inline constexpr size_t kMaxOpenDelayedJobs = 1024;
-// With all lanes full, a queue's value must still fit a record.
-inline constexpr size_t kMaxShelvedJobs = 1024;
 inline constexpr uint32_t kMaxDelaySeconds = 30 * 24 * 3600;
 
 std::optional<Error> fault_in_name(Bytes name);

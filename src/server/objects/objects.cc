@@ -145,12 +145,6 @@ Objects::Pending Objects::use_queue(Caller caller, const std::string& name,
   return call;
 }
 
-Objects::Pending Objects::find_shelved(Caller caller, NewJob put) {
-  return start_job(std::move(caller), [&](World& world, CallPtr call) {
-    return objects::find_shelved(world, std::move(put), std::move(call));
-  });
-}
-
 Objects::Pending Objects::put_back(Caller caller, RepeatedPut put) {
   return start_job(std::move(caller), [&](World& world, CallPtr call) {
     return objects::put_back(world, std::move(put), std::move(call));

@@ -60,7 +60,6 @@ class Objects {
   // From now on, it also measures queues with jobs that it has never served.
   void search_for_queues() { searching_ = gauges().run(); }
   Pending use_queue(Caller caller, const std::string& name, const std::variant<Take, Settle>& request);
-  Pending find_shelved(Caller caller, NewJob put);
   Pending put_back(Caller caller, RepeatedPut put);
   // For another engine's answer to a `Take` whose caller has gone.
   void give_back(const std::string& token, const std::string& name, const Answer& answer);

@@ -86,7 +86,7 @@ Time Queue::observe(const QueueLanes& value) {
     next_giving_up_ = time + kTidyingGap;
     giving_up_ = give_up_items();
   }
-  Time due = shelf_.observe(value, tail_) ? time + kTidyingGap : kNever;
+  Time due = kNever;
   has_unburied_ = false;
   Expiries before = std::exchange(*expiries_, {});
   std::set<uint64_t> buried = std::exchange(buried_, {});
@@ -123,7 +123,6 @@ Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, con
   const Reply<Items::Found> ready = co_await find_ready(value, wanted);
   if (!ready) co_return ready.error();
   deliver(value, *ready, round);
-  shelf_.update(value);
   co_return Done();
 }
 
@@ -133,7 +132,7 @@ Task<Reply<Items::Found>> Queue::find_ready(QueueLanes& value, size_t wanted) {
   value.merge();
   std::vector<Task<Reply<Items::Found>>> searches;
   searches.reserve(value.lanes.size());
-  for (Lane& lane : value.lanes) searches.push_back(items_.find_ready(lane, value.shelf, wanted));
+  for (Lane& lane : value.lanes) searches.push_back(items_.find_ready(lane, wanted));
   for (const Task<Reply<Items::Found>>& search : searches) {
     const Reply<Items::Found> found = co_await search;
     if (!found) co_return found;
@@ -151,16 +150,11 @@ Task<Reply<bool>> Queue::split_a_full_lane(QueueLanes& value) {
   for (size_t index = 1; index < value.lanes.size(); ++index) {
     if (value.lanes[index].room() > 0) continue;
     const uint64_t newest = value.lanes[index].jobs.open.back().seq;
-    if (const ShelvedJob* shelved = value.shelf.find(newest)) {
-      if (value.split(index, shelved->delay_ms)) co_return true;
-      continue;
-    }
     const client::Read read{.tag = items_.tag(), .after = newest - 1, .limit = 1};
     const Reply<client::Page> page = co_await world_.read(read);
     if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > newest) {
-      // They are erased, and would keep their places until they were due.
-      std::erase_if(value.lanes[index].jobs.open,
-                    [&](const OpenJob& job) { return value.shelf.find(job.seq) == nullptr; });
+      value.lanes[index]
+          .jobs.open.clear();  // They are erased, and would keep their places until they were due.
       co_return true;
     }
     if (!page) co_return page.error();
@@ -178,7 +172,7 @@ Task<Done> Queue::bury(QueueLanes value) {
   };
   std::vector<Task<bool>> burials;
   burials.reserve(value.lanes.size());
-  for (Lane& lane : value.lanes) burials.push_back(items_.bury(lane.jobs, value.shelf, on_buried));
+  for (Lane& lane : value.lanes) burials.push_back(items_.bury(lane.jobs, on_buried));
   for (const Task<bool>& burial : burials) {
     const bool has_all = co_await burial;
     if (!has_all) next_burial_ = now() + kBurialPause;

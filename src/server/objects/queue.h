@@ -3,12 +3,12 @@
 
 #include <variant>
 
-#include "server/objects/shelf.h"
+#include "server/objects/queue_lanes.h"
 
 namespace metalog::objects {
 
 inline constexpr Bytes kNoJobs = R"({"jobs":[]})";
-// No caller sees this status. It says that the call's job must be looked for elsewhere.
+// The status of a round's answer to an acknowledgement whose job is either done or a dead letter.
 inline constexpr unsigned kJobIsGone = 410;
 
 inline Error has_died() { return conflict("the job's last attempt had ended, so it is a dead letter"); }
@@ -41,7 +41,6 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   Queue(World& world, const std::string& name, std::function<void()> on_dead_letter)
       : Ledger(world, kQueueKind, name, value_after_deletion),
         items_(world, name),
-        shelf_(world, name),
         on_dead_letter_(std::move(on_dead_letter)),
         expiries_(world.lease_times.of(name)) {}
 
@@ -69,7 +68,6 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   Task<Done> give_up_items();
 
   Items items_;
-  Shelf shelf_;
   const std::function<void()> on_dead_letter_;
   const std::shared_ptr<Expiries> expiries_;
   std::set<uint64_t> buried_;  // Jobs that the value still has as dying.

@@ -6,16 +6,6 @@ namespace {
 constexpr Duration kPeriod = 5s;
 constexpr Duration kKeptWhenEmpty = 10min;
 
-void add_job(const OpenJob& job, uint64_t unix_ms, QueueSize& size) {
-  ++size.depth;
-  size.leased += job.phase == OpenJob::Phase::kLeased ? 1 : 0;
-  size.delayed += job.phase == OpenJob::Phase::kWaiting && job.ms > unix_ms ? 1 : 0;
-}
-
-void note_due(uint64_t due_ms, QueueSize& size) {
-  if (size.oldest_time_ms == 0 || due_ms < size.oldest_time_ms) size.oldest_time_ms = due_ms;
-}
-
 }  // namespace
 
 void QueueGauge::ask(CallPtr call) {
@@ -56,18 +46,7 @@ Task<Reply<QueueSize>> QueueGauge::measure() {
     giving_up_ = give_up_deleted_jobs(*snapshot);
   std::map<DelayRange, Count> before = std::exchange(counts_, {});
   for (const Lane& lane : value->lanes) counts_.insert(before.extract(lane.delays));
-  const Task<Reply<uint64_t>> checking = first_kept_copy(world_, cell_.tag(), value->shelf);
-  const Reply<uint64_t> first_copy = co_await checking;
-  if (!first_copy) co_return first_copy.error();
-  for (Lane lane : value->lanes) {
-    std::erase_if(lane.jobs.open, [&](const OpenJob& job) {
-      const ShelvedJob* shelved = value->shelf.find(job.seq);
-      if (shelved != nullptr && shelved->copy >= *first_copy) {
-        add_job(job, world_.timers.unix_ms(), size);
-        if (job.phase == OpenJob::Phase::kWaiting && job.ms != 0) note_due(job.ms, size);
-      }
-      return shelved != nullptr;
-    });
+  for (const Lane& lane : value->lanes) {
     const Reply<Done> added = co_await add_lane(counts_[lane.delays], lane, size);
     if (!added) co_return added.error();
   }
@@ -117,13 +96,16 @@ Task<Reply<Done>> QueueGauge::add_lane(Count& count, const Lane& lane, QueueSize
   }
   count.gone_upto = gone_upto;
   if (!due_ms) co_return Done();
-  note_due(*due_ms, size);
+  if (size.oldest_time_ms == 0 || *due_ms < size.oldest_time_ms) size.oldest_time_ms = *due_ms;
   const Reply<uint64_t> backlog = co_await count_backlog(count, lane);
   if (!backlog) co_return backlog.error();
   size.depth += *backlog;
   size.delayed += lane.delays.least_ms > 0 ? *backlog : 0;  // No take has found them due.
   for (const OpenJob& job : value.open) {
-    if (job.seq > gone_upto) add_job(job, unix_ms, size);
+    if (job.seq <= gone_upto) continue;
+    ++size.depth;
+    size.leased += job.phase == OpenJob::Phase::kLeased ? 1 : 0;
+    size.delayed += job.phase == OpenJob::Phase::kWaiting && job.ms > unix_ms ? 1 : 0;
   }
   co_return Done();
 }

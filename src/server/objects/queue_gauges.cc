@@ -56,9 +56,9 @@ Task<Done> QueueGauges::run() {
       continue;
     }
     for (const client::HeldTag& held : page->tags) {
-      if (!(held.tag.ends_with(kItemsEnding) || held.tag.ends_with(kShelfEnding)) || held.records == 0)
-        continue;
-      const Task<Done> keeping = keep_if_it_has_jobs(held.tag.substr(0, held.tag.rfind('/')));
+      if (!held.tag.ends_with(kItemsEnding) || held.records == 0) continue;
+      const Task<Done> keeping =
+          keep_if_it_has_jobs(held.tag.substr(0, held.tag.size() - kItemsEnding.size()));
       co_await keeping;
     }
     cursor = page->cursor;

@@ -15,8 +15,7 @@ bool is_sound(const QueueLanes& value) {
     if (!jobs.is_sound() || delays.least_ms != least_ms || delays.below_ms <= least_ms) return false;
     least_ms = delays.below_ms;
   }
-  return least_ms == UINT64_MAX && value.lanes[0].delays.below_ms == 1 && value.lanes.size() <= kMostLanes &&
-         std::ranges::is_sorted(value.shelf.jobs, {}, &ShelvedJob::seq);
+  return least_ms == UINT64_MAX && value.lanes[0].delays.below_ms == 1 && value.lanes.size() <= kMostLanes;
 }
 
 }  // namespace
@@ -30,11 +29,6 @@ OpenJob* QueueLanes::find(uint64_t seq) {
   return nullptr;
 }
 
-bool QueueLanes::is_open(uint64_t seq) const {
-  return std::ranges::any_of(
-      lanes, [seq](const Lane& lane) { return seq <= lane.jobs.cursor && !lane.jobs.has_finished(seq); });
-}
-
 void QueueLanes::drop(uint64_t seq) {
   for (Lane& lane : lanes) lane.jobs.drop(seq);
 }
@@ -45,11 +39,7 @@ bool QueueLanes::has_finished(uint64_t seq, Milliseconds delay) const {
 
 uint64_t QueueLanes::first_needed() const {
   uint64_t first = UINT64_MAX;
-  for (const Lane& lane : lanes) {
-    const auto job = std::ranges::find_if(
-        lane.jobs.open, [this](const OpenJob& open) { return shelf.find(open.seq) == nullptr; });
-    first = std::min(first, job == lane.jobs.open.end() ? lane.jobs.cursor + 1 : job->seq);
-  }
+  for (const Lane& lane : lanes) first = std::min(first, lane.jobs.first_needed());
   return first;
 }
 
@@ -83,7 +73,7 @@ void QueueLanes::merge() {
 }
 
 std::string stored_form_of(const QueueLanes& value) {
-  if (value.lanes.size() > 2 || value.shelf.floor != 0 || !value.shelf.jobs.empty()) return encoded(value);
+  if (value.lanes.size() > 2) return encoded(value);
   return encoded(QueueValue{.prompt = value.lanes[0].jobs, .delayed = value.lanes[1].jobs});
 }
 
@@ -100,13 +90,6 @@ Reply<QueueLanes> value_in<QueueLanes>(const Snapshot& snapshot) {
   }
   if (!value || !is_sound(*value)) return invalid(text("record ", snapshot.seq, " is malformed"));
   return std::move(*value);
-}
-
-Task<Reply<QueueLanes>> value_of_queue(World& world, const std::string& queue) {
-  Cell cell(world, kQueueKind, queue);
-  const Reply<Snapshot> snapshot = co_await cell.look();
-  if (!snapshot) co_return snapshot.error();
-  co_return value_in<QueueLanes>(*snapshot);
 }
 
 }  // namespace metalog::objects

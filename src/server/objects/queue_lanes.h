@@ -7,7 +7,7 @@
 
 namespace metalog::objects {
 
-// It is stored in this form unless a lane is split, or the shelf has been used.
+// It is stored in this form while no lane is split.
 struct QueueValue {
   uint8_t format = 1;
   LaneValue prompt;
@@ -19,7 +19,6 @@ std::vector<Lane> unsplit_lanes();
 struct QueueLanes {
   // Null if it isn't open.
   OpenJob* find(uint64_t seq);
-  bool is_open(uint64_t seq) const;
   void drop(uint64_t seq);
   bool has_finished(uint64_t seq, Milliseconds delay) const;
   // It needs no earlier item.
@@ -34,12 +33,10 @@ struct QueueLanes {
   uint8_t format = 2;
   // By rising delays, with no gap. The first has the jobs without one.
   std::vector<Lane> lanes = unsplit_lanes();
-  ShelfValue shelf;
 };
 
 std::string stored_form_of(const QueueLanes& value);
 template <>
 Reply<QueueLanes> value_in<QueueLanes>(const Snapshot& snapshot);
-Task<Reply<QueueLanes>> value_of_queue(World& world, const std::string& queue);
 
 }  // namespace metalog::objects

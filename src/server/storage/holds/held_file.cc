@@ -101,7 +101,7 @@ void sign(char* chunk, uint64_t position) {
   store(chunk + checked_bytes, hash64({chunk, checked_bytes}, position));
 }
 
-uint32_t further_hash(ClusterId cluster, const RecordView& record) {
+uint32_t stored_further_hash(ClusterId cluster, const RecordView& record) {
   return IdHashes::of(hash64(record.tag, id_hash(cluster, record.id))).hash;
 }
 
@@ -203,7 +203,7 @@ Lookup HeldFile::find_further_id(const TagKey& tag, const RecordView& record, st
   found.clear();
   if (!may_have(tag)) return Lookup::kReady;
   if (!has_further_ids()) return Lookup::kWait;
-  return find_id_under(further_key(tag), further_hash(env_.cluster, record), found);
+  return find_id_under(further_key(tag), stored_further_hash(env_.cluster, record), found);
 }
 
 Lookup HeldFile::index_further_ids() {
@@ -231,7 +231,7 @@ void HeldFile::add_further_ids(Bytes chunks) {
     if (copy == nullptr || copy->id_hash != 0) continue;
     if (Entry entry; take_entry(chunk.content, entry))
       index_.add(copies_, further_key(chunk.tag),
-                 {copy->seq, 0, location, further_hash(env_.cluster, entry.record)});
+                 {copy->seq, 0, location, stored_further_hash(env_.cluster, entry.record)});
   }
   index_.add(copies_, further_key(kSealsKey), {SeqNum(position), 0, {kCopyBit + position, 1}});
 }
