@@ -11,3 +11,5 @@ Seven stories failed, in all of which a forgetting overtakes an append. It was n
 A shard whose syncs or links took longer than that would order nothing, and a long search for an erasure's boundary would never end.
 
 **Left to try.** Primaries hold back the conditions that a coming forgetting would reach, and report when their earlier entries are ordered. The leader waits for those reports, and ends only the epochs of silent shards.
+
+**Test.** The case of this name, which is expected to fail.

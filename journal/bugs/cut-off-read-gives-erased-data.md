@@ -8,3 +8,5 @@
 The fifth promise lets cut-off nodes serve what is ordered, and programs rely on that. `erase --wait` is the second choice, since it returns only when no member's files have the data.
 
 **Second reading.** The promise only says that a cut-off node may serve such reads, so refusing them is left to try. A replica that was removed while it was cut off can serve the data even after `erase --wait`.
+
+**Test.** The case of this name, which is expected to fail.

@@ -12,4 +12,4 @@
 
 **Tried in vain**, on paper. A parameter by which an HTTP pager says that it goes on would make its pages exact, but a caller who leaves it out would get a history that only looks complete. It would not help a follower, which doesn't know what it has missed.
 
-**Test.** The case `forgotten-and-unused-tags-read-alike`. That answer is now [the contract](../readers-and-forgetting.md).
+**Test.** The case `forgotten-and-unused-tags-read-alike`. That answer is now [the contract](../readers-and-forgetting.md). The case of this name shows the bug itself, and is expected to fail.

@@ -8,3 +8,5 @@
 To refuse both, it would have to remember every ID for ever, so that a trim never frees the index. Or it would have to refuse every append that has an ID and no date once its tag may have lost a record, which is most of them in a log with a retention.
 
 Only the caller knows when its call began, and `since` is how it says so. All three clients send it.
+
+**Test.** The case of this name, which is expected to fail. It forgets the tag, since after plain trims the ID was still refused 3 s past its window.

@@ -1,0 +1,36 @@
+"""A thread makes a Python program's first call, over TLS, and C code forks within 3 ms without Python's
+hooks, in up to 30 programs. Right: each child is told the tail. --control: the fork is Python's own.
+"""
+
+from pathlib import Path
+
+from kit.callers import output, python
+from kit.case import CONTROL, given, verdict
+from kit.local import give_a_secret, run_metalog, small_cluster
+
+PROGRAM = """
+import ctypes, os, signal, threading
+fork = os.fork if %r else ctypes.PyDLL(None).fork
+def connect():
+    with metalog.Client(%r, token=%r, ca_file=%r, timeout=10) as client:
+        client.tail()
+for number in range(30):
+    if os.fork() == 0:
+        threading.Thread(target=connect).start()
+        time.sleep(number / 10_000)
+        if fork() == 0:
+            signal.alarm(14)
+            connect()
+            os._exit(0)
+        os._exit(abs(os.waitstatus_to_exitcode(os.wait()[1])))
+    if status := os.waitstatus_to_exitcode(os.wait()[1]):
+        sys.exit(print(f"child {number}", "hung" if status == signal.SIGALRM else "failed"))
+print("all were answered")
+"""
+with small_cluster(engines=1) as c:
+    token, ca = give_a_secret(c)("--all"), Path(c.dir, "ca.pem")
+    ca.write_text(run_metalog("ca", "--config", Path(c.dir, "cluster.toml")).stdout)
+    address = c.nodes("engine")[0]["address"]
+    said = output(python(address, PROGRAM % (CONTROL, "tls://" + address, token, str(ca))), 120)
+    given(said.endswith(("hung", "answered")), said)
+    verdict(said.endswith("answered"), said)
