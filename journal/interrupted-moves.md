@@ -25,3 +25,7 @@ two other choices of weights each had one failure, in 400 and in 714 runs. Addin
 ## The sweep
 39,250 fresh seeds from 120000000 on ran at 2d2772ae, e70bb45a and shortly after, the last fifth of them with those dropped weights. A tenth were `beyond-f` and a tenth `garbled`. One failed, and showed [a missing sync](bugs/power-loss-takes-a-half-mended-segment.md).
 Another 4,000 from 110000000 on, each with an early form of the phase, all passed. The aim of 100,000 wasn't reached, and no sweep has run since that fix.
+
+## A move that ends beside unnoticed damage
+Seed 1395 failed at e70bb45a. A shard had four replicas at the end of a rebuild. The simulator destroyed the same entries on three, and the leader removed the fourth before they had noticed. So the last copy went.
+That is beyond f, but other ways of giving up a copy guard against it. A removal goes by reports, and has nothing read back first. No fix has been built.
