@@ -10,4 +10,4 @@
 
 **What remains.** The note is only in memory. The date is lost if each replica that becomes the primary has restarted from a checkpoint that was taken between the two entries' cuts.
 
-**Test.** `ManyForgettings.LeaveALateReplicaTheDateOfAReleaseThatATrimOvertook`.
+**Test.** `ManyForgettings.LeaveALateReplicaTheDateOfAReleaseThatATrimOvertook`. The model of `RandomBackups` at first took the further entry for a second release, and so spared tags for too long. It now checks each logged date against the trim point at the release's cut.

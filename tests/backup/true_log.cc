@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <set>
 
 #include "server/storage/replica/messages.h"
@@ -32,6 +33,13 @@ void expect_records(const Answer& answer, const std::vector<SeqNum>& seqs, const
     const TrueLog::Record& record = records.at(read.seq);
     EXPECT_EQ(read.id, record.erased ? kErasedId : record.content.id);
   }
+}
+
+// A release's logged date may be later than the true one, if the same forgettings spare its tag.
+bool may_stand_for(const State& cut, SeqNum logged, SeqNum date) {
+  return date <= logged && std::ranges::none_of(cut.id_window().at_forgettings, [&](SeqNum id_point) {
+           return date < id_point && id_point <= logged;
+         });
 }
 
 // `seqs` are all the records that have ever carried the tag. Returns its last number, as a condition sees it.
@@ -115,6 +123,7 @@ Records TrueLog::records(const State& cut) const {
 std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
   std::map<TagKey, storage::Hold> holds;
   std::map<TagKey, std::set<SeqNum>> copying_forward;
+  std::map<std::pair<TagKey, SeqNum>, std::vector<SeqNum>> true_dates;  // Of releases, by their last record.
   for (const auto& [seq, record] : records(cut)) {
     for (const std::string& tag : tags_of(record)) copying_forward[cluster_.key_of(tag)].insert(seq);
   }
@@ -128,10 +137,16 @@ std::map<TagKey, storage::Hold> TrueLog::holds(const State& cut) const {
       if (entry.kind != storage::EntryKind::kHold) continue;
       const auto& [change, tag, last, point, known, holder, ended_at] = entry.hold;
       storage::Hold& hold = holds[tag];
-      if (change == wire::HoldChange::kEnd) {
+      // This entry is no release: it gives an earlier one's date, which the watcher knows by itself.
+      if (change == wire::HoldChange::kEnd && ended_at > point) {
+        EXPECT_TRUE(std::ranges::any_of(true_dates[{tag, last}],
+                                        std::bind_front(may_stand_for, std::cref(cut), ended_at)))
+            << "no release has the date " << ended_at;
+      } else if (change == wire::HoldChange::kEnd) {
         hold.on_release(last);
         const SeqNum then = cluster_.watcher().trim_point_at(id, Offset(&entry - before_cut.data()));
         if (last < then) hold.on_passed_end(then, last);
+        true_dates[{tag, last}].push_back(then);
       }
       if (change == wire::HoldChange::kGiveUp) hold.on_give_up(SeqNum::max(), last);
       if (change == wire::HoldChange::kRelease) hold.on_release(seqs[next.value]);
