@@ -49,6 +49,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [cold-reads](cold-reads.md): Serving a flood of reads from disk after a power cut.
 - [pacing-a-catch-up](pacing-a-catch-up.md): Rebuilding a replica under load, at a pace that its peers can spare.
 - [salvaging-the-metalog](salvaging-the-metalog.md): How sequencers with damaged files mend each other, and overwrite nothing.
+- [interrupted-moves](interrupted-moves.md): Kills and full disks amid moves, rebuilds and boots, in the simulator.
 - [witnesses](witnesses.md): One more sync for each cut, so that a lost end of the metalog halts storage.
 - [outlines-and-remnants](outlines-and-remnants.md): Mending open segments, and keeping what follows a lost one.
 - [rolling-upgrades](rolling-upgrades.md): The cluster version, and how formats are pinned.

@@ -76,8 +76,11 @@ class Ruin {
     return ranges;
   }
 
+  // One must outlast the end of a move, whose removal of a replica may already be on its way.
   bool has_other_copy(const LostRange& range) const {
-    return std::ranges::any_of(cluster_.state().shard(range.shard).replicas, [&](Address replica) {
+    const auto& replicas = cluster_.state().shard(range.shard).replicas;
+    const size_t staying = std::min<size_t>(replicas.size(), full_replica_count(cluster_.state().f()));
+    const auto copies = std::ranges::count_if(replicas, [&](Address replica) {
       const auto overlaps = [&](const LostRange& lost) {
         return lost.replica == replica && lost.shard == range.shard && lost.span.begin < range.span.end &&
                range.span.begin < lost.span.end;
@@ -86,6 +89,7 @@ class Ruin {
       return replica != range.replica && std::ranges::none_of(lost_, overlaps) &&
              cluster_.watcher().holds(cluster_.host_at(replica), range.shard, range.span.end);
     });
+    return std::cmp_greater(copies, replicas.size() - staying);
   }
 
   bool is_sound(Host& host, uint64_t salt) const {
