@@ -52,7 +52,7 @@ class Inbox {
       listed += text(listed.empty() ? "" : ",", R"({"id":)", json::quoted(next->second.id), R"(,"event":)",
                      json::quoted(next->second.event), '}');
     }
-    return untaken_data(counted_ + size() - earlier, listed, seen);
+    return untaken_data(std::min(counted_, earlier) + size() - earlier, listed, seen);
   }
 
  private:
