@@ -34,12 +34,19 @@ Models that had written none of the fixes tried them on real processes, and foun
 - **A cancel that comes sooner loses a refund somewhere.** Two fixes for hangs, of an idle asyncio worker and of a polling loop, each bred wrong effects, and were taken back.
 - **A story can pass for the wrong reason.** That of the left-out host passed without its fix, because its node started too early to meet the bug.
 
+Three later fixes were taken back, since testers showed that each was worse than its bug: [telling a loop of its cancel](bugs/cancel-never-reaches-a-polling-loop.md) lost a refund,
+[a shelf for far-off jobs](bugs/one-delayed-job-fills-a-tenants-quota.md) lost jobs, and [refilling a healthy node](bugs/grown-cluster-never-rebuilds-a-dead-node.md) let one fault stop appends. Each had added a mechanism to cure a stall, and had passed its own tests.
+
 ## Tests that are now weaker
 Second readers compared the changed tests with their earlier forms. These still ask less, and should be tightened:
 
-- The SDKs' property tests draw waits of 1 ms where they drew 0, and tests/sdk/test_workflows.py hides all `patch/$` records.
 - `Drops` no longer checks queues' items, so the case `dropped-task-takes-an-item-from-a-queue` stays in CI.
 - `metalog record` asks for no backward batch marks on a cluster that starts at version 1.
 - `Erasing.ALaterRecordWithTheSameBytesDoesNotSpareAnEarlierOne` runs only at version 1.
 - The checker allows more refusals of a late give-up.
 - One test of the archives ends old backoffs by `retry`.
+- `check_cancel` still opens all its gates first, since a suspect that waits at one holds up the others until its timeout.
+- The story of two engines that each miss another function now demands progress only after the fault has ended.
+- tests/backup/left_out_test.cc has no left-out node in a restore that repeats erasures.
+- The objects' checker accepts `conflict` for an acknowledgement without asking whether that was the last attempt.
+- The stand-ins of `restore-during-an-upgrade-cannot-be-joined`, `takeover-gives-a-limits-place-twice` and `forced-cancel-frees-a-running-calls-place` cover less than those cases.
