@@ -50,3 +50,4 @@ Second readers compared the changed tests with their earlier forms. These still 
 - tests/backup/left_out_test.cc has no left-out node in a restore that repeats erasures.
 - The objects' checker accepts `conflict` for an acknowledgement without asking whether that was the last attempt.
 - The stand-ins of `restore-during-an-upgrade-cannot-be-joined`, `takeover-gives-a-limits-place-twice` and `forced-cancel-frees-a-running-calls-place` cover less than those cases.
+- The simulator's ruin of segments no longer tries a move beside older damage, and the backups' model has no upper bound on a release's logged date.

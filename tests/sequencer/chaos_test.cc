@@ -54,7 +54,7 @@ class Chaos {
     EXPECT_TRUE(rig_.world.run_until([&] { return rig_.all_vote(); }, 2s));
     // The cuts above may have been inherited ones, and then the leader still awaits its witnesses.
     EXPECT_TRUE(rig_.orders_within(healed + 5s - rig_.world.now()));
-    EXPECT_GT(rig_.fences + rig_.gets_fence(), 0);
+    EXPECT_TRUE(rig_.gets_fence());
   }
 
  private:
