@@ -13,3 +13,5 @@
 **What remains.** If the release comes between a trim and its pass, that one trim's IDs still wait for the next. Those of all earlier trims go, and so do that trim's records.
 
 **Test.** `IdsInALongWindow.LeaveWithNoFurtherTrimAfterAnotherTagsReleaseAndARestart`.
+
+**Still open.** On a busy machine, the case often fails before its question, because the `release` itself times out after 30 s. That happens with 0.4.0 too, and hasn't been traced.

@@ -28,12 +28,15 @@ class FullDisks : public Story {
     return batch;
   }
 
+  // Until the refusal lasts: near the limit, a node may find room again by itself.
   void append_until_refused(const std::function<Append()>& next) {
     Answer answer;
-    for (size_t i = 0; i < 5000 && !answer.error; ++i) answer = engine(0).call(next(), 2s);
-    ASSERT_TRUE(answer.error);
-    cluster.run_for(2s);
-    EXPECT_EQ(engine(0).call(next(), 2s).error, ErrorCode::kDiskFull);
+    for (size_t i = 0; i < 5000 && !answer.error; ++i) {
+      if (engine(0).call(next(), 2s).ok()) continue;
+      cluster.run_for(2s);
+      answer = engine(0).call(next(), 2s);
+    }
+    EXPECT_EQ(answer.error, ErrorCode::kDiskFull);
   }
 
   Append large_append() {
