@@ -4,6 +4,7 @@ control it can save its anchor.
 """
 
 import os
+import shutil
 import time
 
 from kit.case import CONTROL, given, scratch, until, verdict
@@ -29,6 +30,9 @@ c.stop()
 if not CONTROL:
     os.rmdir(obstacle)
 
+# The sequencers' disks are lost, or the restore would repeat the erasure.
+for name in c.named("sequencer"):
+    shutil.rmtree(f"{c.dir}/{name}")
 must(
     "restore",
     root + "/backup",

@@ -1,7 +1,7 @@
 """Two of three storage nodes are restored in place, under new sequencers. The third is forgotten: it runs on
 as the old primary, with the old sequencers and engines, and gets an append. No restored node may take that
 record. The old cluster was restarted twice after the backup, which gives its shard the epoch that the
-restored one gets. `--control` stops the old primary first.
+restored one would get if it skipped none. `--control` stops the old primary first.
 """
 
 import signal
@@ -35,7 +35,6 @@ new.start(*restored, "engine0")
 given(
     until(lambda: '"serving": true' in new.cli("status", "--json")[1], 30), "the restored one doesn't serve"
 )
-given(new.status()["shards"][0]["epoch"] == shard["epoch"], "the epochs differ")
 Engine(old.url()).append("account", "lost", b"OLD-HISTORY", timeout=2)
 old.stop()
 

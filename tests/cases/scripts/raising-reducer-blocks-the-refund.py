@@ -15,8 +15,8 @@ def reducer(left, count):
 async def ship(context, _):
     stock = metalog.State(client, "stock/", reducer, initial=0)
     await context.step(
-        "charge", lambda key: bank("charge", key, context.id), undo=lambda key, _: bank("refund", "
-        "key, context.id)
+        "charge", lambda key: bank("charge", key, context.id),
+        undo=lambda key, _: bank("refund", key, context.id)
     )
     await context.apply("reserve", stock, "leeds", 3, undo=lambda key, done: None)
     await context.wait_for("customs")
