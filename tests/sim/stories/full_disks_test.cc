@@ -28,14 +28,14 @@ class FullDisks : public Story {
     return batch;
   }
 
-  // Until the refusal lasts: near the limit, a node may find room again by itself.
-  void append_until_refused(const std::function<Append()>& next) {
+  // Between two measurements a node underestimates its room, so one refusal near the limit may not last.
+  void append_until_refused(const std::function<Append()>& next, bool may_pass = false) {
     Answer answer;
-    for (size_t i = 0; i < 5000 && !answer.error; ++i) {
-      if (engine(0).call(next(), 2s).ok()) continue;
-      cluster.run_for(2s);
-      answer = engine(0).call(next(), 2s);
-    }
+    for (size_t i = 0; i < 5000 && !answer.error; ++i) answer = engine(0).call(next(), 2s);
+    ASSERT_EQ(answer.error, ErrorCode::kDiskFull);
+    cluster.run_for(2s);
+    answer = engine(0).call(next(), 2s);
+    if (answer.ok() && may_pass) return append_until_refused(next);
     EXPECT_EQ(answer.error, ErrorCode::kDiskFull);
   }
 
@@ -120,7 +120,7 @@ TEST_F(FullDisks, AreFreedByATrimAfterARestart) {
 
 TEST_F(FullDisks, ThatTheIndexHelpedToFillAreFreedByATrim) {
   for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 12 * kMiB;
-  append_until_refused([this] { return batch_of_many_tags(); });
+  append_until_refused([this] { return batch_of_many_tags(); }, true);
   expect_a_trim_to_help();
 }
 
