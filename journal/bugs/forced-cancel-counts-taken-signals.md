@@ -6,7 +6,7 @@
 
 **Cause:** The count was the last suspension's, plus the later signals.
 
-**Fix:** It is lowered to those of the earlier signals that are left.
+**Fix:** Each counted signal that is taken lowers it. Bounding it by the signals that the engine had read was wrong, since a checkpoint may count others.
 
 **Cost:** None.
 

@@ -52,7 +52,7 @@ class Inbox {
       listed += text(listed.empty() ? "" : ",", R"({"id":)", json::quoted(next->second.id), R"(,"event":)",
                      json::quoted(next->second.event), '}');
     }
-    return untaken_data(std::min(counted_, earlier) + size() - earlier, listed, seen);
+    return untaken_data(counted_ + size() - earlier, listed, seen);
   }
 
  private:
@@ -110,14 +110,17 @@ class Inbox {
   }
 
   void drop(uint64_t seq) {
-    if (const auto signal = signals_.extract(seq)) by_event_.erase({signal.mapped().event_hash, seq});
+    const auto signal = signals_.extract(seq);
+    if (!signal) return;
+    by_event_.erase({signal.mapped().event_hash, seq});
+    if (seq <= counted_at_ && counted_ > 0) --counted_;
   }
 
   std::map<uint64_t, Signal> signals_;
   std::set<std::pair<uint64_t, uint64_t>> by_event_;
   std::string split_backlog_;
   bool has_begun_ = false;
-  uint64_t counted_ = 0;  // So many were untaken at this record.
+  uint64_t counted_ = 0;  // So many of those up to this record are untaken.
   uint64_t counted_at_ = 0;
 };
 
