@@ -1,9 +1,13 @@
-# A forgotten queue delivers its acknowledged jobs again
+# A forgotten queue delivered its acknowledged jobs again
 
-**Found by:** A model. It is open.
+**Found by.** A model.
 
-**How it showed:** A queue was released, trimmed and forgotten within a few seconds of its first use. All 20 acknowledged jobs came again.
+**How it showed.** A queue was released, trimmed and forgotten within a few seconds of its first use. All 20 acknowledged jobs came again.
 
-**Why it is open:** A forgetting leaves no trace of the cursor, and no engine had measured the queue yet. This is what [an earlier fix](released-queue-delivers-done-jobs-again.md) leaves.
+**Cause.** A forgetting leaves no trace of the cursor. [An earlier fix](released-queue-delivers-done-jobs-again.md) went by the last value that a measurement had seen, and those come five seconds apart. A `take` didn't ask at all.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix.** An engine remembers the number of each value as it writes it, for all its threads and tokens. A round that finds no value begins there, and the next measurement releases the earlier items for the other engines.
+
+**What is left.** That number is only in memory. If the engine dies, and no other measures the queue before the forgetting, the jobs still come again. The log then has the same records as for a queue that never had a consumer, whose jobs must be delivered.
+
+**Test.** `ObjectLosses.AForgettingBringsBackNoJobOfAQueueThatWasNeverMeasured`. The case `forgotten-queue-of-a-dead-engine-delivers-again` shows what is left, and is expected to fail.

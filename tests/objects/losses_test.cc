@@ -112,11 +112,15 @@ TEST_F(ObjectLosses, TheEndOfALeaseDeletesNoJobThatWasPutAfterARelease) {
 TEST_F(ObjectLosses, TheEndOfALeaseDeletesNoJobThatOvertakesItsAppend) {
   put("1");
   EXPECT_EQ(bodies_of(take(first, {1, 1s, 5})), "1");
-  release("jobs");
-  first.before_next_append = [&] {
-    second.log().append_one({.tag = items_of("jobs"), .data = item_for("2", 0ms)}, kSucceeds);
-  };
-  cluster.run_for(2s);
+  first.before_next_append = [] {};
+  CHECK(cluster.run_until(
+      "the lease ends", [&] { return !first.before_next_append; }, 2s));
+  second.log().release({.tag = "jobs", .upto = tail()}, kSucceeds);
+  put("2");
+  const uint64_t job = tail();
+  CHECK(cluster.run_until(
+      "the append lands", [&] { return tail() > job; }, 1s));
+  first.crash();
   trim_all();
   EXPECT_THAT(bodies_of(take(second, {9, 1h, 5})), testing::EndsWith("2"));
 }
@@ -139,6 +143,21 @@ TEST_F(ObjectLosses, AForgettingBringsBackNoJobOfADeletedQueue) {
   put("3");
   trim_all(true);
   EXPECT_EQ(bodies_of(take(second, {9, 1h, 5})), "3");
+}
+
+TEST_F(ObjectLosses, AForgettingBringsBackNoJobOfAQueueThatWasNeverMeasured) {
+  put("1");
+  put("2");
+  EXPECT_EQ(bodies_of(take(second, {2, 1h, 5})), "12");
+  second.crash();
+  second.boot();
+  first.before_next_append = [&] { first.read_delays["jobs"] = 1h; };
+  EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Settle{{2, 1}}));
+  release("jobs");
+  put("3");
+  trim_all(true);
+  first.read_delays.clear();
+  EXPECT_EQ(bodies_of(take(first, {9, 1h, 5})), "3");
 }
 
 TEST_F(ObjectLosses, AnEngineThatFirstMeetsADeletedQueueGivesUpItsJobsBeforeAForgetting) {

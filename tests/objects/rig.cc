@@ -29,10 +29,10 @@ class ObjectServer::DelayingLog final : public Log {
   void release(const client::Release& release, client::Callback<std::string> done) override {
     server_.log().release(release, done);
   }
-  void held(const client::ListHeld& /*list*/, client::Callback<client::HeldPage> /*done*/) override {
-    FAIL();
+  void held(const client::ListHeld& list, client::Callback<client::HeldPage> done) override {
+    server_.log().held(list, done);
   }
-  void partitions(client::Callback<std::string> /*done*/) override { FAIL(); }
+  void partitions(client::Callback<std::string> done) override { server_.log().partitions(done); }
   void admin(Bytes /*command*/, client::Callback<std::string> /*done*/) override { FAIL(); }
   void erasures(uint64_t after, client::Callback<std::string> done) override {
     server_.log().erasures(after, done);

@@ -51,6 +51,8 @@ class Cell {
 
   const std::string& tag() const { return tag_; }
   World& world() const { return world_; }
+  // The number of the last value that it has written, or zero.
+  uint64_t written() const { return written_; }
   // For a cell that serves one call, whose reads should not outlast it.
   void stop_looking_at(Time deadline) { deadline_ = deadline; }
 

@@ -43,16 +43,14 @@ Task<Reply<std::string>> find_taken_letter(World& world, const RepeatedPut& put,
   std::erase_if(taken, [&](const OpenJob& letter) { return letter.deliveries == 0 || letter.seq <= first; });
   const std::string tag = items_of(dead_letters_of(put.queue));
   while (!taken.empty()) {
-    std::vector<std::pair<uint64_t, Task<Reply<Page>>>> reads;
+    std::vector<ItemRead> reads;
     for (; !taken.empty() && reads.size() < kMostReadsAtOnce; taken.pop_back())
-      reads.emplace_back(taken.back().seq,
-                         world.read({.tag = tag, .after = taken.back().seq - 1, .limit = 1}));
-    for (const auto& read : reads) {
-      const Reply<Page> page = co_await read.second;
-      if (!page && !failed_with(page, ErrorCode::kTrimmed)) co_return page.error();
-      const std::optional<client::Record> letter = page ? page->first() : std::nullopt;
-      if (letter && letter->seq == read.first && id_of_job(*letter) == put.id)
-        co_return std::string(letter->id);
+      reads.push_back(read_item(world, tag, taken.back().seq));
+    for (const ItemRead& read : reads) {
+      const Reply<std::optional<client::Record>> found = co_await read;
+      if (!found) co_return found.error();
+      const std::optional<client::Record>& letter = *found;
+      if (letter && id_of_job(*letter) == put.id) co_return std::string(letter->id);
     }
   }
   co_return std::string();

@@ -73,22 +73,30 @@ std::string json_of_job(const client::Record& item) {
                                    : std::string(body));
 }
 
+ItemRead read_item(const World& world, const std::string& tag, uint64_t seq) {
+  const client::Read read{.tag = tag, .after = seq - 1, .limit = 1};
+  const Reply<Page> page = co_await world.read(read);
+  if (!page && !failed_with(page, ErrorCode::kTrimmed)) co_return page.error();
+  const std::optional<client::Record> item = page ? page->first() : std::nullopt;
+  co_return (item && item->seq == seq) ? item : std::nullopt;
+}
+
 Items::Items(World& world, const std::string& queue)
     : world_(world), tag_(items_of(queue)), dead_tag_(items_of(dead_letters_of(queue))) {}
 
 Task<Reply<Items::Found>> Items::fetch(LaneValue& value, OpenJob::Phase phase, size_t most) {
-  std::map<uint64_t, Task<Reply<Page>>> reads;
+  std::map<uint64_t, ItemRead> reads;
   const uint64_t unix_ms = world_.timers.unix_ms();
   for (const OpenJob& job : value.open) {
     if (job.phase == phase && (phase == kDying || job.ms <= unix_ms) && reads.size() < most)
-      reads[job.seq] = world_.read({.tag = tag_, .after = job.seq - 1, .limit = 1});
+      reads[job.seq] = read_item(world_, tag_, job.seq);
   }
   Found ready;
   for (const auto& read : reads) {
-    const Reply<Page> page = co_await read.second;
-    if (!page && !failed_with(page, ErrorCode::kTrimmed)) co_return page.error();
-    if (page && !page->empty() && page->begin()->seq == read.first) {
-      ready.items[read.first] = *page->begin();
+    const Reply<std::optional<client::Record>> found = co_await read.second;
+    if (!found) co_return found.error();
+    if (const std::optional<client::Record>& item = *found) {
+      ready.items[read.first] = *item;
     } else {
       value.drop(read.first);
       ready.has_more = true;

@@ -77,9 +77,6 @@ class Ledger : public Object {
   virtual bool only_looks(const Request& /*request*/) const { return false; }
   // As in Turnstiles. Zero is for a call that a lease depends on.
   virtual uint64_t rank_of(const Request& /*request*/) const { return 1; }
-  // Whether a round that no call has asked for must hold the tag all the same, for what came after that
-  // value.
-  virtual Task<Reply<bool>> was_used_after(uint64_t /*seq*/) { co_return false; }
   // Sees each value that is in the log. Returns when a round is due even if no call comes.
   virtual Time observe(const Value& /*value*/) { return kNever; }
   // Changes the value and gives verdicts. All that counts only if the value can then be written.
@@ -180,7 +177,7 @@ class Ledger : public Object {
       co_return Done();
     }
     losses_ = 0;
-    if (!seq && (lease_due_ != kNever || unheld_after_)) lease_due_ = seq.error().retry ? now() + 1s : kNever;
+    if (!seq && lease_due_ != kNever) lease_due_ = seq.error().retry ? now() + 1s : kNever;
     for (const Waiter* waiter : round) {
       if (!seq) waiter->call->fail(seq.error());
       if (!seq || !waiter->verdict) continue;
@@ -211,15 +208,18 @@ class Ledger : public Object {
     if (!reduced) co_return reduced.error();
     Reply<uint64_t> seq = snapshot->seq;
     std::string bytes = stored_form_of(value);
-    const bool has_changed = bytes != stored_form_of(*before);
-    if (snapshot->seq == 0) unheld_after_.reset();
-    Reply<bool> holds = is_used;
-    if (!is_used && (has_changed || unheld_after_))
-      holds = co_await was_used_after(unheld_after_.value_or(snapshot->seq));
-    if (!holds) co_return holds.error();
-    if (has_changed && !*holds && !unheld_after_ && after_loss_ != nullptr) unheld_after_ = snapshot->seq;
-    if (has_changed || (*holds && unheld_after_)) {
-      const client::Hold hold = *holds ? client::Hold::kHold : client::Hold::kUnchanged;
+    if (bytes != stored_form_of(*before)) {
+      client::Hold hold = is_used ? client::Hold::kHold : client::Hold::kUnchanged;
+      if (!is_used && after_loss_ != nullptr) {
+        // Losing this value would delete all that precedes it, so it is written with a hold, or not at all.
+        const Reply<bool> is_held = co_await world_.is_held(cell_.tag());
+        if (!is_held) co_return is_held.error();
+        if (!*is_held) {
+          lease_due_ = kNever;
+          co_return seq;
+        }
+        hold = client::Hold::kHold;
+      }
       seq = co_await write(round, snapshot->last, std::move(bytes), hold);
       if (!seq) {
         for (Waiter* waiter : round)
@@ -228,8 +228,6 @@ class Ledger : public Object {
       }
       lease_due_ = observe(value);
     }
-    if (*holds || !has_changed) unheld_after_.reset();
-    has_news_ |= unheld_after_.has_value();
     if (std::ranges::any_of(
             round, [](const Waiter* waiter) { return !waiter->verdict && !waiter->call->has_ended(); })) {
       watch(watching_, cell_.tag(), std::max(*seq, snapshot->last));
@@ -300,8 +298,6 @@ class Ledger : public Object {
   std::list<Waiter> waiters_;
   bool has_news_ = false;
   Time lease_due_ = kNever;
-  // A use may land just before a value that holds nothing. So another round follows, and looks from here.
-  std::optional<uint64_t> unheld_after_;
   unsigned losses_ = 0;  // In a row.
   Task<Done> watching_;
 };

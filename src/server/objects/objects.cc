@@ -127,7 +127,7 @@ void Objects::note_use_of_queue(const std::string& token, const std::string& nam
 void Objects::with_queue(const std::string& token, const std::string& name,
                          const std::function<void(Queue&)>& use) {
   const auto on_dead_letter = [this, token, name] { note_use_of_queue(token, dead_letters_of(name)); };
-  with<Queue>(token, {Kind::kQueue, name}, use, on_dead_letter);
+  with<Queue>(token, {Kind::kQueue, name}, use, *options_.queue_sizes, on_dead_letter);
 }
 
 Objects::Pending Objects::use_queue(Caller caller, const std::string& name,

@@ -19,6 +19,13 @@ void end_delivery(OpenJob& job, uint64_t due_ms) {
 
 LeaseId lease_of(const OpenJob& job) { return {job.seq, job.deliveries, job.renewals}; }
 
+// The lost value may have had any earlier item as done, so those are deleted with it.
+QueueLanes lanes_after_deletion(uint64_t last) {
+  QueueLanes value;
+  for (Lane& lane : value.lanes) lane.jobs.cursor = last;
+  return value;
+}
+
 }  // namespace
 
 // An acknowledgement counts even after its lease, since the work is done, unless the job has died. Repeats do
@@ -49,18 +56,7 @@ Reply<Answer> Queue::settle_job(QueueLanes& value, const Settle& settle) const {
   return Answer{200, "{}"};
 }
 
-// The lost value may have had any earlier item as done, so those are deleted with it.
-std::string Queue::value_after_deletion(uint64_t last) {
-  return encoded(QueueValue{.prompt = {.cursor = last}, .delayed = {.cursor = last}});
-}
-
-// A job that was put after a release must not come to lie before a value that a trim then takes.
-Task<Reply<bool>> Queue::was_used_after(uint64_t seq) {
-  const client::Read read{.tag = items_.tag(), .after = seq, .limit = 1};
-  const Reply<client::Page> later = co_await world_.read(read);
-  if (!later && !failed_with(later, ErrorCode::kTrimmed)) co_return later.error();
-  co_return !later || !later->empty();
-}
+std::string Queue::value_after_deletion(uint64_t last) { return stored_form_of(lanes_after_deletion(last)); }
 
 std::optional<Receipt> Receipt::parse(Bytes text) {
   Receipt receipt;
@@ -80,6 +76,7 @@ void Queue::take_back(const Answer& answer) {
 
 Time Queue::observe(const QueueLanes& value) {
   const Time time = now();
+  last_value_->note(cell_.written());
   first_needed_ = value.first_needed();
   if (given_up_before_ == 0) given_up_before_ = first_needed_;  // Whoever got so far has seen to that.
   if (time >= next_giving_up_ && !giving_up_.is_running()) {
@@ -107,6 +104,8 @@ Time Queue::observe(const QueueLanes& value) {
 
 Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, const Round& round) {
   tail_ = snapshot.tail;
+  // The tag may be forgotten. If it has only just got its first value instead, this round's append fails.
+  if (snapshot.seq == 0 && !snapshot.is_lost) value = lanes_after_deletion(last_value_->seq());
   // First, since only a job that the log has as dying can't be acknowledged or extended any more.
   for (const uint64_t seq : buried_) value.drop(seq);
   if (has_unburied_ && !burying_.is_running() && now() >= next_burial_) burying_ = bury(value);
@@ -149,16 +148,13 @@ Task<Reply<bool>> Queue::split_a_full_lane(QueueLanes& value) {
   if (world_.cluster_version() < kSecondClusterVersion) co_return false;
   for (size_t index = 1; index < value.lanes.size(); ++index) {
     if (value.lanes[index].room() > 0) continue;
-    const uint64_t newest = value.lanes[index].jobs.open.back().seq;
-    const client::Read read{.tag = items_.tag(), .after = newest - 1, .limit = 1};
-    const Reply<client::Page> page = co_await world_.read(read);
-    if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > newest) {
-      value.lanes[index]
-          .jobs.open.clear();  // They are erased, and would keep their places until they were due.
-      co_return true;
-    }
-    if (!page) co_return page.error();
-    if (!page->empty() && value.split(index, delay_ms_of(*page->begin()))) co_return true;
+    std::vector<OpenJob>& open = value.lanes[index].jobs.open;
+    const Reply<std::optional<client::Record>> found =
+        co_await read_item(world_, items_.tag(), open.back().seq);
+    if (!found) co_return found.error();
+    const std::optional<client::Record>& newest = *found;
+    if (!newest) open.clear();  // They are erased, and would keep their places until they were due.
+    if (!newest || value.split(index, delay_ms_of(*newest))) co_return true;
   }
   co_return false;
 }

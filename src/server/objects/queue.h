@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "server/objects/queue_lanes.h"
+#include "server/objects/queue_sizes.h"
 
 namespace metalog::objects {
 
@@ -38,9 +39,10 @@ struct Settle {
 
 class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
  public:
-  Queue(World& world, const std::string& name, std::function<void()> on_dead_letter)
+  Queue(World& world, const std::string& name, QueueSizes& sizes, std::function<void()> on_dead_letter)
       : Ledger(world, kQueueKind, name, value_after_deletion),
         items_(world, name),
+        last_value_(sizes.last_value_of(name)),
         on_dead_letter_(std::move(on_dead_letter)),
         expiries_(world.lease_times.of(name)) {}
 
@@ -50,7 +52,6 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
  private:
   static std::string value_after_deletion(uint64_t last);
 
-  Task<Reply<bool>> was_used_after(uint64_t seq) override;
   uint64_t rank_of(const std::variant<Take, Settle>& request) const override {
     return std::holds_alternative<Take>(request) ? 1 : 0;
   }
@@ -68,6 +69,7 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   Task<Done> give_up_items();
 
   Items items_;
+  const std::shared_ptr<LastValue> last_value_;
   const std::function<void()> on_dead_letter_;
   const std::shared_ptr<Expiries> expiries_;
   std::set<uint64_t> buried_;  // Jobs that the value still has as dying.

@@ -36,14 +36,15 @@ Task<Done> QueueGauge::run() {
 }
 
 Task<Reply<QueueSize>> QueueGauge::measure() {
+  const uint64_t earlier_value = last_value_->seq();
   const Reply<Snapshot> snapshot = co_await cell_.look();
   if (!snapshot) co_return snapshot.error();
   const Reply<QueueLanes> value = value_in<QueueLanes>(*snapshot);
   if (!value) co_return value.error();
   QueueSize size;
-  last_value_ = std::max(last_value_, snapshot->seq);
+  last_value_->note(snapshot->seq);
   if (snapshot->seq == 0 && sizes_ != nullptr && !giving_up_.is_running())
-    giving_up_ = give_up_deleted_jobs(*snapshot);
+    giving_up_ = give_up_deleted_jobs(*snapshot, earlier_value);
   std::map<DelayRange, Count> before = std::exchange(counts_, {});
   for (const Lane& lane : value->lanes) counts_.insert(before.extract(lane.delays));
   for (const Lane& lane : value->lanes) {
@@ -55,8 +56,7 @@ Task<Reply<QueueSize>> QueueGauge::measure() {
 
 // Only the number of a deleted queue's last value says which jobs went with it, and a forgetting takes that.
 // They would then be a new queue's. If this fails, the next measurement tries again.
-Task<Done> QueueGauge::give_up_deleted_jobs(Snapshot empty) {
-  uint64_t upto = last_value_;
+Task<Done> QueueGauge::give_up_deleted_jobs(Snapshot empty, uint64_t upto) {
   if (empty.is_lost) {
     const client::Read read = client::Read::latest(items_);
     const Reply<client::Page> newest = co_await world_.read(read);

@@ -15,7 +15,11 @@ class QueueGauge final : public Object {
  public:
   // Without `sizes`, it only answers those who ask. With them, it needs the engine's rights.
   QueueGauge(World& world, const std::string& name, QueueSizes* sizes)
-      : Object(world), cell_(world, kQueueKind, name), items_(items_of(name)), sizes_(sizes) {}
+      : Object(world),
+        cell_(world, kQueueKind, name),
+        items_(items_of(name)),
+        sizes_(sizes),
+        last_value_(sizes != nullptr ? sizes->last_value_of(name) : std::make_shared<LastValue>()) {}
 
   // It goes on measuring for a while after this, and for as long as the queue has jobs.
   void note_use() { used_at_ = now(); }
@@ -33,7 +37,8 @@ class QueueGauge final : public Object {
     uint64_t passed_by_then = 0;  // What LaneValue::passed will be when the cursor is at `upto`.
   };
 
-  Task<Done> give_up_deleted_jobs(Snapshot empty);
+  // `upto` is the number of a value that was written before the snapshot was taken, or zero.
+  Task<Done> give_up_deleted_jobs(Snapshot empty, uint64_t upto);
   Task<Reply<Done>> add_lane(Count& count, const Lane& lane, QueueSize& size);
   // Of the items after the cursor.
   Task<Reply<uint64_t>> count_backlog(Count& count, const Lane& lane);
@@ -42,7 +47,7 @@ class QueueGauge final : public Object {
   const std::string items_;
   std::map<DelayRange, Count> counts_;
   QueueSizes* const sizes_;
-  uint64_t last_value_ = 0;  // The number of the newest that it has seen.
+  const std::shared_ptr<LastValue> last_value_;
   uint64_t deleted_upto_ = 0;
   Time used_at_ = Time::min();
   std::vector<CallPtr> askers_;

@@ -7,6 +7,8 @@
 #include <optional>
 #include <string>
 
+#include "server/objects/last_values.h"
+
 namespace metalog::objects {
 
 struct QueueSize {
@@ -33,8 +35,10 @@ class QueueSizes {
   }
   // True for one caller, whose thread is then the one to search for queues.
   bool claim_search() { return !has_searcher_.exchange(true); }
+  std::shared_ptr<LastValue> last_value_of(const std::string& name) { return last_values_.of(name); }
 
  private:
+  LastValues last_values_;
   std::atomic<bool> has_searcher_ = false;
   mutable std::mutex mutex_;
   std::map<std::string, QueueSize> sizes_;

@@ -1,5 +1,8 @@
 #include "server/objects/world.h"
 
+#include "common/wire/hold.h"
+#include "common/wire/workflow.h"
+
 namespace metalog::objects {
 
 Task<Reply<client::Page>> World::read(const client::Read& read) const {
@@ -17,6 +20,22 @@ Task<Reply<std::string>> World::give_up(std::string_view tag, uint64_t before, u
   return from_callback<Reply<std::string>>([&](const auto& done) {
     log->release({tag, before, upto}, done);
   });
+}
+
+// A list that begins at the tag's own key asks only its shard.
+Task<Reply<bool>> World::is_held(std::string tag) const {
+  const std::shared_ptr<Log> engines = as_engine().log;
+  const Task<Reply<std::string>> asking =
+      from_callback<Reply<std::string>>([&](const auto& done) { engines->partitions(done); });
+  const Reply<std::string> told = co_await asking;
+  if (!told) co_return told.error();
+  const wire::Partitions partitions = decode<wire::Partitions>(*told).value();
+  const std::string cursor = wire::HeldPlace{partitions.home_of(tag), partitions.hasher(tag)}.cursor();
+  const Task<Reply<client::HeldPage>> listing = from_callback<Reply<client::HeldPage>>(
+      [&](const auto& done) { engines->held({.prefix = tag, .cursor = cursor}, done); });
+  const Reply<client::HeldPage> page = co_await listing;
+  if (!page) co_return page.error();
+  co_return std::ranges::count(page->tags, tag, &client::HeldTag::tag) > 0;
 }
 
 }  // namespace metalog::objects

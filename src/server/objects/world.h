@@ -23,7 +23,9 @@ struct World {
   Task<Reply<client::Appended>> append(const client::Batch& batch) const;
   // Lets trims take the held tag's records below `before`.
   Task<Reply<std::string>> give_up(std::string_view tag, uint64_t before, uint64_t upto) const;
-  // The same, with the engine's own rights.
+  // It asks with the engine's own rights.
+  Task<Reply<bool>> is_held(std::string tag) const;
+  // The same world, with the engine's own rights.
   World as_engine() const { return {connect_as_engine ? connect_as_engine() : log, timers, lease_times}; }
 
   std::shared_ptr<Log> log;
