@@ -7,7 +7,7 @@
 **Cause.** The job's ID stays taken.
 
 **Fix.** That `put` fails with `id_reused`, and says to use a new ID. It can't be carried out: a producer's repeat is the same request, byte for byte, and must not revive a job that an operator has discarded. Such a repeat now gets the error too.
-A letter's request ID is its job's number, and a job that was put back has the letter's. So the engine follows the job through its deaths. If a trim has taken letters that are later than the job, and the job isn't in the queue, the answer is `trimmed`, as it would be had no older job kept its item.
+A letter's request ID is its job's number, and a job that was put back has the letter's. So the engine follows the job through its deaths. After a trim it goes by [the letter's request ID](repeated-put-is-told-to-run-its-job-again.md).
 
 **Cost.** A repeated `put` takes one more read, and two for each death of its job.
 

@@ -75,6 +75,8 @@ class Queues(ObjectCase):
         queue = Queue(self.client, self.name, lease=FOR_EVER, attempts=1)
         queue.put("it keeps the next one's item from being trimmed")
         queue.take()
+        queue.put("body", id="done")
+        queue.take()[0].ack()
         queue.put("body", id="job")
         for in_time in True, True, False:
             queue.take()[0].retry()
@@ -87,9 +89,10 @@ class Queues(ObjectCase):
                 self.await_held_bytes(self.name + "/$dead/$items", 0)
                 self.assertTrue(queue.put(letter.body, id=letter.id).duplicate)
         for _ in range(2):
-            with self.assertRaisesRegex((metalog.IdReused, metalog.Trimmed), "dead letter"):
+            with self.assertRaisesRegex(metalog.IdReused, "dead letter"):
                 queue.put(letter.body, id=letter.id)
             self.await_held_bytes(self.name + "/$dead/$items", 0)
+        self.assertTrue(queue.put("body", id="done").duplicate)
         self.assertEqual(queue.take(), [])
 
     def test_retries_extensions_and_stale_receipts(self):

@@ -56,7 +56,7 @@ Task<Reply<std::string>> find_taken_letter(World& world, const RepeatedPut& put,
   co_return std::string();
 }
 
-// Follows the job through each of its deaths. It fails if the last letter is gone, or may be.
+// Follows the job through each of its deaths. It fails if the last letter is gone.
 Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const LaneValue& letters) {
   const std::string items = items_of(put.queue);
   const std::string dead_items = items_of(dead_letters_of(put.queue));
@@ -68,13 +68,14 @@ Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const 
       continue;
     }
     const Reply<uint64_t> letter = co_await find_by_id(world, dead_items, id_of_letter, item);
-    if (failed_with(letter, ErrorCode::kTrimmed)) {
-      const Reply<QueueLanes> jobs = co_await value_of(world, put.queue);
-      if (!jobs) co_return jobs.error();
-      if (!jobs->has_finished(item, put.delay)) co_return Done();
+    if (letter && (*letter == 0 || !letters.has_finished(*letter))) co_return Done();
+    if (!letter) {
+      if (!failed_with(letter, ErrorCode::kTrimmed)) co_return letter.error();
+      const std::string id = id_of_letter(item);
+      const Reply<Appended> probed = co_await world.probe_id(dead_items, id);
+      if (failed_with(probed, ErrorCode::kConflict)) co_return Done();
+      if (!is_repeat(probed)) co_return probed.error();
     }
-    if (!letter) co_return letter.error();
-    if (*letter == 0 || !letters.has_finished(*letter)) co_return Done();
     co_return Error{.code = ErrorCode::kIdReused, .seq = put.verdict->seq};
   }
 }
@@ -93,12 +94,6 @@ Task<Reply<std::string>> find_letter_to_put_back(World& world, const RepeatedPut
 
 }  // namespace
 
-bool is_repeat(const Reply<Appended>& verdict) {
-  if (verdict) return verdict->duplicate;
-  return verdict.error().code == ErrorCode::kIdReused ||
-         (verdict.error().code == ErrorCode::kTrimmed && !verdict.error().retry);
-}
-
 Answer answer_to_put(const Appended& appended) {
   return {appended.duplicate ? 200U : 201U, json::of(appended)};
 }
@@ -112,11 +107,10 @@ Task<Done> put_back(World& world, RepeatedPut put, CallPtr call) {
   if (!letter && letter.error().retry) call->fail(letter.error());
   if (!letter && is_repeat(letter.error())) {
     Error refusal = letter.error();
-    refusal.message = refusal.code == ErrorCode::kTrimmed
-                          ? "a job with this ID was put before, and a trim has made it unknown whether it "
-                            "was done or became a dead letter"
-                          : "this ID's job became a dead letter, which has been acknowledged. To run it "
-                            "again, put it under a new ID";
+    if (refusal.code == ErrorCode::kIdReused)
+      refusal.message =
+          "this ID's job became a dead letter, which has been acknowledged or erased. To run it again, put "
+          "it under a new ID";
     put.verdict = refusal;
   }
   if (letter && !letter->empty()) {

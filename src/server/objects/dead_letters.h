@@ -13,7 +13,6 @@ struct RepeatedPut {
   Reply<client::Appended> verdict;  // The log's, which stands if there is no such letter.
 };
 
-bool is_repeat(const Reply<client::Appended>& verdict);
 Answer answer_to_put(const client::Appended& appended);
 // A job's ID stays taken while the job is a dead letter. So a `put` whose ID the log knows is a repeat,
 // unless a consumer has taken a dead letter with that ID. Then it puts that letter back, once. If the letter

@@ -33,10 +33,6 @@ void QueueLanes::drop(uint64_t seq) {
   for (Lane& lane : lanes) lane.jobs.drop(seq);
 }
 
-bool QueueLanes::has_finished(uint64_t seq, Milliseconds delay) const {
-  return std::ranges::none_of(lanes, [&](const Lane& lane) { return lane.has_job(seq, delay.count()); });
-}
-
 uint64_t QueueLanes::first_needed() const {
   uint64_t first = UINT64_MAX;
   for (const Lane& lane : lanes) first = std::min(first, lane.jobs.first_needed());

@@ -20,7 +20,6 @@ struct QueueLanes {
   // Null if it isn't open.
   OpenJob* find(uint64_t seq);
   void drop(uint64_t seq);
-  bool has_finished(uint64_t seq, Milliseconds delay) const;
   // It needs no earlier item.
   uint64_t first_needed() const;
 

@@ -222,10 +222,7 @@ Task<Done> commit_transaction(World& world, Commit commit, CallPtr call) {
 
 Task<Done> confirm_unused_id(World& world, std::string home, CallPtr call) {
   const std::string id = std::string(kOperationKind) + call->id;
-  const client::Batch::Entry entry{.id = id};
-  // The log looks at the ID before the condition, which can't hold.
-  const client::Batch probe{.tag = home, .entries = {&entry, 1}, .if_last = uint64_t{INT64_MAX}};
-  const Reply<client::Appended> refused = co_await world.append(probe);
+  const Reply<client::Appended> refused = co_await world.probe_id(home, id);
   call->in_doubt = true;
   if (failed_with(refused, ErrorCode::kConflict)) {
     call->answer(Answer{200, "{}"});

@@ -5,6 +5,12 @@
 
 namespace metalog::objects {
 
+bool is_repeat(const Reply<client::Appended>& verdict) {
+  if (verdict) return verdict->duplicate;
+  return verdict.error().code == ErrorCode::kIdReused ||
+         (verdict.error().code == ErrorCode::kTrimmed && !verdict.error().retry);
+}
+
 Task<Reply<client::Page>> World::read(const client::Read& read) const {
   using Result = Reply<client::Page>;
   return from_callback<Result>([&](const auto& done) {
@@ -20,6 +26,12 @@ Task<Reply<std::string>> World::give_up(std::string_view tag, uint64_t before, u
   return from_callback<Reply<std::string>>([&](const auto& done) {
     log->release({tag, before, upto}, done);
   });
+}
+
+// The log looks at the ID before the condition, which can't hold.
+Task<Reply<client::Appended>> World::probe_id(std::string_view tag, std::string_view id) const {
+  const client::Batch::Entry entry{.id = id};
+  return append({.tag = tag, .entries = {&entry, 1}, .if_last = uint64_t{INT64_MAX}});
 }
 
 // A list that begins at the tag's own key asks only its shard.

@@ -17,12 +17,18 @@ using dispatcher::Log;
 // Between two releases of a busy tag.
 inline constexpr Duration kTidyingGap = 250ms;
 
+// Whether the append's request ID was taken.
+bool is_repeat(const Reply<client::Appended>& verdict);
+
 struct World {
   // These copy their requests at once. The page owns its bytes.
   Task<Reply<client::Page>> read(const client::Read& read) const;
   Task<Reply<client::Appended>> append(const client::Batch& batch) const;
   // Lets trims take the held tag's records below `before`.
   Task<Reply<std::string>> give_up(std::string_view tag, uint64_t before, uint64_t upto) const;
+  // An append that makes no record. It fails with `conflict` only if the ID is free, so it also tells of a
+  // record that a trim has recently taken.
+  Task<Reply<client::Appended>> probe_id(std::string_view tag, std::string_view id) const;
   // It asks with the engine's own rights.
   Task<Reply<bool>> is_held(std::string tag) const;
   // The same world, with the engine's own rights.
