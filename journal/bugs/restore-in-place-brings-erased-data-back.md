@@ -17,7 +17,7 @@ These other ways were weighed, and not built:
 | Print the tags. | The metalog has only their hashes. |
 | Keep them in a file for the first leader to order. | It needs a format, the leader may be a host without the file, and reads would come first. |
 
-**What remains:** The metalog lists only the newest 16,384 purged erasures, and new hosts have no old metalog. The command warns in both cases. It doesn't warn if the only sequencer's file has been cut short, which a model acting as a tester showed. No fix for that has been built. A restore in place no longer undoes a mistaken erasure, though one into empty folders does.
+**What remains:** The metalog lists only the newest 16,384 purged erasures, and new hosts have no old metalog. The command warns in both cases. It also warns if [the old metalog lacks its end](shortened-metalog-hides-later-erasures.md). A restore in place no longer undoes a mistaken erasure, though one into empty folders does.
 
 **What it broke:** `restore-under-steady-erasures-lacks-an-append` restored in place, and demanded that each person has an address. But a later correction's append is lost with the rest of the log, while its erasure is now repeated. The two cases can't both hold there, and the erasure wins.
 That case is about the backup's own cut, so it now restores onto empty disks.

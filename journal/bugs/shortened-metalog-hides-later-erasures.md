@@ -1,9 +1,16 @@
-# A shortened metalog hides later erasures from a restore
+# A shortened metalog hid later erasures from a restore
 
-**Found by:** A model. It is open.
+**Found by:** A model.
 
 **How it showed:** The only sequencer's `metalog-0` was cut short before an erasure's entry. A restore in place brought the erased address back, and gave no warning.
 
-**Why it is open:** The restore takes the file for [the whole list of erasures](restore-in-place-brings-erased-data-back.md). The file's size shows the cut, so it could warn. That hasn't been tried.
+**Cause:** The restore took the file for [the whole list of erasures](restore-in-place-brings-erased-data-back.md).
 
-**Test:** The case of this name, which is expected to fail.
+**Fix:** A sequencer's list no longer counts as whole if one of its files is shorter than `sequencer.file`, or ends in an unsound chunk. An attempt to start fills a short file up again, and an old copy of the folder looks sound.
+So the restore also reads the anchors in the host's storage folders, and warns if they have seen an entry that a majority of the sequencers lacks.
+
+**Cost:** A needless warning after a torn write, or if `sequencer.file` was raised since the last start.
+
+**Not covered:** A sound but old folder of the only sequencer, on a host with no storage folder. Nothing there shows that the metalog went on.
+
+**Test:** `LaterErasuresOfOneSequencer.*`, and the case of this name.

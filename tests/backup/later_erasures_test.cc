@@ -81,6 +81,58 @@ TEST_P(LaterErasuresOnOneHost, ReachTheOthers) {
   EXPECT_EQ(complete_metalogs, 2);
 }
 
+struct LaterErasuresOfOneSequencer : LaterErasures {
+  LaterErasuresOfOneSequencer() : LaterErasures({.sequencers = 1}) {
+    cluster.run_for(1s);
+    earlier = disk.backup();
+    erase("ann");
+    cluster.run_for(2s);
+    for (const Node& node : cluster.nodes()) {
+      node.crash();
+      all.push_back(&node);
+    }
+    EXPECT_TRUE(are_all_known(all));
+  }
+
+  bool are_all_known(const std::vector<const Node*>& nodes) {
+    return read_old_folders(*manifest(), nodes).complete_count() == 1;
+  }
+
+  SimDisk& disk = cluster.sequencer(0).host().disk();
+  Folder earlier;
+  std::vector<const Node*> all;
+};
+
+TEST_F(LaterErasuresOfOneSequencer, AreInDoubtIfEitherFileIsCutShort) {
+  const Folder whole = disk.backup();
+  for (const char* name : {"metalog-0", "metalog-1"}) {
+    disk.restore(whole);
+    ASSERT_TRUE((*disk.open(name, {}))->resize(cluster.options().metalog_file_bytes - kBlockBytes));
+    EXPECT_FALSE(are_all_known({&cluster.sequencer(0)}));
+  }
+}
+
+TEST_F(LaterErasuresOfOneSequencer, AreKnownOrInDoubtWhicheverChunkIsDamaged) {
+  const Folder whole = disk.backup();
+  const backup::Manifest finished = *manifest();
+  for (const char* name : {"metalog-0", "metalog-1"}) {
+    disk.restore(whole);
+    for (size_t end = cluster.options().metalog_file_bytes; end > 0; end -= kBlockBytes) {
+      disk.flip_bit(name, end - kBlockBytes);
+      const backup::OldMetalogs old = read_old_folders(finished, {&cluster.sequencer(0)});
+      EXPECT_LE(old.complete_count(), old.erasures().size());
+    }
+  }
+}
+
+TEST_F(LaterErasuresOfOneSequencer, AreInDoubtIfStorageHasSeenMoreEntries) {
+  disk.restore(earlier);
+  EXPECT_FALSE(are_all_known(all));
+  for (const Node* node : all) node->boot();
+  cluster.run_for(5s);
+  EXPECT_FALSE(are_all_known(all)) << "after an attempt to start";
+}
+
 struct LaterErasuresPastTheList : LaterErasures {
   LaterErasuresPastTheList() : LaterErasures({.kept_erasures = 1}) {}
 };

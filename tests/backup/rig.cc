@@ -1,6 +1,5 @@
 #include "backup/rig.h"
 
-#include "server/backup/old_metalogs.h"
 #include "server/backup/restore.h"
 
 namespace metalog::sim {
@@ -99,6 +98,17 @@ Status Rig::restore(SimCluster& target, const std::vector<const Node*>& except) 
   return {};
 }
 
+backup::OldMetalogs Rig::read_old_folders(const backup::Manifest& finished,
+                                          const std::vector<const Node*>& nodes) const {
+  backup::OldMetalogs old(finished, cluster.options().metalog_file_bytes);
+  for (const Node* node : nodes) {
+    Workshop reader(cluster, finished.cluster, node->host().disk().backup());
+    if (node->role() == Role::kSequencer) old.read(reader.shelf.disk(), node->member.address(), true);
+    if (node->role() == Role::kStorage) old.read_anchor(reader.shelf.disk(), node->member.address());
+  }
+  return old;
+}
+
 Status Rig::join_restore(SimCluster& target, const std::vector<const Node*>& nodes) {
   const Result<backup::Manifest> finished = manifest();
   if (!finished) return finished.failure();
@@ -122,11 +132,7 @@ Status Rig::join_restore(SimCluster& target, const std::vector<const Node*>& nod
                            [&](Status status) { ending = std::move(status); }};
   for (const Node* node : nodes) {
     node->crash();
-    backup::OldMetalogs old(*finished);
-    if (node->role() == Role::kSequencer) {
-      Workshop reader(cluster, finished->cluster, node->host().disk().backup());
-      old.read(reader.shelf.disk(), node->member.address(), true);
-    }
+    const backup::OldMetalogs old = read_old_folders(*finished, {node});
     restoring.repeated_erasures = old.erasures();
     complete_metalogs += old.complete_count();
     for (Host* loop : node->loops) {

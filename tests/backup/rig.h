@@ -6,6 +6,7 @@
 #include "backup/true_log.h"
 #include "server/backup/backup.h"
 #include "server/backup/manifest.h"
+#include "server/backup/old_metalogs.h"
 
 namespace metalog::sim {
 
@@ -37,6 +38,9 @@ class Rig {
   void expect_exact_restore() { expect_exact_restore(cluster.options()); }
 
   std::vector<SeqNum> append(const std::string& tag, size_t count, size_t data_bytes = 200);
+  // As the restore of one host with these nodes does.
+  backup::OldMetalogs read_old_folders(const backup::Manifest& finished,
+                                       const std::vector<const Node*>& nodes) const;
   // Returns once the replicas have had the time to delete what it frees.
   void trim(SeqNum before, bool forget = false);
 

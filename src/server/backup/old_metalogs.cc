@@ -2,6 +2,7 @@
 
 #include "server/sequencer/raft/log.h"
 #include "server/sequencer/raft/messages.h"
+#include "server/storage/anchor.h"
 
 namespace metalog::backup {
 namespace {
@@ -39,7 +40,7 @@ Erasure limited_to(const State& cut, Erasure erasure) {
 
 void OldMetalogs::read(Disk& folder, Address sequencer, bool is_newest) {
   FolderEnv env(manifest_.cluster, sequencer, folder);
-  raft::Log log(env, {});
+  raft::Log log(env, {file_bytes_});
   if (!log.recover()) return;
   // A disk learns of a commit only with the next write, so an acknowledged erasure may look uncommitted.
   Result<State> tip = log.tip();
@@ -51,8 +52,14 @@ void OldMetalogs::read(Disk& folder, Address sequencer, bool is_newest) {
   Coverage& coverage = coverage_[sequencer];
   coverage.has_start |= !tip->incarnations().restored_after(manifest_.state.index());
   coverage.has_end |= is_newest;
-  coverage.has_gap |= listed.outdates(known) || log.lacks_committed();
+  coverage.has_gap |= listed.outdates(known) || log.may_lack_end();
   if (is_newest && tip->index() > newest_.index()) newest_ = std::move(*tip);
+}
+
+void OldMetalogs::read_anchor(Disk& folder, Address loop) {
+  FolderEnv env(manifest_.cluster, loop, folder);
+  const Result<storage::Anchor> anchor = storage::Anchor::read(env);
+  if (anchor && anchor->seen().index > manifest_.state.index()) anchored_.push_back(anchor->seen());
 }
 
 void OldMetalogs::add(Erasure erasure) {
@@ -63,11 +70,17 @@ void OldMetalogs::add(Erasure erasure) {
 }
 
 size_t OldMetalogs::complete_count() const {
-  return std::ranges::count_if(coverage_, [this](const auto& one) {
+  const size_t count = std::ranges::count_if(coverage_, [this](const auto& one) {
     const auto& [sequencer, coverage] = one;
     return newest_.member_at(sequencer) != nullptr && coverage.has_start && coverage.has_end &&
            !coverage.has_gap;
   });
+  // A few may lag, but any majority has every committed entry.
+  const bool has_lost_end =
+      count >= needed_count() && std::ranges::any_of(anchored_, [this](const auto& seen) {
+        return seen.index > newest_.index() || !newest_.incarnations().reaches(seen.incarnation, seen.index);
+      });
+  return has_lost_end ? 0 : count;
 }
 
 size_t OldMetalogs::needed_count() const {

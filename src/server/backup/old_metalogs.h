@@ -4,17 +4,21 @@
 
 #include <map>
 
+#include "common/wire/consent.h"
 #include "server/backup/manifest.h"
 
 namespace metalog::backup {
 
 class OldMetalogs {
  public:
-  explicit OldMetalogs(const Manifest& manifest) : manifest_(manifest) {}
+  // A sequencer gives each of its files `file_bytes` before it writes to them.
+  OldMetalogs(const Manifest& manifest, size_t file_bytes) : manifest_(manifest), file_bytes_(file_bytes) {}
 
   // Blocks, and changes no file. A folder that can't be read, or whose history isn't the backup's, adds
   // nothing. `is_newest` unless an earlier restore has set it aside.
   void read(Disk& folder, Address sequencer, bool is_newest);
+  // A storage loop's folder shows how far the metalog went, and so whether the sequencers have lost its end.
+  void read_anchor(Disk& folder, Address loop);
 
   // Oldest first. None reaches past the backup's cut, and each reaches further than those of its tag before.
   const std::vector<Erasure>& erasures() const { return erasures_; }
@@ -34,7 +38,9 @@ class OldMetalogs {
   void add(Erasure erasure);
 
   const Manifest& manifest_;
+  const size_t file_bytes_;
   State newest_ = manifest_.state;
+  std::vector<wire::SeenEntry> anchored_;
   std::vector<Erasure> erasures_;
   std::map<TagKey, SeqNum> furthest_;
   std::map<Address, Coverage> coverage_;

@@ -102,6 +102,7 @@ Status FolderRestore::build(Disk& folder, const Progress& progress) {
   for (auto node = nodes_.begin(); status && node != nodes_.end(); ++node) status = take_folder(*node);
   for (const NodeConfig& node : nodes_) {
     if (status && node.role == Role::kSequencer) read_old_metalogs(node);
+    if (status && node.role == Role::kStorage) read_anchors(node);
   }
   // A storage loop sees whether its disk has room left, so it comes after a sequencer that may share that.
   for (const Role role : {Role::kSequencer, Role::kStorage}) {
@@ -136,6 +137,13 @@ void FolderRestore::read_old_metalogs(const NodeConfig& sequencer) {
   };
   if (const auto replaced = replaced_folders(dir_of(sequencer))) std::ranges::for_each(*replaced, read);
   read(dir_of(sequencer));
+}
+
+void FolderRestore::read_anchors(const NodeConfig& storage) {
+  for (uint8_t loop = 0; loop < storage.loops; ++loop) {
+    if (const auto disk = RealDisk::for_reading(loop_folder(dir_of(storage), loop)))
+      old_metalogs_.read_anchor(**disk, storage.member().address(loop));
+  }
 }
 
 Status FolderRestore::fill(Role role, Disk& folder, const Progress& progress) const {

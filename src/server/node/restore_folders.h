@@ -39,13 +39,14 @@ class FolderRestore {
   std::string dir_of(const NodeConfig& node) const { return config_.path_to(node.dir); }
   Status take_folder(const NodeConfig& node);
   void read_old_metalogs(const NodeConfig& sequencer);
+  void read_anchors(const NodeConfig& storage);
   Status fill(Role role, Disk& folder, const Progress& progress) const;
 
   const Config config_;
   const std::vector<NodeConfig> nodes_;
   const backup::Manifest& manifest_;
   const State state_;
-  backup::OldMetalogs old_metalogs_{manifest_};
+  backup::OldMetalogs old_metalogs_{manifest_, config_.sequencer.file_bytes};
   std::vector<Fd> locks_;
   std::vector<std::string> marked_;  // The restoring folders that this restore has made.
 };

@@ -27,6 +27,7 @@ class Log {
   // Once another sequencer is known to have all that is committed.
   void drop_salvage() { salvage_ = {}; }
   bool lacks_committed() const { return salvage_.proves_loss(last(), last_term()); }
+  bool may_lack_end() const { return file_.may_lack_end() || lacks_committed(); }
   // The last entries after this index, of the salvage and of the log, in any order.
   std::vector<Bytes> newest_entries(MetaIndex after) const;
 

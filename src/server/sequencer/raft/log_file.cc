@@ -71,6 +71,7 @@ struct Content {
   uint64_t generation = 0;
   std::optional<uint64_t> nonce;
   std::vector<std::string> bodies;
+  bool ends_unsound = false;
   bool cut_short = false;  // By a read that failed.
   // Then these are the last chunks in a row behind it, if the file is known to end with them.
   std::vector<std::string> last_row;
@@ -90,7 +91,10 @@ void salvage(Bytes blocks, ClusterId cluster, std::vector<std::string>& bodies) 
 Result<Content> take_sequence(Bytes& rest, bool whole, ClusterId cluster) {
   Bytes ahead = rest;
   const std::optional<Chunk> first = take_chunk(ahead);
-  if (!first) return Content{.cut_short = !whole && may_begin_chunk(rest, std::nullopt)};
+  if (!first) {
+    const bool may_go_on = may_begin_chunk(rest, std::nullopt);
+    return Content{.ends_unsound = may_go_on && !rest.empty(), .cut_short = may_go_on && !whole};
+  }
   const uint32_t readable = std::clamp(first->version, kOldestVersion, kVersion);
   const Status own = check_format({first->magic, first->version, first->cluster}, {kMagic, readable, cluster},
                                   "the metalog on this disk");
@@ -101,7 +105,9 @@ Result<Content> take_sequence(Bytes& rest, bool whole, ClusterId cluster) {
     content.bodies.emplace_back(chunk->body);
     rest = ahead;
   }
-  content.cut_short = !whole && !chunk && may_begin_chunk(rest, first->nonce);
+  const bool may_go_on = !chunk && may_begin_chunk(rest, first->nonce);
+  content.ends_unsound = may_go_on && !rest.empty();
+  content.cut_short = may_go_on && !whole;
   return content;
 }
 
@@ -187,6 +193,7 @@ Result<LogFile::Bodies> LogFile::recover(const std::function<bool(std::span<cons
     const uint64_t usable_bytes = *size / kBlockBytes * kBlockBytes;
     Result<Content> content = read_content(*files_[i], usable_bytes, env_.cluster, bodies.others);
     if (!content) return content.failure();
+    may_lack_end_ |= usable_bytes < file_bytes_ || content->ends_unsound;
     // What the last boot wrote may read back and not be durable yet.
     if (Status status = fill_and_sync(*files_[i], usable_bytes, file_bytes_); !status)
       return status.failure();

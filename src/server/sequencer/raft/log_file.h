@@ -26,6 +26,8 @@ class LogFile {
   // `vouch` for all that came before them. Then it counts as damage.
   Result<Bodies> recover(const std::function<bool(std::span<const std::string>)>& vouch);
   bool has_failed_read() const { return has_failed_read_; }
+  // A file was too short, or its chunks ended in an unsound one. A crash can leave either, and so can damage.
+  bool may_lack_end() const { return may_lack_end_; }
   // It has returned nothing. The first write then goes to that file, and voids the other.
   bool unreadable() const { return unreadable_; }
 
@@ -58,6 +60,7 @@ class LogFile {
   size_t current_ = 1;
   bool unreadable_ = false;
   bool has_failed_read_ = false;
+  bool may_lack_end_ = false;
   bool voids_other_ = false;
   uint64_t generation_ = 0;
   uint64_t nonce_ = 0;
