@@ -1,9 +1,13 @@
-# A dead shard keeps a trim from freeing quota
+# A dead shard kept a trim from freeing quota
 
-**Found by:** A model. It is open.
+**Found by:** A model.
 
 **How it showed:** One shard was down, and a tenant's record on the other was trimmed. Its bytes stayed in the quota.
 
-**Why it is open:** Bytes come back after a walk over the held tags, which [needs every shard](../quotas.md#limits).
+**Cause:** Bytes come back after a walk over the held tags, which needed every shard.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix:** The walk passes over a shard that the leader knows to be down, once one such has been silent for a second. That shard counts with what it held at the last walk. A new leader knows only each tenant's sum, and gives the dead shards the part that it doesn't find elsewhere. Walks go on until one has met every shard.
+
+**Cost:** Held records that the dead shard got after its last walk go uncounted from their trim until it is back. It takes no appends, so that error can't grow.
+
+**Test:** `QuotasBesideADeadShard.*`, and the case of this name.

@@ -1,6 +1,7 @@
 // Limits on what a tenant may use. docs/protocol/traffic.md#quotas says how they are kept.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -64,6 +65,11 @@ struct TenantUse {
 
 // An engine's own command. It is repeated, unchanged, until it is answered with a list of Allowances.
 struct UseReport {
+  // Then the answer comes only once they are committed.
+  bool has_bytes() const {
+    return std::ranges::any_of(tenants, [](const TenantUse& use) { return use.appended_bytes > 0; });
+  }
+
   BootId boot{};
   uint64_t number = 0;
   std::vector<TenantUse> tenants;

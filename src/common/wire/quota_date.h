@@ -4,8 +4,8 @@
 
 namespace metalog::wire {
 
-// From cluster version 2 on, a QuotaCommand's `if_version` may have this bit. Then later changes of other
-// tenants' quotas needn't make it fail.
+// If a QuotaCommand's `if_version` has this bit, later changes of other tenants' quotas needn't make it fail.
+// To a leader of release 0.4.0, that is just a version which the quotas don't have.
 inline constexpr uint64_t kOfOwnTenant = uint64_t{1} << 63;
 
 }  // namespace metalog::wire

@@ -39,9 +39,10 @@ Refusal beyond_tail(const char* name, SeqNum number, SeqNum tail) {
 
 }  // namespace
 
-Appends::Appends(const Context& context, Reads& reads, bool network_repeats)
+Appends::Appends(const Context& context, Reads& reads, Meters& meters, bool network_repeats)
     : context_(context),
       reads_(reads),
+      meters_(meters),
       network_repeats_(network_repeats),
       slots_(Pool::kAppends, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
@@ -581,6 +582,7 @@ bool Appends::is_stranded(const Append& append) const {
 }
 
 void Appends::on_timer(Append& append) {
+  if (append.stage == Stage::kCounting) return answer_appended(append);
   if (context_.env.now >= append.caller.deadline) {
     const bool fencing = append.stage == Stage::kFencing || append.stage == Stage::kConfirming;
     Refusal refusal = context_.timed_out(fencing                   ? "the sequencers"
@@ -606,18 +608,34 @@ void Appends::on_timer(Append& append) {
 
 void Appends::acknowledge(Append& append, bool duplicate) {
   duplicates_ += duplicate ? 1 : 0;
-  if (append.is_metered)
-    end_metering(append, !duplicate || (append.sends > 1 && append.answer.seq > append.tail_at_start));
+  append.duplicate = duplicate;
   credits_for(append).repay(append.loan, append.answer.congested);
+  if (!append.is_metered || !awaits_count(append)) answer_appended(append);
+}
+
+bool Appends::awaits_count(Append& append) {
+  const bool is_new = !append.duplicate || (append.sends > 1 && append.answer.seq > append.tail_at_start);
+  end_metering(append, is_new);
+  const Meter* meter = append.caller.account->tenant->meter;
+  const uint64_t report = is_new && meter != nullptr ? meters_.report_to_await(*meter) : 0;
+  if (report == 0) return false;
+  append.stage = Stage::kCounting;
+  counting_.push_back({append.token, report});
+  const Time now = context_.env.now;
+  set_timer(append, std::min(meters_.patient_until(), now + (append.caller.deadline - now) / 2));
+  return true;
+}
+
+void Appends::answer_appended(Append& append) {
   const Caller& caller = append.caller;
   latencies_.add(context_.env.now - caller.began);
   const SeqNum seq = append.answer.seq;
   CHECK(seq != SeqNum());
   if (append.form.dated) {
     context_.clients.answer(
-        caller, wire::DatedAppended{caller.request, seq, duplicate, context_.state().trims().before});
+        caller, wire::DatedAppended{caller.request, seq, append.duplicate, context_.state().trims().before});
   } else {
-    context_.clients.answer(caller, wire::Appended{caller.request, seq, duplicate});
+    context_.clients.answer(caller, wire::Appended{caller.request, seq, append.duplicate});
   }
   close(append);
 }
@@ -648,6 +666,9 @@ void Appends::abandon(Token token, const std::optional<Refusal>& refusal) {
 }
 
 void Appends::poll() {
+  for (; !counting_.empty() && counting_.front().report <= meters_.answered_report(); counting_.pop_front()) {
+    if (Append* append = slots_.find(counting_.front().token)) answer_appended(*append);
+  }
   fencing_.drain(slots_, [&](Append& append) { on_fence(append); });
   slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
   for (Credits* credits : {&plain_credits_, &linked_credits_, &batch_credits_}) {

@@ -2,11 +2,13 @@
 // those. Whatever dies or goes unanswered is sent again: the request ID makes that safe.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "common/wire/hold.h"
 #include "server/engine/context.h"
 #include "server/engine/fence_queue.h"
+#include "server/engine/meters.h"
 #include "server/engine/reads.h"
 #include "server/engine/workflow_terms.h"
 
@@ -19,7 +21,7 @@ class Appends {
   // for so long.
   static constexpr Duration kRedatingTime = 1s;
 
-  Appends(const Context& context, Reads& reads, bool network_repeats);
+  Appends(const Context& context, Reads& reads, Meters& meters, bool network_repeats);
 
   // How the client put it.
   struct Form {
@@ -59,6 +61,7 @@ class Appends {
     kConfirming,  // The ID is taken, or its workflow has ended. A fence shows that this engine may say so.
     kConfirmingHeld,  // Its record lies below the trim point. A strong read shows whether it is still held.
     kConfirmingTrim,  // A primary has refused it as trimmed or erased. A strong read shows who has its ID.
+    kCounting,        // It has its record, and its answer waits until its tenant's quota has the bytes.
   };
 
   // What has come of an append so far.
@@ -71,6 +74,7 @@ class Appends {
     bool resting = false;  // Its timer is a pause after an answer, and no timeout.
     wire::QuotaRoom room{};
     bool is_metered = false;  // Its bytes are pending in its tenant's Meter.
+    bool duplicate = false;
     uint16_t sends = 0;
     uint16_t timeouts = 0;
     ShardId shard = 0;
@@ -119,6 +123,11 @@ class Appends {
     EpochOffset epoch_offset;
   };
 
+  struct Counting {
+    Token token = 0;
+    uint64_t report = 0;
+  };
+
   // An append with links keeps its loan while it waits for other shards, which may be slow. It must not use
   // up the credit of those that need only their home.
   Credits& credits_for(const Append& append) {
@@ -162,12 +171,15 @@ class Appends {
   void on_timer(Append& append);
   void set_timer(const Append& append, Time due);
   void acknowledge(Append& append, bool duplicate);
+  [[gnu::noinline]] bool awaits_count(Append& append);
+  void answer_appended(Append& append);
   void acknowledge_command(Append& append);
   [[gnu::noinline]] void refuse(Append& append, const Refusal& refusal);
   void close(Append& append);
 
   Context context_;
   Reads& reads_;
+  Meters& meters_;
   const bool network_repeats_;
   Slots<Append> slots_;
   FenceQueue fencing_;
@@ -175,6 +187,7 @@ class Appends {
   Credits linked_credits_;
   Credits batch_credits_;  // For those with so many links that they wait in line at their primaries.
   std::vector<std::vector<Accepted>> accepted_;  // By shard.
+  std::deque<Counting> counting_;
   std::vector<Epoch> epochs_;
   size_t accepted_count_ = 0;
 

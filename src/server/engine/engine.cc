@@ -50,7 +50,7 @@ class Engine final : public Actor, Feed::Listener {
         router_(env, feed_, options.rack),
         context_{env, feed_, clients_, router_, seq_ranges_},
         reads_(context_, options.memory_bytes / 4),
-        appends_(context_, reads_, options.network_repeats),
+        appends_(context_, reads_, meters_, options.network_repeats),
         scans_(context_, options.memory_bytes / 8),
         commands_(context_, reads_),
         on_trim_(options.on_trim),
@@ -127,7 +127,7 @@ class Engine final : public Actor, Feed::Listener {
   // Appends finish, so that their clients learn the outcome. A read is simply asked again elsewhere.
   bool hand_over() override {
     clients_.stop();
-    return appends_.active() == 0;
+    return appends_.active() == 0 && meters_.hand_over();
   }
 
   void describe(Health& health) const override {

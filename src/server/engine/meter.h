@@ -46,6 +46,12 @@ class Meter {
   uint64_t stored_bytes() const {
     return known_bytes + reported_bytes + unreported.appended_bytes + pending_bytes;
   }
+  // The most bytes that the loop acknowledges before the metalog has their count, and so that a crash can
+  // hide.
+  uint64_t slack_bytes() const {
+    return quota_.stored_bytes == 0 ? UINT64_MAX : std::min<uint64_t>(quota_.stored_bytes / 32, 64 * kKiB);
+  }
+  uint64_t unfiled_bytes() const { return reported_bytes + unreported.appended_bytes; }
   // For an append of so many bytes, which begins with this record.
   wire::QuotaRoom room_for(const RecordView& first, uint64_t size_bytes) const;
 

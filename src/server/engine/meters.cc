@@ -3,10 +3,9 @@
 namespace metalog::engine {
 namespace {
 
-constexpr Duration kLookInterval = 20ms;
 constexpr Duration kReportInterval = 200ms;
-// A tenant that has appended this part of its quota is reported at once, since other engines must hear of it.
-constexpr uint64_t kUrgentPart = 64;
+constexpr Duration kUrgentInterval = 4ms;
+constexpr Duration kPatience = 2s;
 // By then the metalog has what the leader had told.
 constexpr Duration kFilingTime = 500ms;
 
@@ -33,22 +32,32 @@ bool Meters::follow_quotas() {
 // It is of no pool of slots.
 uint64_t Meters::token() const { return (static_cast<uint64_t>(env_.boot) + report_.number) << 8 >> 8; }
 
+// Other engines must hear of a large part of a quota soon. And a report at half of the slack spares a steady
+// flow all waits.
+uint64_t Meters::report_to_await(const Meter& meter) {
+  const bool must_wait = meter.unfiled_bytes() > meter.slack_bytes();
+  is_urgent_ |= must_wait || meter.unreported.appended_bytes > meter.slack_bytes() / 2;
+  return must_wait && env_.now < patient_until() ? report_.number + 1 : 0;
+}
+
+Time Meters::patient_until() const { return (report_.tenants.empty() ? env_.now : gathered_at_) + kPatience; }
+
+bool Meters::hand_over() {
+  is_urgent_ = std::ranges::any_of(meters_, [](const auto& item) { return item.second.unfiled_bytes() > 0; });
+  return !is_urgent_ || env_.now >= patient_until();
+}
+
 Time Meters::report() {
-  if (env_.now < look_at_) return look_at_;
-  look_at_ = env_.now + kLookInterval;
-  const auto is_urgent = [](const auto& item) {
-    const Meter& meter = item.second;
-    return meter.quota().stored_bytes > 0 &&
-           meter.unreported.appended_bytes > meter.quota().stored_bytes / kUrgentPart;
-  };
-  if (env_.now < reported_at_ + kReportInterval &&
-      !(report_.tenants.empty() && std::ranges::any_of(meters_, is_urgent)))
-    return reported_at_ + kReportInterval;
+  const Time due = reported_at_ + (is_urgent_ && report_.tenants.empty() ? kUrgentInterval : kReportInterval);
+  if (env_.now < due) return due;
   reported_at_ = env_.now;
   for (auto& [tenant, meter] : meters_) {
     const QuotaAccount* account = feed_.state().quotas().find(tenant);
-    if (account != nullptr && meter.told_at + kFilingTime < env_.now)
-      meter.known_bytes = account->stored_bytes();
+    if (account == nullptr || meter.told_at + kFilingTime >= env_.now) continue;
+    // A rise may be the loop's own report, whose answer was lost.
+    const uint64_t stored = account->stored_bytes();
+    meter.known_bytes =
+        std::clamp(meter.known_bytes, stored - std::min(stored, meter.reported_bytes), stored);
   }
   if ((!report_.tenants.empty() || gather()) && feed_.upstream().connected()) {
     env_.send(feed_.upstream().current(),
@@ -62,6 +71,8 @@ Time Meters::report() {
 // One that is held back is reported though it is idle, so that it gets the whole rate again.
 bool Meters::gather() {
   ++report_.number;
+  is_urgent_ = false;
+  gathered_at_ = env_.now;
   for (auto& [tenant, meter] : meters_) {
     wire::TenantUse use = std::exchange(meter.unreported, {});
     use.tenant = tenant;

@@ -18,7 +18,15 @@ class Meters {
   [[nodiscard]] bool follow_quotas();
   // False if it answers no report.
   bool on_reply(const wire::AdminReply& reply);
-  Time poll() { return meters_.empty() ? kNever : report(); }
+  // Call it after adding to a meter's unreported bytes. Returns the report that must be answered before their
+  // append may be, or zero.
+  uint64_t report_to_await(const Meter& meter);
+  uint64_t answered_report() const { return report_.number - (report_.tenants.empty() ? 0 : 1); }
+  // Appends don't wait for ever for a mere count.
+  Time patient_until() const;
+  // For an engine that is stopping. True once it has no count left to hand over.
+  bool hand_over();
+  Time poll() { return meters_.empty() && !is_urgent_ ? kNever : report(); }
 
  private:
   Time report();
@@ -30,7 +38,8 @@ class Meters {
   std::pair<IncarnationId, MetaIndex> version_;
   std::map<TenantId, Meter> meters_;
   wire::UseReport report_{env_.boot};  // It has tenants while it awaits its answer.
-  Time look_at_{};
+  bool is_urgent_ = false;
+  Time gathered_at_{};
   Time reported_at_{};
 };
 

@@ -32,20 +32,37 @@ Done telling_new_date(client::Session& session, std::optional<client::Millisecon
   };
 }
 
+// A leader of release 0.4.0 takes a version with kOfOwnTenant for a wrong one.
+Done repeating_with(const wire::QuotaCommand& plain, client::Session& session,
+                    std::optional<client::Milliseconds> timeout, const Done& done) {
+  return [=, &session](const client::Reply<std::string>& first) {
+    if (first || first.error().code != client::ErrorCode::kConflict) return done(first);
+    const auto on_reply = [done, outcome = first.error().outcome](const client::Reply<std::string>& second) {
+      if (second || outcome == client::Outcome::kNotApplied) return done(second);
+      client::Error error = second.error();
+      error.outcome = outcome;
+      done(error);
+    };
+    session.admin(encoded(wire::Command{plain}), on_reply, timeout);
+  };
+}
+
 void serve(const ServerOptions& options, Exchange& exchange, std::optional<wire::Quota> quota) {
   wire::QuotaCommand command{std::move(quota)};
   if (const auto version = command.quota ? exchange.query.take_number("if_version") : std::nullopt)
     command.if_version = MetaIndex(*version);
   const bool is_dated = command.quota && !command.if_version && exchange.date.since;
-  if (is_dated) {
-    const uint64_t upto = exchange.query.take_number("upto").value_or(0);
-    const uint64_t scope = options.cluster_version() >= kSecondClusterVersion ? wire::kOfOwnTenant : 0;
-    command.if_version = upto == 0 ? MetaIndex::max() : MetaIndex((upto - 1) | scope);
-  }
+  const uint64_t upto = is_dated ? exchange.query.take_number("upto").value_or(0) : 0;
+  if (is_dated) command.if_version = upto == 0 ? MetaIndex::max() : MetaIndex(upto - 1);
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
   Done done = exchange.answer(answer_with_quotas);
   if (is_dated) done = telling_new_date(*session, exchange.timeout, done);
+  if (upto != 0) {
+    if (options.cluster_version() < kSecondClusterVersion)
+      done = repeating_with(command, *session, exchange.timeout, done);
+    command.if_version = MetaIndex((upto - 1) | wire::kOfOwnTenant);
+  }
   session->admin(encoded(wire::Command{command}), done, exchange.timeout);
 }
 

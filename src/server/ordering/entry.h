@@ -174,6 +174,19 @@ struct WindowDeclaration {
   Duration window{};
 };
 
+// Names a wire::UseReport.
+struct ReportId {
+  BootId boot{};
+  uint64_t number = 0;
+};
+
+// The bytes of these reports, which no later leader must count again. Written from the second cluster version
+// on.
+struct FiledReports {
+  std::vector<ReportId> reports;
+  std::vector<TenantBytes> appended;
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
@@ -184,7 +197,7 @@ using Entry =
                  entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit, entry::Tick,
                  entry::Declaration, entry::NewIncarnation, entry::OldErase, entry::Erase, entry::LinksClosed,
                  entry::WindowTick, entry::SetQuota, entry::QuotaUse, entry::Upgrade, entry::CaughtUp,
-                 entry::WindowDeclaration>;
+                 entry::WindowDeclaration, entry::FiledReports>;
 
 struct EntryHeader {
   uint64_t hash = 0;

@@ -7,6 +7,7 @@ namespace {
 
 // A trim frees only whole buckets, so a tenant may be charged for about 1/32 more than it stores.
 constexpr size_t kMaxBuckets = 64;
+constexpr size_t kMaxReceipts = 4096;
 
 void merge_smallest_pair(std::vector<QuotaAccount::Bucket>& buckets) {
   auto smallest = buckets.begin();
@@ -54,6 +55,18 @@ void Quotas::add(const entry::QuotaUse& use, SeqNum tail) {
     account->held_bytes = bytes;
     std::erase_if(account->buckets, [&](const auto& bucket) { return bucket.tail < use.held_before; });
   }
+}
+
+bool ReportReceipts::covers(const entry::ReportId& report) const {
+  const auto found = std::ranges::lower_bound(kept, report.boot, {}, &Receipt::boot);
+  return found != kept.end() && found->boot == report.boot && found->number >= report.number;
+}
+
+void ReportReceipts::add(const entry::ReportId& report, MetaIndex index) {
+  auto place = std::ranges::lower_bound(kept, report.boot, {}, &Receipt::boot);
+  if (place == kept.end() || place->boot != report.boot) place = kept.emplace(place);
+  *place = {report.boot, report.number, index};
+  if (kept.size() > kMaxReceipts) kept.erase(std::ranges::min_element(kept, {}, &Receipt::index));
 }
 
 }  // namespace metalog

@@ -32,4 +32,18 @@ struct Quotas {
   std::vector<QuotaAccount> accounts;  // By rising tenant.
 };
 
+// The last report that was filed for each of the engines' loops that have reported most lately.
+struct ReportReceipts {
+  struct Receipt {
+    BootId boot{};
+    uint64_t number = 0;
+    MetaIndex index;
+  };
+
+  bool covers(const entry::ReportId& report) const;
+  void add(const entry::ReportId& report, MetaIndex index);
+
+  std::vector<Receipt> kept;  // By rising boot.
+};
+
 }  // namespace metalog

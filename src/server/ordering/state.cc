@@ -75,7 +75,8 @@ Result<Change> State::apply(Bytes entry) {
             std::visit([this](const auto& body) { return this->take_in(body); }, *decoded);
     only_cut = std::holds_alternative<entry::Erase>(*decoded) ||
                std::holds_alternative<entry::LinksClosed>(*decoded) ||
-               std::holds_alternative<entry::QuotaUse>(*decoded);
+               std::holds_alternative<entry::QuotaUse>(*decoded) ||
+               std::holds_alternative<entry::FiledReports>(*decoded);
   }
   if (!taken) return Failure{text("metalog entry ", index_ + 1, " is malformed")};
 
@@ -249,6 +250,12 @@ bool State::take_in(const entry::QuotaUse& use) {
   if (use.held_before > trims_.before) return false;
   quotas_.add(use, tail_);
   return true;
+}
+
+bool State::take_in(const entry::FiledReports& filed) {
+  if (version_ < kSecondClusterVersion) return false;
+  for (const entry::ReportId& report : filed.reports) receipts_.add(report, index_ + 1);
+  return take_in(entry::QuotaUse{filed.appended});
 }
 
 bool State::take_in(const entry::WindowTick& tick) {

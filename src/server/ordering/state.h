@@ -141,6 +141,7 @@ class State {
   // At most one for each sequencer that is a member.
   const std::vector<entry::WindowDeclaration>& declared_windows() const { return declared_windows_; }
   const Quotas& quotas() const { return quotas_; }
+  const ReportReceipts& receipts() const { return receipts_; }
 
   // Whether some shard has begun. Sequencers that have all lost their disks found a second metalog. Until
   // storage nodes have accepted it, a fence could pass a log that has records off as empty.
@@ -209,6 +210,7 @@ class State {
   bool take_in(const entry::Tick& tick);
   bool take_in(const entry::Declaration& declaration);
   bool take_in(const entry::WindowDeclaration& declaration);
+  bool take_in(const entry::FiledReports& filed);
   bool take_in(const entry::NewIncarnation& incarnation);
   bool take_in(const entry::OldErase& erase);
   bool take_in(const entry::Erase& erase);
@@ -239,6 +241,7 @@ class State {
   Policies policies_;
   std::vector<entry::WindowDeclaration> declared_windows_;
   Quotas quotas_;
+  ReportReceipts receipts_;
   uint8_t f_ = 0;
   uint8_t tag_hash_version_ = 0;
   std::vector<ShardState> shards_;

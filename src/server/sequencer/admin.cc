@@ -70,7 +70,22 @@ void Admin::serve(const wire::Commander& commander, const wire::EraseCommand& co
 }
 
 void Admin::serve(const wire::Commander& commander, const wire::UseReport& report) {
-  send(commander.engine, commander.token, {.result = encoded(quota_keeper_.on_report(report))});
+  Answer answer{.result = encoded(quota_keeper_.on_report(report))};
+  if (!report.has_bytes()) return send(commander.engine, commander.token, answer);
+  unfiled_reports_.push_back({commander.engine, commander.token, {}, std::move(answer)});
+}
+
+// Every node applies every entry, so the reports that come while one is under way share the next.
+void Admin::answer_reports() {
+  constexpr Duration kFilingPause = 2ms;
+  if (!filed_reports_.empty() && filed_reports_.back().index > raft_.log().commit()) return;
+  for (const Waiting& report : filed_reports_) send(report.to, report.token, report.answer);
+  filed_reports_.clear();
+  if (unfiled_reports_.empty() || env_.now < file_at_) return;
+  file_at_ = env_.now + kFilingPause;
+  quota_keeper_.file_reports();
+  filed_reports_.swap(unfiled_reports_);
+  filed_reports_.back().index = raft_.tip().index();
 }
 
 template <class Command>
@@ -89,6 +104,7 @@ void Admin::serve(const wire::Commander& commander, const Command& command) {
 
 void Admin::poll() {
   eraser_.poll();
+  answer_reports();
   for (; !waiting_.empty() && waiting_.front().index <= raft_.log().commit(); waiting_.pop_front()) {
     send(waiting_.front().to, waiting_.front().token, waiting_.front().answer);
     if (std::exchange(resign_, false)) raft_.resign();

@@ -47,6 +47,7 @@ class Admin {
 
   void serve(const wire::Commander& commander, const wire::EraseCommand& command);
   void serve(const wire::Commander& commander, const wire::UseReport& report);
+  void answer_reports();
   template <class Command>
   void serve(const wire::Commander& commander, const Command& command);
   Answer run(const wire::TrimCommand& command);
@@ -88,6 +89,9 @@ class Admin {
   const Sightings& sightings_;
   Eraser eraser_;
   std::deque<Waiting> waiting_;
+  std::vector<Waiting> unfiled_reports_;
+  std::vector<Waiting> filed_reports_;
+  Time file_at_{};
   MetaIndex grown_at_;  // The entry by which this leader last added a sequencer to one or two.
   MetaIndex test_entry_;
   Time test_ends_{};

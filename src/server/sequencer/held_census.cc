@@ -6,12 +6,22 @@ namespace metalog {
 namespace {
 
 constexpr Duration kPageTimeout = 200ms;
+// A failover, or a new leader's ignorance, is over sooner.
+constexpr size_t kTriesOfADeadShard = 5;
+
+uint64_t sum_of(const std::map<ShardId, uint64_t>& shares) {
+  uint64_t sum = 0;
+  for (const auto& [shard, bytes] : shares) sum += bytes;
+  return sum;
+}
 
 }  // namespace
 
-HeldCensus::HeldCensus(Env& env, const State& state)
+HeldCensus::HeldCensus(Env& env, const State& state, const Progress& progress, Shares& shares)
     : env_(env),
       state_(state),
+      progress_(progress),
+      shares_(shares),
       fetch_{.route = {.engine = env.self, .token = env.random.next()},
              .upto = state.trims().before - 1,
              .min_through = state.tail(),
@@ -31,7 +41,14 @@ HeldCensus::HeldCensus(Env& env, const State& state)
 }
 
 void HeldCensus::poll() {
-  if (done() || env_.now < ask_at_) return;
+  if (env_.now < ask_at_) return;
+  // Such a shard takes no appends, so what goes uncounted there can't grow.
+  while (!done() && (tries_ >= kTriesOfADeadShard || has_missed_a_shard()) &&
+         !progress_.serves(fetch_.shard)) {
+    missed_.push_back(fetch_.shard);
+    go_to(fetch_.shard + 1);
+  }
+  if (done()) return;
   ask_at_ = env_.now + kPageTimeout;
   const ShardState& shard = state_.shard(fetch_.shard);
   const bool asks_primary = tries_ == 0 && shard.primary != Address();
@@ -50,9 +67,13 @@ void HeldCensus::on_reply(const wire::FetchReply& reply) {
   if (!page) return;
   for (const wire::HeldTag& held : page->tags) add(held);
   const std::optional<TagKey> next = decode<TagKey>(page->cursor);
-  fetch_.tag = next.value_or(TagKey());
-  fetch_.after = next ? reply.cut_at.value_or(SeqNum()) : SeqNum();
-  if (!next) ++fetch_.shard;
+  next ? go_to(fetch_.shard, *next, reply.cut_at.value_or(SeqNum())) : go_to(fetch_.shard + 1);
+}
+
+void HeldCensus::go_to(ShardId shard, const TagKey& tag, SeqNum after) {
+  fetch_.shard = shard;
+  fetch_.tag = tag;
+  fetch_.after = after;
   ++fetch_.route.token;
   tries_ = 0;
   ask_at_ = {};
@@ -67,16 +88,32 @@ void HeldCensus::add(const wire::HeldTag& held) {
   }
   for (const TenantId owner : owners) {
     Count& count = counts_[owner];
-    count.bytes += held.bytes;
+    count.bytes[fetch_.shard] += held.bytes;
     if (count.dropped_upto != SeqNum() && held.first > count.dropped_upto) count.young_bytes += held.bytes;
   }
 }
 
-std::optional<uint64_t> HeldCensus::bytes_of(const QuotaAccount& account) const {
+void HeldCensus::add_missed(const QuotaAccount& account, Count& count) const {
+  for (const ShardId shard : missed_) count.bytes.erase(shard);
+  const auto known = shares_.find(account.tenant);
+  if (known == shares_.end()) {  // A new leader has only the sum.
+    const uint64_t found = sum_of(count.bytes);
+    count.bytes[missed_.front()] = account.held_bytes - std::min(account.held_bytes, found);
+    return;
+  }
+  for (const auto& [shard, bytes] : known->second) {
+    if (std::ranges::binary_search(missed_, shard)) count.bytes[shard] = bytes;
+  }
+}
+
+std::optional<uint64_t> HeldCensus::settle(const QuotaAccount& account) {
   CHECK(done());
   const auto found = counts_.find(account.tenant);
   if (found == counts_.end() || found->second.prefixes != account.quota.prefixes) return std::nullopt;
-  const Count& count = found->second;
+  Count& count = found->second;
+  if (has_missed_a_shard()) add_missed(account, count);
+  shares_[account.tenant] = count.bytes;
+  const uint64_t bytes = sum_of(count.bytes);
   uint64_t earlier_bytes = account.held_bytes;
   for (const QuotaAccount::Bucket& bucket : account.buckets) {
     if (bucket.tail < before()) {
@@ -84,10 +121,10 @@ std::optional<uint64_t> HeldCensus::bytes_of(const QuotaAccount& account) const 
       continue;
     }
     // The trim point may lie inside this bucket, which stays whole. Held bytes that can't be older are in it.
-    return std::max(std::min(earlier_bytes, count.bytes - count.young_bytes),
-                    count.bytes - std::min(count.bytes, bucket.bytes));
+    return std::max(std::min(earlier_bytes, bytes - std::min(bytes, count.young_bytes)),
+                    bytes - std::min(bytes, bucket.bytes));
   }
-  return count.bytes;
+  return bytes;
 }
 
 }  // namespace metalog

@@ -1,5 +1,5 @@
 // Counts the bytes that holds keep below one trim point, for each quota's prefixes. It walks the shards'
-// lists of held tags, one page at a time.
+// lists of held tags, one page at a time. A shard that is down counts with what it last had.
 #pragma once
 
 #include <map>
@@ -8,34 +8,44 @@
 #include "common/actor/env.h"
 #include "common/wire/hold.h"
 #include "server/ordering/state.h"
+#include "server/sequencer/progress.h"
 
 namespace metalog {
 
 class HeldCensus {
  public:
-  HeldCensus(Env& env, const State& state);
+  // Where each tenant's bytes lay at its last census.
+  using Shares = std::map<TenantId, std::map<ShardId, uint64_t>>;
+
+  HeldCensus(Env& env, const State& state, const Progress& progress, Shares& shares);
 
   // Asks for the next page, unless one is on its way.
   void poll();
   void on_reply(const wire::FetchReply& reply);
   bool done() const { return fetch_.shard == state_.shard_count(); }
+  bool has_missed_a_shard() const { return !missed_.empty(); }
   SeqNum before() const { return fetch_.upto + 1; }
-  // Those that the account's buckets won't have once the trimmed ones are dropped. Nothing if the account's
-  // prefixes have changed since the walk began.
-  std::optional<uint64_t> bytes_of(const QuotaAccount& account) const;
+  // Updates the account's shares, and returns the bytes that its buckets won't have once the trimmed ones are
+  // dropped. Nothing if its prefixes have changed since the walk began.
+  std::optional<uint64_t> settle(const QuotaAccount& account);
 
  private:
   struct Count {
     std::vector<std::string> prefixes;
     SeqNum dropped_upto{};  // The tail of the last bucket that the trim has passed.
-    uint64_t bytes = 0;
+    std::map<ShardId, uint64_t> bytes;
     uint64_t young_bytes = 0;  // Of the tags that began after that.
   };
 
+  void go_to(ShardId shard, const TagKey& tag = {}, SeqNum after = {});
   void add(const wire::HeldTag& held);
+  void add_missed(const QuotaAccount& account, Count& count) const;
 
   Env& env_;
   const State& state_;
+  const Progress& progress_;
+  Shares& shares_;
+  std::vector<ShardId> missed_;
   std::map<TenantId, Count> counts_;
   std::multimap<std::string, TenantId, std::less<>> tenants_;  // By prefix.
   std::set<size_t> prefix_sizes_;

@@ -65,7 +65,7 @@ class Leader {
   Trimmer trimmer_;
   Refiller refiller_{env_, clock_, raft_.tip(), progress_};
   WindowKeeper window_keeper_;
-  QuotaKeeper quota_keeper_{env_, raft_};
+  QuotaKeeper quota_keeper_{env_, raft_, progress_};
   Admin admin_;
 
   wire::Report report_;  // These two are kept for their memory.

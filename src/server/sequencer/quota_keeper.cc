@@ -44,8 +44,10 @@ std::optional<std::string> flaw_of(const wire::Quota& quota, const Quotas& quota
 
 std::vector<wire::Allowance> QuotaKeeper::on_report(const wire::UseReport& report) {
   Reporter& reporter = reporters_[report.boot];
-  const bool is_new = report.number > reporter.number;
+  const bool is_new =
+      report.number > reporter.number && !raft_.tip().receipts().covers({report.boot, report.number});
   reporter = {std::max(report.number, reporter.number), env_.now};
+  if (is_new && report.has_bytes()) unfiled_reports_.push_back({report.boot, report.number});
   std::vector<wire::Allowance> allowances;
   for (const wire::TenantUse& told : report.tenants) {
     const QuotaAccount* account = raft_.tip().quotas().find(told.tenant);
@@ -73,6 +75,16 @@ std::vector<wire::Allowance> QuotaKeeper::on_report(const wire::UseReport& repor
   return allowances;
 }
 
+void QuotaKeeper::file_reports() {
+  entry::FiledReports filed{std::exchange(unfiled_reports_, {})};
+  for (auto& [tenant, use] : uses_) {
+    if (use.unfiled_bytes > 0) filed.appended.push_back({tenant, std::exchange(use.unfiled_bytes, 0)});
+  }
+  if (filed.appended.empty()) return;
+  raft_.propose(raft_.tip().version() >= kSecondClusterVersion ? Entry(filed)
+                                                               : entry::QuotaUse{filed.appended});
+}
+
 void QuotaKeeper::on_page(const wire::FetchReply& reply) {
   if (census_) census_->on_reply(reply);
 }
@@ -88,8 +100,9 @@ void QuotaKeeper::tick() {
   const double kept = std::max(1 - seconds, 0.0);
   std::erase_if(reporters_,
                 [&](const auto& item) { return env_.now - item.second.heard_at > kReporterLifetime; });
-  std::erase_if(uses_, [&](const auto& item) { return quotas.find(item.first) == nullptr; });
-  entry::QuotaUse entry;
+  const auto has_no_quota = [&](const auto& item) { return quotas.find(item.first) == nullptr; };
+  std::erase_if(uses_, has_no_quota);
+  std::erase_if(shares_, has_no_quota);
   for (auto& [tenant, use] : uses_) {
     const auto rate = static_cast<double>(quotas.find(tenant)->quota.rate);
     use.debt = std::clamp(use.debt - rate * seconds, 0.0, kMostDebt * rate);
@@ -98,14 +111,12 @@ void QuotaKeeper::tick() {
     use.demand = 0;
     for (auto& [boot, demand] : use.demands) use.demand += demand *= kept;
     std::erase_if(use.demands, [](const auto& item) { return item.second < 0.01; });
-    if (use.unfiled_bytes > 0) entry.appended.push_back({tenant, std::exchange(use.unfiled_bytes, 0)});
   }
-  if (census_ || !quotas.accounts.empty()) count_held(entry);
-  if (!entry.appended.empty() || !entry.held.empty()) raft_.propose(entry);
+  if (census_ || !quotas.accounts.empty()) count_held();
 }
 
 // Trimmed bytes are given back only together with the count of those that are held, so none goes uncounted.
-void QuotaKeeper::count_held(entry::QuotaUse& entry) {
+void QuotaKeeper::count_held() {
   const State& committed = raft_.log().committed();
   if (!census_) {
     const std::pair wanted{committed.trims().before, committed.quotas().version};
@@ -116,15 +127,17 @@ void QuotaKeeper::count_held(entry::QuotaUse& entry) {
     if (env_.now < census_at_ || (wanted == counted_for_ && !may_free)) return;
     counted_for_ = wanted;
     census_at_ = env_.now;
-    census_.emplace(env_, committed);
+    census_.emplace(env_, committed, progress_, shares_);
   }
   if (!census_->done()) return;
-  entry.held_before = census_->before();
+  if (census_->has_missed_a_shard()) counted_for_ = {};
+  entry::QuotaUse entry{.held_before = census_->before()};
   for (const QuotaAccount& account : raft_.tip().quotas().accounts) {
-    const std::optional<uint64_t> bytes = census_->bytes_of(account);
+    const std::optional<uint64_t> bytes = census_->settle(account);
     const bool frees = has_bucket_below(account, entry.held_before);
     if (bytes && (frees || bytes != account.held_bytes)) entry.held.push_back({account.tenant, *bytes});
   }
+  if (!entry.held.empty()) raft_.propose(entry);
   census_.reset();
   census_at_ = env_.now + std::clamp<Duration>(kPauseForEachCensus * (env_.now - census_at_), kCensusPause,
                                                kLongestCensusPause);

@@ -12,9 +12,12 @@ std::optional<std::string> flaw_of(const wire::Quota& quota, const Quotas& quota
 
 class QuotaKeeper {
  public:
-  QuotaKeeper(Env& env, raft::Raft& raft) : env_(env), raft_(raft), ticked_at_(env.now) {}
+  QuotaKeeper(Env& env, raft::Raft& raft, const Progress& progress)
+      : env_(env), raft_(raft), progress_(progress), ticked_at_(env.now) {}
 
   std::vector<wire::Allowance> on_report(const wire::UseReport& report);
+  // Proposes the bytes of the reports so far.
+  void file_reports();
   void on_page(const wire::FetchReply& reply);
   // Each call asks for at most one page of held tags.
   void poll();
@@ -41,17 +44,20 @@ class QuotaKeeper {
   };
 
   void tick();
-  void count_held(entry::QuotaUse& entry);
+  void count_held();
 
   Env& env_;
   raft::Raft& raft_;
+  const Progress& progress_;
   std::map<BootId, Reporter> reporters_;
   std::map<TenantId, Use> uses_;
+  std::vector<entry::ReportId> unfiled_reports_;
   // Each tenant's last change between these two versions.
   std::map<std::string, MetaIndex> changes_;
   MetaIndex changes_after_;
   MetaIndex changes_upto_;
   Time ticked_at_;
+  HeldCensus::Shares shares_;
   std::optional<HeldCensus> census_;
   Time census_at_{};                          // When it began, or when the next may.
   std::pair<SeqNum, MetaIndex> counted_for_;  // The trim point and the quotas' version, at the last census.

@@ -17,7 +17,7 @@ constexpr uint64_t kLimit = 100 * kRecordBytes;
 
 class TenantQuotas : public Story {
  protected:
-  TenantQuotas() : Story({.engines = 3, .relays = 1}) {
+  explicit TenantQuotas(const ClusterOptions& shape = {.engines = 3, .relays = 1}) : Story(shape) {
     for (size_t i = 0; i < 3; ++i) {
       acme.emplace_back(cluster.world(), cluster.evidence(), cluster.state(), engine(i).host());
       engine(i).host().tenants[acme.back().address()] = tenant_named("acme");
@@ -233,6 +233,78 @@ TEST_F(TenantQuotas, UsageIsCountedOnceThoughAnswersAreLostAndOutlastsAPowerLoss
   Client fresh(cluster.world(), cluster.evidence(), cluster.state(), engine(1).host());
   engine(1).host().tenants[fresh.address()] = tenant_named("acme");
   EXPECT_EQ(fresh.call(record("acme/plain")).error, ErrorCode::kDiskFull);
+}
+
+TEST_F(TenantQuotas, ACrashOfAllNodesHidesAtMostTheSlack) {
+  limit_bytes();
+  EXPECT_EQ(fill(), 100);
+  cluster.power_cycle_all();
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_THAT(usage().stored_bytes, AllOf(Ge(kLimit - kLimit / 32), Le(kLimit)));
+}
+
+TEST_F(TenantQuotas, AnEngineThatIsStoppedHandsItsWholeCountOver) {
+  limit_bytes();
+  ASSERT_TRUE(acme[0].call(record("acme/plain")).ok());
+  engine(0).host().stop();
+  cluster.run_for(100ms);
+  ASSERT_FALSE(engine(0).host().up());
+  engine(0).host().boot();
+  EXPECT_EQ(usage().stored_bytes, kRecordBytes);
+}
+
+TEST_F(TenantQuotas, ANewLeaderDoesNotCountAReportAgain) {
+  limit_bytes();
+  const size_t filter = cluster.drop({.types = {wire::AdminReply::kType}});
+  ASSERT_TRUE(acme[0].call(record("acme/plain")).ok());
+  cluster.run_for(1s);
+  append_many(tag, 300);  // Enough for a snapshot.
+  for (Host* sequencer : cluster.hosts(Role::kSequencer)) sequencer->crash();
+  for (Host* sequencer : cluster.hosts(Role::kSequencer)) sequencer->boot();
+  network().remove_filter(filter);
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_EQ(usage().stored_bytes, kRecordBytes);
+}
+
+class QuotasBesideADeadShard : public TenantQuotas, public testing::WithParamInterface<bool> {
+ protected:
+  QuotasBesideADeadShard() : TenantQuotas({.storage_nodes = 6, .shards = 2, .engines = 3}) {}
+
+  void add(size_t count, const std::string& target, wire::HoldChange hold) {
+    while (count-- > 0) ASSERT_TRUE(acme[0].insist(record(target, hold)).ok());
+    usage();
+  }
+  // A record is a little larger once it lies in a held file.
+  static auto about(uint64_t records) { return AllOf(Ge(records - 2), Le(records + 2)); }
+  uint64_t records_after_a_trim() {
+    EXPECT_TRUE(engine(0).insist(Trim{cluster.state().tail() + 1}).ok());
+    cluster.run_for(10s);
+    return usage().stored_bytes / kRecordBytes;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(WithANewLeader, QuotasBesideADeadShard, testing::Bool());
+
+TEST_P(QuotasBesideADeadShard, GiveTheOtherShardsBytesBackAndAreExactOnItsReturn) {
+  const std::string dead = cluster.tag_on(0, "acme/dead");
+  const std::string held = cluster.tag_on(1, "acme/held");
+  limit_bytes();
+  add(10, dead, kHold);
+  add(20, held, kHold);
+  EXPECT_THAT(records_after_a_trim(), about(30));
+  add(5, dead, kHold);
+  std::vector<Host*> replicas = cluster.hosts(Role::kStorage);
+  std::erase_if(replicas, [&](Host* host) { return !cluster.state().shard(0).has_replica(host->address()); });
+  for (Host* host : replicas) host->crash();
+  if (GetParam()) cluster.leader()->crash();
+  cluster.run_for(2s);
+  add(40, cluster.tag_on(1, "acme/plain"), kNone);
+  EXPECT_THAT(records_after_a_trim(), about(30));
+  ASSERT_TRUE(acme[0].insist(Release{held}).ok());
+  EXPECT_THAT(records_after_a_trim(), about(10));
+  for (Host* host : replicas) host->boot();
+  cluster.run_for(10s);
+  EXPECT_THAT(usage().stored_bytes / kRecordBytes, about(15));
 }
 
 TEST_F(TenantQuotas, ARateHoldsOverAllEnginesAndComesBackWhole) {
