@@ -39,9 +39,16 @@ class Limits(Stories):
             )
         self.assert_ends(id)
 
-    @story("node")  # Python cancels the call.
+    @story("asyncio", "node")
     def test_the_answer_waits_for_a_dropped_call_and_the_result_does_not(self, id):
-        self.begin_with(id, "limited_race")
+        self.check_answer_waits(id, None)
+
+    @story("asyncio")
+    def test_the_answer_waits_for_a_dropped_call_in_an_executor_of_its_own(self, id):
+        self.check_answer_waits(id, "own executor")
+
+    def check_answer_waits(self, id, input):
+        self.begin_with(id, "limited_race", input)
         gate = Gate(self.client)
         call = self.begin_call(id, "limited_race", fields=self.places(id), holds={"label": gate.tag})
         gate.await_run()
