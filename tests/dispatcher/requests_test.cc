@@ -100,6 +100,28 @@ TEST_F(Requests, AForcedCancellationEndsAWorkflowWhoseRunDiedJustBeforeItsResult
   EXPECT_THAT(cluster.engine(0).held(""), IsEmpty());
 }
 
+TEST_F(Requests, AForcedCancellationListsNoSignalThatABusyRunTakesMeanwhile) {
+  EXPECT_TRUE(*start_once("ship/1"));
+  for (const Bytes id : {"signal/a", "signal/b", "signal/c", "signal/d"})
+    append({.tag = "ship/1", .data = R"({"event":"paid"})", .id = id});
+  const auto records = history("ship/1");
+  size_t claims = 0;
+  // The run's claim overtakes the result, and then the note that stops the run.
+  meddler.on_append = [&](Bytes tag) {
+    if (claims == 2) return Meddler::Verdict();
+    const std::string data = text(R"({"taken":[)", records[2 + claims].seq, "]}");
+    const std::string id = text("call/0123456789abcdef/", ++claims);
+    log().append_one({.tag = tag, .data = data, .id = id}, [](const auto& reply) { EXPECT_TRUE(reply); });
+    return Meddler::Verdict();
+  };
+  EXPECT_TRUE(*await<bool>([&](WireLog& /*log*/, auto done) {
+    dispatcher::cancel_workflow(meddler, {"ship/1"}, "", true, done);
+  }));
+  const auto ended = history("ship/1");
+  EXPECT_THAT(ended.rbegin()[1].data, testing::StartsWith(R"({"count":2,"signals":[{"id":"c")"));
+  EXPECT_THAT(ended, testing::Contains(testing::Field(&client::Record::id, "workflow/ending")));
+}
+
 TEST_F(Requests, AForcedCancellationThatFailsAfterTellingTheParentIsInDoubt) {
   start_child("ship/child", "ship/parent", {});
   await_acknowledgements();

@@ -47,6 +47,17 @@ class Ends(Stories):
             self.assertEqual(status["untaken_count"], len(names))
 
     @story()
+    def test_a_run_calls_nothing_once_a_forced_end_has_begun_and_finishes_that(self, id):
+        self.begin_with(id, "labels", True)
+        self.signal(id, "packed", name="first")
+        answer, gate = self.stalled(id, "labels", "call/")
+        self.client.append(id, '{"reason": "fraud"}', id="workflow/ending", hold="if_new")
+        gate.open()
+        self.assertEqual(answer()["calls"], [])
+        status = self.assert_ends(id, "cancelled")
+        self.assertEqual((status.error, [it["id"] for it in status.untaken]), ("fraud", ["first"]))
+
+    @story()
     def test_a_forced_end_leaves_out_a_signal_whose_step_has_been_called(self, id):
         self.signal(id, "tipped", name="tip")
         self.begin_with(id, "labels", True)

@@ -12,6 +12,9 @@ using client::Hold;
 using Appended = Reply<client::Appended>;
 using State = Standing::State;
 
+// A run that meets it acts no more, and finishes the forced end if nothing else does.
+constexpr Bytes kEndingId = "workflow/ending";
+
 client::Error started_later(uint64_t seq) {
   return {.code = ErrorCode::kConflict,
           .seq = seq,
@@ -60,10 +63,10 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
     if (standing.state == State::kGone) return force_ ? look_for_workflow() : done_(gone(standing));
     if (standing.state == State::kUnstarted || standing.evidence == 0) return done_(unstarted());
     if (is_later(standing.round)) return done_(started_later(standing.round));
-    if (force_) return list_untaken(log_, to_.id, standing, then(&Cancellation::on_untaken));
+    if (force_) return find_parent();
     // A trim may have taken the first cancel, whose request ID would have kept this one out.
     if (standing.was_cancelled) return done_(true);
-    append(kCancelId, text('{', kFormatField, field("reason", reason_), '}'), Hold::kHoldIfNew);
+    append(kCancelId, note(), Hold::kHoldIfNew);
   }
 
   bool is_later(uint64_t seq) const { return to_.upto && seq > *to_.upto; }
@@ -83,11 +86,6 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
       return done_(invalid("the tag has lost records, and nothing shows that it is a workflow"));
     is_later(evidence) ? done_(started_later(evidence))
                        : append(wire::kResultId, kLostResult, Hold::kEndWorkflow);
-  }
-
-  void on_untaken(const std::string& untaken) {
-    untaken_ = untaken;
-    find_parent();
   }
 
   // Whoever may append to the workflow could have named any parent, and this call may have wider rights. Once
@@ -142,16 +140,59 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
 
   void end() { record_result(text(R"({"classes":["Cancelled"])", error_field(), '}')); }
 
-  void record_result(const std::string& result) {
-    const std::array<client::Batch::Entry, 2> entries{{{untaken_, kUntakenId}, {result, wire::kResultId}}};
-    log_.append({to_.id, entries, {}, {}, Hold::kEndWorkflow, to_.passed},
-                [self = shared_from_this(), result](const Appended& reply) {
+  void record_result(std::string result) {
+    result_ = std::move(result);
+    // The note to a parent has the workflow's tag too.
+    standing_.parent.empty() ? list(standing_) : list_afresh();
+  }
+
+  void list_afresh() { read_standing(log_, to_.id, then(&Cancellation::list)); }
+
+  void list(const Standing& standing) {
+    if (standing.state == State::kEnded) return read_result();
+    if (standing.state == State::kGone) return append(wire::kResultId, result_, Hold::kEndWorkflow);
+    last_ = standing.last;
+    list_untaken(log_, to_.id, standing, then(&Cancellation::on_untaken));
+  }
+
+  void on_untaken(const std::string& untaken) {
+    const std::array<client::Batch::Entry, 2> entries{{{untaken, kUntakenId}, {result_, wire::kResultId}}};
+    const auto last = has_stopped_runs_ ? std::nullopt : std::optional(last_);
+    log_.append({to_.id, entries, last, {}, Hold::kEndWorkflow, to_.passed},
+                [self = shared_from_this()](const Appended& reply) {
+                  if (!reply && reply.error().code == ErrorCode::kConflict && !self->has_stopped_runs_)
+                    return self->stop_runs();
                   if (reply || reply.error().code != ErrorCode::kIdReused) return self->finish(reply);
                   // A run may have died between its own list and its result.
                   self->done_ = after(reply.error(), self->done_);
-                  self->append(wire::kResultId, result, Hold::kEndWorkflow);
+                  self->append(wire::kResultId, self->result_, Hold::kEndWorkflow);
                 });
   }
+
+  // A run may have taken a signal since the list was made, and could keep failing the condition.
+  void stop_runs() {
+    has_stopped_runs_ = true;
+    done_ = in_doubt(done_);
+    const std::string data = note();
+    log_.append_one(
+        {.tag = to_.id, .data = data, .id = kEndingId, .passed = to_.passed, .hold = Hold::kHoldIfNew},
+        [self = shared_from_this()](const Appended& reply) {
+          if (reply || reply.error().code == ErrorCode::kIdReused) return self->list_afresh();
+          self->finish(reply);
+        });
+  }
+
+  // A run may have finished this end, or have had its own result under way.
+  void read_result() {
+    log_.read(client::Read::by_id(to_.id, wire::kResultId), then(&Cancellation::on_result));
+  }
+
+  void on_result(const client::Page& page) {
+    const std::optional<client::Record> result = page.first();
+    done_(result && result->data == result_);
+  }
+
+  std::string note() const { return text('{', kFormatField, field("reason", reason_), '}'); }
 
   void append(Bytes id, Bytes data, Hold hold) {
     log_.append_one({.tag = to_.id, .data = data, .id = id, .passed = to_.passed, .hold = hold},
@@ -170,7 +211,9 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   const bool force_;
   Callback<bool> done_;
   Standing standing_;
-  std::string untaken_;
+  std::string result_;
+  uint64_t last_ = 0;  // Its list of untaken signals covers this record.
+  bool has_stopped_runs_ = false;
 };
 
 }  // namespace
