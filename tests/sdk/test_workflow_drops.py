@@ -259,9 +259,22 @@ class Races(WithClient):
             for job in asyncio.as_completed([load("first"), load("second")]):
                 await job
 
+        await self.check_only_old_histories_draw("coroutines", body)
+
+    async def test_only_an_earlier_releases_history_may_have_another_order_of_tasks(self):
+        async def body(context, _):
+            done, _ = await asyncio.wait(
+                [asyncio.create_task(asyncio.sleep(0, it)) for it in ("first", "second")]
+            )
+            for task in done:
+                await context.step(task.result(), str)
+
+        await self.check_only_old_histories_draw("tasks", body)
+
+    async def check_only_old_histories_draw(self, name, body):
         for id, patches, steps in (
-            ("drawn", "", ["second", "first"]),
-            ("changed", ', "patches": []', ["second"]),
+            (f"drawn {name}", "", ["second", "first"]),
+            (f"changed {name}", ', "patches": []', ["second"]),
         ):
             await self.client.append(id, '{"workflow_format": 5}', id="input")
             await self.client.append(

@@ -24,7 +24,7 @@ class SetOrders:
         def hash_of(future: Any) -> int:
             if not hasattr(future, "_metalog_hash"):
                 tasks = current_tasks()
-                future._metalog_hash = tasks.next_number() if tasks else usual_hash(future)
+                future._metalog_hash = tasks.hash_of(tasks.next_number()) if tasks else usual_hash(future)
             return int(future._metalog_hash)
 
         def set_of(items: Iterable[object] = ()) -> Iterable[object]:
