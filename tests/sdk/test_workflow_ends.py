@@ -1,5 +1,6 @@
 """How runs and workflows end, and what an ID's earlier life leaves to the next."""
 
+import itertools
 import json
 
 from metalog import Trimmed, request, workflow
@@ -21,6 +22,40 @@ class Ends(Stories):
             twins_gate.open()
             self.assertEqual((answer()["status"], twin()["status"]), (200, 200))
             self.assertEqual(self.assert_ends(id, result=total).untaken_count, untaken)
+
+    def check_takes_late_signals(self, prefix, name):
+        """Each comes while a result is on its way."""
+        for number, events in enumerate(itertools.product(["cash", "card"], repeat=3)):
+            workflow.start(self.client, id := f"{prefix[:30]}/{number}", ["cash", "card"])
+            self.signal(id, "card", 10)
+            answer, *gates = self.stalled(id, name, *["result"] * len(events))
+            for gate, event in zip(gates, events, strict=True):
+                gate.await_run()
+                self.signal(id, event, 1)
+                gate.open()
+            self.assertEqual(answer()["status"], 200)
+            self.assertEqual(self.assert_ends(id, result=13).untaken_count, 0)
+
+    @story()
+    def test_one_events_signals_leave_another_drained(self, prefix):
+        self.check_takes_late_signals(prefix, "draining")
+
+    @story(*CONCURRENT)
+    def test_branches_that_drain_beside_a_sleep_leave_no_signal(self, prefix):
+        self.check_takes_late_signals(prefix, "draining_side_by_side")
+
+    @story(*CONCURRENT)
+    def test_a_void_poll_has_no_right_to_its_signal(self, id):
+        workflow.start(self.client, id)
+        answer, first, second = self.stalled(id, "raced_poll", "wait/1/cash", "result")
+        self.signal(id, "card", 10)
+        first.open()
+        second.await_run()
+        self.signal(id, "cash", 1)
+        second.open()
+        self.assertEqual(answer()["status"], 200)
+        self.assert_ends(id, result=10)
+        self.assertIn("wait/1+/cash", self.ids(id))
 
     @story()
     def test_an_awaited_child_takes_or_refuses_each_signal_too(self, id):

@@ -5,7 +5,7 @@
 import { CLOSED, NEWEST_FORMAT } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
-import { type Operation, Wait } from "./operations.js";
+import { type Operation, Recorded, Wait } from "./operations.js";
 import type { Recorder } from "./recorder.js";
 import type { Content } from "./values.js";
 
@@ -14,8 +14,8 @@ const MAX_CONFLICTS = 100;
 
 export class Polls {
   readonly #history: History;
-  /** They have timed out, and the workflow has done nothing else since. */
-  #last: Wait[] | undefined;
+  /** By event. Since these timed out, the workflow has begun and ended nothing but polls. */
+  #last: Map<string, Wait> | undefined;
   readonly #reopened: number | undefined;
 
   constructor(private readonly recorder: Recorder) {
@@ -24,17 +24,20 @@ export class Polls {
   }
 
   get cameLast(): boolean {
-    return this.#last !== undefined;
+    return !!this.#last?.size;
   }
 
-  noteBegun(operation: Operation, isAlone: boolean): void {
-    if (!isAlone || !(operation instanceof Wait)) this.#last = undefined;
+  noteBegun(operation: Operation): void {
+    if (!(operation instanceof Wait && operation.timeoutMs === 0)) this.#last = undefined;
   }
 
-  noteGiven(operation: Operation, { error, cancelled }: Content): void {
-    if (error !== undefined && !cancelled && operation instanceof Wait && operation.isPoll())
-      (this.#last ??= []).push(operation);
-    else this.#last = undefined;
+  noteGiven(operation: Operation, { error, cancelled }: Content, hasFunctionEnded: boolean): void {
+    if (cancelled) {
+      if (operation instanceof Recorded || !hasFunctionEnded) this.#last = undefined;
+    } else if (!(operation instanceof Wait && operation.timeoutMs === 0)) this.#last = undefined;
+    else if (error === undefined) this.#last?.delete(operation.event);
+    else if (operation.isPoll() && !this.#last?.has(operation.event))
+      (this.#last ??= new Map()).set(operation.event, operation);
   }
 
   check(): void {
@@ -50,7 +53,7 @@ export class Polls {
       conflicts < MAX_CONFLICTS && !history.hasEnded && !history.get(CLOSED);
       conflicts++
     ) {
-      const poll = this.#last?.find((it) => history.inbox?.first(it.event));
+      const poll = [...(this.#last?.values() ?? [])].find((it) => history.inbox?.first(it.event));
       if (poll) await this.recorder.extend({ [poll.reopening]: { workflow_format: NEWEST_FORMAT } });
       else if (!result) await this.recorder.extend({ [CLOSED]: {} });
       else

@@ -30,8 +30,7 @@ export class WaitCounts {
   /** The number of a new wait. */
   count(event: string): number {
     let number = count(this.#made, event);
-    while (this.#history.reopened && this.#isVoid(`deadline/${number}/${event}`))
-      number = count(this.#made, event);
+    while (this.#history.reopened && this.#isVoid(`${number}/${event}`)) number = count(this.#made, event);
     if (number <= (this.#recorded.get(event) ?? 0)) {
       throw new HistoryMismatch(
         `${this.#history.tag} made wait ${number} for '${event}' before a point that it has passed`,
@@ -77,8 +76,8 @@ export class WaitCounts {
     }
   }
 
-  #isVoid(id: string): boolean {
-    const entry = this.#history.get(id);
+  #isVoid(wait: string): boolean {
+    const entry = this.#history.get(`deadline/${wait}`) ?? this.#history.get(`wait/${wait}`);
     return !!entry && this.#history.isVoid(entry);
   }
 

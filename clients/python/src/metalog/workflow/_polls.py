@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from ._entries import CLOSED, NEWEST_FORMAT
 from ._errors import HistoryMismatch
-from ._operations import Operation, Wait
+from ._operations import Operation, Recorded, Wait
 from ._recorder import Recorder
 from ._values import Content, encode
 
@@ -20,23 +20,24 @@ class Polls:
     def __init__(self, recorder: Recorder) -> None:
         self._recorder = recorder
         self._history = recorder.history
-        self._last: list[Wait] = []  # They have timed out, and the workflow has done nothing else since.
+        # By event. Since these timed out, the workflow has begun and ended nothing but polls.
+        self._last: dict[str, Wait] = {}
         self._reopened = len(self._history.reopened)
 
-    def note_begun(self, operation: Operation, is_alone: bool) -> None:
-        if self._last and not (is_alone and isinstance(operation, Wait)):
-            self._last = []
+    def note_begun(self, operation: Operation) -> None:
+        if self._last and not (isinstance(operation, Wait) and operation.timeout == 0):
+            self._last.clear()
 
-    def note_given(self, operation: Operation, outcome: Content) -> None:
-        if (
-            "error" in outcome
-            and "cancelled" not in outcome
-            and isinstance(operation, Wait)
-            and operation.is_poll()
-        ):
-            self._last.append(operation)
-        elif self._last:
-            self._last = []
+    def note_given(self, operation: Operation, outcome: Content, has_function_ended: bool) -> None:
+        if "cancelled" in outcome:
+            if isinstance(operation, Recorded) or not has_function_ended:
+                self._last.clear()
+        elif not (isinstance(operation, Wait) and operation.timeout == 0):
+            self._last.clear()
+        elif "error" not in outcome:
+            self._last.pop(operation.event, None)
+        elif operation.is_poll():
+            self._last.setdefault(operation.event, operation)
 
     def check(self) -> None:
         if len(self._history.reopened) != self._reopened:
@@ -49,7 +50,7 @@ class Polls:
         for _ in range(_MAX_CONFLICTS if self._last else 0):
             if history.has_ended or history.get(CLOSED):
                 return
-            if poll := next((it for it in self._last if history.inbox.first(it.event)), None):
+            if poll := next((it for it in self._last.values() if history.inbox.first(it.event)), None):
                 batch = {poll.reopening: encode({"workflow_format": NEWEST_FORMAT})}
             elif result is None:
                 batch = {CLOSED: b"{}"}

@@ -26,7 +26,7 @@ class WaitCounts:
     def count(self, event: str) -> int:
         """The number of a new wait."""
         number = self._made.get(event, 0) + 1
-        while self._history.reopened and self._is_void(f"deadline/{number}/{event}"):
+        while self._history.reopened and self._is_void(f"{number}/{event}"):
             number += 1
         if number <= self._recorded.get(event, 0):
             raise HistoryMismatch(
@@ -64,8 +64,8 @@ class WaitCounts:
                 )
             self._recorded[event] = max(self._recorded.get(event, 0), count)
 
-    def _is_void(self, id: str) -> bool:
-        entry = self._history.get(id)
+    def _is_void(self, wait: str) -> bool:
+        entry = self._history.get(f"deadline/{wait}") or self._history.get(f"wait/{wait}")
         return entry is not None and self._history.is_void(entry)
 
     def _id_for(self, operation: Operation) -> str:
