@@ -28,7 +28,4 @@ Another 4,000 from 110000000 on, each with an early form of the phase, all passe
 
 ## A move that ends beside unnoticed damage
 Seed 1395 failed at e70bb45a. A shard had four replicas at the end of a rebuild. The simulator destroyed the same entries on three, and the leader removed the fourth before they had noticed. So the last copy went.
-That is beyond f, but other ways of giving up a copy guard against it. A removal goes by reports, and has nothing read back first. No fix has been built, and it is a known issue.
-
-Reading back would catch older damage, but not that seed's, which came 49 ms before the removal. Damage just before a removal can't be told from damage just after it, which leaves no copy at all. So the simulator asked for
-what no design can give. It still ruins all copies but one, but now spares one more for each replica that a move is about to remove. Sparing such shards altogether would have tested less.
+That is beyond f, but other ways of giving up a copy guarded against it, and [now a removal does too](bugs/move-removes-the-last-sound-copy.md).

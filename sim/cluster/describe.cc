@@ -7,6 +7,7 @@
 #include "common/wire/admin.h"
 #include "common/wire/connectivity.h"
 #include "common/wire/feed.h"
+#include "common/wire/reading.h"
 #include "common/wire/report.h"
 #include "common/wire/scan.h"
 #include "common/wire/shard.h"
@@ -109,7 +110,7 @@ std::string describe_message(const World& world, const Message& message) {
       printer.print_as_bundle_of<ShardAppend, ShardAppendReply, Fetch, FetchReply>(message) ||
       printer.print_as_one_of<Replicate, Pull, Pulled, PullMarkers, PulledMarkers, Forward>(message) ||
       printer.print_as_one_of<AddLink, LinkAdded, AskOutcome, TellOutcome, AskEnded, TellEnded>(message) ||
-      printer.print_as_one_of<Verify, Verified, PauseStream>(message) ||
+      printer.print_as_one_of<Verify, Verified, AskReading, TellReading, PauseStream>(message) ||
       printer.print_as_one_of<raft::VoteRequest, raft::VoteReply, raft::AppendEntries, raft::Snapshot>(
           message) ||
       printer.print_as_one_of<raft::AppendEntriesReply, raft::Resign, Witness, Witnessed>(message) ||

@@ -1,5 +1,6 @@
 #include "sim/random_run/ruined_segments.h"
 
+#include "common/wire/reading.h"
 #include "server/storage/anchor.h"
 #include "server/storage/log/manifest.h"
 
@@ -76,11 +77,8 @@ class Ruin {
     return ranges;
   }
 
-  // One must outlast the end of a move, whose removal of a replica may already be on its way.
   bool has_other_copy(const LostRange& range) const {
-    const auto& replicas = cluster_.state().shard(range.shard).replicas;
-    const size_t staying = std::min<size_t>(replicas.size(), full_replica_count(cluster_.state().f()));
-    const auto copies = std::ranges::count_if(replicas, [&](Address replica) {
+    return std::ranges::any_of(cluster_.state().shard(range.shard).replicas, [&](Address replica) {
       const auto overlaps = [&](const LostRange& lost) {
         return lost.replica == replica && lost.shard == range.shard && lost.span.begin < range.span.end &&
                range.span.begin < lost.span.end;
@@ -89,7 +87,6 @@ class Ruin {
       return replica != range.replica && std::ranges::none_of(lost_, overlaps) &&
              cluster_.watcher().holds(cluster_.host_at(replica), range.shard, range.span.end);
     });
-    return std::cmp_greater(copies, replicas.size() - staying);
   }
 
   bool is_sound(Host& host, uint64_t salt) const {
@@ -113,10 +110,32 @@ class Ruin {
   std::vector<std::pair<Host*, uint64_t>> ruined_;  // By salt, since an emptied folder gives IDs out again.
 };
 
+// Damage behind the reading that ends a move is as good as damage after the move.
+void await_end_of_readings(SimCluster& cluster) {
+  bool is_reading = true;
+  const size_t filter = cluster.network().add_filter([&](const Host&, const Host&, const Message& message) {
+    is_reading |= message.type == wire::AskReading::kType;
+    return Treatment::kDeliver;
+  });
+  for (int left = 100; std::exchange(is_reading, false) && cluster.evidence().problems().empty(); --left) {
+    if (left == 0) cluster.evidence().problem("a move's reading never ends");
+    cluster.run_for(300ms);
+  }
+  cluster.network().remove_filter(filter);
+}
+
+bool has_surplus(const State& state) {
+  for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+    if (state.shard(shard).replicas.size() > full_replica_count(state.f())) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void ruin_segments(SimCluster& cluster, Workload& workload, Random& random) {
   if (!cluster.settle()) return;
+  if (has_surplus(cluster.state())) await_end_of_readings(cluster);
   std::vector<Host*> hosts = cluster.hosts(Role::kStorage);
   std::erase_if(hosts,
                 [&](const Host* host) { return cluster.state().member_at(host->address()) == nullptr; });

@@ -1,4 +1,5 @@
 // Cuts, epochs and removals, from reports that each test makes up.
+#include "common/wire/reading.h"
 #include "common/wire/witness.h"
 #include "sequencer/rig.h"
 #include "server/sequencer/raft/messages.h"
@@ -61,7 +62,10 @@ class Script {
  private:
   void add_witness(Address loop) {
     Host& host = rig.world.add_host("witness", loop);
-    host.on_receive = [&host](Address from, const Message& message) {
+    host.on_receive = [this, &host](Address from, const Message& message) {
+      if (const auto ask = message.as<wire::AskReading>())
+        host.send(from, wire::TellReading{ask->shard, ask->check, ask->reader,
+                                          rig.state().boot_of(ask->reader), wire::Reading::kDone});
       if (const auto cut = message.as<wire::Witness>())
         host.send(from, wire::Witnessed{cut->entry, cut->witness});
     };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/wire/reading.h"
 #include "common/wire/witness.h"
 
 namespace metalog::test {
@@ -54,6 +55,8 @@ void FakeStore::receive(Address from, const Message& message) {
     env_.send(from,
               wire::Seen{.asker = ask->asker, .anchored = {.index = MetaIndex(knobs_.has_anchor ? 1 : 0)}});
   if (const auto cut = message.as<wire::Witness>()) env_.send(from, wire::Witnessed{cut->entry, env_.self});
+  if (const auto ask = message.as<wire::AskReading>())
+    env_.send(from, wire::TellReading{ask->shard, ask->check, env_.self, env_.boot, wire::Reading::kDone});
   const auto batch = message.as<Replicate>();
   const auto found = batch ? replicas_.find(batch->shard) : replicas_.end();
   if (found == replicas_.end() || found->second.epoch != batch->epoch || knobs_.disk_full) return;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "common/wire/erasure.h"
+#include "common/wire/reading.h"
 #include "common/wire/witness.h"
 #include "server/ordering/feed.h"
 #include "server/ordering/publisher.h"
@@ -30,6 +31,7 @@ class Relay final : public Actor, Feed::Listener {
       case wire::HintsUp::kType:
       case wire::Disconnected::kType:
       case wire::TellBoundary::kType:
+      case wire::TellReading::kType:
         if (role_of(from) == Role::kStorage || role_of(from) == Role::kRelay) feed_.pass_up(message);
         return;
       case wire::Presence::kType:
@@ -38,6 +40,11 @@ class Relay final : public Actor, Feed::Listener {
         if (const auto ask = message.as<wire::AskBoundary>();
             ask && role_of(from) == Role::kSequencer && role_of(ask->primary) == Role::kStorage)
           env_.send(ask->primary, message);
+        return;
+      case wire::AskReading::kType:
+        if (const auto ask = message.as<wire::AskReading>();
+            ask && role_of(from) == Role::kSequencer && role_of(ask->reader) == Role::kStorage)
+          env_.send(ask->reader, message);
         return;
       case wire::Witness::kType:
         if (const auto ask = message.as<wire::Witness>();

@@ -56,6 +56,8 @@ void Leader::receive(Address from, const Message& message) {
       on_report(report_, role_of(from) == Role::kStorage ? Address() : from);
   } else if (auto room = message.as<wire::Room>()) {
     progress_.on_room(std::move(*room));
+  } else if (const auto reading = message.as<wire::TellReading>()) {
+    readings_.on_answer(*reading);
   } else if (const auto request = message.as<wire::AdminRequest>()) {
     admin_.on_request(from, *request);
   } else if (auto told = message.as<wire::TellBoundary>();
@@ -111,7 +113,10 @@ Time Leader::poll() {
   progress_.observe(raft_.log().commit());
   timekeeper_.begin_turn();
   admin_.poll();
-  if (raft_.witnesses().may_object()) return clock_.now() + 2 * kReviewInterval;
+  if (raft_.witnesses().may_object()) {
+    if (clock_.now() >= chores_at_) do_chores();
+    return clock_.now() + 2 * kReviewInterval;
+  }
   const Time next_cut = cut();
   if (clock_.now() >= review_at_ && in_flight() < kMaxInFlight) review();
   // Heartbeats and reports bring enough turns for the reviews, except when nothing is heard at all.
@@ -156,6 +161,11 @@ void Leader::review() {
 
 void Leader::do_chores() {
   chores_at_ = clock_.now() + kChoreInterval;
+  if (!raft_.witnesses().may_object()) propose_upkeep();
+  if (clock_.now() - in_touch_at_ >= kCutOffTimeout / 4) resign_if_cut_off();
+}
+
+void Leader::propose_upkeep() {
   if (declarations_.up_to_date()) window_keeper_.trim(trimmer_.trim());
   if (const entry::LinksClosed closed = progress_.closed_links(); !closed.shards.empty())
     raft_.propose(closed);
@@ -169,7 +179,6 @@ void Leader::do_chores() {
   if (const auto moved = moved_self(env_, options_, raft_.tip());
       moved && !progress_.attendance().has_engine())
     admin_.update(*moved);
-  if (clock_.now() - in_touch_at_ >= kCutOffTimeout / 4) resign_if_cut_off();
 }
 
 void Leader::keep_time() {
@@ -180,7 +189,7 @@ void Leader::keep_time() {
 
 void Leader::move_replicas() {
   Mover mover(clock_, raft_.tip(), progress_);
-  const entry::ShardChanges changes = mover.plan(failover_);
+  const entry::ShardChanges changes = mover.plan(failover_, readings_);
   if (changes.changes.empty() && !mover.moving()) moves_at_ = clock_.now() + kSurveyInterval;
   for (const auto& [shard, replica] : mover.outrunning()) progress_.cut_without(shard, replica);
   propose(changes);

@@ -5,6 +5,7 @@
 #include "server/sequencer/admin.h"
 #include "server/sequencer/declarations.h"
 #include "server/sequencer/outage.h"
+#include "server/sequencer/readings.h"
 #include "server/sequencer/refiller.h"
 #include "server/sequencer/seekers.h"
 #include "server/sequencer/trimmer.h"
@@ -34,6 +35,7 @@ class Leader {
   Time cut();
   void review();
   void do_chores();
+  void propose_upkeep();
   void keep_time();
   void move_replicas();
   void resign_if_cut_off();
@@ -63,6 +65,7 @@ class Leader {
   Declarations declarations_;
   Timekeeper timekeeper_;
   Trimmer trimmer_;
+  Readings readings_{env_, clock_, raft_.tip(), progress_};
   Refiller refiller_{env_, clock_, raft_.tip(), progress_};
   WindowKeeper window_keeper_;
   QuotaKeeper quota_keeper_{env_, raft_, progress_};

@@ -34,8 +34,8 @@ Mover::Mover(const AwakeClock& clock, const State& tip, const Progress& progress
   }
 }
 
-entry::ShardChanges Mover::plan(const Failover& failover) {
-  entry::ShardChanges entry = removals(failover);
+entry::ShardChanges Mover::plan(const Failover& failover, Readings& readings) {
+  entry::ShardChanges entry = removals(failover, readings);
   if (!entry.changes.empty()) return entry;
   size_t filling = 0;
   for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) filling += is_filling(shard) ? 1 : 0;
@@ -78,10 +78,10 @@ std::optional<ShardId> Mover::first_without_room(Address node, Fit least) const 
   return std::nullopt;
 }
 
-entry::ShardChanges Mover::removals(const Failover& failover) {
+entry::ShardChanges Mover::removals(const Failover& failover, Readings& readings) {
   entry::ShardChanges entry;
   for (ShardId shard = 0; shard < tip_.shard_count() && entry.changes.size() < kMostRemovalsAtOnce; ++shard) {
-    if (auto change = removal(shard, failover)) entry.changes.push_back(std::move(*change));
+    if (auto change = removal(shard, failover, readings)) entry.changes.push_back(std::move(*change));
   }
   return entry;
 }
@@ -322,7 +322,8 @@ bool Mover::stands_for_a_domain(ShardId shard, Address replica) const {
          !spans_domains(tip_, shard, replica);
 }
 
-std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& failover) {
+std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& failover,
+                                                 Readings& readings) {
   const ShardState& state = tip_.shard(shard);
   if (state.replicas.size() <= wanted_count(shard)) return std::nullopt;
   // Its part of the log would keep the loop's other replicas full.
@@ -350,6 +351,7 @@ std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& 
   if (!going.empty() && progress_.grade(shard, victim).is_writable() &&
       progress_.count(shard, &Grade::is_writable) <= wanted_count(shard))
     return std::nullopt;
+  if (!readings.require(shard, without(healthy, victim))) return std::nullopt;
   std::optional<entry::ShardChange> change = removal_of(shard, victim, failover);
   if (!change) outrunning_.push_back({shard, victim});
   return change;

@@ -10,6 +10,7 @@
 
 #include "server/sequencer/failover.h"
 #include "server/sequencer/placement.h"
+#include "server/sequencer/readings.h"
 #include "server/sequencer/rooms.h"
 
 namespace metalog {
@@ -20,7 +21,7 @@ class Mover {
   Mover(const AwakeClock& clock, const State& tip, const Progress& progress);
 
   // The changes to make now, in the entry that follows `tip`.
-  entry::ShardChanges plan(const Failover& failover);
+  entry::ShardChanges plan(const Failover& failover, Readings& readings);
   // The replicas that `plan` would have removed, had the others held the newest ordered entries.
   const std::vector<entry::ShardReplica>& outrunning() const { return outrunning_; }
   // The nodes that may hold the shard and aren't draining.
@@ -68,10 +69,10 @@ class Mover {
   Address best_removal(ShardId shard, std::span<const Address> replicas) const;
   // Whether, without it, one domain could make a cut until a newcomer has caught up.
   bool stands_for_a_domain(ShardId shard, Address replica) const;
-  std::optional<entry::ShardChange> removal(ShardId shard, const Failover& failover);
+  std::optional<entry::ShardChange> removal(ShardId shard, const Failover& failover, Readings& readings);
   std::optional<entry::ShardChange> removal_of(ShardId shard, Address victim, const Failover& failover);
   entry::ShardChange addition(ShardId shard, std::span<const Address> newcomers) const;
-  entry::ShardChanges removals(const Failover& failover);
+  entry::ShardChanges removals(const Failover& failover, Readings& readings);
   int weight_of(ShardId shard) const { return progress_.replica_weights().of(shard); }
   bool may_copy_more(const Member& node) const;
   std::vector<const Member*> open_nodes(Duration steady_for) const;

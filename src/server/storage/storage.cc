@@ -99,8 +99,12 @@ class Storage final : public Actor, private Feed::Listener {
     if (const auto forward = message.as<wire::Forward>()) return on_forward(from, *forward);
     if (leftovers_ && leftovers_->receive(from, message)) return take_over_disk();
     if (withheld_ && !withheld_->take_spare(from, message).empty()) return follow_metalog();
-    if (const auto ask = message.as<wire::AskBoundary>();
-        ask && (role_of(from) == Role::kSequencer || role_of(from) == Role::kRelay)) {
+    const bool may_be_leaders = role_of(from) == Role::kSequencer || role_of(from) == Role::kRelay;
+    if (const auto ask = message.as<wire::AskReading>(); ask && may_be_leaders) {
+      if (Replica* replica = find_for(*ask)) replica->on_ask_reading(from, *ask);
+      return;
+    }
+    if (const auto ask = message.as<wire::AskBoundary>(); ask && may_be_leaders) {
       if (Replica* replica = find_for(*ask)) replica->on_ask_boundary(from, *ask);
       return;
     }

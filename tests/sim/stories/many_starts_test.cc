@@ -1,4 +1,5 @@
 // The sequencers start more often than the metalog keeps incarnations.
+#include "server/sequencer/raft/messages.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -32,6 +33,21 @@ TEST_F(ManyStarts, LockNoneOutThatLastSawAnIdleIncarnation) {
   append(tag, "first");
   restart_sequencers(3);
   expect_to_outlive_them();
+}
+
+TEST_F(ManyStarts, DoNotLengthenTheVotesWhileStorageIsDown) {
+  append(tag, "first");
+  cluster.run_for(2s);
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->crash();
+  uint64_t most_uncommitted = 0;
+  const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
+    if (const auto vote = message.as<raft::VoteRequest>())
+      most_uncommitted = std::max(most_uncommitted, vote->last - vote->lineage.newest);
+    return Treatment::kDeliver;
+  });
+  restart_sequencers(100);
+  network().remove_filter(filter);
+  EXPECT_LT(most_uncommitted, 50U);
 }
 
 }  // namespace

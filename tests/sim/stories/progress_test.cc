@@ -168,6 +168,18 @@ TEST_F(CutOffEngines, GetAnotherLeaderIfTheOnlyOneThatReachesThisOneReachesNoSto
   network().heal();
 }
 
+using CutOffStorage = Story;
+
+TEST_F(CutOffStorage, GetsAnotherLeaderThanTheOneThatAllHaveElected) {
+  append(tag, "reserve");
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->crash();
+  for (const Node* node : cluster.nodes(Role::kSequencer)) node->restart();
+  ASSERT_TRUE(cluster.run_until("a leader", [&] { return cluster.leader() != nullptr; }));
+  put_firewall(network(), cluster.hosts(Role::kStorage), cluster.leader()->loops);
+  EXPECT_TRUE(engine(0).call(append_of(tag, "charge"), 15s).ok());
+  network().heal();
+}
+
 using ReplicasCutApart = Story;
 
 TEST_F(ReplicasCutApart, GetALeaderThatHearsTheThird) {

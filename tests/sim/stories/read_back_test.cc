@@ -139,5 +139,42 @@ TEST_F(LastSoundCopy, OfAHeldRecordInALaggardsLogMendsThePeersThatHaveTrimmedIt)
   EXPECT_THAT(engine(1).read(tag, record - 1).seqs(), ElementsAre(record));
 }
 
+// The record rots on the newcomer too, while that copies the rest.
+class LastSoundCopyInAMove : public LastSoundCopy {
+ protected:
+  void drain_beside_rot() {
+    append_the_record();
+    append_many(cluster.tag_on(0, "later"), 60, 100'000);
+    const Node& fresh = cluster.add_node(Role::kStorage);
+    ASSERT_TRUE(engine(0).insist(wire::Command(wire::ReplaceCommand{node.member.name, fresh.member})).ok());
+    ASSERT_TRUE(
+        cluster.run_until("half a copy", [&] { return fresh.host().metric("log_stored_bytes") > 3 * kMiB; }));
+    const size_t filter = cluster.drop({.types = kEntries, .to = fresh.loops});
+    cluster.run_for(2s);
+    for (const size_t peer : {1, 2, 3}) rot(cluster.storage(peer));
+    network().remove_filter(filter);
+  }
+  void expect_it_to_outlast_the_node() {
+    carry_out(cluster, wire::RemoveCommand{node.member.name});
+    for (const size_t peer : {1, 2, 3}) cluster.storage(peer).restart();
+    restart_engine(1);
+    EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(record));
+  }
+};
+
+TEST_F(LastSoundCopyInAMove, MendsAReplicaThatStays) {
+  drain_beside_rot();
+  expect_it_to_outlast_the_node();
+}
+
+TEST_F(LastSoundCopyInAMove, IsAwaitedWhileItsNodeIsDown) {
+  drain_beside_rot();
+  node.crash();
+  cluster.run_for(10s);
+  append(cluster.tag_on(0, "meanwhile"), "id");
+  node.boot();
+  expect_it_to_outlast_the_node();
+}
+
 }  // namespace
 }  // namespace metalog::sim

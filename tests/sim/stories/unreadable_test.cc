@@ -248,5 +248,23 @@ TEST_F(TwoOldDisks, DoNotWaitForEachOther) {
   expect_on_every_replica(tag, {seq});
 }
 
+struct TwoLostIndexes : Story {
+  TwoLostIndexes() : Story({.id_grace_records = 1000}) {}
+};
+
+TEST_F(TwoLostIndexes, AreCopiedFromAReplicaWhoseOpenLinkKeepsItFromPassingTheTrim) {
+  append(tag, "held", {.hold = wire::HoldChange::kHold});
+  trim(append_many(cluster.tag_on(0, "trimmed"), 100, 4000).back());
+  cluster.run_for(10s);
+  cluster.storage(2).restart();  // So it waits longer than the others before it frees its log.
+  cluster.run_for(8s);
+  append(other_tag, "linked", {.also = {tag}});
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->crash();
+  for (const size_t node : {0, 1}) damage_index(cluster.storage(node).disk());
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+  ASSERT_TRUE(cluster.settle()) << cluster.unsettled();
+  EXPECT_EQ(engine(1).read(tag).records.size(), 2U);
+}
+
 }  // namespace
 }  // namespace metalog::sim

@@ -46,6 +46,7 @@ Status Log::recover() {
   if (!replayed && replayed.failure().error_number == EPROTO) return replayed;
   for (const std::string& body : bodies->others) add_to_salvage(body);
   durable_ = written_ = {term_, last()};
+  written_commits_term_ = committed_.term();
   return {};
 }
 
@@ -180,7 +181,8 @@ void Log::flush() {
   drop_old_entries();
   CHECK(base_ <= commit() && commit() <= last());
   CHECK(durable_.last <= written_.last && written_.last <= last());
-  if (written_.term == term_ && written_.last == last()) return;
+  // No entry may follow a term's first, and then each start would leave a longer tail that seems uncommitted.
+  if (written_.term == term_ && written_.last == last() && written_commits_term_ == committed_.term()) return;
   const bool checkpoint = file_.needs_checkpoint() || written_.last < base_ ||
                           commit() - checkpoint_ >= options_.snapshot_every_entries;
   if (!file_.can_write(checkpoint)) return;
@@ -190,6 +192,7 @@ void Log::flush() {
   Body body{term_, snapshot, commit(), (checkpoint ? commit() : written_.last) + 1};
   for (MetaIndex index = body.first; index <= last(); ++index) body.entries.push_back(at(index));
   written_ = {term_, last()};
+  written_commits_term_ = committed_.term();
   in_flight_.push_back(written_);
   file_.write(encoded(body), checkpoint);
 }

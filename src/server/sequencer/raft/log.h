@@ -98,6 +98,7 @@ class Log {
   Point written_;
   std::deque<Point> in_flight_;
   Point durable_;
+  Term written_commits_term_;  // Of the newest entry that a write has called committed.
   uint64_t finished_writes_ = 0;
   MetaIndex checkpoint_;
 };

@@ -6,6 +6,8 @@ namespace {
 // Askers repeat their requests, so these bounds only cost time.
 constexpr size_t kMaxReadings = 32;
 constexpr Duration kPatience = 3s;
+// An older reading says too little of the disk.
+constexpr Duration kLongestPause = 1min;
 
 }  // namespace
 
@@ -20,16 +22,31 @@ std::optional<Offset> stored_length(Context& context, ShardId shard) {
 }
 
 void Verifier::add(Address from, const Verify& request) {
-  const std::pair key(from, request.check);
+  take_up({from, request.check}, from, request.range);
+}
+
+void Verifier::add(Address from, const wire::AskReading& request) {
+  const Key key(kAnyLeader, request.check);
+  std::erase_if(readings_, [&](const auto& item) {
+    return item.first == key && context_.env.now - item.second.read_at > kLongestPause;
+  });
+  const auto known = readings_.find(key);
+  take_up(key, from,
+          known != readings_.end() ? known->second.range
+                                   : Span{Offset(), replica_log_.ordering().ordered.length});
+}
+
+void Verifier::take_up(Key key, Address way, Span range) {
   if (readings_.size() == kMaxReadings && !readings_.contains(key)) {
     readings_.erase(
         std::ranges::min_element(readings_, {}, [](const auto& item) { return item.second.asked_at; }));
   }
   const auto [item, is_new] = readings_.try_emplace(key);
   Reading& reading = item->second;
-  if (is_new || reading.range.begin != request.range.begin)
-    reading = {.next = request.range.begin, .began = context_.env.now};
-  reading.range = request.range;
+  if (is_new || reading.range.begin != range.begin)
+    reading = {.next = range.begin, .began = context_.env.now, .read_at = context_.env.now};
+  reading.range = range;
+  reading.way = way;
   reading.asked_at = context_.env.now;
   reading.owes_answer = reading.is_running = true;
   is_idle_ = false;
@@ -39,14 +56,22 @@ void Verifier::poll(bool has_front) {
   is_idle_ = true;
   for (auto& [key, reading] : readings_) {
     if (!reading.is_running) continue;
-    const bool goes_on = advance(reading, has_front) == Step::kGoesOn;
-    if (std::exchange(reading.owes_answer, false) || !goes_on) {
-      context_.send(key.first,
-                    Verified{replica_log_.shard(), key.second, {reading.range.begin, reading.next}, goes_on});
-    }
+    const Step step = advance(reading, has_front);
+    const bool goes_on = step == Step::kGoesOn;
+    if (goes_on) reading.read_at = context_.env.now;
+    if (std::exchange(reading.owes_answer, false) || !goes_on) answer(key, reading, step);
     reading.is_running = goes_on && context_.env.now < reading.asked_at + kPatience;
     is_idle_ &= !reading.is_running;
   }
+}
+
+void Verifier::answer(Key key, const Reading& reading, Step step) {
+  const auto [asker, check] = key;
+  const ShardId shard = replica_log_.shard();
+  Env& env = context_.env;
+  if (asker == kAnyLeader)
+    return env.send(reading.way, wire::TellReading{shard, check, env.self, env.boot, step});
+  context_.send(asker, Verified{shard, check, {reading.range.begin, reading.next}, step == Step::kGoesOn});
 }
 
 Verifier::Step Verifier::end_turn() {

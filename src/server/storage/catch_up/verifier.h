@@ -1,9 +1,10 @@
-// Reads a replica's copy of what a peer is about to delete. See read_back.h. Damage that it meets is repaired
-// like any other, and the reading then goes on.
+// Reads a replica's copy of what a peer is about to delete, or the leader to remove. See read_back.h. Damage
+// that it meets is repaired like any other, and the reading then goes on.
 #pragma once
 
 #include <map>
 
+#include "common/wire/reading.h"
 #include "server/storage/replica/replica_log.h"
 
 namespace metalog::storage {
@@ -16,17 +17,23 @@ class Verifier {
   Verifier(Context& context, const ReplicaLog& replica_log) : context_(context), replica_log_(replica_log) {}
 
   void add(Address from, const Verify& request);
+  void add(Address from, const wire::AskReading& request);
   // `has_front` says that the disk has the markers and the held file, which stand in for the log's front.
   void poll(bool has_front);
   bool is_idle() const { return is_idle_; }
 
  private:
-  enum class Step : uint8_t { kDone, kGoesOn, kStuck };
+  using Step = wire::Reading;
+  using Key = std::pair<Address, uint64_t>;  // The asker and the check.
+
+  // A new leader carries on with the last one's reading.
+  static constexpr Address kAnyLeader{};
 
   struct Reading {
     Span range;
     Offset next;
     Time began{};
+    Time read_at{};  // When it last went on.
     std::optional<TagKey> marker_cursor = TagKey{};
     std::optional<uint64_t> held_file;
     uint64_t held_position = 0;
@@ -34,9 +41,12 @@ class Verifier {
     bool owes_answer = false;
     bool is_running = false;
     Time asked_at{};
+    Address way{};  // Of the answer.
   };
 
   static Step step_of(Lookup failed) { return failed == Lookup::kWait ? Step::kGoesOn : Step::kStuck; }
+  void take_up(Key key, Address way, Span range);
+  void answer(Key key, const Reading& reading, Step step);
   Step end_turn();
   Step advance(Reading& reading, bool has_front);
   Step read_markers(Reading& reading);
@@ -45,7 +55,7 @@ class Verifier {
 
   Context& context_;
   const ReplicaLog& replica_log_;
-  std::map<std::pair<Address, uint64_t>, Reading> readings_;  // By asker and check.
+  std::map<Key, Reading> readings_;
   bool is_idle_ = true;
 };
 

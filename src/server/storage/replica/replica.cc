@@ -20,6 +20,7 @@ constexpr Duration kEarlyPatience = 200ms;
 // After a peer's held file didn't fit.
 constexpr Duration kFirstCopyPause = 250ms;
 constexpr uint32_t kCopyPauseDoublings = 5;
+constexpr uint32_t kMostFailedCopies = 4;
 
 }  // namespace
 
@@ -201,7 +202,10 @@ std::optional<TruncationPoint> Replica::base_for_loading(const Pulled& pulled) {
     return std::nullopt;
   if (pulled.begin > begin) return pulled.base;
   const auto own = decode<TruncationPoint>(context_.log.note(shard_));
-  if (own && own->extent.length >= begin && own->max_seq < context_.state().trims().before) return own;
+  // To reach that base the peer may have to order some outcomes first, for which it may need this replica.
+  if (own && own->extent.length >= begin && own->max_seq < context_.state().trims().before &&
+      failed_copies_ < kMostFailedCopies)
+    return own;
   if (may_give_up(context_.log.span(shard_).end)) context_.log.reset(shard_, {});
   return std::nullopt;
 }
@@ -281,6 +285,8 @@ void Replica::on_ask_boundary(Address asker, const wire::AskBoundary& ask) {
   if (parts_->primary) parts_->primary->on_ask_boundary(asker, ask);
 }
 
+void Replica::on_ask_reading(Address way, const wire::AskReading& ask) { parts_->verifier.add(way, ask); }
+
 void Replica::on_backup_pull(Address from, const BackupPull& pull) {
   const auto add = [&](const auto& request) {
     if (loaded_ && request.shard == shard_) parts_->peers.add(from, request);
@@ -326,6 +332,9 @@ bool Replica::copy_markers() {
     drop_from_index(context_.index, shard_);
     start({});
   }
+  const Offset ordered = context_.state().shard(shard_).ordered.length;
+  if (std::exchange(ordered_at_copy_, ordered) != ordered) failed_copies_ = 0;
+  if (progress == MarkerCopy::Stage::kFailed) ++failed_copies_;
   if (progress == MarkerCopy::Stage::kUnwritable) {
     copy_at_ = context_.env.now + doubled(kFirstCopyPause, unwritable_copies_++, kCopyPauseDoublings);
     context_.request_checkpoint();  // What it has written goes after that.

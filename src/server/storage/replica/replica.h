@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "common/wire/reading.h"
 #include "server/ordering/copies.h"
 #include "server/storage/catch_up/marker_copy.h"
 #include "server/storage/replica/context.h"
@@ -68,6 +69,7 @@ class Replica {
   // Null while it loads. It knows of the newest cut, whether or not the replica is in this turn.
   Fetcher* fetcher();
   void on_ask_boundary(Address asker, const wire::AskBoundary& ask);
+  void on_ask_reading(Address way, const wire::AskReading& ask);
   void on_backup_pull(Address from, const BackupPull& pull);
   // The metalog may have given the shard a new epoch.
   void follow_epoch();
@@ -123,6 +125,8 @@ class Replica {
   std::unique_ptr<MarkerCopy> marker_copy_;
   Time copy_at_{};
   uint32_t unwritable_copies_ = 0;  // In a row.
+  Offset ordered_at_copy_;          // The shard's length when a copy of markers last ended,
+  uint32_t failed_copies_ = 0;      // and how many have failed at that length.
   std::vector<EarlyAppend> early_appends_;
   uint64_t markers_checkpoint_ = 0;
   size_t early_bytes_ = 0;
