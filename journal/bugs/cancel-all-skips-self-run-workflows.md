@@ -13,6 +13,6 @@ Their waits make no notes, so their idle time counts from their last record. Oth
 
 **Cost:** One small record for each self-run workflow, in no further request, and its row in a table. The saved table has the new phase from cluster version 2 on. Before that, it leaves those rows out and says that it is incomplete, as tables of its first version did.
 
-**Not covered:** A workflow that an earlier SDK has begun has no such note.
+**Not covered:** A workflow that an earlier SDK has begun has no such note, and [is found among the held tags](lists-miss-an-old-self-run-workflow.md).
 
 **Test:** The `SelfRun` tests in tests/dispatcher/finding_test.cc, and the case of this name.

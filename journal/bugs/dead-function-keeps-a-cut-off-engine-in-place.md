@@ -1,4 +1,4 @@
-# Open: a dead function keeps a cut-off engine in place
+# A dead function kept a cut-off engine in place
 
 **Found by:** A model acting as a tester.
 
@@ -6,8 +6,6 @@
 
 **Cause:** An engine reports only the functions that it has called lately. The healthy one named a dead function that the other had never called, and so seemed no better.
 
-**Fix:** None has been built. The cut-off engine could probe the functions that the other misses.
+**Fix:** Engines no longer compare what they miss. Each function by itself gets its calls from an engine that reaches it, as [errands](../errands.md). The case then took 6 s, as its control did.
 
-**Cost:** None.
-
-**Test:** The case of this name, which is expected to fail.
+**Test:** `CutOffFromAFunction.OneThatIsDownForAllChangesNothing`, and the case of this name.

@@ -6,10 +6,10 @@
 
 **Cause:** A dispatcher couldn't tell that from a function that is down, and only retried.
 
-**Fix:** After a call without an answer, it tries to connect once a second. From the third miss on, its beats name the function. The others then try too, and say so if they get through. If it still misses after that, it gives its seat up until it connects again. The new fields need cluster version 2.
+**Fix:** After a call without an answer, it tries to connect once a second. From the third miss on, its beats name the function. The others then try too, and say so if they get through. If it still misses after that, they [make its calls](../errands.md) until it connects again. The new fields need cluster version 2.
 
 **Rejected:** Stepping down without a witness. Every outage of a function would move all tables round the engines.
 
-**Not covered:** A gateway that accepts one engine's connections and refuses its calls. If every engine misses some function, [each keeps its workflows](two-cut-off-engines-keep-calling-a-healthy-function-twice.md).
+**Not covered:** A gateway that accepts one engine's connections and refuses its calls.
 
-**Test:** The `CutOffFromAFunction` tests in tests/dispatcher/stalls_test.cc, and the case `half-cut-engine-keeps-its-workflows --function`.
+**Test:** The `CutOffFromAFunction` tests in tests/dispatcher/errands_test.cc, and the case `half-cut-engine-keeps-its-workflows --function`.

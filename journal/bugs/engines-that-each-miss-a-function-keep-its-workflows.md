@@ -1,9 +1,11 @@
-# Engines that each miss a function keep its workflows
+# Engines that each missed a function kept its workflows
 
-**Found by:** A model. It is open.
+**Found by:** A model.
 
 **How it showed:** Each of two engines couldn't reach one function that the other could. 11 of 20 workflows didn't run.
 
-**Why it is open:** An engine gives way only to one that misses fewer functions, since they would otherwise [step down in turn](two-cut-off-engines-keep-calling-a-healthy-function-twice.md).
+**Cause:** An engine gave way only to one that missed fewer functions, since they would otherwise [step down in turn](two-cut-off-engines-keep-calling-a-healthy-function-twice.md).
 
-**Test:** The case of this name, which is expected to fail.
+**Fix:** Nobody steps down for a function. An engine that reaches it makes the calls, as [errands](../errands.md).
+
+**Test:** `CutOffFromAFunction.TwoThatEachMissAnotherCallEachWorkflowOnce`, `RandomWorkflows.AlsoThroughErrands`, and the case of this name.

@@ -6,6 +6,6 @@
 
 **Cause:** An engine gave way to any other that was alive.
 
-**Fix:** It gives way only to one that misses fewer of the same functions. If there is none, all keep their seats, and the workflows that they can't call wait, as in 0.4.0.
+**Fix:** It keeps its seat, and another makes the calls, as [errands](../errands.md).
 
-**Test:** `CutOffFromAFunction.TwoThatEachMissAnotherComeToRest`.
+**Test:** `CutOffFromAFunction.TwoThatEachMissAnotherCallEachWorkflowOnce`.

@@ -143,6 +143,25 @@ TEST_P(SelfRun, LeaveTheTablesHoweverTheyEndAndGetNoResultFromTheCluster) {
   EXPECT_THAT(list(), ElementsAre(Pair("ship/adopted", "waiting")));
 }
 
+TEST_P(SelfRun, OfEarlierSdksAreListedWithoutTheirNote) {
+  const auto hold = [&](const char* tag, const char* id, const char* data) {
+    append({.tag = tag, .data = data, .id = id, .hold = client::Hold::kHold});
+  };
+  begin();
+  cluster.run_for(5s);
+  hold("ship/1", "input", R"({"workflow_format":2})");
+  hold("ship/2", "signal/go/1", "{}");
+  hold("ship/plain", "input", R"({"pallets":2})");
+  EXPECT_THAT(find({}), ElementsAre("ship/1"));
+  hold("ship/2", "input", R"({"workflow_format":2})");
+  hold("ship/1", "checkpoint", R"({"workflow_format":2,"round":1})");
+  const client::Release earlier{.tag = "ship/1", .before = history("ship/1").back().seq};
+  EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release(earlier, done); }));
+  trim_all();
+  EXPECT_THAT(find({.limit = 1}), ElementsAre("ship/1", "ship/2"));
+  EXPECT_THAT(find({.wants_self_run = false}), IsEmpty());
+}
+
 TEST_P(SelfRun, AreIdleOnlySinceTheirLastRecord) {
   begin_own("ship/1");
   const uint64_t began_ms = summary_of("ship/1").active_ms;

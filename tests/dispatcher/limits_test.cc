@@ -240,17 +240,35 @@ TEST_F(Limited, CallsKeepTheirPlacesThroughARollingRestartUntilTheirRunsEnd) {
   EXPECT_EQ(admissions["dhl"].size(), 8);
 }
 
-TEST_F(Limited, AFrozenDispatchersCallsKeepTheirPlacesUntilTheirRunsEnd) {
-  options.functions[0].timeout = 1h;
-  begin({{"ship/", "dhl", 6}});
-  fate = [&](const std::string& id) {
-    if (calls[id].size() == 2)
-      log().append_one({.tag = id, .data = R"({"step":"step/limited","run":"1"})", .id = "call/k/1"},
-                       [](const auto& /*reply*/) {});
-    return Fate::kRuns;
-  };
-  start_many("ship/", 24, {.work = 20s, .limit = "dhl"});
-  cluster.run_for(22s);
+class SixOpenCalls : public Limited {
+ protected:
+  SixOpenCalls() {
+    options.functions[0].timeout = 1h;
+    begin({{"ship/", "dhl", 6}});
+    fate = [&](const std::string& id) {
+      if (calls[id].size() == 2) claim_limited_step(id);
+      return Fate::kRuns;
+    };
+    start_many("ship/", 24, {.work = 20s, .limit = "dhl"});
+    cluster.run_for(22s);
+  }
+  void expect_places_to_outlast(const std::vector<size_t>& crashed, const std::vector<size_t>& restarted) {
+    for (const size_t index : crashed) dispatchers[index].crash();
+    for (const size_t index : restarted) dispatchers[index].boot();
+    cluster.run_for(16s);
+    EXPECT_EQ(admissions["dhl"].size(), 6);
+    cluster.run_for(8s);
+    EXPECT_EQ(admissions["dhl"].size(), 12);
+  }
+};
+
+TEST_F(SixOpenCalls, KeepTheirPlacesIfSomeDispatchersAreBackAtOnce) {
+  expect_places_to_outlast({0, 1}, {0, 1});
+}
+TEST_F(SixOpenCalls, KeepTheirPlacesIfAllAreBackAtOnce) { expect_places_to_outlast({0, 1, 2}, {0, 1, 2}); }
+TEST_F(SixOpenCalls, KeepTheirPlacesIfAllDieAndOneIsBack) { expect_places_to_outlast({0, 1, 2}, {1}); }
+
+TEST_F(SixOpenCalls, KeepTheirPlacesIfTheirDispatchersFreeze) {
   ASSERT_LT(dispatchers[2].admitted_calls("dhl"), 6);
   for (const size_t frozen : {0, 1}) {
     dispatchers[frozen].host().pause();

@@ -12,7 +12,7 @@ namespace metalog::sim {
 namespace {
 
 // Each has those before it too.
-enum class Trouble { kFaults, kErasures, kRetirements, kSchedule };
+enum class Trouble { kFaults, kErasures, kRetirements, kSchedule, kCutOffs };
 
 class RandomRun {
  public:
@@ -39,6 +39,10 @@ class RandomRun {
       return one_of(random_, {Fate::kFails, Fate::kHangs, Fate::kRunsUnanswered, Fate::kAnswersWithoutRunning,
                               Fate::kRefused, Fate::kRunsOnlyAlone});
     };
+    if (trouble < Trouble::kCutOffs) return;
+    for (DispatcherProcess& process : rig_.dispatchers) process.unreachable = {"a/"};
+    rig_.dispatchers.back().unreachable = {"b/"};
+    rig_.may_drop_senders = true;
   }
 
   void run() {
@@ -173,6 +177,7 @@ class RandomRun {
 
   void heal() {
     healed_ = true;
+    rig_.dispatchers.back().unreachable.clear();
     faults_.heal();
     rig_.cluster.run_for(3s);
     // One is enough.
@@ -240,6 +245,7 @@ TEST(RandomWorkflows, AllEnd) { run_seeds({1, 40}, Trouble::kFaults); }
 TEST(RandomWorkflows, AlsoTheParentsOfErasedChildren) { run_seeds({1, 20}, Trouble::kErasures); }
 TEST(RandomWorkflows, AlsoAfterTimesWithoutFunctions) { run_seeds({1, 20}, Trouble::kRetirements); }
 TEST(RandomWorkflows, AlsoThoseOfEachScheduledTime) { run_seeds({1, 10}, Trouble::kSchedule); }
+TEST(RandomWorkflows, AlsoThroughErrands) { run_seeds({1, 20}, Trouble::kCutOffs); }
 
 }  // namespace
 }  // namespace metalog::sim

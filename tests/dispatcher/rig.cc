@@ -115,7 +115,9 @@ void DispatcherProcess::call(const dispatcher::Call& call,
     rig_.most_admitted[limit] = std::max(rig_.most_admitted[limit], open);
     rig_.admissions[limit].push_back(rig_.cluster.world().now());
   }
-  EXPECT_LE(open_calls(function.prefix), function.concurrency);
+  if (!rig_.may_drop_senders) {
+    EXPECT_LE(open_calls(function.prefix), function.concurrency);
+  }
   if (!rig_.may_drop_callers) {
     EXPECT_LE(rig_.open_calls(function.prefix), function.concurrency);
     EXPECT_LE(rig_.open_calls(function.prefix, true), 1);

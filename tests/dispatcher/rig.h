@@ -148,6 +148,8 @@ class Rig {
   std::map<std::string, Time> ended;
   // Each call checks the limits across all dispatchers, unless one may have been dropped while it had calls.
   bool may_drop_callers = false;
+  // A lost dispatcher's errands come on top of their runner's own calls.
+  bool may_drop_senders = false;
 
  private:
   void insist(const std::function<void(std::function<void(bool)>)>& attempt);

@@ -90,53 +90,6 @@ TEST_F(HalfCutOff, NobodyStepsDownForAShardThatIsDown) {
     EXPECT_EQ(dispatchers[0].metric("dispatcher_partitions"), 2);
 }
 
-class CutOffFromAFunction : public Undispatched, public testing::WithParamInterface<size_t> {
- protected:
-  CutOffFromAFunction() {
-    options.most_seats = GetParam();
-    options.functions.push_back({.prefix = "pay/", .concurrency = 8, .timeout = 2s});
-    may_drop_callers = true;
-    boot_all();
-    cluster.run_for(10s);
-    dispatchers[0].unreachable = {"ship/"};
-    start_many("ship/", 20);
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(Seats, CutOffFromAFunction, testing::Values(1, 2));
-
-TEST_P(CutOffFromAFunction, ADispatcherStepsDownUntilItReachesThat) {
-  EXPECT_TRUE(await_ends(20, 30s));
-  cluster.run_for(1min);
-  EXPECT_EQ(dispatchers[0].metric("dispatcher_partitions"), 0);
-  dispatchers[0].unreachable.clear();
-  cluster.run_for(10s);
-  EXPECT_EQ(dispatchers[0].metric("dispatcher_partitions"), GetParam() == 1 ? 0 : 2);
-  const SeqNum tail = cluster.state().tail();
-  cluster.run_for(10s);
-  EXPECT_EQ(cluster.state().tail(), tail);
-}
-
-TEST_P(CutOffFromAFunction, NobodyStepsDownForOneThatIsDown) {
-  dispatchers[1].unreachable = {"ship/"};
-  for (int seconds = 0; seconds < 60; ++seconds, cluster.run_for(1s)) {
-    EXPECT_GT(dispatchers[0].metric("dispatcher_partitions"), 0);
-    if (seconds == 15) dispatchers[0].unreachable = dispatchers[1].unreachable = {};
-  }
-  EXPECT_EQ(ended.size(), 20);
-}
-
-TEST_P(CutOffFromAFunction, TwoThatEachMissAnotherComeToRest) {
-  dispatchers[1].unreachable = {"pay/"};
-  start_many("pay/", 20);
-  cluster.run_for(2min);
-  const double partitions = dispatchers[0].metric("dispatcher_partitions");
-  for (int tenths = 0; tenths < 300; ++tenths, cluster.run_for(100ms))
-    ASSERT_EQ(dispatchers[0].metric("dispatcher_partitions"), partitions);
-  dispatchers[1].unreachable.clear();
-  EXPECT_TRUE(await_ends(40, 2min));
-}
-
 class Retiring : public Undispatched {};
 
 TEST_F(Retiring, GivesUpOnAnEngineThatStaysSilent) {

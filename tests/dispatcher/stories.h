@@ -29,6 +29,10 @@ class Undispatched : public testing::Test, protected Rig {
   void append(const client::Append& append) {
     EXPECT_TRUE(await<client::Appended>([&](WireLog& log, auto done) { log.append_one(append, done); }));
   }
+  void claim_limited_step(const std::string& id) {
+    log().append_one({.tag = id, .data = R"({"step":"step/limited","run":"1"})", .id = "call/k/1"},
+                     [](const auto& /*reply*/) {});
+  }
   void release(const std::string& tag) {
     EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release({.tag = tag}, done); }));
   }

@@ -9,7 +9,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, notes, erasures, due_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Bid, has, asks, wants, ticket)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beat, name, members, counts, progress, claims, functions,
                                                 paused, is_early, base, changes, unreached, reached,
-                                                is_searching, lacks)
+                                                is_searching, lacks, boot, runs_errands)
 
 std::optional<Beat> Beat::parse(const client::Record& record) {
   // Earlier releases let any client append here.
@@ -23,7 +23,8 @@ std::optional<Beat> Beat::parse(const client::Record& record) {
 
 std::string Beat::data() const {
   nlohmann::json fields = *this;
-  for (const char* later : {"base", "changes", "unreached", "reached", "is_searching", "lacks"}) {
+  for (const char* later :
+       {"base", "changes", "unreached", "reached", "is_searching", "lacks", "boot", "runs_errands"}) {
     if (fields[later] == nlohmann::json(fields[later].type())) fields.erase(later);
   }
   return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -54,6 +54,8 @@ struct Beat {
   std::vector<std::string> reached;    // and can to these, which another has named.
   bool is_searching = false;           // For the calls of a dispatcher that was lost.
   std::vector<std::string> lacks;      // Its writer has missed a base of these members.
+  uint64_t boot = 0;                   // As in Context.
+  bool runs_errands = false;
 };
 
 // What the dispatchers at work last said.

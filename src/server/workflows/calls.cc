@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/split.hpp>
 
 #include "common/base/json_view.h"
+#include "server/workflows/failure_note.h"
 #include "server/workflows/notes.h"
 #include "server/workflows/standing.h"
 
@@ -35,12 +36,6 @@ Queue queue_of_suspect(const Answer& answer) {
   return answer.has_spare_attempts ? Queue::kSpareSuspects : Queue::kSuspects;
 }
 
-// An answer's body may quote the workflow's data, and no erasure reaches a node's log.
-std::string without_body(const std::string& error) {
-  if (!error.starts_with("HTTP ")) return error;
-  return error.substr(0, Bytes("HTTP 500").size()) + ". `metalog workflows show` has the answer";
-}
-
 // Error pages have request IDs and times, so words with digits don't count, apart from the status.
 uint16_t hash_of_error(Bytes error) {
   uint64_t hash = hash64(error.substr(0, Bytes("HTTP 500").size()));
@@ -54,11 +49,12 @@ uint16_t hash_of_error(Bytes error) {
 }  // namespace
 
 Calls::Calls(Context& context, const Partitions& partitions, Pools& pools, FunctionReach& reach,
-             std::function<void(const std::string& name, Pool&)> on_new_pool)
+             Errands& errands, std::function<void(const std::string& name, Pool&)> on_new_pool)
     : context_(context),
       partitions_(partitions),
       pools_(pools),
       reach_(reach),
+      errands_(errands),
       limits_(context, partitions, pools,
               {.has_function = [this](Bytes id) { return function_for(id).has_value(); },
                .on_admitted =
@@ -134,6 +130,11 @@ std::optional<size_t> Calls::function_for(Bytes id) const {
   return longest && routes_[*longest].function->is_paused ? std::nullopt : longest;
 }
 
+std::shared_ptr<const Function> Calls::function_of(Bytes id) const {
+  const std::optional<size_t> function = function_for(id);
+  return function ? routes_[*function].function : nullptr;
+}
+
 Duration Calls::timeout_of(std::optional<Bytes> id) const {
   if (const auto function = id ? function_for(*id) : std::nullopt)
     return routes_[*function].function->timeout;
@@ -193,20 +194,27 @@ void Calls::close_finished_calls() {
   const Time now = context_.now();
   close_at_ = now + kAnswerGrace / 4;
   for (size_t function = 0; function < routes_.size(); ++function) {
-    std::vector<uint64_t> lost;
+    std::map<uint64_t, Answer> lost;
+    const bool has_runner = errands_.runner_for(routes_[function].function->prefix, 0).has_value();
     for (auto& [number, open] : routes_[function].open) {
       const Partition* partition = partitions_[open.target.shard].get();
       const bool has_ended =
           partition != nullptr && partition->is_whole() && !partition->table().find(open.target.id);
       if (has_ended) open.over_since = std::min(open.over_since, now);
-      if (open.over_since <= now - kAnswerGrace && !open.permit) lost.push_back(number);
+      // Its run may go on all the same, so one with places is closed only when that is over.
+      const bool is_astray = open.runner ? !errands_.await(*open.runner) : has_runner;
+      if (open.over_since <= now - kAnswerGrace && (!open.permit || is_astray))
+        lost[number] = {Answer::Kind::kDone};
+      if (open.over_since == kNever && !open.permit && is_astray)
+        lost[number] = {.error = "the engine that made the call is gone, or cut off from the function"};
     }
-    for (const uint64_t number : lost) close(function, number, {Answer::Kind::kDone});
+    for (const auto& [number, instead] : lost) close(function, number, instead);
   }
 }
 
 void Calls::close(size_t function, uint64_t number, const Answer& instead) {
-  context_.caller.cancel(number);
+  const std::optional<Correspondent>& runner = routes_[function].open.at(number).runner;
+  runner ? errands_.cancel(*runner, number) : context_.caller.cancel(number);
   on_answer(function, number, instead);
 }
 
@@ -361,6 +369,7 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
                                                                            : 0;
   const uint64_t admitted = places > 0 ? wait->suspension : 0;
   const Time now = context_.now();
+  const std::optional<Correspondent> runner = errands_.runner_for(route.function->prefix, number);
   deadlines_.insert(deadlines_.end(), {now + route.function->timeout, function, number});
   route.open.emplace_hint(route.open.end(), number,
                           Open{{queued.shard, workflow.call, std::string(workflow.id())},
@@ -368,11 +377,19 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
                                route.function->timeout,
                                queued.queue,
                                std::move(permit),
-                               partitions_[queued.shard]->position()});
-  context_.caller.call(
-      {number, route.function, workflow.id(), workflow.failures + 1U, context_.log_time_ms(),
-       has_suspects(queued.queue), queued.queue == Queue::kSpareSuspects, places, admitted},
-      [this, function, number](const Answer& answer) { on_answer(function, number, answer); });
+                               partitions_[queued.shard]->position(),
+                               runner});
+  const Call call{number,
+                  route.function,
+                  workflow.id(),
+                  workflow.failures + 1U,
+                  context_.log_time_ms(),
+                  has_suspects(queued.queue),
+                  queued.queue == Queue::kSpareSuspects,
+                  places,
+                  admitted};
+  const auto done = [this, function, number](const Answer& answer) { on_answer(function, number, answer); };
+  runner ? errands_.call(*runner, call, done) : context_.caller.call(call, done);
 }
 
 std::optional<Table::Handle> Calls::find(const Target& target, Activity activity) const {
@@ -403,17 +420,23 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
                : end_suspended_call(open.target);
   }
   lane.note_answer(open.queue, answer);
-  reach_.note_call(route.function->prefix, answer.is_from_function());
+  if (!open.runner) reach_.note_call(route.function->prefix, answer.is_from_function());
   const bool is_excused = excuses(route, open, answer, called ? &partition->table().at(*called) : nullptr);
   if (answer.kind >= Answer::Kind::kRefused && context_.now() >= route.quiet_until) {
     route.quiet_until = context_.now() + kReportPeriod;
-    context_.report(Severity::kWarning, text("the call for the workflow ", open.target.id,
-                                             " failed: ", without_body(answer.error)));
+    context_.report(
+        Severity::kWarning,
+        text("the call for the workflow ", open.target.id, " failed: ", answer.error_without_body(),
+             answer.is_from_function() ? ". `metalog workflows show` has the answer" : ""));
   }
   if (answer.kind >= Answer::Kind::kSuspect && !is_excused) {
-    return on_failure(open.target, answer, [this, &lane, began = open.began, queue = open.queue] {
+    const auto done = [this, &lane, began = open.began, queue = open.queue] {
       context_.after(began + kLeastFailureTime - context_.now(), [&lane, queue] { lane.release(queue); });
-    });
+    };
+    const std::optional<uint16_t> attempt = count_failure(open.target, answer);
+    if (attempt && !open.runner) return record_failure(context_, open.target.id, answer, *attempt, done);
+    if (attempt) errands_.record_failure(*open.runner, number, *attempt);
+    return done();
   }
   lane.release(open.queue);
   if (!called) return;
@@ -475,20 +498,20 @@ void Calls::check_history(const Target& target, Answer::Kind answer) {
     Partition& partition = *partitions_[target.shard];
     if (standing && standing->state != Standing::State::kLive) return partition.lose(*handle);
     if (!standing) context_.note_error(standing.error());
-    on_failure(
-        target,
-        {.error = answer == Answer::Kind::kGone
-                      ? "the function can't find the workflow's history: does its client use this cluster?"
-                      : "the function answered with success, but neither suspended nor ended the workflow"},
-        [] {});
+    const Answer failure{
+        .error = answer == Answer::Kind::kGone
+                     ? "the function can't find the workflow's history: does its client use this cluster?"
+                     : "the function answered with success, but neither suspended nor ended the workflow"};
+    if (const auto attempt = count_failure(target, failure))
+      record_failure(context_, target.id, failure, *attempt, [] {});
   });
 }
 
 // A run replays its whole history, so a long row of failures is recorded ever more seldom.
-void Calls::on_failure(const Target& target, const Answer& answer, const std::function<void()>& done) {
+std::optional<uint16_t> Calls::count_failure(const Target& target, const Answer& answer) {
   ++failures_;
   const auto handle = find(target, Activity::kAnswered);
-  if (!handle) return done();
+  if (!handle) return std::nullopt;
   Table& table = partitions_[target.shard]->table();
   Workflow& workflow = table.at(*handle);
   table.set_activity(*handle, Activity::kIdle);
@@ -503,24 +526,10 @@ void Calls::on_failure(const Target& target, const Answer& answer, const std::fu
   } else if (workflow.error_hash != error_hash && workflow.new_errors < kMostNewErrors) {
     ++workflow.new_errors;
   } else {
-    return done();
+    return std::nullopt;
   }
   workflow.error_hash = error_hash;
-  const std::string data = FailedCall{answer.error, workflow.failures, answer.step, answer.claims}.data();
-  context_.log.read(client::Read::latest(target.id), [=, this](const Reply<client::Page>& page) {
-    record_failure(target.id, data, page && !page->empty() ? page->first()->seq : 0, done);
-  });
-}
-
-void Calls::record_failure(const std::string& id, const std::string& data, uint64_t last,
-                           const std::function<void()>& done) {
-  const std::string note = last != 0 ? text(kFailureAfterPrefix, last) : context_.fresh_id(kFailurePrefix);
-  context_.log.append_one({.tag = id, .data = data, .id = note, .hold = client::Hold::kHoldIfNew},
-                          [=, this](const Reply<client::Appended>& reply) {
-                            // Another failure's note may have come since the read.
-                            const bool is_taken = !reply && reply.error().code == ErrorCode::kIdReused;
-                            is_taken&& last != 0 ? record_failure(id, data, 0, done) : done();
-                          });
+  return uint16_t{workflow.failures};
 }
 
 void Calls::describe(Health& health) const {

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "common/actor/actor.h"
-#include "server/workflows/function_reach.h"
+#include "server/workflows/errands.h"
 #include "server/workflows/lane.h"
 #include "server/workflows/limits.h"
 #include "server/workflows/scheduler.h"
@@ -14,7 +14,7 @@ namespace metalog::dispatcher {
 
 class Calls {
  public:
-  Calls(Context& context, const Partitions& partitions, Pools& pools, FunctionReach& reach,
+  Calls(Context& context, const Partitions& partitions, Pools& pools, FunctionReach& reach, Errands& errands,
         std::function<void(const std::string& name, Pool&)> on_new_pool);
 
   void set_functions(const std::vector<Function>& functions);
@@ -26,6 +26,8 @@ class Calls {
   // The dispatchers have changed, and one may have left calls open.
   void look_for_orphans() { limits_.orphans().read(); }
   Limits& limits() { return limits_; }
+  // Null if it has none, or that is paused.
+  std::shared_ptr<const Function> function_of(Bytes id) const;
   // That of the workflow's function, or else the longest.
   Duration timeout_of(std::optional<Bytes> id) const;
   // Tells the others of the open calls that have places under a limit.
@@ -51,8 +53,9 @@ class Calls {
     Queue queue{};
     // A step that the run has dropped may go on, so only the answer or the timeout ends this.
     std::unique_ptr<Limits::Permit> permit;
-    uint64_t position = 0;     // Its run's records lie after this.
-    Time over_since = kNever;  // The log has shown that its run is over.
+    uint64_t position = 0;                // Its run's records lie after this.
+    std::optional<Correspondent> runner;  // If it is an errand.
+    Time over_since = kNever;             // The log has shown that its run is over.
   };
 
   struct Deadline {
@@ -94,16 +97,14 @@ class Calls {
   std::optional<Table::Handle> find(const Target& target, Activity activity) const;
   // For an answer that no note bears out.
   void check_history(const Target& target, Answer::Kind answer);
-  // `done` runs once the failure is recorded, or needn't be.
-  void on_failure(const Target& target, const Answer& answer, const std::function<void()>& done);
-  // `last` is the workflow's last record, or zero if that is unknown.
-  void record_failure(const std::string& id, const std::string& data, uint64_t last,
-                      const std::function<void()>& done);
+  // Sets the workflow's backoff. Returns its count of failures if this one is to be recorded.
+  std::optional<uint16_t> count_failure(const Target& target, const Answer& answer);
 
   Context& context_;
   const Partitions& partitions_;
   Pools& pools_;
   FunctionReach& reach_;
+  Errands& errands_;
   Limits limits_;
   Scheduler scheduler_{context_};
   std::deque<Route> routes_;

@@ -9,6 +9,8 @@ namespace {
 using Candidate = Candidates::Candidate;
 
 constexpr size_t kMostSearchesOfATenant = 32;
+constexpr size_t kMostPlainTags = 50'000;
+constexpr size_t kSkippedAfterACrowd = 100;
 
 }  // namespace
 
@@ -76,7 +78,7 @@ void Catalog::scan_tables() {
     });
   };
   FanOut::run(readers_.size(), load, [this](const std::optional<client::Error>& error) {
-    error || std::ranges::all_of(readers_, &NoteReader::is_whole) ? finish_page(error) : walk_held_tags();
+    error ? finish_page(error) : walk_held_tags();
   });
 }
 
@@ -102,19 +104,53 @@ void Catalog::scan(const NoteReader& reader) {
   }
 }
 
-// Without a function nobody holds the notes, so a trim may have taken a workflow's start.
+// Without a function nobody holds the notes, so a trim may have taken a workflow's start. A whole table lacks
+// only the self-run workflows of SDKs before 0.5.0, and those aren't worth a long walk for each page.
 void Catalog::walk_held_tags() {
-  walk_.emplace(log_, layout_.note_tags.size(), current_->query.prefix,
-                HeldWalk::Visitor{std::bind_front(&Catalog::check_held, this),
-                                  std::bind_front(&Catalog::finish_page, this)});
+  HeldWalk::Visitor visitor{std::bind_front(&Catalog::check_held, this),
+                            std::bind_front(&Catalog::finish_page, this)};
+  const Query& query = current_->query;
+  if (std::ranges::all_of(readers_, &NoteReader::is_whole)) {
+    walks_to_skip_ -= walks_to_skip_ > 0 ? 1 : 0;
+    if (walks_to_skip_ > 0 || query.wants_schedules || !query.wants(Phase::kSelfRun)) return finish_page({});
+    visitor.on_crowd = [this] { walks_to_skip_ = kSkippedAfterACrowd; };
+  }
+  walk_.emplace(log_, layout_.note_tags.size(), query.prefix, std::move(visitor));
 }
 
-void Catalog::check_held(const std::string& tag) {
+void Catalog::check_held(const client::HeldTag& held) {
+  const std::string& tag = held.tag;
   if (!may_be_on_page(tag)) return;
   const NoteReader& reader =
       *std::ranges::find(readers_, layout_.note_tags.at(layout_.home_of(tag)), &NoteReader::note_tag);
-  if (reader.is_whole() || (!reader.has_met_gap() && reader.table().find(tag))) return;
-  if (is_schedule(tag)) return put_on_page(tag, 0);
+  if (!reader.has_met_gap() && reader.table().find(tag)) return;
+  if (reader.is_whole()) return check_unnoted(held);
+  is_schedule(tag) ? put_on_page(tag, 0) : check_standing(tag);
+}
+
+// Most are keys, queues and the like, which may be long. A workflow has its input, or else has given up all
+// before its checkpoint or its untaken signals.
+void Catalog::check_unnoted(const client::HeldTag& held) {
+  const uint64_t hash = hash64(text(held.first, '/', held.tag), held.records);
+  if (held.records == 0 || plain_tags_.contains(hash)) return;
+  if (plain_tags_.size() >= kMostPlainTags) plain_tags_.clear();
+  walk_->add([this, held, hash](const HeldWalk::Finish& checked) {
+    const auto on_first = [=, this](const Reply<client::Page>& page) {
+      if (!page && page.error().code != ErrorCode::kTrimmed) return checked(page.error());
+      const std::optional<client::Record> first = page ? page->first() : std::nullopt;
+      // If that record is gone too, a checkpoint may just have come.
+      const bool may_be_workflow = !page || (first && (begins_round(*first) || wire::is_note(first->id)));
+      may_be_workflow ? check_standing(held.tag) : void(plain_tags_.insert(hash));
+      checked({});
+    };
+    log_.read(client::Read::by_id(held.tag, kInputId), [=, this](const Reply<client::Page>& input) {
+      if (input || input.error().code != ErrorCode::kTrimmed) return on_first(input);
+      log_.read({.tag = held.tag, .after = held.first - 1, .limit = 1}, on_first);
+    });
+  });
+}
+
+void Catalog::check_standing(const std::string& tag) {
   walk_->add([this, tag](const HeldWalk::Finish& checked) {
     read_standing_of_any_tag(log_, tag, [=, this](const Reply<Standing>& standing) {
       if (!standing) return checked(standing.error());

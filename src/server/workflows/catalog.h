@@ -1,7 +1,9 @@
 // Finds the candidates for a listing. It has a copy of every partition's table, which it brings up to date
 // for each query and then scans. So it costs nothing between queries, and never delays a dispatcher.
-// Only while no dispatcher has saved a table does it also go through the held tags.
+// It also goes through the held tags, unless they are many and every table is whole.
 #pragma once
+
+#include <unordered_set>
 
 #include "server/workflows/fair_queue.h"
 #include "server/workflows/held_walk.h"
@@ -36,7 +38,9 @@ class Catalog {
   void scan_tables();
   void scan(const NoteReader& reader);
   void walk_held_tags();
-  void check_held(const std::string& tag);
+  void check_held(const client::HeldTag& held);
+  void check_unnoted(const client::HeldTag& held);
+  void check_standing(const std::string& tag);
   bool may_be_on_page(Bytes id) const;
   void put_on_page(Bytes id, uint64_t begun_by);
   void finish_page(const std::optional<client::Error>& error);
@@ -51,6 +55,9 @@ class Catalog {
   std::optional<Search> current_;
   std::vector<Candidates::Candidate> lowest_;  // A heap of the lowest IDs so far.
   std::optional<HeldWalk> walk_;
+  std::unordered_set<uint64_t>
+      plain_tags_;  // Hashes of held tags that were no workflows, with their extents.
+  size_t walks_to_skip_ = 0;
   RecentRequests recent_{log_};
 };
 

@@ -29,7 +29,7 @@ void Census::begin() {
     context_.after(Context::kPause, std::move(again));
   };
   walk_.emplace(context_.log, partitions_.note_tags.size(), "",
-                HeldWalk::Visitor{[this](const std::string& tag) { check(tag); }, on_end, retry});
+                HeldWalk::Visitor{[this](const client::HeldTag& held) { check(held.tag); }, on_end, retry});
 }
 
 const Census::Customer* Census::customer_for(Bytes tag) const {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/actor/env.h"
+#include "common/base/hash.h"
 #include "server/workflows/log.h"
 
 namespace metalog::dispatcher {
@@ -60,7 +61,7 @@ struct Call {
 };
 
 struct Answer {
-  enum class Kind {
+  enum class Kind : uint8_t {
     kDone,
     kGone,
     kSuspect,  // A step of the workflow has ended runs before, so the function wants a call that is alone.
@@ -70,6 +71,10 @@ struct Answer {
 
   // As opposed to a failure of the connection, or a timeout.
   bool is_from_function() const { return kind != Kind::kFailed || error.starts_with("HTTP "); }
+  // The body may quote the workflow's data, so it must not go where no erasure reaches.
+  std::string error_without_body() const {
+    return error.starts_with("HTTP ") ? error.substr(0, Bytes("HTTP 500").size()) : error;
+  }
 
   Kind kind = Kind::kFailed;
   std::string error;
@@ -131,13 +136,15 @@ class Context : public World {
 
   // It may say no for a while after the cluster has got that version, and does so at first.
   bool has_second_version() {
-    if (!has_second_version_ && now() >= ask_version_at_) {
-      ask_version_at_ = now() + 5s;
-      log.cluster_version([this](const Reply<ClusterVersion>& version) {
-        has_second_version_ |= version && *version >= kSecondClusterVersion;
-      });
-    }
+    if (!has_second_version_ && now() >= ask_version_at_) ask_for_version([] {});
     return has_second_version_;
+  }
+  void ask_for_version(std::function<void()> done) {
+    ask_version_at_ = now() + 5s;
+    log.cluster_version([this, done = std::move(done)](const Reply<ClusterVersion>& version) {
+      has_second_version_ |= version && *version >= kSecondClusterVersion;
+      done();
+    });
   }
 
   std::string fresh_id(Bytes prefix) { return text(prefix, std::hex, random.next()); }
@@ -148,6 +155,8 @@ class Context : public World {
   }
 
   const Options options;
+  const uint64_t boot =
+      hash64("boot", seed) | 1;  // It tells this dispatcher from an earlier one of its name.
   Random random;
   uint64_t log_errors = 0;
   uint64_t registry_needed = 0;  // No call is made by a registry from before this number.

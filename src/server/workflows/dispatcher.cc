@@ -34,12 +34,11 @@ void Dispatcher::ask_for_partitions() {
     layout_ = std::move(*layout);
     partitions_.resize(layout_.note_tags.size());
     const size_t seats = std::min(context_.options.most_seats, partitions_.size());
-    roster_.emplace(
-        context_, pools_, seats, layout_.note_tags,
-        Roster::Hooks{.describe = [this](Beat& beat) { describe(beat); },
-                      .on_change = [this] { take_seat(); },
-                      .on_others_beat = std::bind_front(&FunctionReach::on_beat, &function_reach_),
-                      .on_loss = std::bind_front(&OrphanSearch::begin, &orphan_search_)});
+    roster_.emplace(context_, pools_, seats, layout_.note_tags,
+                    Roster::Hooks{.describe = [this](Beat& beat) { describe(beat); },
+                                  .on_change = [this] { take_seat(); },
+                                  .on_others_beat = std::bind_front(&Dispatcher::on_others_beat, this),
+                                  .on_loss = std::bind_front(&OrphanSearch::begin, &orphan_search_)});
     ask_for_erasures();
   });
 }
@@ -97,6 +96,16 @@ void Dispatcher::take_seat() {
                        " of the ", owned.size(), " partitions"));
 }
 
+void Dispatcher::on_others_beat(const Beat& beat) {
+  function_reach_.on_beat(beat);
+  if (!beat.unreached.empty() || errand_runner_.is_busy()) post_.listen(roster_->position());
+}
+
+void Dispatcher::on_letter(const ErrandLetter& letter) {
+  errands_.on_letter(letter);
+  errand_runner_.on_letter(letter);
+}
+
 void Dispatcher::load(ShardId shard) {
   calls_.forget(shard);
   Partition::Listener& listener = *this;
@@ -110,12 +119,13 @@ void Dispatcher::on_left_behind(Partition& partition) {
 }
 
 Time Dispatcher::poll() {
-  if (roster_) roster_->set_cut_off(reach_.is_cut_off(), function_reach_.is_cut_off());
+  if (roster_) roster_->set_cut_off(reach_.is_cut_off());
   calls_.limits().set_sure_of_places(roster_ && roster_->is_sure_of_places());
   context_.run_timers();
   // While it is cut off, others take over, and its calls would come on top of theirs.
-  const Time next =
-      calls_.poll(roster_ && roster_->is_in_touch() && !needs_functions() && leaving_ == Leaving::kNo);
+  const bool may_call = roster_ && roster_->is_in_touch() && !needs_functions() && leaving_ == Leaving::kNo;
+  if (may_call) errand_runner_.start_ordered();
+  const Time next = calls_.poll(may_call);
   return std::min({next, roster_ ? roster_->hurry() : kNever, context_.next_timer()});
 }
 
@@ -140,11 +150,13 @@ size_t Dispatcher::count(Phase phase) const {
   return sum;
 }
 
-void Dispatcher::describe(Beat& beat) const {
+void Dispatcher::describe(Beat& beat) {
   beat.counts = {count(Phase::kRunning), count(Phase::kWaiting), count(Phase::kRetrying)};
   for (const Function& function : *functions_)
     (function.is_paused ? beat.paused : beat.functions).push_back(function.prefix);
   function_reach_.describe(beat);
+  beat.boot = context_.has_second_version() ? context_.boot : 0;
+  beat.runs_errands = errand_runner_.is_busy();
   beat.is_searching = orphan_search_.is_searching();
   if (!roster_->seat()) return;
   Progress progress{UINT64_MAX, UINT64_MAX, calls_.is_busy() ? 0 : Workflow::kNoTime};

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "server/workflows/calls.h"
+#include "server/workflows/errand_runner.h"
 #include "server/workflows/orphan_search.h"
 #include "server/workflows/pace_sweep.h"
 #include "server/workflows/reach.h"
@@ -33,12 +34,14 @@ class Dispatcher final : Partition::Listener {
   void ask_for_partitions();
   void ask_for_erasures();
   void take_seat();
+  void on_others_beat(const Beat& beat);
+  void on_letter(const ErrandLetter& letter);
   void leave();
   // By shard, whether it would be this dispatcher's if these had the seats.
   std::vector<bool> share_among(const std::vector<std::string>& members) const;
   void load(ShardId shard);
   size_t count(Phase phase) const;
-  void describe(Beat& beat) const;
+  void describe(Beat& beat);
   void on_change(Partition& partition, Table::Handle handle, const client::Record& note) override {
     calls_.on_change(partition, handle, note);
   }
@@ -52,14 +55,20 @@ class Dispatcher final : Partition::Listener {
   Partitions partitions_;
   Pools pools_;
   FunctionReach function_reach_{context_};
-  Calls calls_{context_, partitions_, pools_, function_reach_,
-               [this](const std::string& name, Pool& pool) { roster_->introduce(name, pool); }};
-  OrphanSearch orphan_search_{
-      context_, partitions_, calls_.limits(), {std::bind_front(&Calls::timeout_of, &calls_), [this] {
-                                                 return roster_->have_all_searched();
-                                               }}};
-  TrimSweep sweep_{context_, partitions_};
   std::optional<Roster> roster_;
+  ErrandPost post_{context_, layout_, [this](const ErrandLetter& letter) { on_letter(letter); }};
+  Errands errands_{context_, post_, function_reach_, roster_};
+  ErrandRunner errand_runner_{context_, post_, [this](Bytes id) { return calls_.function_of(id); }};
+  Calls calls_{context_, partitions_,
+               pools_,   function_reach_,
+               errands_, [this](const std::string& name, Pool& pool) { roster_->introduce(name, pool); }};
+  OrphanSearch orphan_search_{
+      context_,
+      partitions_,
+      calls_.limits(),
+      {std::bind_front(&Calls::timeout_of, &calls_), [this] { return !roster_->active().empty(); },
+       [this] { return roster_->have_all_searched(); }}};
+  TrimSweep sweep_{context_, partitions_};
   PaceSweep pace_sweep_{context_, [this] { return roster_ && roster_->seat() == 0U; }};
   Reach reach_{context_, layout_, [this] { return needs_functions(); }};
   std::optional<std::vector<Function>> functions_;

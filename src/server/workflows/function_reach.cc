@@ -46,8 +46,9 @@ void FunctionReach::describe(Beat& beat) const {
   }
 }
 
-bool FunctionReach::is_cut_off() const {
-  return std::ranges::any_of(targets_, [](const auto& it) { return it.second->is_cut_off; });
+bool FunctionReach::is_cut_off(const std::string& prefix) const {
+  const auto found = targets_.find(prefix);
+  return found != targets_.end() && found->second->is_cut_off;
 }
 
 void FunctionReach::probe_all() {
@@ -77,7 +78,7 @@ void FunctionReach::on_probe(Target& target, Time began, bool has_reached) {
   if (std::exchange(target.is_cut_off, is_cut_off) || !is_cut_off) return;
   context_.report(Severity::kWarning,
                   text("this engine can't reach the function for '", target.function.prefix,
-                       "', though another can, so it leaves the workflows to others"));
+                       "', though another can, so others make its calls"));
 }
 
 }  // namespace metalog::dispatcher

@@ -17,7 +17,7 @@ class FunctionReach {
   // Another dispatcher's.
   void on_beat(const Beat& beat);
   void describe(Beat& beat) const;
-  bool is_cut_off() const;
+  bool is_cut_off(const std::string& prefix) const;
 
  private:
   struct Target {

@@ -8,11 +8,12 @@ namespace metalog::dispatcher {
 namespace {
 
 constexpr size_t kJobsAtOnce = 256;
+constexpr size_t kPagesOfACrowd = 64;
 
 }  // namespace
 
 HeldWalk::HeldWalk(Log& log, size_t shards, std::string prefix, Visitor visitor)
-    : log_(log), prefix_(std::move(prefix)), visitor_(std::move(visitor)) {
+    : log_(log), shards_(shards), prefix_(std::move(prefix)), visitor_(std::move(visitor)) {
   CHECK(shards > 0);
   for (size_t shard = 0; shard < shards; ++shard) list({static_cast<ShardId>(shard)});
   go_on();
@@ -23,9 +24,13 @@ void HeldWalk::list(const wire::HeldPlace& place) {
     log_.held({prefix_, place.cursor()}, [=, this](const Reply<client::HeldPage>& page) {
       if (!page) return finish(page.error());
       const auto next = wire::HeldPlace::of(page->cursor);
-      if (!page->cursor.empty() && next && next->shard == place.shard) list(*next);
+      if (!page->cursor.empty() && next && next->shard == place.shard) {
+        // Keys are hashes, so the first page shows how many there will be.
+        const bool is_crowd = next->tag.high < UINT64_MAX / std::max<size_t>(kPagesOfACrowd / shards_, 2);
+        (is_crowd && visitor_.on_crowd) ? visitor_.on_crowd() : list(*next);
+      }
       for (const client::HeldTag& held : page->tags) {
-        if (!wire::is_dispatchers(held.tag) || is_schedule(held.tag)) visitor_.on_tag(held.tag);
+        if (!wire::is_dispatchers(held.tag) || is_schedule(held.tag)) visitor_.on_tag(held);
       }
       finish({});
     });

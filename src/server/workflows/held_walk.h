@@ -13,11 +13,14 @@ class HeldWalk {
   using Job = std::function<void(const Finish&)>;
 
   struct Visitor {
-    std::function<void(const std::string& tag)> on_tag;  // It may add jobs.
+    std::function<void(const client::HeldTag&)> on_tag;  // It may add jobs.
     // Once no job is left. It may destroy the walk.
     std::function<void(const std::optional<client::Error>&)> on_end;
     // Has a job that failed run again. Without this, the first error ends the walk.
     std::function<void(const client::Error&, std::function<void()> again)> retry{};
+    // If this is given, it is called in place of reading on in a shard that has more than its part of about
+    // 16,000 held tags.
+    std::function<void()> on_crowd{};
   };
 
   // The dispatchers' own tags are left out, but for schedules.
@@ -31,6 +34,7 @@ class HeldWalk {
   void go_on();
 
   Log& log_;
+  const size_t shards_;
   const std::string prefix_;
   const Visitor visitor_;
   std::vector<Job> jobs_;  // The last comes first, so a page's jobs precede the next page.

@@ -81,12 +81,16 @@ bool Limits::shut(const std::string& pool) {
   return shut_.contains(pool);
 }
 
+bool Limits::is_shut(const Limit& limit, uint64_t gate) const {
+  return are_all_shut_ ? limit.concurrency > 0 : !shut_.empty() && shut_.contains(pool_name(gate));
+}
+
 std::optional<uint64_t> Limits::shut_gate_of(Waiter waiter) const {
   const Rule* rule = rule_for(waiter);
   if (rule == nullptr) return std::nullopt;
   const uint64_t key =
       key_of(rule->limit, partitions_[waiter.shard]->table().limit_wait(waiter.handle)->name);
-  return shut_.contains(pool_name(key)) ? std::optional(key) : std::nullopt;
+  return is_shut(rule->limit, key) ? std::optional(key) : std::nullopt;
 }
 
 // Its handle may name another workflow by now. That does no harm if it waits at the same gate.
@@ -206,7 +210,7 @@ Time Limits::serve(Gate& gate) {
 }
 
 void Limits::grant(Gate& gate) {
-  if (orphans_.is_reading() || (!shut_.empty() && shut_.contains(pool_name(gate.key)))) return;
+  if (orphans_.is_reading() || is_shut(gate.rule->limit, gate.key)) return;
   const Limit& limit = gate.rule->limit;
   if (limit.concurrency > 0 && !is_sure_of_places_) return;
   if (limit.per_second > 0 && !gate.pace)

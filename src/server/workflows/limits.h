@@ -71,7 +71,11 @@ class Limits {
   void set_sure_of_places(bool is_sure);
   // That pool's gate gives no permit until `open_all`. False if the pool is no limit's.
   bool shut(const std::string& pool);
-  void open_all() { shut_.clear(); }
+  void shut_all() { are_all_shut_ = true; }
+  void open_all() {
+    shut_.clear();
+    are_all_shut_ = false;
+  }
   // The key of the gate that its last suspension names, if that is shut.
   std::optional<uint64_t> shut_gate_of(Waiter waiter) const;
 
@@ -101,6 +105,7 @@ class Limits {
 
   const Rule* rule_for(Waiter waiter) const;
   std::shared_ptr<Rule> rule_for(Bytes id, const LimitName& name, const TagHasher& hasher) const;
+  bool is_shut(const Limit& limit, uint64_t gate) const;
   // Zero unless it could use a permit of that gate.
   uint32_t places_wanted(Waiter waiter, const Gate& gate) const;
   Waiter take_first(Gate& gate);
@@ -125,6 +130,7 @@ class Limits {
   size_t waiting_ = 0;
   Time sweep_at_{};
   bool is_sure_of_places_ = false;
+  bool are_all_shut_ = false;
 };
 
 }  // namespace metalog::dispatcher

@@ -55,7 +55,8 @@ void Listing::read_held_tags(Done done) {
   if (!wants(kUnstarted) && !wants(name_of(Phase::kRunning)) &&
       std::ranges::all_of(readers_, &NoteReader::is_whole))
     return done({});
-  const auto on_tag = [this](const std::string& tag) {
+  const auto on_tag = [this](const client::HeldTag& held) {
+    const std::string& tag = held.tag;
     const TagKey key = layout_.hasher(tag);
     const NoteReader& reader = readers_.at(layout_.home_of(key));
     const auto known = reader.has_met_gap() ? std::nullopt : reader.table().find(key);

@@ -11,14 +11,17 @@ constexpr uint32_t kNewestRecords = 64;
 
 }  // namespace
 
-void OrphanSearch::begin(const Bids& lost) {
+void OrphanSearch::begin(const std::optional<Bids>& lost) {
   if (!context_.has_second_version()) return;
-  bool has_gates = false;
-  for (const auto& [pool, bid] : lost) has_gates |= bid.asks > 0 && limits_.shut(pool);
+  bool has_gates = !lost;
+  if (!lost) limits_.shut_all();
+  for (const auto& [pool, bid] : lost.value_or(Bids())) has_gates |= bid.asks > 0 && limits_.shut(pool);
   // The workflows that were being searched may have moved again.
   if (!has_gates && !search_) return;
   const Time now = context_.now();
-  search_ = Search{search_ ? search_->since : now, has_gates ? now + hooks_.timeout_of({}) : search_->until};
+  // One that was never heard may have had any partition.
+  const Time since = !lost ? Time() : search_ ? search_->since : now;
+  search_ = Search{since, has_gates ? now + hooks_.timeout_of({}) : search_->until};
   context_.after(kPeriod, search_->lifetime.guard([this] { go_on(); }));
 }
 
@@ -29,7 +32,8 @@ void OrphanSearch::go_on() {
     return limits_.open_all();
   }
   const auto is_loading = [](const auto& it) { return it && it->is_owned() && !it->is_ready(); };
-  if (search_->stage == Stage::kAwaitingTables && std::ranges::none_of(partitions_, is_loading))
+  if (search_->stage == Stage::kAwaitingTables && hooks_.knows_members() &&
+      std::ranges::none_of(partitions_, is_loading))
     read_histories();
   context_.after(kPeriod, search_->lifetime.guard([this] { go_on(); }));
 }

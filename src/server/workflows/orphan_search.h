@@ -13,13 +13,15 @@ class OrphanSearch {
  public:
   struct Hooks {
     std::function<Duration(std::optional<Bytes> id)> timeout_of;  // Without an ID, the longest.
+    std::function<bool()> knows_members;
     std::function<bool()> have_all_searched;
   };
 
   OrphanSearch(Context& context, const Partitions& partitions, Limits& limits, Hooks hooks)
       : context_(context), partitions_(partitions), limits_(limits), hooks_(std::move(hooks)) {}
 
-  void begin(const Bids& lost);
+  // Without the bids, it searches at every gate.
+  void begin(const std::optional<Bids>& lost);
   bool is_searching() const { return search_ && search_->stage != Stage::kDone; }
 
  private:

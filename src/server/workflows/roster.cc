@@ -32,6 +32,8 @@ Bid bid_for(const std::string& pool, const Bids& bids) {
   return found == bids.end() ? Bid() : found->second;
 }
 
+bool helps(const Beat& beat) { return !beat.reached.empty() || beat.runs_errands; }
+
 }  // namespace
 
 Roster::Roster(Context& context, Pools& pools, size_t seats, const std::vector<std::string>& note_tags,
@@ -56,10 +58,12 @@ void Roster::join() {
       return context_.after(Context::kPause, [this] { join(); });
     }
     position_ = tail->upto;
-    context_.log.read(client::Read::latest(kRosterTag), [this](const Reply<client::Page>& page) {
-      if (const auto last = page ? page->first() : std::nullopt) take(*last, true);
-      follow();
-      keep_beating();
+    context_.ask_for_version([this] {
+      context_.log.read(client::Read::latest(kRosterTag), [this](const Reply<client::Page>& page) {
+        take_members(page ? page->first() : std::nullopt);
+        follow();
+        keep_beating();
+      });
     });
   };
   context_.log.read(client::Read::tail(), on_tail);
@@ -73,7 +77,7 @@ void Roster::follow() {
       return context_.after(Context::kPause, [this] { follow(); });
     }
     position_ = page.error().seq - 1;
-    for (auto& [name, member] : members_) member = {member.beats, member.heard};
+    for (auto& [name, member] : members_) member = {member.beats, member.heard, member.boot};
     for (auto& [name, pool] : pools_) pool.set_members({}, seats_);
     follow();
   };
@@ -81,7 +85,7 @@ void Roster::follow() {
 }
 
 void Roster::on_page(const client::Page& page) {
-  for (const client::Record& record : page) take(record, false);
+  for (const client::Record& record : page) take(record);
   position_ = page.next;
   const bool stands_by = !page.more && !seat() && active_.size() == seats_;
   stands_by ? context_.after(kStandbysPause, [this] { follow(); }) : follow();
@@ -114,13 +118,22 @@ std::vector<std::string> Roster::first_members(size_t count, uint64_t heard_sinc
   return names;
 }
 
-void Roster::take(const client::Record& record, bool first) {
+void Roster::take_members(const std::optional<client::Record>& last) {
+  const std::optional<Beat> beat = last ? Beat::parse(*last) : std::nullopt;
+  if (beat) {
+    for (const std::string& name : beat->members) members_[name] = {{last->seq}, last->seq};
+  }
+  // Its own last boot may have died unnoticed.
+  const std::string& self = context_.options.name;
+  if (beat && !members_.contains(self)) return;
+  const bool has_all_bids =
+      beat && beat->name == self && members_.size() == 1 && beat->base == 0 && !beat->is_searching;
+  hooks_.on_loss(has_all_bids ? std::optional(beat->claims) : std::nullopt);
+}
+
+void Roster::take(const client::Record& record) {
   std::optional<Beat> beat = Beat::parse(record);
   if (!beat) return;
-  if (first) {
-    for (const std::string& name : beat->members) members_[name] = {{record.seq}, record.seq};
-    return;
-  }
   context_.set_log_time(record.time_ms);
   if (record.id == sent_id_) {
     // One slow beat may be a pause. Two are a slow log, which spaces the others' beats out too.
@@ -159,6 +172,8 @@ void Roster::update_members(const Beat& beat, uint64_t seq) {
   }
   Member& member = members_[beat.name];
   owes_beat_ |= beat.name != context_.options.name && beat.functions != member.last.functions;
+  if (const uint64_t boot = std::exchange(member.boot, beat.boot); boot != 0 && boot != beat.boot)
+    hooks_.on_loss(member.bids);
   update_bids(member, beat);
   member.last = beat;
   member.heard = seq;
@@ -172,7 +187,7 @@ void Roster::update_members(const Beat& beat, uint64_t seq) {
 void Roster::drop_silent(uint64_t since) {
   std::erase_if(members_, [&](const auto& it) {
     if (it.second.heard >= since) return false;
-    if (it.second.bids) hooks_.on_loss(*it.second.bids);
+    hooks_.on_loss(it.second.bids);
     return true;
   });
 }
@@ -182,6 +197,21 @@ bool Roster::have_all_searched() const {
            const Beat& last = members_.at(name).last;
            return last.members == active_ && !last.is_searching;
          });
+}
+
+std::vector<const Beat*> Roster::witnesses_of(const std::string& prefix) const {
+  std::vector<const Beat*> beats;
+  for (const auto& [name, member] : members_) {
+    if (name != context_.options.name && member.boot != 0 &&
+        std::ranges::count(member.last.reached, prefix) > 0)
+      beats.push_back(&member.last);
+  }
+  return beats;
+}
+
+bool Roster::is_alive(const std::string& name, uint64_t boot) const {
+  const auto found = members_.find(name);
+  return found != members_.end() && found->second.boot == boot;
 }
 
 // A newcomer lacks a beat's base, and so do all if a beat that had been given up has landed in between.
@@ -212,7 +242,7 @@ void Roster::keep_beating() {
     step_down_at_ = context_.now() + context_.random.between(kOutOfTouch, 4 * kOutOfTouch);
   const bool has_free_seat = active_.size() < (is_cut_off_ ? 1 : seats_);
   if (seat() ? works || is_cut_off_ || has_news()
-             : has_free_seat || context_.now() > calm_at_ + kSilence || !own_beat().reached.empty())
+             : has_free_seat || context_.now() > calm_at_ + kSilence || helps(own_beat()))
     return beat([again] { again(kBeatPeriod); });
   if (seat()) check_own_beat();
   again(kIdlePeriod);
@@ -223,14 +253,9 @@ bool Roster::may_step_down() const {
   const auto self = members_.find(context_.options.name);
   if (!is_cut_off_ || !seat() || self == members_.end() || context_.now() < step_down_at_) return false;
   const std::deque<uint64_t>& own = self->second.beats;
-  // Two that each miss another function would hand the workflows back and forth, and call them twice.
-  const auto misses_fewer = [&missed = self->second.last.unreached](const Beat& other) {
-    return other.unreached.size() < missed.size() && std::ranges::includes(missed, other.unreached);
-  };
   // The other's beats may always come just before its own.
   return own.size() >= 2 && std::ranges::any_of(members_, [&](const auto& other) {
-           return other.first != self->first && other.second.heard > own[own.size() - 2] &&
-                  (misses_shard_ || misses_fewer(other.second.last));
+           return other.first != self->first && other.second.heard > own[own.size() - 2];
          });
 }
 
@@ -273,8 +298,7 @@ bool Roster::has_news() const {
   const Member& self = members_.at(context_.options.name);
   const Beat now = own_beat();
   if (now.counts != self.last.counts || now.progress.due_ms != self.last.progress.due_ms) return true;
-  if (!now.unreached.empty() || !now.reached.empty() || now.is_searching != self.last.is_searching)
-    return true;
+  if (!now.unreached.empty() || helps(now) || now.is_searching != self.last.is_searching) return true;
   if (std::ranges::any_of(pools_, [](const auto& pool) { return pool.second.has_news(); })) return true;
   // One that beats again and again sees work, and will drop those who stay silent.
   return trimmed_beat_ == self.heard || std::ranges::any_of(members_, [&](const auto& other) {

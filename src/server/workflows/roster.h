@@ -19,8 +19,8 @@ class Roster {
     std::function<void(Beat&)> describe;  // It fills in all but the members and the bids.
     std::function<void()> on_change;
     std::function<void(const Beat&)> on_others_beat;
-    // Another has been dropped or has left, and these were its bids.
-    std::function<void(const Bids&)> on_loss;
+    // One has been dropped, has left or has begun again. These were its bids, if they are known.
+    std::function<void(const std::optional<Bids>&)> on_loss;
   };
 
   // At most `seats` dispatchers work, and the others stand by in silence.
@@ -39,6 +39,11 @@ class Roster {
   bool is_sure_of_places() const { return context_.now() < sure_until_; }
   // Whether each active one has said, with these members, that it isn't searching.
   bool have_all_searched() const;
+  // The last beats of those who say that they reach this function.
+  std::vector<const Beat*> witnesses_of(const std::string& prefix) const;
+  bool is_alive(const std::string& name, uint64_t boot) const;
+  // The beats that it is reading, or has yet to, lie after this.
+  uint64_t position() const { return position_; }
   // The metalog has at least so many.
   void note_erasures(uint64_t count) { erasures_ = std::max(erasures_, count); }
   // Nobody takes a pool's places until all have said that they have none.
@@ -47,11 +52,8 @@ class Roster {
   void introduce(const std::string& name, Pool& pool) const;
   // Beats ahead of time if a pool needs that. Returns when to call it again.
   Time hurry();
-  // While it is, it gives its seat up to any other that is alive, or to one that reaches more functions.
-  void set_cut_off(bool from_shard, bool from_function) {
-    is_cut_off_ = from_shard || from_function;
-    misses_shard_ = from_shard;
-  }
+  // While it can't reach a shard, it gives its seat up to any other that is alive.
+  void set_cut_off(bool is_cut_off) { is_cut_off_ = is_cut_off; }
   // Lets the others take over at once.
   void leave(std::function<void()> done);
 
@@ -59,6 +61,7 @@ class Roster {
   struct Member {
     std::deque<uint64_t> beats;  // The sequence numbers of its last ones that weren't early.
     uint64_t heard = 0;          // That of its last one.
+    uint64_t boot = 0;
     Beat last;
     std::optional<Bids> bids;
   };
@@ -66,7 +69,8 @@ class Roster {
   void join();
   void follow();
   void on_page(const client::Page& page);
-  void take(const client::Record& record, bool first);
+  void take_members(const std::optional<client::Record>& last);
+  void take(const client::Record& record);
   void update_members(const Beat& beat, uint64_t seq);
   void drop_silent(uint64_t since);
   void update_bids(Member& member, const Beat& beat);
@@ -112,7 +116,6 @@ class Roster {
   uint64_t trimmed_beat_ = 0;
   bool leaving_ = false;
   bool is_cut_off_ = false;
-  bool misses_shard_ = false;
   bool is_stepping_down_ = false;
   Time step_down_at_{};
 };

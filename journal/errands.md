@@ -1,0 +1,20 @@
+# An engine that misses a function has another make its calls
+
+## The problem
+A partition has the workflows of every function. So while engines miss different functions, no assignment of partitions lets all workflows run.
+
+| way | what came of it |
+| --- | --- |
+| The engine gives up its seat. | Built. Two such engines [stepped down in turn](bugs/two-cut-off-engines-keep-calling-a-healthy-function-twice.md), and each move repeated the running steps of healthy functions. |
+| It gives way only to one that misses fewer. | Built. [Workflows stalled](bugs/engines-that-each-miss-a-function-keep-its-workflows.md), and [dead functions spoiled the comparison](bugs/dead-function-keeps-a-cut-off-engine-in-place.md). |
+| An owner for each partition and function. | Not built. Each would load the whole table, and an engine that stands by has no places. |
+| Only the call moves. | Chosen. It replaces the first two. |
+
+## The design
+Orders and answers go through the log, on the shard of the heartbeats. So engines need no connection to each other, and no further credential. The runner uses its own URL, headers and key.
+A letter names its receiver's boot, so a restarted engine runs no old order.
+
+An answer's body may quote the workflow's data, and no erasure reaches the dispatchers' tags. So the runner keeps the body, and appends the failure's note itself when the sender asks.
+
+## Costs
+Such a call takes two more appends. If its runner dies, a call without places is made again within seconds. One with places waits for its run's end or its timeout, since nobody knows whether it had begun.
