@@ -16,4 +16,4 @@ The tester suggested that an offer carry its home as a further tag. That was dro
 
 **Test:** `tests/objects/test_forgeries.py`.
 
-**Why the empty record remains.** Without a seal, a forged offer has the same bytes as a real one of 0.4.0, or of a retired secret, whose commit may still be on its way. That commit's only condition is the home's last record. So a writer of the offered key has three choices. If it ignores the offer, it may tear a real transaction. If it refuses, a crashed transaction blocks the key for good, and a forger can keep an operator from erasing its key. Otherwise it appends to the home, which it does only with its own rights.
+From cluster version 2 on, [a stamp](forged-offer-appends-an-empty-record.md) spares the home that fence too.

@@ -79,7 +79,11 @@ void ObjectServer::boot() {
                 [](Time /*time*/) {}},
       .seed = host_.env().random.next(),
       .connect = [this](const std::string& token) { return std::make_shared<DelayingLog>(*this, token); },
-      .cluster_version = [this] { return cluster_version; }});
+      .cluster_version = [this] { return cluster_version; },
+      .object_terms =
+          [this] {
+            return cluster_version < kSecondClusterVersion ? ObjectTerms() : cluster_.state().object_terms();
+          }});
   host_.on_poll = [this] {
     for (const std::function<void()>& arrival : std::exchange(arrivals_, {})) arrival();
     const Time next = log_->poll();

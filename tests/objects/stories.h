@@ -8,7 +8,10 @@ namespace metalog::objects {
 
 class ObjectStories : public testing::Test {
  protected:
-  ObjectStories() { cluster.settle(); }
+  explicit ObjectStories(const SoftwareRelease& release = this_release())
+      : cluster({.seed = chosen_seeds({1, 1}).first, .release = release}) {
+    cluster.settle();
+  }
 
   Task<Reply<Answer>> acquire(ObjectServer& server, const std::string& id, Duration wait) {
     return server.ask(
@@ -142,7 +145,7 @@ class ObjectStories : public testing::Test {
 
   Time now() { return cluster.world().now(); }
 
-  SimCluster cluster{{.seed = chosen_seeds({1, 1}).first}};
+  SimCluster cluster;
   ObjectServer first{cluster, 0};
   ObjectServer second{cluster, 1};
 };

@@ -47,16 +47,18 @@ class Forgeries(unittest.TestCase):
             webhook.append_batch("shop/key", [metalog.Entry("", f"signal/{batch}/{n}") for n in range(1000)])
         self.assertEqual(sums(self.shop).apply("shop/key", 1), 1)
 
-    def test_a_forged_offer_has_nothing_written_to_a_tag_that_is_no_key(self):
+    def test_a_forged_offer_has_nothing_written_to_its_home(self):
         seq = self.root.append("bill/plain", "", also=["bill/index"]).seq
-        for home, last in ("bill/new", 0), ("bill/new", 1), ("bill/plain", seq), ("", seq):
-            self.offer("shop/forger", home=home, home_last=last)
-            self.assertEqual(sums(self.root).apply("shop/forger", 1), 1)
-        self.offer("shop/forger", home="bill/index", home_last=seq)
-        self.assertRaisesRegex(metalog.MetalogError, "bill/index", sums(self.root).apply, "shop/forger", 1)
-        self.assertEqual([record.seq for record in self.root.records(prefix="bill/")], [seq])
+        sums(self.root).apply("bill/key", 1)
+        homes = [("bill/new", 0), ("bill/new", 1), ("bill/plain", seq), ("", seq), ("bill/index", seq)]
+        before = [record.seq for record in self.root.records(prefix="bill/")]
+        for home, last in [*homes, ("bill/key", before[-1])]:
+            for stamp in {}, {"stamp": "1"}:
+                self.offer("shop/forger", home=home, home_last=last, **stamp)
+                self.assertEqual(sums(self.root).apply("shop/forger", 1), 1)
+        self.assertEqual([record.seq for record in self.root.records(prefix="bill/")], before)
 
-    def leave_an_offer_open(self, home, key, *rights):
+    def leave_an_offer_open(self, home, key, *rights, **changes):
         """Writes a failed transaction's offer again, as if its engine had crashed before taking it back."""
         keys = [home, key, "tax/unwritable"]
         for each in keys:
@@ -64,14 +66,23 @@ class Forgeries(unittest.TestCase):
         with self.assertRaisesRegex(metalog.MetalogError, "^forbidden"):
             sums(self.connect("--read", "*", *rights)).transact(keys, lambda _: ([1, 1, 1], None))
         record = next(it for it in self.shop.records(key) if b'"offer"' in it.data)
-        self.offer(key, **json.loads(record.data)["offer"])
+        self.offer(key, **json.loads(record.data)["offer"] | changes)
 
     def test_a_transaction_without_the_right_to_its_home_has_nothing_written_there(self):
         self.leave_an_offer_open("bank/foreign", "shop/thief", "--append", "shop/")
-        self.assertRaisesRegex(metalog.MetalogError, "^forbidden", sums(self.shop).apply, "shop/thief", 5)
+        self.assertEqual(sums(self.root).apply("shop/thief", 5), 5)
         self.assertTrue(self.root.latest("bank/foreign").id.startswith("$state/"))
 
     def test_a_keys_owner_can_abort_a_transaction_whose_home_is_anothers(self):
         self.leave_an_offer_open("bank/home", "shop/own", "--append", "shop/", "--append", "bank/")
         self.assertEqual(sums(self.shop).apply("shop/own", 5), 5)
         self.assertTrue(self.root.latest("bank/home").id.startswith("$fence/"))
+
+    def test_an_offer_of_a_retired_secret_is_aborted_only_with_the_writers_own_rights(self):
+        self.leave_an_offer_open(
+            "bank/old", "shop/old", "--append", "shop/", "--append", "bank/", mark="$mark/1-1"
+        )
+        self.assertRaisesRegex(metalog.MetalogError, "^forbidden", sums(self.shop).apply, "shop/old", 5)
+        self.assertTrue(self.root.latest("bank/old").id.startswith("$state/"))
+        self.assertEqual(sums(self.root).apply("shop/old", 5), 5)
+        self.assertTrue(self.root.latest("bank/old").id.startswith("$fence/"))

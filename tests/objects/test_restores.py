@@ -1,3 +1,5 @@
+import shutil
+import subprocess
 import tempfile
 import unittest
 
@@ -7,7 +9,7 @@ from watching import PATIENCE_S
 
 
 class Restores(unittest.TestCase):
-    def test_fences_rise_through_any_engine_though_one_backup_is_restored_twice(self):
+    def test_fences_rise_through_any_engine_though_a_backup_or_copied_folders_come_back(self):
         cluster = LocalCluster("--engines", "2")
         self.addCleanup(cluster.close)
         backup = self.enterContext(tempfile.TemporaryDirectory()) + "/backup"
@@ -28,5 +30,14 @@ class Restores(unittest.TestCase):
             cluster.run("restore", backup)
             cluster.run("up")
             hold_through_each_engine()
+        cluster.run("down")
+        subprocess.run(["cp", "-a", "--sparse=always", cluster.dir, backup + ".copy"], check=True)
+        cluster.run("up")
+        hold_through_each_engine()
+        cluster.run("down")
+        shutil.rmtree(cluster.dir)
+        shutil.move(backup + ".copy", cluster.dir)
+        cluster.run("up")
+        hold_through_each_engine()
         self.assertEqual(fences, sorted(set(fences)))
         self.assertLess(fences[-1], 2**53)

@@ -302,12 +302,3 @@ class Keys(ObjectCase):
             finally:
                 stop.append(True)
         self.assertEqual(self.state.get_many(["j", "k"]), [-5, 5 + sum(it.result() for it in writers)])
-
-    def test_an_offer_that_a_dead_engine_left_is_aborted_for_good(self):
-        home, other = self.prefix + "home", self.prefix + "k"
-        offer = {"version": 1, "state": 1, "offer": {"home": home, "home_last": 0, "version": 1, "state": 50}}
-        self.client.append(other, json.dumps(offer), id="$state/dead", hold=True)
-        self.assertEqual((self.state.get("k"), self.state.apply("k", 1)), (1, 2))
-        self.assert_refused(
-            "conflict", self.client.append, home, "", id="$mark/late", also=[other], if_last=0
-        )

@@ -54,7 +54,7 @@ class Engine final : public Actor, Feed::Listener {
         scans_(context_, options.memory_bytes / 8),
         commands_(context_, reads_),
         on_trim_(options.on_trim),
-        on_version_(options.on_version) {}
+        on_settings_(options.on_settings) {}
 
   void receive(Address from, const Message& message) override {
     if (role_of(from) == Role::kClient) return on_request(from, message);
@@ -214,7 +214,7 @@ class Engine final : public Actor, Feed::Listener {
 
   void follow_settings() {
     clients_.follow_quotas(meters_);
-    on_version_(feed_.state().version());
+    on_settings_(feed_.state().version(), feed_.state().object_terms());
   }
 
   // A turn at once has the driver look at the sockets, so that the next requests are dated after this trim.
@@ -429,7 +429,7 @@ class Engine final : public Actor, Feed::Listener {
   Dates dates_{context_};
   std::string partitions_;  // Encoded, once someone has asked.
   const std::function<void()> on_trim_;
-  const std::function<void(ClusterVersion)> on_version_;
+  const std::function<void(ClusterVersion, const ObjectTerms&)> on_settings_;
   bool wants_turn_ = false;
 };
 

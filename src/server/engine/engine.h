@@ -9,6 +9,7 @@
 #include "common/actor/env.h"
 #include "common/base/release.h"
 #include "common/wire/client.h"
+#include "common/wire/object_terms.h"
 #include "server/routing/gateways.h"
 
 namespace metalog {
@@ -24,8 +25,9 @@ struct EngineOptions {
   // Requests are dated by when their sockets were last seen empty, so whoever watches those should look
   // again.
   std::function<void()> on_trim = [] {};
-  // It is called before any answer that reflects the new version.
-  std::function<void(ClusterVersion)> on_version = [](ClusterVersion /*version*/) {};
+  // It is called before any answer that reflects a change of either.
+  std::function<void(ClusterVersion, const ObjectTerms&)> on_settings = [](ClusterVersion /*version*/,
+                                                                           const ObjectTerms& /*terms*/) {};
 };
 
 // Clients are addresses with Role::kClient. The driver has dealt with their Hello and their rights.

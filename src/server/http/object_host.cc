@@ -71,6 +71,7 @@ ObjectHost::ObjectHost(const RouteContext& context)
                 .on_race = [this](const std::string& key) { forwarder_.note_race(key); },
                 .notary_for = std::bind_front(make_notary, std::cref(context.options)),
                 .cluster_version = context.options.cluster_version,
+                .object_terms = context.options.object_terms,
                 .queue_sizes = context.options.queue_sizes,
                 .own_token = context.options.dispatchers_password,
                 .tenant_of =

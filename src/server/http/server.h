@@ -8,6 +8,7 @@
 #include "common/base/result.h"
 #include "common/security/security.h"
 #include "common/wire/admin.h"
+#include "common/wire/object_terms.h"
 #include "server/objects/queue_sizes.h"
 #include "server/runtime/health.h"
 #include "server/runtime/passed_call.h"
@@ -34,8 +35,9 @@ struct ServerOptions {
   std::vector<std::string> listed_engines{};
   std::string own_address{};
   StatusRenderer render_status{};
-  // As this engine knows it. Any thread may call it.
+  // As this engine knows them. Any thread may call these.
   std::function<ClusterVersion()> cluster_version = [] { return ClusterVersion(); };
+  std::function<ObjectTerms()> object_terms = [] { return ObjectTerms(); };
   std::shared_ptr<objects::QueueSizes> queue_sizes = std::make_shared<objects::QueueSizes>();
 };
 

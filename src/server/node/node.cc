@@ -6,6 +6,7 @@
 
 #include "server/http/server.h"
 #include "server/node/dispatcher_thread.h"
+#include "server/node/known_settings.h"
 #include "server/node/process.h"
 #include "server/node/restore_folders.h"
 #include "server/node/secret_file.h"
@@ -42,10 +43,13 @@ Rack rack_of(const Config& config, const NodeConfig& engine) {
 
 ActorFactory factory_for(const Config& config, const NodeConfig& node, const std::vector<Member>& members,
                          Mailbox<bool>& trims, const std::atomic<bool>& has_replaced_data,
-                         std::atomic<ClusterVersion>& version) {
+                         KnownSettings& settings) {
   switch (node.role) {
-    case Role::kSequencer:
-      return [options = config.sequencer_options()](Env& env) { return make_sequencer(env, options); };
+    case Role::kSequencer: {
+      SequencerOptions options = config.sequencer_options();
+      options.stamp_key = {random_id(), random_id()};
+      return [options](Env& env) { return make_sequencer(env, options); };
+    }
     case Role::kStorage: {
       StorageOptions options = config.storage;
       options.seeds = members;
@@ -61,7 +65,7 @@ ActorFactory factory_for(const Config& config, const NodeConfig& node, const std
       options.memory_bytes /= node.loops;
       options.network_repeats = false;
       options.on_trim = [&trims] { trims.post(true); };
-      options.on_version = [&version](ClusterVersion known) { version = known; };
+      options.on_settings = std::bind_front(&KnownSettings::note, &settings);
       options.rack = rack_of(config, node);
       return [options](Env& env) { return make_engine(env, options); };
     }
@@ -201,7 +205,7 @@ class Node {
          .own_host = config_.local_transport == LocalTransport::kUnix ? std::optional(node_.address.host)
                                                                       : std::nullopt,
          .security = security_ ? &*security_ : nullptr,
-         .make_actor = factory_for(config_, node_, members_, trims_, has_replaced_data_, cluster_version_),
+         .make_actor = factory_for(config_, node_, members_, trims_, has_replaced_data_, settings_),
          .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); },
          .max_clients = std::max(config_.engine.memory_bytes / kBytesForAClient, kLeastClients),
          .dispatchers_password = dispatchers_password_,
@@ -247,7 +251,8 @@ class Node {
          .listed_engines = std::move(engines),
          .own_address = node_.address.text(),
          .render_status = options_.render_status,
-         .cluster_version = [this] { return cluster_version_.load(); }});
+         .cluster_version = [this] { return settings_.version(); },
+         .object_terms = [this] { return settings_.object_terms(); }});
     if (!server) return server.failure();
     http_ = std::move(*server);
     return {};
@@ -316,7 +321,7 @@ class Node {
   Mailbox<Status> ended_loops_;
   Mailbox<bool> trims_;
   std::atomic<bool> has_replaced_data_ = false;
-  std::atomic<ClusterVersion> cluster_version_{};
+  KnownSettings settings_;
   std::unique_ptr<http::Server> http_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<DispatcherThread> dispatcher_;

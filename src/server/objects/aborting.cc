@@ -1,8 +1,10 @@
 #include "server/objects/aborting.h"
 
+#include <bit>
 #include <charconv>
 
 #include "common/base/text.h"
+#include "common/security/secret.h"
 #include "server/objects/limits.h"
 
 namespace metalog::objects {
@@ -39,14 +41,28 @@ Task<Reply<Done>> rule_out_unproved(World& world, const Offer& offer) {
 
 }  // namespace
 
+bool may_append(const Cell& cell) {
+  return !cell.world().notary || cell.world().notary->token_may_append(cell.tag());
+}
+
 Companion sealed_mark(const Cell& home, uint64_t home_last) {
   const World& world = home.world();
-  if (!world.notary || !world.notary->token_may_append(home.tag())) return home.new_mark();
+  if (!world.notary) return home.new_mark();
   const std::string nonce = text('-', world.timers.random.next());
   return {text(kMarkKind, world.notary->seal(statement_of(home.tag(), home_last, nonce)), nonce), ""};
 }
 
-Task<Reply<Done>> rule_out_commit(World& world, const Offer& offer) {
+std::string stamp_for(const ObjectTerms& terms, Bytes home, uint64_t home_last) {
+  if (!terms.is_set) return "";
+  const auto key = std::bit_cast<metalog::Key>(std::array<StampKey, 2>{terms.stamp_key});
+  return text(std::bit_cast<std::array<uint64_t, 4>>(sign(key, statement_of(home, home_last, "")))[0]);
+}
+
+Task<Reply<Done>> rule_out_commit(World& world, const Offer& offer, uint64_t seq) {
+  const ObjectTerms terms = world.object_terms();
+  if (terms.is_set && seq > terms.stamped_after.value &&
+      offer.stamp != stamp_for(terms, offer.mark.home, offer.home_last))
+    co_return Done();
   if (!is_proved(world, offer)) co_return co_await rule_out_unproved(world, offer);
   World engines = world.as_engine();
   Cell home(engines, kStateKind, offer.mark.home);

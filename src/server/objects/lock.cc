@@ -33,11 +33,14 @@ Time Lock::observe(const LockValue& value) {
 }
 
 Task<Reply<Done>> Lock::reduce(LockValue& value, const Snapshot& snapshot, const Round& round) {
-  Reply<uint64_t> offset = 0;
-  if (std::ranges::any_of(
-          round, [](const Waiter* waiter) { return std::holds_alternative<Acquire>(waiter->request); }))
-    offset = co_await fence_offset_.get(world_);
-  if (!offset) co_return offset.error();
+  const auto acquires = [](const Waiter* waiter) { return std::holds_alternative<Acquire>(waiter->request); };
+  if (std::ranges::any_of(round, acquires)) {
+    // A replica may be ahead of this engine, which must know the terms of the last grant.
+    const client::Read catching_up{.after = snapshot.last, .upto = snapshot.last, .limit = 0};
+    const World engines = world_.as_engine();
+    const Reply<client::Page> reached = co_await engines.read(catching_up);
+    if (!reached) co_return reached.error();
+  }
   const LockValue stored = value;
   if (value.phase == kHeld && value.fence == 0) value.fence = snapshot.seq;
   const std::string before = encoded(value);
@@ -55,7 +58,8 @@ Task<Reply<Done>> Lock::reduce(LockValue& value, const Snapshot& snapshot, const
   }
   end_expired_lease(value);
   // The tail has reached the record of the last grant, which came after that grant's own tail.
-  serve_line(value, acquirers, *offset == 0 ? 0 : *offset + snapshot.tail + 1);
+  const uint64_t offset = world_.object_terms().fence_offset;
+  serve_line(value, acquirers, offset == 0 ? 0 : offset + snapshot.tail + 1);
   if (encoded(value) == before) value = stored;
   co_return Done();
 }

@@ -1,9 +1,8 @@
-// A lock with a lease. Its fencing number is that of the record which granted it, until the log is restored.
+// A lock with a lease. Its fencing number is as in ObjectTerms.
 #pragma once
 
 #include <variant>
 
-#include "server/objects/fence_offset.h"
 #include "server/objects/ledger.h"
 
 namespace metalog::objects {
@@ -39,10 +38,8 @@ using LockRequest = std::variant<Acquire, Renew, Unlock, InspectLock>;
 
 class Lock final : public Ledger<LockValue, LockRequest> {
  public:
-  Lock(World& world, std::string name, FenceOffset& fence_offset)
-      : Ledger(world, kLockKind, std::move(name)),
-        fence_offset_(fence_offset),
-        expiries_(world.lease_times.of(cell_.tag())) {}
+  Lock(World& world, std::string name)
+      : Ledger(world, kLockKind, std::move(name)), expiries_(world.lease_times.of(cell_.tag())) {}
 
  private:
   bool only_looks(const LockRequest& request) const override {
@@ -60,7 +57,6 @@ class Lock final : public Ledger<LockValue, LockRequest> {
   void renew_lease(LockValue& value, Milliseconds lease);
   void begin_lease(LockValue& value, Milliseconds lease);
 
-  FenceOffset& fence_offset_;
   const std::shared_ptr<Expiries> expiries_;
   std::map<std::string, uint64_t> tickets_;  // Of this object's waiters, by their IDs.
   uint64_t last_ticket_ = 0;

@@ -11,7 +11,7 @@ Objects::Tenant& Objects::tenant_of(const std::string& token) {
       .emplace(token,
                Tenant{{options_.connect(token), timers_, lease_times_, options_.on_race,
                        options_.notary_for(token), std::bind_front(options_.connect, options_.own_token),
-                       options_.cluster_version, &turnstiles_}})
+                       options_.cluster_version, options_.object_terms, &turnstiles_}})
       .first->second;
 }
 
@@ -175,9 +175,7 @@ Task<Done> Objects::measure_if_allowed(World& world, std::string token, std::str
 
 Objects::Pending Objects::use_lock(Caller caller, const std::string& name, LockRequest request) {
   const CallPtr call = call_of(caller);
-  with<Lock>(
-      caller.token, {Kind::kLock, name}, [&](Lock& lock) { lock.add(std::move(request), call); },
-      fence_offset_);
+  with<Lock>(caller.token, {Kind::kLock, name}, [&](Lock& lock) { lock.add(std::move(request), call); });
   return call;
 }
 

@@ -21,6 +21,7 @@ struct ObjectsOptions {
   std::function<std::shared_ptr<const Notary>(const std::string& token)> notary_for =
       [](const std::string& /*token*/) { return nullptr; };
   std::function<ClusterVersion()> cluster_version = [] { return kSecondClusterVersion; };
+  std::function<ObjectTerms()> object_terms = [] { return ObjectTerms(); };
   std::shared_ptr<QueueSizes> queue_sizes = std::make_shared<QueueSizes>();
   std::string own_token{};  // The engine's, under which queues are measured for those.
   QueueGauges::TenantOf tenant_of = [](const std::string& /*token*/) { return TenantId(); };
@@ -102,7 +103,6 @@ class Objects {
   Timers timers_;
   LeaseTimes lease_times_;
   Turnstiles turnstiles_{timers_};
-  FenceOffset fence_offset_;
   std::map<std::string, Tenant> tenants_;  // By token. Each has work.
   uint64_t jobs_ = 0;
   std::unique_ptr<World> engines_world_;

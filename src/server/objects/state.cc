@@ -81,8 +81,10 @@ Reply<KeyState> state_in(const Cell& cell, const Snapshot& snapshot) {
   const json::View value = json::View::of(snapshot.value);
   key.state = state_of(value);
   if (const json::View offered = value["offer"]; offered.exists()) {
-    Offer offer{
-        {offered["home"].text(), offered["mark"].text()}, offered["home_last"].count(), state_of(offered)};
+    Offer offer{{offered["home"].text(), offered["mark"].text()},
+                offered["home_last"].count(),
+                state_of(offered),
+                offered["stamp"].text()};
     // The key may have lost an earlier offer to a trim, and that one's mark may still come.
     const auto commits = [&](const Mark& mark) {
       return mark.home == offer.mark.home && (mark.id == offer.mark.id || mark.id == kErasedId);
@@ -100,7 +102,8 @@ Reply<KeyState> state_in(const Cell& cell, const Snapshot& snapshot) {
 std::string value_of(const State& state, const Offer* offer) {
   if (offer == nullptr) return "{" + members_of(state) + "}";
   return text('{', members_of(state), R"(,"offer":{"home":)", json::quoted(offer->mark.home), R"(,"mark":)",
-              json::quoted(offer->mark.id), R"(,"home_last":)", offer->home_last, ',',
+              json::quoted(offer->mark.id), R"(,"home_last":)", offer->home_last,
+              offer->stamp.empty() ? "" : R"(,"stamp":)" + json::quoted(offer->stamp), ',',
               members_of(offer->state), "}}");
 }
 
@@ -123,7 +126,7 @@ Task<Reply<KeyState>> settle(Cell& cell, bool asks_priority) {
     if (!changed) co_return changed.error();
     if (*changed) continue;
     // If the commit gets in ahead of the fence, its mark breaks the condition of the write below.
-    const Reply<Done> fenced = co_await rule_out_commit(cell.world(), key->open_offer.value());
+    const Reply<Done> fenced = co_await rule_out_commit(cell.world(), key->open_offer.value(), snapshot->seq);
     if (!fenced) {
       Error error = fenced.error();
       error.message = "can't abort an unfinished transaction on this key: " + error.message;

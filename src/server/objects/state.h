@@ -15,6 +15,7 @@ struct Offer {
   Mark mark;
   uint64_t home_last = 0;  // The condition of its commit.
   State state;
+  std::string stamp{};  // As in aborting.h.
 };
 
 struct KeyState {

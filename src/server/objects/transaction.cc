@@ -101,10 +101,13 @@ Task<Reply<uint64_t>> write_all(Cells& cells, KeyStates keys, const Commit& comm
     if (!ruled_out) co_return ruled_out.error();
   }
   std::map<size_t, Task<Reply<uint64_t>>> offering;
-  Companion mark = sealed_mark(cells[home], keys[home].last);
+  const bool has_right = keys.size() > 1 && may_append(cells[home]);
+  Companion mark = has_right ? sealed_mark(cells[home], keys[home].last) : cells[home].new_mark();
+  const World& world = cells[home].world();
+  const std::string stamp = has_right ? stamp_for(world.object_terms(), keys[home].key, keys[home].last) : "";
   for (size_t i = 0; i < keys.size(); ++i) {
     if (i == home) continue;
-    const Offer offer{{keys[home].key, mark.id}, keys[home].last, {commit.version, commit.states[i]}};
+    const Offer offer{{keys[home].key, mark.id}, keys[home].last, {commit.version, commit.states[i]}, stamp};
     offering[i] = cells[i].write(keys[i].last, value_of(keys[i].state, &offer));
     mark.also.emplace_back(keys[i].key);
   }
@@ -114,6 +117,11 @@ Task<Reply<uint64_t>> write_all(Cells& cells, KeyStates keys, const Commit& comm
     written ? void(offers[offer.first] = *written) : void(failure = written.error());
   }
   if (failure) co_return *failure;
+  if (!offers.empty() && stamp.empty() && world.object_terms().is_set) {
+    // Other writers ignore these offers. The fence gets the log's refusal, if the token lacks the right.
+    const Reply<Done> fenced = co_await cells[home].fence(keys[home].last);
+    co_return fenced ? conflict("the cluster's version has changed") : fenced.error();
+  }
   if (call.has_ended()) co_return conflict("its caller has been told that it wasn't applied");
   std::vector<Companion> records = records_of(commit.operations);
   if (!mark.also.empty()) records.push_back(std::move(mark));

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "common/wire/object_terms.h"
 #include "server/objects/call.h"
 #include "server/objects/lease_times.h"
 #include "server/objects/notary.h"
@@ -42,6 +43,7 @@ struct World {
   std::shared_ptr<const Notary> notary{};                     // Null if the cluster has no tokens.
   std::function<std::shared_ptr<Log>()> connect_as_engine{};  // Null if `log` is the engine's own.
   std::function<ClusterVersion()> cluster_version{};          // It is current after a strong read.
+  std::function<ObjectTerms()> object_terms{};                // So are these, and after an append.
   Turnstiles* turnstiles = nullptr;                           // Queues, locks and positions need them.
   // Objects that have no call, and stay in memory to time leases.
   size_t lease_keepers = 0;

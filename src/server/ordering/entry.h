@@ -12,6 +12,7 @@
 #include "common/wire/codec.h"
 #include "common/wire/erasure.h"
 #include "common/wire/member.h"
+#include "common/wire/object_terms.h"
 #include "common/wire/policy.h"
 #include "common/wire/quota.h"
 #include "common/wire/tag.h"
@@ -187,6 +188,11 @@ struct FiledReports {
   std::vector<TenantBytes> appended;
 };
 
+// Written from the second cluster version on.
+struct SetObjectTerms {
+  ObjectTerms terms;
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
@@ -197,7 +203,7 @@ using Entry =
                  entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit, entry::Tick,
                  entry::Declaration, entry::NewIncarnation, entry::OldErase, entry::Erase, entry::LinksClosed,
                  entry::WindowTick, entry::SetQuota, entry::QuotaUse, entry::Upgrade, entry::CaughtUp,
-                 entry::WindowDeclaration, entry::FiledReports>;
+                 entry::WindowDeclaration, entry::FiledReports, entry::SetObjectTerms>;
 
 struct EntryHeader {
   uint64_t hash = 0;

@@ -277,6 +277,12 @@ bool State::take_in(const entry::Upgrade& upgrade) {
   return true;
 }
 
+bool State::take_in(const entry::SetObjectTerms& entry) {
+  if (entry.terms.fence_offset < object_terms_.fence_offset) return false;
+  object_terms_ = entry.terms;
+  return true;
+}
+
 bool State::take_in(const entry::Declaration& declaration) {
   std::erase_if(policies_.declarations,
                 [&](const entry::Declaration& old) { return old.boot.address == declaration.boot.address; });

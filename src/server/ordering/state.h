@@ -136,6 +136,7 @@ class State {
   // known.
   SeqNum last_by(uint64_t served_ms) const { return timeline_.last_by(served_ms); }
 
+  const ObjectTerms& object_terms() const { return object_terms_; }
   const Policy& policy() const { return policies_.in_effect; }
   const Policies& policies() const { return policies_; }
   // At most one for each sequencer that is a member.
@@ -219,6 +220,7 @@ class State {
   bool take_in(const entry::SetQuota& entry);
   bool take_in(const entry::QuotaUse& use);
   bool take_in(const entry::Upgrade& upgrade);
+  bool take_in(const entry::SetObjectTerms& entry);
 
   bool trims_are_in_order() const;
   void note_past_trim();
@@ -242,6 +244,7 @@ class State {
   std::vector<entry::WindowDeclaration> declared_windows_;
   Quotas quotas_;
   ReportReceipts receipts_;
+  ObjectTerms object_terms_;
   uint8_t f_ = 0;
   uint8_t tag_hash_version_ = 0;
   std::vector<ShardState> shards_;

@@ -1,7 +1,8 @@
 // A snapshot is a State::Image, State::Additions, the packed erasures, a LinksImage, the version of the tags'
 // hash, a list, the IdWindow and the Quotas in the common encoding, and then a u64 checksum. The list is
 // empty, except that in format 5 it has each shard's length at the last trim. From the second cluster
-// version on, each shard's newcomers, the declared windows and the ReportReceipts come before the checksum.
+// version on, each shard's newcomers, the declared windows, the ReportReceipts and the ObjectTerms come
+// before the checksum.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -99,12 +100,12 @@ std::string State::snapshot() const {
   }
   const std::string version =
       version_ > kFirstClusterVersion ? encoded(VersionImage{.version = version_}) : "";
-  const std::string content = version + encoded(image) + encoded(additions) + encoded(erasures_.packed()) +
-                              encoded(links) + encoded(tag_hash_version_) + encoded(std::vector<Offset>()) +
-                              encoded(id_window_) + encoded(quotas_) +
-                              (version_ >= kSecondClusterVersion
-                                   ? encoded(newcomers) + encoded(declared_windows_) + encoded(receipts_)
-                                   : "");
+  const std::string content =
+      version + encoded(image) + encoded(additions) + encoded(erasures_.packed()) + encoded(links) +
+      encoded(tag_hash_version_) + encoded(std::vector<Offset>()) + encoded(id_window_) + encoded(quotas_) +
+      (version_ >= kSecondClusterVersion
+           ? encoded(newcomers) + encoded(declared_windows_) + encoded(receipts_) + encoded(object_terms_)
+           : "");
   return content + encoded(hash64(content));
 }
 
@@ -140,8 +141,9 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   std::vector<std::vector<Address>> newcomers;
   std::vector<entry::WindowDeclaration> declared_windows;
   ReportReceipts receipts;
-  if (!rest.empty() &&
-      (!take(rest, newcomers) || !take(rest, declared_windows) || !take(rest, receipts) || !rest.empty()))
+  ObjectTerms object_terms;
+  if (!rest.empty() && (!take(rest, newcomers) || !take(rest, declared_windows) || !take(rest, receipts) ||
+                        !take(rest, object_terms) || !rest.empty()))
     return damaged;
   if (!std::ranges::is_sorted(quotas.accounts, {}, &QuotaAccount::tenant)) return damaged;
   if (!std::ranges::is_sorted(receipts.kept, {}, &ReportReceipts::Receipt::boot)) return damaged;
@@ -177,6 +179,7 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   state.trims_ = std::move(image->trims);
   state.id_window_ = std::move(id_window);
   state.declared_windows_ = std::move(declared_windows);
+  state.object_terms_ = object_terms;
   state.quotas_ = std::move(quotas);
   state.receipts_ = std::move(receipts);
   constexpr uint64_t kMostRecords = uint64_t{1} << 63;

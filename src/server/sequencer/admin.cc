@@ -178,7 +178,7 @@ Admin::Answer Admin::run(const wire::FinalizeCommand& command) {
   if (!attendance.is_complete()) return waiting_for("the new leader to hear every node");
   std::string obstacle =
       obstacle_to_version(command.version, releases_of_nodes(raft_.tip(), attendance, options_.engines));
-  if (obstacle.empty()) raft_.propose(entry::Upgrade{command.version});
+  if (obstacle.empty()) raft_.propose_upgrade(command.version);
   return waiting_for(std::move(obstacle));
 }
 

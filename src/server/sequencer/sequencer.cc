@@ -31,7 +31,8 @@ class Sequencer final : public Actor {
         raft_(env, clock_, log_,
               {.members = options.members,
                .founding = [this] { return plan_founding(options_, env_.random.next()); },
-               .on_commit = [this](Bytes entry) { on_commit(entry); }}) {}
+               .on_commit = [this](Bytes entry) { on_commit(entry); },
+               .stamp_key = options.stamp_key}) {}
 
   void receive(Address from, const Message& message) override {
     if (!started_) return;

@@ -6,6 +6,7 @@
 
 #include "common/actor/actor.h"
 #include "common/actor/env.h"
+#include "common/wire/object_terms.h"
 #include "common/wire/policy.h"
 #include "common/wire/tag.h"
 
@@ -29,6 +30,7 @@ struct SequencerOptions {
   Duration erasures_linger = 2s;  // After their purge, for the callers that poll for it.
   uint64_t snapshot_every_entries = 50'000;
   size_t file_bytes = 8 * kMiB;  // Of each of its two files. A full one makes a snapshot too.
+  StampKey stamp_key{};  // As in ObjectTerms, if the metalog has none yet. Nobody may be able to guess it.
 };
 
 // Its metric "sequencer_leader" is 1 while it leads.

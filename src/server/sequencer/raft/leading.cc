@@ -1,6 +1,7 @@
 // A sequencer that has been elected.
 #include <algorithm>
 
+#include "server/sequencer/object_terms.h"
 #include "server/sequencer/raft/raft.h"
 
 namespace metalog::raft {
@@ -30,9 +31,21 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
     // Every restore ends in an election by all. This goes first, so that no voter's log lacks it.
     propose(entry::NewIncarnation{id_for_election(env_.random.next())});
   }
+  // The last leader may have fallen just after an upgrade.
+  if (!elected_by_all.empty() || !office_->tip.object_terms().is_set) propose_object_terms();
   office_->first = propose(entry::TermStart{elected_by_all});
   env_.log(Severity::kInfo,
            text("leads term ", log_.term(), elected_by_all.empty() ? "" : ", elected by all"));
+}
+
+void Raft::propose_upgrade(ClusterVersion version) {
+  propose(entry::Upgrade{version});
+  propose_object_terms();
+}
+
+void Raft::propose_object_terms() {
+  if (tip().version() >= kSecondClusterVersion)
+    propose(entry::SetObjectTerms{next_object_terms(tip(), env_.wall_clock_ms(), setup_.stamp_key)});
 }
 
 MetaIndex Raft::propose(const Entry& entry) {

@@ -28,6 +28,7 @@ class Raft {
     std::vector<Member> members;                 // Until the log has some.
     std::function<entry::Founding()> founding;   // For a leader that finds the log empty.
     std::function<void(Bytes entry)> on_commit;  // After the committed State has applied it.
+    StampKey stamp_key{};                        // For a leader that finds none in the log.
   };
 
   // `log` has been recovered. Times, here and in what is returned, are `clock`'s.
@@ -69,6 +70,8 @@ class Raft {
   const State& tip() const { return office_->tip; }
   // The entry must fit `tip`, which applies it at once.
   MetaIndex propose(const Entry& entry);
+  // Raises the cluster's version.
+  void propose_upgrade(ClusterVersion version);
   const Followers& followers() const { return office_->followers; }
   Witnesses& witnesses() { return office_->witnesses; }
   void invite(const Member& joiner);
@@ -128,6 +131,7 @@ class Raft {
   VoteReply vote_reply(const VoteRequest& request, bool granted) const;
 
   // leading.cc
+  void propose_object_terms();
   void take_office(const std::vector<entry::Boot>& elected_by_all);
   void step_office();
   // It was elected by all, and they don't all hold its first entry yet.

@@ -1,0 +1,12 @@
+# The fences' offset and the offers' key are in the metalog
+
+Engines must agree on two things that belong to no single object. Both are in one entry, `SetObjectTerms`, from cluster version 2 on. So they need no shard, and every engine has them in memory.
+
+**The offset.** Every restore, and every return of copied folders, ends in an election by all. That leader raises the offset by its clock before its `TermStart`, and so does one that finalizes a log which has had such an election. The offset never falls, so a wrong clock can't lower a fence within one history. It is capped, so that fences fit a double.
+Until then a fence is its record's number, as the protocol's page of 0.4.0 said. Giving every cluster an offset from its founding was built first, and broke three tests that relied on that.
+
+A replica can be ahead of the engine that reads it. So before a grant, the engine waits until it has applied the lock's last record, which costs no round trip unless it is behind.
+
+**Limits.** The clock must not be behind the one that last raised the offset, and the lost log must have averaged under two million records a second since then.
+
+**The key** tells [a forged offer](bugs/forged-offer-appends-an-empty-record.md) from a real one.
