@@ -77,6 +77,29 @@ TEST_F(LateAttempts, AnAcquireGetsTheLockAgainOnlyWithANewDate) {
   EXPECT_NE(json_in(acquire())["fence"].count(), 0);
 }
 
+TEST_F(LateAttempts, TheLeasesOfACrowdFitTheirRoundsAppends) {
+  for (const Milliseconds delay : {400s, 200s, 100s, 50s, 0s}) {
+    EXPECT_EQ(bodies_of(take(first, {1, 1h, 1}, 1s)), "");
+    const std::string item = item_for("1", delay);
+    const std::vector<client::Batch::Entry> items(550, {item});
+    for (int half = 0; half < 2; ++half)
+      second.log().append({.tag = items_of("jobs"), .entries = items}, kSucceeds);
+    cluster.run_for(1s);
+  }
+  cluster.run_for(400s);
+  std::vector<Task<Reply<Answer>>> takes;
+  while (takes.size() < 3000) {
+    takes.push_back(first.ask(
+        [this, id = text(takes.size())](Objects& objects, Caller caller) {
+          caller.date = date;
+          caller.id = id;
+          objects.use_queue(std::move(caller), "jobs", Take{1, 1h, 1});
+        },
+        1min));
+  }
+  EXPECT_EQ(std::ranges::count_if(takes, [&](const auto& taking) { return bodies_of(taking) == "1"; }), 3000);
+}
+
 TEST_F(LateAttempts, NoRenewalShortensALease) {
   put("1");
   EXPECT_EQ(bodies_of(take(first, {1, 10s, 5})), "1");

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "common/base/json_view.h"
+#include "common/wire/record.h"
 
 namespace metalog::objects {
 namespace {
@@ -186,11 +187,14 @@ void Queue::end_expired_leases(LaneValue& value) {
 }
 
 void Queue::deliver(QueueLanes& value, Items::Found ready, const Round& round) {
+  size_t records = 1;  // Of the round's append: the value, and one for each call that gets a lease.
   for (Waiter* waiter : round) {
+    if (records == kMaxAppendRecords) return note_news();
     const auto* take = std::get_if<Take>(&waiter->request);
     if (take == nullptr || waiter->call->has_ended()) continue;
     if (ready.items.empty() && (ready.has_more || now() < waiter->call->wait_until)) continue;
     waiter->gets_lease = !ready.items.empty();
+    records += waiter->gets_lease ? 1 : 0;
     std::string body = R"({"jobs":[)";
     for (size_t count = 0; count < take->most && !ready.items.empty(); ++count) {
       const client::Record item = ready.items.extract(ready.items.begin()).mapped();
