@@ -36,9 +36,8 @@ test-cases: programs test-packages typescript
 # The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
 sanitize: sanitize-simulated sanitize-real
 
-# The 3,000 elections of ManyStarts would take too long.
 sanitize-simulated: sanitized-programs
-	$(CTEST) --test-dir build-sanitize -L '^simulated$$' -E '^ManyStarts\.' -j$(JOBS)
+	$(CTEST) --test-dir build-sanitize -L '^simulated$$' -j$(JOBS)
 
 sanitize-real: sanitized-programs test-packages typescript
 	$(CTEST) --test-dir build-sanitize -LE '^simulated$$'

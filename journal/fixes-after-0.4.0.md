@@ -52,4 +52,3 @@ Second readers compared the changed tests with their earlier forms. These still 
 - The stand-ins of `restore-during-an-upgrade-cannot-be-joined`, `takeover-gives-a-limits-place-twice` and `forced-cancel-frees-a-running-calls-place` cover less than those cases.
 - The simulator's ruin of segments no longer tries a move beside older damage, and the backups' model has no upper bound on a release's logged date.
 - One story of `FullDisks` lets its first refusal pass. In the sanitized build a node refused 134 KB short of its limit, since it underestimates its room between two measurements.
-- `ManyStarts.*` runs only without sanitizers. Its 3,072 elections with all storage down took 3 s, and now take 110 s. A profile shows that each vote carries more entries, probably since a leader that awaits its witnesses never saves its commit. That isn't mended.

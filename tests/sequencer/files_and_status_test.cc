@@ -54,6 +54,19 @@ TEST(Status, NamesANodeOfTheFileThatWasNeverAddedButNotOneThatWasRemoved) {
   EXPECT_THAT(rig.status().additions.mistakes, IsEmpty());
 }
 
+TEST(Status, OfASequencerThatJoinedLaterNamesNoNodeThatWasRemovedBefore) {
+  Rig rig({.sequencers = 1});
+  const Member extra = rig.start(Role::kStorage, "store3");
+  rig.configured_members().push_back(extra);
+  ASSERT_TRUE(rig.complete(wire::AddCommand{extra}));
+  ASSERT_TRUE(rig.complete(wire::RemoveCommand{extra.name}));
+  const std::string founder = rig.leader().name();
+  ASSERT_TRUE(rig.complete(wire::AddCommand{rig.start(Role::kSequencer, "newcomer")}));
+  ASSERT_TRUE(rig.complete(wire::RemoveCommand{founder}));
+  rig.world.run_for(3s);
+  EXPECT_THAT(rig.status().additions.mistakes, IsEmpty());
+}
+
 TEST(SafeToStop, IsNoDomainWithTheLastEngineOfTheFile) {
   Rig rig({.engines = {"first", "second"}});
   announce_engine(rig, "first", "rack1");

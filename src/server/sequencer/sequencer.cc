@@ -120,6 +120,8 @@ class Sequencer final : public Actor {
       health.problem = "it is a learner, and is catching up";
     } else if (!log_.committed().in_use()) {
       health.problem = "no shard has begun: storage nodes are down, or have refused this metalog";
+    } else if (raft_.serving()) {
+      health.problem = raft_.witnesses().obstacle();
     }
     health.gauge("sequencer_leader", "1 while this sequencer leads.", raft_.serving() ? 1 : 0);
     health.gauge("sequencer_voter", "0 while this sequencer is a learner.", raft_.voter() ? 1 : 0);
@@ -193,7 +195,7 @@ class Sequencer final : public Actor {
   WholeFences whole_fences_{env_, raft_};
   SeekerCount seekers_{env_};
   SequencerPresence presence_{env_, clock_, raft_, options_};
-  Sightings sightings_{clock_, log_.committed(), options_.members};
+  Sightings sightings_{clock_, log_.committed(), env_.self, options_.members};
   Outage outage_;
   std::optional<Leader> leader_;
   Time hand_over_by_ = kNever;

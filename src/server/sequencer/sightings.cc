@@ -9,8 +9,11 @@ constexpr Duration kTwinShownFor = 10min;
 
 }  // namespace
 
-Sightings::Sightings(const AwakeClock& clock, const State& committed, std::vector<Member> configured)
+Sightings::Sightings(const AwakeClock& clock, const State& committed, Address self,
+                     std::vector<Member> configured)
     : clock_(clock), committed_(committed), never_members_(std::move(configured)) {
+  // A newcomer can't tell a node that was never added from one that was removed before it joined.
+  if (committed_.member_at(self) == nullptr) never_members_.clear();
   note_members();
 }
 

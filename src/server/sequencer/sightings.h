@@ -20,7 +20,7 @@ struct TwinSeen {
 class Sightings {
  public:
   // `configured` are the members that this sequencer's file names.
-  Sightings(const AwakeClock& clock, const State& committed, std::vector<Member> configured);
+  Sightings(const AwakeClock& clock, const State& committed, Address self, std::vector<Member> configured);
 
   void note(const TwinSeen& twin);
   // Call it in every turn.

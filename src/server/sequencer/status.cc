@@ -61,12 +61,15 @@ wire::ShardStatus shard_status(const State& state, const Progress& progress, con
   return status;
 }
 
-wire::NodeStatus storage_status(const State& state, const Progress& progress, const Member& member) {
+wire::NodeStatus storage_status(const raft::Raft& raft, const Progress& progress, const Member& member) {
+  const State& state = raft.tip();
   const Address node = member.address();
   wire::NodeStatus status{.member = member, .up = true, .draining = state.is_draining(node)};
   for (uint8_t i = 0; i < member.loops; ++i) {
     const Address loop = with_loop(node, i);
-    status.up &= progress.seems_up(loop);
+    // While the leader awaits its witnesses, it takes no other loop's reports.
+    status.up &=
+        progress.seems_up(loop) || (raft.witnesses().may_object() && progress.attendance().present(loop));
     status.learner |= progress.warms_up(loop);
     status.disk_full |= progress.loop(loop).disk_full;
     status.stored_bytes += progress.loop(loop).stored_bytes;
@@ -109,6 +112,11 @@ bool can_commit(const raft::Raft& raft) {
   return count_working_voters(raft, Address()) >= raft::majority_of(raft.sequencers().size());
 }
 
+std::string obstacle_to_all(const raft::Raft& raft) {
+  if (!can_commit(raft)) return "it needs a majority of the sequencers that are up and whose disks answer";
+  return raft.witnesses().obstacle();
+}
+
 std::optional<ShardId> first_shard_down(const State& tip, const Progress& progress) {
   for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
     if (!progress.serves(shard)) return shard;
@@ -129,7 +137,7 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
       status.additions.declared.push_back(
           {member.name, declared != nullptr ? std::optional(declared->policy) : std::nullopt});
     } else if (member.role == Role::kStorage) {
-      status.nodes.push_back(storage_status(tip, progress, member));
+      status.nodes.push_back(storage_status(raft, progress, member));
       for (uint8_t i = 0; i < member.loops; ++i) {
         const wire::Untrimmable& left = progress.loop(with_loop(member.address(), i)).untrimmable;
         status.additions.held_bytes += left.held_bytes;
@@ -143,9 +151,9 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
     status.shards.push_back(shard_status(tip, progress, mover, id));
     if (is_crowded(tip, progress, mover, id)) status.supplement.crowded_shards.push_back(id);
   }
-  if (can_commit(raft)) return status;
-  for (wire::ShardStatus& shard : status.shards)
-    shard.problem = "it needs a majority of the sequencers that are up and whose disks answer";
+  const std::string obstacle = obstacle_to_all(raft);
+  if (obstacle.empty()) return status;
+  for (wire::ShardStatus& shard : status.shards) shard.problem = obstacle;
   return status;
 }
 

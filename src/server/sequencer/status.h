@@ -28,5 +28,7 @@ std::optional<ShardId> first_shard_down(const State& tip, const Progress& progre
 
 // A leader whose majority's disks hang stays in office, and commits nothing.
 bool can_commit(const raft::Raft& raft);
+// Why no shard can take appends, or nothing.
+std::string obstacle_to_all(const raft::Raft& raft);
 
 }  // namespace metalog

@@ -69,8 +69,9 @@ class Mainstays {
 void add_safe_stops(const raft::Raft& raft, const Progress& progress,
                     const std::vector<std::string>& configured_engines, wire::ClusterStatus& status) {
   const Mainstays mainstays(raft.tip(), progress, status.nodes);
+  const bool goes_on = obstacle_to_all(raft).empty();
   const auto goes_on_without = [&](const Nodes& stopped) {
-    return can_commit(raft) && elects_without(raft, progress.attendance(), stopped) &&
+    return goes_on && elects_without(raft, progress.attendance(), stopped) &&
            mainstays.suffice_without(stopped);
   };
   std::map<std::string, Nodes> domains;

@@ -74,6 +74,7 @@ class Raft {
   void propose_upgrade(ClusterVersion version);
   const Followers& followers() const { return office_->followers; }
   Witnesses& witnesses() { return office_->witnesses; }
+  const Witnesses& witnesses() const { return office_->witnesses; }
   void invite(const Member& joiner);
   // Passes the lead to a voter that is up to date, in `flush`. False if there is none.
   // With `heir`, no other will do.

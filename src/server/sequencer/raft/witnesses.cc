@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/base/text.h"
 #include "server/ordering/tree.h"
 
 namespace metalog::raft {
@@ -134,6 +135,18 @@ bool Witnesses::may_object() const {
   if (state.tail() == SeqNum() || state.lineage().restore()) return false;
   const size_t following = std::ranges::count_if(witnesses_, &Witness::follows);
   return state.tail() == state.incarnations().kept.back().tail_before && following < enough_followers_;
+}
+
+std::string Witnesses::obstacle() const {
+  if (!may_object()) return "";
+  std::string absent;
+  for (const Witness& witness : witnesses_) {
+    const Member* member = log_.committed().member_at(witness.address);
+    if (!witness.follows && member != nullptr) absent += (absent.empty() ? "" : ", ") + member->name;
+  }
+  const size_t following = std::ranges::count_if(witnesses_, &Witness::follows);
+  return text("all sequencers have restarted, so it needs ", enough_followers_ - following,
+              " more of these witnesses: ", absent);
 }
 
 }  // namespace metalog::raft

@@ -27,6 +27,8 @@ class Witnesses {
   // election by all, the leader registers only witnesses, and serves nothing, until enough of them follow
   // this metalog.
   bool may_object() const;
+  // That wait, for a person. It is empty if there is none.
+  std::string obstacle() const;
   bool has(Address loop) const { return std::ranges::count(witnesses_, loop, &Witness::address) > 0; }
 
  private:
