@@ -8,6 +8,6 @@
 
 **Fix.** An engine remembers the number of each value as it writes it, for all its threads and tokens. A round that finds no value begins there, and the next measurement releases the earlier items for the other engines.
 
-**What is left.** That number is only in memory. If the engine dies, and no other measures the queue before the forgetting, the jobs still come again. The log then has the same records as for a queue that never had a consumer, whose jobs must be delivered.
+That number is only in memory, so [it can be lost](forgotten-queue-of-a-dead-engine-delivers-again.md).
 
-**Test.** `ObjectLosses.AForgettingBringsBackNoJobOfAQueueThatWasNeverMeasured`. The case `forgotten-queue-of-a-dead-engine-delivers-again` shows what is left, and is expected to fail.
+**Test.** `ObjectLosses.AForgettingBringsBackNoJobOfAQueueThatWasNeverMeasured`.

@@ -15,6 +15,14 @@ class LateAttempts : public ObjectStories {
       (objects.*method)(std::move(caller), arguments...);
     });
   }
+  Task<Reply<Answer>> dated_take(size_t id) {
+    const auto start = [id, dated = date](Objects& objects, Caller caller) {
+      caller.date = dated;
+      caller.id = text(id);
+      objects.use_queue(std::move(caller), "jobs", Take{1, 1h, 1});
+    };
+    return first.ask(start, 1min);
+  }
   Reply<Answer> commit(const Reply<Answer>& turn) {
     std::string operations;
     json_in(turn)["operations"].for_each_element([&](const json::View& it) {
@@ -88,16 +96,23 @@ TEST_F(LateAttempts, TheLeasesOfACrowdFitTheirRoundsAppends) {
   }
   cluster.run_for(400s);
   std::vector<Task<Reply<Answer>>> takes;
-  while (takes.size() < 3000) {
-    takes.push_back(first.ask(
-        [this, id = text(takes.size())](Objects& objects, Caller caller) {
-          caller.date = date;
-          caller.id = id;
-          objects.use_queue(std::move(caller), "jobs", Take{1, 1h, 1});
-        },
-        1min));
-  }
+  while (takes.size() < 3000) takes.push_back(dated_take(takes.size()));
   EXPECT_EQ(std::ranges::count_if(takes, [&](const auto& taking) { return bodies_of(taking) == "1"; }), 3000);
+}
+
+TEST_F(LateAttempts, OneRefusalAsksAllOutdatedConsumersForANewDate) {
+  put("1");
+  EXPECT_EQ(bodies_of(take(first, {1, 1h, 1})), "1");
+  EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Settle{{1, 1}}));
+  outlast_ids_of("jobs");
+  EXPECT_EQ(bodies_of(take(first, {9, 1h, 1})), "00");
+  std::vector<Task<Reply<Answer>>> takes;
+  while (takes.size() < 300) takes.push_back(dated_take(takes.size()));
+  cluster.run_for(1s);
+  const size_t before = first.reads;
+  put("2");
+  for (const auto& taking : takes) EXPECT_TRUE(failed_with(result_of(cluster, taking), ErrorCode::kConflict));
+  EXPECT_LT(first.reads - before, 100);
 }
 
 TEST_F(LateAttempts, NoRenewalShortensALease) {

@@ -96,7 +96,23 @@ TEST_F(ObjectLosses, ADeletedQueueDeliversOnlyLaterJobs) {
   release("jobs");
   put("3");
   trim_all();
-  EXPECT_EQ(bodies_of(take(second, {9, 1h, 5})), "3");
+  EXPECT_EQ(bodies_of(take(first, {9, 1h, 5})), "3");
+}
+
+TEST_F(ObjectLosses, NoTrimmedRecordButAValueDeletesAJob) {
+  for (const char* body : {"1", "2"}) {  // The queue is new, and then deleted.
+    put(body);
+    second.log().append_one({.tag = "jobs", .id = text("signal/", body)}, kSucceeds);
+    cluster.run_for(100ms);
+    trim_all();
+    EXPECT_TRUE(call(first, &Objects::measure_queue, "jobs"));
+    cluster.run_for(6s);
+    EXPECT_TRUE(call(second, &Objects::use_queue, "jobs", Settle{{99, 1}}));
+    cluster.run_for(11s);
+    trim_all();
+    EXPECT_EQ(bodies_of(take(first, {9, 1h, 5})), body);
+    release("jobs");
+  }
 }
 
 TEST_F(ObjectLosses, TheEndOfALeaseDeletesNoJobThatWasPutAfterARelease) {
@@ -131,7 +147,7 @@ TEST_F(ObjectLosses, TheEndOfALeaseAloneBringsBackNoDeletedQueue) {
   release("jobs");
   cluster.run_for(2s);
   trim_all();
-  EXPECT_EQ(bodies_of(take(second, {9, 1h, 5})), "");
+  EXPECT_EQ(bodies_of(take(first, {9, 1h, 5})), "");
 }
 
 TEST_F(ObjectLosses, AForgettingBringsBackNoJobOfADeletedQueue) {
@@ -160,18 +176,18 @@ TEST_F(ObjectLosses, AForgettingBringsBackNoJobOfAQueueThatWasNeverMeasured) {
   EXPECT_EQ(bodies_of(take(first, {9, 1h, 5})), "3");
 }
 
-TEST_F(ObjectLosses, AnEngineThatFirstMeetsADeletedQueueGivesUpItsJobsBeforeAForgetting) {
+TEST_F(ObjectLosses, AnEngineThatHasOnlyMeasuredADeletedQueueGivesUpItsJobsForAll) {
   put("1");
   EXPECT_EQ(bodies_of(take(first, {1, 1h, 5})), "1");
   first.crash();
   release("jobs");
   put("2");
-  trim_all();
   EXPECT_TRUE(call(second, &Objects::measure_queue, "jobs"));
-  cluster.run_for(1s);
+  trim_all();
   put("3");
   trim_all(true);
-  EXPECT_EQ(bodies_of(take(second, {9, 1h, 5})), "23");
+  first.boot();
+  EXPECT_EQ(bodies_of(take(first, {9, 1h, 5})), "23");
 }
 
 TEST_F(ObjectLosses, NoAcknowledgementOfADeadLetterSucceeds) {
@@ -192,6 +208,23 @@ TEST_F(ObjectLosses, NoAcknowledgementOfADeadLetterSucceeds) {
   for (uint64_t job = 1; job <= 3; ++job)
     EXPECT_TRUE(failed_with(acknowledge(job), ErrorCode::kConflict)) << job;
   for (int repeat = 0; repeat < 2; ++repeat) EXPECT_EQ(acknowledge(4)->status, 200);
+}
+
+TEST_F(ObjectLosses, RepeatedPutsReadEachTakenLetterOnce) {
+  const std::string letters = dead_letters_of("jobs");
+  for (int job = 0; job < 50; ++job) put("1");
+  EXPECT_THAT(bodies_of(take(first, {50, 10ms, 1})), testing::SizeIs(50));
+  cluster.run_for(3s);
+  std::string last_id;
+  json_in(call(second, &Objects::use_queue, letters, Take{50, 1h, 5}))["jobs"].for_each_element(
+      [&](const json::View& job) { last_id = job["id"].text(); });
+  const Error trimmed{.code = ErrorCode::kTrimmed};
+  const size_t before = first.reads;
+  for (int repeat = 0; repeat < 50; ++repeat)
+    EXPECT_FALSE(call(first, &Objects::put_back, RepeatedPut{"jobs", text(repeat), "1", 0ms, trimmed}));
+  EXPECT_LT(first.reads - before, 500);
+  EXPECT_TRUE(call(first, &Objects::put_back, RepeatedPut{"jobs", last_id, "2", 0ms, trimmed}));
+  EXPECT_EQ(bodies_of(take(first, {9, 1h, 1})), "2");
 }
 
 TEST_F(ObjectLosses, ADeadLetterWithoutRoomStopsNeitherJobsNorTrims) {

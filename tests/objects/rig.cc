@@ -7,6 +7,7 @@ class ObjectServer::DelayingLog final : public Log {
   DelayingLog(ObjectServer& server, std::string token) : server_(server), token_(std::move(token)) {}
 
   void read(const client::Read& read, client::Callback<client::Page> done) override {
+    ++server_.reads;
     if (server_.expired_tokens.contains(token_)) return refuse(done, {.code = ErrorCode::kUnauthenticated});
     const auto delay = server_.read_delays.find(std::string(read.tag));
     if (delay == server_.read_delays.end()) return server_.log().read(read, done);

@@ -34,6 +34,7 @@ class ObjectServer {
   std::function<void()> before_next_append;  // That append waits long enough for this to land first.
   ClusterVersion cluster_version = kSecondClusterVersion;
   size_t offers_sent = 0;
+  size_t reads = 0;
 
  private:
   class DelayingLog;

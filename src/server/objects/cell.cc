@@ -109,19 +109,16 @@ Task<Reply<Snapshot>> Cell::look(std::optional<uint64_t> upto) {
   }
 }
 
-Task<Reply<Snapshot>> Cell::open(bool asks_priority, std::string (*after_loss)(uint64_t)) {
+Task<Reply<Snapshot>> Cell::open(bool asks_priority) {
   for (uint64_t own_priority = 0;;) {
     const Reply<Snapshot> snapshot = co_await look();
     if (!snapshot) co_return snapshot;
     if (snapshot->is_lost) {
       // A new value gives the tag a last record that can be read, and keeps out what was made of the lost
       // one.
-      const auto replace = [&](uint64_t last) {
-        return write(last, after_loss != nullptr ? after_loss(last) : "");
-      };
-      Reply<uint64_t> written = co_await replace(snapshot->last);
+      Reply<uint64_t> written = co_await write(snapshot->last, "");
       if (failed_with(written, ErrorCode::kConflict) && written.error().seq < snapshot->last)
-        written = co_await replace(written.error().seq);
+        written = co_await write(written.error().seq, "");
       if (!written && !failed_with(written, ErrorCode::kConflict)) co_return written.error();
     } else if (snapshot->courtesy > 0ms && snapshot->last != own_priority) {
       const Reply<bool> changed = co_await await_change(snapshot->last, snapshot->courtesy);
@@ -167,14 +164,6 @@ Task<Reply<Done>> Cell::fence(uint64_t if_last) {
   const Reply<client::Appended> appended = co_await note(kFenceKind, if_last);
   if (!appended && !failed_with(appended, ErrorCode::kConflict)) co_return appended.error();
   co_return Done();
-}
-
-// Only a condition that fails tells it.
-Task<Reply<uint64_t>> Cell::last_number(uint64_t other) {
-  const Reply<client::Appended> appended = co_await note(kFenceKind, other);
-  if (appended) co_return other;
-  if (!failed_with(appended, ErrorCode::kConflict)) co_return appended.error();
-  co_return appended.error().seq;
 }
 
 // If it fails, the next one makes up for it.

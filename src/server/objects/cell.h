@@ -51,8 +51,6 @@ class Cell {
 
   const std::string& tag() const { return tag_; }
   World& world() const { return world_; }
-  // The number of the last value that it has written, or zero.
-  uint64_t written() const { return written_; }
   // For a cell that serves one call, whose reads should not outlast it.
   void stop_looking_at(Time deadline) { deadline_ = deadline; }
 
@@ -60,8 +58,8 @@ class Cell {
   Task<Reply<Snapshot>> look(std::optional<uint64_t> upto = {});
   // A strong read by a writer, which is never `is_lost`. Other writers give way for a moment to one that
   // `asks_priority`, so that a busy writer can't keep a slower one out for ever.
-  // A lost value is replaced by an empty one, or by what `after_loss` makes of the tag's last number.
-  Task<Reply<Snapshot>> open(bool asks_priority = false, std::string (*after_loss)(uint64_t) = nullptr);
+  // A lost value is replaced by an empty one.
+  Task<Reply<Snapshot>> open(bool asks_priority = false);
   // Whether the tag got a record after `last` in that time.
   Task<Reply<bool>> await_change(uint64_t last, Milliseconds wait);
 
@@ -70,9 +68,6 @@ class Cell {
                               WriteOptions options = {});
   // Makes sure that no write with this condition lands from now on.
   Task<Reply<Done>> fence(uint64_t if_last);
-  // The number of the tag's last record, also if that is trimmed. `other` must be that of another tag's
-  // record.
-  Task<Reply<uint64_t>> last_number(uint64_t other);
   // Asks other writers to give way until a client's next attempt has come. Gives its record's number.
   Task<Reply<client::Appended>> reserve() { return note(kReservationKind, std::nullopt); }
   // A record of no data, which shows in its further tags that it was appended.

@@ -9,8 +9,6 @@ namespace {
 using client::Appended;
 using client::Page;
 
-constexpr size_t kMostReadsAtOnce = 64;
-
 constexpr Bytes kPutBackKind = "$back/";  // The letter's request ID follows.
 
 std::string id_of_put_back(uint64_t item) { return text(kPutBackKind, id_of_letter(item)); }
@@ -24,36 +22,6 @@ Task<Reply<uint64_t>> find_by_id(const World& world, const std::string& tag, std
   const Reply<Page> page = co_await world.read(read);
   if (!page) co_return page.error();
   co_return page->empty() ? 0 : page->begin()->seq;
-}
-
-Task<Reply<QueueLanes>> value_of(World& world, const std::string& queue) {
-  Cell cell(world, kQueueKind, queue);
-  const Reply<Snapshot> snapshot = co_await cell.look();
-  if (!snapshot) co_return snapshot.error();
-  co_return value_in<QueueLanes>(*snapshot);
-}
-
-// The request ID of the newest letter that has the job's ID and is taken, after the record that has the ID.
-// Empty if there is none.
-Task<Reply<std::string>> find_taken_letter(World& world, const RepeatedPut& put, const LaneValue& letters) {
-  uint64_t first = 0;
-  if (!failed_with(put.verdict, ErrorCode::kTrimmed))
-    first = put.verdict ? put.verdict->seq : put.verdict.error().seq;
-  std::vector<OpenJob> taken = letters.open;
-  std::erase_if(taken, [&](const OpenJob& letter) { return letter.deliveries == 0 || letter.seq <= first; });
-  const std::string tag = items_of(dead_letters_of(put.queue));
-  while (!taken.empty()) {
-    std::vector<ItemRead> reads;
-    for (; !taken.empty() && reads.size() < kMostReadsAtOnce; taken.pop_back())
-      reads.push_back(read_item(world, tag, taken.back().seq));
-    for (const ItemRead& read : reads) {
-      const Reply<std::optional<client::Record>> found = co_await read;
-      if (!found) co_return found.error();
-      const std::optional<client::Record>& letter = *found;
-      if (letter && id_of_job(*letter) == put.id) co_return std::string(letter->id);
-    }
-  }
-  co_return std::string();
 }
 
 // Follows the job through each of its deaths. It fails if the last letter is gone.
@@ -80,16 +48,25 @@ Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const 
   }
 }
 
-// Empty if the log's verdict stands.
-Task<Reply<std::string>> find_letter_to_put_back(World& world, const RepeatedPut& put) {
-  const std::string dead_letters = dead_letters_of(put.queue);
-  const Reply<QueueLanes> letters = co_await value_of(world, dead_letters);
-  if (!letters) co_return letters.error();
-  const Reply<std::string> letter = co_await find_taken_letter(world, put, letters->lanes[0].jobs);
-  if (!letter || !letter->empty() || !put.verdict) co_return letter;
-  const Reply<Done> confirmed = co_await confirm_duplicate(world, put, letters->lanes[0].jobs);
-  if (!confirmed) co_return confirmed.error();
-  co_return letter;
+// Gives the letter's request ID. Empty if the log's verdict stands.
+Task<Reply<std::string>> find_letter_to_put_back(World& world, const RepeatedPut& put,
+                                                 const LetterSearch& search) {
+  const Reply<TakenLetters::Found> found = co_await search;
+  if (!found) co_return found.error();
+  uint64_t item = 0;  // That has the ID. An earlier letter is another job's.
+  if (!failed_with(put.verdict, ErrorCode::kTrimmed))
+    item = put.verdict ? put.verdict->seq : put.verdict.error().seq;
+  if (found->taken > item) {
+    const std::string tag = items_of(dead_letters_of(put.queue));
+    const Reply<std::optional<client::Record>> read = co_await read_item(world, tag, found->taken);
+    if (!read) co_return read.error();
+    if (const std::optional<client::Record>& letter = *read) co_return std::string(letter->id);
+  }
+  if (put.verdict) {
+    const Reply<Done> confirmed = co_await confirm_duplicate(world, put, *found->letters);
+    if (!confirmed) co_return confirmed.error();
+  }
+  co_return std::string();
 }
 
 }  // namespace
@@ -98,11 +75,11 @@ Answer answer_to_put(const Appended& appended) {
   return {appended.duplicate ? 200U : 201U, json::of(appended)};
 }
 
-Task<Done> put_back(World& world, RepeatedPut put, CallPtr call) {
+Task<Done> put_back(World& world, RepeatedPut put, LetterSearch search, CallPtr call) {
   call->in_doubt = true;
   // A producer needs no right to read.
   World engines = world.as_engine();
-  const Reply<std::string> letter = co_await find_letter_to_put_back(engines, put);
+  const Reply<std::string> letter = co_await find_letter_to_put_back(engines, put, search);
   // After any other lasting error, no consumer can have taken a letter either.
   if (!letter && letter.error().retry) call->fail(letter.error());
   if (!letter && is_repeat(letter.error())) {

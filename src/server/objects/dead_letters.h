@@ -1,7 +1,7 @@
 // The calls whose answer depends on whether their job has become a dead letter.
 #pragma once
 
-#include "server/objects/world.h"
+#include "server/objects/taken_letters.h"
 
 namespace metalog::objects {
 
@@ -13,12 +13,14 @@ struct RepeatedPut {
   Reply<client::Appended> verdict;  // The log's, which stands if there is no such letter.
 };
 
+using LetterSearch = Task<Reply<TakenLetters::Found>>;
+
 Answer answer_to_put(const client::Appended& appended);
 // A job's ID stays taken while the job is a dead letter. So a `put` whose ID the log knows is a repeat,
 // unless a consumer has taken a dead letter with that ID. Then it puts that letter back, once. If the letter
 // has been acknowledged, it fails, since nothing tells it from a producer's repeat of a job that was
 // discarded.
-Task<Done> put_back(World& world, RepeatedPut put, CallPtr call);
+Task<Done> put_back(World& world, RepeatedPut put, LetterSearch search, CallPtr call);
 // Answers the acknowledgement of a job that is no longer open. `item` is its number.
 Task<Done> confirm_done(World& world, std::string queue, uint64_t item, CallPtr call);
 

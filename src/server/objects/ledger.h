@@ -29,9 +29,7 @@ std::string stored_form_of(const Value& value) {
 template <class Value, class Request>
 class Ledger : public Object {
  public:
-  // `after_loss` is as in `Cell::open`.
-  Ledger(World& world, Bytes kind, std::string name, std::string (*after_loss)(uint64_t) = nullptr)
-      : Object(world), cell_(world, kind, std::move(name)), after_loss_(after_loss) {}
+  Ledger(World& world, Bytes kind, std::string name) : Object(world), cell_(world, kind, std::move(name)) {}
 
   void add(Request request, CallPtr call) {
     waiters_.push_back({std::move(request), std::move(call)});
@@ -75,8 +73,13 @@ class Ledger : public Object {
   using Round = std::vector<Waiter*>;
 
   virtual bool only_looks(const Request& /*request*/) const { return false; }
+  // Whether it waits for a lease, and loses no place in a line by leaving and coming back.
+  virtual bool waits_in_no_line(const Request& /*request*/) const { return false; }
   // As in Turnstiles. Zero is for a call that a lease depends on.
   virtual uint64_t rank_of(const Request& /*request*/) const { return 1; }
+  // Whether losing a value would delete what precedes it. Each is then written with a hold, or not at all.
+  virtual bool needs_hold() const { return false; }
+  virtual void on_written(uint64_t /*seq*/) {}
   // Sees each value that is in the log. Returns when a round is due even if no call comes.
   virtual Time observe(const Value& /*value*/) { return kNever; }
   // Changes the value and gives verdicts. All that counts only if the value can then be written.
@@ -98,6 +101,7 @@ class Ledger : public Object {
   }
 
   Cell cell_;
+  uint64_t tail_ = 0;        // Of the log, at the last round.
   Time round_due_ = kNever;  // For the calls that wait.
 
  private:
@@ -196,10 +200,10 @@ class Ledger : public Object {
       return !waiter->call->has_ended() && !only_looks(waiter->request);
     });
     const Task<Reply<Snapshot>> reading =
-        is_used ? cell_.open(losses_ > 0 && losses_ % Cell::kLossesForPriority == 0, after_loss_)
-                : cell_.look();
+        is_used ? cell_.open(losses_ > 0 && losses_ % Cell::kLossesForPriority == 0) : cell_.look();
     const Reply<Snapshot> snapshot = co_await reading;
     if (!snapshot) co_return snapshot.error();
+    tail_ = snapshot->tail;
     const Reply<Value> before = value_in<Value>(*snapshot);
     if (!before) co_return before.error();
     Value value = *before;
@@ -210,8 +214,7 @@ class Ledger : public Object {
     std::string bytes = stored_form_of(value);
     if (bytes != stored_form_of(*before)) {
       client::Hold hold = is_used ? client::Hold::kHold : client::Hold::kUnchanged;
-      if (!is_used && after_loss_ != nullptr) {
-        // Losing this value would delete all that precedes it, so it is written with a hold, or not at all.
+      if (!is_used && needs_hold()) {
         const Reply<bool> is_held = co_await world_.is_held(cell_.tag());
         if (!is_held) co_return is_held.error();
         if (!*is_held) {
@@ -226,6 +229,7 @@ class Ledger : public Object {
           waiter->has_open_write |= waiter->verdict && seq.error().outcome == client::Outcome::kUnknown;
         co_return seq;
       }
+      on_written(*seq);
       lease_due_ = observe(value);
     }
     if (std::ranges::any_of(
@@ -256,19 +260,26 @@ class Ledger : public Object {
   // The log doesn't say which of them was late. Those whose callers still wait come back with a new date.
   bool turn_away_lessees(const Round& round, const Error& error) {
     if (error.code != ErrorCode::kIdReused && error.code != ErrorCode::kTrimmed) return false;
+    if (std::ranges::none_of(round, &Waiter::is_lessee)) return false;
     const uint64_t passed = error.seq - (error.code == ErrorCode::kTrimmed ? 1 : 0);
-    for (const Waiter* waiter : round) {
-      if (!waiter->is_lessee()) continue;
-      // A client takes a new `since` only after an `upto` that has reached it.
+    // The next trim may come before the caller is back.
+    const uint64_t new_upto = error.code == ErrorCode::kTrimmed ? std::max(passed, tail_) : passed;
+    for (Waiter* waiter : round) {
       const CallDate& date = waiter->call->date;
+      // Each of those would otherwise spoil a round in its turn.
+      const bool may_be_outdated =
+          error.code == ErrorCode::kTrimmed && date.since.value_or(UINT64_MAX) <= passed;
+      if (!waiter->is_lessee() && !(may_be_outdated && waits_in_no_line(waiter->request))) continue;
+      waiter->goes_on_elsewhere = true;
+      // A client takes a new `since` only after an `upto` that has reached it.
       const bool needs_since =
           error.code == ErrorCode::kTrimmed && date.upto >= passed && date.since <= passed;
       Error refusal =
-          needs_since ? error : dispatcher::needs_new_date(std::max(passed, date.upto.value_or(0)));
+          needs_since ? error : dispatcher::needs_new_date(std::max(new_upto, date.upto.value_or(0)));
       refusal.retry = true;
       waiter->call->fail(refusal);
     }
-    return waiters_.remove_if(std::mem_fn(&Waiter::is_lessee)) > 0;
+    return true;
   }
 
   // It ends with news, unless there are no calls.
@@ -294,7 +305,6 @@ class Ledger : public Object {
     co_return Done();
   }
 
-  std::string (*const after_loss_)(uint64_t);
   std::list<Waiter> waiters_;
   bool has_news_ = false;
   Time lease_due_ = kNever;

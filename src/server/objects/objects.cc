@@ -146,8 +146,11 @@ Objects::Pending Objects::use_queue(Caller caller, const std::string& name,
 }
 
 Objects::Pending Objects::put_back(Caller caller, RepeatedPut put) {
+  LetterSearch search;
+  with<TakenLetters>(options_.own_token, {Kind::kLetters, dead_letters_of(put.queue)},
+                     [&](TakenLetters& letters) { search = letters.find(put.id); });
   return start_job(std::move(caller), [&](World& world, CallPtr call) {
-    return objects::put_back(world, std::move(put), std::move(call));
+    return objects::put_back(world, std::move(put), std::move(search), std::move(call));
   });
 }
 

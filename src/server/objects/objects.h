@@ -74,7 +74,7 @@ class Objects {
   bool is_idle() const { return tenants_.empty(); }
 
  private:
-  enum class Kind { kKey, kQueue, kGauge, kLock, kPosition, kJob };
+  enum class Kind { kKey, kQueue, kGauge, kLetters, kLock, kPosition, kJob };
   using Name = std::pair<Kind, std::string>;
 
   // An object, or a job for one call.

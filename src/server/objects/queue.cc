@@ -20,13 +20,6 @@ void end_delivery(OpenJob& job, uint64_t due_ms) {
 
 LeaseId lease_of(const OpenJob& job) { return {job.seq, job.deliveries, job.renewals}; }
 
-// The lost value may have had any earlier item as done, so those are deleted with it.
-QueueLanes lanes_after_deletion(uint64_t last) {
-  QueueLanes value;
-  for (Lane& lane : value.lanes) lane.jobs.cursor = last;
-  return value;
-}
-
 }  // namespace
 
 // An acknowledgement counts even after its lease, since the work is done, unless the job has died. Repeats do
@@ -57,8 +50,6 @@ Reply<Answer> Queue::settle_job(QueueLanes& value, const Settle& settle) const {
   return Answer{200, "{}"};
 }
 
-std::string Queue::value_after_deletion(uint64_t last) { return stored_form_of(lanes_after_deletion(last)); }
-
 std::optional<Receipt> Receipt::parse(Bytes text) {
   Receipt receipt;
   const char* dash = std::from_chars(text.begin(), text.end(), receipt.seq).ptr;
@@ -77,7 +68,6 @@ void Queue::take_back(const Answer& answer) {
 
 Time Queue::observe(const QueueLanes& value) {
   const Time time = now();
-  last_value_->note(cell_.written());
   first_needed_ = value.first_needed();
   if (given_up_before_ == 0) given_up_before_ = first_needed_;  // Whoever got so far has seen to that.
   if (time >= next_giving_up_ && !giving_up_.is_running()) {
@@ -104,9 +94,12 @@ Time Queue::observe(const QueueLanes& value) {
 }
 
 Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, const Round& round) {
-  tail_ = snapshot.tail;
-  // The tag may be forgotten. If it has only just got its first value instead, this round's append fails.
-  if (snapshot.seq == 0 && !snapshot.is_lost) value = lanes_after_deletion(last_value_->seq());
+  // A deleted value may have had any earlier item as done, so those go with it. If the queue has only just
+  // got that value instead, this round's append fails.
+  if (snapshot.value.empty() && !snapshot.is_lost) {
+    const uint64_t deleted = last_value_->seq();
+    for (Lane& lane : value.lanes) lane.jobs.cursor = deleted;
+  }
   // First, since only a job that the log has as dying can't be acknowledged or extended any more.
   for (const uint64_t seq : buried_) value.drop(seq);
   if (has_unburied_ && !burying_.is_running() && now() >= next_burial_) burying_ = bury(value);

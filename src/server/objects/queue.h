@@ -40,7 +40,7 @@ struct Settle {
 class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
  public:
   Queue(World& world, const std::string& name, QueueSizes& sizes, std::function<void()> on_dead_letter)
-      : Ledger(world, kQueueKind, name, value_after_deletion),
+      : Ledger(world, kQueueKind, name),
         items_(world, name),
         last_value_(sizes.last_value_of(name)),
         on_dead_letter_(std::move(on_dead_letter)),
@@ -50,8 +50,11 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   void take_back(const Answer& answer) override;
 
  private:
-  static std::string value_after_deletion(uint64_t last);
-
+  bool waits_in_no_line(const std::variant<Take, Settle>& request) const override {
+    return std::holds_alternative<Take>(request);
+  }
+  bool needs_hold() const override { return true; }
+  void on_written(uint64_t seq) override { last_value_->note(seq); }
   uint64_t rank_of(const std::variant<Take, Settle>& request) const override {
     return std::holds_alternative<Take>(request) ? 1 : 0;
   }
@@ -77,7 +80,6 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   Time next_burial_{};
   uint64_t first_needed_ = 0;  // No earlier item is.
   uint64_t given_up_before_ = 0;
-  uint64_t tail_ = 0;
   Time next_giving_up_{};
   Task<Done> giving_up_;
   Task<Done> burying_;

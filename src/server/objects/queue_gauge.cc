@@ -42,9 +42,11 @@ Task<Reply<QueueSize>> QueueGauge::measure() {
   const Reply<QueueLanes> value = value_in<QueueLanes>(*snapshot);
   if (!value) co_return value.error();
   QueueSize size;
-  last_value_->note(snapshot->seq);
-  if (snapshot->seq == 0 && sizes_ != nullptr && !giving_up_.is_running())
-    giving_up_ = give_up_deleted_jobs(*snapshot, earlier_value);
+  if (!snapshot->value.empty()) {
+    last_value_->note(snapshot->seq);
+  } else if (earlier_value > deleted_upto_ && sizes_ != nullptr && !giving_up_.is_running()) {
+    giving_up_ = give_up_deleted_jobs(earlier_value);
+  }
   std::map<DelayRange, Count> before = std::exchange(counts_, {});
   for (const Lane& lane : value->lanes) counts_.insert(before.extract(lane.delays));
   for (const Lane& lane : value->lanes) {
@@ -54,17 +56,8 @@ Task<Reply<QueueSize>> QueueGauge::measure() {
   co_return size;
 }
 
-// Only the number of a deleted queue's last value says which jobs went with it, and a forgetting takes that.
-// They would then be a new queue's. If this fails, the next measurement tries again.
-Task<Done> QueueGauge::give_up_deleted_jobs(Snapshot empty, uint64_t upto) {
-  if (empty.is_lost) {
-    const client::Read read = client::Read::latest(items_);
-    const Reply<client::Page> newest = co_await world_.read(read);
-    if (!newest || newest->empty()) co_return Done();
-    const Reply<uint64_t> last = co_await cell_.last_number(newest->begin()->seq);
-    if (last && *last <= empty.last) upto = std::max(upto, *last);
-  }
-  if (upto <= deleted_upto_) co_return Done();
+// To other engines they would be a new queue's. If this fails, the next measurement tries again.
+Task<Done> QueueGauge::give_up_deleted_jobs(uint64_t upto) {
   const Reply<client::Page> tail = co_await world_.read(client::Read::tail());
   if (!tail) co_return Done();
   const Reply<std::string> released = co_await world_.give_up(items_, upto + 1, tail->upto);

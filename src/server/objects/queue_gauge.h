@@ -37,8 +37,7 @@ class QueueGauge final : public Object {
     uint64_t passed_by_then = 0;  // What LaneValue::passed will be when the cursor is at `upto`.
   };
 
-  // `upto` is the number of a value that was written before the snapshot was taken, or zero.
-  Task<Done> give_up_deleted_jobs(Snapshot empty, uint64_t upto);
+  Task<Done> give_up_deleted_jobs(uint64_t upto);
   Task<Reply<Done>> add_lane(Count& count, const Lane& lane, QueueSize& size);
   // Of the items after the cursor.
   Task<Reply<uint64_t>> count_backlog(Count& count, const Lane& lane);

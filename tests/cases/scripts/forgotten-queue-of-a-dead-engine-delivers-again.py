@@ -1,6 +1,6 @@
 """A queue has a leased job, and a later one that is acknowledged. The only engine that has served it dies,
 and it is released, trimmed and forgotten before another has measured it. Right: the acknowledged job isn't
-delivered again. --control: the log is trimmed without forgetting.
+delivered again. --control: its items are released too.
 """
 
 import metalog
@@ -15,6 +15,8 @@ with small_cluster(engines=2, set=["retention.ids=200ms"]) as c:
     payouts.take(2)[1].ack()
     c.kill(c.nodes("engine")[0])
     second.release("payouts")
-    second.trim(second.append("filler", "").seq + 1, forget=not CONTROL, wait=True)
+    if CONTROL:
+        second.release("payouts/$items")
+    second.trim(second.append("filler", "").seq + 1, forget=True, wait=True)
     again = [job.body for job in metalog.Queue(second, "payouts").take(2)]
     verdict("done" not in again, f"the deleted queue delivered {again}")
