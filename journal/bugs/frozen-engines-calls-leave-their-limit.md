@@ -14,4 +14,4 @@
 
 **Not covered:** An engine that dies and is back before it is dropped, or that was the only one. A call that hasn't made its claim by the search, or that has none of its own because its step has failed eight times.
 
-**Test:** `Limited.AFrozenDispatchersCallsKeepTheirPlacesUntilTheirRunsEnd`, and the case of this name.
+**Test:** `SixOpenCalls.KeepTheirPlacesIfTheirDispatchersFreeze`, and the case of this name.

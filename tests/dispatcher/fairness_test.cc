@@ -171,6 +171,41 @@ TEST_F(Fairness, ACrashLeavesAGroupOfOne) {
   EXPECT_EQ(ended.size(), 7 + 8 + 1);
 }
 
+class WaitingSuspects : public Undispatched {
+ protected:
+  WaitingSuspects() {
+    options.functions[0] = {.prefix = "ship/", .concurrency = 64, .timeout = 5min};
+    may_drop_callers = true;
+    boot_all();
+    await_seats();
+    fate = [](const std::string& id) {
+      return id.starts_with("ship/last") ? Fate::kRunsOnlyAlone : Fate::kRunsOnlyAsSuspect;
+    };
+  }
+};
+
+TEST_F(WaitingSuspects, HoldUpOnlyLastAttempts) {
+  start("ship/slow", {.work = 2min});
+  cluster.run_for(1s);
+  start_many("ship/", 20, {.work = 100ms});
+  EXPECT_TRUE(await_ends(20));
+  start_many("ship/last", 10);
+  ASSERT_TRUE(await_end("ship/slow", 2min));
+  EXPECT_EQ(ended.size(), 21);
+  EXPECT_TRUE(await_ends(31));
+}
+
+TEST_F(WaitingSuspects, StayAloneOnceOneHasCrashedInCompany) {
+  fate = [&](const std::string& id) {
+    return id == "ship/victim" && calls[id].size() == 2 ? Fate::kCrashesLater : Fate::kRunsOnlyAsSuspect;
+  };
+  start("ship/victim", {.work = 1min});
+  cluster.run_for(15s);
+  start_many("ship/", 20);
+  ASSERT_TRUE(await_end("ship/victim", 1min));
+  EXPECT_EQ(ended.size(), 1);
+}
+
 TEST_F(Fairness, APlatformWithFewInstancesIsKeptBusy) {
   begin(64);
   std::deque<Time> ends;

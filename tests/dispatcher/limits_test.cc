@@ -132,7 +132,7 @@ TEST_F(ManyKeys, BeatsHaveOnlyChangedBidsAndANewcomerGetsAll) {
 }
 
 TEST_F(ManyKeys, TheBidsAreBounded) {
-  options.most_bids = 52;
+  options.most_bids = 53;  // The function has three.
   take_all_places();
   EXPECT_EQ(ended.size(), 100);
 }

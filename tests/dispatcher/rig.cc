@@ -266,6 +266,8 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
   if (drawn == Fate::kRunsOnlyAsSuspect && call.is_alone) drawn = Fate::kRuns;
   if (drawn == Fate::kCrashesAsSuspect && call.is_alone) drawn = Fate::kFails;
   if (on_call) on_call(call, drawn);
+  if (drawn == Fate::kCrashesLater)
+    cluster.world().scheduler().after(10s, [=, this] { answer({.error = error()}); });
   cluster.world().scheduler().after(drawn == Fate::kRuns ? plans_[id].work : 100us, [=, this] {
     if (drawn == Fate::kRuns) run(id, call, answer);
     if (drawn == Fate::kRunsUnanswered) run(id, call, [](const dispatcher::Answer& /*lost*/) {});

@@ -36,6 +36,7 @@ enum class Fate {
   kRunsOnlyAlone,
   kRunsOnlyAsSuspect,  // In a group too.
   kCrashesAsSuspect,
+  kCrashesLater,  // After ten seconds.
 };
 
 class Rig;

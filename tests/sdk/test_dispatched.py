@@ -186,19 +186,17 @@ class Dispatched(unittest.TestCase):
         for engine in ("engine0", "engine1"):
             signal_and_wait(self.cluster.pid(engine), signal.SIGKILL)
             self.cluster.run("up")
-        self.check_cancel(*ids)
+        for id in ids:
+            self.check_cancel(id)
 
-    def check_cancel(self, *ids):
-        """All gates open first, since a suspect that waits at its gate would hold up the other suspects."""
-        for id in ids:
-            self.assertTrue(workflow.cancel(self.client, id, "out of stock"))
-            workflow.cancel(self.client, id, "again")
-            self.client.append(f"gate/{id}", "")
-        for id in ids:
-            with self.assertRaisesRegex(workflow.Cancelled, "was cancelled: out of stock"):
-                self.result(id)
-            self.assertEqual(self.effects(id), ["reserve", "charge", "undo charge", "undo reserve"])
-            self.reaches(id, "cancelled")
+    def check_cancel(self, id):
+        self.assertTrue(workflow.cancel(self.client, id, "out of stock"))
+        workflow.cancel(self.client, id, "again")
+        self.client.append(f"gate/{id}", "")
+        with self.assertRaisesRegex(workflow.Cancelled, "was cancelled: out of stock"):
+            self.result(id)
+        self.assertEqual(self.effects(id), ["reserve", "charge", "undo charge", "undo reserve"])
+        self.reaches(id, "cancelled")
 
     @for_each_kind
     def test_a_cancel_and_the_signals_before_it_outlast_checkpoints(self, kind):

@@ -26,6 +26,10 @@ constexpr uint8_t kMostExcusedRefusals = 15;
 constexpr Duration kAnswerGrace = 1s;
 // A gate that has room gives a permit sooner than this.
 constexpr Duration kLongestAsking = 250ms;
+constexpr Duration kTimeBeforeLingering = 5s;
+// Beside a suspect that blocks the process, a long step only times out. So each so many calls of it stay
+// alone.
+constexpr uint32_t kCallsForOneAlone = 4;
 constexpr Duration kOrphanPeriod = 100ms;
 // A million timers may be due together, and notes and answers must be served meanwhile.
 constexpr size_t kTimersInATurn = 256;
@@ -201,6 +205,8 @@ void Calls::close_finished_calls() {
       const bool has_ended =
           partition != nullptr && partition->is_whole() && !partition->table().find(open.target.id);
       if (has_ended) open.over_since = std::min(open.over_since, now);
+      if (!open.is_lingering && now >= open.lingers_from)
+        open.is_lingering = routes_[function].lane.begin_lingering(now);
       // Its run may go on all the same, so one with places is closed only when that is over.
       const bool is_astray = open.runner ? !errands_.await(*open.runner) : has_runner;
       if (open.over_since <= now - kAnswerGrace && (!open.permit || is_astray))
@@ -379,6 +385,9 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
                                std::move(permit),
                                partitions_[queued.shard]->position(),
                                runner});
+  if (queued.queue == Queue::kSpareSuspects && (workflow.failures + 1U) % kCallsForOneAlone != 0 &&
+      context_.has_second_version())
+    route.open.at(number).lingers_from = now + kTimeBeforeLingering;
   const Call call{number,
                   route.function,
                   workflow.id(),
@@ -420,6 +429,10 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
                : end_suspended_call(open.target);
   }
   lane.note_answer(open.queue, answer);
+  if (open.is_lingering) {
+    const bool has_timed_out = context_.now() >= open.began + open.timeout;
+    lane.end_lingering(context_.now(), answer.may_be_a_crash() && !has_timed_out);
+  }
   if (!open.runner) reach_.note_call(route.function->prefix, answer.is_from_function());
   const bool is_excused = excuses(route, open, answer, called ? &partition->table().at(*called) : nullptr);
   if (answer.kind >= Answer::Kind::kRefused && context_.now() >= route.quiet_until) {

@@ -56,6 +56,8 @@ class Calls {
     uint64_t position = 0;                // Its run's records lie after this.
     std::optional<Correspondent> runner;  // If it is an errand.
     Time over_since = kNever;             // The log has shown that its run is over.
+    Time lingers_from = kNever;
+    bool is_lingering = false;
   };
 
   struct Deadline {

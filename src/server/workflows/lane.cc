@@ -7,6 +7,7 @@ namespace {
 
 // Later suspects have another cause.
 constexpr Duration kGroupMemory = 1s;
+constexpr Duration kCrashMemory = 1h;
 
 }  // namespace
 
@@ -14,7 +15,9 @@ Lane::Lane(const Function& function, const std::string& own_name, Pools& pools)
     : throttle(function.concurrency),
       concurrency_(function.concurrency),
       places_(pools.try_emplace("calls/" + function.prefix, own_name, concurrency_).first->second),
-      suspects_place_(pools.try_emplace("alone/" + function.prefix, own_name, 1).first->second) {}
+      suspects_place_(pools.try_emplace("alone/" + function.prefix, own_name, 1).first->second),
+      lingerers_mark_(
+          pools.try_emplace("lingering/" + function.prefix, own_name, 1, Pool::Idle::kFreed).first->second) {}
 
 void Lane::set_concurrency(size_t concurrency) {
   concurrency_ = concurrency;
@@ -44,10 +47,10 @@ size_t Lane::ready(Queue queue) const {
   // A whole group takes the one place.
   if (suspects_place_.room() == 0 || busy(Queue::kSuspects) > 0) return 0;
   if (queue == Queue::kSpareSuspects)
-    return std::min(up_to(group_size_), queued(Queue::kSuspects) > 0 ? group_turns_ : SIZE_MAX);
+    return std::min(up_to(group_size_ + lingering_), queued(Queue::kSuspects) > 0 ? group_turns_ : SIZE_MAX);
   const bool is_groups_turn =
       busy(Queue::kSpareSuspects) > 0 || (queued(Queue::kSpareSuspects) > 0 && group_turns_ > 0);
-  return is_groups_turn ? 0 : up_to(1);
+  return is_groups_turn || lingerers_mark_.may_be_used_elsewhere() ? 0 : up_to(1);
 }
 
 void Lane::note_call(Queue queue) {
@@ -57,12 +60,25 @@ void Lane::note_call(Queue queue) {
 
 void Lane::note_answer(Queue queue, const Answer& answer) {
   if (queue != Queue::kSpareSuspects) return;
-  // A run that names its failed step has outlived that.
-  if (answer.kind == Answer::Kind::kDone || !answer.step.empty()) {
-    group_size_ = std::min(group_size_ + 1, concurrency_);
-  } else if (answer.kind >= Answer::Kind::kRefused) {
+  if (answer.may_be_a_crash()) {
     group_size_ = 1;
+  } else if (answer.kind == Answer::Kind::kDone || !answer.step.empty()) {
+    group_size_ = std::min(group_size_ + 1, concurrency_);
   }
+}
+
+// They may hang until their timeout, so they get only an eighth of the places.
+bool Lane::begin_lingering(Time now) {
+  if (now < linger_from_ ||
+      lingering_ >= std::max<size_t>(concurrency_ / 8 / seats_, concurrency_ >= 8 ? 1 : 0))
+    return false;
+  ++lingering_;
+  return true;
+}
+
+void Lane::end_lingering(Time now, bool has_crashed) {
+  CHECK(lingering_-- > 0);
+  if (has_crashed) linger_from_ = now + kCrashMemory;
 }
 
 std::optional<Lane::Queued> Lane::take(Time now) {
@@ -75,7 +91,8 @@ std::optional<Lane::Queued> Lane::take(Time now) {
 }
 
 void Lane::report_demand(Time now) {
-  const uint32_t taken = std::min(busy(Queue::kSuspects) + busy(Queue::kSpareSuspects), 1U);
+  const uint32_t taken = std::min(busy(Queue::kSuspects) + busy(Queue::kSpareSuspects) - lingering_, 1U);
+  lingerers_mark_.set_demand(std::min(lingering_, 1U), lingering_, now);
   suspects_place_.set_demand(taken, taken + queued(Queue::kSuspects) + queued(Queue::kSpareSuspects), now);
   if (busy(Queue::kSpareSuspects) + queued(Queue::kSpareSuspects) > 0) group_at_ = now;
   if (now > group_at_ + kGroupMemory) group_size_ = 1;

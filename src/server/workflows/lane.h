@@ -37,6 +37,11 @@ class Lane {
   // The group of suspects doubles while their calls end well, and is a single one after a crash.
   void note_call(Queue queue);
   void note_answer(Queue queue, const Answer& answer);
+  // A group's call that has lasted for a while may only be waiting for a hung system. It then *lingers*: it
+  // keeps out only the suspects that must be alone. False if it may not.
+  [[nodiscard]] bool begin_lingering(Time now);
+  // A crash may have been another suspect's doing, so then none lingers for a long time.
+  void end_lingering(Time now, bool has_crashed);
   // Call it before any heartbeat that follows a change.
   void report_demand(Time now);
 
@@ -53,6 +58,9 @@ class Lane {
   size_t concurrency_;
   Pool& places_;
   Pool& suspects_place_;
+  Pool& lingerers_mark_;  // Its bids only tell the others, in the heartbeat that gives that place up.
+  uint32_t lingering_ = 0;
+  Time linger_from_{};
   std::array<FairQueue<Queued>, kQueues> queues_;
   std::array<uint32_t, kQueues>
       busy_{};  // Open calls, and failed ones that keep their place a little longer.

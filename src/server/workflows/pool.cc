@@ -43,6 +43,10 @@ bool Pool::knows_all_bids() const {
   return std::ranges::all_of(others_, [](const auto& other) { return other.second.has_value(); });
 }
 
+bool Pool::may_be_used_elsewhere() const {
+  return left_by_others([](const Bid& other) { return other.has; }) < limit_;
+}
+
 void Pool::set_members(const std::vector<std::string>& members, size_t seats) {
   std::erase_if(others_,
                 [&](const auto& other) { return !std::ranges::binary_search(members, other.first); });
