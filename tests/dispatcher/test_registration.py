@@ -30,6 +30,14 @@ class Registration(test_calls.FunctionCase):
             eventually("nothing is held", lambda: not self.do("held", "$workflows/"))
             self.do("trim", "--before", str(int(self.do("tail")) + 1))
 
+    def test_instances_that_register_the_same_share_one_date(self):
+        self.begin(LocalCluster)
+        api = Api(self.cluster.nodes("engine")[0]["http"])
+        path = f"/v1/functions?since=1&upto={int(self.do('tail'))}&timeout={test_calls.PATIENCE_S}"
+        path += f"&prefix=ship/&url=http://127.0.0.1:{self.serve(self.wait_once).port}/"
+        statuses = [api.raw("PUT", path + version)[0] for version in ("new", "new", "old")]
+        self.assertEqual(statuses, [200, 200, 409])
+
     def test_a_restore_pauses_it_and_no_other_function_gets_its_workflows(self):
         self.begin(LocalCluster)
         own, other = self.serve(self.wait_once), self.serve(self.wait_once)

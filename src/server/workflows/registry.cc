@@ -42,9 +42,12 @@ void change_after(uint64_t trimmed, Log& log, const std::string& id, const Regis
                   const Callback<Registry>& done) {
   read_registry(log, [=, &log](const Reply<Registry>& old) {
     if (!old) return done(old);
-    if (const auto late = log.refuse_if_late(std::max(old->seq, trimmed))) return done(*late);
     Registry registry = *old;
     if (const auto refusal = change(registry)) return done(*refusal);
+    // A function's instances all register the same. The winner's record shuts out every call older than these
+    // too.
+    if (const auto late = log.refuse_if_late(std::max(old->seq, trimmed)))
+      return registry == *old ? done(old) : done(*late);
     const auto on_reply = [=, &log](const Reply<client::Appended>& reply) mutable {
       if (reply) registry.as_of = std::max(registry.as_of, reply->seq);
       if (reply && !registry.is_empty()) {

@@ -21,6 +21,7 @@ struct Registration {
 };
 
 struct Registry {
+  bool operator==(const Registry&) const = default;
   bool is_empty() const { return functions.empty() && limits.empty() && resumed == 0; }
   // A restored copy must not call production.
   bool is_paused(const Registration& function) const {
