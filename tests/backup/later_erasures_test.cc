@@ -1,5 +1,7 @@
 // Erasures that come after a backup has ended, and a restore on the same disks. Each sequencer is a host.
 #include "backup/rig.h"
+#include "server/backup/pieces.h"
+#include "server/storage/erase/redaction.h"
 
 namespace metalog::sim {
 namespace {
@@ -131,6 +133,45 @@ TEST_F(LaterErasuresOfOneSequencer, AreInDoubtIfStorageHasSeenMoreEntries) {
   for (const Node* node : all) node->boot();
   cluster.run_for(5s);
   EXPECT_FALSE(are_all_known(all)) << "after an attempt to start";
+}
+
+TEST(LaterErasuresPastAnUpgrade, NameSparedRecordsAsTheFirstVersionDoes) {
+  Rig rig({.release = {"first", kFirstClusterVersion}});
+  Client& client = rig.cluster.engine(0);
+  const std::string tag = rig.cluster.tag_on(0, "account");
+  const SeqNum upto = client.append(tag, "erased", {.hold = wire::HoldChange::kHold}).seq;
+  ASSERT_TRUE(client.append(tag, "plain").ok());
+  ASSERT_TRUE(client.append(tag, "linked", {.also = {rig.cluster.tag_on(1, "city")}}).ok());
+  rig.back_up();
+  for (const Node& node : rig.cluster.nodes()) node.install(this_release());
+  rig.cluster.power_cycle_all();
+  while (rig.cluster.state().version() < kSecondClusterVersion)
+    ASSERT_TRUE(client.insist(wire::FinalizeCommand{kSecondClusterVersion}).ok());
+  rig.trim(rig.append(rig.cluster.tag_on(0, "filler"), 200, 1000).back() + 1);
+  rig.cluster.run_for(16s);
+  client.erase({tag, upto});
+
+  const backup::Manifest manifest = *rig.manifest();
+  backup::OldMetalogs old = rig.read_old_folders(manifest, {rig.cluster.leader()});
+  ASSERT_TRUE(old.adapt_to_backup(rig.folder()));
+  std::vector<std::string> spared;
+  for (ShardId shard = 0; shard < manifest.state.shard_count(); ++shard) {
+    for (backup::ShardReader reader(rig.folder(), manifest, shard); !reader.done();) {
+      ASSERT_TRUE(reader.advance());
+      for (const Batch& batch : reader.batches()) {
+        storage::Entry entry;
+        for (Bytes rest = batch.entries; take_entry(rest, entry);) {
+          const bool has_data = entry.is_record() || entry.kind == storage::EntryKind::kLink;
+          if (has_data && std::ranges::binary_search(old.erasures().at(0).spared, digest_of(entry, batch)))
+            spared.emplace_back(entry.record.id);
+        }
+      }
+    }
+  }
+  EXPECT_THAT(spared, ElementsAre("plain", "linked", "linked"));
+  ASSERT_TRUE(rig.restore(rig.cluster));
+  EXPECT_EQ(client.insist(Read{.tag = tag}).error, wire::ErrorCode::kTrimmed);
+  EXPECT_EQ(client.insist(Read{.tag = tag, .after = upto}).records.size(), 2);
 }
 
 struct LaterErasuresPastTheList : LaterErasures {

@@ -132,7 +132,8 @@ Status Rig::join_restore(SimCluster& target, const std::vector<const Node*>& nod
                            [&](Status status) { ending = std::move(status); }};
   for (const Node* node : nodes) {
     node->crash();
-    const backup::OldMetalogs old = read_old_folders(*finished, {node});
+    backup::OldMetalogs old = read_old_folders(*finished, {node});
+    if (Status adapted = old.adapt_to_backup(workshop.shelf.disk()); !adapted) return adapted;
     restoring.repeated_erasures = old.erasures();
     complete_metalogs += old.complete_count();
     for (Host* loop : node->loops) {
