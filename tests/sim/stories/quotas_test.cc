@@ -237,7 +237,10 @@ TEST_F(TenantQuotas, UsageIsCountedOnceThoughAnswersAreLostAndOutlastsAPowerLoss
 
 TEST_F(TenantQuotas, ACrashOfAllNodesHidesAtMostTheSlack) {
   limit_bytes();
-  EXPECT_EQ(fill(), 100);
+  for (int i = 0; i < 50; ++i) ASSERT_TRUE(acme[0].call(record("acme/plain")).ok());
+  Append batch = record("acme/plain");
+  while (batch.records.size() < 50) batch.records.push_back(record("acme/plain").records[0]);
+  ASSERT_TRUE(acme[0].call(batch).ok());
   cluster.power_cycle_all();
   ASSERT_TRUE(cluster.settle());
   EXPECT_THAT(usage().stored_bytes, AllOf(Ge(kLimit - kLimit / 32), Le(kLimit)));
