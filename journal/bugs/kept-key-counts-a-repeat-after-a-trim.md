@@ -12,4 +12,6 @@
 There are two ways around it. The held file could keep each operation's ID for as long as the key lives, but at 53 bytes each, a counter with 100 operations a second would grow by 450 MB a day, and only deleting it would help.
 Or a key that has lost records could refuse every ID that comes without `after`, which would refuse the new operations of programs that follow the manual.
 
+**Tried, and dropped.** With keys that release none of their records, the case passed. But one counter then filled a quota of 2 MiB after 11,777 operations, and no trim freed it. Without that change, it did all 30,000.
+
 **Test.** The case of this name in tests/cases, which is expected to fail.

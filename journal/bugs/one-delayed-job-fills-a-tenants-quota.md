@@ -12,6 +12,6 @@
 - one far-off job filled the shelf as it had the items, and a tenant that was already full couldn't shelve;
 - every delayed `put` needed a second shard, and programs that delete a queue would have left the shelf held.
 
-A full quota is the lesser bug. Moving the job to the end of the items would free its ID while it waits, and has the same trouble with erasures. What is left to try is a hold that can keep single records below its floor.
+A full quota is the lesser bug. Moving the job to the end of the items [was tried too](one-retried-job-fills-a-tenants-quota.md), and doubled it. What is left to try is a hold that can keep single records below its floor.
 
 **Test.** The case of this name in tests/cases, which is expected to fail.
