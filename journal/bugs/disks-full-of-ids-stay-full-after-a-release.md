@@ -14,4 +14,4 @@
 
 **Test.** `IdsInALongWindow.LeaveWithNoFurtherTrimAfterAnotherTagsReleaseAndARestart`.
 
-**Still open.** On a busy machine, the case often fails before its question, because the `release` itself times out after 30 s. That happens with 0.4.0 too, and hasn't been traced.
+On a busy machine, the case often failed before its question, because [the `release` itself timed out](release-times-out-on-full-disks.md).

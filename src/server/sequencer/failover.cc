@@ -366,7 +366,10 @@ bool Failover::out_of_room(ShardId shard) const {
   const auto is_full = [&](Address replica) {
     return progress_.loop(replica).disk_full && progress_.live(replica);
   };
-  const auto has_room = [](const Grade& grade) { return grade.is_live() && !grade.disk_full; };
+  // One that is behind may have room only because its copy never fits.
+  const auto has_room = [](const Grade& grade) {
+    return grade.is_live() && !grade.disk_full && grade.copy != Copy::kBehind;
+  };
   return std::ranges::any_of(tip_.shard(shard).replicas, is_full) && !progress_.has_quorum(shard, has_room);
 }
 

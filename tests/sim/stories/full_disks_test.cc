@@ -124,6 +124,18 @@ TEST_F(FullDisks, ThatTheIndexHelpedToFillAreFreedByATrim) {
   expect_a_trim_to_help();
 }
 
+TEST_F(FullDisks, OfOneFollowerStopNoReleaseWhileTheOtherCannotCatchUp) {
+  append(tag, "open", {.hold = wire::HoldChange::kHold});
+  const std::vector<Node*> followers = cluster.followers(0);
+  cluster.drop({.types = kEntries, .to = followers[0]->loops});
+  append(tag, "missed");
+  cluster.run_for(1s);
+  followers[1]->disk().options.capacity_bytes = followers[1]->disk().folder().used_bytes();
+  append_until_refused(
+      [&, id = 0]() mutable { return append_of(tag, text(++id), {.data = std::string(50'000, 'd')}); });
+  EXPECT_TRUE(engine(0).call(Release{tag, {}, cluster.state().tail()}, 2s).ok());
+}
+
 class FullAtOnce : public Story {
  protected:
   FullAtOnce() : Story({.shards = 3, .log = {.segment_bytes = 64 * kKiB, .capacity_bytes = kMiB}}) {}
