@@ -1,15 +1,21 @@
-# Open: a condition holds on a tag that was just forgotten
+# A condition held on a tag that was just forgotten
 
-**Found by.** A model. [The promises](../../docs/promises.md) leave it out.
+**Found by.** A model.
 
-**How it shows.** The primary admits an append with `if_last=N`. A forgetting that takes N is ordered before the append's cut, and the append still succeeds.
+**How it showed.** The primary admitted an append with `if_last=N`. A forgetting that took N was ordered before the append's cut, and the append still succeeded.
 
-**Cause.** Conditions are judged by the primary, and forgettings are ordered without it. No two writers both win, since that primary also judges every `if_last=0`.
+**Cause.** Conditions are judged by the primary, and forgettings were ordered without it.
 
-**Tried.** The leader began a new epoch of every shard with each forgetting, so that the appends in flight were judged again. A story of the race then gave `conflict`, and 400 random runs passed.
-Seven stories failed, in all of which a forgetting overtakes an append. It was not kept for another reason, which is known only by reading: with `retention.forget_age` a forgetting comes every 2 s, or every 0.1 s with a short window.
-A shard whose syncs or links took longer than that would order nothing, and a long search for an erasure's boundary would never end.
+**Fix.** The leader [announces a forgetting](../../docs/protocol/holds.md#forgetting-and-conditions), and orders it once no primary has a pending condition that it would reach. That needs cluster version 2.
 
-**Left to try.** Primaries hold back the conditions that a coming forgetting would reach, and report when their earlier entries are ordered. The leader waits for those reports, and ends only the epochs of silent shards.
+| option | verdict |
+| --- | --- |
+| Begin a new epoch of every shard with each forgetting. | It was built, and ended the race. But with `retention.forget_age` a forgetting comes every 2 s or sooner, so a shard whose syncs took longer would order nothing (reasoned). |
+| Let the ID point stand for the announcement. | Past 4,096 forgettings the next may wait for ever, and the conditions would be held back as long. |
+| Always order the trim first. | That was built. With a window of zero, a reader that waited for its tag to be new got `trimmed` for a moment, and the case `seen-trim-refuses-a-new-append` failed. |
+| Wait for all of a shard's pending entries. | A slow shard would lose its epoch though it had no such condition. |
 
-**Test.** The case of this name, which is expected to fail.
+**Cost.** A forgetting takes one more entry and one more round trip. While a shard is silent it takes a second, and conditions on the tags that it takes wait as long. A primary notes each condition in a short queue.
+
+**Test.** `ComingForgetting*`, and the case of this name. `Trimming.ForgettingDoesNotTurnAnAdmittedAppendIntoAConflict` expected such an append to succeed. As `TrimmingAtVersion`, it still does at version 1, and expects a conflict and no record at version 2.
+A backup can now fall between the request for a forgetting and its entry, so the model of `RandomBackups` expects the restored cluster to finish exactly that forgetting.

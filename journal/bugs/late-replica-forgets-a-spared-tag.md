@@ -8,6 +8,6 @@
 
 **Fix.** Every replica notes the releases whose two points differ, and whichever is the primary logs the true date as a further entry. That needs cluster version 2, as the bound does.
 
-**What remains.** The note is only in memory. The date is lost if each replica that becomes the primary has restarted from a checkpoint that was taken between the two entries' cuts.
+**What remained.** The note was only in memory, so [restarts could lose the date](restarts-lose-a-releases-date.md).
 
 **Test.** `ManyForgettings.LeaveALateReplicaTheDateOfAReleaseThatATrimOvertook`. The model of `RandomBackups` at first took the further entry for a second release, and so spared tags for too long. It now checks each logged date against the trim point at the release's cut.

@@ -9,7 +9,7 @@
 **Fix.** The replicas of the tag's shard index each erasure's `upto` when they begin to purge it, in a space of its own that no tag can reach. The purge's checkpoint makes that durable before the metalog can drop the erasure.
 The primary looks there first, and the leader answers a repeat without ordering it. A call that really is too old is refused as `conflict`, without `retry`, and says that a new `upto` erases the later records too.
 
-**Cost.** A marker in the index for each erased tag, until it is forgotten. A replica that was rebuilt, or has lost its index, lacks the markers: there a repeat is ordered again, or refused as too old. Reasoned.
+**Cost.** A marker in the index for each erased tag, until it is forgotten. At first [a rebuilt replica lacked them](repeated-erasure-is-too-old.md).
 
 **Tried in vain.** Looking for the erased mark on the tag's own record fails once that record is trimmed, which is the very case.
 

@@ -42,14 +42,23 @@ bool may_stand_for(const State& cut, SeqNum logged, SeqNum date) {
          });
 }
 
+// A backup may fall between the request for a forgetting and its entry. The restored cluster then orders it.
+struct OwedForgetting {
+  SeqNum before;
+  SeqNum id_point;
+};
+
 // `seqs` are all the records that have ever carried the tag. Returns its last number, as a condition sees it.
 SeqNum expect_tag(Client& client, const std::string& tag, const std::vector<SeqNum>& seqs, const Trims& trims,
-                  const storage::Hold& hold, const Records& records, const Watcher& watcher) {
+                  const storage::Hold& hold, const Records& records, const Watcher& watcher,
+                  const OwedForgetting& owed) {
   const std::vector<SeqNum> kept(std::ranges::lower_bound(seqs, hold.kept_from(trims.before)), seqs.end());
   SeqNum marker = kept.size() < seqs.size() ? seqs[seqs.size() - kept.size() - 1] : SeqNum();
   const SeqNum first = kept.empty() ? SeqNum::max() : kept.front();
   if (hold.keeps_records() ? marker < hold.forgotten_before()
                            : watcher.is_forgotten(trims, hold.ended_at(), marker, first))
+    marker = {};
+  if (kept.empty() && !hold.keeps_records() && marker < owed.before && hold.ended_at() < owed.id_point)
     marker = {};
   if (marker != SeqNum()) {
     EXPECT_EQ(client.read(tag, marker - 1).error, ErrorCode::kTrimmed);
@@ -183,14 +192,24 @@ void expect_log_of(const backup::Manifest& manifest, const TrueLog& truth, SimCl
 
   Client& client = cluster.engine(0);
   ASSERT_EQ(client.tail(), cut.tail());
-  EXPECT_EQ(cluster.state().trims(), cut.trims());
+  OwedForgetting owed;
+  if (const Trims& trims = cluster.state().trims();
+      cut.id_window().forget_wanted > std::max(cut.trims().forgotten_before(), SeqNum(1))) {
+    owed.before = cut.id_window().forget_wanted;
+    ASSERT_TRUE(cluster.run_until("the forgetting", [&] { return trims.forgotten_before() >= owed.before; }));
+    EXPECT_EQ(trims.before, cut.trims().before);
+    EXPECT_EQ(trims.forgettings.back(), (Forgetting{cut.tail(), owed.before}));
+    owed.id_point = cluster.state().id_window().at_forgettings.back();
+  } else {
+    EXPECT_EQ(trims, cut.trims());
+  }
   expect_records(client.read("", cut.trims().before - 1), kept, records);
   auto holds = truth.holds(cut);
   const auto hold_of = [&](const std::string& tag) { return holds[cluster.key_of(tag)]; };
   std::map<std::string, SeqNum> lasts;
   for (const auto& [tag, seqs] : tags) {
     SCOPED_TRACE(tag);
-    lasts[tag] = expect_tag(client, tag, seqs, cut.trims(), hold_of(tag), records, truth.watcher());
+    lasts[tag] = expect_tag(client, tag, seqs, cut.trims(), hold_of(tag), records, truth.watcher(), owed);
   }
   // Other data or further tags would make it `id_reused`.
   for (const auto& [seq, record] : records) {

@@ -139,6 +139,9 @@ void FakeStore::report() {
     report.kept->push_back({before, (state.tail() + 1 - before) * kRecordBytes});
   reported_to_ = metalog_.leader;
   if (reported_to_ != Address{}) env_.send(reported_to_, report);
+  if (reported_to_ != Address{} && state.is_forgetting())
+    env_.send(reported_to_,
+              wire::ReadyToForget{env_.self, env_.boot, state.term(), state.coming_forgetting()});
   report_at_ = env_.now + wire::kReportInterval;
 }
 

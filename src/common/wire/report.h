@@ -98,6 +98,17 @@ struct Room {
   std::vector<ShardBytes> shards;  // Estimates for its replicas, by rising shard.
 };
 
+// The loop's primaries know of the coming forgetting, and have no pending condition that it would make false.
+// It is sent with each report of all shards, for as long as the forgetting is coming.
+struct ReadyToForget {
+  static constexpr uint8_t kType = 124;
+  Address loop{};
+  BootId boot{};
+  Term term;  // These two name the announcement.
+  SeqNum before;
+  std::vector<ShardId> except;
+};
+
 inline constexpr Duration kRoomInterval = 200ms;
 inline constexpr Duration kReportInterval = 40ms;
 inline constexpr Duration kBusyReportInterval = 10ms;

@@ -193,6 +193,12 @@ struct SetObjectTerms {
   ObjectTerms terms;
 };
 
+// The next forgetting will reach this far, and until then the ID point stays where it is. A new term ends the
+// announcement. Written from the second cluster version on.
+struct ComingForgetting {
+  SeqNum before;
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
@@ -203,7 +209,8 @@ using Entry =
                  entry::Trim, entry::Reclaim, entry::TermStart, entry::EpochLimit, entry::Tick,
                  entry::Declaration, entry::NewIncarnation, entry::OldErase, entry::Erase, entry::LinksClosed,
                  entry::WindowTick, entry::SetQuota, entry::QuotaUse, entry::Upgrade, entry::CaughtUp,
-                 entry::WindowDeclaration, entry::FiledReports, entry::SetObjectTerms>;
+                 entry::WindowDeclaration, entry::FiledReports, entry::SetObjectTerms,
+                 entry::ComingForgetting>;
 
 struct EntryHeader {
   uint64_t hash = 0;

@@ -87,7 +87,7 @@ Result<Change> State::apply(Bytes entry) {
     origin_ = hash_;
     incarnations_.begin({IncarnationId{origin_}, index_, tail_});
   }
-  term_ = header->term;
+  if (std::exchange(term_, header->term) != header->term) coming_forgetting_ = {};
   return Change{cut_.advances, cut_.linked, tail_before, only_cut};
 }
 
@@ -108,7 +108,7 @@ void State::stop_keeping_seq_ranges() {
 // Nothing is trimmed before it is ordered.
 bool State::trims_are_in_order() const {
   return trims_.before <= tail_ + 1 && std::max(ids_before(), id_window_.forget_wanted) <= trims_.before &&
-         id_window_.at_forgettings.size() == trims_.forgettings.size();
+         coming_forgetting_ <= tail_ + 1 && id_window_.at_forgettings.size() == trims_.forgettings.size();
 }
 
 SeqNum State::spared_before(SeqNum released_at) const {
@@ -271,6 +271,12 @@ bool State::take_in(const entry::WindowTick& tick) {
   return true;
 }
 
+bool State::take_in(const entry::ComingForgetting& coming) {
+  if (is_forgetting() || coming.before > tail_ + 1) return false;
+  coming_forgetting_ = coming.before;
+  return true;
+}
+
 bool State::take_in(const entry::Upgrade& upgrade) {
   if (upgrade.version <= version_) return false;
   version_ = upgrade.version;
@@ -372,6 +378,7 @@ bool State::take_in(const entry::Trim& trim) {
   trims_.before = before;
   trims_.index = index_ + 1;
   trims_.at = tail_;
+  if (trim.forget_before >= coming_forgetting_) coming_forgetting_ = {};
   // Releases up to 0.3.0 forgot tags at once.
   id_window_.ids_before = std::max(id_window_.ids_before, trim.forget_before);
 

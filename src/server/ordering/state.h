@@ -179,6 +179,9 @@ class State {
   const Trims& trims() const { return trims_; }
   const IdWindow& id_window() const { return id_window_; }
   SeqNum ids_before() const { return id_window_.ids_before; }
+  // How far the forgetting reaches that is announced and not yet ordered, or zero.
+  SeqNum coming_forgetting() const { return coming_forgetting_; }
+  bool is_forgetting() const { return coming_forgetting_ != SeqNum(); }
   // A forgetting spares a tag until the ID point has passed its release. This is how far those reach that
   // spare one which was released at this trim point, or zero.
   SeqNum spared_before(SeqNum released_at) const;
@@ -217,6 +220,7 @@ class State {
   bool take_in(const entry::Erase& erase);
   bool take_in(const entry::LinksClosed& entry);
   bool take_in(const entry::WindowTick& tick);
+  bool take_in(const entry::ComingForgetting& coming);
   bool take_in(const entry::SetQuota& entry);
   bool take_in(const entry::QuotaUse& use);
   bool take_in(const entry::Upgrade& upgrade);
@@ -255,6 +259,7 @@ class State {
   std::vector<entry::Boot> boots_;  // By rising address.
   Trims trims_;
   IdWindow id_window_;
+  SeqNum coming_forgetting_;
   Erasures erasures_;
   bool keeps_seq_ranges_ = true;
 

@@ -1,8 +1,8 @@
 // A snapshot is a State::Image, State::Additions, the packed erasures, a LinksImage, the version of the tags'
 // hash, a list, the IdWindow and the Quotas in the common encoding, and then a u64 checksum. The list is
 // empty, except that in format 5 it has each shard's length at the last trim. From the second cluster
-// version on, each shard's newcomers, the declared windows, the ReportReceipts and the ObjectTerms come
-// before the checksum.
+// version on, each shard's newcomers, the declared windows, the ReportReceipts, the ObjectTerms and the
+// coming forgetting come before the checksum.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -100,12 +100,13 @@ std::string State::snapshot() const {
   }
   const std::string version =
       version_ > kFirstClusterVersion ? encoded(VersionImage{.version = version_}) : "";
-  const std::string content =
-      version + encoded(image) + encoded(additions) + encoded(erasures_.packed()) + encoded(links) +
-      encoded(tag_hash_version_) + encoded(std::vector<Offset>()) + encoded(id_window_) + encoded(quotas_) +
-      (version_ >= kSecondClusterVersion
-           ? encoded(newcomers) + encoded(declared_windows_) + encoded(receipts_) + encoded(object_terms_)
-           : "");
+  const std::string content = version + encoded(image) + encoded(additions) + encoded(erasures_.packed()) +
+                              encoded(links) + encoded(tag_hash_version_) + encoded(std::vector<Offset>()) +
+                              encoded(id_window_) + encoded(quotas_) +
+                              (version_ >= kSecondClusterVersion
+                                   ? encoded(newcomers) + encoded(declared_windows_) + encoded(receipts_) +
+                                         encoded(object_terms_) + encoded(coming_forgetting_)
+                                   : "");
   return content + encoded(hash64(content));
 }
 
@@ -142,8 +143,9 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   std::vector<entry::WindowDeclaration> declared_windows;
   ReportReceipts receipts;
   ObjectTerms object_terms;
+  SeqNum coming_forgetting;
   if (!rest.empty() && (!take(rest, newcomers) || !take(rest, declared_windows) || !take(rest, receipts) ||
-                        !take(rest, object_terms) || !rest.empty()))
+                        !take(rest, object_terms) || !take(rest, coming_forgetting) || !rest.empty()))
     return damaged;
   if (!std::ranges::is_sorted(quotas.accounts, {}, &QuotaAccount::tenant)) return damaged;
   if (!std::ranges::is_sorted(receipts.kept, {}, &ReportReceipts::Receipt::boot)) return damaged;
@@ -180,6 +182,7 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   state.id_window_ = std::move(id_window);
   state.declared_windows_ = std::move(declared_windows);
   state.object_terms_ = object_terms;
+  state.coming_forgetting_ = coming_forgetting;
   state.quotas_ = std::move(quotas);
   state.receipts_ = std::move(receipts);
   constexpr uint64_t kMostRecords = uint64_t{1} << 63;

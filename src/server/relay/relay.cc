@@ -28,6 +28,7 @@ class Relay final : public Actor, Feed::Listener {
         if (role_of(from) == Role::kStorage) reporters_.insert(from);
         [[fallthrough]];
       case wire::Room::kType:
+      case wire::ReadyToForget::kType:
       case wire::HintsUp::kType:
       case wire::Disconnected::kType:
       case wire::TellBoundary::kType:

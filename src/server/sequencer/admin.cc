@@ -24,6 +24,11 @@ bool changes_members(const wire::Command& command) {
          std::holds_alternative<wire::RemoveCommand>(command);
 }
 
+bool is_carried_out(const State& state, const wire::TrimCommand& command) {
+  const Trims& trims = state.trims();
+  return command.before <= (command.forget ? std::max(trims.forgotten_before(), SeqNum(1)) : trims.before);
+}
+
 size_t replicas_on(const State& state, Address node) {
   size_t count = 0;
   for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
@@ -88,6 +93,14 @@ void Admin::answer_reports() {
   filed_reports_.back().index = raft_.tip().index();
 }
 
+void Admin::serve(const wire::Commander& commander, const wire::TrimCommand& command) {
+  const State& tip = raft_.tip();
+  if (is_carried_out(tip, command) || run(command).error || !tip.is_forgetting())
+    return serve<wire::TrimCommand>(commander, command);
+  if (forgetting_.size() < kMaxWaiting) forgetting_[commander] = command;  // Otherwise the engine repeats it.
+  awaited_forgetting_ = tip.coming_forgetting();
+}
+
 template <class Command>
 void Admin::serve(const wire::Commander& commander, const Command& command) {
   const auto [from, token] = commander;
@@ -105,6 +118,9 @@ void Admin::serve(const wire::Commander& commander, const Command& command) {
 void Admin::poll() {
   eraser_.poll();
   answer_reports();
+  if (!forgetting_.empty() && raft_.tip().trims().forgotten_before() >= awaited_forgetting_) {
+    for (const auto& [commander, command] : std::exchange(forgetting_, {})) serve(commander, command);
+  }
   for (; !waiting_.empty() && waiting_.front().index <= raft_.log().commit(); waiting_.pop_front()) {
     send(waiting_.front().to, waiting_.front().token, waiting_.front().answer);
     if (std::exchange(resign_, false)) raft_.resign();
@@ -131,9 +147,8 @@ Admin::Answer Admin::run(const wire::TrimCommand& command) {
     return {wire::ErrorCode::kBeyondTail, tail,
             text("can't trim before ", command.before, ": the tail is ", tail)};
   }
-  const entry::Trim trim{command.before, command.forget ? command.before : SeqNum()};
-  window_keeper_.trim(trim);
-  if (trim.forget_before <= std::max(raft_.tip().trims().forgotten_before(), SeqNum(1))) return done();
+  window_keeper_.trim({command.before, command.forget ? command.before : SeqNum()});
+  if (is_carried_out(raft_.tip(), command)) return done();
   return waiting_for("retention.ids to pass, after which the tags are forgotten");
 }
 

@@ -48,6 +48,8 @@ class Admin {
   void serve(const wire::Commander& commander, const wire::EraseCommand& command);
   void serve(const wire::Commander& commander, const wire::UseReport& report);
   void answer_reports();
+  // If the forgetting needn't wait for the window, the answer waits for the forgetting.
+  void serve(const wire::Commander& commander, const wire::TrimCommand& command);
   template <class Command>
   void serve(const wire::Commander& commander, const Command& command);
   Answer run(const wire::TrimCommand& command);
@@ -92,6 +94,8 @@ class Admin {
   std::vector<Waiting> unfiled_reports_;
   std::vector<Waiting> filed_reports_;
   Time file_at_{};
+  std::map<wire::Commander, wire::TrimCommand> forgetting_;  // These wait until tags are forgotten
+  SeqNum awaited_forgetting_;                                // this far.
   MetaIndex grown_at_;  // The entry by which this leader last added a sequencer to one or two.
   MetaIndex test_entry_;
   Time test_ends_{};

@@ -39,7 +39,7 @@ Leader::Leader(Env& env, const AwakeClock& clock, raft::Raft& raft, const Sequen
       declarations_(env, raft, options.policy, options.id_window),
       timekeeper_(env, clock, raft),
       trimmer_(raft.tip(), progress_, timekeeper_),
-      window_keeper_(clock, raft, declarations_, options.id_window),
+      window_keeper_(clock, raft, declarations_, forgetter_, options.id_window),
       admin_(env, clock, raft, progress_, window_keeper_, quota_keeper_, options, sightings),
       in_touch_at_(clock.now()) {
   // Past this the lead hasn't just gone round: someone kept it, and may have heard those loops.
@@ -58,6 +58,8 @@ void Leader::receive(Address from, const Message& message) {
     progress_.on_room(std::move(*room));
   } else if (const auto reading = message.as<wire::TellReading>()) {
     readings_.on_answer(*reading);
+  } else if (auto ready = message.as<wire::ReadyToForget>()) {
+    forgetter_.on_ready(std::move(*ready));
   } else if (const auto request = message.as<wire::AdminRequest>()) {
     admin_.on_request(from, *request);
   } else if (auto told = message.as<wire::TellBoundary>();
@@ -153,6 +155,8 @@ void Leader::review() {
   if (raft_.tip().served_ms() || progress_.news() > 0) {
     declarations_.poll();
     keep_time();
+    propose(forgetter_.end_overdue_epochs());
+    forgetter_.poll();
     window_keeper_.poll();
     quota_keeper_.poll();
   }

@@ -67,6 +67,7 @@ class Leader {
   Trimmer trimmer_;
   Readings readings_{env_, clock_, raft_.tip(), progress_};
   Refiller refiller_{env_, clock_, raft_.tip(), progress_};
+  Forgetter forgetter_{clock_, raft_};
   WindowKeeper window_keeper_;
   QuotaKeeper quota_keeper_{env_, raft_, progress_};
   Admin admin_;

@@ -8,24 +8,15 @@ namespace {
 constexpr int kTicksPerWindow = 64;
 constexpr Duration kShortestTickGap = 100ms;
 constexpr Duration kLongestTickGap = 10s;
-constexpr size_t kManyForgettings = 4096;
-
-// Every node keeps a forgetting until a trim has passed the tail of its time. So once there are many, each
-// waits until the log has grown by its share.
-bool has_room_for_forgetting(const State& state) {
-  const Trims& trims = state.trims();
-  if (trims.forgettings.size() < kManyForgettings) return true;
-  const uint64_t growth = state.tail() - trims.forgettings.back().at;
-  return growth == 0 || growth * kManyForgettings > state.tail() + 1 - trims.before;
-}
 
 }  // namespace
 
 WindowKeeper::WindowKeeper(const AwakeClock& clock, raft::Raft& raft, const Declarations& declarations,
-                           Duration window)
+                           Forgetter& forgetter, Duration window)
     : clock_(clock),
       raft_(raft),
       declarations_(declarations),
+      forgetter_(forgetter),
       own_window_(window),
       led_(raft.tip().id_window().led_ms * 1ms),
       advanced_at_(clock.now()),
@@ -36,6 +27,11 @@ void WindowKeeper::trim(const entry::Trim& wanted) {
   // Trims ahead of the first tick are those of a release that had no window, and so their IDs are gone.
   if (std::max(before, wanted.before) > SeqNum(1) && raft_.tip().id_window().trim_points.points.empty())
     raft_.propose(entry::WindowTick{.ids_before = before});
+  if (wanted.forget_before > before && wanted.forget_before == wanted.before &&
+      raft_.tip().version() >= kSecondClusterVersion && declarations_.up_to_date() &&
+      window_in_effect(raft_.tip(), own_window_) == 0s)
+    forgetter_.announce(wanted.before);
+  if (raft_.tip().coming_forgetting() > before) return;
   if (wanted.before > before) raft_.propose(entry::Trim{wanted.before});
   advance(wanted.forget_before);
 }
@@ -48,8 +44,10 @@ void WindowKeeper::advance(SeqNum forget_wanted) {
   // Readers see a record until its trim is committed, so the window mustn't run before that.
   if (std::exchange(is_committed_, raft_.log().commit() >= last_tick_)) led_ += now - advanced_at_;
   advanced_at_ = now;
+  // The primaries tell by the ID point which tags a coming forgetting will spare.
+  const bool may_rise = declarations_.up_to_date() && !raft_.tip().is_forgetting();
   if (forget_wanted > std::max(ids.forget_wanted, SeqNum(1)) ||
-      (ids.ids_before < trims.before && led_ >= tick_at_ && declarations_.up_to_date())) {
+      (ids.ids_before < trims.before && led_ >= tick_at_ && may_rise)) {
     tick_at_ =
         led_ + std::min(window, std::clamp(window / kTicksPerWindow, kShortestTickGap, kLongestTickGap));
     const auto led_ms = static_cast<uint64_t>(led_ / 1ms);
@@ -57,15 +55,12 @@ void WindowKeeper::advance(SeqNum forget_wanted) {
     const SeqNum aged = window == 0s         ? trims.before
                         : led_ms < window_ms ? SeqNum()
                                              : ids.trim_points.last_by(led_ms - window_ms);
-    raft_.propose(entry::WindowTick{led_ms,
-                                    std::max(ids.ids_before, declarations_.up_to_date() ? aged : SeqNum()),
+    raft_.propose(entry::WindowTick{led_ms, std::max(ids.ids_before, may_rise ? aged : SeqNum()),
                                     std::max(ids.forget_wanted, forget_wanted)});
     last_tick_ = raft_.tip().index();
     is_committed_ = false;
   }
-  const SeqNum forget_before = std::min(ids.forget_wanted, ids.ids_before);
-  if (forget_before > std::max(trims.forgotten_before(), SeqNum(1)) && has_room_for_forgetting(raft_.tip()))
-    raft_.propose(entry::Trim{trims.before, forget_before});
+  forgetter_.announce(std::min(ids.forget_wanted, ids.ids_before));
 }
 
 }  // namespace metalog

@@ -2,14 +2,17 @@
 #pragma once
 
 #include "server/sequencer/declarations.h"
+#include "server/sequencer/forgetter.h"
 
 namespace metalog {
 
 class WindowKeeper {
  public:
-  WindowKeeper(const AwakeClock& clock, raft::Raft& raft, const Declarations& declarations, Duration window);
+  WindowKeeper(const AwakeClock& clock, raft::Raft& raft, const Declarations& declarations,
+               Forgetter& forgetter, Duration window);
 
-  // Proposes the trim at once, and its forgetting when the window allows.
+  // Proposes the trim at once, and its forgetting when the window allows. With no window the two come
+  // together, and no other trim is proposed meanwhile.
   void trim(const entry::Trim& wanted);
   void poll() { trim({}); }
 
@@ -19,6 +22,7 @@ class WindowKeeper {
   const AwakeClock& clock_;
   raft::Raft& raft_;
   const Declarations& declarations_;
+  Forgetter& forgetter_;
   const Duration own_window_;
   Duration led_;        // As IdWindow::led_ms.
   Duration tick_at_{};  // By that clock.

@@ -358,6 +358,7 @@ class Storage final : public Actor, private Feed::Listener {
     for (const entry::Advance& advance : change.advances) scheduler_.note_progress(advance.shard);
     for (const LinkedRecords& linked : change.linked) scheduler_.note_progress(linked.shard);
     if (!change.only_cut || !replaces_) follow_metalog();
+    if (!change.only_cut && feed_.state().is_forgetting()) report_at_ = {};
   }
   void on_snapshot() override { follow_metalog(); }
   void on_new_upstream() override { report_at_ = {}; }
@@ -624,7 +625,17 @@ class Storage final : public Actor, private Feed::Listener {
     report_.purged = all && registered_ ? std::optional(context_.purged) : std::nullopt;
     feed_.send_report(report_, way, all);
     if (all && registered_) room_gauge_.tell(way);
+    if (all) answer_forgetting(way);
     if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
+  }
+
+  void answer_forgetting(Address way) {
+    if (!feed_.state().is_forgetting()) return;
+    wire::ReadyToForget ready{env_.self, env_.boot, feed_.state().term(), feed_.state().coming_forgetting()};
+    for (const Hosted& hosted : hosted_) {
+      if (hosted.replica->delays_forgetting()) ready.except.push_back(hosted.shard);
+    }
+    env_.send(way, ready);
   }
 
   Env& env_;

@@ -22,6 +22,34 @@ class ManyForgettings : public Story {
       EXPECT_TRUE(engine(0).insist(Trim{cluster.state().trims().before + 1, true}).ok());
     }
   }
+
+  Pending overtake_a_release() {
+    trim(append(tag, "old", {.hold = wire::HoldChange::kHold}) + 1);
+    fill(1);
+    cluster.run_for(1s);
+    late.crash();
+    const size_t slow = cluster.hold({.types = kEntries});
+    Pending releasing = engine(0).start(Release{tag, {}, cluster.state().tail()});
+    cluster.run_for(2ms);
+    EXPECT_TRUE(engine(0).insist(Trim{cluster.state().trims().before + 1, true}).ok());
+    EXPECT_FALSE(releasing->arrived);
+    network().remove_filter(slow);
+    network().release_held();
+    return releasing;
+  }
+  void expect_the_late_replica_to_agree() {
+    append(tag, "new");
+    run_job(300);
+    late.boot();
+    cluster.settle();
+    for (const Duration wait : {0s, 20s}) {
+      cluster.run_for(wait);
+      for (const Node* node : cluster.nodes(Role::kStorage))
+        EXPECT_EQ(read_from(*node, tag).error, ErrorCode::kTrimmed) << node->member.name;
+    }
+  }
+
+  const Node& late = *cluster.followers(0)[0];
 };
 
 TEST_F(ManyForgettings, AreSpacedOutOnceThereAreThousands) {
@@ -50,28 +78,25 @@ TEST_F(ManyForgettings, LeaveARebuiltReplicaTheDateOfAnOldRelease) {
 }
 
 TEST_F(ManyForgettings, LeaveALateReplicaTheDateOfAReleaseThatATrimOvertook) {
-  trim(append(tag, "old", {.hold = wire::HoldChange::kHold}) + 1);
-  fill(1);
-  const Node& late = *cluster.followers(0)[0];
-  cluster.run_for(1s);
-  late.crash();
-  const size_t slow = cluster.hold({.types = kEntries});
-  const Pending releasing = engine(0).start(Release{tag, {}, cluster.state().tail()});
-  cluster.run_for(2ms);
-  ASSERT_TRUE(engine(0).insist(Trim{cluster.state().trims().before + 1, true}).ok());
-  ASSERT_FALSE(releasing->arrived);
-  network().remove_filter(slow);
-  network().release_held();
+  ASSERT_TRUE(engine(0).await(overtake_a_release()).ok());
+  expect_the_late_replica_to_agree();
+}
+
+TEST_F(ManyForgettings, LeaveItThatDateThoughItsPeersRestartBeforeTheyHaveLoggedIt) {
+  const Pending releasing = overtake_a_release();
+  const Offset before_release = shard(0).ordered.length;
+  const size_t lost = network().add_filter([&](const Host& from, const Host& to, const Message& message) {
+    const bool has_date = shard(0).ordered.length > before_release && Match{kEntries}(from, to, message);
+    return has_date ? Treatment::kDrop : Treatment::kDeliver;
+  });
   ASSERT_TRUE(engine(0).await(releasing).ok());
-  append(tag, "new");
-  run_job(300);
-  late.boot();
-  cluster.settle();
-  for (const Duration wait : {0s, 20s}) {
-    cluster.run_for(wait);
-    for (const Node* node : cluster.nodes(Role::kStorage))
-      EXPECT_EQ(read_from(*node, tag).error, ErrorCode::kTrimmed) << node->member.name;
+  engine(0).erase({"unused", cluster.state().tail()});  // Its purge takes a checkpoint.
+  cluster.run_for(2s);
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    if (node != &late) node->restart();
   }
+  network().remove_filter(lost);
+  expect_the_late_replica_to_agree();
 }
 
 struct ManyForgettingsAndShards : ManyForgettings {

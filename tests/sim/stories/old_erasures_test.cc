@@ -71,6 +71,25 @@ TEST_F(OldErasure, IsStillToldAsPurgedAfterALaterRecordWasTrimmed) {
   EXPECT_THAT(engine(0).read(tag, newest - 1).seqs(), ElementsAre(newest));
 }
 
+TEST_F(OldErasure, IsStillToldAsPurgedAfterEveryReplicaWasRebuilt) {
+  append_secret();
+  const wire::EraseCommand call{tag, engine(0).tail()};
+  engine(0).erase_and_wait(call);
+  trim(append(tag, "later") + 1);
+  push_it_off_the_list();
+  for (const Node* one : cluster.nodes(Role::kStorage)) {
+    const size_t lost = cluster.drop({.types = {storage::PulledErased::kType}});
+    one->wipe();
+    one->boot();
+    cluster.run_for(17s);
+    one->restart();
+    network().remove_filter(lost);
+    cluster.settle();
+    cluster.run_for(1s);
+  }
+  EXPECT_TRUE(engine(0).erase(call));
+}
+
 TEST_F(OldErasure, IsNotOrderedAgainByARepeatButByALaterCall) {
   append_secret();
   const wire::EraseCommand call{tag, engine(0).tail()};

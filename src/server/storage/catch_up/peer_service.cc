@@ -186,6 +186,17 @@ bool PeerService::serve(Address from, const PullCopy& pull) {
   return lookup != Lookup::kWait;
 }
 
+bool PeerService::serve(Address from, const PullErased& pull) {
+  if (context_.purged < pull.purged) return true;
+  PulledErased page{pull.shard, pull.cursor, pull.cursor, context_.purged,
+                    context_.state().erasures().count()};
+  page.lacks_none = erased_tags_.is_done();
+  const Lookup lookup =
+      context_.index.markers(erased_space_of(pull.shard), SeqNum::max(), page.next, page.tags);
+  if (lookup == Lookup::kReady) context_.send(from, page);
+  return lookup != Lookup::kWait;
+}
+
 bool PeerService::serve(Address from, const AskOutcome& ask) {
   if (replica_log_.through() < context_.state().unlisted_through()) return true;
   const UnlistedOutcomes& outcomes = replica_log_.outcomes();

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "server/storage/erase/erased_tags_copy.h"
 #include "server/storage/reads/tag_history.h"
 #include "server/storage/trim/reclaimer.h"
 
@@ -11,10 +12,15 @@ namespace metalog::storage {
 
 class PeerService {
  public:
-  using Request = std::variant<Pull, PullMarkers, PullHeld, PullCopy, AskOutcome>;
+  using Request = std::variant<Pull, PullMarkers, PullHeld, PullCopy, PullErased, AskOutcome>;
 
-  PeerService(Context& context, const ReplicaLog& replica_log, Reclaimer& reclaimer)
-      : context_(context), replica_log_(replica_log), reclaimer_(reclaimer), history_(context, replica_log) {}
+  PeerService(Context& context, const ReplicaLog& replica_log, Reclaimer& reclaimer,
+              const ErasedTagsCopy& erased_tags)
+      : context_(context),
+        replica_log_(replica_log),
+        reclaimer_(reclaimer),
+        erased_tags_(erased_tags),
+        history_(context, replica_log) {}
 
   void add(Address from, const Request& request);
   // Call it when the primary, if this replica is one, has no staged entries.
@@ -39,6 +45,7 @@ class PeerService {
   bool serve(Address from, const PullMarkers& pull);
   bool serve(Address from, const PullHeld& pull);
   bool serve(Address from, const PullCopy& pull);
+  bool serve(Address from, const PullErased& pull);
   bool serve(Address from, const AskOutcome& ask);
   Lookup add_trimmed_ids(PulledMarkers& page, SeqNum upto);
   Lookup find_in_log(const AskOutcome& ask, std::optional<Outcome>& outcome);
@@ -49,6 +56,7 @@ class PeerService {
   Context& context_;
   const ReplicaLog& replica_log_;
   Reclaimer& reclaimer_;
+  const ErasedTagsCopy& erased_tags_;
   TagHistory history_;
   std::vector<Waiting> waiting_;
   std::map<Address, Rebuild> rebuilds_;

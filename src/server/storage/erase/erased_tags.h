@@ -1,6 +1,5 @@
 // The metalog lists only the newest erasures. So a shard's replicas index how far each of its tags was
-// erased, and a late repeat of a call is known for one. This is lost with the index, and when the tag is
-// forgotten.
+// erased, and a late repeat of a call is known for one. This is lost when the tag is forgotten.
 #pragma once
 
 #include "server/storage/holds/spaces.h"

@@ -25,6 +25,9 @@ class HoldChanges {
   // The metalog forgets old trim points, so the log gets the date of each end that a trim has overtaken.
   // These are the entries that it lacks, each given once in an epoch.
   std::vector<HoldEntry> take_unlogged_dates();
+  // Those whose entries aren't settled yet. A checkpoint keeps them, since their ends aren't read again.
+  const std::vector<HoldEntry>& unsettled_dates() const { return unsettled_dates_; }
+  void set_unsettled_dates(std::vector<HoldEntry> dates) { unsettled_dates_ = std::move(dates); }
   // The entries from `end` on are dead.
   void truncate(Offset end);
   // A batch that ends here settles. `seq_range` numbers its records, if it has any. `through` is as

@@ -45,11 +45,13 @@ bool Admission::admits_as_usual(const Proposal& proposal) {
       !is_new_id(tag, proposal.first_id_hash))
     return false;
   Glance& last = context_.glance;
-  if (if_last && (*if_last < trims.before || replica_log_.links().of_tag(tag) != nullptr ||
+  if (if_last && (*if_last < std::max(trims.before, context_.state().coming_forgetting()) ||
+                  replica_log_.links().of_tag(tag) != nullptr ||
                   !context_.index.glance(replica_log_.shard(), tag, {.limit = 1, .backward = true}, last) ||
                   last.first_pending != Offset::max() || last.count == 0 || last.postings[0].seq != if_last))
     return false;
   CHECK(!context_.checks_short_paths || rule(proposal).kind != Ruling::Kind::kAnswer);
+  is_held_ = false;
   return true;
 }
 
@@ -298,7 +300,13 @@ Ruling Admission::rule_on_condition(const TagKey& tag, SeqNum if_last, const Con
 
   const TagLinks* links = replica_log_.links().of_tag(tag);
   if (links != nullptr && links->has_undecided()) return {Ruling::Kind::kWait, {}, links->oldest_condition()};
-  return last == if_last ? Ruling() : conflict;
+  if (last != if_last) return conflict;
+  const SeqNum coming = context_.state().coming_forgetting();
+  met_trimmed_ |= last < coming;
+  is_held_ = hold_.state() == HoldState::kHeld;
+  const bool will_be_forgotten = last != SeqNum() && last < coming && !is_held_ &&
+                                 hold_.ended_at() < std::max(context_.state().ids_before(), coming);
+  return {will_be_forgotten ? Ruling::Kind::kWait : Ruling::Kind::kAdmit};
 }
 
 }  // namespace metalog::storage

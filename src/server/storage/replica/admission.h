@@ -8,6 +8,7 @@
 #include "server/storage/holds/unhashed_ids.h"
 #include "server/storage/replica/batch_writer.h"
 #include "server/storage/replica/key_owners.h"
+#include "server/storage/replica/pending_conditions.h"
 
 namespace metalog::storage {
 
@@ -86,6 +87,15 @@ class Admission {
   bool holds_back(const RecordView& record);
   // Only this ends that wait. An append with links is admitted twice, and no hold may come between.
   void note_release_written(const TagKey& tag) { ending_.erase(tag); }
+  // The append that was just admitted is about to be written.
+  void note_condition(const Conditions& conditions) {
+    if (!conditions.if_last || *conditions.if_last == SeqNum() || is_held_) return;
+    pending_conditions_.add(*conditions.if_last, replica_log_.end().length, replica_log_.settled().length);
+  }
+  bool delays_forgetting() const {
+    return pending_conditions_.has_one_below(context_.state().coming_forgetting(),
+                                             replica_log_.ordering().ordered.length);
+  }
 
  private:
   // False if that can't be told cheaply.
@@ -141,6 +151,8 @@ class Admission {
   // Of the tag that is being ruled on. Most rulings meet nothing below the trim point, and so go without it.
   Hold hold_;
   bool met_trimmed_ = false;
+  bool is_held_ = false;  // The last ruling found its tag held, so no forgetting can take it.
+  PendingConditions pending_conditions_;
   bool awaits_records_ = false;
   std::optional<uint64_t> loads_at_wait_;
   Time waiting_since_;

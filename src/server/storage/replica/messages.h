@@ -116,6 +116,27 @@ struct PulledMarkers {
   Stamp stamp{};
 };
 
+// How far the shard's tags were erased. Sent from the second cluster version on.
+struct PullErased {
+  static constexpr uint8_t kType = 122;
+  ShardId shard = 0;
+  TagKey cursor;
+  uint64_t purged = 0;  // Only a peer that has purged so many erasures answers.
+  Stamp stamp{};
+};
+
+struct PulledErased {
+  static constexpr uint8_t kType = 123;
+  ShardId shard = 0;
+  TagKey cursor;
+  std::optional<TagKey> next;
+  uint64_t purged = 0;      // It reflects at least so many erasures,
+  uint64_t erasures = 0;    // and at most so many.
+  bool lacks_none = false;  // The sender isn't still copying them itself.
+  std::vector<Marker> tags;
+  Stamp stamp{};
+};
+
 // The held file stands in for the held records of that part. It is copied after the markers.
 struct PullHeld {
   static constexpr uint8_t kType = 57;

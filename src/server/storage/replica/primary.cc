@@ -88,6 +88,7 @@ void Primary::admit_announced() {
       admit(arrivals_[i].asker, proposal);
       continue;
     }
+    admission_.note_condition(proposal.conditions);
     entry.record = proposal.records.front();
     entry.home_key = &proposal.tag;
     answer.ordinal = replica_log_.end().records;
@@ -143,6 +144,7 @@ ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold,
     writer_.add({.kind = EntryKind::kHold, .hold = hold});
     return {.status = AppendStatus::kAppended, .epoch_offset = writer_.epoch_offset()};
   }
+  admission_.note_condition(proposal.conditions);
   if (hold.change == wire::HoldChange::kRelease) admission_.note_release_written(proposal.tag);
   // A hold goes with a batch's first record, and a release with its last.
   const size_t changes_at = hold.change == wire::HoldChange::kRelease ? proposal.records.size() - 1 : 0;

@@ -22,6 +22,7 @@ class Primary {
 
   // Appends wait for its disk. They aren't in the log, so the sequencers can't see that by themselves.
   bool stuck() const { return admission_.stuck() || owners_.stuck(); }
+  bool delays_forgetting() const { return admission_.delays_forgetting(); }
 
   // It is ruled on at the end of the turn, so that the cache misses of a turn's lookups overlap.
   void on_append(Address from, const wire::ShardAppend& request);

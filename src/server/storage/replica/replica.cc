@@ -31,12 +31,14 @@ struct Replica::Parts {
         puller(context, replica_log, reclaimer),
         mender(context, replica_log, reclaimer),
         fetcher(context, replica_log),
-        peers(context, replica_log, reclaimer),
+        erased_tags(context, shard, saved.has_erased_tags),
+        peers(context, replica_log, reclaimer, erased_tags),
         verifier(context, replica_log),
         held_estimate(context, replica_log),
         read_back(context.env, context.feed) {
     replica_log.holds().file().set_begin(saved.held_begin_bytes);
     replica_log.set_unhashed_through(saved.unhashed_through);
+    replica_log.hold_changes().set_unsettled_dates(std::move(saved.unsettled_dates));
   }
 
   ReplicaLog replica_log;
@@ -44,6 +46,7 @@ struct Replica::Parts {
   Puller puller;
   Mender mender;
   Fetcher fetcher;
+  ErasedTagsCopy erased_tags;
   PeerService peers;
   Verifier verifier;
   HeldEstimate held_estimate;
@@ -92,7 +95,9 @@ std::optional<SavedReplica> Replica::save() const {
                        replica_log.holds().file().begin(),
                        kNoPurgeMark},
                       parts_->reclaimer.due_ids(),
-                      replica_log.unhashed_through()};
+                      replica_log.unhashed_through(),
+                      replica_log.hold_changes().unsettled_dates(),
+                      parts_->erased_tags.is_done()};
 }
 
 wire::ShardReport Replica::report() const {
@@ -112,6 +117,8 @@ bool Replica::is_primary() const {
   // An earlier boot's appointment doesn't count: that boot may have sent entries that this one has lost.
   return shard.primary == context_.env.self && shard.primary_boot == context_.env.boot;
 }
+
+bool Replica::delays_forgetting() const { return parts_->primary && parts_->primary->delays_forgetting(); }
 
 uint64_t Replica::lag() const {
   return context_.state().shard(shard_).ordered.length - parts_->replica_log.settled().length;
@@ -188,6 +195,10 @@ void Replica::receive(Address from, const Message& message) {
     parts.peers.add(from, *pull_copy);
   } else if (const auto copy = message.as<PulledCopy>()) {
     if (!erasures.outdates(copy->erasures)) parts.reclaimer.on_copy(*copy);
+  } else if (const auto pull_erased = message.as<PullErased>()) {
+    parts.peers.add(from, *pull_erased);
+  } else if (const auto erased = message.as<PulledErased>()) {
+    parts.erased_tags.on_page(from, *erased);
   } else if (const auto ask = message.as<AskOutcome>()) {
     parts.peers.add(from, *ask);
   }
@@ -468,6 +479,7 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   if (!loaded_) return;
   parts.fetcher.end_turn();
   parts.puller.poll();
+  parts.erased_tags.poll();
   if (thorough) parts.replica_log.outcomes().drop_closed();
   if (thorough || parts.reclaimer.has_grown()) parts.held_estimate.poll();
   if (thorough || parts.reclaimer.has_grown() || parts.reclaimer.is_copying_forward())

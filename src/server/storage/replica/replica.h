@@ -48,6 +48,8 @@ class Replica {
   std::optional<SavedReplica> save() const;
   wire::ShardReport report() const;
   bool is_primary() const;
+  // Whether the coming forgetting would make the condition of one of its pending appends false.
+  bool delays_forgetting() const;
   // How many ordered entries it has yet to settle.
   uint64_t lag() const;
   // False once it has the held records below the trim point, or has found no room for a peer's.

@@ -28,7 +28,9 @@ struct FirstSavedReplica : SavedLog {
 
 struct SavedReplica : FirstSavedReplica {
   DueIds due_ids;
-  SeqNum unhashed_through;  // As in ReplicaLog.
+  SeqNum unhashed_through;                 // As in ReplicaLog.
+  std::vector<HoldEntry> unsettled_dates;  // As in HoldChanges.
+  bool has_erased_tags = false;            // As ErasedTagsCopy::is_done.
 };
 
 // Each later version's fields follow all the rest, since the earlier ones end there.
@@ -40,7 +42,8 @@ inline std::string encode_replicas(const std::vector<SavedReplica>& replicas,
   for (const SavedReplica& replica : replicas) state += encoded(replica.purge_mark);
   if (version < kSecondClusterVersion) return state;
   for (const SavedReplica& replica : replicas)
-    state += encoded(replica.due_ids) + encoded(replica.unhashed_through);
+    state += encoded(replica.due_ids) + encoded(replica.unhashed_through) + encoded(replica.unsettled_dates) +
+             encoded(replica.has_erased_tags);
   return state;
 }
 
@@ -72,7 +75,10 @@ inline std::vector<SavedReplica> decode_replicas(Bytes state) {
   }
   for (SavedReplica& replica : replicas) {
     replica.unhashed_through = replica.replica_log.max_seq;
-    if (!state.empty() && !(take(state, replica.due_ids) && take(state, replica.unhashed_through))) return {};
+    replica.has_erased_tags = true;
+    if (!state.empty() && !(take(state, replica.due_ids) && take(state, replica.unhashed_through) &&
+                            take(state, replica.unsettled_dates) && take(state, replica.has_erased_tags)))
+      return {};
   }
   return replicas;
 }
