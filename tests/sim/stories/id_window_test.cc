@@ -91,6 +91,38 @@ INSTANTIATE_TEST_SUITE_P(Ways, AGoneRecordsId,
                                          std::tuple(Way::kGiveUp, false), std::tuple(Way::kGiveUp, true),
                                          std::tuple(Way::kReleaseAfterAForgetting, false)));
 
+struct AnIdThatOnlyAFurtherTagKept : TheWindow, testing::WithParamInterface<Way> {};
+
+TEST_P(AnIdThatOnlyAFurtherTagKept, IsTakenForAWindowAfterThatTagsRelease) {
+  append(tag, "open", {.hold = kHold});
+  const Append payment = append_of("shipment", "payment", {.data = std::string(200'000, 'd'), .also = {tag}});
+  ASSERT_TRUE(engine(0).insist(payment).ok());
+  trim_all(true);
+  const Time gone_after = cluster.world().now();
+  if (GetParam() == Way::kReleasingRecord) append(tag, "close", {.hold = kRelease});
+  if (GetParam() == Way::kRelease) release();
+  if (GetParam() == Way::kGiveUp) release(append(tag, "balance"));
+  EXPECT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
+
+  keep_trimming_for(60s);
+  EXPECT_LT(held_file_bytes(), 100'000);
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    node->wipe();
+    node->boot();
+    ASSERT_TRUE(cluster.settle());
+  }
+  keep_trimming_until(gone_after + kUsualWindow - 100ms);
+  EXPECT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
+  append("another shipment", "payment", {.also = {tag}});
+
+  release();
+  trim_all(true);
+  EXPECT_TRUE(engine(0).insist(payment).ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(Ways, AnIdThatOnlyAFurtherTagKept,
+                         testing::Values(Way::kReleasingRecord, Way::kRelease, Way::kGiveUp));
+
 // The flags say whether a forgetting passed the record while it was held, and whether the held file had it.
 class ALateRelease : public TheWindow, public testing::WithParamInterface<std::tuple<bool, bool>> {
  protected:

@@ -63,6 +63,8 @@ TEST_F(Releases, AloneFreeAnIdThatAFurtherTagsHoldKeeps) {
     append(home + "/other", "payment", {.also = {tag}});
     trim_all();
     release();
+    EXPECT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
+    trim(append_many("filler", 1).back() + 1, true);
     EXPECT_TRUE(engine(0).insist(payment).ok());
   }
 }

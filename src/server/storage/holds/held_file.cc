@@ -115,6 +115,11 @@ size_t sound_prefix(Bytes bytes, uint64_t position) {
 
 }  // namespace
 
+uint64_t further_id_digest(ClusterId cluster, const RecordView& record) {
+  const uint64_t digest = id_digest(cluster, encoded(Bytes(record.tag)).append(record.id));
+  return digest >> 32 << 32 | stored_further_hash(cluster, record);
+}
+
 bool are_sound_chunks(Bytes chunks, uint64_t position) {
   return sound_prefix(chunks, position) == chunks.size();
 }
@@ -229,9 +234,13 @@ void HeldFile::add_further_ids(Bytes chunks) {
     position += location.size_bytes;
     const auto* copy = std::get_if<CopyHeader>(&chunk.header);
     if (copy == nullptr || copy->id_hash != 0) continue;
-    if (Entry entry; take_entry(chunk.content, entry))
+    if (Entry entry; take_entry(chunk.content, entry)) {
       index_.add(copies_, further_key(chunk.tag),
                  {copy->seq, 0, location, stored_further_hash(env_.cluster, entry.record)});
+    } else if (is_id_digest(copy->time_ms)) {
+      index_.add(copies_, further_key(chunk.tag),
+                 {copy->seq, copy->time_ms, location, static_cast<uint32_t>(copy->time_ms)});
+    }
   }
   index_.add(copies_, further_key(kSealsKey), {SeqNum(position), 0, {kCopyBit + position, 1}});
 }

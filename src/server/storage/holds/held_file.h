@@ -21,6 +21,9 @@ bool are_sound_chunks(Bytes chunks, uint64_t position);
 void edit_copies(std::string& chunks, uint64_t position,
                  const std::function<void(SeqNum, std::span<char>)>& edit);
 
+// As id_digest, for a copy under a further tag. It stands for the home tag too.
+uint64_t further_id_digest(ClusterId cluster, const RecordView& record);
+
 class HeldFile {
  public:
   static constexpr uint64_t kIdChunkBytes = 53;  // A copy without its entry.

@@ -325,7 +325,8 @@ Lookup Pass::copy_page(Work& work) {
           copy.id_hash = 0;
         append_copy(entry_, entry.record, context_.redactor().is_erased(entry, page[i].seq));
       } else if (take_entry(entries_[i], entry)) {
-        copy.time_ms = id_digest(context_.env.cluster, entry.record.id);
+        copy.time_ms = copy.id_hash != 0 ? id_digest(context_.env.cluster, entry.record.id)
+                                         : further_id_digest(context_.env.cluster, entry.record);
       }
       size_bytes = output_.add_copy(work.tag, copy, entry_.view()).size_bytes;
       turn_bytes_ += size_bytes;

@@ -64,7 +64,10 @@ Lookup Admission::find_held_repeat(const TagKey& tag, const RecordView& record, 
     return Lookup::kWait;
   Hold hold;
   Lookup lookup = history_.hold_at_trim(tag, hold);
-  if (lookup != Lookup::kReady || hold.kept_from(trims.before) == trims.before) return lookup;
+  // The IDs of the records that a release has taken stay for their window.
+  const SeqNum ids_from =
+      std::min(hold.kept_from(trims.before), std::max(hold.ids_from(), hold.forgotten_before()));
+  if (lookup != Lookup::kReady || ids_from == trims.before) return lookup;
   std::vector<Posting> logged;
   lookup = std::max(copied, context_.index.find_id(replica_log_.shard(), tag, further_hash, logged));
   lookup = std::max(lookup, unhashed_ids_.find(tag, further_hash, found));
@@ -74,7 +77,16 @@ Lookup Admission::find_held_repeat(const TagKey& tag, const RecordView& record, 
   });
   for (const Posting& posting : found) {
     // Above the trim point the home tag has the ID itself, and gives the better answer.
-    if (posting.seq < hold.floor() || posting.seq >= trims.before) continue;
+    if (posting.seq < ids_from || posting.seq >= trims.before) continue;
+    if (SeqNum marker; posting.seq < hold.kept_from(trims.before)) {
+      if (lookup = history_.marker(tag, hold, {}, marker); lookup != Lookup::kReady) return lookup;
+      if (marker == SeqNum()) continue;  // The tag was forgotten.
+    }
+    if (HeldFile::has_only_id(posting.location)) {
+      if (posting.time_ms == further_id_digest(context_.env.cluster, record))
+        kept = std::max(kept, posting.seq);
+      continue;
+    }
     Entry entry;
     if (lookup = history_.read(tag, posting, entry); lookup != Lookup::kReady) return lookup;
     if (entry.record.tag == record.tag && entry.record.id == record.id &&
