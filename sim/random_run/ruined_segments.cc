@@ -3,6 +3,7 @@
 #include "common/wire/reading.h"
 #include "server/storage/anchor.h"
 #include "server/storage/log/manifest.h"
+#include "server/storage/log/segment_file.h"
 
 namespace metalog::sim {
 namespace {
@@ -11,6 +12,11 @@ struct LostRange {
   Address replica{};
   ShardId shard = 0;
   Span span;
+};
+
+struct Nobody final : SimDisk::Owner {
+  void post(std::function<void()> /*callback*/) override {}
+  void fuse_blew() override {}
 };
 
 std::string content_of(Host& host, const std::string& name) {
@@ -95,12 +101,13 @@ class Ruin {
     const auto segment = std::ranges::find(manifest->segments, salt, &wal::Segment::salt);
     // A folder that was emptied gets no batch again if its shards are wholly trimmed.
     if (segment == manifest->segments.end()) return manifest->position > 0 || cluster_.unsettled().empty();
-    const std::string content = content_of(host, wal::file_name(segment->file));
-    if (content.size() < segment->size_bytes()) return false;
-    for (uint64_t block = segment->id + 1; block < segment->end_block(); ++block) {
-      if (!wal::is_readable(&content[segment->file_offset(block)], segment->salt, block)) return false;
-    }
-    return true;
+    const std::shared_ptr<Inode> inode = host.disk().folder().find(wal::file_name(segment->file));
+    if (inode == nullptr || inode->size() < segment->stored_bytes()) return false;
+    Nobody nobody;
+    SimDisk copy(cluster_.world().scheduler(), nobody, 0);
+    copy.restore(host.disk().folder());
+    auto file = wal::SegmentFile::open(copy, segment->file);
+    return file->bad_blocks(*segment, segment->id + 1, segment->end_block() - segment->id - 1).empty();
   }
 
   SimCluster& cluster_;

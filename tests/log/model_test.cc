@@ -13,6 +13,7 @@ constexpr ShardId kShards = 3;
 struct Faults {
   bool full_disk = false;
   bool decay = false;  // Flipped bits and lost files, after which a boot may find less than was durable.
+  bool packs = false;
 };
 
 LogOptions draw_options(Random random) {
@@ -50,6 +51,10 @@ class Trial {
 
   void work() {
     const auto shard = static_cast<ShardId>(random_.below(kShards));
+    if (faults_.packs && random_.chance(0.02)) {
+      rig_.reset(kShards - 1, Offset());
+      rig_.log->pack();
+    }
     const uint64_t choice = random_.below(100);
     if (choice < 50) {
       const size_t limit = random_.chance(0.02) ? 100 * kKiB : random_.chance(0.3) ? 9000 : 400;
@@ -211,6 +216,8 @@ void run_seeds(Faults faults) {
 
 TEST(LogModel, KeepsWhatIsDurableThroughCrashesAndFailedSyncs) { run_seeds({}); }
 TEST(LogModel, KeepsWhatIsDurableOnAFullDisk) { run_seeds({.full_disk = true}); }
+TEST(LogModel, KeepsWhatIsDurableWhileItPacks) { run_seeds({.full_disk = true, .packs = true}); }
+TEST(LogModel, NeverReturnsWrongBytesFromDecayingPackedFiles) { run_seeds({.decay = true, .packs = true}); }
 TEST(LogModel, NeverReturnsWrongBytesFromADecayingDisk) { run_seeds({.decay = true}); }
 TEST(LogModel, NeverReturnsWrongBytesFromADecayingFullDisk) { run_seeds({.full_disk = true, .decay = true}); }
 

@@ -96,6 +96,27 @@ TEST(Sweep, ReadsOnlyTheSegmentThatHasItsKey) {
   EXPECT_TRUE(read > 0 && read < 2 * rig.options.segment_bytes) << read;
 }
 
+TEST(Sweep, LeavesNothingInSegmentsThatArePackedBeforeOrMeanwhile) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Rig rig(seed, {.segment_bytes = 128 * kKiB, .recent_bytes = seed % 2 * kMiB, .cache_bytes = 32 * kKiB});
+    rig.fill(600, 1000, {0, 1});
+    const uint64_t before = rig.log->stored_bytes();
+    rig.reset(1, Offset());
+    rig.log->pack();
+    ASSERT_TRUE(rig.world.run_until([&] { return rig.metric("log_packed_segments_total") > 0; }));
+    rig.world.run_for(seed * 500us);
+    Sweep sweep(rig);
+    sweep.begin();
+    ASSERT_TRUE(sweep.finish());
+    EXPECT_EQ(sweep.leak(), "");
+    rig.world.run_for(2s);
+    EXPECT_EQ(sweep.leak(), "");
+    EXPECT_LT(rig.log->stored_bytes(), before * 4 / 5);
+    EXPECT_TRUE(rig.holds_all());
+  }
+}
+
 TEST(Sweep, ReadsNoMoreForThousandsOfKeysThatNoSegmentHas) {
   Rig rig;
   rig.fill(1000, 1000);

@@ -141,7 +141,7 @@ struct StatusAdditions {
   std::vector<Twin> twins;
   std::vector<Member> engines;  // That the leader has lately heard of.
   std::vector<Unreachable> unreachable;
-  std::vector<std::string> mistakes;  // In the nodes' configurations.
+  std::vector<std::string> mistakes;  // In the nodes' configurations or sizes.
   // What trims leave, on all replicas together.
   uint64_t held_bytes = 0;
   uint64_t marker_bytes = 0;

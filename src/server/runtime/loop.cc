@@ -24,6 +24,8 @@ constexpr Duration kSlowTurn = 3ms;
 constexpr Duration kHandOverInterval = 2ms;
 constexpr Duration kFirstRebootDelay = 50ms;
 constexpr Duration kLastRebootDelay = 5s;
+// A loop that loses its name twice within this halts, so that two processes can't take turns.
+constexpr Duration kDisplacedFor = 1min;
 // A counter wouldn't do: most damage is found at a boot, before a monitor has seen the counter at zero.
 constexpr Duration kRecentDamage = 1h;
 
@@ -326,13 +328,19 @@ void Loop::run() {
   CHECK(space_.poller.watch(mailbox_.fd(), kWakeKey));
   for (const int fd : disk_ ? disk_->queue().fds() : std::vector<int>())
     CHECK(space_.poller.watch(fd, kWakeKey));
+  Time displaced_until{};
   for (Duration delay = kFirstRebootDelay;; delay = std::min(2 * delay, kLastRebootDelay)) {
     const Time began = monotonic_now();
     ++boots_;
     {
       Boot boot(*this);
       const Boot::Ending ending = boot.run();
-      if (ending == Boot::Ending::kHalt) return options_.on_end(Failure{name_ + " halted: " + boot.reason()});
+      // The process that has taken its name may give way. If it doesn't, the next boot is refused.
+      const bool asks_again =
+          boot.reason() == kDisplaced &&
+          std::exchange(displaced_until, monotonic_now() + kDisplacedFor) < monotonic_now();
+      if (ending == Boot::Ending::kHalt && !asks_again)
+        return options_.on_end(Failure{name_ + " halted: " + boot.reason()});
       if (ending == Boot::Ending::kStopped) break;
       boot.log(Severity::kError, "starting again: " + boot.reason());
     }

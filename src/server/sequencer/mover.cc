@@ -64,6 +64,12 @@ void Mover::begin_copy(ShardId shard, Address replica) {
   ++copying_[with_loop(replica, 0)];
 }
 
+bool Mover::lacks_room(ShardId shard) const {
+  std::vector<const Member*> nodes = nodes_for(shard);
+  std::erase_if(nodes, [&](const Member* node) { return !progress_.live(node->address()); });
+  return replacement(shard, nodes, Fit::kNone) != Address{} && replacement(shard, nodes) == Address{};
+}
+
 std::optional<ShardId> Mover::first_without_room(Address node, Fit least) const {
   Mover trial = *this;
   const auto is_on_it = [&](Address replica) { return with_loop(replica, 0) == node; };

@@ -34,6 +34,8 @@ class Mover {
   bool moving() const;
   // Whether no replica is being moved, or is still to be.
   bool settled() const;
+  // Whether only a want of room keeps the shard from getting a replica that it needs.
+  bool lacks_room(ShardId shard) const;
   // A shard whose replica on this draining node would fit nowhere so well, once the earlier ones have moved.
   std::optional<ShardId> first_without_room(Address node, Fit least) const;
 

@@ -151,6 +151,13 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
     status.shards.push_back(shard_status(tip, progress, mover, id));
     if (is_crowded(tip, progress, mover, id)) status.supplement.crowded_shards.push_back(id);
   }
+  const auto lacks_room = [&](const wire::ShardStatus& one) {
+    return one.under_replicated && mover.lacks_room(one.id);
+  };
+  if (const auto shard = std::ranges::find_if(status.shards, lacks_room); shard != status.shards.end())
+    status.additions.mistakes.push_back(
+        text("no storage node has room for another replica of shard ", shard->id,
+             progress.is_freeing_room() ? " yet" : ": add one or trim the log"));
   const std::string obstacle = obstacle_to_all(raft);
   if (obstacle.empty()) return status;
   for (wire::ShardStatus& shard : status.shards) shard.problem = obstacle;

@@ -121,9 +121,28 @@ TEST_F(FullLaggardWithoutAScrub, FirstGivesItsPeersARecordThatOnlyItHas) {
   EXPECT_EQ(read_from(small, late).records.size(), 1);
 }
 
+// The first cluster version packs no segments.
 struct AllFull : Refills {
-  AllFull() : Refills({.shards = 8, .log = {.segment_bytes = 128 * kKiB, .capacity_bytes = 4 * kMiB}}) {}
+  explicit AllFull(const SoftwareRelease& release = {"first", kFirstClusterVersion})
+      : Refills({.shards = 8,
+                 .log = {.segment_bytes = 128 * kKiB, .capacity_bytes = 4 * kMiB},
+                 .release = release}) {}
 };
+
+struct AllFullAndPacking : AllFull {
+  AllFullAndPacking() : AllFull(this_release()) {}
+};
+
+TEST_F(AllFullAndPacking, ANewNodeRelievesThemAndNoneGivesUpItsCopies) {
+  const std::vector<SeqNum> kept = append_many(tag, 10);
+  for (size_t refused = 0; refused < 3;) refused += engine(0).call(filler(), 1s).ok() ? 0 : 1;
+  carry_out(cluster, wire::AddCommand{cluster.add_node(Role::kStorage).member});
+  cluster.run_for(15s);
+  fill(10);
+  for (const Node* node : cluster.nodes(Role::kStorage)) EXPECT_EQ(reboots(*node), 0);
+  cluster.power_cycle_all();
+  expect_on_every_replica(tag, kept);
+}
 
 TEST_F(AllFull, ANewNodeRelievesThemOneAtATime) {
   const std::vector<SeqNum> kept = append_many(tag, 10);

@@ -47,6 +47,9 @@ TEST_F(FourNodes, RebuildNothingThatWouldFillThemUntilAFifthComes) {
   cluster.run_for(10s);
   expect_every_shard_to_serve();
   for (const size_t node : {1, 2, 3}) EXPECT_LT(stored_bytes(node), kCapacityBytes * 9 / 10);
+  const auto status =
+      decode<wire::ClusterStatus>(engine(0).insist(wire::Command(wire::StatusCommand{})).text);
+  EXPECT_THAT(status.value().additions.mistakes, ElementsAre(HasSubstr("no storage node has room")));
   carry_out(cluster, wire::AddCommand{cluster.add_node(Role::kStorage).member});
   cluster.run_for(1s);
   EXPECT_EQ(replicas_on(0), 0);
@@ -99,6 +102,7 @@ TEST_F(ThreeNodesAtFirst, NeitherEmptyNorFillANodeForTheBytesOfShardsThatHaveMov
     EXPECT_LT(stored_bytes(node), kCapacityBytes * 92 / 100);
     EXPECT_THAT(cluster.storage(node).host().reboot_reasons(), IsEmpty());
   }
+  EXPECT_EQ(replicas_on(0), 0);
   expect_every_shard_to_serve();
 }
 

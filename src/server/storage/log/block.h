@@ -16,7 +16,7 @@ inline constexpr size_t kPayloadBytes = kBlockBytes - sizeof(uint64_t);
 enum class BlockKind : uint8_t {
   kLast = 0,  // A draft, or a boot's copy of one. Whatever follows it in the segment doesn't continue it.
   kData = 1,
-  kPatch = 2,  // Rewritten by a repair. It has the live batches' entries, and zeros for all else.
+  kPatch = 2,  // Repaired or packed. It has the live batches' entries, and zeros for all else.
   kTable = 3,
 };
 

@@ -23,19 +23,19 @@ const Segment& Catalog::at(uint64_t block) const {
 }
 
 void Catalog::put(const Segment& segment) {
-  size_bytes_ += segment.size_bytes();
+  size_bytes_ += segment.stored_bytes();
   const auto found = std::ranges::lower_bound(segments_, segment.id, {}, &Segment::id);
   if (found == segments_.end() || found->id != segment.id) {
     segments_.insert(found, segment);
     return;
   }
-  size_bytes_ -= found->size_bytes();
+  size_bytes_ -= found->stored_bytes();
   *found = segment;
 }
 
 void Catalog::remove(const std::vector<Segment>& gone) {
   if (gone.empty()) return;
-  for (const Segment& segment : gone) size_bytes_ -= segment.size_bytes();
+  for (const Segment& segment : gone) size_bytes_ -= segment.stored_bytes();
   const size_t removed = std::erase_if(segments_, [&](const Segment& segment) {
     return std::ranges::binary_search(gone, segment.id, {}, &Segment::id);
   });

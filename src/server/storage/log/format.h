@@ -16,6 +16,9 @@ namespace metalog::wal {
 using SegmentId = uint64_t;
 // Files keep their names when they are recycled.
 using FileId = uint64_t;
+// An ID is a serial number. That of a packed file also has its size in blocks, times this. See packed_file.h.
+inline constexpr FileId kFileSerials = 1'000'000'000'000;
+constexpr bool is_packed(FileId file) { return file >= kFileSerials; }
 
 inline constexpr Bytes kSegmentPrefix = "segment-";
 inline constexpr Bytes kTablePrefix = "table-";
@@ -31,6 +34,7 @@ struct Segment {
   bool sealed() const { return table_bytes != 0; }
   uint64_t file_offset(uint64_t block) const { return (block - id) * kBlockBytes; }
   uint64_t size_bytes() const { return file_offset(end_block() + blocks_for(table_bytes)); }
+  uint64_t stored_bytes() const { return is_packed(file) ? file / kFileSerials * kBlockBytes : size_bytes(); }
 
   SegmentId id = 0;
   FileId file = 0;

@@ -63,6 +63,7 @@ void Layout::truncate(ShardId shard, Offset end) {
 void Layout::reset(ShardId shard, Offset begin) {
   ShardLayout& stored = at(shard);
   changes_ += stored.portions.size() + (begin != stored.begin ? 1 : 0);
+  resets_ += stored.portions.empty() ? 0 : 1;
   stored = {.shard = shard, .begin = begin, .durable = begin};
 }
 

@@ -63,6 +63,8 @@ class Layout {
   // Counts what calls for a new manifest. A portion that has gone may have been the last in its segment, and
   // only a span's new beginning tells a boot that an empty log can't give the index again.
   uint64_t changes() const { return changes_; }
+  // How often a shard has lost all its batches at once.
+  uint64_t resets() const { return resets_; }
 
  private:
   const ShardLayout* known(ShardId shard) const;
@@ -71,6 +73,7 @@ class Layout {
   std::vector<ShardLayout> shards_;
   ShardFinder finder_;
   uint64_t changes_ = 0;
+  uint64_t resets_ = 0;
 };
 
 }  // namespace metalog::wal

@@ -207,6 +207,9 @@ class Log {
   virtual std::vector<LogUsage> usages() = 0;
   // How much of what is stored that measuring has covered.
   virtual uint64_t measured_bytes() const = 0;
+  // Gives back, in the background, the room of the shards that have been reset so far. Earlier releases can't
+  // read the files that this writes.
+  virtual void pack() = 0;
   // Segments that begin from now on are no larger than this, unless one batch is.
   virtual void limit_segments(size_t size_bytes) = 0;
 

@@ -387,6 +387,8 @@ void Maintenance::start_sweep(Log::Redactor redactor, std::vector<Log::Target> t
 }
 
 Time Maintenance::sweep() {
+  // A boot can't scan a packed segment, so a manifest must first list it as sealed.
+  if (sweeper_.start_packing()) changes_at_sweep_ = changes();
   // What was dropped before the sweep must not be back after a restart.
   if (saved_changes_ < changes_at_sweep_) return kNever;
   Time wake = kNever;

@@ -89,6 +89,8 @@ class Recovery {
 
   void warn(const std::string& line) { shared_.env.log(Severity::kWarning, line); }
 
+  void note_serial(FileId file) { next_file_ = std::max(next_file_, file % kFileSerials + 1); }
+
   Status list_files() {
     // A killed process may have left names that a power loss would still take back.
     if (Status status = disk_.sync_folder(); !status) return status;
@@ -98,7 +100,7 @@ class Recovery {
       if (const auto file = parse_file_name(name)) files_.insert(*file);
     }
     tail_.has_draft_file = std::ranges::count(*names, kDraftsFile) > 0;
-    if (!files_.empty()) next_file_ = *files_.rbegin() + 1;
+    for (const FileId file : files_) note_serial(file);
     return {};
   }
 
@@ -106,7 +108,7 @@ class Recovery {
     std::set<FileId> others = files_;
     for (const Segment& segment : manifest.segments) {
       others.erase(segment.file);
-      next_file_ = std::max(next_file_, segment.file + 1);
+      note_serial(segment.file);
     }
     for (const FileId id : others) {
       auto file = SegmentFile::open(disk_, id);

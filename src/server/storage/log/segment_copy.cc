@@ -9,6 +9,8 @@ namespace {
 
 constexpr const char* kUnfinishedName = "redacted-segment";
 constexpr uint64_t kStepBlocks = kMiB / kBlockBytes;
+// A segment is packed if that frees this part of it.
+constexpr uint64_t kLeastGainPart = 32;
 
 uint64_t header_position(const StoredBatch& batch) {
   std::array<char, kMaxBatchHeaderBytes> header;
@@ -18,6 +20,11 @@ uint64_t header_position(const StoredBatch& batch) {
 Location range(uint64_t begin, uint64_t end) {
   CHECK(begin <= end && end - begin <= UINT32_MAX);
   return {begin, static_cast<uint32_t>(end - begin)};
+}
+
+// Released batches stay, since a reader may still be waiting for one, and their segment goes soon anyway.
+bool is_kept(const StoredBatch& batch, const Segment& segment, const Layout& layout) {
+  return batch.first < layout.span(batch.shard).begin || layout.is_live(batch, segment.id);
 }
 
 }  // namespace
@@ -89,6 +96,35 @@ void SegmentCopy::redact(const BatchTable& table, const Log::Redactor& redactor)
   clear_gap(end, segment_.end_block() * kPayloadBytes);
 }
 
+bool SegmentCopy::is_worth_packing(const BatchTable& table, const Layout& layout) const {
+  GrainMap grains(segment_);
+  bool has_dropped = false;
+  table.for_each([&](const StoredBatch& batch) {
+    if (is_kept(batch, segment_, layout)) return grains.keep(batch.location());
+    has_dropped = true;
+  });
+  return has_dropped && grains.packed_blocks() * kBlockBytes < stored_bytes_ - stored_bytes_ / kLeastGainPart;
+}
+
+void SegmentCopy::pack(const BatchTable& table, const Layout& layout) {
+  CHECK(is_read() && bad_blocks_.empty());
+  GrainMap& grains = grains_.emplace(segment_);
+  uint64_t end = segment_.begin();
+  const auto clear_until = [&](uint64_t position) {
+    replace(end, std::string(range(end, position).size_bytes, '\0'));
+  };
+  for (const StoredBatch& batch : table.by_position()) {
+    if (!is_kept(batch, segment_, layout)) continue;
+    const Location kept = batch.location();
+    clear_until(kept.position);
+    grains.keep(kept);
+    end = end_of(kept);
+  }
+  clear_until(segment_.end_block() * kPayloadBytes);
+  std::ranges::fill(kinds_, BlockKind::kPatch);
+  stored_bytes_ = grains.packed_blocks() * kBlockBytes;
+}
+
 Status SegmentCopy::write_more(Disk& disk, SegmentFile& original, FileId target) {
   const uint64_t first = segment_.id + written_blocks_;
   const uint64_t count = std::min(kStepBlocks, unwritten_bytes() / kBlockBytes);
@@ -103,7 +139,12 @@ Status SegmentCopy::write_more(Disk& disk, SegmentFile& original, FileId target)
     }
   }
   if (Status status = written_blocks_ == 0 ? remove_unfinished(disk) : Status(); !status) return status;
-  const auto file = disk.open(kUnfinishedName, {.create = written_blocks_ == 0, .direct = true});
+  auto file = disk.open(kUnfinishedName, {.create = written_blocks_ == 0, .direct = true});
+  if (file && grains_) {
+    if (Status status = written_blocks_ == 0 ? grains_->write(**file, target) : Status(); !status)
+      return status;
+    file = grains_->view_of(*file);
+  }
   if (!file) return file.failure();
   if (Status status = (*file)->write(segment_.file_offset(first), blocks.view(0, count)); !status)
     return status;

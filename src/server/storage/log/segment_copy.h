@@ -1,8 +1,10 @@
-// A sealed segment's data in memory, to be redacted and written to a new file. Its blocks can't be changed in
-// place: a write that a power cut tears would take their other records along, on all replicas at once.
+// A sealed segment's data in memory, to be redacted or packed, and written to a new file. Its blocks can't be
+// changed in place: a write that a power cut tears would take their other records along, on all replicas at
+// once.
 #pragma once
 
-#include "server/storage/log/log.h"
+#include "server/storage/log/layout.h"
+#include "server/storage/log/packed_file.h"
 #include "server/storage/log/segment_file.h"
 
 namespace metalog::wal {
@@ -19,6 +21,12 @@ class SegmentCopy {
 
   // Redacts the batches that the table lists, and zeroes the entries of all others. No block may be bad.
   void redact(const BatchTable& table, const Log::Redactor& redactor);
+  bool is_worth_packing(const BatchTable& table, const Layout& layout) const;
+  // Leaves out the batches that were dropped. No block may be bad.
+  void pack(const BatchTable& table, const Layout& layout);
+  FileId file_id(FileId serial) const {
+    return serial + (grains_ ? stored_bytes_ / kBlockBytes * kFileSerials : 0);
+  }
   // A patch may have been redacted, and the file as it was before must then not fit this segment's name.
   bool needs_new_file() const {
     return !changed_blocks_.empty() || std::ranges::count(kinds_, BlockKind::kPatch) > 0;
@@ -30,6 +38,7 @@ class SegmentCopy {
   // Once this has written all, the copy is durable under the name of `target`.
   Status write_more(Disk& disk, SegmentFile& original, FileId target);
   uint64_t unwritten_bytes() const { return segment_.size_bytes() - written_blocks_ * kBlockBytes; }
+  uint64_t needed_bytes() const { return std::min(unwritten_bytes(), stored_bytes_); }
   // The next write is the first.
   void rewind() { written_blocks_ = 0; }
   // Removes what an unfinished copy has written.
@@ -44,6 +53,8 @@ class SegmentCopy {
   void clear_gap(uint64_t begin, uint64_t end);
 
   const Segment segment_;
+  std::optional<GrainMap> grains_;
+  uint64_t stored_bytes_ = segment_.size_bytes();
   std::string payloads_;
   std::vector<BlockKind> kinds_;
   std::vector<uint64_t> bad_blocks_;

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "common/base/text.h"
+#include "server/storage/log/packed_file.h"
 #include "server/storage/log/table_copy.h"
 
 namespace metalog::wal {
@@ -24,6 +25,7 @@ Failure missing(const std::string& file) { return {text(file, " is missing"), EN
 
 Result<std::shared_ptr<File>> open_segment(Disk& disk, FileId id) {
   auto file = disk.open(file_name(id), {.direct = true});
+  if (file && is_packed(id)) return open_packed(*file, id);
   return is_absent(file) ? disk.open(file_name(id, kMendingPrefix), {.direct = true}) : file;
 }
 

@@ -139,7 +139,8 @@ Time DiskSpace::start_errand() {
     spares_.erase(spares_.begin() + static_cast<ptrdiff_t>(i));
   }
   for (size_t i = 0; i < kFilesPerErrand && !returned_.empty(); ++i) {
-    const bool keep = recycling_ && !tight && spares_.size() + errand->to_open.size() < spares_allowed();
+    const bool keep = recycling_ && !tight && !is_packed(returned_.front()) &&
+                      spares_.size() + errand->to_open.size() < spares_allowed();
     (keep ? errand->to_open : errand->to_remove).push_back(returned_.front());
     returned_.pop_front();
   }

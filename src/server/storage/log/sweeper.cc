@@ -16,10 +16,11 @@ constexpr int kRestsBesideBusyLog = 7;
 // A step that took longer has met a stall, which says nothing of its cost.
 constexpr Duration kLongestRest = 500ms;
 
-// `clean_file` has the segment without what the sweep takes out.
+// `clean_file` has the segment without what the sweep takes out. A packing has no `last` target.
 Status mark_swept(Disk& disk, ClusterId cluster, Segment segment, FileId clean_file,
-                  const Log::Target& last) {
-  const SweepHints hints{load_sweep_hints(disk, cluster, segment).key_filter, last.id};
+                  const std::optional<Log::Target>& last) {
+  SweepHints hints = load_sweep_hints(disk, cluster, segment);
+  if (last) hints.swept_for = last->id;
   const std::string key_list = load_key_list(disk, cluster, segment);
   segment.file = clean_file;
   auto file = SegmentFile::open(disk, clean_file);
@@ -32,16 +33,41 @@ Status mark_swept(Disk& disk, ClusterId cluster, Segment segment, FileId clean_f
 
 // A recycled file has old bytes beyond its new segment's end, so none may be taken from now on.
 void Sweeper::start(Log::Redactor redactor, std::vector<Log::Target> targets) {
-  CHECK(stage_ == Stage::kIdle);
+  CHECK(!is_running() && redactor);
   targets_ = std::make_shared<const std::vector<Log::Target>>(std::move(targets));
   redactor_ = std::move(redactor);
   space_.set_recycling(false);
   end_ = writer_.close_segment();
-  next_block_ = 0;
+}
+
+bool Sweeper::start_packing() {
+  if (is_running() || is_packing_) return false;
+  if (wanted_resets_ && std::exchange(packed_resets_, wanted_resets_) != wanted_resets_) unpacked_from_ = 0;
+  if (!unpacked_from_) return false;
+  const std::vector<Segment>& all = shared_.catalog.all();
+  const auto unsealed = std::ranges::find_if_not(all, &Segment::sealed);
+  end_ = unsealed == all.begin() ? 0 : unsealed[-1].id + 1;
+  begin_at(*std::exchange(unpacked_from_, std::nullopt));
+  return is_packing_ = true;
+}
+
+void Sweeper::begin_at(uint64_t block) {
+  if (copy_) drop_copy();
+  layout_.reset();
+  next_block_ = block;
   stage_ = Stage::kChoosing;
 }
 
+const std::shared_ptr<const Layout>& Sweeper::layout() {
+  if (!layout_) layout_ = std::make_shared<const Layout>(shared_.layout);
+  return layout_;
+}
+
 std::optional<Sweeper::Step> Sweeper::next_step(Time& wake) {
+  if (is_running() && (is_packing_ || stage_ == Stage::kIdle)) {
+    if (std::exchange(is_packing_, false)) unpacked_from_ = next_block_;
+    begin_at(0);
+  }
   if (stage_ == Stage::kIdle || writer_.first_open() < end_) return std::nullopt;
   if (copy_ && shared_.catalog.find(copy_->segment().id) == nullptr) drop_copy();
   if (stage_ == Stage::kChoosing && shared_.env.now >= step_at_) choose_segment();
@@ -50,10 +76,11 @@ std::optional<Sweeper::Step> Sweeper::next_step(Time& wake) {
     return std::nullopt;
   }
   step_began_ = shared_.env.now;
-  if (stage_ == Stage::kProbing) return probe();
+  if (stage_ == Stage::kProbing) return is_packing_ ? weigh() : probe();
   if (stage_ == Stage::kReading) return read();
-  if (stage_ == Stage::kRedacting) return redact();
+  if (stage_ == Stage::kRedacting) return is_packing_ ? pack() : redact();
   if (stage_ == Stage::kWriting) return write();
+  if (stage_ == Stage::kFinishing && is_packing_) return finish_packing();
   if (stage_ == Stage::kFinishing && shared_.replaced_files.empty() && !space_.has_used_files() &&
       !writer_.has_old_drafts())
     return finish();
@@ -90,11 +117,30 @@ void Sweeper::go_on() {
 }
 
 Sweeper::Step Sweeper::probe() {
+  return decide([&disk = shared_.env.disk(), cluster = shared_.env.cluster, segment = copy_->segment(),
+                 targets = targets_](SegmentFile& file) -> Result<bool> {
+    if (may_have_any(disk, cluster, segment, *targets)) return true;
+    if (const Status status = file.shrink(segment); !status) return status.failure();
+    return false;
+  });
+}
+
+Sweeper::Step Sweeper::weigh() {
+  return decide(
+      [cluster = shared_.env.cluster, copy = copy_, layout = layout()](SegmentFile& file) -> Result<bool> {
+        BatchTable table;
+        if (const Status status = file.load_table(copy->segment(), cluster, table); !status)
+          return status.failure();
+        return copy->is_worth_packing(table, *layout);
+      });
+}
+
+Sweeper::Step Sweeper::decide(std::function<Result<bool>(SegmentFile&)> is_needed) {
   const auto needed = std::make_shared<bool>();
-  const auto job = [&disk = shared_.env.disk(), cluster = shared_.env.cluster, segment = copy_->segment(),
-                    targets = targets_, needed](SegmentFile* file) {
-    *needed = may_have_any(disk, cluster, segment, *targets);
-    return *needed ? Status() : file->shrink(segment);
+  const auto job = [is_needed = std::move(is_needed), needed](SegmentFile* file) {
+    const Result<bool> result = is_needed(*file);
+    *needed = result && *result;
+    return result ? Status() : result.failure();
   };
   return {copy_->segment(), job, [this, needed] {
             rest();
@@ -111,7 +157,7 @@ Sweeper::Step Sweeper::read() {
   return {copy_->segment(), job, [this] {
             rest();
             if (!copy_->is_read()) return;
-            read_bytes_total_ += copy_->segment().size_bytes();
+            if (!is_packing_) read_bytes_total_ += copy_->segment().size_bytes();
             stage_ = Stage::kRedacting;
             for (const uint64_t block : copy_->bad_blocks()) repairs_.report(block);
             if (copy_->bad_blocks().empty()) return;
@@ -122,33 +168,49 @@ Sweeper::Step Sweeper::read() {
 
 Sweeper::Step Sweeper::redact() {
   const auto job = [&disk = shared_.env.disk(), copy = copy_, redactor = redactor_, last = targets_->back(),
-                    cluster = shared_.env.cluster](SegmentFile* file) {
+                    cluster = shared_.env.cluster,
+                    layout = is_packed(copy_->segment().file) ? layout() : nullptr](SegmentFile* file) {
     BatchTable table;
     if (Status status = file->load_table(copy->segment(), cluster, table); !status) return status;
     copy->redact(table, redactor);
+    if (layout) copy->pack(table, *layout);
     if (copy->needs_new_file()) return Status();
     const Status status = file->shrink(copy->segment());
     return status ? mark_swept(disk, cluster, copy->segment(), copy->segment().file, last) : status;
   };
   return {copy_->segment(), job, [this] {
             rest();
-            stage_ = Stage::kWriting;
-            if (copy_->needs_new_file()) {
-              new_file_ = space_.new_file_id();
-              return;
-            }
-            go_on();
+            copy_->needs_new_file() ? begin_writing() : go_on();
           }};
+}
+
+Sweeper::Step Sweeper::pack() {
+  const auto job = [cluster = shared_.env.cluster, copy = copy_, layout = layout()](SegmentFile* file) {
+    BatchTable table;
+    Status status = file->load_table(copy->segment(), cluster, table);
+    if (status) copy->pack(table, *layout);
+    return status;
+  };
+  return {copy_->segment(), job, [this] {
+            rest();
+            begin_writing();
+          }};
+}
+
+void Sweeper::begin_writing() {
+  stage_ = Stage::kWriting;
+  new_file_ = copy_->file_id(space_.new_file_id());
 }
 
 // The copy must not take the room that a trim needs.
 Sweeper::Step Sweeper::write() {
   const auto no_room = std::make_shared<bool>();
-  const auto job = [&disk = shared_.env.disk(), copy = copy_, new_file = new_file_, last = targets_->back(),
+  const auto job = [&disk = shared_.env.disk(), copy = copy_, new_file = new_file_,
+                    last = is_packing_ ? std::nullopt : std::optional(targets_->back()),
                     cluster = shared_.env.cluster, spare_bytes = space_.reserve_bytes() / 4,
                     no_room](SegmentFile* file) {
     const auto free = disk.free_bytes();
-    Status status = free && *free < copy->unwritten_bytes() + spare_bytes
+    Status status = free && *free < copy->needed_bytes() + spare_bytes
                         ? Failure{"the disk has no room", ENOSPC}
                         : copy->write_more(disk, *file, new_file);
     if (status && copy->unwritten_bytes() == 0)
@@ -171,8 +233,18 @@ void Sweeper::on_replaced() {
   shared_.replaced_files.push_back(std::exchange(segment.file, new_file_));
   shared_.catalog.put(segment);
   cache_.close(segment.id);
-  ++replaced_total_;
+  ++(is_packing_ ? packed_total_ : replaced_total_);
   go_on();
+}
+
+Sweeper::Step Sweeper::finish_packing() {
+  return {
+      std::nullopt,
+      [&disk = shared_.env.disk()](SegmentFile* /*file*/) { return SegmentCopy::remove_unfinished(disk); },
+      [this] {
+        is_packing_ = false;
+        stage_ = Stage::kIdle;
+      }};
 }
 
 Sweeper::Step Sweeper::finish() {
@@ -201,6 +273,8 @@ void Sweeper::describe(Health& health) const {
                  read_bytes_total_);
   health.counter("log_redacted_segments_total", "Segments that were written anew without it.",
                  replaced_total_);
+  health.counter("log_packed_segments_total",
+                 "Segments that were written anew without shards that have left.", packed_total_);
 }
 
 }  // namespace metalog::wal

@@ -28,7 +28,8 @@ std::vector<LogUsage> Usages::live() {
 uint64_t Usages::measured_bytes() const {
   uint64_t total = 0;
   for (const auto& [segment, measured] : measured_) {
-    if (shared_.catalog.find(segment) != nullptr) total += measured.size_bytes;
+    if (const Segment* now = shared_.catalog.find(segment))
+      total += std::min(measured.size_bytes, now->stored_bytes());
   }
   return total;
 }

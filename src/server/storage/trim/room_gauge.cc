@@ -5,7 +5,8 @@ namespace {
 
 // A longer log takes longer to measure, and changes by a smaller part meanwhile.
 constexpr Duration kMeasureGapPerUsage = 100us;
-// Measuring loads every segment's table. Below this part of the room, a guess is good enough.
+// Measuring loads every segment's table. Below this part of the room, a guess is good enough, and the
+// bytes of shards that have left can wait for a trim.
 constexpr uint64_t kMeasuredFromPart = 4;
 
 void divide(uint64_t size_bytes, std::vector<wire::ShardBytes>& shards,
@@ -36,6 +37,7 @@ void RoomGauge::measure() {
   std::map<ShardId, uint64_t> measured;
   uint64_t other_bytes = room_.stored_bytes;
   if (room_.stored_bytes > room_.room_bytes / kMeasuredFromPart) {
+    log.pack();
     const std::vector<LogUsage> usages = log.usages();
     for (const LogUsage& usage : usages) measured[usage.shard] += usage.size_bytes;
     other_bytes -= std::min(other_bytes, log.measured_bytes());

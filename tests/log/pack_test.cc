@@ -1,0 +1,83 @@
+// Packing gives back the room of a shard that has left, and harms no other.
+#include "log/rig.h"
+#include "server/storage/log/format.h"
+
+namespace metalog {
+namespace {
+
+class Packing : public testing::TestWithParam<uint64_t> {
+ protected:
+  Packing() {
+    rig.host.options.reboot_delay = 1h;
+    rig.fill(kMiB / batch_bytes, batch_bytes, {0, 1});
+    rig.reset(1, Offset());
+  }
+
+  void pack() {
+    rig.log->pack();
+    rig.append(0, 10);
+    rig.world.run_for(2s);
+  }
+  std::string packed_file() {
+    for (const std::string& name : rig.segment_files()) {
+      if (wal::is_packed(wal::parse_file_name(name).value())) return name;
+    }
+    return "";
+  }
+  void expect_it_to_be_mended() {
+    for (int i = 0; i < 150; ++i) {
+      rig.world.run_for(100ms);
+      rig.repair();
+    }
+    rig.restart();
+    for (const Epoch id : rig.live[0]) ASSERT_EQ(rig.read(rig.written[id.value]), Lookup::kReady);
+  }
+
+  Random random{GetParam()};
+  const size_t batch_bytes = 500 + random.below(GetParam() % 2 == 0 ? 500 : 20'000);
+  Rig rig{GetParam(), {.segment_bytes = 256 * kKiB, .recent_bytes = 32 * kKiB, .cache_bytes = 32 * kKiB}};
+};
+
+TEST_P(Packing, FreesTheRoomWhereverThePowerFails) {
+  const uint64_t before = rig.log->stored_bytes();
+  rig.host.end_after_disk_changes(GetParam(), sim::Ending::kPowerLoss);
+  rig.log->pack();
+  rig.world.run_for(2s);
+  rig.restart();
+  rig.reset(1, Offset());
+  pack();
+  EXPECT_LT(rig.log->stored_bytes(), before * 3 / 4);
+  EXPECT_LT(rig.host.disk().folder().find(packed_file())->size(), rig.options.segment_bytes * 2 / 3);
+  EXPECT_TRUE(rig.holds_all());
+  rig.restart();
+  EXPECT_LT(rig.log->stored_bytes(), before * 3 / 4);
+  EXPECT_TRUE(rig.holds_all());
+  EXPECT_EQ(rig.metric("log_repaired_blocks_total"), 0);
+}
+
+TEST_P(Packing, LeavesFilesThatCanBeMended) {
+  pack();
+  const std::string name = packed_file();
+  sim::SimDisk& disk = rig.host.disk();
+  const std::shared_ptr<sim::Inode> inode = disk.folder().find(name);
+  ASSERT_NE(inode, nullptr);
+  const uint64_t harm = GetParam() / 2 % 4;
+  if (harm == 0) disk.set_aside(name);
+  if (harm == 1) inode->resize(random.below(inode->size()));
+  for (int i = 0; harm == 2 && i < 8; ++i) disk.flip_bit(name, random.below(inode->size()));
+  for (uint64_t copy = 0; harm == 3 && copy < 2; ++copy) disk.flip_bit(name, copy * kBlockBytes);
+  inode->sync();
+  expect_it_to_be_mended();
+}
+
+TEST_P(Packing, NeedsNoPeerForOneBadCopyOfItsMap) {
+  pack();
+  rig.host.disk().flip_bit(packed_file(), random.below(2 * kBlockBytes));
+  rig.restart();
+  for (const Epoch id : rig.live[0]) ASSERT_EQ(rig.read(rig.written[id.value]), Lookup::kReady);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Packing, testing::Range<uint64_t>(0, 32));
+
+}  // namespace
+}  // namespace metalog
