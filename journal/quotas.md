@@ -20,5 +20,5 @@ A tenant without a quota costs one test of a pointer for each request, and two m
 ## Limits
 - An engine that dies loses the count of its unanswered appends, and of [a small slack](bugs/engines-crash-loses-a-quotas-count.md).
 - Bytes that are reported only after their trim start a walk of their own. Without that, a full tenant stayed refused by an empty log, where no trim could follow. If the log has grown meanwhile, they count until the next trim.
-- A shard that is down counts with [what it last held](bugs/dead-shard-keeps-a-trim-from-freeing-quota.md).
+- A shard that is down counts with [all that it may hold](bugs/dead-shard-keeps-a-trim-from-freeing-quota.md).
 - A workflow whose steps need more than the reserve waits for an operator, since even its cancellation is an append.

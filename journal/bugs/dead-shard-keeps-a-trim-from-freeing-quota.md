@@ -8,6 +8,6 @@
 
 **Fix:** The walk passes over a shard that the leader knows to be down, once one such has been silent for a second. That shard counts with what it held at the last walk. A new leader knows only each tenant's sum, and gives the dead shards the part that it doesn't find elsewhere. Walks go on until one has met every shard.
 
-**Cost:** Held records that the dead shard got after its last walk go uncounted from their trim until it is back. It takes no appends, so that error can't grow.
+**What remains:** Bytes that were appended before the shard went down, and are trimmed afterwards, stay until it is back. [Freeing them was tried](trim-beside-a-dead-shard-uncounts-held-records.md).
 
 **Test:** `QuotasBesideADeadShard.*`, and the case of this name.

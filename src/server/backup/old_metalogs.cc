@@ -44,6 +44,7 @@ void OldMetalogs::read(Disk& folder, Address sequencer, bool is_newest) {
   if (!log.recover()) return;
   // A disk learns of a commit only with the next write, so an acknowledged erasure may look uncommitted.
   Result<State> tip = log.tip();
+  if (tip) ends_.emplace_back(tip->index(), tip->incarnations());
   if (!tip || !continues(*tip, manifest_.state)) return;
   const Erasures& listed = tip->erasures();
   const uint64_t known = manifest_.state.erasures().count();
@@ -69,6 +70,12 @@ void OldMetalogs::add(Erasure erasure) {
   erasures_.push_back(std::move(erasure));
 }
 
+bool OldMetalogs::is_lost(const wire::SeenEntry& seen) const {
+  return std::ranges::none_of(ends_, [&](const auto& end) {
+    return seen.index <= end.first && end.second.reaches(seen.incarnation, seen.index);
+  });
+}
+
 size_t OldMetalogs::complete_count() const {
   const size_t count = std::ranges::count_if(coverage_, [this](const auto& one) {
     const auto& [sequencer, coverage] = one;
@@ -77,9 +84,8 @@ size_t OldMetalogs::complete_count() const {
   });
   // A few may lag, but any majority has every committed entry.
   const bool has_lost_end =
-      count >= needed_count() && std::ranges::any_of(anchored_, [this](const auto& seen) {
-        return seen.index > newest_.index() || !newest_.incarnations().reaches(seen.incarnation, seen.index);
-      });
+      count >= needed_count() &&
+      std::ranges::any_of(anchored_, [this](const auto& seen) { return is_lost(seen); });
   return has_lost_end ? 0 : count;
 }
 

@@ -39,11 +39,13 @@ class OldMetalogs {
   };
 
   void add(Erasure erasure);
+  bool is_lost(const wire::SeenEntry& seen) const;
 
   const Manifest& manifest_;
   const size_t file_bytes_;
   State newest_ = manifest_.state;
   std::vector<wire::SeenEntry> anchored_;
+  std::vector<std::pair<MetaIndex, Incarnations>> ends_;  // Of every metalog that was read.
   std::vector<Erasure> erasures_;
   std::map<TagKey, SeqNum> furthest_;
   std::map<Address, Coverage> coverage_;

@@ -89,6 +89,14 @@ Result<std::set<std::string>> replaced_folders(const std::string& dir) {
   return found;
 }
 
+// An earlier restore may have been interrupted, or of an older backup, so what it has set aside counts too.
+std::vector<std::string> old_folders(const std::string& dir) {
+  std::vector<std::string> all;
+  if (const auto replaced = replaced_folders(dir)) all.assign(replaced->begin(), replaced->end());
+  all.push_back(dir);
+  return all;
+}
+
 }  // namespace
 
 bool has_replaced_data(const std::string& dir) {
@@ -130,20 +138,19 @@ Status FolderRestore::take_folder(const NodeConfig& node) {
   return make_folders(restoring);
 }
 
-// An earlier restore may have been interrupted, or of an older backup, so what it has set aside counts too.
 void FolderRestore::read_old_metalogs(const NodeConfig& sequencer) {
-  const auto read = [&](const std::string& dir) {
+  for (const std::string& dir : old_folders(dir_of(sequencer))) {
     if (const auto disk = RealDisk::for_reading(loop_folder(dir, 0)))
       old_metalogs_.read(**disk, sequencer.member().address(), dir == dir_of(sequencer));
-  };
-  if (const auto replaced = replaced_folders(dir_of(sequencer))) std::ranges::for_each(*replaced, read);
-  read(dir_of(sequencer));
+  }
 }
 
 void FolderRestore::read_anchors(const NodeConfig& storage) {
-  for (uint8_t loop = 0; loop < storage.loops; ++loop) {
-    if (const auto disk = RealDisk::for_reading(loop_folder(dir_of(storage), loop)))
-      old_metalogs_.read_anchor(**disk, storage.member().address(loop));
+  for (const std::string& dir : old_folders(dir_of(storage))) {
+    for (uint8_t loop = 0; loop < storage.loops; ++loop) {
+      if (const auto disk = RealDisk::for_reading(loop_folder(dir, loop)))
+        old_metalogs_.read_anchor(**disk, storage.member().address(loop));
+    }
   }
 }
 

@@ -8,6 +8,10 @@ namespace {
 constexpr Duration kPageTimeout = 200ms;
 // A failover, or a new leader's ignorance, is over sooner.
 constexpr size_t kTriesOfADeadShard = 5;
+// Engines report an append within this time.
+constexpr Duration kReportingTime = 400ms;
+// Has the bytes that may lie on any shard that is down.
+constexpr ShardId kAnyMissed = std::numeric_limits<ShardId>::max();
 
 uint64_t sum_of(const std::map<ShardId, uint64_t>& shares) {
   uint64_t sum = 0;
@@ -17,11 +21,20 @@ uint64_t sum_of(const std::map<ShardId, uint64_t>& shares) {
 
 }  // namespace
 
-HeldCensus::HeldCensus(Env& env, const State& state, const Progress& progress, Shares& shares)
+void HeldCensus::Memory::watch(Time now, const State& tip, const Progress& progress) {
+  served.resize(tip.shard_count(), {now});
+  for (ShardId shard = 0; shard < tip.shard_count(); ++shard) {
+    if (progress.serves(shard)) served[shard].at = now;
+    if (watched_at <= served[shard].at + kReportingTime) served[shard].tail = tip.tail();
+  }
+  watched_at = now;
+}
+
+HeldCensus::HeldCensus(Env& env, const State& state, const Progress& progress, Memory& memory)
     : env_(env),
       state_(state),
       progress_(progress),
-      shares_(shares),
+      memory_(memory),
       fetch_{.route = {.engine = env.self, .token = env.random.next()},
              .upto = state.trims().before - 1,
              .min_through = state.tail(),
@@ -42,7 +55,6 @@ HeldCensus::HeldCensus(Env& env, const State& state, const Progress& progress, S
 
 void HeldCensus::poll() {
   if (env_.now < ask_at_) return;
-  // Such a shard takes no appends, so what goes uncounted there can't grow.
   while (!done() && (tries_ >= kTriesOfADeadShard || has_missed_a_shard()) &&
          !progress_.serves(fetch_.shard)) {
     missed_.push_back(fetch_.shard);
@@ -95,15 +107,27 @@ void HeldCensus::add(const wire::HeldTag& held) {
 
 void HeldCensus::add_missed(const QuotaAccount& account, Count& count) const {
   for (const ShardId shard : missed_) count.bytes.erase(shard);
-  const auto known = shares_.find(account.tenant);
-  if (known == shares_.end()) {  // A new leader has only the sum.
+  const auto known = memory_.shares.find(account.tenant);
+  if (known == memory_.shares.end()) {  // A new leader has only the sum.
     const uint64_t found = sum_of(count.bytes);
-    count.bytes[missed_.front()] = account.held_bytes - std::min(account.held_bytes, found);
-    return;
+    count.bytes[kAnyMissed] = account.held_bytes - std::min(account.held_bytes, found);
+  } else {
+    for (const auto& [shard, bytes] : known->second) {
+      if (shard == kAnyMissed || std::ranges::binary_search(missed_, shard)) count.bytes[shard] = bytes;
+    }
   }
-  for (const auto& [shard, bytes] : known->second) {
-    if (std::ranges::binary_search(missed_, shard)) count.bytes[shard] = bytes;
+  // What was appended while those shards served may be held there. But no trim must raise the count.
+  SeqNum served_upto;
+  for (const ShardId shard : missed_) served_upto = std::max(served_upto, memory_.served.at(shard).tail);
+  uint64_t most = account.held_bytes;
+  uint64_t doubtful = 0;
+  for (const QuotaAccount::Bucket& bucket : account.buckets) {
+    if (bucket.tail >= before()) break;
+    most += bucket.bytes;
+    if (bucket.tail <= served_upto) doubtful += bucket.bytes;
   }
+  const uint64_t room = most - std::min(most, sum_of(count.bytes));
+  count.bytes[kAnyMissed] += std::min(doubtful, room);
 }
 
 std::optional<uint64_t> HeldCensus::settle(const QuotaAccount& account) {
@@ -112,7 +136,7 @@ std::optional<uint64_t> HeldCensus::settle(const QuotaAccount& account) {
   if (found == counts_.end() || found->second.prefixes != account.quota.prefixes) return std::nullopt;
   Count& count = found->second;
   if (has_missed_a_shard()) add_missed(account, count);
-  shares_[account.tenant] = count.bytes;
+  memory_.shares[account.tenant] = count.bytes;
   const uint64_t bytes = sum_of(count.bytes);
   uint64_t earlier_bytes = account.held_bytes;
   for (const QuotaAccount::Bucket& bucket : account.buckets) {

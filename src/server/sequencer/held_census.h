@@ -1,5 +1,5 @@
 // Counts the bytes that holds keep below one trim point, for each quota's prefixes. It walks the shards'
-// lists of held tags, one page at a time. A shard that is down counts with what it last had.
+// lists of held tags, one page at a time. A shard that is down counts with all that it may have.
 #pragma once
 
 #include <map>
@@ -14,10 +14,21 @@ namespace metalog {
 
 class HeldCensus {
  public:
-  // Where each tenant's bytes lay at its last census.
-  using Shares = std::map<TenantId, std::map<ShardId, uint64_t>>;
+  struct Memory {
+    // Call it several times a second.
+    void watch(Time now, const State& tip, const Progress& progress);
 
-  HeldCensus(Env& env, const State& state, const Progress& progress, Shares& shares);
+    struct Served {
+      Time at;
+      SeqNum tail;  // No later bucket has bytes of the shard.
+    };
+
+    Time watched_at{};
+    std::vector<Served> served;                              // By shard.
+    std::map<TenantId, std::map<ShardId, uint64_t>> shares;  // Where each one's bytes lay at its last census.
+  };
+
+  HeldCensus(Env& env, const State& state, const Progress& progress, Memory& memory);
 
   // Asks for the next page, unless one is on its way.
   void poll();
@@ -44,7 +55,7 @@ class HeldCensus {
   Env& env_;
   const State& state_;
   const Progress& progress_;
-  Shares& shares_;
+  Memory& memory_;
   std::vector<ShardId> missed_;
   std::map<TenantId, Count> counts_;
   std::multimap<std::string, TenantId, std::less<>> tenants_;  // By prefix.

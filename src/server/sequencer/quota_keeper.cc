@@ -102,7 +102,7 @@ void QuotaKeeper::tick() {
                 [&](const auto& item) { return env_.now - item.second.heard_at > kReporterLifetime; });
   const auto has_no_quota = [&](const auto& item) { return quotas.find(item.first) == nullptr; };
   std::erase_if(uses_, has_no_quota);
-  std::erase_if(shares_, has_no_quota);
+  std::erase_if(census_memory_.shares, has_no_quota);
   for (auto& [tenant, use] : uses_) {
     const auto rate = static_cast<double>(quotas.find(tenant)->quota.rate);
     use.debt = std::clamp(use.debt - rate * seconds, 0.0, kMostDebt * rate);
@@ -118,6 +118,7 @@ void QuotaKeeper::tick() {
 // Trimmed bytes are given back only together with the count of those that are held, so none goes uncounted.
 void QuotaKeeper::count_held() {
   const State& committed = raft_.log().committed();
+  census_memory_.watch(env_.now, raft_.tip(), progress_);
   if (!census_) {
     const std::pair wanted{committed.trims().before, committed.quotas().version};
     // Tags may have been released since the last census, and bytes may be reported only after their trim.
@@ -127,7 +128,7 @@ void QuotaKeeper::count_held() {
     if (env_.now < census_at_ || (wanted == counted_for_ && !may_free)) return;
     counted_for_ = wanted;
     census_at_ = env_.now;
-    census_.emplace(env_, committed, progress_, shares_);
+    census_.emplace(env_, committed, progress_, census_memory_);
   }
   if (!census_->done()) return;
   if (census_->has_missed_a_shard()) counted_for_ = {};

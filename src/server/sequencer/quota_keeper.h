@@ -57,7 +57,7 @@ class QuotaKeeper {
   MetaIndex changes_after_;
   MetaIndex changes_upto_;
   Time ticked_at_;
-  HeldCensus::Shares shares_;
+  HeldCensus::Memory census_memory_;
   std::optional<HeldCensus> census_;
   Time census_at_{};                          // When it began, or when the next may.
   std::pair<SeqNum, MetaIndex> counted_for_;  // The trim point and the quotas' version, at the last census.

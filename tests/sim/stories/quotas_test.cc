@@ -296,15 +296,16 @@ TEST_P(QuotasBesideADeadShard, GiveTheOtherShardsBytesBackAndAreExactOnItsReturn
   add(20, held, kHold);
   EXPECT_THAT(records_after_a_trim(), about(30));
   add(5, dead, kHold);
+  add(10, cluster.tag_on(0, "acme/doubtful"), kNone);
   std::vector<Host*> replicas = cluster.hosts(Role::kStorage);
   std::erase_if(replicas, [&](Host* host) { return !cluster.state().shard(0).has_replica(host->address()); });
   for (Host* host : replicas) host->crash();
   if (GetParam()) cluster.leader()->crash();
   cluster.run_for(2s);
   add(40, cluster.tag_on(1, "acme/plain"), kNone);
-  EXPECT_THAT(records_after_a_trim(), about(30));
+  EXPECT_THAT(records_after_a_trim(), about(45));
   ASSERT_TRUE(acme[0].insist(Release{held}).ok());
-  EXPECT_THAT(records_after_a_trim(), about(10));
+  EXPECT_THAT(records_after_a_trim(), about(25));
   for (Host* host : replicas) host->boot();
   cluster.run_for(10s);
   EXPECT_THAT(usage().stored_bytes / kRecordBytes, about(15));
