@@ -60,6 +60,8 @@ Three of those runs failed. So did three of 990 runs under stalls of up to 2 s (
 | `member add` ended before any replica had moved | Not reproduced. A newcomer whose disk seems to hang is left out of the balance, so the cluster may have looked settled. | The test is unchanged. |
 
 In other runs, the sanitized `Scale.hot-tag` failed once: it offers a fixed rate, and with appends already taking seconds, three calls timed out. It needs about one core, and CI reserves three.
+A later search confirmed that cause. The test passed 12 of 12 runs under stalls of up to 2 s, but failed 2 of 3 when three copies shared one busy core. One timed out, and the other's report crashed on a metric that a starved node hadn't given, which is mended.
+`dispatcher.calls` had also failed once, and its output wasn't kept. It passed 42 runs then, and 90 more with six at a time on two busy cores under stalls of up to 1.5 s. So its cause is unknown.
 
 Reading found about 25 verdicts with a margin of 0.2 to 5 s, none of which had failed in those runs. They now wait for a condition, have a longer timeout, or give no verdict when a case is too slow.
 The limits on memory had a margin of two times or more.

@@ -153,7 +153,8 @@ def _load_lines(name: str, load: Json) -> list[str]:
 
 
 def _means(usage: Json) -> dict[str, float]:
-    return {name: value / usage["count"] for name, value in usage["sum"].items()}
+    """A starved node's metrics lack those of its loops."""
+    return defaultdict(float, {name: value / usage["count"] for name, value in usage["sum"].items()})
 
 
 def _cpu_lines(report: Json) -> list[str]:
