@@ -1,9 +1,15 @@
-# A workflow's first start of a trimmed tag returns false
+# A workflow's first start of a trimmed tag returned false
 
-**Found by:** A model, while it fixed [the same for callers outside](start-after-a-trimmed-record-does-nothing.md). It is open.
+**Found by:** A model, while it fixed [the same for callers outside](start-after-a-trimmed-record-does-nothing.md).
 
 **How it showed:** A record had named a shipment as a further tag, and a trim had passed. `context.start` returned false and logged a warning, and the shipment never ran.
 
-**Why it is open:** After the trim, such a tag looks exactly like that of a workflow which has ended, for which false is right. Raising an error was tried, and [failed every order](second-start-after-the-retention-fails-the-order.md) of a returning customer. Telling the two apart needs a bit in each tag's marker, and so new formats for the index, catch-up and backups. That wasn't built.
+**Cause:** After the trim, such a tag looked exactly like that of a workflow which had ended, for which false is right. Raising an error for both [failed every order](second-start-after-the-retention-fails-the-order.md) of a returning customer.
 
-**Test:** The case of this name, which is expected to fail.
+**Fix:** A replica also indexes each `input` under a second key. That key's marker travels through merges, catch-up and backups as any other does, so none of their formats changes. A tag with a marker and nothing under that key has never run, and its start raises a `TerminalError`. A tombstone counts as an input, since a new replica can't see what it was. The tag can't be run instead, since every released SDK reads a history from its beginning.
+
+**Cost:** One more posting for each workflow, and one more marker, of about 26 bytes on each replica. The metalog's snapshot has one more byte at cluster version 2.
+
+**Left:** The answer is still false in two kinds of cluster, where a missing marker proves nothing. Release 0.4.0 left the same state for a trimmed workflow as for a trimmed plain tag, and a later record may name either. And a forgetting takes the second key's marker while a later record keeps the tag alive. Sparing those markers would undo what a forgetting is for.
+
+**Test:** The case of this name, `tests/sdk/test_workflow_starts.py`, and `State.IndexesAllInputsOnlyIfTheFirstVersionOrderedNothing`.

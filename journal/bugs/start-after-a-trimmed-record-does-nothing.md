@@ -8,6 +8,6 @@
 
 **Fix:** The start fails with `trimmed`, unless a checkpoint or a result shows that it had begun. `context.start` [only logs that](second-start-after-the-retention-fails-the-order.md). A token that may not read learns it from the shard, whose refusal names the lost record unless a hold keeps later ones. Failing at every such refusal would have broken the repeated starts of a workflow with checkpoints (reasoned).
 
-**Cost:** A true repeat of a start fails too, once the ended workflow is trimmed. Telling the two apart needs a bit in each tag's marker, and so new formats for the index, catch-up and backups. A schedule still passes over such a time.
+**Cost:** A true repeat of a start fails too, once the ended workflow is trimmed. [Some clusters can tell the two apart](inner-start-of-a-trimmed-tag-does-nothing.md), and do so only for `context.start`. A schedule still passes over such a time.
 
 **Test:** The case of this name, `tests/sdk/test_workflow_ends.py`, `tests/sdk/cases/workflow_starts.json`, and `Requests.AStartSaysThatItIsUnknownWhetherATrimmedTagHasRun`.

@@ -190,4 +190,4 @@ class Ends(Stories):
         with self.assertRaisesRegex(Trimmed, "unknown whether it has run"):
             workflow.start(self.client, child)
         self.begin_with(id, "parent", child)
-        self.assertIn("unknown whether it has run", self.assert_ends(id, "failed").error)
+        self.assertIn("can't be started", self.assert_ends(id, "failed").error)

@@ -31,6 +31,18 @@ TEST(State, NumbersACutsRecordsShardByShard) {
   EXPECT_EQ(state.shard(0).seq_range_of(Ordinal(3)), nullptr);
 }
 
+TEST(State, IndexesAllInputsOnlyIfTheFirstVersionOrderedNothing) {
+  const Entry cut = entry::Cut{1, {{0, 1, 1}}};
+  const Entry upgrade = entry::Upgrade{kSecondClusterVersion};
+  for (const bool is_new : {false, true}) {
+    State state = founded();
+    for (const Entry& entry : {is_new ? upgrade : cut, is_new ? cut : upgrade}) {
+      ASSERT_TRUE(add(state, entry));
+      EXPECT_EQ(State::from_snapshot(state.snapshot())->indexes_all_inputs(), is_new);
+    }
+  }
+}
+
 TEST(State, JudgesOffsetsByWhereTheirEpochEnded) {
   State state = founded();
   for (const Entry& entry : std::vector<Entry>{next_epoch(0), entry::Cut{1, {{0, 5}}}, next_epoch(0),

@@ -128,6 +128,12 @@ class State {
   SeqNum tail() const { return tail_; }
   // Versions before 0.3.0 ordered the records up to this one, in cuts that had no completions.
   SeqNum unlisted_through() const { return unlisted_through_; }
+  // Whether every input has left its posting under `wire::input_key`. The first cluster version made none,
+  // and a forgetting can take one whose tag lives on. Once it is false, it stays so.
+  bool indexes_all_inputs() const {
+    return trims_.forgettings.empty() &&
+           (version_ >= kSecondClusterVersion ? !has_first_versions_records_ : tail_ == SeqNum());
+  }
   // No later record has an earlier time.
   uint64_t time_ms() const { return time_ms_; }
   // A clock that runs only while the cluster serves, as of the newest tick. Empty before the first.
@@ -234,6 +240,7 @@ class State {
   void set_boot(const entry::Boot& boot);
 
   ClusterVersion version_ = kFirstClusterVersion;
+  bool has_first_versions_records_ = false;  // From the second on.
   MetaIndex index_;
   uint64_t hash_ = 0;
   uint64_t origin_ = 0;

@@ -100,13 +100,13 @@ std::string State::snapshot() const {
   }
   const std::string version =
       version_ > kFirstClusterVersion ? encoded(VersionImage{.version = version_}) : "";
-  const std::string content = version + encoded(image) + encoded(additions) + encoded(erasures_.packed()) +
-                              encoded(links) + encoded(tag_hash_version_) + encoded(std::vector<Offset>()) +
-                              encoded(id_window_) + encoded(quotas_) +
-                              (version_ >= kSecondClusterVersion
-                                   ? encoded(newcomers) + encoded(declared_windows_) + encoded(receipts_) +
-                                         encoded(object_terms_) + encoded(coming_forgetting_)
-                                   : "");
+  const std::string content =
+      version + encoded(image) + encoded(additions) + encoded(erasures_.packed()) + encoded(links) +
+      encoded(tag_hash_version_) + encoded(std::vector<Offset>()) + encoded(id_window_) + encoded(quotas_) +
+      (version_ >= kSecondClusterVersion
+           ? encoded(newcomers) + encoded(declared_windows_) + encoded(receipts_) + encoded(object_terms_) +
+                 encoded(uint8_t{has_first_versions_records_}) + encoded(coming_forgetting_)
+           : "");
   return content + encoded(hash64(content));
 }
 
@@ -143,9 +143,11 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   std::vector<entry::WindowDeclaration> declared_windows;
   ReportReceipts receipts;
   ObjectTerms object_terms;
+  uint8_t has_first_versions_records = 1;
   SeqNum coming_forgetting;
   if (!rest.empty() && (!take(rest, newcomers) || !take(rest, declared_windows) || !take(rest, receipts) ||
-                        !take(rest, object_terms) || !take(rest, coming_forgetting) || !rest.empty()))
+                        !take(rest, object_terms) || !take(rest, has_first_versions_records) ||
+                        !take(rest, coming_forgetting) || !rest.empty()))
     return damaged;
   if (!std::ranges::is_sorted(quotas.accounts, {}, &QuotaAccount::tenant)) return damaged;
   if (!std::ranges::is_sorted(receipts.kept, {}, &ReportReceipts::Receipt::boot)) return damaged;
@@ -156,6 +158,7 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   if (!is_tag_hash_version(tag_hash_version)) return damaged;
   state.tag_hash_version_ = tag_hash_version;
   state.version_ = std::max(versioned.version, kFirstClusterVersion);
+  state.has_first_versions_records_ = has_first_versions_records != 0;
   state.index_ = image->index;
   state.hash_ = image->hash;
   state.origin_ = image->origin;

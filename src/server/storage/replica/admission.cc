@@ -106,7 +106,8 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
   CHECK(!proposal.records.empty() && !is_command(change));
   CHECK(since <= trims.before && forgotten_before <= trims.forgotten_before() &&
         replica_log_.through() >= trims.at);
-  Ruling ruling = rule_on_ids(proposal);
+  Ruling ruling = proposal.is_inner_start() ? rule_on_inner_start(proposal) : Ruling();
+  if (ruling.kind == Ruling::Kind::kAdmit) ruling = rule_on_ids(proposal);
   if (ruling.kind == Ruling::Kind::kAdmit) ruling = rule_on_further_tags(proposal);
   if (ruling.kind == Ruling::Kind::kAdmit && if_last)
     ruling = rule_on_condition(proposal.tag, *if_last, proposal.conditions);

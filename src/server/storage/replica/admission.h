@@ -34,6 +34,7 @@ struct Proposal {
   [[nodiscard]] bool parse(const Context& context, ShardId shard, Bytes packed);
   // Whether it begins a workflow that the cluster runs.
   bool is_start() const;
+  bool is_inner_start() const;  // By another workflow.
 
   TagKey tag;
   TenantId tenant{};
@@ -127,6 +128,7 @@ class Admission {
   // The same, for one that is meant for a workflow which goes on.
   Ruling rule_on_signal(const Proposal& proposal);
   // The same, for one that holds its tag, and may begin a workflow or hand it to the cluster.
+  Ruling rule_on_inner_start(const Proposal& proposal);
   Ruling rule_on_start(const Proposal& proposal);
   Ruling rule_on_hand_over(const Proposal& proposal);
   std::optional<Ruling> rule_on_quota(const Proposal& proposal);

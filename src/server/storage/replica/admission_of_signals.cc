@@ -15,12 +15,26 @@ bool Proposal::is_start() const {
          records[0].id == wire::kInputId && records[1].id == wire::kStartId;
 }
 
+bool Proposal::is_inner_start() const { return is_start() && !records[1].also.empty(); }
+
 Ruling Admission::refuse_as_ended(SeqNum result) const {
   return {Ruling::Kind::kAnswer,
           {.status = wire::AppendStatus::kEnded,
            .seq = result,
            .epoch_offset = writer_.epoch_offset(),
            .forgotten_before = context_.state().trims().forgotten_before()}};
+}
+
+// A workflow takes any other refusal to mean that the tag has run. The number tells it that it never has.
+Ruling Admission::rule_on_inner_start(const Proposal& proposal) {
+  if (!context_.state().indexes_all_inputs()) return {};
+  SeqNum lost;
+  SeqNum input;
+  Lookup lookup = history_.marker(proposal.tag, hold_, {}, lost);
+  if (lookup == Lookup::kReady && lost != SeqNum())
+    lookup = history_.newest_in(wire::input_key(proposal.tag), {}, SeqNum::max(), input);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  return lost != SeqNum() && input == SeqNum() ? refuse_as_ended(lost) : Ruling();
 }
 
 // A trimmed input no longer guards its ID, so a tag that has lost records takes no start.
@@ -35,7 +49,8 @@ Ruling Admission::rule_on_start(const Proposal& proposal) {
     return wait_for(lookup);
   if (lost == SeqNum()) return ruling;
   // A caller that may not read learns by the number that nothing is left to show that the workflow has run.
-  const bool is_unknown = !hold_.keeps_records() && context_.state().version() >= kSecondClusterVersion;
+  const bool is_unknown = !proposal.is_inner_start() && !hold_.keeps_records() &&
+                          context_.state().version() >= kSecondClusterVersion;
   return refuse_as_ended(is_unknown ? lost : SeqNum());
 }
 

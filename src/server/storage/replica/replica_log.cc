@@ -160,6 +160,7 @@ void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) 
       post(context_.key_of(also), context_.further_id(home_tag, id.hash));
     if (home != shard_ && is_linked) pending_linked_.add_link(home);
   });
+  if (wire::may_be_input(record) && context_.state().indexes_all_inputs()) post(wire::input_key(home_tag));
   if (wire::is_note(record.id)) {
     if (const NoteTag& notes = context_.note_tag(shard_); !record.has_tag(notes.text)) post(notes.key);
   }

@@ -3,7 +3,7 @@
 from itertools import chain, count
 from typing import Any
 
-from ..errors import Trimmed
+from ..errors import MetalogError, Trimmed
 from ..values import Entry
 from ._code_check import CodeCheck
 from ._entries import NEWEST_FORMAT, START, log
@@ -68,10 +68,11 @@ class Start(Step):
         return self._was_erased
 
     async def _call(self, io: Io) -> Any:
+        refusals: list[MetalogError] = []
         while not (self._has_record() or self._history.has_ended):
             since = self._recorder.date
             try:
-                await append_start(io, self._child, self._records(), since)
+                await append_start(io, self._child, self._records(), since, refusals)
                 await self._recorder.catch_up()
                 break
             except Trimmed:
@@ -82,6 +83,10 @@ class Start(Step):
             if (started := nonce.partition("/")[0] == self._nonce) and nonce != self._nonce:
                 self.fields |= {"nonce": nonce, "workflow_format": NEWEST_FORMAT}
         elif not (started := self._has_record()):
+            if any(it.code == "ended" and it.seq for it in refusals):
+                raise TerminalError(
+                    f"{self._child} has never run, and can't be started, since it has lost records"
+                )
             try:
                 await check_has_begun(io, self._child)
             except Trimmed as error:
