@@ -12,4 +12,8 @@ The second (869927c4) answered the hundredth question with yes on trial, and rep
 
 Up to any number of steps, an endless loop looks like a longer finite one whose next wait would raise `Cancelled` and lead to a refund. So no rule can end the first without skipping that refund. Mark a step of the loop as cancellable.
 
+A third attempt raised `Cancelled` from the question itself, so that undos and enclosing handlers would run. A shipment whose handler encloses only its later wait then stopped at parcel 119 of 150, and kept its charge.
+
+The case's other loop, which has sleeps and checkpoints, [is fixed](checkpoints-keep-a-cancel-from-a-paced-loop.md).
+
 **Test:** The case of this name, which is expected to fail.
