@@ -8,6 +8,8 @@
 
 One fix was built, in blocking Python. A checkpoint appended the digests that it forgot to a second held tag, and each run looked its round's signals up there. The repeat was ignored, and runs were no slower on a busy machine (medians of 106 ms against 144 ms, measured once). But the second tag stayed held after a forced cancel. By reasoning, it would also outlive an erasure, and a run on the SDK of 0.4.0 would count a signal that its twin ignores. Those faults could be mended, and the growth can't, so it was dropped.
 
+A second fix, in TypeScript, kept every digest in the checkpoint, which has none of those three faults. The case passed. In a run of 40,000 deposits the record outgrew its limit, and every run failed. Splitting it would leave each run to read all digests, and each checkpoint to write them, which is the growth that checkpoints are there to end.
+
 An operator who wants that trade can make it: a repeat is also refused for as long as `retention.ids` after the first has been trimmed.
 
 **Test:** The case of this name, which is expected to fail.

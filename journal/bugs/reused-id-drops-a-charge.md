@@ -8,4 +8,6 @@
 
 A second model checked this. The argument leaves out that the two orders have different inputs, so it tried a digest of the input as the default key. The case passed. But an order whose input has a time in it was charged twice when it was started again after a restore, as the manual says to. And two orders with the same input would still share their keys. Refusing the second start needs the same knowledge as giving it other keys.
 
+A third attempt took the trim point as the default key, which differs after any forgetting and doesn't depend on the input. The case passed. But an order whose start was repeated after the forgetting was charged twice, where today its keys prevent that.
+
 **Test:** The case of this name, which is expected to fail.
