@@ -1,13 +1,11 @@
-# A fork from C hung the child's client
+# A fork from C hangs the child's client
 
-**Found by:** A model.
+**Found by:** A model. It is open.
 
 **How it showed:** One thread made a program's first call over TLS, while another called the C library's `fork`. The child's call outlasted its timeout.
 
-**Cause:** A fork [waited for a connecting thread](python-fork-during-a-handshake-hangs-the-child.md) only through Python's hooks.
+**Why it is open:** A fork [waits for a connecting thread](python-fork-during-a-handshake-hangs-the-child.md) only through Python's hooks.
 
-**Fix:** While a thread is in a lookup or in OpenSSL, it also has a hook in the C library. It removes that afterwards, so that other libraries' forks don't otherwise need the interpreter's lock.
+A fix gave each connecting thread a hook in glibc too, through `ctypes` (c12d2cd2). The case passed. But `subprocess` forks from C as well, and the hooks [aborted the parent](subprocess-beside-handshakes-aborts-the-program.md) and [starved its calls](forks-from-c-starve-a-connecting-thread.md), so it was taken out. Any such hook makes other libraries' forks wait for the interpreter's lock, unless it is compiled code, which the SDK has none of.
 
-**Limit:** It needs `ctypes` and glibc 2.36. Earlier ones keep a lock during a hook, so two forks could deadlock the parent (reasoned), and other C libraries can't remove a hook. A fork from C also doesn't wait for a lookup's thread that has left the resolver and is exiting.
-
-**Test:** The case of this name, and `test_every_kind_of_fork_waits_for_a_lookup` in `tests/sdk/test_forks.py`.
+**Test:** The case of this name, which is expected to fail.

@@ -16,7 +16,7 @@ In both languages a fork now waits for a lookup to its end, where C++ gave up af
 
 **Cost (reasoned):** While name servers are silent, a fork waits until the resolver gives up, and new lookups wait for that fork. Requests on an open connection pay nothing.
 
-**Limit:** C code that forks without running Python's hooks needed [another fix](fork-from-c-hangs-the-childs-client.md).
+**Limit:** C code that forks without running Python's hooks doesn't wait.
 
 **What that left:** One child in 16,400 still hung in `getaddrinfo`. The lookup's thread takes the resolver's lock once more as it exits, and Python's `join` returns before that, unlike C++'s. Forks that were aimed at that moment hung 5 times in 44,800. A fork now waits until the kernel no longer lists the thread, and then none of 87,300 hung (all measured). A thread that never exits would do too, but newer Pythons warn at each fork of a process that has threads.
 

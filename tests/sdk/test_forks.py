@@ -12,7 +12,6 @@ from unittest import mock
 
 import metalog
 from conformance_cluster import ConformanceCluster
-from metalog import _fork_delay
 
 # A fork by C code, as in uWSGI, runs none of Python's hooks.
 FORKS = {"os.fork": os.fork, "by C code": ctypes.PyDLL(None).fork}
@@ -75,32 +74,6 @@ class Forks(unittest.TestCase):
             child = self.start_child(os.fork, lambda: None)
             self.assertEqual({os.path.exists(f"/proc/self/task/{it}") for it in threads}, {False})
             os.waitpid(child, 0)
-
-    @unittest.skipUnless(_fork_delay._native_hook._is_usable, "it needs a recent glibc")
-    def test_every_kind_of_fork_waits_for_a_lookup(self):
-        look_up, is_inside = socket.getaddrinfo, threading.Event()
-
-        def until_a_fork_waits(*arguments, **options):
-            is_inside.set()
-            while not (_fork_delay._has_another(_fork_delay.in_lookup._forks) or has_forked.wait(0.01)):
-                pass
-            is_inside.clear()
-            return look_up(*arguments, **options)
-
-        self.enterContext(mock.patch("socket.getaddrinfo", until_a_fork_waits))
-        for how, fork in FORKS.items():
-            with self.subTest(how), metalog.Client(**self.options() | {"retry": True}) as client:
-                has_forked = threading.Event()
-                (caller := threading.Thread(target=client.tail)).start()
-                is_inside.wait()
-                if (child := fork()) == 0:
-                    os._exit(0)
-                was_inside = is_inside.is_set()
-                has_forked.set()
-                os.kill(child, signal.SIGKILL)
-                os.waitpid(child, 0)
-                caller.join()
-                self.assertFalse(was_inside)
 
     def test_a_blocking_client(self):
         for how, fork in FORKS.items():

@@ -7,11 +7,8 @@ import os
 import threading
 import time
 
-from ._native_forks import NativeForkHook
-
 _PAUSE_SECONDS = 0.0001  # Both sides poll, since a lock could itself be inherited, or left held by a signal.
 _LONGEST_EXIT_SECONDS = 2
-_NATIVE_FORK_SECONDS = 0.05
 
 
 class _ForkDelay:
@@ -28,23 +25,15 @@ class _ForkDelay:
         )
 
     def __enter__(self) -> None:
-        _native_hook.add()
         while True:
             self._announce(self._blocks)
             if not _has_another(self._forks):
                 return
-            self._blocks.pop(threading.get_ident(), None)
+            self.__exit__()
             time.sleep(_PAUSE_SECONDS)
 
     def __exit__(self, *_: object) -> None:
         self._blocks.pop(threading.get_ident(), None)
-        _native_hook.remove()
-
-    def before_native_fork(self) -> None:
-        """No hook follows it. It only has to return to its C code, which keeps the interpreter's lock."""
-        if self._forks.get(threading.get_ident(), 0) < time.monotonic() + _NATIVE_FORK_SECONDS:
-            self._before_fork()
-            self._forks[threading.get_ident()] = time.monotonic() + _NATIVE_FORK_SECONDS
 
     def last_until_exit(self) -> None:
         """Call it inside the block. Forks then wait until this thread is gone, which `join` doesn't."""
@@ -81,12 +70,6 @@ def _has_another(threads: dict[int, float]) -> bool:
     return any(thread != own and until > now for thread, until in threads.copy().items())
 
 
-def _before_native_fork() -> None:
-    in_lookup.before_native_fork()
-    in_tls.before_native_fork()
-
-
-_native_hook = NativeForkHook(_before_native_fork)
 # A fork waits for the later one first. So a slow lookup holds up no handshake.
 in_tls = _ForkDelay(2)
 in_lookup = _ForkDelay(60)  # The resolver gives up sooner.
