@@ -92,6 +92,23 @@ class Ends(Stories):
         status = self.assert_ends(id, "cancelled")
         self.assertEqual((status.error, [it["id"] for it in status.untaken]), ("fraud", ["first"]))
 
+    def check_passes_no_listed_signal_on(self, id, name):
+        self.begin_with(id, name, 1)
+        self.signal(id, "deposit", ledger := f"{id}/ledger", "first")
+        answer, gate = self.stalled(id, name, "counts/")
+        self.assert_force_leaves(id, "first")
+        gate.open()
+        answer()
+        self.assertEqual(self.ids(ledger), [])
+
+    @story()
+    def test_a_signal_that_a_forced_end_lists_isnt_passed_on(self, id):
+        self.check_passes_no_listed_signal_on(id, "answering")
+
+    @story(*CONCURRENT)
+    def test_nor_is_it_passed_on_beside_a_wait(self, id):
+        self.check_passes_no_listed_signal_on(id, "answering_beside_a_wait")
+
     @story()
     def test_a_forced_end_leaves_out_a_signal_whose_step_has_been_called(self, id):
         self.signal(id, "tipped", name="tip")

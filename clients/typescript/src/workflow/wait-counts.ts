@@ -3,7 +3,7 @@
 // To notice that, an operation that begins alone records the counts that have changed. A step has them in its
 // own record, a signal in a `counts/` record, and any other operation in a `waits/` record.
 import type { CodeCheck } from "./code-check.js";
-import { keyOf } from "./entries.js";
+import { COUNTS_PREFIX, keyOf } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import { count, type Operation, Send, Wait } from "./operations.js";
@@ -59,6 +59,12 @@ export class WaitCounts {
     this.#sinceAny.clear();
   }
 
+  /** A signal beside other operations has no counts, but may pass on one that was taken. */
+  reportTaken(send: Send): void {
+    const taken = !send.position() && this.#history.inbox?.report();
+    if (taken) this.#recorder.put(this.#idFor(send), { taken });
+  }
+
   /** The operation has ended, and no other began meanwhile. */
   check(alone: Operation, outcome: Content): void {
     if (!(alone instanceof Step)) {
@@ -83,7 +89,7 @@ export class WaitCounts {
 
   /** Signals to different workflows may have the same ID. */
   #idFor(operation: Operation): string {
-    if (operation instanceof Send) return `counts/${keyOf(operation.tag, operation.id).slice(0, 16)}`;
+    if (operation instanceof Send) return COUNTS_PREFIX + keyOf(operation.tag, operation.id).slice(0, 16);
     return this.#idWithoutReceiver(operation);
   }
 

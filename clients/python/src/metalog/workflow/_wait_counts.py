@@ -5,7 +5,7 @@ own record, a signal in a `counts/` record, and any other operation in a `waits/
 """
 
 from ._code_check import CodeCheck
-from ._entries import key_of
+from ._entries import COUNTS_PREFIX, key_of
 from ._errors import HistoryMismatch
 from ._operations import Operation, Send, Wait
 from ._recorder import Recorder
@@ -51,6 +51,11 @@ class WaitCounts:
                 return
             self._since_any = {}
 
+    def report_taken(self, send: Send) -> None:
+        """A signal beside other operations has no counts, but may pass on one that was taken."""
+        if not send.position() and (taken := self._history.report_taken()):
+            self._recorder.put(self._id_for(send), taken)
+
     def check(self, alone: Operation, outcome: Content) -> None:
         """The operation has ended, and no other began meanwhile."""
         if not isinstance(alone, Step):
@@ -70,7 +75,7 @@ class WaitCounts:
 
     def _id_for(self, operation: Operation) -> str:
         if isinstance(operation, Send):  # Signals to different workflows may have the same ID.
-            return "counts/" + key_of(operation.tag, operation.id)[:16]
+            return COUNTS_PREFIX + key_of(operation.tag, operation.id)[:16]
         return self._id_without_receiver(operation)
 
     def _id_without_receiver(self, operation: Operation) -> str:
