@@ -10,6 +10,6 @@
 
 **Cost:** One more posting for each workflow, and one more marker, of about 26 bytes on each replica. The metalog's snapshot has one more byte at cluster version 2.
 
-**Left:** The answer is still false in two kinds of cluster, where a missing marker proves nothing. Release 0.4.0 left the same state for a trimmed workflow as for a trimmed plain tag, and a later record may name either. And a forgetting takes the second key's marker while a later record keeps the tag alive. Sparing those markers would undo what a forgetting is for.
+**Left:** A missing marker proves nothing [after a forgetting or an upgrade from 0.4.0](inner-start-after-a-forgetting-does-nothing.md), so the answer is still false there.
 
 **Test:** The case of this name, `tests/sdk/test_workflow_starts.py`, and `State.IndexesAllInputsOnlyIfTheFirstVersionOrderedNothing`.

@@ -18,10 +18,10 @@ for number in range(30):
     if os.fork() == 0:
         threading.Thread(target=connect).start()
         time.sleep(number / 10_000)
-        if fork() == 0:
-            signal.alarm(14)
+        if (child := fork()) == 0:
             connect()
             os._exit(0)
+        threading.Timer(14, os.kill, (child, signal.SIGALRM)).start()
         os._exit(abs(os.waitstatus_to_exitcode(os.wait()[1])))
     if status := os.waitstatus_to_exitcode(os.wait()[1]):
         sys.exit(print(f"child {number}", "hung" if status == signal.SIGALRM else "failed"))
