@@ -16,6 +16,9 @@ So the date must be able to rise without a trim, which changes every client and 
 | Refuse the forgetting. | In a busy cluster some tag has nearly always been released since the last trim. |
 | Have the cluster append a record and trim it. | That would trim the users' records from N on too. |
 
-A second reader found that this holds for a busy log. In an idle one, the cluster could append a record, and trim it only if it gets the number N. That is left to try.
+A second reader found that this holds for a busy log. In an idle one, the cluster could append a record, and trim it only if it gets the number N.
+
+**Tried.** A script took those steps on a real cluster. The tag was then new, but a scan and a tag's reader that had reached N − 1, and got empty pages before, both failed with `trimmed`.
+So it would stop every reader that has kept up. Any other way to raise the date moves the trim point past N too.
 
 **Test.** The case of this name, which is expected to fail.

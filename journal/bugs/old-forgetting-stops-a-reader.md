@@ -8,6 +8,8 @@
 
 **Fix.** None is possible without keeping the markers. Both get `trimmed`, since a reader can go on after that, and would never learn of a gap. The later pages of the clients' iterators are exact, since those know of the page before.
 
+Nor does a summary of the markers help. Exact answers would tell, for each of n tags, whether it was used. There are 2ⁿ such histories, so the cluster would have to keep a bit or more for each forgotten tag, for ever. That is the growth which forgetting exists to end.
+
 **Cost.** None.
 
 **Tried in vain**, on paper. A parameter by which an HTTP pager says that it goes on would make its pages exact, but a caller who leaves it out would get a history that only looks complete. It would not help a follower, which doesn't know what it has missed.

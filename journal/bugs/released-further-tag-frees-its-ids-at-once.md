@@ -11,7 +11,6 @@ When a rewrite drops such a record's data, it keeps a 63-bit digest of the home 
 
 **Cost.** A rewrite reads those released copies once more.
 
-**What remains.** A record that is released between a trim and that trim's pass is never copied. Its window then counts from the trim, so it can be short by that gap, which is usually under 30 s (reasoned).
-The index has only 32 bits of such an ID, and refusing by those would refuse new appends to a busy tag.
+**What remains.** [Some records go before they are copied](further-tag-released-before-its-pass-frees-ids-early.md).
 
 **Test.** `AnIdThatOnlyAFurtherTagKept`, and the case of this name. `Releases.AloneFreeAnIdThatAFurtherTagsHoldKeeps` expected the ID to be free just after the release. It now expects a refusal there, and a free ID after the forgetting.

@@ -120,6 +120,21 @@ TEST_P(AnIdThatOnlyAFurtherTagKept, IsTakenForAWindowAfterThatTagsRelease) {
   EXPECT_TRUE(engine(0).insist(payment).ok());
 }
 
+struct AnIdThatAFurtherTagHadYetToCopy : Story {
+  AnIdThatAFurtherTagHadYetToCopy() : Story({.id_window = kUsualWindow}) {}
+};
+
+TEST_F(AnIdThatAFurtherTagHadYetToCopy, IsTakenForAWindowAfterThatTagsRelease) {
+  append(tag, "open", {.hold = kHold});
+  const Append payment = append_of(other_tag, "payment", {.also = {tag}});
+  const SeqNum next = engine(0).insist(payment).seq + 1;
+  trim(next);
+  cluster.run_for(10s);
+  ASSERT_TRUE(engine(0).insist(Release{tag, {}, next - 1}).ok());
+  cluster.run_for(kUsualWindow - 100ms);
+  EXPECT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
+}
+
 INSTANTIATE_TEST_SUITE_P(Ways, AnIdThatOnlyAFurtherTagKept,
                          testing::Values(Way::kReleasingRecord, Way::kRelease, Way::kGiveUp));
 

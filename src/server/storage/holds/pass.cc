@@ -183,7 +183,15 @@ Lookup Pass::judge(const TagKey& tag, const StoredHold& stored, const Hold& hold
     if (const Lookup lookup = holds_.file().find_copies(tag, newest, lost); lookup != Lookup::kReady)
       return lookup;
   }
-  next = hold.to_store(lost.empty() ? SeqNum() : lost.front().seq,
+  // A release may have taken records that only this hold still kept, and that no pass had copied yet.
+  SeqNum uncopied;
+  if (hold.state() == HoldState::kEnded && hold.ended_at() != SeqNum() &&
+      context_.state().version() >= kSecondClusterVersion) {
+    const Lookup lookup =
+        history_.newest_in(tag, std::max(hold.ids_from(), holds_.copied_forward()), goal_.before, uncopied);
+    if (lookup != Lookup::kReady) return lookup;
+  }
+  next = hold.to_store(std::max(uncopied, lost.empty() ? SeqNum() : lost.front().seq),
                        holds_.ids_due_at(context_.state().trims().before), holds_.points().ids_lost_before,
                        guards_marker(hold));
   return Lookup::kReady;
@@ -325,6 +333,7 @@ Lookup Pass::copy_page(Work& work) {
           copy.id_hash = 0;
         append_copy(entry_, entry.record, context_.redactor().is_erased(entry, page[i].seq));
       } else if (take_entry(entries_[i], entry)) {
+        if (context_.key_of(entry.record.tag) != work.tag) copy.id_hash = 0;
         copy.time_ms = copy.id_hash != 0 ? id_digest(context_.env.cluster, entry.record.id)
                                          : further_id_digest(context_.env.cluster, entry.record);
       }

@@ -71,8 +71,12 @@ class Pass {
   bool is_moving() const { return goal_.move_below > 0; }
   bool must_move(Location chunk) const { return is_copy(chunk) && position_of(chunk) < goal_.move_below; }
   bool must_copy(const Work& work, const Posting& posting) const {
-    // The index keeps the ID of a record that went before it was copied.
-    return (posting.seq >= work.copy_from && work.keeps_data(posting)) || must_move(posting.location);
+    // The index keeps the ID of a record that went before it was copied, but under a further tag
+    // too few bits of it.
+    const bool needs_digest = work.next->state() == HoldState::kEnded && !is_copy(posting.location) &&
+                              posting.id_hash != 0 && may_be_further({posting.id_hash, posting.id_check});
+    return (posting.seq >= work.copy_from && (work.keeps_data(posting) || needs_digest)) ||
+           must_move(posting.location);
   }
   bool must_read(const Work& work, const Posting& posting) const {
     const bool needs_id = (posting.id_hash != 0 || context_.state().version() >= kSecondClusterVersion) &&
