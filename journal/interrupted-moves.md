@@ -17,10 +17,10 @@ Each fix was taken out, as in `tests/sim/mutations/mutations.toml`, and the mult
 | `an-old-give-up-cuts-a-new-hold` | 33, by the history's checker |
 | `a-newcomer-owes-the-whole-log-at-a-boot` | 55 |
 | `newcomers-switch-the-rule-on-domains-on` | 1375 |
-| `an-unfit-shard-silences-its-loop` | none of 800 |
+| `an-unfit-shard-silences-its-loop` | none of 800 at first |
 
-The last is barely within reach. An unfit shard arises in about one run of five, but the stop needs loops that each withhold what another waits for. With the usual shapes of clusters, none of 1,500 runs of the phase failed. With four to eight shards on 2f+2 nodes, as now,
-two other choices of weights each had one failure, in 400 and in 714 runs. Adding nodes less often, which the second did, gained nothing clear, and was dropped. `Steps/RebuildThatIsKilled.*` remains that bug's guard.
+The last needs loops that each withhold what another waits for, and faults that are timed by the clock seldom meet three loops at one step. So half of the phases now begin with a rebuild in which each loop ends the same number of changes after its own copy began.
+The lost node stays away. Nine of CI's 145 multiples of 11 then fail under that mutation, the first being 88, and none without it (simulated, on 3df49358). With the lost node back at once, none failed. That step changed the phase's draws, so the table's seeds hold only for their commit.
 
 ## The sweep
 39,250 fresh seeds from 120000000 on ran at 2d2772ae, e70bb45a and shortly after, the last fifth of them with those dropped weights. A tenth were `beyond-f` and a tenth `garbled`. One failed, and showed [a missing sync](bugs/power-loss-takes-a-half-mended-segment.md).

@@ -14,6 +14,7 @@ class InterruptedMoves {
   void run() {
     fill();
     if (!sound() || !cluster_.settle()) return;
+    if (random_.chance(0.5)) kill_during_a_rebuild();
     const std::optional<size_t> stall = random_.chance(0.3) ? std::optional(stall_copies()) : std::nullopt;
     lose_nodes();
     begin_moves();
@@ -72,6 +73,34 @@ class InterruptedMoves {
     std::vector<Member> members = cluster_.state().members();
     std::erase_if(members, [](const Member& member) { return member.role != Role::kStorage; });
     return pick(random_, members);
+  }
+
+  // Equal nodes begin their copies together, so one fault meets them all at the same step.
+  void kill_during_a_rebuild() {
+    if (count_spare_replicas(cluster_.state()) == 0 || cluster_.options().rebuild_after > 1s) return;
+    const Node& lost = cluster_.node_at(any_member().address());
+    const auto type = one_of(random_, {storage::Pulled::kType, storage::PulledHeld::kType});
+    const size_t changes = random_.below(32);
+    cluster_.world().trace("FAULT", "power loss of ", lost.member.name, ", and the others end ", changes,
+                           " changes into their copies");
+    lost.power_loss();
+    away_.insert(lost.member.name);
+    std::set<Address> copying;
+    const size_t trap =
+        cluster_.network().add_filter([&](const Host& /*from*/, const Host& to, const Message& message) {
+          if (message.type == type && has_newcomers() && copying.insert(to.address()).second)
+            cluster_.host_at(to.address()).end_after_disk_changes(changes, any_ending());
+          return Treatment::kDeliver;
+        });
+    cluster_.run_for(3s);
+    cluster_.network().remove_filter(trap);
+    kill_all();
+    for (Host* host : cluster_.hosts(Role::kStorage)) host->disk().set_fuse(std::nullopt);
+    boot_all();
+    append_to_every_shard(1, 100);
+    away_.clear();
+    boot_all();
+    cluster_.settle();
   }
 
   void lose_nodes() {

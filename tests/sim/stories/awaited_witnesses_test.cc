@@ -35,5 +35,19 @@ TEST_F(AwaitedWitnesses, AreNamedByTheStatusWhichCallsNoRunningNodeDownOrSafeToS
   }
 }
 
+using DamagedWitnesses = Story;
+
+TEST_F(DamagedWitnesses, RefillAfterARestartOfAllThoughTooFewFollowTheMetalog) {
+  const SeqNum record = append(tag, "before");
+  cluster.run_for(2s);
+  for (const size_t node : {0, 1}) {
+    cluster.storage(node).crash();
+    cluster.storage(node).disk().flip_bit("anchor", 30);
+  }
+  cluster.power_cycle_all();
+  ASSERT_TRUE(cluster.settle(60s)) << cluster.unsettled();
+  expect_on_every_replica(tag, {record});
+}
+
 }  // namespace
 }  // namespace metalog::sim

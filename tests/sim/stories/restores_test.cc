@@ -1,6 +1,9 @@
 // Folders are copied back from a backup, and the log gives its numbers out again. That breaks the promises on
 // purpose, so these stories do without the history's checker.
+#include <gtest/gtest-spi.h>
+
 #include "common/wire/watermark.h"
+#include "common/wire/witness.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -114,10 +117,13 @@ TEST_F(Restores, OfARunningClustersCopyAreNoticedToo) {
 // With no copy of its newest entries left, the metalog is as if it had been restored.
 class LastChunksLostEverywhere : public Restores {
  protected:
-  explicit LastChunksLostEverywhere(const ClusterOptions& options = {.shards = 1}) : Restores(options) {
+  explicit LastChunksLostEverywhere(const ClusterOptions& options = {.shards = 1},
+                                    bool stalls_witnesses = false)
+      : Restores(options) {
     // A write that nobody waits for then ends long after the acknowledgement.
     for (Host* host : cluster.hosts(Role::kStorage))
       host->disk().options = {.min_latency = 20ms, .max_latency = 21ms};
+    if (stalls_witnesses) cluster.hold({.types = {wire::Witness::kType}});
     for (Host* host : cluster.hosts(Role::kSequencer)) sound_blocks_[host] = blocks_of(*host).size();
     append("lost", 1);
   }
@@ -172,6 +178,19 @@ TEST_F(LastChunksLostEverywhere, StorageThatRanForASecondMoreHalts) {
 
 TEST_F(LastChunksLostEverywhere, StorageThatLostPowerAtTheAcknowledgementHalts) {
   expect_no_number_to_be_given_again();
+}
+
+struct LastChunksLostBesideStalledWitnesses : LastChunksLostEverywhere {
+  LastChunksLostBesideStalledWitnesses() : LastChunksLostEverywhere({.shards = 1}, true) {}
+};
+
+// A known issue: see journal/bugs/stalled-witnesses-miss-a-shortened-metalog.md.
+TEST_F(LastChunksLostBesideStalledWitnesses, AreExpectedToGoUnnoticed) {
+  std::vector<Host*> all = hosts_with_disks();
+  std::ranges::copy(cluster.hosts(Role::kEngine), std::back_inserter(all));
+  restart_with_damage(all);
+  const bool goes_on = cluster.engine(0).call(append_of("tag", "new"), 20s).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(goes_on), "goes_on");
 }
 
 struct LastChunksLostBesideOtherLoops : LastChunksLostEverywhere, testing::WithParamInterface<bool> {
