@@ -6,6 +6,15 @@ namespace {
 
 using ObjectLosses = ObjectStories;
 
+// A deleted queue's first round may wait for other engines.
+Task<Reply<Answer>> take_patiently(ObjectServer& server) {
+  const auto start = [](Objects& objects, Caller caller) {
+    caller.timeout = std::exchange(caller.wait, 0s);
+    objects.use_queue(std::move(caller), "jobs", Take{9, 1h, 5});
+  };
+  return server.ask(start, 10s);
+}
+
 TEST_F(ObjectLosses, NoNumberOfItsOwnNotesHidesAKey) {
   EXPECT_TRUE(result_of(cluster, set_both_to_one(first, {"home", "other"})));
   for (size_t batch = 0; batch < 11; ++batch) {
@@ -96,7 +105,7 @@ TEST_F(ObjectLosses, ADeletedQueueDeliversOnlyLaterJobs) {
   release("jobs");
   put("3");
   trim_all();
-  EXPECT_EQ(bodies_of(take(first, {9, 1h, 5})), "3");
+  EXPECT_EQ(bodies_of(take_patiently(second)), "3");
 }
 
 TEST_F(ObjectLosses, NoTrimmedRecordButAValueDeletesAJob) {
@@ -110,7 +119,7 @@ TEST_F(ObjectLosses, NoTrimmedRecordButAValueDeletesAJob) {
     EXPECT_TRUE(call(second, &Objects::use_queue, "jobs", Settle{{99, 1}}));
     cluster.run_for(11s);
     trim_all();
-    EXPECT_EQ(bodies_of(take(first, {9, 1h, 5})), body);
+    EXPECT_EQ(bodies_of(take_patiently(first)), body);
     release("jobs");
   }
 }
@@ -122,7 +131,7 @@ TEST_F(ObjectLosses, TheEndOfALeaseDeletesNoJobThatWasPutAfterARelease) {
   put("2");
   cluster.run_for(2s);
   trim_all();
-  EXPECT_THAT(bodies_of(take(second, {9, 1h, 5})), testing::EndsWith("2"));
+  EXPECT_EQ(bodies_of(take_patiently(second)), "2");
 }
 
 TEST_F(ObjectLosses, TheEndOfALeaseDeletesNoJobThatOvertakesItsAppend) {
@@ -147,7 +156,7 @@ TEST_F(ObjectLosses, TheEndOfALeaseAloneBringsBackNoDeletedQueue) {
   release("jobs");
   cluster.run_for(2s);
   trim_all();
-  EXPECT_EQ(bodies_of(take(first, {9, 1h, 5})), "");
+  EXPECT_EQ(bodies_of(take_patiently(second)), "");
 }
 
 TEST_F(ObjectLosses, AForgettingBringsBackNoJobOfADeletedQueue) {

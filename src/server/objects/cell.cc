@@ -116,9 +116,13 @@ Task<Reply<Snapshot>> Cell::open(bool asks_priority) {
     if (snapshot->is_lost) {
       // A new value gives the tag a last record that can be read, and keeps out what was made of the lost
       // one.
-      Reply<uint64_t> written = co_await write(snapshot->last, "");
-      if (failed_with(written, ErrorCode::kConflict) && written.error().seq < snapshot->last)
-        written = co_await write(written.error().seq, "");
+      uint64_t last = snapshot->last;
+      Reply<uint64_t> written = co_await write(last, "");
+      if (failed_with(written, ErrorCode::kConflict) && written.error().seq < last) {
+        last = written.error().seq;
+        written = co_await write(last, "");
+      }
+      if (written) lost_upto_ = last;
       if (!written && !failed_with(written, ErrorCode::kConflict)) co_return written.error();
     } else if (snapshot->courtesy > 0ms && snapshot->last != own_priority) {
       const Reply<bool> changed = co_await await_change(snapshot->last, snapshot->courtesy);

@@ -51,6 +51,8 @@ class Cell {
 
   const std::string& tag() const { return tag_; }
   World& world() const { return world_; }
+  // The tag's last number when this cell last replaced a lost value, or zero.
+  uint64_t lost_upto() const { return lost_upto_; }
   // For a cell that serves one call, whose reads should not outlast it.
   void stop_looking_at(Time deadline) { deadline_ = deadline; }
 
@@ -91,6 +93,7 @@ class Cell {
   const std::string tag_;
   Time deadline_ = kNever;
   uint64_t written_ = 0;
+  uint64_t lost_upto_ = 0;
   size_t untidy_bytes_ = 0;  // As of the value that was last read.
   bool owes_tidying_ = false;
   Time next_tidying_{};

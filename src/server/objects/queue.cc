@@ -94,12 +94,6 @@ Time Queue::observe(const QueueLanes& value) {
 }
 
 Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, const Round& round) {
-  // A deleted value may have had any earlier item as done, so those go with it. If the queue has only just
-  // got that value instead, this round's append fails.
-  if (snapshot.value.empty() && !snapshot.is_lost) {
-    const uint64_t deleted = last_value_->seq();
-    for (Lane& lane : value.lanes) lane.jobs.cursor = deleted;
-  }
   // First, since only a job that the log has as dying can't be acknowledged or extended any more.
   for (const uint64_t seq : buried_) value.drop(seq);
   if (has_unburied_ && !burying_.is_running() && now() >= next_burial_) burying_ = bury(value);
@@ -113,10 +107,36 @@ Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, con
     }
   }
   for (Lane& lane : value.lanes) end_expired_leases(lane.jobs);
+  if (wanted > 0 && snapshot.value.empty()) {
+    const Reply<uint64_t> deleted = co_await deleted_upto(snapshot);
+    if (!deleted) co_return deleted.error();
+    for (Lane& lane : value.lanes) lane.jobs.cursor = *deleted;
+  }
   const Reply<Items::Found> ready = co_await find_ready(value, wanted);
   if (!ready) co_return ready.error();
   deliver(value, *ready, round);
   co_return Done();
+}
+
+// A deleted value may have had any earlier item as done, so those go with it. If the queue has only just got
+// that value instead, this round's append fails.
+Task<Reply<uint64_t>> Queue::deleted_upto(const Snapshot& empty) {
+  const uint64_t known = last_value_->seq();
+  const uint64_t at_most = cell_.lost_upto() != 0 ? cell_.lost_upto() : empty.seq;
+  if (known >= at_most) co_return known;
+  client::Read read{.tag = items_.tag(), .after = known, .limit = 1};
+  Reply<client::Page> page = co_await world_.read(read);
+  while (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > read.after + 1) {
+    read.after = page.error().seq - 1;
+    page = co_await world_.read(read);
+  }
+  if (!page) co_return page.error();
+  if (!page->empty() && page->begin()->seq <= at_most) {
+    // Another engine may have seen a later value, and then gives up its items at its next measurement.
+    const Time until = now() + kMeasuringPeriod + 1s;
+    while (now() < until) co_await sleep_until(until);
+  }
+  co_return known;
 }
 
 Task<Reply<Items::Found>> Queue::find_ready(QueueLanes& value, size_t wanted) {

@@ -66,6 +66,7 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   Reply<Answer> settle_job(QueueLanes& value, const Settle& settle) const;
   Task<Done> bury(QueueLanes value);
   void end_expired_leases(LaneValue& value);
+  Task<Reply<uint64_t>> deleted_upto(const Snapshot& empty);
   Task<Reply<Items::Found>> find_ready(QueueLanes& value, size_t wanted);
   Task<Reply<bool>> split_a_full_lane(QueueLanes& value);
   void deliver(QueueLanes& value, Items::Found ready, const Round& round);

@@ -3,7 +3,6 @@
 namespace metalog::objects {
 namespace {
 
-constexpr Duration kPeriod = 5s;
 constexpr Duration kKeptWhenEmpty = 10min;
 
 }  // namespace
@@ -29,7 +28,7 @@ Task<Done> QueueGauge::run() {
     }
     if (size && is_kept) sizes_->set(cell_.tag(), *size);
     goes_on = is_kept && (may_have_jobs(size) || now() < used_at_ + kKeptWhenEmpty);
-    if (goes_on && askers_.empty()) co_await sleep_until(now() + kPeriod);
+    if (goes_on && askers_.empty()) co_await sleep_until(now() + kMeasuringPeriod);
   }
   if (is_kept) sizes_->set(cell_.tag(), std::nullopt);
   co_return Done();

@@ -7,9 +7,12 @@
 #include <optional>
 #include <string>
 
+#include "common/base/types.h"
 #include "server/objects/last_values.h"
 
 namespace metalog::objects {
+
+inline constexpr Duration kMeasuringPeriod = 5s;
 
 struct QueueSize {
   uint64_t depth = 0;  // Jobs that aren't done, the next two included.
