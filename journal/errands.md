@@ -17,4 +17,4 @@ A letter names its receiver's boot, so a restarted engine runs no old order.
 An answer's body may quote the workflow's data, and no erasure reaches the dispatchers' tags. So the runner keeps the body, and appends the failure's note itself when the sender asks.
 
 ## Costs
-Such a call takes two more appends. If its runner dies, a call without places is made again within seconds. One with places waits for its run's end or its timeout, since nobody knows whether it had begun.
+Such a call takes two more appends. If its runner dies, the call is made again within seconds, unless it has places and an open claim shows that it uses them.

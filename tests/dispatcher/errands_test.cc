@@ -98,6 +98,29 @@ TEST_P(CutOffFromAFunction, CallsThatDieWithTheirRunnerAreSoonMadeAgain) {
   EXPECT_TRUE(await_ends(28));
 }
 
+TEST_P(CutOffFromAFunction, PlacesThatWentToADeadRunnerAreSoonFree) {
+  ASSERT_TRUE(end_in_place(20));
+  fate = [&](const std::string& id) { return calls[id].size() == 2 ? Fate::kHangs : Fate::kRuns; };
+  start_many("ship/limited/", 8, {.limit = "dhl"});
+  cluster.run_for(1s);
+  fate = [](const std::string& /*id*/) { return Fate::kRuns; };
+  dispatchers[1].crash();
+  dispatchers[1].boot();
+  EXPECT_TRUE(await_ends(28, 20s));
+}
+
+TEST_P(CutOffFromAFunction, ARunnerThatWakesMakesNoOldCall) {
+  ASSERT_TRUE(end_in_place(20));
+  dispatchers[1].host().pause();
+  start_many("ship/late/", 8, {.work = 10s});
+  cluster.run_for(1s);
+  dispatchers[0].crash();
+  cluster.run_for(5s);
+  dispatchers[1].host().resume();
+  EXPECT_TRUE(await_ends(28, 1min));
+  EXPECT_THAT(calls, Each(Pair(testing::_, SizeIs(1))));
+}
+
 TEST_P(CutOffFromAFunction, OnlyTheHistoryGetsAFailuresBody) {
   fate = [&](const std::string& /*id*/) { return Fate::kFails; };
   error = [] { return "HTTP 500: Park Row is unknown"; };

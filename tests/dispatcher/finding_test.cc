@@ -151,7 +151,7 @@ TEST_P(SelfRun, OfEarlierSdksAreListedWithoutTheirNote) {
   cluster.run_for(5s);
   hold("ship/1", "input", R"({"workflow_format":2})");
   hold("ship/2", "signal/go/1", "{}");
-  hold("ship/plain", "input", R"({"pallets":2})");
+  hold("ship/plain", "input", R"({"value":2})");
   EXPECT_THAT(find({}), ElementsAre("ship/1"));
   hold("ship/2", "input", R"({"workflow_format":2})");
   hold("ship/1", "checkpoint", R"({"workflow_format":2,"round":1})");

@@ -7,6 +7,7 @@
 #include "common/base/json_view.h"
 #include "server/workflows/failure_note.h"
 #include "server/workflows/notes.h"
+#include "server/workflows/run_trace.h"
 #include "server/workflows/standing.h"
 
 namespace metalog::dispatcher {
@@ -209,6 +210,8 @@ void Calls::close_finished_calls() {
         open.is_lingering = routes_[function].lane.begin_lingering(now);
       // Its run may go on all the same, so one with places is closed only when that is over.
       const bool is_astray = open.runner ? !errands_.await(*open.runner) : has_runner;
+      if (open.over_since == kNever && open.permit && open.runner && is_astray)
+        trace_lost_errand(function, number, open);
       if (open.over_since <= now - kAnswerGrace && (!open.permit || is_astray))
         lost[number] = {Answer::Kind::kDone};
       if (open.over_since == kNever && !open.permit && is_astray)
@@ -216,6 +219,22 @@ void Calls::close_finished_calls() {
     }
     for (const auto& [number, instead] : lost) close(function, number, instead);
   }
+}
+
+// As for a lost dispatcher's own calls, only an open claim shows that the places are in use.
+void Calls::trace_lost_errand(size_t function, uint64_t number, Open& open) {
+  if (open.trace_at && context_.now() < *open.trace_at) return;
+  if (!std::exchange(open.trace_at, context_.now() + kAnswerGrace)) return;
+  context_.log.read({.tag = open.target.id, .after = open.position},
+                    [=, this, id = open.target.id](const Reply<client::Page>& page) {
+                      if (!page || page->more || !routes_[function].open.contains(number)) return;
+                      RunTrace trace;
+                      for (const client::Record& record : *page) {
+                        if (record.tag == id) trace.take(record);
+                      }
+                      if (trace.claims.empty() && !trace.has_ended)
+                        close(function, number, {.error = "the engine that was to make the call is gone"});
+                    });
 }
 
 void Calls::close(size_t function, uint64_t number, const Answer& instead) {

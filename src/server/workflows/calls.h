@@ -58,6 +58,7 @@ class Calls {
     Time over_since = kNever;             // The log has shown that its run is over.
     Time lingers_from = kNever;
     bool is_lingering = false;
+    std::optional<Time> trace_at;  // Once its runner is gone.
   };
 
   struct Deadline {
@@ -83,6 +84,7 @@ class Calls {
   void enqueue_if_admitted(Partition& partition, Table::Handle handle);
   void note_end_of_run(Table& table, Table::Handle handle, const client::Record& note);
   void close_finished_calls();
+  void trace_lost_errand(size_t function, uint64_t number, Open& open);
   void fire_timers();
   void fire_wall_timers();
   void start(size_t function, const Lane::Queued& queued);

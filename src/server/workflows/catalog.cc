@@ -1,5 +1,6 @@
 #include "server/workflows/catalog.h"
 
+#include "common/base/json_view.h"
 #include "server/workflows/fan_out.h"
 #include "server/workflows/standing.h"
 
@@ -11,6 +12,12 @@ using Candidate = Candidates::Candidate;
 constexpr size_t kMostSearchesOfATenant = 32;
 constexpr size_t kMostPlainTags = 50'000;
 constexpr size_t kSkippedAfterACrowd = 100;
+
+// Any tag may use the ID `input`. The SDKs have named their format ever since they have held histories.
+bool begins_sdks_round(const client::Record& record) {
+  return begins_round(record) &&
+         (record.id != kInputId || json::View::of(record.data)["workflow_format"].exists());
+}
 
 }  // namespace
 
@@ -139,7 +146,8 @@ void Catalog::check_unnoted(const client::HeldTag& held) {
       if (!page && page.error().code != ErrorCode::kTrimmed) return checked(page.error());
       const std::optional<client::Record> first = page ? page->first() : std::nullopt;
       // If that record is gone too, a checkpoint may just have come.
-      const bool may_be_workflow = !page || (first && (begins_round(*first) || wire::is_note(first->id)));
+      const bool may_be_workflow =
+          !page || (first && (begins_sdks_round(*first) || wire::is_note(first->id)));
       may_be_workflow ? check_standing(held.tag) : void(plain_tags_.insert(hash));
       checked({});
     };

@@ -101,9 +101,9 @@ void Dispatcher::on_others_beat(const Beat& beat) {
   if (!beat.unreached.empty() || errand_runner_.is_busy()) post_.listen(roster_->position());
 }
 
-void Dispatcher::on_letter(const ErrandLetter& letter) {
+void Dispatcher::on_letter(const ErrandLetter& letter, uint64_t time_ms) {
   errands_.on_letter(letter);
-  errand_runner_.on_letter(letter);
+  errand_runner_.on_letter(letter, time_ms);
 }
 
 void Dispatcher::load(ShardId shard) {
@@ -124,7 +124,7 @@ Time Dispatcher::poll() {
   context_.run_timers();
   // While it is cut off, others take over, and its calls would come on top of theirs.
   const bool may_call = roster_ && roster_->is_in_touch() && !needs_functions() && leaving_ == Leaving::kNo;
-  if (may_call) errand_runner_.start_ordered();
+  if (may_call && roster_->is_sure_of_places()) errand_runner_.start_ordered();
   const Time next = calls_.poll(may_call);
   return std::min({next, roster_ ? roster_->hurry() : kNever, context_.next_timer()});
 }

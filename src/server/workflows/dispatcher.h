@@ -35,7 +35,7 @@ class Dispatcher final : Partition::Listener {
   void ask_for_erasures();
   void take_seat();
   void on_others_beat(const Beat& beat);
-  void on_letter(const ErrandLetter& letter);
+  void on_letter(const ErrandLetter& letter, uint64_t time_ms);
   void leave();
   // By shard, whether it would be this dispatcher's if these had the seats.
   std::vector<bool> share_among(const std::vector<std::string>& members) const;
@@ -56,7 +56,7 @@ class Dispatcher final : Partition::Listener {
   Pools pools_;
   FunctionReach function_reach_{context_};
   std::optional<Roster> roster_;
-  ErrandPost post_{context_, layout_, [this](const ErrandLetter& letter) { on_letter(letter); }};
+  ErrandPost post_{context_, layout_, std::bind_front(&Dispatcher::on_letter, this)};
   Errands errands_{context_, post_, function_reach_, roster_};
   ErrandRunner errand_runner_{context_, post_, [this](Bytes id) { return calls_.function_of(id); }};
   Calls calls_{context_, partitions_,

@@ -45,7 +45,7 @@ void ErrandPost::follow() {
     }
     for (const client::Record& record : *page) {
       const std::optional<ErrandLetter> letter = decode<ErrandLetter>(record.data);
-      if (letter && letter->boot == context_.boot) on_letter_(*letter);
+      if (letter && letter->boot == context_.boot) on_letter_(*letter, record.time_ms);
     }
     position_ = page->next;
     follow();

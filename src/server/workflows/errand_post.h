@@ -54,7 +54,7 @@ struct ErrandLetter {
 
 class ErrandPost {
  public:
-  using OnLetter = std::function<void(const ErrandLetter&)>;
+  using OnLetter = std::function<void(const ErrandLetter&, uint64_t time_ms)>;
 
   ErrandPost(Context& context, const wire::Partitions& layout, OnLetter on_letter)
       : context_(context), layout_(layout), on_letter_(std::move(on_letter)) {}

@@ -7,12 +7,14 @@ namespace {
 
 // The sender asks for a failure's note as soon as it has the answer, or not at all.
 constexpr Duration kFailureMemory = 10s;
+// Dropping the runner or the sender takes longer, and then the order's places go to others.
+constexpr Duration kOrdersLife = 2s;
 
 }  // namespace
 
-void ErrandRunner::on_letter(const ErrandLetter& letter) {
+void ErrandRunner::on_letter(const ErrandLetter& letter, uint64_t time_ms) {
   if (const auto* order = std::get_if<ErrandOrder>(&letter.news)) {
-    ordered_[letter.call] = *order;
+    ordered_[letter.call] = {*order, time_ms};
     context_.registry_needed = std::max(context_.registry_needed, order->registry_needed);
   }
   if (std::holds_alternative<ErrandCancellation>(letter.news)) give_up(letter.call);
@@ -25,7 +27,13 @@ void ErrandRunner::on_letter(const ErrandLetter& letter) {
 void ErrandRunner::start_ordered() {
   for (const auto& each : std::exchange(ordered_, {})) {
     const uint64_t number = each.first;
-    const ErrandOrder& order = each.second;
+    const ErrandOrder& order = each.second.order;
+    if (context_.log_time_ms() > each.second.time_ms + kOrdersLife / 1ms) {
+      answer(
+          number, order,
+          {.error = text(context_.options.name, " was too late to make the call for ", order.sender.name)});
+      continue;
+    }
     const std::shared_ptr<const Function> function = function_of_(order.id);
     if (!function || function->prefix != order.prefix) {
       answer(number, order,

@@ -15,12 +15,17 @@ class ErrandRunner {
   ErrandRunner(Context& context, ErrandPost& post, FunctionOf function_of)
       : context_(context), post_(post), function_of_(std::move(function_of)) {}
 
-  void on_letter(const ErrandLetter& letter);
-  // Call it in each turn in which this dispatcher may make calls.
+  void on_letter(const ErrandLetter& letter, uint64_t time_ms);
+  // Call it in each turn in which this dispatcher may make calls, and can't have been dropped.
   void start_ordered();
   bool is_busy() const { return !ordered_.empty() || !open_.empty(); }
 
  private:
+  struct Ordered {
+    ErrandOrder order;
+    uint64_t time_ms = 0;
+  };
+
   struct Failed {
     std::string id;
     Answer answer;
@@ -33,7 +38,7 @@ class ErrandRunner {
   ErrandPost& post_;
   const FunctionOf function_of_;
   // By the calls' numbers.
-  std::map<uint64_t, ErrandOrder> ordered_;
+  std::map<uint64_t, Ordered> ordered_;
   std::set<uint64_t> open_;
   std::map<uint64_t, Failed> failed_;
 };
