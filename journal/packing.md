@@ -27,3 +27,6 @@ Three nodes that stored 146 MiB each stored 108 to 110 MiB ten seconds after a f
 Each round of moves may have a node read and write its log once more, paced like an erasure. A run of dead bytes frees about 64 bytes less than its size, so very small batches gain less.
 An open packed file takes 16 bytes of memory for each block. Like a repaired segment, it can't be scanned if both manifests or both tables are lost, and then it comes from peers.
 A packed file that was lost and mended is whole again, but counts with its packed size against `storage.capacity`. Nothing is packed before an upgrade is finalized.
+
+A patch of a packed file must read the disk blocks that it shares with its neighbours. If one can't be read, the loop sets the file aside, starts again and fetches it whole, where a plain file would only be patched.
+That happened for 9 of 16 unreadable blocks in `UnreadableBlockOfAPackedFile` (simulated). Writing zeros for the neighbours was rejected, since a read may fail for a passing reason, and no peer has given their bytes yet.

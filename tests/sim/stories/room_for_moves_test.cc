@@ -1,4 +1,5 @@
 // The leader begins no copy that would fill the loop that takes it.
+#include "server/storage/log/format.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -12,13 +13,13 @@ constexpr size_t kRecordBytes = 16 * kKiB;
 
 class FourNodes : public Story {
  protected:
-  explicit FourNodes(size_t at_first = 4)
+  explicit FourNodes(size_t at_first = 4, size_t scrub_rate = 0)
       : Story({.storage_nodes = at_first,
                .shards = kShards,
                .rebuild_after = 1s,
                .log = {.segment_bytes = 128 * kKiB,
                        .capacity_bytes = kCapacityBytes,
-                       .scrub_bytes_per_second = 0},
+                       .scrub_bytes_per_second = scrub_rate},
                .index = {.table_postings = 1024}}) {}
 
   void fill_to(uint64_t percent) {
@@ -105,6 +106,37 @@ TEST_F(ThreeNodesAtFirst, NeitherEmptyNorFillANodeForTheBytesOfShardsThatHaveMov
   EXPECT_EQ(replicas_on(0), 0);
   expect_every_shard_to_serve();
 }
+
+// The parameter is its place in the file.
+struct UnreadableBlockOfAPackedFile : FourNodes, testing::WithParamInterface<uint64_t> {
+  UnreadableBlockOfAPackedFile() : FourNodes(3, kMiB) {}
+};
+
+TEST_P(UnreadableBlockOfAPackedFile, IsPatchedOrTheFileIsFetchedAgain) {
+  fill_to(40);
+  carry_out(cluster, wire::AddCommand{cluster.add_node(Role::kStorage).member});
+  cluster.run_for(5s);
+  const Node& node = cluster.storage(0);
+  std::string file;
+  for (const auto& [name, inode] : node.disk().folder().files()) {
+    if (wal::is_packed(wal::parse_file_name(name).value_or(0))) file = name;
+  }
+  ASSERT_NE(file, "");
+  node.disk().options.unreadable = Unreadable{file, GetParam() * kBlockBytes, (GetParam() + 1) * kBlockBytes};
+  const auto is_replaced = [&] {
+    return node.disk().folder().find("given-up-" + file) ||
+           (node.host().up() && node.host().metric("log_repaired_blocks_total") > 0);
+  };
+  for (int i = 0; i < 4000 && !is_replaced(); ++i) cluster.run_for(10ms);
+  ASSERT_TRUE(is_replaced());
+  << !!node.disk().folder().find("given-up-" + file) << "\n";
+  node.disk().options.unreadable.reset();
+  cluster.run_for(15s);
+  ASSERT_TRUE(cluster.settle()) << cluster.unsettled();
+  EXPECT_EQ(node.host().metric("log_bad_blocks"), 0);
+  expect_every_shard_to_serve();
+}
+INSTANTIATE_TEST_SUITE_P(Places, UnreadableBlockOfAPackedFile, testing::Range<uint64_t>(3, 19));
 
 TEST_F(FourNodes, TakeADrainThatFits) {
   fill_to(60);
