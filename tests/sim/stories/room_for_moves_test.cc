@@ -129,7 +129,6 @@ TEST_P(UnreadableBlockOfAPackedFile, IsPatchedOrTheFileIsFetchedAgain) {
   };
   for (int i = 0; i < 4000 && !is_replaced(); ++i) cluster.run_for(10ms);
   ASSERT_TRUE(is_replaced());
-  << !!node.disk().folder().find("given-up-" + file) << "\n";
   node.disk().options.unreadable.reset();
   cluster.run_for(15s);
   ASSERT_TRUE(cluster.settle()) << cluster.unsettled();
