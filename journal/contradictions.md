@@ -3,9 +3,9 @@ A model that listed every promise of 0.4.0 found 17 places where pages contradic
 
 | subject | what was settled |
 | --- | --- |
-| Bringing nodes back "always ends" an outage. | It stands. `different-bad-blocks-in-open-segments-stop-a-shard` is a bug against it. |
+| Bringing nodes back "always ends" an outage. | It stands. `different-bad-blocks-in-open-segments-stop-a-shard` was a bug against it, and is fixed. |
 | A removed step halts, or runs again under a new key. | It halts. Every call now has a claim, and the weaker sentence has gone. |
-| The longest `retention.ids` applies, or the leader's. | The longest should. `shorter-window-of-ids-applies-unnoticed` is the bug. |
+| The longest `retention.ids` applies, or the leader's. | The longest should. `shorter-window-of-ids-applies-unnoticed` was the bug, and is fixed. |
 | A reused ID fails for the window, or for longer too. | For at least the window. Storage drops IDs in bulk, so an exact end would need a time for each ID. A late refusal has no effect. |
 | A repeat's answer always tells what happened. | That can't be kept once the record has been trimmed, since nothing is left to compare. The page says so. |
 | The backup's default rate. | Each text had half of the rule, and now has all of it. |
