@@ -14,6 +14,6 @@ Up to any number of steps, an endless loop looks like a longer finite one whose 
 
 A third attempt raised `Cancelled` from the question itself, so that undos and enclosing handlers would run. A shipment whose handler encloses only its later wait then stopped at parcel 119 of 150, and kept its charge.
 
-The case's other loop, which has sleeps and checkpoints, [is fixed](checkpoints-keep-a-cancel-from-a-paced-loop.md).
+The case's other loop has sleeps, but takes a checkpoint before its chain is long enough. A fourth fix carried the chain through checkpoints, and [lost a refund too](carried-chain-stops-a-paced-batch-without-its-refund.md).
 
 **Test:** The case of this name, which is expected to fail.

@@ -22,9 +22,9 @@ const ADVICE = "await that branch, or say whether the operation is cancellable";
 export class Chain {
   static readonly EMPTY = new Chain(0, 0);
 
-  constructor(
-    readonly sleeps: number,
-    readonly steps: number,
+  private constructor(
+    private readonly sleeps: number,
+    private readonly steps: number,
   ) {}
 
   after(isSleep: boolean): Chain {
@@ -45,8 +45,6 @@ export class Interruption {
   gaveCancel = false;
   /** What the branches get, once the function has ended. */
   end: Content | undefined;
-  /** The chain with which the round begins. */
-  readonly carried: Chain;
   readonly #history: History;
   readonly #beliefs: Beliefs;
   /** In an earlier round. */
@@ -60,9 +58,6 @@ export class Interruption {
     this.#beliefs = beliefs;
     // An earlier release gives the workflow a second cancel, if a trim has let one in.
     this.#wasCancelled = !!history.start.was_cancelled && (!history.cancel || beliefs.hold("one cancel"));
-    // Earlier releases begin each round with an empty chain, and may have gone further.
-    const counts = history.round > 0 && history.start.cancel?.chain;
-    this.carried = counts && beliefs.hold("carried chain") ? new Chain(...counts) : Chain.EMPTY;
   }
 
   /** Whether the workflow has been given it. */

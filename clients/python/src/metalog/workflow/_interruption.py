@@ -46,9 +46,6 @@ class Interruption:
         self._was_cancelled = "was_cancelled" in history.start and (
             not history.cancel or recorder.beliefs.hold("one cancel")
         )
-        # Earlier releases begin each round with an empty chain, and may have gone further.
-        counts = history.start.get("cancel", {}).get("chain") if history.round else None
-        self.carried = Chain(*counts) if counts and recorder.beliefs.hold("carried chain") else Chain()
         self._has_returned = False
         self._late_steps: dict[str, int] = {}
         self._refused_waits = 0
