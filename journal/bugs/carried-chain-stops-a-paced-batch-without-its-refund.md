@@ -10,4 +10,4 @@
 
 **Cost:** Those loops are endless again.
 
-**Test:** The case of this name.
+**Test:** The case of this name. It needs a quiet machine, since a sleep that ends before its step is claimed is interrupted anyway.

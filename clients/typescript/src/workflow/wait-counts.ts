@@ -59,7 +59,7 @@ export class WaitCounts {
     this.#sinceAny.clear();
   }
 
-  /** A signal beside other operations has no counts, but may pass on one that was taken. */
+  /** A signal that has no counts to record may still pass on one that was taken. */
   reportTaken(send: Send): void {
     const taken = !send.position() && this.#history.inbox?.report();
     if (taken) this.#recorder.put(this.#idFor(send), { taken });

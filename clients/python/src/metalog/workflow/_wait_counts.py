@@ -52,7 +52,7 @@ class WaitCounts:
             self._since_any = {}
 
     def report_taken(self, send: Send) -> None:
-        """A signal beside other operations has no counts, but may pass on one that was taken."""
+        """A signal that has no counts to record may still pass on one that was taken."""
         if not send.position() and (taken := self._history.report_taken()):
             self._recorder.put(self._id_for(send), taken)
 
