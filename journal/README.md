@@ -51,6 +51,9 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [salvaging-the-metalog](salvaging-the-metalog.md): How sequencers with damaged files mend each other, and overwrite nothing.
 - [interrupted-moves](interrupted-moves.md): Kills and full disks amid moves, rebuilds and boots, in the simulator.
 - [witnesses](witnesses.md): One more sync for each cut, so that a lost end of the metalog halts storage.
+- [packing](packing.md): Rewriting segments without the shards that have moved away.
+- [errands](errands.md): An engine that misses a function has another make its calls.
+- [object-terms](object-terms.md): The fences' offset and the offers' key, in the metalog.
 - [outlines-and-remnants](outlines-and-remnants.md): Mending open segments, and keeping what follows a lost one.
 - [rolling-upgrades](rolling-upgrades.md): The cluster version, and how formats are pinned.
 - [the-drill](the-drill.md): Why a cluster at 60% of its peak never made up for a restart: steady tenants, paced moves and a warm-up.

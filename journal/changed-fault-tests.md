@@ -603,3 +603,18 @@ Two seeds failed in release 0.4.0 through faults of the audit. With only these c
 
 - In seed 96036945, an abandoned append landed after the audit's erasure, which rightly spared it. If the tag has a later record, the audit now erases again before it searches the disks.
 - In seed 96023336, the audit's append ended in doubt and made no record, so its reader rightly slept. The audit now appends again with a new ID. The reader must still wake, and get at most one record for each ID.
+
+## Read-backs, packing, announced forgettings and errands (2f166a1c to c58346b2)
+A model that wrote none of these changes read them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The simulator's ruin of segments | It spares no further copy during a move, but lets a move's reading end first. | Stricter, but for damage during that reading. |
+| The simulator's interrupted moves | They gain a step, which shifts that phase's draws. | As strict. CI's seeds find all four of the phase's mutations. |
+| `AllFull.*` | They run at cluster version 1, since packing replaces that refill. | Looser. `AllFullAndPacking.*` covers version 2, but not that refills take turns. |
+| `Trimming.ForgettingDoesNotTurn...`, `Releases.AloneFree...` | Both expected their bugs. | As strict. |
+| `RandomBackups` | A backup may fall between a forgetting's announcement and its entry, and the restored cluster must order just that forgetting. | As strict. |
+| `CutOffFromAFunction.*` | No partition may move, and all workflows must end during the fault. | Stricter. |
+| `firm_replays` | A replay's void tail begins at the first timeout among its last polls. | Looser, as the fix requires. |
+| `test_a_tag_that_has_lost_records...` | It accepts either of two messages. | Weaker. |
+| Three stories of `ObjectLosses` | They used only an engine that had seen the queue's value. | Weaker, and that [hid a bug](bugs/deleted-queue-redelivers-through-a-second-engine.md). Two use the second engine again, with 10 s for a take that now waits 6 s. |

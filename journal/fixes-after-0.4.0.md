@@ -35,6 +35,7 @@ Models that had written none of the fixes tried them on real processes, and foun
 - **A story can pass for the wrong reason.** That of the left-out host passed without its fix, because its node started too early to meet the bug.
 
 Three later fixes were taken back, since testers showed that each was worse than its bug: [telling a loop of its cancel](bugs/cancel-never-reaches-a-polling-loop.md) lost a refund,
+Three more followed. [Hooks for forks from C](bugs/subprocess-beside-handshakes-aborts-the-program.md) aborted the parent, [a cancel's count across checkpoints](bugs/carried-chain-stops-a-paced-batch-without-its-refund.md) lost a refund, and [deleting jobs by a trimmed tag's number](bugs/signal-token-deletes-untaken-jobs.md) lost jobs.
 [a shelf for far-off jobs](bugs/one-delayed-job-fills-a-tenants-quota.md) lost jobs, and [refilling a healthy node](bugs/grown-cluster-never-rebuilds-a-dead-node.md) let one fault stop appends. Each had added a mechanism to cure a stall, and had passed its own tests.
 
 ## Tests that are now weaker
@@ -45,10 +46,9 @@ Second readers compared the changed tests with their earlier forms. These still 
 - `Erasing.ALaterRecordWithTheSameBytesDoesNotSpareAnEarlierOne` runs only at version 1.
 - The checker allows more refusals of a late give-up.
 - One test of the archives ends old backoffs by `retry`.
-- `check_cancel` still opens all its gates first, since a suspect that waits at one holds up the others until its timeout.
-- The story of two engines that each miss another function now demands progress only after the fault has ended.
 - tests/backup/left_out_test.cc has no left-out node in a restore that repeats erasures.
 - The objects' checker accepts `conflict` for an acknowledgement without asking whether that was the last attempt.
 - The stand-ins of `restore-during-an-upgrade-cannot-be-joined`, `takeover-gives-a-limits-place-twice` and `forced-cancel-frees-a-running-calls-place` cover less than those cases.
-- The simulator's ruin of segments no longer tries a move beside older damage, and the backups' model has no upper bound on a release's logged date.
+- The simulator's ruin of segments strikes nothing during a move's reading, and the backups' model has no upper bound on a release's logged date.
 - One story of `FullDisks` lets its first refusal pass. In the sanitized build a node refused 134 KB short of its limit, since it underestimates its room between two measurements.
+- `AllFull.*` runs only at version 1, and one story of `ObjectLosses` uses only an engine that has measured its queue.
