@@ -348,6 +348,18 @@ TEST_F(OneSequencer, TheWordOfFReplicasIsNotEnough) {
   EXPECT_THAT(first.health().problem, HasSubstr("start the storage nodes"));
 }
 
+TEST_F(OneSequencer, ANodeThatWasAddedAndNeverUsedConsentsWithItsEmptyDisk) {
+  const Node& added = cluster.add_node(Role::kStorage);
+  added.crash();
+  ASSERT_TRUE(cluster.engine(0).insist(wire::AddCommand{added.member}).ok());
+  cluster.run_for(3s);
+  restart_with({{&added.host(), Folder()}});
+  ASSERT_NE(cluster.leader(), nullptr) << first.health().problem;
+  append("later", 1);
+  restart_with({{&added.host(), Folder()}});
+  EXPECT_THAT(first.health().problem, HasSubstr("its folder is empty"));
+}
+
 struct OneSequencerAndTwoReplicas : Histories {
   OneSequencerAndTwoReplicas() : Histories({.sequencers = 1, .storage_nodes = 2, .shards = 1}) {}
 };

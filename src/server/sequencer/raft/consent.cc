@@ -14,11 +14,18 @@ Consent::Consent(Env& env, State tip, const std::vector<Member>& configured,
 void Consent::on_answer(Address loop, const wire::Seen& seen) {
   Answer& answer = answers_[loop];
   if (tip_.has(seen.applied) && tip_.has(seen.anchored)) {
-    answer =
-        seen.anchored.index > MetaIndex() || tip_.tail() == SeqNum() ? Answer::kConsents : Answer::kEmpty;
+    answer = seen.anchored.index > MetaIndex() || is_unused(loop) ? Answer::kConsents : Answer::kEmpty;
   } else if (std::exchange(answer, Answer::kRefuses) != Answer::kRefuses) {
     env_.log(Severity::kWarning, obstacle());
   }
+}
+
+bool Consent::is_unused(Address loop) const {
+  if (tip_.tail() == SeqNum()) return true;
+  for (ShardId id = 0; id < tip_.shard_count(); ++id) {
+    if (tip_.shard(id).has_replica(loop)) return false;
+  }
+  return tip_.boot_of(loop) == BootId{};
 }
 
 Consent::Answer Consent::answer_of(const Member& node) const {

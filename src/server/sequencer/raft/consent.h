@@ -4,8 +4,9 @@
 // entry that it lacks. No smaller number is enough, since an old disk also names nodes that have been
 // removed, and those are not among the f that may fail.
 //
-// A loop with an empty disk knows nothing, so it counts only while the log has no record. Only an operator
-// can know that a dead or emptied node hides no newer metalog, and *excuses* it.
+// A loop with an empty disk knows nothing, so it counts only if the candidate's metalog has never used it,
+// and an empty disk is what it should have. Only an operator can know that a dead or emptied node hides no
+// newer metalog, and *excuses* it.
 #pragma once
 
 #include <map>
@@ -37,6 +38,7 @@ class Consent {
   // A node's is the last, in this order, that any of its loops has.
   enum class Answer { kConsents, kEmpty, kSilent, kRefuses };
 
+  bool is_unused(Address loop) const;
   Answer answer_of(const Member& node) const;
   const Member* first_lacking() const;
   std::string refuser() const;
