@@ -105,6 +105,8 @@ void Recorder::add(const Call& call, const wire::EraseCommand& request, const wi
 
 void Recorder::add(const Call& call, const wire::EraseCommand& request, const wire::Error& answer) {
   put_request(call, request);
+  if (answer.code == wire::ErrorCode::kConflict && !answer.maybe_applied)
+    return void(text_ += " -> not_applied\n");
   put_error(answer.maybe_applied ? kNoAnswer : answer);
 }
 

@@ -113,8 +113,15 @@ void Commands::send(Command& command) {
   wire::AdminRequest request{command.token, bytes, command.members_index};
   if (!std::holds_alternative<wire::StatusCommand>(command.body))
     request.incarnation = context_.state().incarnations().current_in_short();
-  for (const Address sequencer : context_.feed.upstream().sequencers()) context_.env.send(sequencer, request);
-  if (const Address relay = context_.feed.upstream().gateway(); is_repeat && relay != Address())
+  // An erasure first goes to the leader alone, whose refusal then shows that nothing was erased.
+  const Upstream& upstream = context_.feed.upstream();
+  command.has_one_copy = paced && upstream.connected() && role_of(upstream.current()) == Role::kSequencer;
+  if (command.has_one_copy) {
+    context_.env.send(upstream.current(), request);
+  } else {
+    for (const Address sequencer : upstream.sequencers()) context_.env.send(sequencer, request);
+  }
+  if (const Address relay = upstream.gateway(); is_repeat && relay != Address())
     context_.env.send(relay, request);
   slots_.set_timer(command, std::min(context_.env.now + kResendInterval, command.caller.deadline));
 }
@@ -138,7 +145,7 @@ void Commands::on_reply(const wire::AdminReply& reply) {
     // The leader's lack of room, or an erasure's age, speaks only for the copy that met it.
     const bool maybe_applied = *reply.error == wire::ErrorCode::kUnavailable ||
                                *reply.error == wire::ErrorCode::kOverloaded ||
-                               *reply.error == wire::ErrorCode::kConflict;
+                               (*reply.error == wire::ErrorCode::kConflict && !command->has_one_copy);
     return refuse(*command, {*reply.error, std::string(reply.result), reply.seq, maybe_applied});
   }
   context_.clients.answer(command->caller, wire::Done{command->caller.request, reply.result});

@@ -42,6 +42,7 @@ class Commands {
     wire::Command body;
     MetaIndex members_index;  // As in wire::AdminRequest.
     Stage stage{};
+    bool has_one_copy = false;
     uint8_t checks = 0;
     std::optional<SeqNum> check_upto{};  // Empty for the tag's newest record.
   };

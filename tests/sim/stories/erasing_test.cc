@@ -166,6 +166,21 @@ TEST_F(Erasing, AnAttemptThatIsOlderThanATrimOfItsTagDoesNothing) {
   EXPECT_EQ(cluster.state().erasures().count(), 0);
 }
 
+TEST_F(Erasing, ARefusalIsInDoubtOnlyIfAnotherCopyIsOnItsWay) {
+  append(other_tag, "hold", {.hold = wire::HoldChange::kHold});
+  const wire::EraseCommand call = command();
+  append(tag, "later", {.also = {other_tag}});
+  trim(cluster.state().tail() + 1);
+  const Answer alone = engine(0).call(call);
+  EXPECT_TRUE(alone.error == ErrorCode::kConflict && !alone.maybe_applied) << alone;
+  const size_t slow = cluster.hold({.types = {wire::AdminRequest::kType}});
+  const Pending pending = engine(0).start(call);
+  cluster.run_for(50ms);
+  network().remove_filter(slow);
+  const Answer overtaking = engine(0).await(pending);
+  EXPECT_TRUE(overtaking.error == ErrorCode::kConflict && overtaking.maybe_applied) << overtaking;
+}
+
 // The erasure of a key begins with such a call, to try its token.
 TEST_F(Erasing, ACallThatNamesNoRecordIsNeverTooOld) {
   append(tag, "kept", {.hold = wire::HoldChange::kHold});
