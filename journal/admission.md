@@ -75,7 +75,6 @@ Both figures are simulated.
 
 ## What is left
 - A quiet tenant still waits behind 128 loads at a disk. Its wait in a loop's queue, and the failovers in a flood, have [an entry of their own](stalls-in-a-flood.md).
-- An overloaded shard refuses every tenant's links.
 - The Python and TypeScript clients don't know which call follows from which answer, so they finish fewer steps in a flood (not measured).
 - A short flood leaves its backlog in order, and the SDKs' new calls wait behind it.
 - With all servers on one core, a flood caused failovers with the new clients too: none in three runs, 6 in a fourth, and 42 and 58 while other programs shared that core. 0.3.0 had none in four runs, but its storage did a quarter of the work.

@@ -65,6 +65,11 @@ void TenantLoads::charge_link(TenantId tenant, size_t cost, Time now) {
   tenants_.add(tenant, discounted(tenant, cost / kUnitBytes));
 }
 
+bool TenantLoads::is_light(TenantId tenant) const {
+  const auto found = tenants_.parts.find(tenant);
+  return found == tenants_.parts.end() ? tenants_.sum > 0 : !tenants_.is_heavy(found->second);
+}
+
 bool TenantLoads::charge(TenantId tenant, Address sender, size_t cost, Time now) {
   age(now);
   const uint64_t work = 1 + cost / kUnitBytes;

@@ -25,6 +25,8 @@ class TenantLoads {
   void charge_peer(size_t cost, Time now);
   // The same, but it also counts toward its tenant's share.
   void charge_link(TenantId tenant, size_t cost, Time now);
+  // Whether the congestion is known to come from other tenants.
+  bool is_light(TenantId tenant) const;
   UsualLoads& usual() { return usual_; }
 
  private:

@@ -13,6 +13,9 @@ constexpr Duration kFirstProbeInterval = 100ms;
 constexpr unsigned kMaxProbeDoublings = 3;
 // The first failure may be old news of the connection that broke.
 constexpr unsigned kFailuresToComplain = 2;
+constexpr unsigned kBreaksToComplain = 3;
+// No probe can show that large packets pass again, so breaks are forgotten with time.
+constexpr Duration kMemoryOfBreaks = 10s;
 // Longer than an election, so that a change of leader doesn't have every loop dial storage nodes.
 constexpr Duration kLostAfter = 2s;
 constexpr Duration kAskInterval = 500ms;
@@ -83,13 +86,26 @@ void Connectivity::lost(Address peer) {
   if (unneeded || state_.member_at(peer) == nullptr) return;
   const auto [found, fresh] = doubts_.try_emplace(peer, Doubt{env_.now + kFirstProbeInterval});
   Doubt& doubt = found->second;
-  if (fresh) probe_at_ = std::min(probe_at_, doubt.probe_at);
+  if (fresh) {
+    probe_at_ = std::min(probe_at_, doubt.probe_at);
+    note_break(peer);
+  }
   if (std::exchange(doubt.probing, false) && ++doubt.failures == kFailuresToComplain) tell_at_ = {};
+}
+
+void Connectivity::note_break(Address peer) {
+  const auto found = chokes_.find(peer);
+  if (found == chokes_.end() || !found->second.has_repeated) return;
+  Choke& choke = found->second;
+  choke = {false, env_.now - choke.broke_at < kMemoryOfBreaks ? choke.breaks + 1 : 1, env_.now};
+  if (choke.breaks == kBreaksToComplain) tell_at_ = {};
 }
 
 void Connectivity::on_new_members() {
   add_guides(guides_, state_.members(), env_.self);
-  std::erase_if(doubts_, [&](const auto& item) { return state_.member_at(item.first) == nullptr; });
+  const auto has_left = [&](const auto& item) { return state_.member_at(item.first) == nullptr; };
+  std::erase_if(doubts_, has_left);
+  std::erase_if(chokes_, has_left);
   if (!upstream_.has_relays() || passes_relays_by_) doubt_storage();
 }
 
@@ -173,10 +189,15 @@ void Connectivity::tell_leader() {
   if (role_of(env_.self) == Role::kEngine && presence_.engine.role != Role::kEngine) return;
   const bool passes_relays_by = upstream_.has_relays() && upstream_.gateway() == Address();
   if (!std::exchange(passes_relays_by_, passes_relays_by) && passes_relays_by) doubt_storage();
-  presence_.unreachable.clear();
+  std::set<Address> unreachable;
   for (const auto& [loop, doubt] : doubts_) {
-    if (doubt.failures >= kFailuresToComplain) presence_.unreachable.push_back(loop);
+    if (doubt.failures >= kFailuresToComplain) unreachable.insert(loop);
   }
+  for (const auto& [loop, choke] : chokes_) {
+    if (choke.breaks >= kBreaksToComplain && env_.now - choke.broke_at < kMemoryOfBreaks)
+      unreachable.insert(loop);
+  }
+  presence_.unreachable.assign(unreachable.begin(), unreachable.end());
   find_unreachable_shards();
   presence_.bypassed = role_of(env_.self) == Role::kEngine ? upstream_.through_relay() : !reaches_storage();
   env_.send(upstream_.current(), presence_);

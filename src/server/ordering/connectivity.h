@@ -22,6 +22,8 @@ class Connectivity {
   // False if the message is not one of common/wire/connectivity.h.
   bool receive(Address from, const Message& message);
   void lost(Address peer);
+  // A message that needs a full packet is sent again, for want of an answer.
+  void on_large_repeat(Address peer) { chokes_[peer].has_repeated = true; }
   void on_new_members();
   void on_new_upstream() { tell_at_ = {}; }
   Time poll();
@@ -41,6 +43,13 @@ class Connectivity {
     unsigned failures = 0;  // Connections that were refused or timed out. A slow answer isn't one.
   };
 
+  // A loop that gets no large packets answers every probe, and then the connection times out again.
+  struct Choke {
+    bool has_repeated = false;  // Since the last break.
+    unsigned breaks = 0;
+    Time broke_at{};
+  };
+
   struct Heard {
     wire::NotLeading state;
     Time at;
@@ -48,6 +57,7 @@ class Connectivity {
 
   bool is_lost() const;
   void on_reply(Address from, const wire::ProbeReply& reply);
+  void note_break(Address peer);
   void probe(Address loop);
   void doubt_storage();
   void probe_doubted();
@@ -66,6 +76,7 @@ class Connectivity {
   size_t next_guide_ = 0;
   Time ask_at_{};
   std::map<Address, Doubt> doubts_;
+  std::map<Address, Choke> chokes_;
   Time probe_at_ = kNever;
   Time probe_fellows_at_{};
   bool passes_relays_by_ = false;

@@ -62,6 +62,7 @@ class Feed : Applier::Listener {
   const std::vector<Address>& missed_groups() const { return connectivity_.missed_groups(); }
   bool reaches_storage() const { return connectivity_.reaches_storage(); }
   size_t unreachable_shards() const { return connectivity_.unreachable_shards(); }
+  void on_large_repeat(Address peer) { connectivity_.on_large_repeat(peer); }
   // Says that the caller waits for an entry, so that a silent publisher is found out sooner.
   void expect_entry() { upstream_.expect_entry(); }
   // Subscribes to the shard's fingerprints, for so long from now.

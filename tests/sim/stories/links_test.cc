@@ -38,6 +38,24 @@ TEST_F(Links, ToADeadShardKeepNoPlainAppendFromTheirHome) {
   EXPECT_TRUE(answer.ok()) << answer;
 }
 
+TEST_F(Links, MoveAnIdlePrimaryThatGetsNoLargePackets) {
+  const Host& choked = cluster.primary(1).host();
+  const size_t filter = network().add_filter([&](const Host& from, const Host& to, const Message& message) {
+    if (&to != &choked || message.body.size() < 1400) return Treatment::kDeliver;
+    // The connection times out, and the next one carries small messages again.
+    Host& sender = cluster.host_at(from.address());
+    cluster.world().scheduler().after(1s, [&sender, peer = to.address()] { sender.hint_lost(peer); });
+    return Treatment::kDrop;
+  });
+  const AppendOptions linked{.data = std::string(4 * kKiB, 'd'), .also = {other_tag}};
+  const Answer answer = engine(0).call(append_of(tag, "charge", linked), 20s);
+  EXPECT_TRUE(answer.ok()) << answer;
+  network().remove_filter(filter);
+  cluster.run_for(15s);
+  const std::string status = engine(0).insist(wire::StatusCommand{}).text;
+  EXPECT_THAT(decode<wire::ClusterStatus>(status).value().additions.unreachable, IsEmpty());
+}
+
 TEST_F(Links, OneThatIsSlowOnItsWayIsNotSentAgain) {
   const size_t filter = cluster.hold({.types = {storage::AddLink::kType}});
   const Pending pending = engine(0).start(append_of(tag, "charge", {.also = {other_tag}}));
@@ -66,17 +84,36 @@ TEST_F(Links, ANewPrimaryAnswersARepeatWithTheLinkThatItHas) {
   expect_on_every_replica(other_tag, {pending->seq});
 }
 
-TEST_F(Links, AnOverloadedShardRefusesOneAtOnce) {
+struct LinksToAnOverloadedShard : Links {
   // With no cuts and a slow disk, the primary holds more than it may, and goes on doing so.
-  cluster.primary(1).disk().options = {.min_latency = 20ms, .max_latency = 20ms};
-  const size_t no_cuts = cluster.drop({.types = {wire::Update::kType}, .to = cluster.primary(1).loops});
-  for (size_t batch = 0; batch < 52; ++batch) {
-    Append flood{.tag = other_tag};
-    for (size_t i = 0; i < kMaxAppendRecords; ++i) flood.records.push_back({text(batch, "/", i)});
-    engine(1).start(flood);
+  LinksToAnOverloadedShard() {
+    cluster.primary(1).disk().options = {.min_latency = 20ms, .max_latency = 20ms};
+    for (size_t batch = 0; batch < 52; ++batch) {
+      Append flood{.tag = other_tag};
+      for (size_t i = 0; i < kMaxAppendRecords; ++i) flood.records.push_back({text(batch, "/", i)});
+      engine(1).start(flood);
+    }
+    cluster.run_until("a refusal",
+                      [&] { return cluster.primary(1).host().metric("storage_refused_appends_total") > 0; });
   }
-  cluster.run_until("a refusal",
-                    [&] { return cluster.primary(1).host().metric("storage_refused_appends_total") > 0; });
+
+  const size_t no_cuts = cluster.drop({.types = {wire::Update::kType}, .to = cluster.primary(1).loops});
+};
+
+TEST_F(LinksToAnOverloadedShard, OfAQuietTenantAreTakenUpToABound) {
+  Client quiet(cluster.world(), cluster.evidence(), cluster.state(), engine(0).host());
+  engine(0).host().tenants[quiet.address()] = TenantId{2};
+  const AppendOptions linked{.data = std::string(100 * kKiB, 'd'), .also = {other_tag}};
+  std::vector<Pending> appends;
+  for (; appends.size() < 5; cluster.run_for(1ms))
+    appends.push_back(quiet.start(append_of(tag, text(appends.size()), linked)));
+  cluster.run_for(5ms);
+  network().remove_filter(no_cuts);
+  for (size_t i = 0; i < appends.size(); ++i) EXPECT_EQ(quiet.await(appends[i]).ok(), i < 3) << *appends[i];
+  cluster.run_until("the flood's answers", [&] { return engine(1).in_flight() == 0; });
+}
+
+TEST_F(LinksToAnOverloadedShard, OfTheFloodingTenantAreRefusedAtOnce) {
   const Time began = cluster.world().now();
   const Answer answer = engine(0).append(tag, "charge", {.also = {other_tag}});
   EXPECT_EQ(answer.error, ErrorCode::kOverloaded);

@@ -8,6 +8,8 @@ constexpr Duration kNewPrimaryPause = 20ms;
 constexpr Duration kRidingPatience = 100ms;
 // An open link keeps its shard from freeing space, and a client may wait for a dead shard for ever.
 constexpr Duration kLongestStandstill = 5s;
+// A loop that gets no large packets has only such records to link, and must not blame its peers.
+constexpr size_t kSmallRecordBytes = kKiB;
 
 }  // namespace
 
@@ -150,6 +152,8 @@ void Linking::send(Link& link) {
   // Only silence speaks against the way. After a failover, every loop would open a connection to the new
   // primary.
   const bool was_lost = std::exchange(link.unanswered, true) && link.sent_in == shard.epoch;
+  if (link.bytes.size() > kSmallRecordBytes && (was_lost || context_.link_stalls.is_stalled(link.shard)))
+    context_.feed.on_large_repeat(shard.primary);
   Way way = was_lost ? Way::kDirect : first_way();
   const AddLink request{link.shard,
                         header,

@@ -9,6 +9,8 @@ using wire::ShardAppendReply;
 constexpr size_t kMaxPendingBytes = 64 * kMiB;
 constexpr size_t kMaxAskers = 8;
 constexpr size_t kMaxKeptLinkBytes = kMiB;
+// Until the first of those entries is settled. The last may go beyond it.
+constexpr size_t kMostSparedCost = 256 * kKiB;
 // One look at the room for appends does for so many bytes of them.
 constexpr size_t kUncheckedBytes = 4 * kKiB;
 // An append that no engine has asked about for this long is dropped.
@@ -119,15 +121,26 @@ Ruling Primary::admission(const Proposal& proposal, bool under_way) {
   const Ruling ruling = admission_.rule(proposal);
   // A command takes next to no room, and is the way to get some.
   if (ruling.kind != Ruling::Kind::kAdmit || is_command(ruling.hold.change)) return ruling;
-  const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way);
+  const std::optional<AppendStatus> refusal =
+      refuse_if_no_room(under_way, proposal.tenant, cost_of(proposal));
   return refusal ? Ruling{Ruling::Kind::kAnswer, {.status = *refusal}} : ruling;
 }
 
-std::optional<AppendStatus> Primary::refuse_if_no_room(bool under_way) {
+std::optional<AppendStatus> Primary::refuse_if_no_room(bool under_way, TenantId tenant, size_t cost) {
   const bool full = context_.log.full();
-  if (!full && (under_way || !writer_.overloaded())) return std::nullopt;
+  if (!full && (under_way || !writer_.overloaded() || spare(tenant, cost))) return std::nullopt;
   ++context_.counters.refused;
   return full ? AppendStatus::kDiskFull : AppendStatus::kOverloaded;
+}
+
+bool Primary::spare(TenantId tenant, size_t cost) {
+  if (spared_cost_ == 0 || replica_log_.settled().length > spared_from_) {
+    spared_cost_ = 0;
+    spared_from_ = replica_log_.end().length;
+  }
+  if (spared_cost_ >= kMostSparedCost || !context_.env.tenant_loads.is_light(tenant)) return false;
+  spared_cost_ += cost;
+  return true;
 }
 
 bool Primary::needs_links(const Proposal& proposal) const {
@@ -307,7 +320,8 @@ void Primary::on_link(Address from, const AddLink& request) {
   } else if (repeated != SeqNum()) {
     added.status = AppendStatus::kTrimmed;
     added.epoch_offset.length = Offset(repeated.value);
-  } else if (const std::optional<AppendStatus> refusal = refuse_if_no_room(under_way)) {
+  } else if (const std::optional<AppendStatus> refusal =
+                 refuse_if_no_room(under_way, request.tenant, kRequestCost + request.record.size())) {
     added.status = *refusal;
   } else {
     newest_linked = request.header.age;

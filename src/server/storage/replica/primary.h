@@ -79,7 +79,9 @@ class Primary {
   [[gnu::noinline]] void admit(const Asker& asker, const Proposal& proposal);
   // Either the ruling, or a refusal in place of an admission.
   Ruling admission(const Proposal& proposal, bool under_way);
-  std::optional<wire::AppendStatus> refuse_if_no_room(bool under_way);
+  std::optional<wire::AppendStatus> refuse_if_no_room(bool under_way, TenantId tenant, size_t cost);
+  // Lets a little of the light tenants' work into an overloaded shard.
+  bool spare(TenantId tenant, size_t cost);
   bool needs_links(const Proposal& proposal) const;
   wire::ShardAppendReply write(const Proposal& proposal, const HoldEntry& hold, const Linking* linking);
   // Fills in the route.
@@ -121,6 +123,8 @@ class Primary {
   boost::unordered_flat_map<uint64_t, PendingAppend*> pending_by_hash_;
   std::map<Attempt, PendingAppend*> attempts_;
   size_t pending_bytes_ = 0;
+  size_t spared_cost_ = 0;
+  Offset spared_from_;  // The log's length when that count began.
   uint64_t seen_events_ = 0;
   Time advance_at_{};
   uint64_t seen_records_ = 0;
