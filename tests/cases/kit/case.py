@@ -156,6 +156,11 @@ def spawn(*words, **more):
     return process
 
 
+def cpu_seconds(process):
+    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def _thread_states(pid):
     states = set()
     with contextlib.suppress(OSError):

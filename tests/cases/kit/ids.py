@@ -42,3 +42,9 @@ def judge_window(c, log, tag, id):
     log.trim(log.append("other", "").seq + 1, forget=True, wait=True)
     answers["once forgotten"] = _answer(log, tag, id)
     return list(answers.values()) == ["trimmed", "trimmed", "trimmed", "appended"], str(answers)
+
+
+# In the cluster with this ID, the hash of releases before 0.3.0 gives these two tags one key.
+CLUSTER_OF_TWINS = "e41bf05c7a6cfb7b"
+TWIN = "billing/customer-00000042/invoices/2027-01/invoice-0000000000007"
+FORGED_TWIN = "parcels/qxctswjm\x1f4mw\x16yyi\x07_c\x03p\x0fW=\x13)GH`\x13\x06we:#l%J\nhaaaaaaaanwulbywn"

@@ -3,10 +3,7 @@ refunds after a cancel. That must take the function at most 30 times the CPU tha
 place of the groups. --control: both workflows use `gather`. --parcels N.
 """
 
-import os
-from pathlib import Path
-
-from kit.case import CONTROL, given, option, until, verdict
+from kit.case import CONTROL, cpu_seconds, given, option, until, verdict
 from kit.workflows import World
 from metalog import workflow
 
@@ -32,20 +29,15 @@ async def other(context, _):
 COUNT, MOST = option("--parcels", 1000), 30
 
 
-def cpu_seconds():
-    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 def cancel(id, has_groups, most_seconds):
     """Gives the CPU time until it has ended, or has taken too much."""
     w.start(id, [COUNT, has_groups])
     w.await_waiting(id)
-    before = cpu_seconds()
+    before = cpu_seconds(process)
     given(workflow.cancel(w.client, id), "the cancel was refused")
-    is_over = until(lambda: w.has_ended(id) or cpu_seconds() - before > most_seconds, 300, 0.3)
+    is_over = until(lambda: w.has_ended(id) or cpu_seconds(process) - before > most_seconds, 300, 0.3)
     given(is_over, f"it neither ends nor works: {w.describe(id)}")
-    return cpu_seconds() - before
+    return cpu_seconds(process) - before
 
 
 with World() as w:

@@ -5,17 +5,14 @@ token's tag.
 """
 
 from kit.case import CONTROL, given, verdict
+from kit.ids import CLUSTER_OF_TWINS, FORGED_TWIN, TWIN
 from kit.secured import SecuredCluster, refused
 
-CLUSTER = "e41bf05c7a6cfb7b"
-THEIRS = "billing/customer-00000042/invoices/2027-01/invoice-0000000000007"
-OWN = "parcels/qxctswjm\x1f4mw\x16yyi\x07_c\x03p\x0fW=\x13)GH`\x13\x06we:#l%J\nhaaaaaaaanwulbyw" + (
-    "x" if CONTROL else "n"
-)
+THEIRS, OWN = TWIN, FORGED_TWIN[:-1] + "x" if CONTROL else FORGED_TWIN
 
 
 def main():
-    with SecuredCluster(cluster_id=CLUSTER) as c:
+    with SecuredCluster(cluster_id=CLUSTER_OF_TWINS) as c:
         billing, parcels = c.client(c.tenant("billing/")), c.client(c.tenant("parcels/"))
         billing.append(THEIRS, b"card 4242", id="invoice", hold=True)
         given(refused(lambda: parcels.read(THEIRS)) == "forbidden", "a plain read wasn't refused")

@@ -1,0 +1,27 @@
+"""All nodes are killed, and a bit of the newest record is flipped on each of the three replicas. Right: the
+shard takes appends again with no operator. That is more damage than the promises cover. The control spares
+one replica.
+"""
+
+import time
+from pathlib import Path
+
+from core_kit import cluster
+from kit.case import CONTROL, given, until, verdict
+from kit.disks import flip
+
+MARK = b"the newest record"
+c, client = cluster("storage.segment=4MiB", shards=1)
+for n in range(20):
+    client.append("orders", bytes(1000), id=str(n))
+client.append("orders", MARK, id="newest")
+given(until(lambda: len(c.nodes_with(MARK)) == 3), "a replica lacks the record")
+time.sleep(2)
+c.stop()
+for name in c.named("storage")[CONTROL:]:
+    for path in filter(Path.is_file, map(Path, c.files(name, "*"))):
+        while (at := path.read_bytes().find(MARK)) >= 0:
+            flip(path, at)
+c.start()
+serves = until(lambda: c.engine().append("parcels", "later", b"x", timeout=2)[0] in (200, 201), 30)
+verdict(serves, f"storage2 says {c.engine('storage2').get('/healthz')}")
