@@ -58,6 +58,8 @@ void add_check_command(CLI::App& app) {
                      "How far each recorder's clock may be off, in the history's unit (usually nanoseconds)");
   command.add_option("--id-window", arguments->options.id_window,
                      "The cluster's retention.ids, in that unit. No request ID may be used again sooner");
+  command.add_option("--finalized-at", arguments->options.finalized_at,
+                     "When an upgrade from 0.4.0 was finalized, by the history's clock");
   on_run(command, [arguments] { return check_files(*arguments); });
 }
 

@@ -21,6 +21,7 @@ class Checker {
     if (!parsed) return parsed.failure();
     const uint64_t past = options_.partial && !options_.no_past && least_tail_ != kNoBound ? least_tail_ : 0;
     if (past > 0) log_.allow_past(past);
+    log_.allow_old_holds(options_.finalized_at);
     log_.finish();
     erasures_.finish(options_.partial, past);
     if (scans_.has_prefixes()) {

@@ -55,10 +55,11 @@ struct Source {
 };
 
 struct CheckOptions {
-  bool partial = false;      // As if a source had a `partial` line.
-  bool no_past = false;      // Even so, none of its tags was held, trimmed or erased before it began.
-  uint64_t clock_error = 0;  // On top of what the sources state.
-  uint64_t id_window = 0;    // The cluster's `retention.ids`, in the unit of the sources' times.
+  bool partial = false;       // As if a source had a `partial` line.
+  bool no_past = false;       // Even so, none of its tags was held, trimmed or erased before it began.
+  uint64_t clock_error = 0;   // On top of what the sources state.
+  uint64_t id_window = 0;     // The cluster's `retention.ids`, in the unit of the sources' times.
+  uint64_t finalized_at = 0;  // When an upgrade from 0.4.0 was finalized. Earlier holds follow its rule.
 };
 
 // Fails if a source is malformed.

@@ -78,9 +78,14 @@ bool HoldHistory::may_end(const Change& release, const Change& hold, uint64_t ti
          log_.trims().may_be_trimmed(std::max(release.low, hold.low), time);
 }
 
+bool HoldHistory::may_be_old_hold_after(const Change& change, const Change& release) const {
+  return change.kind == HoldKind::kHold && change.start < old_holds_until_ &&
+         (release.start <= std::min(change.end, old_holds_until_) || change.high > release.upto);
+}
+
 // A give-up ends with its own hold: it doesn't count once a release has ended all that can have come before
-// it.
-uint64_t HoldHistory::most_given_up(const Change& hold, const Changes& all, uint64_t time) {
+// it, unless an old hold has taken it over.
+uint64_t HoldHistory::most_given_up(const Change& hold, const Changes& all, uint64_t time) const {
   const Change* release = nullptr;
   for (const Change& change : all) {
     const bool releases = change.kind == HoldKind::kRelease || change.kind == HoldKind::kEnd;
@@ -93,6 +98,7 @@ uint64_t HoldHistory::most_given_up(const Change& hold, const Changes& all, uint
     const bool is_released =
         release != nullptr && change.end < release->start && change.high <= release->upto;
     if (change.kind == HoldKind::kHold && !is_released) held_since = std::min(held_since, change.start);
+    if (release != nullptr && may_be_old_hold_after(change, *release)) held_since = 0;
   }
   uint64_t given_up = 0;
   for (const Change& change : all) {

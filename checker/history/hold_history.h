@@ -18,6 +18,8 @@ class HoldHistory {
   void add(const Operation& op);
   // Any tag may have been held before the history began.
   void allow_past() { has_past_ = true; }
+  // A hold that began before this time may keep the give-ups of earlier holds, as in release 0.4.0.
+  void allow_old_holds(uint64_t until) { old_holds_until_ = until; }
   // The log must be finished.
   void finish();
 
@@ -48,7 +50,8 @@ class HoldHistory {
   void narrow(uint64_t tag, Change& change) const;
   const Changes& of(uint64_t tag) const;
   uint64_t highest_floor(const Change& hold) const;
-  static uint64_t most_given_up(const Change& hold, const Changes& all, uint64_t time);
+  uint64_t most_given_up(const Change& hold, const Changes& all, uint64_t time) const;
+  bool may_be_old_hold_after(const Change& change, const Change& release) const;
   bool may_cover(const Change& hold, uint64_t seq) const;
   static bool may_release(const Change& release, const Change& hold, uint64_t time);
   uint64_t highest_end(const Change& release, const Changes& all, SeqList records) const;
@@ -59,6 +62,7 @@ class HoldHistory {
   const KnownLog& log_;
   boost::unordered_flat_map<uint64_t, Changes> by_tag_;
   bool has_past_ = false;
+  uint64_t old_holds_until_ = 0;
 };
 
 }  // namespace metalog::history

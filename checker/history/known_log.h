@@ -39,6 +39,7 @@ class KnownLog {
   void learn(const Operation& op);
   // Before the history began, the log may have been trimmed up to here, and any tag may have been held.
   void allow_past(uint64_t tail);
+  void allow_old_holds(uint64_t until) { holds_.allow_old_holds(until); }
   void finish();
 
   // Sorted by sequence number.

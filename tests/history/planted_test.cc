@@ -446,6 +446,44 @@ TEST(Partial, WithNoPastFindsATrimmedRecordInAReadByTag) {
   EXPECT_FALSE(check(std::span(&source, 1), {.no_past = true})->ok());
 }
 
+// Tag t gives up record 1 and is released. After `changes`, a trim passes all, and t has lost what lies below
+// `floor`.
+bool allows_floor(std::string_view changes, uint64_t finalized_at, uint64_t floor = 2) {
+  const std::string history = with_header(
+      text(kStart, "append 16 17 e0 hold tag=t c,z -> ok 4\nrelease 20 21 e0 tag=t before=2 -> done\n",
+           "append 22 23 e0 release tag=t d,z -> ok 5\n", changes, "trim 80 81 e0 before=7 -> done\n",
+           "read 90 91 e0 tag=t limit=9 -> trimmed ", floor));
+  const Source source{"planted", history};
+  return check(std::span(&source, 1), {.finalized_at = finalized_at})->ok();
+}
+
+constexpr std::string_view kNewHold = "append 30 35 e0 hold tag=t e,z -> ok 6\n";
+
+TEST(OldHolds, KeepAnEarlierGiveUpOnlyIfTheyBeganBeforeTheFinalizing) {
+  EXPECT_TRUE(allows_floor(kNewHold, 40));
+  EXPECT_TRUE(allows_floor(kNewHold, 31));
+  EXPECT_FALSE(allows_floor(kNewHold, 30));
+  EXPECT_FALSE(allows_floor(kNewHold, 0));
+}
+
+TEST(OldHolds, LoseNoMoreThanWasGivenUp) { EXPECT_FALSE(allows_floor(kNewHold, 40, 4)); }
+
+TEST(OldHolds, AreRenewedOnlyByAReleaseAndALaterHold) {
+  EXPECT_TRUE(allows_floor(text(kNewHold, "append 50 51 e0 hold tag=t f,z -> ok 7\n"), 40));
+  const std::string renewed =
+      text(kNewHold, "append 36 37 e0 release tag=t f,z -> ok 7\nappend 50 51 e0 hold tag=t g,z -> ok 8\n");
+  EXPECT_FALSE(allows_floor(renewed, 40));
+  EXPECT_TRUE(allows_floor(renewed, 60));
+}
+
+TEST(OldHolds, OfUnknownOutcomeExcuseNothingAfterALaterRelease) {
+  constexpr std::string_view kChanges =
+      "append 30 35 e0 hold tag=t e,z -> unknown\nappend 44 45 e0 release tag=t f,z -> ok 6\n"
+      "append 50 51 e0 hold tag=t g,z -> ok 8\n";
+  EXPECT_FALSE(allows_floor(kChanges, 40));
+  EXPECT_TRUE(allows_floor(kChanges, 48));
+}
+
 TEST(Format, MistakesAreNamedWithTheirLine) {
   EXPECT_FALSE(check("read 1 2 e0 limit=0 -> page 0 0 end\n").ok());
   for (const char* line :
