@@ -28,5 +28,5 @@ Each round of moves may have a node read and write its log once more, paced like
 An open packed file takes 16 bytes of memory for each block. Like a repaired segment, it can't be scanned if both manifests or both tables are lost, and then it comes from peers.
 A packed file that was lost and mended is whole again, but counts with its packed size against `storage.capacity`. Nothing is packed before an upgrade is finalized.
 
-A patch of a packed file must read the disk blocks that it shares with its neighbours. If one can't be read, the loop sets the file aside, starts again and fetches it whole, where a plain file would only be patched.
-That happened for 9 of 16 unreadable blocks in `UnreadableBlockOfAPackedFile` (simulated). Writing zeros for the neighbours was rejected, since a read may fail for a passing reason, and no peer has given their bytes yet.
+A patch of a packed file must read the disk blocks that it shares with its neighbours. If one can't be read, the patch [waits until the neighbours have been fetched too](bugs/bad-sectors-in-packed-segments-stop-shards.md).
+Writing zeros for the neighbours was rejected, since a read may fail for a passing reason, and no peer has given their bytes yet.

@@ -40,6 +40,10 @@ class SimDisk::OpenFile final : public File {
 
   Status write(uint64_t offset, Bytes bytes) override {
     check_alignment(offset, bytes.data(), bytes.size());
+    std::optional<Unreadable>& fault = disk_.options.unreadable;
+    if (fault && fault->ends_when_overwritten && name_.starts_with(fault->name) && offset <= fault->begin &&
+        offset + bytes.size() >= fault->end)
+      fault.reset();
     return store(offset, bytes);
   }
 

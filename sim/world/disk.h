@@ -15,8 +15,9 @@ struct Unreadable {
   std::string name;    // Of the files whose names began with this when they were opened,
   uint64_t begin = 0;  // those that touch these bytes.
   uint64_t end = UINT64_MAX;
-  size_t after = 0;         // So many of them still succeed,
-  size_t times = SIZE_MAX;  // and then so many fail. Both count down.
+  size_t after = 0;                    // So many of them still succeed,
+  size_t times = SIZE_MAX;             // and then so many fail. Both count down.
+  bool ends_when_overwritten = false;  // As a bad sector does.
 };
 
 // May be changed at any time.

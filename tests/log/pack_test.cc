@@ -77,6 +77,42 @@ TEST_P(Packing, NeedsNoPeerForOneBadCopyOfItsMap) {
   for (const Epoch id : rig.live[0]) ASSERT_EQ(rig.read(rig.written[id.value]), Lookup::kReady);
 }
 
+TEST_P(Packing, MendsEachUnreadableSectorWithoutStopping) {
+  pack();
+  const std::string name = packed_file();
+  sim::SimDisk& disk = rig.host.disk();
+  for (uint64_t at = 0; at < disk.folder().find(name)->size(); at += kBlockBytes) {
+    disk.options.unreadable =
+        sim::Unreadable{.name = name, .begin = at, .end = at + kBlockBytes, .ends_when_overwritten = true};
+    for (int i = 0; i < 150 && disk.options.unreadable; ++i) {
+      rig.world.run_for(100ms);
+      ASSERT_TRUE(rig.host.up()) << at;
+      rig.repair();
+    }
+    // Neither one copy of the map nor the header is needed, and they aren't written again.
+    ASSERT_EQ(disk.options.unreadable.has_value(), at < 3 * kBlockBytes) << at;
+  }
+  rig.world.run_for(1s);
+  rig.restart();
+  for (const Epoch id : rig.live[0]) ASSERT_EQ(rig.read(rig.written[id.value]), Lookup::kReady);
+}
+
+TEST_P(Packing, KeepsWhatNoPeerHasInASectorThatIsUnreadableForAWhile) {
+  pack();
+  const uint64_t at = (4 + random.below(16)) * kBlockBytes;
+  rig.host.disk().options.unreadable = sim::Unreadable{packed_file(), at, at + kBlockBytes};
+  for (int i = 0; i < 150; ++i) {
+    rig.world.run_for(100ms);
+    ASSERT_TRUE(rig.host.up());
+    for (size_t n = 0; n < rig.live[0].size(); ++n) {
+      if (n % 7 != 0) rig.log->repair(rig.written[rig.live[0][n].value].batch());
+    }
+  }
+  rig.host.disk().options.unreadable.reset();
+  rig.restart();
+  for (const Epoch id : rig.live[0]) ASSERT_EQ(rig.read(rig.written[id.value]), Lookup::kReady);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Packing, testing::Range<uint64_t>(0, 32));
 
 }  // namespace

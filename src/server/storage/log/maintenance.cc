@@ -25,15 +25,16 @@ constexpr size_t kLargestScrubStepBlocks = 1024;
 constexpr Duration kScrubRest = 10s;
 constexpr Duration kScrubSaveGap = 1min;
 
-// Counts those that are durable.
-Status write_all(Disk& disk, std::span<const Patch> patches, size_t& written) {
+// Counts those that are durable, or in `still_bad`.
+Status write_all(Disk& disk, ClusterId cluster, std::span<const Patch> patches, size_t& written,
+                 std::set<uint64_t>& still_bad) {
   while (written < patches.size()) {
     const auto is_elsewhere = [&](const Patch& patch) {
       return patch.segment.id != patches[written].segment.id;
     };
     const std::span<const Patch> rest = patches.subspan(written);
     const std::span same(rest.begin(), std::ranges::find_if(rest, is_elsewhere));
-    if (Status status = write_patches(disk, same); !status) return status;
+    if (Status status = write_patches(disk, cluster, same, still_bad); !status) return status;
     written += same.size();
   }
   return {};
@@ -191,6 +192,7 @@ Time Maintenance::save() {
     std::vector<Patch> patches;
     std::vector<Segment> unused;
     size_t patched = 0;
+    std::set<uint64_t> still_bad;
   };
   auto work = std::make_shared<Work>(
       Work{{shared_.durable_position, shared_.catalog.all(), shared_.layout.durable_part().shards(),
@@ -202,7 +204,7 @@ Time Maintenance::save() {
         work->unused = take_unused(work->manifest, open);
         if (Status status = save_manifest(disk, cluster, work->manifest); !status) return status;
         // Patches leave dropped batches out, so they follow the manifest that keeps those from coming back.
-        const Status status = write_all(disk, work->patches, work->patched);
+        const Status status = write_all(disk, cluster, work->patches, work->patched, work->still_bad);
         // A lost file needs room, which the unused segments may be about to give.
         return status || status.failure().error_number != ENOSPC ? status : Status();
       },
@@ -211,8 +213,14 @@ Time Maintenance::save() {
         saved_purge_mark_ = work->manifest.purge_mark;
         // No other job ran meanwhile, so the manifest names none of them.
         for (const FileId file : std::exchange(shared_.replaced_files, {})) space_.recycle(file);
-        on_saved(work->unused, std::span(work->patches).first(work->patched));
-        if (work->patched < work->patches.size()) on_no_space();
+        const bool lacked_room = work->patched < work->patches.size();
+        work->patches.resize(work->patched);
+        std::erase_if(work->patches,
+                      [&](const Patch& patch) { return work->still_bad.contains(patch.block); });
+        for (const uint64_t block : work->still_bad) repairs_.report(block);
+        if (!work->still_bad.empty()) retry_at_ = shared_.env.now + kRetryDelay;
+        on_saved(work->unused, work->patches);
+        if (lacked_room) on_no_space();
       });
   return kNever;
 }

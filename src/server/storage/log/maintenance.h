@@ -75,7 +75,7 @@ class Maintenance {
   std::optional<PendingReads::Id> read_;
 
   SegmentId sealed_below_ = 0;
-  Time retry_at_{};       // After the disk had no room.
+  Time retry_at_{};       // After the disk had no room, or a patch had to wait.
   uint64_t changes_ = 1;  // A boot is one.
   uint64_t saved_changes_ = 0;
   uint64_t changes_at_sweep_ = 0;

@@ -50,9 +50,15 @@ class PackedFile final : public File {
     const Result<Stretch> stretch = stretch_of(offset, bytes.size());
     if (!stretch) return stretch.failure();
     const Blocks& blocks = stretch->blocks;
-    for (const size_t edge : {size_t{0}, blocks.count() - 1}) {
-      if (Status status = read_block(*file_, stretch->offset + edge * kBlockBytes, blocks.at(edge)); !status)
-        return status;
+    std::ranges::fill(blocks.span(blocks.count() - 1, 1), 0);
+    for (const uint64_t edge : {starts_[stretch->first], starts_[stretch->end]}) {
+      if (edge % kBlockBytes == 0 || edge == starts_.back()) continue;
+      const size_t shared = (edge - stretch->offset) / kBlockBytes;
+      const Status status = read_block(*file_, stretch->offset + shared * kBlockBytes, blocks.at(shared));
+      if (status) continue;
+      Failure failure = status.failure();
+      failure.error_number = EAGAIN;
+      return failure;
     }
     for_each_grain(*stretch, [&](char* grain, size_t at) { bytes.copy(grain, kGrainBytes, at); });
     return file_->write(stretch->offset, blocks.view(0, blocks.count()));

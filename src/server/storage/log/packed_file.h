@@ -24,7 +24,8 @@ class GrainMap {
 };
 
 // Blocks. A file without a sound map is returned as it is. It then has only bad blocks, and is mended into a
-// whole one.
+// whole one. A write fails with EAGAIN, and changes nothing, if it shares an unreadable sector with blocks
+// that it leaves out.
 Result<std::shared_ptr<File>> open_packed(std::shared_ptr<File> file, FileId id);
 
 }  // namespace metalog::wal

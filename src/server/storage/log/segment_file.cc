@@ -10,9 +10,31 @@ namespace metalog::wal {
 namespace {
 
 constexpr uint64_t kStepBlocks = kMiB / kBlockBytes;
+constexpr uint64_t kMostBlocksInSector = 64;  // Of a packed file.
+
+bool needs_neighbours(const Status& status) { return !status && status.failure().error_number == EAGAIN; }
 
 bool is_absent(const Result<std::shared_ptr<File>>& file) {
   return !file && file.failure().error_number == ENOENT;
+}
+
+// The patches are for blocks in a row. The last of a packed segment may share its sector with the table.
+Status write_row(Disk& disk, ClusterId cluster, File& file, std::span<const Patch> row) {
+  const Segment& segment = row.front().segment;
+  const uint64_t first = row.front().block;
+  const auto write_with = [&](Bytes table) {
+    Blocks blocks = Blocks::zeros(row.size() + blocks_for(table.size()));
+    for (size_t i = 0; i < row.size(); ++i) row[i].payload->copy(blocks.at(i), kPayloadBytes);
+    if (!table.empty()) blocks.put(row.size() * kPayloadBytes, table);
+    for (size_t i = 0; i < blocks.count(); ++i)
+      sign_block(blocks.at(i), segment.salt, first + i,
+                 i < row.size() ? BlockKind::kPatch : BlockKind::kTable);
+    return file.write(segment.file_offset(first), blocks.view(0, blocks.count()));
+  };
+  Status status = write_with({});
+  if (!needs_neighbours(status) || first + row.size() < segment.end_block()) return status;
+  const auto table = load_table_copy(disk, cluster, segment);
+  return table ? write_with(table->encode(segment).view()) : Status(beyond_repair(segment.file));
 }
 
 }  // namespace
@@ -30,23 +52,28 @@ Result<std::shared_ptr<File>> open_segment(Disk& disk, FileId id) {
 }
 
 // The name of a lost file stays free, so that the file can be put back, and so that a boot knows of the loss.
-Status write_patches(Disk& disk, std::span<const Patch> patches) {
+Status write_patches(Disk& disk, ClusterId cluster, std::span<const Patch> patches,
+                     std::set<uint64_t>& still_bad) {
   const Segment segment = patches.front().segment;
   CHECK(segment.sealed() && patches.front().block > segment.id && patches.back().block < segment.end_block());
   auto file = open_segment(disk, segment.file);
   if (is_absent(file))
     file = disk.open(file_name(segment.file, kMendingPrefix), {.create = true, .direct = true});
   if (!file) return file.failure();
-  const Blocks blocks(std::min(kStepBlocks, patches.size()));
+  const size_t longest = is_packed(segment.file) ? patches.size() : kStepBlocks;
   for (size_t count = 0; !patches.empty(); patches = patches.subspan(count)) {
     const uint64_t first = patches.front().block;
-    for (count = 0; count < std::min(blocks.count(), patches.size()) && patches[count].block == first + count;
-         ++count) {
-      patches[count].payload->copy(blocks.at(count), kPayloadBytes);
-      sign_block(blocks.at(count), segment.salt, first + count, BlockKind::kPatch);
-    }
-    if (Status status = (*file)->write(segment.file_offset(first), blocks.view(0, count)); !status)
-      return status;
+    count = 1;
+    while (count < std::min(longest, patches.size()) && patches[count].block == first + count) ++count;
+    Status status = write_row(disk, cluster, **file, patches.first(count));
+    if (status) continue;
+    if (!needs_neighbours(status)) return status;
+    auto reader = SegmentFile::open(disk, segment.file);
+    if (!reader) return reader.failure();
+    const uint64_t from = first - std::min(kMostBlocksInSector, first - segment.id - 1);
+    const uint64_t end = std::min(first + count + kMostBlocksInSector, segment.end_block());
+    for (const uint64_t block : reader->bad_blocks(segment, from, end - from)) still_bad.insert(block);
+    for (const Patch& patch : patches.first(count)) still_bad.insert(patch.block);
   }
   if (Status status = (*file)->sync(); !status) return status;
   // The file may be new, and a peer may give up its own copy once these blocks have been read back.
@@ -181,7 +208,7 @@ Status SegmentFile::load_table(Segment segment, ClusterId cluster, BatchTable& t
     return stretch ? status : stretch.failure();
   }
   const Status status = file_ ? seal(segment, table) : Status();
-  return status || status.failure().error_number == ENOSPC ? Status() : status;
+  return status || needs_neighbours(status) || status.failure().error_number == ENOSPC ? Status() : status;
 }
 
 Status SegmentFile::rebuild_table(const Segment& segment, BatchTable& table) {

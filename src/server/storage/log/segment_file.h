@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "server/storage/log/batch_table.h"
@@ -39,8 +40,10 @@ Failure missing(const std::string& file);
 
 // Opens the file for direct reads and writes, or else the part of it that has been mended.
 Result<std::shared_ptr<File>> open_segment(Disk& disk, FileId id);
-// Durably. They are of one segment, and in order.
-Status write_patches(Disk& disk, std::span<const Patch> patches);
+// Durably. They are of one segment, and in order. Blocks that share an unreadable sector of a packed file can
+// only be written together. Until each has a patch, they are added to `still_bad`.
+Status write_patches(Disk& disk, ClusterId cluster, std::span<const Patch> patches,
+                     std::set<uint64_t>& still_bad);
 
 class SegmentFile {
  public:
