@@ -30,9 +30,11 @@ void Credits::join_line(Loan& loan, Borrower borrower) {
   ++tokens_;
 }
 
-void Credits::end_round(Credit& credit) const {
+void Credits::end_round(Credit& credit, Duration round_trip) const {
   if (credit.slow_less_quick > 0) {
-    credit.limit = std::max(std::min(credit.limit, credit.most_lent) * 3 / 4, kLeastCredit);
+    // Long queues make long rounds, and small steps would then take seconds to shorten them.
+    const size_t kept_quarters = round_trip > env_.tuning.longest_queue ? 2 : 3;
+    credit.limit = std::max(std::min(credit.limit, credit.most_lent) * kept_quarters / 4, kLeastCredit);
   } else {
     credit.limit = std::min(credit.limit + credit.limit / 4, env_.tuning.most_credit_bytes);
   }

@@ -86,7 +86,7 @@ class Credits {
     if (loan.state == Loan::State::kHeld) {
       loan.credit->silent_since = env_.now;
       loan.credit->slow_less_quick += congested || has_queued(loan) ? 1 : -kWeightOfQuick;
-      if (loan.since >= loan.credit->round_began) end_round(*loan.credit);
+      if (loan.since >= loan.credit->round_began) end_round(*loan.credit, env_.now - loan.since);
     }
     cancel(loan);
   }
@@ -148,7 +148,7 @@ class Credits {
     credit.most_loans = std::max(credit.most_loans, ++credit.loans);
   }
   [[gnu::noinline]] void join_line(Loan& loan, Borrower borrower);
-  void end_round(Credit& credit) const;
+  void end_round(Credit& credit, Duration round_trip) const;
   // A link that is short of bandwidth has its queue where no loop sees it. If sending the least hasn't
   // shortened the way, it has simply become longer.
   bool has_queued(const Loan& loan) const {
