@@ -83,6 +83,7 @@ TEST(Loop, AMessageToItselfArrives) {
 
 TEST(Loop, AStopWaitsForTheHandOver) {
   TestNode node({.name = "a"});
+  node.run([](Env&) {});  // A loop that has yet to boot says that it is starting.
   node.handed_over = false;
   node.server().stop(1h);
   EXPECT_EQ(node.server().health(60s).problem, "loop 0: stopping");
