@@ -26,6 +26,8 @@ Later fixes added [witnesses](witnesses.md), which account for most of the next 
 | steps a second with `--hold` | 0.81M to 0.90M | 0.78M to 0.81M |
 | the median append when idle | 0.98 to 1.05 ms | 1.36 to 1.72 ms |
 
+At f783c704, three runs by turns gave 0.99M to 1.04M steps a second, against 1.03M to 1.05M for 0.4.0. The median append when idle took 1.46 to 1.87 ms, against 1.00 to 1.05.
+
 ## What testers of the fixes found
 Models that had written none of the fixes tried them on real processes, and found about forty faults. Most were new. Three patterns stand out.
 
