@@ -9,4 +9,4 @@
 **Fix:** An empty loop consents if the candidate's metalog has neither registered a boot of it nor given it a replica. Its disk is then as it was when that metalog was the newest, so an old sequencer still needs all its storage nodes as they once were.
 The node must answer. A silent one may have joined later and seen a newer metalog, so it still needs an excuse. So does one that was registered and then killed before it had saved anything.
 
-**Test:** The case of this name, and `OneSequencer.ANodeThatWasAddedAndNeverUsedConsentsWithItsEmptyDisk`, which also checks that the same node gives no consent if it is emptied later.
+**Test:** The case of this name, and `OneSequencer.ANodeThatWasAddedAndNeverUsedConsentsWithItsEmptyDisk`, which also checks that the same node gives no consent if it is emptied later. `OneSequencer.ANodeThatHasRegisteredButSavedNothingIsExpectedToNeedAnExcuse` shows what is left.

@@ -10,4 +10,4 @@
 
 **Left as it was:** One bad copy of the map isn't written again. If neither copy can be read, the loop is out of service until it gives the file up.
 
-**Test:** The case of this name, `Packing.MendsEachUnreadableSectorWithoutStopping` and `Packing.KeepsWhatNoPeerHasInASectorThatIsUnreadableForAWhile`.
+**Test:** The case of this name, `Packing.MendsEachUnreadableSectorWithoutStopping` and `Packing.KeepsWhatNoPeerHasInASectorThatIsUnreadableForAWhile`. `Packing.IsNotExpectedToMendTwoUnreadableMapsInPlace` shows what is left.

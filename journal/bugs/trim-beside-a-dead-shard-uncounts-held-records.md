@@ -8,4 +8,4 @@
 
 **Fix:** The leader notes the tail at which each shard last served. Trimmed bytes from before that stay in the count until every shard has answered. Reports don't name shards, so that includes the unheld ones on other shards.
 
-**Test:** `QuotasBesideADeadShard.*`, and the case of this name.
+**Test:** `QuotasBesideADeadShard.*`, and the case of this name. `QuotasBesideADeadShard.AreExpectedToKeepOlderTrimmedBytesOfOtherShards` shows what the fix costs.

@@ -1,6 +1,7 @@
 // Packing gives back the room of a shard that has left, and harms no other.
 #include "log/rig.h"
 #include "server/storage/log/format.h"
+#include "support/known_issue.h"
 
 namespace metalog {
 namespace {
@@ -95,6 +96,20 @@ TEST_P(Packing, MendsEachUnreadableSectorWithoutStopping) {
   rig.world.run_for(1s);
   rig.restart();
   for (const Epoch id : rig.live[0]) ASSERT_EQ(rig.read(rig.written[id.value]), Lookup::kReady);
+}
+
+// A known issue: see journal/bugs/bad-sectors-in-packed-segments-stop-shards.md.
+TEST_P(Packing, IsNotExpectedToMendTwoUnreadableMapsInPlace) {
+  pack();
+  rig.host.disk().options.unreadable =
+      sim::Unreadable{.name = packed_file(), .end = 2 * kBlockBytes, .ends_when_overwritten = true};
+  rig.restart();
+  for (int i = 0; i < 150 && rig.host.up(); ++i) {
+    rig.world.run_for(100ms);
+    if (rig.host.up()) rig.repair();
+  }
+  const bool is_mended = rig.host.up() && rig.holds_all();
+  EXPECT_TRUE_ONCE_FIXED(is_mended);
 }
 
 TEST_P(Packing, KeepsWhatNoPeerHasInASectorThatIsUnreadableForAWhile) {

@@ -3,6 +3,7 @@
 
 #include "sequencer/rig.h"
 #include "server/sequencer/raft/messages.h"
+#include "support/known_issue.h"
 #include "support/seeds.h"
 
 namespace metalog::test {
@@ -129,6 +130,19 @@ TEST(DamageInTheLastChunks, LosesNothingWhileEachHasOneCopy) {
       EXPECT_TRUE(damage.go_on()) << last << ' ' << previous;
     }
   }
+}
+
+// A known issue: see journal/bugs/bad-sectors-on-every-sequencer.md.
+TEST(DamageInTheLastChunks, BadSectorsInDifferentPlacesAreExpectedToWaitForAnOperator) {
+  Damage damage(2, 4);
+  damage.rig.world.run_for(20ms);
+  damage.stop();
+  for (size_t i = 0; i < 2; ++i) {
+    const uint64_t begin = (damage.chunks_of(i) - 1 - i) * kBlockBytes;
+    damage.rig.sequencers[i]->disk().options.unreadable = {"metalog-1", begin, begin + kBlockBytes};
+  }
+  const bool goes_on = damage.go_on();
+  EXPECT_TRUE_ONCE_FIXED(goes_on);
 }
 
 // Its log is the longest, and ends in entries that the others have replaced.

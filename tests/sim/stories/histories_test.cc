@@ -3,6 +3,7 @@
 #include "server/sequencer/raft/messages.h"
 #include "sim/cluster/excuse.h"
 #include "sim/stories/story.h"
+#include "support/known_issue.h"
 
 namespace metalog::sim {
 namespace {
@@ -358,6 +359,21 @@ TEST_F(OneSequencer, ANodeThatWasAddedAndNeverUsedConsentsWithItsEmptyDisk) {
   append("later", 1);
   restart_with({{&added.host(), Folder()}});
   EXPECT_THAT(first.health().problem, HasSubstr("its folder is empty"));
+}
+
+// A known issue: see journal/bugs/added-node-keeps-a-lone-sequencer-from-leading.md.
+TEST_F(OneSequencer, ANodeThatHasRegisteredButSavedNothingIsExpectedToNeedAnExcuse) {
+  const Node& added = cluster.add_node(Role::kStorage);
+  added.crash();
+  ASSERT_TRUE(cluster.engine(0).insist(wire::AddCommand{added.member}).ok());
+  added.boot();
+  ASSERT_TRUE(cluster.run_until(
+      "the node registers", [&] { return cluster.state().boot_of(added.host().address()) != BootId(); }, 5s));
+  added.host().power_loss();
+  restart_with({});
+  cluster.run_for(5s);
+  const bool leads = cluster.leader() != nullptr;
+  EXPECT_TRUE_ONCE_FIXED(leads);
 }
 
 struct OneSequencerAndTwoReplicas : Histories {

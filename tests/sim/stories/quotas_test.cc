@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "sim/stories/story.h"
+#include "support/known_issue.h"
 
 namespace metalog::sim {
 namespace {
@@ -277,6 +278,15 @@ class QuotasBesideADeadShard : public TenantQuotas, public testing::WithParamInt
     while (count-- > 0) ASSERT_TRUE(acme[0].insist(record(target, hold)).ok());
     usage();
   }
+  std::vector<Host*> crash_the_first_shard() {
+    std::vector<Host*> replicas = cluster.hosts(Role::kStorage);
+    std::erase_if(replicas,
+                  [&](Host* host) { return !cluster.state().shard(0).has_replica(host->address()); });
+    for (Host* host : replicas) host->crash();
+    if (GetParam()) cluster.leader()->crash();
+    cluster.run_for(2s);
+    return replicas;
+  }
   // A record is a little larger once it lies in a held file.
   static auto about(uint64_t records) { return AllOf(Ge(records - 2), Le(records + 2)); }
   uint64_t records_after_a_trim() {
@@ -297,11 +307,7 @@ TEST_P(QuotasBesideADeadShard, GiveTheOtherShardsBytesBackAndAreExactOnItsReturn
   EXPECT_THAT(records_after_a_trim(), about(30));
   add(5, dead, kHold);
   add(10, cluster.tag_on(0, "acme/doubtful"), kNone);
-  std::vector<Host*> replicas = cluster.hosts(Role::kStorage);
-  std::erase_if(replicas, [&](Host* host) { return !cluster.state().shard(0).has_replica(host->address()); });
-  for (Host* host : replicas) host->crash();
-  if (GetParam()) cluster.leader()->crash();
-  cluster.run_for(2s);
+  const std::vector<Host*> replicas = crash_the_first_shard();
   add(40, cluster.tag_on(1, "acme/plain"), kNone);
   EXPECT_THAT(records_after_a_trim(), about(45));
   ASSERT_TRUE(acme[0].insist(Release{held}).ok());
@@ -309,6 +315,15 @@ TEST_P(QuotasBesideADeadShard, GiveTheOtherShardsBytesBackAndAreExactOnItsReturn
   for (Host* host : replicas) host->boot();
   cluster.run_for(10s);
   EXPECT_THAT(usage().stored_bytes / kRecordBytes, about(15));
+}
+
+// A known issue: see journal/bugs/trim-beside-a-dead-shard-uncounts-held-records.md.
+TEST_P(QuotasBesideADeadShard, AreExpectedToKeepOlderTrimmedBytesOfOtherShards) {
+  limit_bytes();
+  add(40, cluster.tag_on(1, "acme/plain"), kNone);
+  crash_the_first_shard();
+  const uint64_t records = records_after_a_trim();
+  EXPECT_TRUE_ONCE_FIXED(records <= 2);
 }
 
 TEST_F(TenantQuotas, ARateHoldsOverAllEnginesAndComesBackWhole) {
