@@ -245,6 +245,34 @@ struct HeldRepairInAGrace : HeldRepair {
   HeldRepairInAGrace() : HeldRepair(1000) {}
 };
 
+TEST_F(HeldRepairInAGrace, TakesNoHeldFileThatIsOlderThanItsMarkers) {
+  const Node& source = *cluster.followers(0)[1];
+  node.crash();
+  append_many(tag, 40, 20'000);
+  const SeqNum held = append("account", "opened", {.hold = wire::HoldChange::kHold});
+  append_many(tag, 40, 20'000);
+  trim(held);
+  cluster.run_for(16s);
+  const Folder checkpointed = source.disk().backup();
+  copy_forward();
+
+  const size_t hidden = cluster.drop({.types = kEntries, .from = {&cluster.primary(0).host()}});
+  count_copies();
+  const size_t delayed = cluster.drop({.types = {storage::PulledHeld::kType}});
+  node.boot();
+  ASSERT_TRUE(cluster.run_until("the markers", [&] { return held_pulls > 0; }));
+  // As if its last pass had not reached a checkpoint.
+  source.crash();
+  source.disk().restore(checkpointed);
+  source.boot();
+  network().remove_filter(delayed);
+  cluster.run_for(2s);
+  network().remove_filter(hidden);
+
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_THAT(read_from(node, "account").seqs(), ElementsAre(held));
+}
+
 TEST_F(HeldRepairInAGrace, DoesNotWaitForCopiesThatThePeersHaveDropped) {
   hold(tag, "a released copy");
   hold("stays", "a held copy");

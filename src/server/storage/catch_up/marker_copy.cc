@@ -22,6 +22,7 @@ void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
   // Until this loop has heard of the peer's trim, it would take a marker for a record.
   if (std::max({page.before, page.forgotten_before, page.ids_from}) > context_.state().trims().before) return;
   if (page.before <= base_.max_seq) return;
+  markers_before_ = std::max(markers_before_, page.before);
   forgotten_before_ = std::max(forgotten_before_, page.forgotten_before);
   for (const Marker& marker : page.markers) {
     if (marker.tag != kWholeShard && marker.seq < page.before)
@@ -44,6 +45,8 @@ void MarkerCopy::on_page(Address from, const PulledHeld& page) {
   if (std::max({points.decided, points.copied_forward, points.ids_lost_before}) >
       context_.state().trims().before)
     return;
+  // A peer that restarts goes back to its checkpoint, whose file may lack records that the markers stand for.
+  if (points.copied_forward < markers_before_) return;
   // If the peer has rewritten its file meanwhile, this copy runs out of patience.
   HeldFile& file = holds_.file();
   std::string redacted;

@@ -42,6 +42,7 @@ class MarkerCopy {
   Holds& holds_;  // They begin empty.
   SavedHolds source_holds_;
   SavedOutcomes outcomes_;
+  SeqNum markers_before_;
   SeqNum forgotten_before_;
   SeqNum ids_from_;
   bool has_held_ = false;
