@@ -21,6 +21,7 @@ constexpr size_t kShardsPerSpreadMove = 12;
 constexpr size_t kMostSpreadMoves = 8;
 constexpr Duration kSteady = 2s;
 constexpr Duration kMaxProbation = 64s;
+constexpr Duration kMemoryOfMisses = 60s;
 // A shard that is only paused for a moment keeps its pending entries.
 constexpr Duration kLongestWithoutQuorum = 3s;
 
@@ -80,18 +81,29 @@ entry::ShardChanges Failover::review(MetaIndex commit) {
 void Failover::find_cut_off_loops() {
   const Attendance& attendance = progress_.attendance();
   cut_off_.clear();
+  std::erase_if(missed_at_, [&](const auto& item) { return clock_.now() - item.second >= kMemoryOfMisses; });
   for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     const ShardState& shard = tip_.shard(id);
     if (attendance.complaints(shard.primary) == 0 || !progress_.live(shard.primary) ||
         !is_steady(shard.primary))
       continue;
     for (const Address loop : attendance.storage_loops_that_miss(shard.primary)) {
+      missed_at_[{loop, shard.primary}] = clock_.now();
       const auto reaches = [&](Address replica) {
         return progress_.live(replica) && !attendance.complains(loop, replica);
       };
       if (std::ranges::none_of(shard.replicas, reaches)) cut_off_.insert(loop);
     }
   }
+}
+
+// A follower that gets no large packets misses whoever sends it entries, so its complaint follows the primary.
+// While it leads no shard, no link waits for it.
+bool Failover::would_be_missed_too(Address other, Address primary) const {
+  const std::vector<Address> loops = progress_.attendance().storage_loops_that_miss(primary);
+  return loops.size() == complaints(primary) && std::ranges::all_of(loops, [&](Address loop) {
+           return !loop_primaries_.contains(loop) && missed_at_.contains({loop, other});
+         });
 }
 
 void Failover::move_primary(ShardId shard, const entry::Boot& primary, entry::ShardChanges& entry) {
@@ -260,7 +272,8 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
   // An engine that can reach none of them must not chase the primary round.
   if (fault == Fault::kUnreachable) {
     std::erase_if(others, [&](Address other) {
-      return unfit(shard, other) || complaints(other) >= complaints(state.primary);
+      return unfit(shard, other) || complaints(other) >= complaints(state.primary) ||
+             would_be_missed_too(other, state.primary);
     });
   }
   if (fault == Fault::kSlow) {

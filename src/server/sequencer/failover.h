@@ -78,6 +78,7 @@ class Failover {
   bool out_of_room(ShardId shard) const;
   bool unfit(ShardId shard, Address replica) const;
   void find_cut_off_loops();
+  bool would_be_missed_too(Address other, Address primary) const;
   // How many loops fail to connect to it, and one more if it fails to connect to a whole shard.
   size_t complaints(Address loop) const {
     return progress_.attendance().complaints(loop) + cut_off_.count(loop);
@@ -100,6 +101,7 @@ class Failover {
   boost::unordered_flat_map<Address, int> loop_primaries_;
   boost::unordered_flat_map<Address, int> node_primaries_;
   std::set<Address> cut_off_;
+  std::map<std::pair<Address, Address>, Time> missed_at_;  // When a storage loop last complained of a primary.
   Time spread_at_{};
   // As of the last review.
   bool restful_ = false;  // No shard had a fault, or entries that waited.

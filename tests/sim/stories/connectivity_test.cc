@@ -127,6 +127,32 @@ TEST_P(Connectivity, AnOutageOfTheSequencersIsExplained) {
 using DirectConnectivity = Connectivity;
 INSTANTIATE_TEST_SUITE_P(Relays, DirectConnectivity, testing::Values(0));
 
+TEST_P(DirectConnectivity, AFollowerThatMissesEveryPrimaryInTurnDoesNotChaseThemRound) {
+  Host& choked = cluster.storage(0).host();
+  const Host* missed = nullptr;
+  cluster.drop({.types = kEntries, .to = {&choked}});
+  const size_t filter = network().add_filter([&](const Host& from, const Host& to, const Message& /*any*/) {
+    if (!(&from == &choked && &to == missed) && !(&from == missed && &to == &choked))
+      return Treatment::kDeliver;
+    Host& sender = cluster.host_at(from.address());
+    cluster.world().scheduler().after(10ms, [&sender, peer = to.address()] { sender.hint_lost(peer); });
+    return Treatment::kDrop;
+  });
+  const auto run = [&](int turns) {
+    for (int turn = 0; turn < turns; ++turn) {
+      missed =
+          &cluster.primary(0).host() == &choked ? &cluster.storage(1).host() : &cluster.primary(0).host();
+      cluster.run_for(3s);
+      expect_appends_on_every_shard();
+    }
+  };
+  run(5);
+  const uint64_t settled = epochs();
+  run(8);
+  EXPECT_EQ(epochs(), settled);
+  network().remove_filter(filter);
+}
+
 TEST_P(DirectConnectivity, PrimariesLeaveANodeThatANewEngineCannotDial) {
   network().refuse_dials(engine(1).host(), cluster.primary(0).host());
   restart_engine(1);
