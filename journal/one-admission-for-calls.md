@@ -24,5 +24,5 @@ Only the chosen column was built, so the rest is reasoning.
 ## Costs and limits
 - Lists and the calls on schedules, functions and limits take one more read of the tail.
 - Calls on one key, on queues and locks, and the log's own routes never wait here.
-- Transactions that are stuck on a dead shard can fill their tenant's share, which is about 400 of two keys by default. Its other transactions then wait too. About ten tenants with stuck commits, or six with stuck restarts, hold up everyone's calls of that kind.
+- Transactions that are stuck on a dead shard can fill their tenant's share, which is about 400 of two keys by default. Its other transactions then wait too. About ten tenants with stuck commits, or six with stuck restarts, hold up everyone's large calls of that kind. [Small ones have a reserve](bugs/stuck-tenants-hold-up-everyones-transactions.md).
 - The estimates aren't upper bounds. A list reads 32 histories at once, and each may have a result of 1 MiB.

@@ -84,6 +84,19 @@ TEST_F(HttpIntake, StuckCommitsHoldUpNeitherReadsNorAnotherTenant) {
   EXPECT_EQ(handled.size(), stuck + 2);
 }
 
+TEST_F(HttpIntake, NoNumberOfTenantsWithStuckLargeCommitsHoldsUpASmallOne) {
+  std::string query = "timeout=3000";
+  for (int i = 0; i < 32; ++i) query += "&key=" + std::to_string(i);
+  for (int i = 0; i < 400; ++i) call(std::to_string(i / 2), "/v1/state/commit", query);
+  call("other", "/v1/state/commit", "key=a&key=b&timeout=3000");
+  EXPECT_EQ(handled.back().tenant, "other");
+}
+
+TEST_F(HttpIntake, SmallCallsOfManyTenantsHaveABoundToo) {
+  for (int i = 0; i < 2000; ++i) call(std::to_string(i), "/v1/state/commit", "key=a&key=b&timeout=3000");
+  EXPECT_LE(handled.size() * 128 * kKiB, 3 * budgets.work_bytes);
+}
+
 TEST_F(HttpIntake, AnAbandonedCallLeavesTheLineButKeepsTheMemoryThatItsHandlerUses) {
   for (int i = 0; i < 100; ++i) call("flood", kRestart);
   calls.clear();

@@ -12,6 +12,9 @@ constexpr size_t kHeldForEachFree = 4;
 // A few tenants whose calls are stuck can fill the line. Each other one may still hold this part of the
 // limit.
 constexpr size_t kAssuredPart = 16;
+// Many such tenants can fill that room too. Then each may hold this part of what is left in a last reserve,
+// which large calls therefore never touch.
+constexpr size_t kPartOfTheReserve = 32;
 
 }  // namespace
 
@@ -22,7 +25,9 @@ void WorkLine::join(Place& place) {
 }
 
 bool WorkLine::has_room(const Account& account, size_t size_bytes) const {
-  if (account.held_bytes < limit_bytes_ / kAssuredPart) return held_bytes_ < 2 * limit_bytes_;
+  if (held_bytes_ >= 2 * limit_bytes_)
+    return held_bytes_ + kPartOfTheReserve * (account.held_bytes + size_bytes) <= 3 * limit_bytes_;
+  if (account.held_bytes < limit_bytes_ / kAssuredPart) return true;
   return held_bytes_ + size_bytes + account.held_bytes / kHeldForEachFree <= limit_bytes_;
 }
 
@@ -43,7 +48,6 @@ WorkLine::Place* WorkLine::admit_next() {
       turns_.splice(turns_.end(), turns_, turn);
       return &place;
     }
-    if (account.held_bytes == 0) break;  // Then there is room for nobody.
     ++turn;
   }
   return nullptr;

@@ -19,7 +19,7 @@ class WorkLine {
     size_t size_bytes = 0;
   };
 
-  // Tenants that hold next to nothing may take as much again.
+  // Tenants that hold next to nothing may take as much again, and their small calls once more.
   explicit WorkLine(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
   void join(Place& place);
