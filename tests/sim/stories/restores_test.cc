@@ -118,12 +118,16 @@ TEST_F(Restores, OfARunningClustersCopyAreNoticedToo) {
 class LastChunksLostEverywhere : public Restores {
  protected:
   explicit LastChunksLostEverywhere(const ClusterOptions& options = {.shards = 1},
-                                    bool stalls_witnesses = false)
+                                    Duration witnesses_stall = {})
       : Restores(options) {
     // A write that nobody waits for then ends long after the acknowledgement.
     for (Host* host : cluster.hosts(Role::kStorage))
       host->disk().options = {.min_latency = 20ms, .max_latency = 21ms};
-    if (stalls_witnesses) cluster.hold({.types = {wire::Witness::kType}});
+    if (witnesses_stall > 0s) {
+      const size_t filter = cluster.drop({.types = {wire::Witness::kType}});
+      cluster.world().scheduler().after(witnesses_stall,
+                                        [this, filter] { cluster.network().remove_filter(filter); });
+    }
     for (Host* host : cluster.hosts(Role::kSequencer)) sound_blocks_[host] = blocks_of(*host).size();
     append("lost", 1);
   }
@@ -180,8 +184,25 @@ TEST_F(LastChunksLostEverywhere, StorageThatLostPowerAtTheAcknowledgementHalts) 
   expect_no_number_to_be_given_again();
 }
 
+struct LastChunksLostBesideLateWitnesses : LastChunksLostEverywhere {
+  LastChunksLostBesideLateWitnesses() : LastChunksLostEverywhere({.shards = 1}, 1s) {}
+};
+
+TEST_F(LastChunksLostBesideLateWitnesses, HaltStorageThatAllShardsShare) {
+  expect_no_number_to_be_given_again();
+}
+
+struct LastChunksLostBesideCongestedWitnesses : LastChunksLostEverywhere {
+  LastChunksLostBesideCongestedWitnesses()
+      : LastChunksLostEverywhere({.shards = 1, .tuning = {.tolerable_queue = -1ms}}) {}
+};
+
+TEST_F(LastChunksLostBesideCongestedWitnesses, HaltStorageThatAllShardsShare) {
+  expect_no_number_to_be_given_again();
+}
+
 struct LastChunksLostBesideStalledWitnesses : LastChunksLostEverywhere {
-  LastChunksLostBesideStalledWitnesses() : LastChunksLostEverywhere({.shards = 1}, true) {}
+  LastChunksLostBesideStalledWitnesses() : LastChunksLostEverywhere({.shards = 1}, 1h) {}
 };
 
 // A known issue: see journal/bugs/stalled-witnesses-miss-a-shortened-metalog.md.

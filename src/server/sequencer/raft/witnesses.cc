@@ -14,6 +14,8 @@ constexpr Duration kChoiceInterval = 100ms;
 // How long a witness may be late. Once most have answered, a paused shard must not hold up the others.
 constexpr Duration kPatience = 150ms;
 constexpr Duration kPatienceWithTheRest = 3ms;
+// If every shard needs the late ones anyway, only commands and the status lose by the wait.
+constexpr Duration kPatienceWithAllShards = 3s;
 
 struct Panel {
   std::vector<Address> loops;  // One of each node.
@@ -65,6 +67,7 @@ void Witnesses::choose() {
   const Tree tree(state.members(), env_.tuning.fan_out);
   is_large_ = tree.is_large();
   const Panel panel = panel_of(state);
+  shares_all_nodes_ = panel.loops.size() <= std::min(2 * size_t{state.f()} + 1, kMostWitnesses - 1);
   // No more may be asked for than are left when f replicas of each shard are down.
   enough_followers_ = std::min(panel.whole_shards * (state.f() + 1), (panel.loops.size() + 1) / 2);
   for (const Address loop : panel.loops) {
@@ -100,10 +103,11 @@ bool Witnesses::is_witnessed(MetaIndex cut) {
   const size_t missing = std::ranges::count_if(witnesses_, [&](const auto& one) { return one.synced < cut; });
   const bool has_most = 2 * missing < witnesses_.size();
   if (has_most && missing <= log_.committed().f()) return true;
+  Duration patience = 2 * missing <= witnesses_.size() ? kPatienceWithTheRest : kPatience;
+  if (shares_all_nodes_) patience = kPatienceWithAllShards;
   Time awaited_until{};
   for (const Witness& witness : witnesses_) {
-    if (witness.synced >= cut || clock_.now() < witness.congested_until) continue;
-    const Duration patience = 2 * missing <= witnesses_.size() ? kPatienceWithTheRest : kPatience;
+    if (witness.synced >= cut || (!shares_all_nodes_ && clock_.now() < witness.congested_until)) continue;
     awaited_until = std::max(awaited_until, witness.owes_since + patience);
   }
   if (clock_.now() >= awaited_until) return true;

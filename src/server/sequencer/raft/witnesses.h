@@ -54,6 +54,7 @@ class Witnesses {
   std::vector<Witness> witnesses_;
   size_t enough_followers_ = 0;
   bool is_large_ = false;
+  bool shares_all_nodes_ = false;  // Every shard needs most of the witnesses' nodes.
   Time choose_at_{};
   Time due_ = kNever;
 };
