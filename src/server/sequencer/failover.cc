@@ -97,7 +97,7 @@ void Failover::find_cut_off_loops() {
   }
 }
 
-// A follower that gets no large packets misses whoever sends it entries, so its complaint follows the primary.
+// A follower that gets no large packets misses whoever sends it entries, so its complaint moves along.
 // While it leads no shard, no link waits for it.
 bool Failover::would_be_missed_too(Address other, Address primary) const {
   const std::vector<Address> loops = progress_.attendance().storage_loops_that_miss(primary);

@@ -101,7 +101,7 @@ class Failover {
   boost::unordered_flat_map<Address, int> loop_primaries_;
   boost::unordered_flat_map<Address, int> node_primaries_;
   std::set<Address> cut_off_;
-  std::map<std::pair<Address, Address>, Time> missed_at_;  // When a storage loop last complained of a primary.
+  std::map<std::pair<Address, Address>, Time> missed_at_;  // By storage loop and the primary that it missed.
   Time spread_at_{};
   // As of the last review.
   bool restful_ = false;  // No shard had a fault, or entries that waited.
