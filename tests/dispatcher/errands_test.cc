@@ -107,6 +107,14 @@ TEST_P(CutOffFromAFunction, PlacesThatWentToADeadRunnerAreSoonFree) {
   dispatchers[1].crash();
   dispatchers[1].boot();
   EXPECT_TRUE(await_ends(28, 20s));
+  // The calls may yet reach a run, which must not use those places.
+  int64_t revoked = 0;
+  for (int i = 0; i < 8; ++i) {
+    revoked += std::ranges::count_if(history(text("ship/limited/", i)), [](const auto& it) {
+      return it.id.starts_with(dispatcher::kRevokedPrefix);
+    });
+  }
+  EXPECT_GE(revoked, 2);
 }
 
 TEST_P(CutOffFromAFunction, ARunnerThatWakesMakesNoOldCall) {

@@ -279,6 +279,28 @@ TEST_F(SixOpenCalls, KeepTheirPlacesIfTheirDispatchersFreeze) {
   EXPECT_EQ(admissions["dhl"].size(), 12);
 }
 
+TEST_F(Limited, ADeadDispatchersCallsWithoutAClaimHaveTheirPlacesRevoked) {
+  options.functions[0].timeout = 1h;
+  begin({{"ship/", "dhl", 6}});
+  std::vector<std::string> cold;
+  fate = [&](const std::string& id) {
+    if (calls[id].size() != 2 || cold.size() == 6) return Fate::kRuns;
+    cold.push_back(id);
+    return Fate::kHangs;
+  };
+  start_many("ship/", 24, {.limit = "dhl"});
+  cluster.run_for(5s);
+  ASSERT_EQ(admissions["dhl"].size(), 6);
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  dispatchers[1].boot();
+  ASSERT_TRUE(await_ends(24, 30s));
+  for (const std::string& id : cold) {
+    const auto records = history(id);
+    ASSERT_GT(records.size(), 3);
+    EXPECT_EQ(records[3].id, text(dispatcher::kRevokedPrefix, records[2].seq));
+  }
+}
+
 TEST_F(Limited, ADispatcherThatWakesUsesNoPlaceThatItHasLost) {
   may_drop_callers = true;
   begin({{"ship/", "dhl", 6}});

@@ -1,6 +1,7 @@
 """A step with a limit is called only in a call that has a place for it."""
 
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from metalog import workflow
@@ -9,12 +10,16 @@ from workflow_stories import CONCURRENT, Gate, Stories, story
 
 
 class Limits(Stories):
+    def setUp(self):
+        super().setUp()
+        self.time = int(time.time() * 1000)
+
     def wanted(self, id):
         note = json.loads(self.client.latest(id).data)
         return note.get("limit"), note.get("places")
 
     def places(self, id, count=1):
-        return {"admitted": self.client.latest(id).seq, "places": count}
+        return {"admitted": self.client.latest(id).seq, "places": count, "time": self.time}
 
     @story()
     def test_a_place_is_for_one_call_under_one_limit(self, id):
@@ -28,6 +33,32 @@ class Limits(Stories):
         self.assertEqual(self.call(id, "two_limits", fields=self.places(id))["calls"], ["second"])
         self.assertEqual(self.call(id, "two_limits")["calls"], ["third"])
         self.assert_ends(id)
+
+    def revoke(self, id):
+        last = self.client.latest(id).seq
+        self.client.append(id, json.dumps({"before": self.time + 1}), id=f"revoked/{last}", if_last=last)
+
+    @story()
+    def test_a_revoked_place_is_not_used_and_a_later_call_keeps_its_own(self, id):
+        self.begin_with(id, "two_limits")
+        place = self.places(id)
+        self.revoke(id)
+        self.assertEqual(self.call(id, "two_limits", fields=place)["calls"], [])
+        self.assertEqual(self.wanted(id), ("dhl", 1))
+        self.assertEqual(self.call(id, "two_limits", fields=self.places(id))["calls"], ["first"])
+        place = self.places(id) | {"time": self.time + 1}
+        self.revoke(id)
+        self.assertEqual(self.call(id, "two_limits", fields=place)["calls"], ["second"])
+
+    @story()
+    def test_a_claim_that_a_revocation_overtakes_is_dropped(self, id):
+        self.begin_with(id, "two_limits")
+        answer, gate = self.stalled(id, "two_limits", "call/", fields=self.places(id))
+        self.revoke(id)
+        gate.open()
+        self.assertEqual(answer()["calls"], [])
+        self.assertEqual(self.wanted(id), ("dhl", 1))
+        self.assertEqual([it for it in self.ids(id) if it.startswith("call/")], [])
 
     @story(*CONCURRENT)
     def test_branches_share_the_places_of_a_call(self, id):

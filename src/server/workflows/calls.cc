@@ -7,6 +7,7 @@
 #include "common/base/json_view.h"
 #include "server/workflows/failure_note.h"
 #include "server/workflows/notes.h"
+#include "server/workflows/revocation.h"
 #include "server/workflows/run_trace.h"
 #include "server/workflows/standing.h"
 
@@ -225,16 +226,26 @@ void Calls::close_finished_calls() {
 void Calls::trace_lost_errand(size_t function, uint64_t number, Open& open) {
   if (open.trace_at && context_.now() < *open.trace_at) return;
   if (!std::exchange(open.trace_at, context_.now() + kAnswerGrace)) return;
-  context_.log.read({.tag = open.target.id, .after = open.position},
-                    [=, this, id = open.target.id](const Reply<client::Page>& page) {
-                      if (!page || page->more || !routes_[function].open.contains(number)) return;
-                      RunTrace trace;
-                      for (const client::Record& record : *page) {
-                        if (record.tag == id) trace.take(record);
-                      }
-                      if (trace.claims.empty() && !trace.has_ended)
-                        close(function, number, {.error = "the engine that was to make the call is gone"});
-                    });
+  const auto is_open = [=, this] { return routes_[function].open.contains(number); };
+  const auto give_up = [=, this](bool was_overtaken) {
+    if (!was_overtaken && is_open())
+      close(function, number, {.error = "the engine that was to make the call is gone"});
+  };
+  const auto on_last = [=, this, id = open.target.id,
+                        after = open.position](const Reply<client::Page>& last) {
+    if (!last) return;
+    const uint64_t upto = last->empty() ? 0 : last->first()->seq;
+    context_.log.read({.tag = id, .after = after}, [=, this](const Reply<client::Page>& page) {
+      if (!page || page->more || !is_open()) return;
+      RunTrace trace;
+      for (const client::Record& record : *page) {
+        if (record.tag == id) trace.take(record);
+      }
+      if (trace.claims.empty() && !trace.has_ended)
+        upto == 0 ? give_up(false) : revoke_places(context_, id, upto, give_up);
+    });
+  };
+  context_.log.read(client::Read::latest(open.target.id), on_last);
 }
 
 void Calls::close(size_t function, uint64_t number, const Answer& instead) {

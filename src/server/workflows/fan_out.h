@@ -12,18 +12,17 @@ class FanOut : public std::enable_shared_from_this<FanOut> {
   using Job = std::function<void(size_t index, const Finish& finish)>;
 
   // After an error no further job begins. `done` runs once none is under way.
-  static void run(size_t count, Job job, Finish done) {
-    std::make_shared<FanOut>(count, std::move(job), std::move(done))->go_on();
+  static void run(size_t count, Job job, Finish done, size_t at_once = 32) {
+    std::make_shared<FanOut>(count, at_once, std::move(job), std::move(done))->go_on();
   }
 
-  FanOut(size_t count, Job job, Finish done) : count_(count), job_(std::move(job)), done_(std::move(done)) {}
+  FanOut(size_t count, size_t at_once, Job job, Finish done)
+      : count_(count), at_once_(at_once), job_(std::move(job)), done_(std::move(done)) {}
 
  private:
-  static constexpr size_t kAtOnce = 32;
-
   void go_on() {
     if (std::exchange(is_beginning_, true)) return;
-    while (!error_ && next_ < count_ && under_way_ < kAtOnce) {
+    while (!error_ && next_ < count_ && under_way_ < at_once_) {
       ++under_way_;
       job_(next_++, [self = shared_from_this()](const std::optional<client::Error>& error) {
         if (!self->error_) self->error_ = error;
@@ -36,6 +35,7 @@ class FanOut : public std::enable_shared_from_this<FanOut> {
   }
 
   const size_t count_;
+  const size_t at_once_;
   const Job job_;
   const Finish done_;
   size_t next_ = 0;

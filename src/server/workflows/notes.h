@@ -37,6 +37,8 @@ inline constexpr Bytes kClaimPrefix = "call/";
 inline constexpr Bytes kClaimEndPrefix = "called/";
 // An operator has checked the calls of its `steps` whose claims lie up to its `upto`.
 inline constexpr Bytes kAbandonPrefix = "abandon/";
+// The calls from `before` a time have lost their places under a limit.
+inline constexpr Bytes kRevokedPrefix = "revoked/";
 
 // The state of a tag that has signals but no input.
 inline constexpr Bytes kUnstarted = "unstarted";
@@ -79,7 +81,8 @@ inline bool is_tombstone(const client::Record& record) {
 Phase phase_after(Bytes note_id);
 // A workflow that only fails and is retried counts as idle.
 inline bool shows_activity(Bytes note_id) {
-  return !note_id.starts_with(kFailurePrefix) && !note_id.starts_with(kRetryPrefix);
+  return !note_id.starts_with(kFailurePrefix) && !note_id.starts_with(kRetryPrefix) &&
+         !note_id.starts_with(kRevokedPrefix);
 }
 std::string gone_data(Bytes id, uint64_t started);
 

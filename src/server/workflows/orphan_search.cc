@@ -1,5 +1,6 @@
 #include "server/workflows/orphan_search.h"
 
+#include "server/workflows/revocation.h"
 #include "server/workflows/run_trace.h"
 
 namespace metalog::dispatcher {
@@ -8,6 +9,10 @@ namespace {
 constexpr Duration kPeriod = 50ms;
 // A run with places makes few steps, so its claims are among a history's newest records.
 constexpr uint32_t kNewestRecords = 64;
+// Signals could keep overtaking a revocation.
+constexpr size_t kTries = 4;
+// Most waiters take an append, and their gates are shut meanwhile.
+constexpr size_t kWaitersAtOnce = 256;
 
 }  // namespace
 
@@ -51,27 +56,32 @@ void OrphanSearch::read_histories() {
     });
   }
   const auto read = [this](size_t index, const FanOut::Finish& finish) {
-    read_history(search_->waiters[index], kNewestRecords + 2 * search_->waiters[index].places, finish);
+    read_history(search_->waiters[index], kNewestRecords + 2 * search_->waiters[index].places, kTries,
+                 finish);
   };
   const auto tell = [this](const auto& /*none*/) {
     limits_.orphans().bequeath(search_->found,
                                search_->lifetime.guard([this] { search_->stage = Stage::kDone; }));
   };
-  FanOut::run(search_->waiters.size(), read, tell);
+  FanOut::run(search_->waiters.size(), read, tell, kWaitersAtOnce);
 }
 
-void OrphanSearch::read_history(const Orphan& waiter, uint32_t records, const FanOut::Finish& finish) {
+void OrphanSearch::read_history(const Orphan& waiter, uint32_t records, size_t tries,
+                                const FanOut::Finish& finish) {
   const auto on_page = [=, this](const Reply<client::Page>& page) {
     // A page that reaches what a checkpoint has released fails whole.
     if (!page && page.error().code == ErrorCode::kTrimmed && records > 1)
-      return read_history(waiter, records * 2 / 3, finish);
-    if (page) check(waiter, *page);
-    finish({});
+      return read_history(waiter, records * 2 / 3, tries, finish);
+    if (!page || !check(waiter, *page)) return finish({});
+    revoke_places(context_, waiter.id, page->first()->seq,
+                  search_->lifetime.guard([=, this](bool was_overtaken) {
+                    was_overtaken&& tries > 1 ? read_history(waiter, records, tries - 1, finish) : finish({});
+                  }));
   };
   context_.log.read({.tag = waiter.id, .limit = records, .backward = true}, search_->lifetime.guard(on_page));
 }
 
-void OrphanSearch::check(Orphan waiter, const client::Page& newest) {
+bool OrphanSearch::check(Orphan waiter, const client::Page& newest) {
   std::deque<client::Record> records;
   for (const client::Record& record : newest) {
     if (record.tag == waiter.id) records.push_front(record);
@@ -89,7 +99,9 @@ void OrphanSearch::check(Orphan waiter, const client::Page& newest) {
     waiter.until_ms = std::max<uint64_t>(waiter.until_ms, claim.time_ms + hooks_.timeout_of(waiter.id) / 1ms);
   }
   waiter.places = std::min<size_t>(waiter.places, trace.claims.size());
-  if (waiter.until_ms > context_.log_time_ms()) search_->found.push_back(std::move(waiter));
+  if (waiter.until_ms <= context_.log_time_ms()) return !newest.empty() && !trace.has_ended;
+  search_->found.push_back(std::move(waiter));
+  return false;
 }
 
 }  // namespace metalog::dispatcher

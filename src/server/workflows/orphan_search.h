@@ -1,6 +1,7 @@
 // Finds the limited calls of a dispatcher that was lost, and so couldn't list them. Its last bids name their
 // gates, and each call has left an open claim in the history of a workflow that seems to wait there. Whoever
-// takes that workflow over lists the call, and the gates stay shut until all dispatchers have searched.
+// takes that workflow over lists the call, or else revokes the places of any that has yet to make its claim.
+// The gates stay shut until all dispatchers have searched.
 #pragma once
 
 #include "server/workflows/beat.h"
@@ -38,8 +39,9 @@ class OrphanSearch {
 
   void go_on();
   void read_histories();
-  void read_history(const Orphan& waiter, uint32_t records, const FanOut::Finish& finish);
-  void check(Orphan waiter, const client::Page& newest);
+  void read_history(const Orphan& waiter, uint32_t records, size_t tries, const FanOut::Finish& finish);
+  // Whether a call may have places without a claim that shows it.
+  bool check(Orphan waiter, const client::Page& newest);
 
   Context& context_;
   const Partitions& partitions_;

@@ -57,8 +57,8 @@ class Claims:
         shared = () if self._attempts else self._all()[_SHARED_CLAIM - 1 :]
         return any(self._is_open(it) and not self._history.is_abandoned(it) for it in shared)
 
-    def take(self, cancellable: bool | None, within: str | None, is_stopping: bool) -> None:
-        """Queues the next one."""
+    def take(self, cancellable: bool | None, within: str | None, is_stopping: bool) -> str:
+        """Queues the next one, and gives its ID."""
         fields: Content = {"step": self._step, "run": self.run}
         fields["patches"] = self._recorder.unrecorded_patches()
         if cancellable is not None:
@@ -69,7 +69,7 @@ class Claims:
             fields["stopping"] = True
         if self._attempts or self.has_undo:
             fields |= timer_fields(self.timeout_ms())
-        self._put(fields)
+        return self._put(fields)
 
     async def close(self, error: Exception) -> None:
         if (own := self.own()) and not self._is_shared(own):
@@ -163,7 +163,8 @@ class Claims:
     def _is_shared(self, claim: Claim) -> bool:
         return not self._attempts and claim in self._all()[_SHARED_CLAIM - 1 :]
 
-    def _put(self, fields: Content) -> None:
+    def _put(self, fields: Content) -> str:
         fields |= self._history.format_field() | self._history.report_taken()
         id = f"{CALL_PREFIX}{self.step_key()[:16]}/{len(self._all()) + 1}"
         self._recorder.put_known(id, encode(fields), fields)
+        return id
