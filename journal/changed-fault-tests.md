@@ -618,3 +618,10 @@ A model that wrote none of these changes read them.
 | `firm_replays` | A replay's void tail begins at the first timeout among its last polls. | Looser, as the fix requires. |
 | `test_a_tag_that_has_lost_records...` | It accepts either of two messages. | Weaker. |
 | Three stories of `ObjectLosses` | They used only an engine that had seen the queue's value. | Weaker, and that [hid a bug](bugs/deleted-queue-redelivers-through-a-second-engine.md). Two use the second engine again, with 10 s for a take that now waits 6 s. |
+
+## A backlog that is over its quota (e4c3fd2d, 7cc69abe)
+`first-dead-letter-stops-a-full-queue` needs a tenant whose backlog is 8% over its quota. Its finder made that by putting jobs past the quota, and that step now fails as `disk_full`.
+The refusal is meant: [jobs that used the reserve](bugs/producers-fill-a-queue-past-all-takes.md) left no room for any take, so they get none of it now.
+
+The case was first changed to a smaller backlog, with a held note that took the tenant over its quota. That still showed the bug on 0.4.0, but the backlog alone was no longer over the quota.
+It now has the finder's 75 jobs again, and lowers the quota once they are put. From there on it is the finder's script. It fails on 0.4.0, with 2 jobs of 75 settled, and passes now.
