@@ -8,6 +8,6 @@
 
 **Fix.** An engine remembers the number of each value as it writes it, for all its threads and tokens. A round that finds no value begins there, and the next measurement releases the earlier items for the other engines.
 
-That number is only in memory, so [it can be lost](forgotten-queue-of-a-dead-engine-delivers-again.md).
+That number is only in memory, so [a release also writes it down](forgotten-queue-of-a-dead-engine-delivers-again.md).
 
 **Test.** `ObjectLosses.AForgettingBringsBackNoJobOfAQueueThatWasNeverMeasured`.

@@ -9,6 +9,6 @@
 **Fix.** Only the number of a value that an engine has really seen deletes jobs. The code that asked the log for a trimmed tag's last number is gone.
 A held value from the first `put` on wouldn't have been enough: a signal to a queue that had been deleted once lost its later jobs in the same way.
 
-**Cost.** If no engine that still runs saw a deleted queue's last value, the next [may deliver its done jobs again](forgotten-queue-of-a-dead-engine-delivers-again.md), as every engine of 0.4.0 did. Delivery is at least once, so that is the lesser bug.
+**Cost.** If no engine that still runs saw a deleted queue's last value, the next [may deliver its done jobs again](forgotten-queue-of-a-dead-engine-delivers-again.md), as every engine of 0.4.0 did. A release now leaves a note against that.
 
 **Test.** `ObjectLosses.NoTrimmedRecordButAValueDeletesAJob`.

@@ -185,6 +185,55 @@ TEST_F(ObjectLosses, AForgettingBringsBackNoJobOfAQueueThatWasNeverMeasured) {
   EXPECT_EQ(bodies_of(take(first, {9, 1h, 5})), "3");
 }
 
+// No engine remembers the value, and the items have the notes of up to three releases.
+TEST_F(ObjectLosses, ADeletedQueueDeliversOnlyLaterJobsAfterEveryEngineHasStopped) {
+  for (const bool forgets : {false, true, false}) {
+    put("1");
+    put("2");
+    const uint64_t done = tail();
+    EXPECT_THAT(bodies_of(take(first, {2, 1h, 5})), "12");
+    release("jobs");
+    EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Settle{{done, 1}}));
+    first.crash();
+    second.log().append_one({.tag = "jobs", .id = text("signal/", done)}, kSucceeds);
+    cluster.run_for(50ms);
+    release("jobs");
+    put("3");
+    const uint64_t later = tail();
+    trim_all(forgets);
+    first.boot();
+    EXPECT_EQ(bodies_of(take(first, {9, 1h, 5})), "3");
+    EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Settle{{later, 1}}));
+  }
+}
+
+TEST_F(ObjectLosses, AReleaseThatAUseUndoesCostsNoJobAndAddsNone) {
+  put("1");
+  put("2");
+  EXPECT_EQ(bodies_of(take(first, {1, 1s, 5})), "1");
+  release("jobs");
+  put("3");
+  EXPECT_EQ(bodies_of(take(first, {1, 1s, 5})), "2");
+  first.crash();
+  trim_all(true);
+  EXPECT_EQ(json_in(call(second, &Objects::measure_queue, "jobs"))["depth"].count(), 3);
+  EXPECT_EQ(bodies_of(take(second, {9, 1h, 5})), "3");
+  cluster.run_for(2s);
+  EXPECT_EQ(bodies_of(take(second, {9, 1h, 5})), "12");
+}
+
+TEST_F(ObjectLosses, AMeasurementGivesUpTheJobsOfADeletedQueueThatNoEngineRemembers) {
+  put("1");
+  EXPECT_EQ(bodies_of(take(first, {1, 1h, 5})), "1");
+  first.crash();
+  release("jobs");
+  trim_all();
+  put("2");
+  EXPECT_TRUE(call(second, &Objects::measure_queue, "jobs"));
+  cluster.run_for(6s);
+  EXPECT_EQ(json_in(call(second, &Objects::measure_queue, "jobs"))["depth"].count(), 1);
+}
+
 TEST_F(ObjectLosses, AnEngineThatHasOnlyMeasuredADeletedQueueGivesUpItsJobsForAll) {
   put("1");
   EXPECT_EQ(bodies_of(take(first, {1, 1h, 5})), "1");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/base/buffer.h"
+#include "common/wire/workflow.h"
 
 namespace metalog {
 
@@ -13,7 +14,13 @@ inline constexpr Bytes kLeaseKind = "$lease/";
 inline constexpr Bytes kFenceKind = "$fence/";
 inline constexpr Bytes kQueueKind = "$queue/";
 
-// Of the tag that has a queue's jobs. Every record there is one, whatever its ID.
+// Such a record leaves an object's value as it is. A token that may only signal can send those to any name,
+// and must not spoil an object with them.
+inline bool is_note_of_an_object(Bytes id) {
+  return id.starts_with(kPriorityKind) || id.starts_with(kFenceKind) || id.starts_with(wire::kSignalPrefix);
+}
+
+// Of the tag that has a queue's jobs. Every record there is one, whatever its ID, but for a release's note.
 inline constexpr Bytes kItemsEnding = "/$items";
 inline constexpr Bytes kDeadLettersEnding = "/$dead";
 

@@ -19,12 +19,6 @@ constexpr int kWaysWithLinks = 3;
 constexpr int kMostSendsInOverload = 6;
 constexpr Duration kStalledLinkPause = 500ms;
 
-RecordView first_of(Bytes valid_records) {
-  RecordView first;
-  CHECK(take_record(valid_records, first));
-  return first;
-}
-
 // A record is stored once for each of its tags.
 uint64_t stored_bytes_of(Bytes valid_records) {
   uint64_t sum = valid_records.size();
@@ -89,17 +83,9 @@ Appends::Appends(const Context& context, Reads& reads, Meters& meters, bool netw
   set_timer(append, kNever);
 }
 
-void Appends::start(Address client, const wire::Release& request, SeqNum tail_before) {
-  Buffer stand_in;
-  append_record(stand_in, request.tag, "-", {}, encoded(request.before.value_or(SeqNum())));
-  const wire::HoldChange hold = request.before ? wire::HoldChange::kGiveUp : wire::HoldChange::kEnd;
-  start(client, {request.request, request.timeout_ms, SeqNum(1), std::nullopt, stand_in.view(), hold},
-        {.upto = request.upto.value_or(tail_before), .has_upto = request.upto.has_value()});
-}
-
 void Appends::begin_metering(Append& append, Meter& meter) {
   const uint64_t bytes = stored_bytes_of(append.records.view());
-  append.room = meter.room_for(first_of(append.records.view()), bytes);
+  append.room = meter.room_for(append.first(), bytes);
   append.is_metered = !is_command(append.hold) && append.room != wire::QuotaRoom::kNone;
   if (append.is_metered) meter.pending_bytes += bytes;
 }
@@ -127,18 +113,18 @@ void Appends::refuse_for_quota(Append& append) {
 
 void Appends::send_command(Append& append) {
   const SeqNum tail = context_.state().tail();
-  const SeqNum before = decode<SeqNum>(first_of(append.records.view()).data).value_or(SeqNum());
+  const SeqNum before = decode<SeqNum>(append.first().data).value_or(SeqNum());
   if (before > tail + 1) return refuse(append, beyond_tail("before", before, tail));
   if (append.form.upto > tail) return refuse(append, beyond_tail("upto", append.form.upto, tail));
   // A primary that had yet to hear of a trim would place the command before it, and so before calls that
   // began earlier and may repeat one of its records.
   append.since = context_.state().trims().before;
-  send(append);
+  send_release(append);
 }
 
 void Appends::on_fence(Append& append) {
   // It may have come before the founding, which says how tags are hashed.
-  if (append.stage == Stage::kFencing) append.tag = context_.hasher()(first_of(append.records.view()).tag);
+  if (append.stage == Stage::kFencing) append.tag = context_.hasher()(append.first().tag);
   if (is_command(append.hold)) return send_command(append);
   const SeqNum trimmed_before = context_.state().trims().before;
   if (append.stage == Stage::kFencing) {
@@ -174,7 +160,7 @@ void Appends::confirm_end(Append& append) {
 }
 
 void Appends::start_check(const Append& append) {
-  const RecordView first = first_of(append.records.view());
+  const RecordView first = append.first();
   const Caller& caller = append.caller;
   // A dispatcher's tag may have other tenants' records.
   if (append.stage == Stage::kChecking && append.if_last && !append.impossible &&
@@ -494,6 +480,7 @@ void Appends::on_numbered(Append& append) {
 
 void Appends::on_check(const Check& check) {
   Append* append = slots_.find(check.append);
+  if (append != nullptr && append->stage == Stage::kLooking) return on_look(*append, check);
   if (append != nullptr && append->stage == Stage::kConfirmingHeld) {
     if (check.trimmed_before <= append->answer.seq) return check_held(*append);  // That replica lags.
     if (check.kept_from <= append->answer.seq) return confirm(*append, check.trimmed_before);
@@ -592,6 +579,7 @@ void Appends::on_timer(Append& append) {
     end_metering(append, refusal.maybe_applied);
     return refuse(append, refusal);
   }
+  if (append.stage == Stage::kLooking) return send_anew(append);
   context_.feed.expect_entry();  // It may have missed a new epoch.
   PeerHealth& peers = context_.env.peers;
   const Address primary = context_.state().shard(append.shard).primary;
@@ -610,6 +598,7 @@ void Appends::acknowledge(Append& append, bool duplicate) {
   duplicates_ += duplicate ? 1 : 0;
   append.duplicate = duplicate;
   credits_for(append).repay(append.loan, append.answer.congested);
+  if (append.noted_value != SeqNum()) return after_note(append, std::nullopt);
   if (!append.is_metered || !awaits_count(append)) answer_appended(append);
 }
 
@@ -647,6 +636,8 @@ void Appends::acknowledge_command(Append& append) {
 }
 
 void Appends::refuse(Append& append, const Refusal& refusal) {
+  const bool may_pass = refusal.code == ErrorCode::kUnavailable || refusal.code == ErrorCode::kOverloaded;
+  if (append.noted_value != SeqNum() && !may_pass) return after_note(append, refusal.code);
   context_.clients.refuse(append.caller, refusal);
   close(append);
 }

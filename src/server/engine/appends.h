@@ -62,6 +62,7 @@ class Appends {
     kConfirmingHeld,  // Its record lies below the trim point. A strong read shows whether it is still held.
     kConfirmingTrim,  // A primary has refused it as trimmed or erased. A strong read shows who has its ID.
     kCounting,        // It has its record, and its answer waits until its tenant's quota has the bytes.
+    kLooking,         // A strong read shows whether the tag that it releases is a queue.
   };
 
   // What has come of an append so far.
@@ -75,12 +76,14 @@ class Appends {
     wire::QuotaRoom room{};
     bool is_metered = false;  // Its bytes are pending in its tenant's Meter.
     bool duplicate = false;
+    uint8_t looks = 0;
     uint16_t sends = 0;
     uint16_t timeouts = 0;
     ShardId shard = 0;
-    Epoch epoch;        // Whose primary the latest copy went to,
-    Time sent_at;       // and when.
-    Address gateway{};  // The one that the copy before the timeouts went through.
+    Epoch epoch{};         // Whose primary the latest copy went to,
+    Time sent_at{};        // and when.
+    Address gateway{};     // The one that the copy before the timeouts went through.
+    SeqNum noted_value{};  // While a queue's release appends its note.
   };
 
   // As in wire::ShardAppendReply.
@@ -99,6 +102,12 @@ class Appends {
       new (&answer)
           Answer{reply.status,         reply.route.congested, reply.seq, reply.epoch_offset, reply.ordinal,
                  reply.trimmed_before, reply.forgotten_before};
+    }
+    RecordView first() const {
+      RecordView record;
+      Bytes valid = records.view();
+      CHECK(take_record(valid, record));
+      return record;
     }
 
     Token token = 0;
@@ -140,6 +149,12 @@ class Appends {
   void on_reply(const wire::ShardAppendReply& reply);
   void on_fence(Append& append);
   void send_command(Append& append);
+  void send_release(Append& append);
+  void on_look(Append& append, const Check& check);
+  void send_note(Append& append, Bytes items, Bytes id);
+  void after_note(Append& append, std::optional<wire::ErrorCode> error);
+  void send_instead(Append& append, const Buffer& records, wire::HoldChange hold);
+  void send_anew(Append& append);
   void confirm_end(Append& append);
   void start_check(const Append& append);
   void check_held(Append& append);

@@ -269,7 +269,7 @@ void Reads::end_check(Read& read, const wire::FetchReply& reply, const Excerpt& 
   if (read.seeks_missing() && !excerpt.more && items.size() <= wire::kMaxMissingBytes &&
       !(read.text && has_foreign_record(excerpt, *read.text)))
     checks_.back().missing = reversed(items);
-  if (Item item; pool_of(read.append) == Pool::kCommands && take_item(items, item))
+  if (Item item; !read.id && take_item(items, item))
     append_record(checks_.back().record, item.record.tag, item.record.id, {}, item.record.data.substr(0, 1));
   close(read);
 }

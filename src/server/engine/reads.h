@@ -26,7 +26,7 @@ struct Check {
   bool has_id = false;
   SeqNum trimmed_before;  // No record below this was searched for the ID, unless it is held.
   SeqNum kept_from;       // The tag's own trim point.
-  // Only for an erasure: the last record with a byte of its data at most, unless that record is trimmed.
+  // Only without an ID: the last record with a byte of its data at most, unless that record is trimmed.
   Buffer record{};
   Buffer missing{};  // As in wire::Conflict, or nothing.
 };

@@ -13,7 +13,6 @@
 
 #include "common/base/text.h"
 #include "common/wire/record.h"
-#include "common/wire/workflow.h"
 
 namespace metalog::objects {
 namespace {
@@ -27,11 +26,6 @@ constexpr size_t kMostPassedOver = 10'000;
 // written them, so each value's request ID ends with the count.
 constexpr size_t kBytesForATidying = 8 * kKiB;
 constexpr size_t kRecordOverheadBytes = 100;
-
-// A token that may only signal can send those to any name, and must not spoil an object with them.
-bool is_note(Bytes id) {
-  return id.starts_with(kPriorityKind) || id.starts_with(kFenceKind) || id.starts_with(wire::kSignalPrefix);
-}
 
 }  // namespace
 
@@ -63,7 +57,7 @@ Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
         if (is_own && record.id.starts_with(kPriorityKind))
           snapshot.courtesy = record.id.starts_with(kReservationKind) ? kReservationTime : kCourtesy;
       }
-      if (!is_note(record.id)) snapshot.changed = std::max(snapshot.changed, record.seq);
+      if (!is_note_of_an_object(record.id)) snapshot.changed = std::max(snapshot.changed, record.seq);
       if (is_own && record.id.starts_with(kind_)) {
         snapshot.seq = record.seq;
         snapshot.value = record.data;
@@ -74,7 +68,7 @@ Task<Reply<Snapshot>> Cell::walk_back(std::optional<uint64_t> upto) {
       }
       if (!is_own && (record.id.starts_with(kMarkKind) || record.id == kErasedId))
         snapshot.marks.push_back({std::string(record.tag), std::string(record.id)});
-      else if (!is_own || !is_note(record.id))
+      else if (!is_own || !is_note_of_an_object(record.id))
         snapshot.has_other_use |= ++foreign > kMostPassedOver || is_own;
     }
     if (!page->more || foreign > kMostPassedOver) co_return snapshot;

@@ -7,6 +7,7 @@
 #include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/record.h"
+#include "common/wire/release_note.h"
 
 namespace metalog::objects {
 namespace {
@@ -49,6 +50,7 @@ std::string item_for(Bytes body, Milliseconds delay, Bytes id) {
 }
 
 uint64_t delay_ms_of(const client::Record& item) {
+  if (wire::released_value_in(item.id, item.data) != 0) return UINT64_MAX;
   if (!item.data.starts_with(kDelayedStart)) return 0;
   uint32_t delay_ms = 0;
   std::from_chars(item.data.begin() + kDelayedStart.size(), item.data.end(), delay_ms);
@@ -79,6 +81,28 @@ ItemRead read_item(const World& world, const std::string& tag, uint64_t seq) {
   if (!page && !failed_with(page, ErrorCode::kTrimmed)) co_return page.error();
   const std::optional<client::Record> item = page ? page->first() : std::nullopt;
   co_return (item && item->seq == seq) ? item : std::nullopt;
+}
+
+Task<Reply<uint64_t>> find_released_value(const World& world, const std::string& tag) {
+  const Reply<Page> first = co_await world.read(client::Read::by_id(tag, wire::kReleaseNoteKind));
+  if (!first && !failed_with(first, ErrorCode::kTrimmed)) co_return first.error();
+  if (first && first->empty()) co_return 0;
+  for (client::Read read{.tag = tag, .backward = true};;) {
+    const Reply<Page> page = co_await world.read(read);
+    if (failed_with(page, ErrorCode::kTrimmed)) {
+      const uint64_t gone_upto = page.error().seq - 1;
+      if (gone_upto <= read.after || gone_upto >= read.upto.value_or(UINT64_MAX)) co_return 0;
+      read.after = gone_upto;
+      continue;
+    }
+    if (!page) co_return page.error();
+    for (const client::Record& item : *page) {
+      const uint64_t value = wire::released_value_in(item.id, item.data);
+      if (value != 0 && value < item.seq && item.tag == tag) co_return value;
+    }
+    if (!page->more) co_return 0;
+    read.upto = page->next;
+  }
 }
 
 Items::Items(World& world, const std::string& queue)

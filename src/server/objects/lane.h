@@ -65,6 +65,7 @@ struct Lane {
 
 // The data of an item's record. It has the job's `id` only if that isn't the record's request ID.
 std::string item_for(Bytes body, Milliseconds delay, Bytes id = {});
+// No lane has that of a release's note.
 uint64_t delay_ms_of(const client::Record& item);
 uint64_t due_ms_of(const client::Record& item, uint64_t unix_ms);
 std::string id_of_job(const client::Record& item);
@@ -73,6 +74,8 @@ std::string json_of_job(const client::Record& item);
 // The tag's record of that number. Nothing if it has been erased or trimmed.
 using ItemRead = Task<Reply<std::optional<client::Record>>>;
 ItemRead read_item(const World& world, const std::string& tag, uint64_t seq);
+// The number of the value that the newest note among these items names, or zero.
+Task<Reply<uint64_t>> find_released_value(const World& world, const std::string& tag);
 
 // A queue's tag of items. Every lane reads it, and passes over the others' items.
 class Items {

@@ -1,6 +1,6 @@
-// The number of each queue's newest value that this engine has seen. Only that says which jobs went with a
-// deleted queue. A trimmed tag's last number doesn't, since that may be anyone's record. Any thread may use
-// this.
+// The number of each queue's newest value that this engine has seen, or been told of. Only that says which
+// jobs went with a deleted queue. A trimmed tag's last number doesn't, since that may be anyone's record. Any
+// thread may use this.
 #pragma once
 
 #include <atomic>

@@ -121,7 +121,9 @@ Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, con
 // A deleted value may have had any earlier item as done, so those go with it. If the queue has only just got
 // that value instead, this round's append fails.
 Task<Reply<uint64_t>> Queue::deleted_upto(const Snapshot& empty) {
-  const uint64_t known = last_value_->seq();
+  const Reply<uint64_t> released = co_await find_released_value(world_, items_.tag());
+  if (!released) co_return released;
+  const uint64_t known = std::max(*released, last_value_->seq());
   const uint64_t at_most = cell_.lost_upto() != 0 ? cell_.lost_upto() : empty.seq;
   if (known >= at_most) co_return known;
   client::Read read{.tag = items_.tag(), .after = known, .limit = 1};

@@ -46,6 +46,12 @@ Task<Reply<QueueSize>> QueueGauge::measure() {
   } else if (earlier_value > deleted_upto_ && sizes_ != nullptr && !giving_up_.is_running()) {
     giving_up_ = give_up_deleted_jobs(earlier_value);
   }
+  if (snapshot->value.empty() && !has_sought_notes_ && sizes_ != nullptr) {
+    const Reply<uint64_t> released = co_await find_released_value(world_, items_);
+    if (!released) co_return released.error();
+    last_value_->note(*released);
+  }
+  has_sought_notes_ = snapshot->value.empty();
   std::map<DelayRange, Count> before = std::exchange(counts_, {});
   for (const Lane& lane : value->lanes) counts_.insert(before.extract(lane.delays));
   for (const Lane& lane : value->lanes) {

@@ -48,6 +48,7 @@ class QueueGauge final : public Object {
   QueueSizes* const sizes_;
   const std::shared_ptr<LastValue> last_value_;
   uint64_t deleted_upto_ = 0;
+  bool has_sought_notes_ = false;  // Since it last saw a value.
   Time used_at_ = Time::min();
   std::vector<CallPtr> askers_;
   Task<Done> giving_up_;
