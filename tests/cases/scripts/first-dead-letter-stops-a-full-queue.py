@@ -1,6 +1,6 @@
 """A tenant's consumers have fallen behind, so its queue's backlog is a little over its quota of stored bytes.
-Its held tags may go on until it is a quarter over, so the consumers can work the backlog off. One job fails in
-its last attempt. Right: the other jobs can still be taken and acknowledged. --control: that job succeeds.
+Its held tags may go on until it is a quarter over, so the consumers can work the backlog off. One job fails
+in its last attempt. Right: the other jobs can still be taken and acknowledged. --control: that job succeeds.
 """
 
 import metalog
