@@ -1,6 +1,9 @@
 """What a run records before it calls a step, and what later runs make of that."""
 
+from unittest import mock
+
 from metalog import workflow
+from test_conformance import Driver
 from watching import eventually
 from workflow_checks import key_of
 from workflow_stories import CONCURRENT, Stories, story
@@ -95,6 +98,16 @@ class Claims(Stories):
             self.assert_ends(id, result="charge")
             for finish in hung:
                 finish()
+
+    @story()
+    def test_a_last_attempt_need_not_wait_where_calls_share_no_process(self, prefix):
+        for platform, status in ("on-demand", 200), ("lambda-managed-instances", 409):
+            workflow.start(self.client, id := f"{prefix}/{status}", 2)
+            finish = self.held(id, "counted", "charge", fields=IN_COMPANY)
+            self.addCleanup((driver := Driver(self.kind, {"AWS_LAMBDA_INITIALIZATION_TYPE": platform})).close)
+            with mock.patch.dict(self.drivers, {self.kind: driver}):
+                self.call(id, "counted", status=status, fields=IN_COMPANY)
+            finish()
 
     @story(*CONCURRENT)
     def test_a_siblings_failure_costs_a_step_no_attempt(self, id):
