@@ -21,4 +21,11 @@ The table counts the failures among 120 seeds, for that story and for `MoreEngin
 
 A round's length was the wrong measure, since it includes idle time. The rule was chosen on these same seeds.
 
-**What remains:** Both stories still fail with some seeds, so any change that shifts their draws can fail them. A flood's first burst also causes failovers.
+**What remains:** The quiet tenant's story still fails with about 4 seeds in 100. In the three that were traced, the flood's first burst caused failovers, which left some loops with two primaries. These were built and run later, beside [the new marks](more-engines-bought-a-tenant-half-as-much-again.md):
+
+| change | the quiet tenant waits | why it wasn't kept |
+| --- | --- | --- |
+| none | 3 of 80 | |
+| a first window of 32 requests, not 64 | 0 of 120 | Three other stories of floods failed, and every burst would take one more round. |
+| a credit shrinks to as little as an eighth, by its round's delay | 0 of 80 | More engines bought too much in 3 of 80. |
+| the same, for linked appends alone | 4 of 200 | It gains too little. |

@@ -41,6 +41,12 @@ TEST(TenantLoads, ManySmallTenantsBringNoBlameOnAMiddlingOne) {
   EXPECT_EQ(*std::max_element(marks.begin() + 1, marks.end()), 0);
 }
 
+TEST(TenantLoads, OfTwoRivalsTheOneThatGetsAThirdLessIsSpared) {
+  const std::vector<size_t> marks = marks_of({{1, 1, 3}, {2, 2, 2}});
+  EXPECT_GE(marks[0], 99);
+  EXPECT_LE(marks[1], 5);
+}
+
 TEST(TenantLoads, EqualTenantsAreAllMarkedOftenEnoughToSlowDown) {
   std::vector<Sender> senders;
   while (senders.size() < 200) senders.push_back({senders.size()});

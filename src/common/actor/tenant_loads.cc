@@ -10,6 +10,10 @@ constexpr uint64_t kMostPeersWork = 3;
 constexpr size_t kUnitBytes = 64;
 // No more, or a tenant that fills a loop would shut newcomers out.
 constexpr uint64_t kSharesOfASteadyTenant = 4;
+// Of the mean. So a rival is spared once it gets a quarter less, and chance spares none of a tenant's
+// equal engines.
+constexpr uint64_t kSixthsOfAHeavyTenant = 5;
+constexpr uint64_t kSixthsOfAHeavySender = 4;
 
 }  // namespace
 
@@ -26,7 +30,8 @@ auto TenantLoads::Tally<Key, Detail>::add(Key key, uint64_t work) -> Part& {
 // mean, and among many equal ones chance doesn't raise it, as it would the largest.
 template <class Key, class Detail>
 bool TenantLoads::Tally<Key, Detail>::is_heavy(const Part& part) const {
-  return 4 * part.work * sum >= 3 * sum_of_squares;
+  const uint64_t sixths = std::is_same_v<Key, TenantId> ? kSixthsOfAHeavyTenant : kSixthsOfAHeavySender;
+  return 6 * part.work * sum >= sixths * sum_of_squares;
 }
 
 template <class Key, class Detail>
