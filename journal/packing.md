@@ -15,7 +15,7 @@ Only the last was built.
 
 ## The design
 A packed file has a map that says which grains of 64 bytes it keeps, and then those grains. Opened, it looks like the whole file with zeros for the rest, which is what a repair of all its blocks would have left.
-So reads, checksums, the scrub and repairs are unchanged. The sweeper for erasures writes the new file, by the same steps and with the same switch of the manifest. An erasure interrupts a packing.
+So reads, checksums, the scrub and repairs are unchanged. The sweeper for erasures writes the new file, by the same steps and with the same switch of the manifest. An erasure interrupts a packing [after one segment](bugs/steady-erasures-keep-a-node-from-packing.md).
 
 The map is stored twice. If both copies are bad, the file counts as a plain one with only bad blocks, and is mended from peers. The file's ID holds its size, so the manifest keeps its format.
 

@@ -98,6 +98,39 @@ TEST_P(Packing, MendsEachUnreadableSectorWithoutStopping) {
   for (const Epoch id : rig.live[0]) ASSERT_EQ(rig.read(rig.written[id.value]), Lookup::kReady);
 }
 
+TEST_P(Packing, CopiesASegmentWhoseHeaderIsUnreadable) {
+  const uint64_t before = rig.log->stored_bytes();
+  rig.host.disk().options.unreadable =
+      sim::Unreadable{.name = rig.segment_files().front(), .end = kBlockBytes};
+  pack();
+  ASSERT_TRUE(rig.host.up());
+  EXPECT_LT(rig.log->stored_bytes(), before * 3 / 4);
+  rig.restart();
+  EXPECT_TRUE(rig.holds_all());
+}
+
+TEST_P(Packing, IsNotRepeatedAfterARestart) {
+  for (int round = 0; round < 3; ++round) {
+    rig.restart();
+    rig.reset(1, Offset());
+    pack();
+  }
+  EXPECT_NE(packed_file(), "");
+  EXPECT_EQ(rig.metric("log_packed_segments_total"), 0);
+}
+
+TEST_P(Packing, GoesOnThoughOneSweepFollowsAnother) {
+  const uint64_t before = rig.log->stored_bytes();
+  rig.log->pack();
+  for (uint64_t sweep = 1; sweep <= 10; ++sweep) {
+    rig.log->start_sweep([](const Batch&, std::string&) { return true; },
+                         {{key_of(Epoch(1'000'000)), sweep}});
+    ASSERT_TRUE(rig.world.run_until([&] { return !rig.log->is_sweeping(); }));
+  }
+  EXPECT_LT(rig.log->stored_bytes(), before * 3 / 4);
+  EXPECT_TRUE(rig.holds_all());
+}
+
 // A known issue: see journal/bugs/bad-sectors-in-packed-segments-stop-shards.md.
 TEST_P(Packing, IsNotExpectedToMendTwoUnreadableMapsInPlace) {
   pack();

@@ -27,6 +27,13 @@ bool is_kept(const StoredBatch& batch, const Segment& segment, const Layout& lay
   return batch.first < layout.span(batch.shard).begin || layout.is_live(batch, segment.id);
 }
 
+// A packed file that was lost is mended into a whole one, and keeps its name.
+uint64_t present_bytes(Disk& disk, const Segment& segment) {
+  const auto file = disk.open(file_name(segment.file), {});
+  const Result<uint64_t> size = file ? (*file)->size() : file.failure();
+  return size ? std::min(*size, segment.size_bytes()) : segment.stored_bytes();
+}
+
 }  // namespace
 
 void SegmentCopy::read_more(SegmentFile& file) {
@@ -96,14 +103,16 @@ void SegmentCopy::redact(const BatchTable& table, const Log::Redactor& redactor)
   clear_gap(end, segment_.end_block() * kPayloadBytes);
 }
 
-bool SegmentCopy::is_worth_packing(const BatchTable& table, const Layout& layout) const {
+bool SegmentCopy::is_worth_packing(Disk& disk, const BatchTable& table, const Layout& layout) const {
   GrainMap grains(segment_);
   bool has_dropped = false;
   table.for_each([&](const StoredBatch& batch) {
     if (is_kept(batch, segment_, layout)) return grains.keep(batch.location());
     has_dropped = true;
   });
-  return has_dropped && grains.packed_blocks() * kBlockBytes < stored_bytes_ - stored_bytes_ / kLeastGainPart;
+  if (!has_dropped) return false;
+  const uint64_t present = present_bytes(disk, segment_);
+  return grains.packed_blocks() * kBlockBytes < present - present / kLeastGainPart;
 }
 
 void SegmentCopy::pack(const BatchTable& table, const Layout& layout) {
@@ -125,13 +134,15 @@ void SegmentCopy::pack(const BatchTable& table, const Layout& layout) {
   stored_bytes_ = grains.packed_blocks() * kBlockBytes;
 }
 
-Status SegmentCopy::write_more(Disk& disk, SegmentFile& original, FileId target) {
+Status SegmentCopy::write_more(Disk& disk, ClusterId cluster, SegmentFile& original, FileId target) {
   const uint64_t first = segment_.id + written_blocks_;
   const uint64_t count = std::min(kStepBlocks, unwritten_bytes() / kBlockBytes);
   const Blocks blocks(count);
   for (uint64_t block = first; block < first + count; ++block) {
     char* to = blocks.at(block - first);
-    if (block == segment_.id || block >= segment_.end_block()) {
+    if (block == segment_.id) {
+      if (!original.read_one(segment_, block, to)) make_lost_header(to, cluster, segment_);
+    } else if (block >= segment_.end_block()) {
       if (Status status = original.read_one(segment_, block, to); !status) return status;
     } else {
       payload(block).copy(to, kPayloadBytes);

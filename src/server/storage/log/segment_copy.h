@@ -21,7 +21,7 @@ class SegmentCopy {
 
   // Redacts the batches that the table lists, and zeroes the entries of all others. No block may be bad.
   void redact(const BatchTable& table, const Log::Redactor& redactor);
-  bool is_worth_packing(const BatchTable& table, const Layout& layout) const;
+  bool is_worth_packing(Disk& disk, const BatchTable& table, const Layout& layout) const;
   // Leaves out the batches that were dropped. No block may be bad.
   void pack(const BatchTable& table, const Layout& layout);
   FileId file_id(FileId serial) const {
@@ -36,7 +36,7 @@ class SegmentCopy {
   Bytes payload(uint64_t block) const { return view({block * kPayloadBytes, kPayloadBytes}); }
 
   // Once this has written all, the copy is durable under the name of `target`.
-  Status write_more(Disk& disk, SegmentFile& original, FileId target);
+  Status write_more(Disk& disk, ClusterId cluster, SegmentFile& original, FileId target);
   uint64_t unwritten_bytes() const { return segment_.size_bytes() - written_blocks_ * kBlockBytes; }
   uint64_t needed_bytes() const { return std::min(unwritten_bytes(), stored_bytes_); }
   // The next write is the first.

@@ -45,6 +45,11 @@ Failure beyond_repair(FileId file) {
 
 Failure missing(const std::string& file) { return {text(file, " is missing"), ENOENT, file}; }
 
+// Only a boot without a manifest asks what a segment follows, and that couldn't have read this one anyway.
+void make_lost_header(char* block, ClusterId cluster, const Segment& segment) {
+  write_segment_header(block, cluster, {segment.id, segment.salt, segment.id * kPayloadBytes});
+}
+
 Result<std::shared_ptr<File>> open_segment(Disk& disk, FileId id) {
   auto file = disk.open(file_name(id), {.direct = true});
   if (file && is_packed(id)) return open_packed(*file, id);
@@ -259,9 +264,8 @@ Status SegmentFile::finish_mending(const Segment& segment, ClusterId cluster) {
   const std::string name = file_name(segment.file);
   if (!is_absent(disk_->open(name, {}))) return {};
   if (!file_) return missing(name);
-  // Only a boot without a manifest asks what a segment follows, and that can't read patches.
   const Blocks header(1);
-  write_segment_header(header.at(0), cluster, {segment.id, segment.salt, segment.id * kPayloadBytes});
+  make_lost_header(header.at(0), cluster, segment);
   Status status = file_->write(0, header.view(0, 1));
   if (status) status = check_tables(segment, cluster);
   if (status) status = file_->sync();

@@ -37,6 +37,7 @@ struct Scan {
 // For a segment that has lost its layout.
 Failure beyond_repair(FileId file);
 Failure missing(const std::string& file);
+void make_lost_header(char* block, ClusterId cluster, const Segment& segment);
 
 // Opens the file for direct reads and writes, or else the part of it that has been mended.
 Result<std::shared_ptr<File>> open_segment(Disk& disk, FileId id);

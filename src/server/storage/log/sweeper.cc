@@ -34,6 +34,8 @@ Status mark_swept(Disk& disk, ClusterId cluster, Segment segment, FileId clean_f
 // A recycled file has old bytes beyond its new segment's end, so none may be taken from now on.
 void Sweeper::start(Log::Redactor redactor, std::vector<Log::Target> targets) {
   CHECK(!is_running() && redactor);
+  start_packing();
+  packs_first_ = is_packing_;
   targets_ = std::make_shared<const std::vector<Log::Target>>(std::move(targets));
   redactor_ = std::move(redactor);
   space_.set_recycling(false);
@@ -46,7 +48,7 @@ bool Sweeper::start_packing() {
   if (!unpacked_from_) return false;
   const std::vector<Segment>& all = shared_.catalog.all();
   const auto unsealed = std::ranges::find_if_not(all, &Segment::sealed);
-  end_ = unsealed == all.begin() ? 0 : unsealed[-1].id + 1;
+  packing_end_ = unsealed == all.begin() ? 0 : unsealed[-1].id + 1;
   begin_at(*std::exchange(unpacked_from_, std::nullopt));
   return is_packing_ = true;
 }
@@ -64,12 +66,12 @@ const std::shared_ptr<const Layout>& Sweeper::layout() {
 }
 
 std::optional<Sweeper::Step> Sweeper::next_step(Time& wake) {
-  if (is_running() && (is_packing_ || stage_ == Stage::kIdle)) {
+  if (copy_ && shared_.catalog.find(copy_->segment().id) == nullptr) drop_copy();
+  if (is_running() && (is_packing_ ? !packs_first_ : stage_ == Stage::kIdle)) {
     if (std::exchange(is_packing_, false)) unpacked_from_ = next_block_;
     begin_at(0);
   }
   if (stage_ == Stage::kIdle || writer_.first_open() < end_) return std::nullopt;
-  if (copy_ && shared_.catalog.find(copy_->segment().id) == nullptr) drop_copy();
   if (stage_ == Stage::kChoosing && shared_.env.now >= step_at_) choose_segment();
   if (shared_.env.now < step_at_) {
     wake = std::min(wake, step_at_);
@@ -89,11 +91,11 @@ std::optional<Sweeper::Step> Sweeper::next_step(Time& wake) {
 
 void Sweeper::choose_segment() {
   const Segment* segment = shared_.catalog.at_or_after(next_block_);
-  if (segment == nullptr || segment->id >= end_) {
+  if (segment == nullptr || segment->id >= (is_packing_ ? packing_end_ : end_)) {
     stage_ = Stage::kFinishing;
   } else if (repairs_.next_bad(segment->id).value_or(UINT64_MAX) < segment->end_block()) {
     // A bad block still has most of its bytes, and its patch may be older than the erasure.
-    step_at_ = shared_.env.now + kRetryPause;
+    pause();
   } else if (segment->sealed()) {
     copy_ = std::make_shared<SegmentCopy>(*segment);
     stage_ = Stage::kProbing;
@@ -105,7 +107,13 @@ void Sweeper::rest() {
   step_at_ = shared_.env.now + std::min(rests * (shared_.env.now - step_began_), kLongestRest);
 }
 
+void Sweeper::pause() {
+  step_at_ = shared_.env.now + kRetryPause;
+  packs_first_ = false;
+}
+
 void Sweeper::drop_copy() {
+  packs_first_ = false;
   // Giving many pages back is slow.
   shared_.env.disk().start_job([copy = std::move(copy_)] { copy->release_memory(); }, [] {});
   stage_ = Stage::kChoosing;
@@ -126,13 +134,13 @@ Sweeper::Step Sweeper::probe() {
 }
 
 Sweeper::Step Sweeper::weigh() {
-  return decide(
-      [cluster = shared_.env.cluster, copy = copy_, layout = layout()](SegmentFile& file) -> Result<bool> {
-        BatchTable table;
-        if (const Status status = file.load_table(copy->segment(), cluster, table); !status)
-          return status.failure();
-        return copy->is_worth_packing(table, *layout);
-      });
+  return decide([&disk = shared_.env.disk(), cluster = shared_.env.cluster, copy = copy_,
+                 layout = layout()](SegmentFile& file) -> Result<bool> {
+    BatchTable table;
+    if (const Status status = file.load_table(copy->segment(), cluster, table); !status)
+      return status.failure();
+    return copy->is_worth_packing(disk, table, *layout);
+  });
 }
 
 Sweeper::Step Sweeper::decide(std::function<Result<bool>(SegmentFile&)> is_needed) {
@@ -162,7 +170,7 @@ Sweeper::Step Sweeper::read() {
             for (const uint64_t block : copy_->bad_blocks()) repairs_.report(block);
             if (copy_->bad_blocks().empty()) return;
             drop_copy();
-            step_at_ = shared_.env.now + kRetryPause;
+            pause();
           }};
 }
 
@@ -212,7 +220,7 @@ Sweeper::Step Sweeper::write() {
     const auto free = disk.free_bytes();
     Status status = free && *free < copy->needed_bytes() + spare_bytes
                         ? Failure{"the disk has no room", ENOSPC}
-                        : copy->write_more(disk, *file, new_file);
+                        : copy->write_more(disk, cluster, *file, new_file);
     if (status && copy->unwritten_bytes() == 0)
       return mark_swept(disk, cluster, copy->segment(), new_file, last);
     *no_room = !status && status.failure().error_number == ENOSPC;
@@ -222,7 +230,7 @@ Sweeper::Step Sweeper::write() {
   };
   return {copy_->segment(), job, [this, no_room] {
             rest();
-            if (*no_room) step_at_ = shared_.env.now + kRetryPause;
+            if (*no_room) pause();
             if (copy_->unwritten_bytes() == 0) on_replaced();
           }};
 }

@@ -59,6 +59,7 @@ class Sweeper {
   Step finish_packing();
   Step finish();
   void rest();
+  void pause();
   void drop_copy();
   void go_on();
   void on_replaced();
@@ -74,6 +75,9 @@ class Sweeper {
   Log::Redactor redactor_;
   std::shared_ptr<const std::vector<Log::Target>> targets_;
   bool is_packing_ = false;
+  // A sweep lets that finish one segment, unless it must pause. Steady erasures would otherwise stop it.
+  bool packs_first_ = false;
+  SegmentId packing_end_ = 0;
   // The layout's resets for which it is to pack, and for which it has or is about to. An earlier boot may
   // have left work.
   std::optional<uint64_t> wanted_resets_;
