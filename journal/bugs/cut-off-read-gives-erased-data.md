@@ -1,17 +1,17 @@
-# Open: a read with `upto` gives erased data
+# A read with `upto` gave erased data
 
-**Found by.** A model. [The promises](../../docs/promises.md) leave it out.
+**Found by.** A model. The promises left it out.
 
-**How it shows.** An engine and a replica that are cut off from the sequencers answer a read with `upto`, though an erasure has returned meanwhile.
+**How it showed.** An engine and a replica that were cut off from the sequencers answered a read with `upto`, though an erasure had returned meanwhile.
 
-**Why it stays.** They hear the same whether or not the erasure has happened. So either they refuse every such read, or each erasure waits for every node, or leases make safety depend on clocks.
-The fifth promise lets cut-off nodes serve what is ordered, and programs rely on that. `erase --wait` is the second choice, since it returns only when no member's files have the data.
+**Cause.** Such a read took no fence, and both nodes hear the same whether or not the erasure has happened.
 
-**Second reading.** The promise only says that a cut-off node may serve such reads. A replica that was removed while it was cut off can serve the data even after `erase --wait`.
+**Fix.** From cluster version 2 on it takes a fence, beside its fetch. If none comes, the engine asks every storage loop whether it knows of a further erasure or a newer list of members. The leader answers an erasure only once a replica has applied it, so one of the loops would say so.
+A replica on a node that the engine doesn't know of got its copy from a known one, which then tells of the new member. That rests on the source having heard of the node that it copied to, which isn't enforced. To miss it, every storage node must be cut off from the sequencers from before that node joined (reasoned).
 
-**Tried.** Every read took a fence, also one with `upto`. The case then passed. But no engine served the ordered prefix without the sequencers, and three stories failed, among them `Promises.ACutOffEngineRefusesButServesTheOrderedPrefix`.
-So while the sequencers are down, no record at all could be read, which 0.4.0 allows. It wasn't kept.
+**Tried in vain.** A fence alone passed the case, but then no record at all could be read while the sequencers were down, and three stories failed.
+A majority of each shard in place of all loops was rejected on paper: a shard can be rebuilt from one replica, and its old majority would then vouch for data that the new one has erased.
 
-**Left to try.** An erasure waits for a majority of the storage loops, and an engine that gets no fence asks such a majority for their counts of erasures. That must also hold through changes of members.
+**Cost (reasoned).** A read with `upto` shares a fence round, which a scan waits for before it fetches. During an election it waits 100 ms longer. While the sequencers are down, it is refused if a storage node is down or has restarted, or if the cluster is large. An erasure takes one more report, which its shard's replicas send at once. There are two new messages.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The stories `ErasingCutOff.*`, and the case of this name.

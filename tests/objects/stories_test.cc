@@ -59,7 +59,7 @@ TEST_F(ObjectStories, ACallerWhoseOwnOperationFailedIsNotGivenAnothersRefusal) {
 
 TEST_F(ObjectStories, ATransactionIsAllOrNothingWhereverItsEngineFreezes) {
   std::set<std::vector<uint64_t>> outcomes;
-  for (Duration delay = 0us; delay < 8ms; delay += 100us) {
+  for (Duration delay = 0us; delay < 8ms; delay += 20us) {
     const std::vector<std::string> keys{text("home", delay.count()), text("other", delay.count())};
     const auto committing = set_both_to_one(first, keys);
     cluster.run_for(delay);

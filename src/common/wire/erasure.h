@@ -69,4 +69,20 @@ struct TellBoundary {
   std::optional<TagKey> erased;    // Or if an earlier erasure of this tag has done all that the call asks.
 };
 
+// From an engine that gets no fence to every storage loop, from the second cluster version on.
+struct AskErasureCount {
+  static constexpr uint8_t kType = 46;
+  BootId boot{};
+  uint64_t round = 0;
+};
+
+// Only a registered loop answers, since it has applied all that its earlier boots had.
+struct TellErasureCount {
+  static constexpr uint8_t kType = 47;
+  AskErasureCount asked;
+  IncarnationId incarnation{};
+  MetaIndex members_index;
+  uint64_t erasures = 0;
+};
+
 }  // namespace metalog::wire

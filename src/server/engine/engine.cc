@@ -49,9 +49,9 @@ class Engine final : public Actor, Feed::Listener {
         clients_(env, options.memory_bytes / 4),
         router_(env, feed_, options.rack),
         context_{env, feed_, clients_, router_, seq_ranges_},
-        reads_(context_, options.memory_bytes / 4),
+        reads_(context_, roll_call_, options.memory_bytes / 4),
         appends_(context_, reads_, meters_, options.network_repeats),
-        scans_(context_, options.memory_bytes / 8),
+        scans_(context_, roll_call_, options.memory_bytes / 8),
         commands_(context_, reads_),
         on_trim_(options.on_trim),
         on_settings_(options.on_settings) {}
@@ -83,6 +83,13 @@ class Engine final : public Actor, Feed::Listener {
         if (const auto reply = message.as<wire::AdminReply>(); reply && !meters_.on_reply(*reply))
           commands_.on_reply(*reply);
         return;
+      case wire::TellErasureCount::kType:
+        if (const auto told = message.as<wire::TellErasureCount>();
+            told && roll_call_.on_answer(from, *told)) {
+          reads_.on_roll_call();
+          scans_.on_roll_call();
+        }
+        return;
       case wire::CallAnswer::kType:
       case wire::Error::kType:
         if (from == env_.self) calls_.on_answer(message);
@@ -105,7 +112,8 @@ class Engine final : public Actor, Feed::Listener {
     commands_.poll();
     held_lists_.poll();
     const Time report_at = meters_.poll();
-    const Time next = std::min(feed_.poll(), report_at);
+    const Time ask_at = roll_call_.poll();
+    const Time next = std::min({feed_.poll(), report_at, ask_at});
     clients_.end_turn();
     if (std::exchange(wants_turn_, false)) return env_.now;
     return std::min({next, reads_.next_timer(), appends_.next_timer(), scans_.next_timer(),
@@ -416,6 +424,7 @@ class Engine final : public Actor, Feed::Listener {
   Router router_;
   RecentSeqRanges seq_ranges_{env_.tuning.recent_seq_ranges};
   Context context_;
+  RollCall roll_call_{context_};
   Reads reads_;
   Appends appends_;
   Scans scans_;

@@ -20,8 +20,9 @@ Buffer reversed(Bytes valid_items) {
 
 }  // namespace
 
-Reads::Reads(const Context& context, size_t early_answer_bytes)
+Reads::Reads(const Context& context, RollCall& roll_call, size_t early_answer_bytes)
     : context_(context),
+      roll_call_(roll_call),
       slots_(Pool::kReads, static_cast<uint32_t>(context.env.random.next())),
       fencing_(context.feed),
       early_(early_answer_bytes),
@@ -83,20 +84,24 @@ void Reads::begin(Read& read, Bytes id) {
   if (!id.empty()) read.id = std::make_unique<std::string>(id);
   new (&read.tries) Tries;
   read.ticket = {};
+  read.round = 0;
   read.tail_at_start = SeqNum::max();
   read.fenced_length = {};
   read.compacted = context_.state().erasures().compacted();
   read.stage = Stage::kFencing;
   read.hot = read.waited = read.answered = false;
-  if (!read.query.needs_fence(context_)) return pin(read) ? fetch(read) : void();
+  const bool is_ordered = !read.query.needs_fence(context_);
+  if (is_ordered && (read.append != 0 || !read.query.must_hear_of_erasures(context_)))
+    return pin(read) ? fetch(read) : void();
   read.ticket = context_.feed.request_fence();
+  if (is_ordered) read.round = roll_call_.join(read.ticket, read.caller.deadline);
   CHECK(!is_fenced(read));  // A fence that has passed may predate the request.
   const State& state = context_.state();
   bool fetches = context_.founded();
   if (fetches) {
     read.shard = state.home_of(read.tag);
     read.tail_at_start = state.tail();
-    read.hot = busy_.has(read.tag);
+    read.hot = !is_ordered && busy_.has(read.tag);
     // A hot tag's fetch has to follow the fence. A relay can see to that a hop sooner.
     fetches = !read.hot || context_.router.relay() != Address();
   }
@@ -106,7 +111,7 @@ void Reads::begin(Read& read, Bytes id) {
 }
 
 bool Reads::pin(Read& read) {
-  const bool fenced = read.ticket != FenceTicket();
+  const bool fenced = read.ticket != FenceTicket() && read.round == 0;
   CHECK(read.stage == Stage::kFencing && is_fenced(read));
   CHECK(fenced || read.query.upto);  // Only a known snapshot needs no fence.
   const State& state = context_.state();
@@ -126,6 +131,14 @@ void Reads::on_fence(Read& read) {
   if (read.stage != Stage::kFencing || !pin(read)) return;
   refetched_ += read.answered ? 1 : 0;  // There was no room to keep that answer.
   if (read.answered || read.tries.count == 0) fetch(read);
+}
+
+void Reads::on_roll_call() {
+  slots_.for_each([&](Read& read) {
+    if (read.stage != Stage::kFencing || is_fenced(read) || !roll_call_.has_passed(read.round)) return;
+    read.ticket = {};
+    on_fence(read);
+  });
 }
 
 void Reads::fetch(Read& read) {

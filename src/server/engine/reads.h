@@ -12,6 +12,7 @@
 #include "server/engine/fence_queue.h"
 #include "server/engine/fetch_reply.h"
 #include "server/engine/latencies.h"
+#include "server/engine/roll_call.h"
 #include "server/engine/silent_shards.h"
 #include "server/engine/vigil.h"
 #include "server/engine/waiters.h"
@@ -33,7 +34,7 @@ struct Check {
 
 class Reads {
  public:
-  Reads(const Context& context, size_t early_answer_bytes);
+  Reads(const Context& context, RollCall& roll_call, size_t early_answer_bytes);
 
   // `follows` makes it a wire::Follow.
   void start(Address client, const wire::Read& request, bool follows = false);
@@ -48,6 +49,7 @@ class Reads {
                   const std::function<void(const wire::FetchReply&)>& pass_on);
   void on_entry(const Change& change);
   void on_snapshot();
+  void on_roll_call();
   const Caller& caller_of(Token token) { return slots_.in_slot_of(token).caller; }
   void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
@@ -77,10 +79,11 @@ class Reads {
     Tries tries;
     Loan loan;
     FenceTicket ticket;
-    SeqNum tail_at_start;    // SeqNum::max() for a read without a fence.
-    Offset fenced_length;    // Its shard's, once it has a fence.
-    uint64_t compacted = 0;  // Erasures, when it got its token.
-    Token append = 0;        // Set for a check, which has no client.
+    RollCall::Round round = 0;  // Only if it needs its fence for nothing but erasures.
+    SeqNum tail_at_start;       // SeqNum::max() for a read without a fence.
+    Offset fenced_length;       // Its shard's, once it has a fence.
+    uint64_t compacted = 0;     // Erasures, when it got its token.
+    Token append = 0;           // Set for a check, which has no client.
     ShardId shard = 0;
     Stage stage{};
     bool hot = false;
@@ -132,6 +135,7 @@ class Reads {
   void end_wait(Read& read);
 
   Context context_;
+  RollCall& roll_call_;
   Slots<Read> slots_;
   FenceQueue fencing_;  // Only those that have nothing else to wait for.
   EarlyAnswers early_;

@@ -16,8 +16,12 @@ constexpr size_t kPageBytesInSilence = kSmallPageBytes / 2;
 
 }  // namespace
 
-Scans::Scans(const Context& context, size_t ahead_bytes)
-    : context_(context), slots_(Pool::kScans, 0), streams_(context, ahead_bytes), fencing_(context.feed) {}
+Scans::Scans(const Context& context, RollCall& roll_call, size_t ahead_bytes)
+    : context_(context),
+      roll_call_(roll_call),
+      slots_(Pool::kScans, 0),
+      streams_(context, ahead_bytes),
+      fencing_(context.feed) {}
 
 void Scans::start(Caller caller, const wire::Scan& request) {
   Query query;
@@ -31,10 +35,21 @@ void Scans::start(Caller caller, const wire::Scan& request) {
           .selection = {request.read.backward, std::string(request.prefix), request.share, request.batches}};
   context_.clients.track(scan.caller, scan.token);
   slots_.set_timer(scan, caller.deadline);
-  query.needs_fence(context_) ? fencing_.add(scan.token) : pin(scan);
+  if (query.needs_fence(context_)) return fencing_.add(scan.token);
+  if (!query.must_hear_of_erasures(context_)) return pin(scan);
+  const FenceTicket ticket = context_.feed.request_fence();
+  fencing_.add(scan.token, ticket);
+  scan.round = roll_call_.join(ticket, caller.deadline);
+}
+
+void Scans::on_roll_call() {
+  slots_.for_each([&](Scan& scan) {
+    if (roll_call_.has_passed(scan.round)) pin(scan);
+  });
 }
 
 void Scans::pin(Scan& scan) {
+  if (scan.stage != Stage::kFencing) return;
   const SeqNum tail = context_.state().tail();
   scan.query.pin(tail, context_.feed.fenced_tail()) ? begin_or_wait(scan)
                                                     : refuse(scan, scan.query.beyond(tail));

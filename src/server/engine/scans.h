@@ -6,6 +6,7 @@
 #include "common/wire/scan.h"
 #include "server/engine/fence_queue.h"
 #include "server/engine/query.h"
+#include "server/engine/roll_call.h"
 #include "server/engine/scan_streams.h"
 #include "server/engine/vigil.h"
 
@@ -13,10 +14,11 @@ namespace metalog::engine {
 
 class Scans {
  public:
-  Scans(const Context& context, size_t ahead_bytes);
+  Scans(const Context& context, RollCall& roll_call, size_t ahead_bytes);
 
   void start(Caller caller, const wire::Scan& request);
   void on_reply(const wire::FetchReply& reply) { streams_.on_reply(reply); }
+  void on_roll_call();
   const Caller& caller_of(Token token) { return slots_.in_slot_of(token).caller; }
   void abandon(Token token, const std::optional<Refusal>& refusal);
   void poll();
@@ -34,6 +36,7 @@ class Scans {
     Query query;
     Selection selection;
     Stage stage{};
+    RollCall::Round round = 0;  // Only if it needs its fence for nothing but erasures.
     SeqNum snapshot;
     SeqNum end;  // The position at which the range ends.
     Token stream = 0;
@@ -65,6 +68,7 @@ class Scans {
   void close(Scan& scan);
 
   Context context_;
+  RollCall& roll_call_;
   Slots<Scan> slots_;
   ScanStreams streams_;
   FenceQueue fencing_;

@@ -30,7 +30,10 @@ void Eraser::on_command(const wire::Commander& commander, const wire::EraseComma
   // An engine sends only what lies within its own tail, so this leader is new or deposed.
   if (command.upto > committed.tail()) return;
   const TagKey tag = tip.hasher(env_.cluster)(command.tag);
-  if (is_erased(committed.erasures(), tag, command.upto)) return committed_.push_back({commander, tag});
+  if (is_erased(committed.erasures(), tag, command.upto)) {
+    if (committed_.size() < kMaxGathered) committed_.push_back({commander, tag});
+    return;
+  }
   const ShardId home = tip.home_of(tag);
   const ShardState& shard = tip.shard(home);
   const Member* primary = tip.member_at(shard.primary);
@@ -80,10 +83,28 @@ void Eraser::poll() {
   // After a large job, every snapshot would otherwise have its whole list until the next erasure.
   const bool may_compact = env_.now >= compact_at_ && raft_.tip().erasures().weight() > kept_erasures_;
   const bool may_propose = !in_flight && env_.now >= paused_until_ && (!gathered_.empty() || may_compact);
-  if (committed_.empty() && !may_propose) return;
+  if ((committed_.empty() && !may_propose) || !have_erasures_spread()) return;
   const Slowest behind = slowest();
   for (const Call& call : std::exchange(committed_, {})) answer(call, behind);
   if (may_propose) propose(behind);
+}
+
+// Whether a replica has applied all that are committed. An engine that gets no fence learns of them there.
+bool Eraser::have_erasures_spread() {
+  const State& committed = raft_.log().committed();
+  const uint64_t count = committed.erasures().count();
+  if (count == spread_ || committed.version() < kSecondClusterVersion) return true;
+  if (std::exchange(spreading_, count) != count) spreading_at_ = committed.index();
+  for (ShardId id = 0; id < committed.shard_count(); ++id) {
+    const ShardState& shard = committed.shard(id);
+    for (const Address replica : shard.replicas) {
+      if (!shard.is_newcomer(replica) && progress_.loop(replica).applied >= spreading_at_) {
+        spread_ = count;
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 // A call that still waits for its purge would erase again once its erasure is no longer listed.

@@ -45,6 +45,7 @@ class Eraser {
   };
 
   Slowest slowest() const;
+  bool have_erasures_spread();
   uint64_t compactable(uint64_t purged);
   void propose(const Slowest& slowest);
   void answer(const Call& call, const Slowest& slowest);
@@ -61,6 +62,9 @@ class Eraser {
   std::vector<Call> proposed_;
   std::vector<Call> committed_;
   MetaIndex proposed_at_;
+  uint64_t spread_ = 0;     // So many erasures have reached a replica.
+  uint64_t spreading_ = 0;  // So many will have,
+  MetaIndex spreading_at_;  // once one has applied this entry.
   Time compact_at_{};
   Time paused_until_{};
   std::deque<std::pair<Time, uint64_t>> purges_;  // When each count of purged erasures was first seen.

@@ -94,6 +94,7 @@ class Storage final : public Actor, private Feed::Listener {
   void receive(Address from, const Message& message) override {
     if (message.type == Replicate::kType && !standstill_) return on_replicate(from, message.body);
     if (tell_what_it_has_seen(env_, feed_.state(), anchor_.seen(), from, message)) return;
+    if (const auto ask = message.as<wire::AskErasureCount>()) return tell_erasure_count(from, *ask);
     if (standstill_) return receive_while_stopped(from, message);
     if (is_bundle(message.type)) return on_bundle(from, message);
     if (const auto forward = message.as<wire::Forward>()) return on_forward(from, *forward);
@@ -275,6 +276,13 @@ class Storage final : public Actor, private Feed::Listener {
                         AtStake::kPlaced);
   }
 
+  void tell_erasure_count(Address engine, const wire::AskErasureCount& ask) {
+    const State& state = feed_.state();
+    if (!registered_) return;
+    env_.send(engine, wire::TellErasureCount{ask, state.incarnations().current(), state.members_index(),
+                                             state.erasures().count()});
+  }
+
   void receive_while_stopped(Address from, const Message& message) {
     standstill_->receive(from, message);
     feed_.receive(from, message);
@@ -359,6 +367,14 @@ class Storage final : public Actor, private Feed::Listener {
     for (const LinkedRecords& linked : change.linked) scheduler_.note_progress(linked.shard);
     if (!change.only_cut || !replaces_) follow_metalog();
     if (!change.only_cut && feed_.state().is_forgetting()) report_at_ = {};
+    if (std::exchange(seen_erasures_, feed_.state().erasures().count()) != seen_erasures_) report_erasure();
+  }
+  // Its call waits until a replica has reported it. One shard's replicas are enough for that.
+  void report_erasure() {
+    const State& state = feed_.state();
+    if (state.version() >= kSecondClusterVersion && seen_erasures_ > state.erasures().compacted() &&
+        placed_here(state.home_of(state.erasures().at(seen_erasures_).tag)))
+      busy_report_at_ = {};
   }
   void on_snapshot() override { follow_metalog(); }
   void on_new_upstream() override { report_at_ = {}; }
@@ -684,6 +700,7 @@ class Storage final : public Actor, private Feed::Listener {
   Time report_at_{};
   Time busy_report_at_ = kNever;
   Time busy_until_{};
+  uint64_t seen_erasures_ = 0;
   Address asking_relay_{};  // One that is answered in this turn.
 };
 
