@@ -9,6 +9,6 @@
 **Fix.** Such a replica copies them from a peer, and its checkpoint says whether it has. That needs cluster version 2.
 The copy isn't part of the copy of markers, since a replica of an untrimmed log makes none, and would lack the tags after a later trim.
 
-**Cost.** A rebuild also moves 24 bytes for each erased tag. Nothing waits for that, so a repeat can still be refused in the moments until it is done. Backups don't have these tags.
+**Cost.** A rebuild also moves 24 bytes for each erased tag. [A second fix](repeated-erasure-is-too-old-after-a-restore.md) covers the time until that is done, and backups.
 
 **Test.** `OldErasure.IsStillToldAsPurgedAfterEveryReplicaWasRebuilt`.

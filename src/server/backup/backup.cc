@@ -40,6 +40,8 @@ class Backup final : public Actor, private Feed::Listener {
       shards_[page->shard].on_markers(from, *page, message.body.size());
     } else if (const auto held = message.as<storage::PulledHeld>(); held && held->shard < shards_.size()) {
       shards_[held->shard].on_held(from, *held, message.body.size());
+    } else if (const auto tags = message.as<storage::PulledErased>(); tags && tags->shard < shards_.size()) {
+      shards_[tags->shard].on_erased(from, *tags, message.body.size());
     }
     void_cut_if_outdated();
   }
@@ -197,6 +199,16 @@ class Backup final : public Actor, private Feed::Listener {
     return manifests;
   }
 
+  std::vector<Marker> erased_tags() const {
+    std::vector<Marker> tags;
+    if (cut_.version() < kSecondClusterVersion) return tags;
+    for (const ShardCopy& shard : shards_) std::ranges::copy(shard.erased_tags(), std::back_inserter(tags));
+    const Erasures& followed = shared_.erasures;
+    for (uint64_t number = followed.compacted() + 1; number <= cut_.erasures().compacted(); ++number)
+      tags.push_back({followed.at(number).tag, followed.at(number).upto});
+    return tags;
+  }
+
   // A replica's markers reflect every trim and forgetting that it has applied, so the cut must have them too.
   void go_on() {
     if (stage_ == Stage::kCopyingMarkers && all_have_markers()) {
@@ -250,7 +262,7 @@ class Backup final : public Actor, private Feed::Listener {
   void finish_folder() {
     CHECK(!first_behind() && feed_.state().erasures().count() == cut_.erasures().count());
     stage_ = Stage::kFinishing;
-    Manifest manifest{env_.cluster, cut_, shard_manifests()};
+    Manifest manifest{env_.cluster, cut_, shard_manifests(), {}, erased_tags()};
     const BackupSummary summary{cut_.tail(), shared_.progress.copied_bytes, manifest.size_bytes()};
     job_.start(
         [this, manifest = std::move(manifest)] { return folder_.finish(manifest); },

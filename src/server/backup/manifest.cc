@@ -10,6 +10,7 @@ namespace metalog::backup {
 namespace {
 
 constexpr uint32_t kVersion = 4;
+constexpr uint32_t kVersionWithErasedTags = 5;
 
 struct Content {
   std::string snapshot;
@@ -69,21 +70,28 @@ Result<Manifest> read_manifest(Disk& folder, const std::string& name) {
   if (!take_envelope(rest, envelope) || !rest.empty()) return damaged;
   const ClusterId cluster = envelope.format.cluster;
   const bool is_first_version = envelope.format.version == 1;
-  const uint32_t readable = std::clamp(envelope.format.version, 1U, kVersion);
+  const uint32_t readable = std::clamp(envelope.format.version, 1U, kVersionWithErasedTags);
   if (Status own = check_format(envelope.format, format_of(cluster, readable), "the backup"); !own)
     return own.failure();
   Bytes fields = envelope.content;
   Content content;
   std::vector<Erasure> later;
-  if (!take(fields, content) || (!fields.empty() && !take(fields, later)) || !fields.empty()) return damaged;
+  std::vector<Marker> erased;
+  if (!take(fields, content) || (!fields.empty() && !take(fields, later)) ||
+      (readable == kVersionWithErasedTags && !take(fields, erased)) || !fields.empty())
+    return damaged;
   Result<State> state = State::from_snapshot(content.snapshot);
   if (!state && state.failure().error_number == EPROTO) return state.failure();
   if (!state || state->shard_count() == 0 || state->shard_count() != content.shards.size()) return damaged;
   if (std::ranges::any_of(later, [&](const Erasure& one) { return one.upto > state->tail(); }))
     return damaged;
+  const auto is_impossible = [&](const Marker& one) {
+    return one.tag == kWholeShard || one.seq == SeqNum() || one.seq > state->tail();
+  };
+  std::erase_if(erased, is_impossible);
   // Version 1 counted erasures past the cut, so its later backups may have passed erased data over.
   if (is_first_version) vouch_for_at_most(state->erasures().compacted(), content.shards);
-  return Manifest{cluster, std::move(*state), std::move(content.shards), std::move(later)};
+  return Manifest{cluster, std::move(*state), std::move(content.shards), std::move(later), std::move(erased)};
 }
 
 Result<Manifest> read_finished(Disk& folder) {
@@ -104,7 +112,10 @@ std::string encode_manifest(const Manifest& manifest) {
   Content content{manifest.state.snapshot(), manifest.shards};
   // A restore may give the numbers of later erasures out again, to other tags.
   vouch_for_at_most(manifest.state.erasures().count(), content.shards);
-  return with_checksum({format_of(manifest.cluster), encoded(content) + encoded(manifest.later_erasures)});
+  const std::string fields = encoded(content) + encoded(manifest.later_erasures);
+  if (manifest.erased_tags.empty()) return with_checksum({format_of(manifest.cluster), fields});
+  return with_checksum(
+      {format_of(manifest.cluster, kVersionWithErasedTags), fields + encoded(manifest.erased_tags)});
 }
 
 }  // namespace metalog::backup

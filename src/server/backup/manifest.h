@@ -58,6 +58,9 @@ struct Manifest {
   // first, with no `upto` past the cut. The pieces may lack any part of their data, so a restore must order
   // them.
   std::vector<Erasure> later_erasures;
+  // How far tags were erased by erasures that the state no longer lists, so that a repeat of one is known.
+  // Only a finished backup has them, from the second cluster version on.
+  std::vector<Marker> erased_tags{};
 };
 
 // These block. Reading fails with ENOENT if the file is missing, EBADMSG if it is damaged, and EPROTO if it

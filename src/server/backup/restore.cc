@@ -10,6 +10,7 @@
 #include "server/sequencer/placement.h"
 #include "server/sequencer/raft/log.h"
 #include "server/storage/anchor.h"
+#include "server/storage/erase/erased_tags.h"
 #include "server/storage/erase/purger.h"
 #include "server/storage/replica/replica.h"
 #include "server/storage/trim/footprint.h"
@@ -87,7 +88,14 @@ class StorageRestore final : public Restore {
   }
 
  private:
-  enum class Stage { kCopyingMarkers, kCopyingLogs, kSyncingLog, kCheckpointing, kAnchoring };
+  enum class Stage {
+    kCopyingErasedTags,
+    kCopyingMarkers,
+    kCopyingLogs,
+    kSyncingLog,
+    kCheckpointing,
+    kAnchoring
+  };
 
   Status open() {
     auto log = Log::open(env_, with_slack(options_.storage.log));
@@ -124,7 +132,26 @@ class StorageRestore final : public Restore {
       if (Status status = held_->poll(log_->reserve_bytes()); !status) return end(status);
     }
     if (job_.running() || log_->congested() || index_->congested() || (held_ && held_->congested())) return;
+    if (stage_ == Stage::kCopyingErasedTags && !copy_erased_tags()) return;
     stage_ == Stage::kCopyingMarkers ? copy_markers() : copy_logs();
+  }
+
+  // True once all are indexed. A loop indexes only the erasures that it purges itself.
+  bool copy_erased_tags() {
+    const std::vector<Marker>& unlisted = options_.manifest.erased_tags;
+    const Erasures& listed = options_.manifest.state.erasures();
+    const size_t count = unlisted.size() + (listed.count() - listed.compacted());
+    for (const size_t end = std::min(count, copied_erased_tags_ + kErasedTagsInATurn);
+         copied_erased_tags_ < end;) {
+      if (const size_t at = copied_erased_tags_++; at < unlisted.size()) {
+        storage::note_erased_tag(*index_, options_.state, env_.self, unlisted[at]);
+      } else {
+        const Erasure& erasure = listed.at(listed.compacted() + 1 + at - unlisted.size());
+        storage::note_erased_tag(*index_, options_.state, env_.self, {erasure.tag, erasure.upto});
+      }
+    }
+    if (copied_erased_tags_ == count) stage_ = Stage::kCopyingMarkers;
+    return copied_erased_tags_ == count;
   }
 
   void copy_markers() {
@@ -209,6 +236,7 @@ class StorageRestore final : public Restore {
   }
 
   static constexpr Duration kLookAgain = 5ms;
+  static constexpr size_t kErasedTagsInATurn = 4096;
 
   std::unique_ptr<Log> log_;
   std::unique_ptr<Index> index_;
@@ -216,7 +244,8 @@ class StorageRestore final : public Restore {
   storage::Anchor anchor_{env_};
   Job job_{env_};
   IndexEstimate estimate_{env_.cluster, options_.state};
-  Stage stage_ = Stage::kCopyingMarkers;
+  Stage stage_ = Stage::kCopyingErasedTags;
+  size_t copied_erased_tags_ = 0;
   std::vector<storage::SavedReplica> replicas_;
   std::deque<ShardReader> readers_;        // One for each of them.
   std::optional<storage::HeldFile> held_;  // Of the last, while it is copied.

@@ -89,12 +89,14 @@ void ShardCopy::drop_request() {
 
 // What is damaged is copied again. The log after a damaged piece is of no use, nor is any without its base.
 void ShardCopy::check_next_piece() {
-  if (checked_ >= manifest_.piece_count()) return enter(Stage::kProbing);
+  if (checked_ >= manifest_.piece_count()) return end_checking();
   const Piece piece = manifest_.piece(checked_);
   const size_t base_pieces = manifest_.piece_count() - manifest_.log.size();
   // What it has of erasures that the metalog has compacted can't be found any more.
-  if (checked_ >= manifest_.markers.size() && piece.erasures < shared_.erasures.compacted())
-    return begin_anew();
+  if (checked_ >= manifest_.markers.size() && piece.erasures < shared_.erasures.compacted()) {
+    manifest_ = {};
+    return end_checking();
+  }
   const auto check = shared_.options.reread ? check_piece : check_piece_size;
   job_.start(
       [&folder = shared_.env.disk(), check, shard = shard_, piece] { return check(folder, shard, piece); },
@@ -112,6 +114,12 @@ void ShardCopy::check_next_piece() {
           manifest_.log.resize(checked_ - base_pieces);
         }
       });
+}
+
+void ShardCopy::end_checking() {
+  const bool has_unlisted =
+      shared_.state.version() >= kSecondClusterVersion && shared_.erasures.compacted() > 0;
+  enter(has_unlisted ? Stage::kErased : Stage::kProbing);
 }
 
 std::optional<size_t> ShardCopy::first_unredacted() const {
@@ -176,6 +184,10 @@ void ShardCopy::choose_first_source() {
 
 void ShardCopy::ask() {
   storage::BackupPull pull{shard_, shared_.state.incarnations().current_in_short()};
+  if (stage_ == Stage::kErased) {
+    const storage::PullErased request{shard_, erased_cursor_, shared_.erasures.compacted()};
+    return shared_.env.send(source_, storage::BackupPullErased{shard_, pull.incarnation, request});
+  }
   const ShardManifest& next = markers_.next;
   if (stage_ == Stage::kMarkers && markers_.cursor) {
     pull.request = storage::PullMarkers{shard_, next.base.extent.length, *markers_.cursor, markers_.after};
@@ -311,6 +323,19 @@ void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t si
   const Bytes chunks =
       storage::Redactor(shared_.erasures, shared_.hasher).clean_chunks(page.chunks, page.from, redacted);
   if (!chunks.empty()) write(next.held, std::string(chunks), Offset(next.holds.file.size_bytes));
+}
+
+void ShardCopy::on_erased(Address from, const storage::PulledErased& page, size_t size_bytes) {
+  charge(from, size_bytes, !page.tags.empty());
+  if (stage_ != Stage::kErased || from != source_ || page.cursor != erased_cursor_) return;
+  // A replica that is being rebuilt has only some. That is better than no backup, if no other answers.
+  if (!page.lacks_none && failures_ < 2 * shared_.state.shard(shard_).replicas.size()) return try_elsewhere();
+  drop_request();
+  shared_.note_progress();
+  erased_tags_.insert(erased_tags_.end(), page.tags.begin(), page.tags.end());
+  if (!page.next) return enter(Stage::kProbing);
+  erased_cursor_ = *page.next;
+  if (page.lacks_none) failures_ = 0;
 }
 
 void ShardCopy::end_markers() {

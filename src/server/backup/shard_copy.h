@@ -43,6 +43,8 @@ class ShardCopy {
 
   // All that this names is durable, and the markers are whole.
   const ShardManifest& manifest() const { return manifest_; }
+  // They were copied before the markers, so a cut has all their erasures.
+  const std::vector<Marker>& erased_tags() const { return erased_tags_; }
   // Whether it needs nothing but more of the log. A cut counts only if this was so before it was asked for,
   // and has been ever since.
   bool has_markers() const { return stage_ == Stage::kLog; }
@@ -54,12 +56,14 @@ class ShardCopy {
   void on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes);
   void on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes);
   void on_held(Address from, const storage::PulledHeld& page, size_t size_bytes);
+  void on_erased(Address from, const storage::PulledErased& page, size_t size_bytes);
   // It copies the log up to `target`, which is an ordered length. Returns when to call it again.
   Time poll(Offset target);
 
  private:
   enum class Stage {
     kChecking,  // The pieces that the folder had.
+    kErased,    // Copies how far tags were erased, if the metalog no longer lists all erasures.
     kProbing,   // Asks a replica whether the log still begins at the copy's base.
     kMarkers,   // Copies the markers for a newer base, and then the held file.
     kLog,
@@ -88,6 +92,7 @@ class ShardCopy {
   void redact(size_t number);
   void count_overtaking();
   void begin_anew();
+  void end_checking();
   void enter(Stage stage);
   void begin_markers(Address source, const storage::TruncationPoint& base);
   void begin_all_markers();
@@ -110,6 +115,8 @@ class ShardCopy {
   Stage stage_ = Stage::kChecking;
   size_t checked_ = 0;  // Pieces.
   MarkerCopy markers_;
+  std::vector<Marker> erased_tags_;
+  TagKey erased_cursor_;
   uint64_t open_piece_ = 0;  // A piece of an earlier backup never changes.
   Offset target_;
   Address source_{};

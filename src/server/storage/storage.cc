@@ -115,6 +115,10 @@ class Storage final : public Actor, private Feed::Listener {
       if (Replica* replica = find_for(*pull)) replica->on_backup_pull(from, *pull);
       return;
     }
+    if (const auto pull = message.as<BackupPullErased>()) {
+      if (Replica* replica = find_for(*pull)) replica->on_backup_pull(from, *pull);
+      return;
+    }
     if (!feed_.receive(from, message) && is_stamped_by(message, feed_.state()))
       pass_to_replica(from, message);
   }

@@ -90,6 +90,24 @@ TEST_F(OldErasure, IsStillToldAsPurgedAfterEveryReplicaWasRebuilt) {
   EXPECT_TRUE(engine(0).erase(call));
 }
 
+TEST_F(OldErasure, IsNotRefusedByAPrimaryThatStillCopiesTheErasedTags) {
+  append_secret();
+  const wire::EraseCommand call{tag, engine(0).tail()};
+  engine(0).erase_and_wait(call);
+  trim(append(tag, "later") + 1);
+  push_it_off_the_list();
+  const size_t lost = cluster.drop({.types = {storage::PulledErased::kType}});
+  node.wipe();
+  node.boot();
+  cluster.run_for(17s);
+  make_primary(0, node);
+  const Pending repeat = engine(0).start(wire::Command(call), 10s);
+  cluster.run_for(1s);
+  network().remove_filter(lost);
+  const Answer answer = engine(0).await(repeat);
+  EXPECT_TRUE(answer.ok()) << answer;
+}
+
 TEST_F(OldErasure, IsNotOrderedAgainByARepeatButByALaterCall) {
   append_secret();
   const wire::EraseCommand call{tag, engine(0).tail()};

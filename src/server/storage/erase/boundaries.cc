@@ -49,6 +49,8 @@ void Boundaries::tell(Search& search, Progress progress) {
   wire::TellBoundary told{context_.state().incarnations().current_in_short()};
   // A key's erasure tries its token with a call that names no record, and that is never too late.
   const bool names_nothing = progress == Progress::kTooOld && search.erasure.upto == SeqNum();
+  // The engine asks again.
+  if (progress == Progress::kTooOld && !names_nothing && search.may_be_repeat) return;
   if (progress == Progress::kErased || names_nothing) told.erased = search.erasure.tag;
   std::ranges::sort(search.erasure.spared);
   if (progress == Progress::kDone) told.erasure = std::move(search.erasure);
@@ -68,6 +70,7 @@ Boundaries::Progress Boundaries::advance(Search& search) {
     bool erased = false;
     if (was_erased(context_, erasure.tag, erasure.upto, erased) != Lookup::kReady) return Progress::kWaiting;
     if (erased) return Progress::kErased;
+    search.may_be_repeat = erased_tags_.is_under_way();
     // If they die instead, this primary ends with them, and the next one's boundary covers their bytes.
     if (replica_log_.settled().length < erasure.boundary.offset && replica_log_.has_pending(erasure.tag))
       return Progress::kWaiting;

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "server/storage/erase/erased_tags_copy.h"
 #include "server/storage/erase/narrow_boundary.h"
 #include "server/storage/replica/key_owners.h"
 
@@ -11,8 +12,13 @@ namespace metalog::storage {
 
 class Boundaries {
  public:
-  Boundaries(Context& context, const ReplicaLog& replica_log, KeyOwners& owners)
-      : context_(context), replica_log_(replica_log), history_(context, replica_log), owners_(owners) {}
+  Boundaries(Context& context, const ReplicaLog& replica_log, KeyOwners& owners,
+             const ErasedTagsCopy& erased_tags)
+      : context_(context),
+        replica_log_(replica_log),
+        history_(context, replica_log),
+        owners_(owners),
+        erased_tags_(erased_tags) {}
 
   // False for a repeat, or if too many are waiting. No attempt of the tag before the boundary may go on.
   bool add(Address asker, const wire::AskBoundary& ask, const Boundary& boundary);
@@ -31,6 +37,7 @@ class Boundaries {
     std::optional<NarrowBoundary> narrowing;  // While there is one, the records go to it, and none is spared.
     bool is_narrowed = false;
     std::deque<std::pair<wire::Commander, Address>> askers;  // The leader, or a relay.
+    bool may_be_repeat = false;  // The erased tags were still being copied when it looked at them.
   };
 
   Progress advance(Search& search);
@@ -47,6 +54,7 @@ class Boundaries {
   const ReplicaLog& replica_log_;
   TagHistory history_;
   KeyOwners& owners_;
+  const ErasedTagsCopy& erased_tags_;
   std::map<std::pair<std::string, SeqNum>, Search> searches_;
   std::vector<Posting> postings_;
 };

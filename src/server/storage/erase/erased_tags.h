@@ -7,6 +7,8 @@
 
 namespace metalog::storage {
 
+// Indexes it, if the loop has a replica of its shard.
+void note_erased_tag(Index& index, const State& state, Address loop, const Marker& erased);
 // Indexes the listed erasures after the first `known`, for the replicas of this loop.
 void note_erased_tags(Context& context, uint64_t known);
 // Whether an erasure that was ordered surely covers the tag up to `upto`.

@@ -38,7 +38,7 @@ void ErasedTagsCopy::turn_to_next_peer() {
 }
 
 void ErasedTagsCopy::poll() {
-  if (is_done_ || context_.state().version() < kSecondClusterVersion) return;
+  if (!is_under_way()) return;
   const ShardState& shard = context_.state().shard(shard_);
   const auto is_left = [&](Address peer) {
     return shard.has_replica(peer) && peer != context_.env.self && !copied_.contains(peer);

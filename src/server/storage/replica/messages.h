@@ -263,6 +263,14 @@ struct BackupPull {
   std::variant<Pull, PullMarkers, PullHeld> request;
 };
 
+// The same, from the second cluster version on.
+struct BackupPullErased {
+  static constexpr uint8_t kType = 152;
+  ShardId shard = 0;
+  uint32_t incarnation = 0;
+  PullErased request;
+};
+
 // From a loop that is about to delete these entries. See read_back.h.
 struct Verify {
   static constexpr uint8_t kType = 144;

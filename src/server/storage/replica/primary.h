@@ -12,11 +12,12 @@ namespace metalog::storage {
 
 class Primary {
  public:
-  Primary(Context& context, ReplicaLog& replica_log)
+  Primary(Context& context, ReplicaLog& replica_log, const ErasedTagsCopy& erased_tags)
       : context_(context),
         replica_log_(replica_log),
         writer_(context, replica_log),
-        admission_(context, replica_log, writer_, owners_) {}
+        admission_(context, replica_log, writer_, owners_),
+        boundaries_(context, replica_log, owners_, erased_tags) {}
 
   Epoch epoch() const { return writer_.epoch(); }
 
@@ -107,7 +108,7 @@ class Primary {
   BatchWriter writer_;
   KeyOwners owners_{context_, replica_log_};
   Admission admission_;
-  Boundaries boundaries_{context_, replica_log_, owners_};
+  Boundaries boundaries_;
   std::vector<KeptLink> kept_links_;
   size_t kept_link_bytes_ = 0;
   std::vector<Arrival> arrivals_;

@@ -307,6 +307,10 @@ void Replica::on_backup_pull(Address from, const BackupPull& pull) {
     parts_->reclaimer.keep_for_backup(batches->from);
 }
 
+void Replica::on_backup_pull(Address from, const BackupPullErased& pull) {
+  if (loaded_ && pull.request.shard == shard_) parts_->peers.add(from, pull.request);
+}
+
 void Replica::follow_epoch() {
   const Epoch epoch = context_.state().shard(shard_).epoch;
   CHECK(epoch >= epoch_);
@@ -321,7 +325,7 @@ void Replica::take_over() {
   if (parts_->primary || !loaded_ || !is_primary() || context_.log.is_read_only()) return;
   ReplicaLog& replica_log = parts_->replica_log;
   if (replica_log.end().length != replica_log.ordering().ordered.length) return;
-  parts_->primary.emplace(context_, replica_log);
+  parts_->primary.emplace(context_, replica_log, parts_->erased_tags);
   if (epoch_ > Epoch(1)) context_.env.tenant_loads.usual().expect_rise(context_.env.now);
 }
 

@@ -73,6 +73,7 @@ class Replica {
   void on_ask_boundary(Address asker, const wire::AskBoundary& ask);
   void on_ask_reading(Address way, const wire::AskReading& ask);
   void on_backup_pull(Address from, const BackupPull& pull);
+  void on_backup_pull(Address from, const BackupPullErased& pull);
   // The metalog may have given the shard a new epoch.
   void follow_epoch();
   // Drops the batches that loading kept only for the peers' repairs. Call it before the log takes writes.
