@@ -268,6 +268,41 @@ TEST_F(ObjectLosses, NoAcknowledgementOfADeadLetterSucceeds) {
   for (int repeat = 0; repeat < 2; ++repeat) EXPECT_EQ(acknowledge(4)->status, 200);
 }
 
+TEST_F(ObjectLosses, NorDoesOneOfALetterThatIsTrimmed) {
+  const auto acknowledge = [&](const std::string& queue, uint64_t job) {
+    return call(first, &Objects::use_queue, queue, Settle{{job, 1}});
+  };
+  const std::string letters = dead_letters_of("jobs");
+  for (const char* body : {"1", "2", "3"}) put(body);
+  EXPECT_EQ(bodies_of(take(first, {3, 10ms, 1})), "123");
+  put("4");
+  const uint64_t done = tail();
+  cluster.run_for(3s);
+  std::vector<std::pair<std::string, uint64_t>> taken;
+  json_in(call(first, &Objects::use_queue, letters, Take{9, 1h, 5}))["jobs"].for_each_element(
+      [&](const json::View& job) {
+        taken.emplace_back(job["id"].text(), Receipt::parse(job["receipt"].text()).value().seq);
+      });
+  ASSERT_THAT(taken, testing::SizeIs(3));
+  EXPECT_EQ(bodies_of(take(first, {1, 1h, 1})), "4");
+  EXPECT_TRUE(acknowledge("jobs", done));
+  const Error trimmed{.code = ErrorCode::kTrimmed};
+  EXPECT_TRUE(call(first, &Objects::put_back, RepeatedPut{"jobs", taken[0].first, "1", 0ms, trimmed}));
+  for (const auto& [id, letter] : taken) EXPECT_TRUE(acknowledge(letters, letter));
+  cluster.run_for(5s);
+  trim_all();
+  for (uint64_t job = 1; job <= 3; ++job)
+    EXPECT_TRUE(failed_with(acknowledge("jobs", job), ErrorCode::kConflict)) << job;
+  EXPECT_TRUE(acknowledge("jobs", done));
+
+  for (int round = 0; round < 2; ++round) {  // The letters' IDs go, and the job that was put back stays.
+    put("5");
+    trim_all(true);
+  }
+  EXPECT_TRUE(failed_with(acknowledge("jobs", 1), ErrorCode::kConflict));
+  EXPECT_TRUE(acknowledge("jobs", done));
+}
+
 TEST_F(ObjectLosses, RepeatedPutsReadEachTakenLetterOnce) {
   const std::string letters = dead_letters_of("jobs");
   for (int job = 0; job < 50; ++job) put("1");

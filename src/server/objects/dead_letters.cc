@@ -24,6 +24,17 @@ Task<Reply<uint64_t>> find_by_id(const World& world, const std::string& tag, std
   co_return page->empty() ? 0 : page->begin()->seq;
 }
 
+// The number of the item's letter, or zero. It fails with `id_reused` if the letter is gone, and the log
+// still has its ID.
+Task<Reply<uint64_t>> find_letter(const World& world, const std::string& dead_items, uint64_t item) {
+  const Reply<uint64_t> letter = co_await find_by_id(world, dead_items, id_of_letter, item);
+  if (!failed_with(letter, ErrorCode::kTrimmed)) co_return letter;
+  const std::string id = id_of_letter(item);
+  const Reply<Appended> probed = co_await world.probe_id(dead_items, id);
+  if (failed_with(probed, ErrorCode::kConflict)) co_return 0;
+  co_return is_repeat(probed) ? Error{.code = ErrorCode::kIdReused} : probed.error();
+}
+
 // Follows the job through each of its deaths. It fails if the last letter is gone.
 Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const LaneValue& letters) {
   const std::string items = items_of(put.queue);
@@ -35,15 +46,9 @@ Task<Reply<Done>> confirm_duplicate(World& world, const RepeatedPut& put, const 
       item = *back;
       continue;
     }
-    const Reply<uint64_t> letter = co_await find_by_id(world, dead_items, id_of_letter, item);
+    const Reply<uint64_t> letter = co_await find_letter(world, dead_items, item);
     if (letter && (*letter == 0 || !letters.has_finished(*letter))) co_return Done();
-    if (!letter) {
-      if (!failed_with(letter, ErrorCode::kTrimmed)) co_return letter.error();
-      const std::string id = id_of_letter(item);
-      const Reply<Appended> probed = co_await world.probe_id(dead_items, id);
-      if (failed_with(probed, ErrorCode::kConflict)) co_return Done();
-      if (!is_repeat(probed)) co_return probed.error();
-    }
+    if (!letter && !failed_with(letter, ErrorCode::kIdReused)) co_return letter.error();
     co_return Error{.code = ErrorCode::kIdReused, .seq = put.verdict->seq};
   }
 }
@@ -106,12 +111,12 @@ Task<Done> put_back(World& world, RepeatedPut put, LetterSearch search, CallPtr 
 Task<Done> confirm_done(World& world, std::string queue, uint64_t item, CallPtr call) {
   const std::string items = items_of(queue);
   const std::string dead_items = items_of(dead_letters_of(queue));
-  const std::array searches{find_by_id(world, dead_items, id_of_letter, item),
-                            find_by_id(world, items, id_of_dying, item)};
+  const std::array searches{find_letter(world, dead_items, item), find_by_id(world, items, id_of_dying, item),
+                            find_by_id(world, items, id_of_put_back, item)};
   for (const Task<Reply<uint64_t>>& search : searches) {
     const Reply<uint64_t> found = co_await search;
     if (!found && found.error().retry) call->fail(found.error());
-    if (found && *found != 0) call->fail(has_died());
+    if (found ? *found != 0 : failed_with(found, ErrorCode::kIdReused)) call->fail(has_died());
   }
   call->answer(Answer{200, "{}"});
   co_return Done();
