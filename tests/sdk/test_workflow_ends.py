@@ -44,6 +44,23 @@ class Ends(Stories):
     def test_branches_that_drain_beside_a_sleep_leave_no_signal(self, prefix):
         self.check_takes_late_signals(prefix, "draining_side_by_side")
 
+    @story()
+    def test_a_slow_twins_deadline_for_a_void_poll_halts_nothing(self, prefix):
+        for has_condition in True, False:
+            workflow.start(self.client, id := f"{prefix[:30]}/{has_condition}", ["cash", "card"])
+            slow, gate = self.stalled(id, "draining", "deadline/1/card")
+            self.signal(id, "card", 10)
+            self.signal(id, "cash", 1)
+            twin, twins_gate = self.stalled(id, "draining", "deadline/2/cash")
+            if not has_condition:
+                self.client.append(id, '{"value":0,"ms":0,"in_step":false}', id="deadline/1/card")
+            gate.open()
+            self.assertEqual(slow()["status"], 200)
+            twins_gate.open()
+            self.assertEqual(twin()["status"], 200)
+            self.assert_ends(id, result=11)
+            self.assertEqual("deadline/1/card" in self.ids(id), not has_condition)
+
     @story(*CONCURRENT)
     def test_a_void_poll_has_no_right_to_its_signal(self, id):
         workflow.start(self.client, id)

@@ -29,6 +29,7 @@ export class Polls {
 
   noteBegun(operation: Operation): void {
     if (!(operation instanceof Wait && operation.timeoutMs === 0)) this.#last = undefined;
+    this.recorder.hasLastPolls = this.cameLast;
   }
 
   noteGiven(operation: Operation, { error, cancelled }: Content, hasFunctionEnded: boolean): void {

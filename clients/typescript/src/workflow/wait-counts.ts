@@ -30,7 +30,7 @@ export class WaitCounts {
   /** The number of a new wait. */
   count(event: string): number {
     let number = count(this.#made, event);
-    while (this.#history.reopened && this.#isVoid(`${number}/${event}`)) number = count(this.#made, event);
+    while (this.#history.voidIds?.has(`wait/${number}/${event}`)) number = count(this.#made, event);
     if (number <= (this.#recorded.get(event) ?? 0)) {
       throw new HistoryMismatch(
         `${this.#history.tag} made wait ${number} for '${event}' before a point that it has passed`,
@@ -48,7 +48,7 @@ export class WaitCounts {
       this.#sinceStep.clear();
     } else {
       const id = this.#idFor(alone);
-      this.code.reach(this.#idWithoutReceiver(alone)); // Format 3 gave that to signals too.
+      this.code.reach(this.#history.countsId(alone.id)); // Format 3 gave that to signals too.
       // A wait's own number already says how many there were for its event.
       if (this.#sinceAny.size <= (alone instanceof Wait ? 1 : 0)) return;
       if (!alone.position()) {
@@ -82,18 +82,9 @@ export class WaitCounts {
     }
   }
 
-  #isVoid(wait: string): boolean {
-    const entry = this.#history.get(`deadline/${wait}`) ?? this.#history.get(`wait/${wait}`);
-    return !!entry && this.#history.isVoid(entry);
-  }
-
   /** Signals to different workflows may have the same ID. */
   #idFor(operation: Operation): string {
     if (operation instanceof Send) return COUNTS_PREFIX + keyOf(operation.tag, operation.id).slice(0, 16);
-    return this.#idWithoutReceiver(operation);
-  }
-
-  #idWithoutReceiver(operation: Operation): string {
-    return `waits/${this.#history.keyOf(operation.id).slice(0, 16)}`;
+    return this.#history.countsId(operation.id);
   }
 }

@@ -27,6 +27,7 @@ class Polls:
     def note_begun(self, operation: Operation) -> None:
         if self._last and not (isinstance(operation, Wait) and operation.timeout == 0):
             self._last.clear()
+        self._recorder.has_last_polls = bool(self._last)
 
     def note_given(self, operation: Operation, outcome: Content, has_function_ended: bool) -> None:
         if "cancelled" in outcome:

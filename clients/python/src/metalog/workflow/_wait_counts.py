@@ -26,7 +26,7 @@ class WaitCounts:
     def count(self, event: str) -> int:
         """The number of a new wait."""
         number = self._made.get(event, 0) + 1
-        while self._history.reopened and self._is_void(f"{number}/{event}"):
+        while self._history.void_ids and f"wait/{number}/{event}" in self._history.void_ids:
             number += 1
         if number <= self._recorded.get(event, 0):
             raise HistoryMismatch(
@@ -40,7 +40,7 @@ class WaitCounts:
             if self._since_step:
                 alone.fields["waits"], self._since_step, self._since_any = self._since_step, {}, {}
         elif self._made:
-            self._code.reach(self._id_without_receiver(alone))  # Format 3 gave that to signals too.
+            self._code.reach(self._history.counts_id(alone.id))  # Format 3 gave that to signals too.
             # A wait's own number already says how many there were for its event.
             if len(self._since_any) <= isinstance(alone, Wait):
                 return
@@ -69,14 +69,7 @@ class WaitCounts:
                 )
             self._recorded[event] = max(self._recorded.get(event, 0), count)
 
-    def _is_void(self, wait: str) -> bool:
-        entry = self._history.get(f"deadline/{wait}") or self._history.get(f"wait/{wait}")
-        return entry is not None and self._history.is_void(entry)
-
     def _id_for(self, operation: Operation) -> str:
         if isinstance(operation, Send):  # Signals to different workflows may have the same ID.
             return COUNTS_PREFIX + key_of(operation.tag, operation.id)[:16]
-        return self._id_without_receiver(operation)
-
-    def _id_without_receiver(self, operation: Operation) -> str:
-        return "waits/" + self._history.key_of(operation.id)[:16]
+        return self._history.counts_id(operation.id)
