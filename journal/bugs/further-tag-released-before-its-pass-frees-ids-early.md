@@ -1,16 +1,23 @@
-# Open: a further tag that is released before its pass frees IDs early
+# A further tag that was released before its pass freed IDs early
 
 **Found by.** The model that fixed [the same for copied records](released-further-tag-frees-its-ids-at-once.md).
 
-**How it shows.** A trim passes a record that only a further tag's hold keeps. That tag gives the record up before the trim's pass, which usually comes within 30 s. The ID's window then counts from the trim, and so is short by that gap.
+**How it showed.** A trim passed a record that only a further tag's hold kept. That tag lost the record before the trim's pass, which usually comes within 30 s. The ID's window then counted from the trim, and so was short by that gap.
 
-**Cause.** The record is never copied, and the index has only 32 bits of its ID. Refusing by those would refuse new appends to a busy tag.
+**Cause.** The record was never copied, and the index has only 32 bits of its ID. Refusing by those would refuse new appends to a busy tag.
 
-**Fixed in part.** After a whole `release`, the pass copies a digest of each such ID. `AnIdThatAFurtherTagHadYetToCopy` tests that. `release --before` and a releasing record are still open.
+**Fix.** `Pass::find_outlived` finds how far a tag's lost records may have outlived their trim, and the pass copies a digest of each such ID. That needs cluster version 2.
 
-**Tried.** The same for `release --before` was built. It ended the bug in a story, and all simulated tests passed. It wasn't kept, for a cost that is known only by reading:
-a hold doesn't say whether a give-up came before or after a trim. So each pass would read and copy the ID of every transaction of a busy key, and count them all again for a window.
+| How the tag lost them | The records that get a digest lie below |
+| --- | --- |
+| a whole `release` | the trim point at its cut |
+| `release --before` | the trim point at its cut, which its posting now has, if it took anything below that |
+| a trim that passed a releasing record | the last step that the ID point will take before it passes that record |
 
-**Left to try.** Copy only what was given up after the trim's entry, which the give-up's point tells.
+It also covers a tag that is held again before the pass. A stored hold has room for one pending drop of IDs, so while that is taken, the next pass looks at all that the tag lost before its new hold.
 
-**Test.** The case of this name, which is expected to fail.
+**What failed.** A first version copied the ID of all that a tag had given up, which for a busy key is every transaction. The date of the give-up tells those apart.
+
+**Cost.** A pass makes one more lookup for each tag of the table. If trims reach the tail, it also reads a busy key's transactions up to the last such trim, and keeps their digests for a window.
+
+**Test.** `AnIdThatAFurtherTagHadYetToCopy`, `TheWindow.CostsNoCopiesOfWhatAFurtherTagGaveUpBeforeItsTrim`, and the case of this name.

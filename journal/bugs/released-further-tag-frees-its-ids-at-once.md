@@ -11,6 +11,6 @@ When a rewrite drops such a record's data, it keeps a 63-bit digest of the home 
 
 **Cost.** A rewrite reads those released copies once more.
 
-**What remains.** [Some records go before they are copied](further-tag-released-before-its-pass-frees-ids-early.md).
+Records that go before they are copied needed [another fix](further-tag-released-before-its-pass-frees-ids-early.md).
 
 **Test.** `AnIdThatOnlyAFurtherTagKept`, and the case of this name. `Releases.AloneFreeAnIdThatAFurtherTagsHoldKeeps` expected the ID to be free just after the release. It now expects a refusal there, and a free ID after the forgetting.

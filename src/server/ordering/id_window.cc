@@ -30,6 +30,12 @@ void IdWindow::add_past_trim(PastTrim past) {
   past_trims = std::move(kept);
 }
 
+SeqNum IdWindow::last_step_upto(SeqNum seq) const {
+  if (seq < ids_before) return {};
+  const auto later = std::ranges::upper_bound(trim_points.points, seq, {}, &Timeline::Point::tail);
+  return later == trim_points.points.begin() ? ids_before : std::max(ids_before, later[-1].tail);
+}
+
 void IdWindow::limit_past_trims() {
   const size_t trim_bytes = past_trims.back().lengths.size() * sizeof(Offset);
   const auto most =

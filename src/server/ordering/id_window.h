@@ -17,6 +17,8 @@ struct IdWindow {
   void add_past_trim(PastTrim past);
   // Each kept forgetting keeps one, so this drops the oldest of those that the ID point has passed.
   void limit_past_trims();
+  // The ID point frees what lies below this before it passes `seq`. Zero if it has passed that.
+  SeqNum last_step_upto(SeqNum seq) const;
   // Whether this date may be much later than the true one, since `limit_past_trims` has dropped that.
   bool is_vague(SeqNum date) const {
     return !past_trims.empty() && date == past_trims.front().before && !at_forgettings.empty() &&

@@ -120,23 +120,65 @@ TEST_P(AnIdThatOnlyAFurtherTagKept, IsTakenForAWindowAfterThatTagsRelease) {
   EXPECT_TRUE(engine(0).insist(payment).ok());
 }
 
-struct AnIdThatAFurtherTagHadYetToCopy : Story {
-  AnIdThatAFurtherTagHadYetToCopy() : Story({.id_window = kUsualWindow}) {}
-};
-
-TEST_F(AnIdThatAFurtherTagHadYetToCopy, IsTakenForAWindowAfterThatTagsRelease) {
-  append(tag, "open", {.hold = kHold});
-  const Append payment = append_of(other_tag, "payment", {.also = {tag}});
-  const SeqNum next = engine(0).insist(payment).seq + 1;
-  trim(next);
-  cluster.run_for(10s);
-  ASSERT_TRUE(engine(0).insist(Release{tag, {}, next - 1}).ok());
-  cluster.run_for(kUsualWindow - 100ms);
-  EXPECT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
-}
-
 INSTANTIATE_TEST_SUITE_P(Ways, AnIdThatOnlyAFurtherTagKept,
                          testing::Values(Way::kReleasingRecord, Way::kRelease, Way::kGiveUp));
+
+// The flags say whether the tag is held again at once, and whether the pass goes by an earlier trim, while
+// older IDs wait to be dropped.
+struct AnIdThatAFurtherTagHadYetToCopy : Story, testing::WithParamInterface<std::tuple<Way, bool, bool>> {
+  AnIdThatAFurtherTagHadYetToCopy() : Story({.id_window = kUsualWindow, .id_grace_records = 1000}) {}
+};
+
+TEST_P(AnIdThatAFurtherTagHadYetToCopy, IsTakenForAWindowAfterThatTagsRelease) {
+  const auto [way, is_held_again, has_earlier_trim] = GetParam();
+  append(tag, "open", {.hold = kHold});
+  for (int pass = 0; has_earlier_trim && pass < 3; ++pass) {
+    cluster.run_for(20s);
+    const SeqNum balance = append(tag, text("balance ", pass));
+    ASSERT_TRUE(engine(0).insist(Release{tag, balance, balance}).ok());
+    trim(balance + 1);
+  }
+  const Append payment = append_of(other_tag, "payment", {.also = {tag}});
+  const SeqNum next = engine(0).insist(payment).seq + 1;
+  ASSERT_TRUE(engine(0).insist(Trim{next, true}).ok());
+  cluster.run_for(12s);
+  if (way == Way::kReleasingRecord) {
+    trim(append(tag, "close", {.hold = kRelease}) + 1);
+  } else {
+    const auto before = way == Way::kGiveUp ? std::optional(next) : std::nullopt;
+    ASSERT_TRUE(engine(0).insist(Release{tag, before, next - 1}).ok());
+  }
+  const Time gone_at = cluster.world().now();
+  if (is_held_again) append(tag, "open again", {.hold = kHold});
+  cluster.run_for(40s);
+  cluster.power_cycle_all();
+  ASSERT_TRUE(cluster.settle());
+  while (cluster.world().now() < gone_at + kUsualWindow - 2s) {
+    ASSERT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
+    cluster.run_for(1s);
+  }
+
+  for (int pass = 0; pass < 10; ++pass) {
+    trim(append_many("filler", 1).back() + 1, true);
+    cluster.run_for(kUsualWindow / 2);
+  }
+  EXPECT_TRUE(engine(0).insist(payment).ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(Ways, AnIdThatAFurtherTagHadYetToCopy,
+                         testing::Combine(testing::Values(Way::kReleasingRecord, Way::kRelease, Way::kGiveUp),
+                                          testing::Bool(), testing::Bool()));
+
+TEST_F(TheWindow, CostsNoCopiesOfWhatAFurtherTagGaveUpBeforeItsTrim) {
+  append(tag, "open", {.hold = kHold});
+  trim_all();
+  release(append(tag, "balance"));
+  for (int i = 0; i < 200; ++i) release(append("shipment", text("payment ", i), {.also = {tag}}));
+  trim_all();
+  cluster.run_for(20s);
+  EXPECT_GT(held_file_bytes(), 0);
+  EXPECT_LT(held_file_bytes(), 2000);
+}
 
 // The flags say whether a forgetting passed the record while it was held, and whether the held file had it.
 class ALateRelease : public TheWindow, public testing::WithParamInterface<std::tuple<bool, bool>> {

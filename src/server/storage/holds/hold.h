@@ -88,6 +88,10 @@ class Hold {
 
   // The held file has dropped the tag's IDs below this, though lookups may still find them.
   SeqNum ids_from() const { return state_ == HoldState::kUnheld ? SeqNum::max() : stored_.copied_from; }
+  // Commands have taken records below this that a trim had passed already.
+  SeqNum outlived_before() const { return std::max(outlived_before_, stored_.ended_at); }
+  // The newest release that a trim has passed, or zero.
+  SeqNum trimmed_release() const { return trimmed_release_; }
   // The tag has lost those of its copies that are below this.
   SeqNum lost_below() const { return keeps_records() ? stored_.floor : SeqNum::max(); }
 
@@ -133,6 +137,7 @@ class Hold {
     return begins;
   }
   void on_release(SeqNum seq) {
+    if (state_ == HoldState::kEnded) trimmed_release_ = std::max(trimmed_release_, seq);
     if (state_ != HoldState::kHeld || seq < stored_.newest) return;
     state_ = HoldState::kReleased;
     released_ = seq;
@@ -144,11 +149,13 @@ class Hold {
     stored_.floor = std::max(stored_.floor, before);
     has_given_up_ = true;
   }
+  void on_late_give_up(SeqNum before) { outlived_before_ = std::max(outlived_before_, before); }
   // The rest come after those.
   void on_trim(SeqNum before) {
     if (state_ != HoldState::kReleased || released_ >= before) return;
     state_ = HoldState::kEnded;
     stored_.floor = {};
+    trimmed_release_ = released_;
   }
   void on_passed_end(SeqNum trimmed_before, SeqNum last) {
     stored_.ended_at = std::max(stored_.ended_at, trimmed_before);
@@ -175,6 +182,8 @@ class Hold {
   StoredHold stored_;
   HoldState state_ = HoldState::kUnheld;
   SeqNum released_;  // While it is kReleased.
+  SeqNum trimmed_release_;
+  SeqNum outlived_before_;
   SeqNum assumes_through_;
   bool has_given_up_ = false;
 };

@@ -61,7 +61,7 @@ struct CommandKey {
   }
   void unpack(const Posting& posting, HoldPage& page) const {
     if (kind == HoldCommand::Kind::kGiveUp)
-      return page.give_ups.push_back({posting.seq, unpack_value(posting)});
+      return page.give_ups.push_back({posting.seq, unpack_value(posting), SeqNum(posting.time_ms)});
     page.ends.push_back(unpack_value(posting));
     if (posting.time_ms != 0) page.dated_ends.push_back({SeqNum(posting.time_ms), unpack_value(posting)});
   }

@@ -35,7 +35,7 @@ struct HoldCommand {
   Kind kind{};
   SeqNum value;     // An end's is the tag's last record, and a give-up's the first to keep.
   SeqNum point;     // Where it stands among the trims, and a give-up among the holds. At least the value.
-  SeqNum ended_at;  // As Hold::ended_at.
+  SeqNum ended_at;  // An end's is as Hold::ended_at. A give-up's is as GiveUp::trimmed_before.
 };
 
 struct GiveUp {
@@ -43,6 +43,7 @@ struct GiveUp {
 
   SeqNum point;
   SeqNum before;
+  SeqNum trimmed_before;  // The trim point at its cut, or a later one. Zero before the second version.
 };
 
 struct DatedEnd {

@@ -8,6 +8,9 @@ void HoldFold::add(const HoldPage& page) {
   const auto take_commands_before = [&](SeqNum record) {
     for (; end != page.ends.end() && *end < record; ++end) hold_.on_release(*end);
     for (; give_up != page.give_ups.end() && give_up->point <= record; ++give_up) {
+      const SeqNum trimmed_before = std::min(give_up->before, give_up->trimmed_before);
+      if (given_up_before_ < trimmed_before) hold_.on_late_give_up(trimmed_before);
+      given_up_before_ = std::max(given_up_before_, give_up->before);
       if (hold_.was_renewed_since(give_up->point)) continue;
       waiting_ = {give_up->point, std::max(give_up->before, waiting_.value_or(*give_up).before)};
     }
@@ -20,6 +23,7 @@ void HoldFold::add(const HoldPage& page) {
     }
     if (event.holds() && hold_.on_hold(event.seq, event.floor, event.forgotten_before, event.holder))
       crossed_beginning_ = event.kind == HoldEvent::Kind::kCrossedHold ? event.seq : SeqNum();
+    if (event.seq == hold_.began_by()) given_up_before_ = event.floor;
     if (event.kind == HoldEvent::Kind::kRelease) hold_.on_release(event.seq);
   }
   take_commands_before(SeqNum::max());

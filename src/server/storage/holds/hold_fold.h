@@ -21,6 +21,7 @@ class HoldFold {
   // As in release 0.4.0, a give-up also cuts the later holds that aren't renewing. So it is applied only at
   // the next one that is, and this stands for all that wait.
   std::optional<GiveUp> waiting_;
+  SeqNum given_up_before_;  // Since the hold began. Unlike the floor, it is the same in each pass.
   std::vector<DatedEnd> dated_ends_;
   SeqNum crossed_beginning_;
 };

@@ -176,25 +176,44 @@ Lookup Pass::advance(Work& work) {
   return Lookup::kReady;
 }
 
-Lookup Pass::judge(const TagKey& tag, const StoredHold& stored, const Hold& hold, StoredHold& next) {
+Lookup Pass::judge(Work& work, const StoredHold& stored, const Hold& hold, StoredHold& next) {
   std::vector<Posting> lost;
   if (stored.state() != HoldState::kUnheld && stored.copied_from < hold.lost_below()) {
     const PostingRange newest{stored.copied_from - 1, hold.lost_below() - 1, 1, true};
-    if (const Lookup lookup = holds_.file().find_copies(tag, newest, lost); lookup != Lookup::kReady)
+    if (const Lookup lookup = holds_.file().find_copies(work.tag, newest, lost); lookup != Lookup::kReady)
       return lookup;
   }
-  // A release may have taken records that only this hold still kept, and that no pass had copied yet.
   SeqNum uncopied;
-  if (hold.state() == HoldState::kEnded && hold.ended_at() != SeqNum() &&
-      context_.state().version() >= kSecondClusterVersion) {
-    const Lookup lookup =
-        history_.newest_in(tag, std::max(hold.ids_from(), holds_.copied_forward()), goal_.before, uncopied);
-    if (lookup != Lookup::kReady) return lookup;
-  }
+  if (const Lookup lookup = find_outlived(work, stored, hold, uncopied); lookup != Lookup::kReady)
+    return lookup;
+  work.digests_before = std::max(uncopied + 1, stored.drop_below);
   next = hold.to_store(std::max(uncopied, lost.empty() ? SeqNum() : lost.front().seq),
                        holds_.ids_due_at(context_.state().trims().before), holds_.points().ids_lost_before,
                        guards_marker(hold));
   return Lookup::kReady;
+}
+
+// A hold may keep a record past its trim, and lose it before a pass has copied it. Its home tag then frees
+// the ID too soon. `newest` is no lower than any such record that has this as a further tag.
+Lookup Pass::find_outlived(const Work& work, const StoredHold& stored, const Hold& hold, SeqNum& newest) {
+  const State& state = context_.state();
+  const SeqNum from = std::max(hold.ids_from(), holds_.copied_forward());
+  // An earlier pass has stored a new hold in place of the one that lost them, and another drop was pending.
+  const SeqNum held_again_by = stored.drop_below != SeqNum() ? stored.began_by : SeqNum();
+  const SeqNum last_step = state.id_window().last_step_upto(hold.trimmed_release());
+  const SeqNum before =
+      std::min(hold.lost_below(), std::max({hold.outlived_before(), last_step, held_again_by}));
+  // A hold that reaches older records has an event at its floor.
+  const bool began_later = !work.is_stored && !work.events.empty() && work.events.front().seq >= before;
+  if (from >= before || began_later || state.version() < kSecondClusterVersion) return Lookup::kReady;
+  const Lookup lookup = history_.find(work.tag, {from - 1, before - 1, kPagePostings, true}, found_);
+  if (lookup != Lookup::kReady) return lookup;
+  if (const auto further = std::ranges::find_if(found_, has_short_id); further != found_.end()) {
+    newest = further->seq;
+  } else if (found_.size() == kPagePostings) {
+    newest = found_.back().seq;
+  }
+  return lookup;
 }
 
 // The index spares no tag, so it can't be left with a marker that a sparing forgetting may pass or have
@@ -224,7 +243,7 @@ Lookup Pass::plan(Work& work) {
     return Lookup::kWait;
 
   StoredHold next = stored;
-  if (judges) lookup = judge(work.tag, stored, hold, next);
+  if (judges) lookup = judge(work, stored, hold, next);
   if (lookup != Lookup::kReady) return lookup;
   if (next.state() == HoldState::kUnheld) {
     work.next = next;

@@ -60,6 +60,7 @@ class Pass {
     bool changed = false;
     SeqNum cursor;              // Records from here on have yet to be counted,
     SeqNum copy_from;           // and from here on the file lacks them.
+    SeqNum digests_before;      // The records below this may have outlived their trim.
     std::vector<Posting> page;  // The next ones.
     size_t loaded = 0;          // So many of them have been in memory.
     bool is_last_page = false;
@@ -70,11 +71,13 @@ class Pass {
 
   bool is_moving() const { return goal_.move_below > 0; }
   bool must_move(Location chunk) const { return is_copy(chunk) && position_of(chunk) < goal_.move_below; }
+  // The index keeps the ID of a record that went before it was copied, but under a further tag too few bits.
+  static bool has_short_id(const Posting& posting) {
+    return !is_copy(posting.location) && posting.id_hash != 0 &&
+           may_be_further({posting.id_hash, posting.id_check});
+  }
   bool must_copy(const Work& work, const Posting& posting) const {
-    // The index keeps the ID of a record that went before it was copied, but under a further tag
-    // too few bits of it.
-    const bool needs_digest = work.next->state() == HoldState::kEnded && !is_copy(posting.location) &&
-                              posting.id_hash != 0 && may_be_further({posting.id_hash, posting.id_check});
+    const bool needs_digest = posting.seq < work.digests_before && has_short_id(posting);
     return (posting.seq >= work.copy_from && (work.keeps_data(posting) || needs_digest)) ||
            must_move(posting.location);
   }
@@ -98,7 +101,8 @@ class Pass {
   bool advance_window();
   Lookup advance(Work& work);
   Lookup plan(Work& work);
-  Lookup judge(const TagKey& tag, const StoredHold& stored, const Hold& hold, StoredHold& next);
+  Lookup judge(Work& work, const StoredHold& stored, const Hold& hold, StoredHold& next);
+  Lookup find_outlived(const Work& work, const StoredHold& stored, const Hold& hold, SeqNum& newest);
   bool guards_marker(const Hold& hold) const;
   Lookup find_page(Work& work);
   Lookup copy_page(Work& work);
