@@ -69,6 +69,48 @@ TEST_F(Releases, AloneFreeAnIdThatAFurtherTagsHoldKeeps) {
   }
 }
 
+TEST_F(Releases, AloneFreeTheIdOfAnErasedRecordThatAFurtherTagsHoldKeeps) {
+  for (const std::string& home : {cluster.tag_on(0, "customer"), other_tag}) {
+    const SeqNum opening = hold(home);
+    const Append address = append_of(home, "address", {.also = {tag}});
+    const SeqNum erased = engine(0).insist(address).seq;
+    engine(0).erase({home, erased});
+    lap();
+    trim_all(true);
+    EXPECT_EQ(engine(0).insist(address).error, ErrorCode::kTrimmed);
+    EXPECT_THAT(engine(0).read(tag, opening).seqs(), ElementsAre(erased));
+  }
+}
+
+TEST_F(Releases, AloneLetARepeatThatAFurtherTagsHoldKeepsMeetItsCondition) {
+  hold("open");
+  for (const std::string& seat : {cluster.tag_on(0, "seat"), other_tag}) {
+    const Append booking = append_of(seat, "booking", {.also = {tag}, .if_last = SeqNum()});
+    const Append rival = append_of(seat, "rival", {.also = {tag}, .if_last = SeqNum()});
+    ASSERT_TRUE(engine(0).insist(booking).ok());
+    lap();
+    cluster.run_for(kUsualWindow + 30s);
+    lap();
+    EXPECT_EQ(engine(0).insist(booking).error, ErrorCode::kTrimmed);
+    EXPECT_EQ(engine(0).insist(rival).error, ErrorCode::kConflict);
+
+    trim_all(true);
+    append(seat, "another booking", {.if_last = SeqNum()});
+    EXPECT_EQ(engine(0).insist(booking).error, ErrorCode::kTrimmed);
+    EXPECT_EQ(engine(0).insist(rival).error, ErrorCode::kConflict);
+  }
+}
+
+TEST_F(Releases, AConflictNeedsNoLinkIfItsTagHasLostNothingSinceItsCondition) {
+  const SeqNum first = append(other_tag, "first");
+  lap();
+  cluster.run_for(kUsualWindow + 30s);
+  append(other_tag, "second");
+  cluster.drop({.types = {storage::AddLink::kType}});
+  EXPECT_EQ(engine(0).append(other_tag, "rival", {.also = {tag}, .if_last = first}).error,
+            ErrorCode::kConflict);
+}
+
 struct ReleasesAtTheFirstVersion : Releases {
   ReleasesAtTheFirstVersion() : Releases({"first", kFirstClusterVersion}) {}
 

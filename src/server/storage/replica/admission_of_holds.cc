@@ -89,9 +89,7 @@ Lookup Admission::find_held_repeat(const TagKey& tag, const RecordView& record, 
     }
     Entry entry;
     if (lookup = history_.read(tag, posting, entry); lookup != Lookup::kReady) return lookup;
-    if (entry.record.tag == record.tag && entry.record.id == record.id &&
-        !context_.is_erased(entry, posting.seq))
-      kept = std::max(kept, posting.seq);
+    if (entry.record.tag == record.tag && entry.record.id == record.id) kept = std::max(kept, posting.seq);
   }
   return lookup;
 }
@@ -103,6 +101,18 @@ Ruling Admission::rule_on_further_tags(const Proposal& proposal) {
       return wait_for(lookup);
   }
   return kept == SeqNum() ? Ruling() : refuse_for_trim(AppendStatus::kTrimmed, kept);
+}
+
+// If the call has made a record before, that came right after `if_last`.
+Ruling Admission::review_conflict(const Proposal& proposal, Ruling conflict) {
+  const SeqNum if_last = *proposal.conditions.if_last;
+  if (if_last >= ids_lost_before() || context_.state().version() < kSecondClusterVersion ||
+      std::ranges::all_of(proposal.records, [](const RecordView& record) { return record.also.empty(); }))
+    return conflict;
+  met_trimmed_ = true;
+  const Ruling late = rule_on_date(proposal.tag, if_last + 1);
+  conflict.awaits_links = late.kind == Ruling::Kind::kAnswer;
+  return late.kind == Ruling::Kind::kWait ? late : conflict;
 }
 
 Lookup Admission::find_renewal(const TagKey& tag, const Conditions& conditions, bool& renewed) {

@@ -107,7 +107,7 @@ void Primary::admit(const Asker& asker, const Proposal& proposal) {
   Ruling ruling = admission(proposal, false);
   if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposal)) {
     ruling.reply = write(proposal, ruling.hold, nullptr);
-  } else if (ruling.kind != Ruling::Kind::kAnswer) {
+  } else if (ruling.kind != Ruling::Kind::kAnswer || ruling.awaits_links) {
     return add_pending(asker, proposal);
   }
   // A repeat of a pending append adds no load, and the load may be that of its own links.
@@ -245,13 +245,14 @@ std::optional<ShardAppendReply> Primary::advance(PendingAppend& pending) {
     if (ruling.rival && *ruling.rival < pending.age) end_attempt(pending, false);
     return std::nullopt;
   }
+  const bool goes_on = ruling.kind == Ruling::Kind::kAdmit || ruling.awaits_links;
+  if (goes_on && !pending.linking && needs_links(pending.proposal)) {
+    start_attempt(pending);
+    return std::nullopt;
+  }
   if (ruling.kind == Ruling::Kind::kAnswer) {
     end_attempt(pending, false);
     return ruling.reply;
-  }
-  if (!pending.linking && needs_links(pending.proposal)) {
-    start_attempt(pending);
-    return std::nullopt;
   }
   const ShardAppendReply answer =
       write(pending.proposal, ruling.hold, pending.linking ? &*pending.linking : nullptr);
