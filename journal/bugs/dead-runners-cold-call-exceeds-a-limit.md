@@ -8,7 +8,7 @@
 
 **Tried:** Errands first kept their places until the call's timeout, with or without a claim. This case passed, but [the limit then stood still for five minutes](dead-runners-errands-stop-a-limit.md).
 
-**Fix:** Before such places go to others, the dispatcher appends `revoked/LAST` to the history in which it has found no claim. That record and a claim both have a condition, so one of them sees the other. A run that has lost drops its claim, which thus costs no attempt, and asks for a place again.
+**Fix:** Before such places go to others, the dispatcher appends `revoked/LAST` to the history whose claims it has counted. That record and a claim both have a condition, so one of them sees the other. A run that has lost drops its claim, which thus costs no attempt, and asks for a place again.
 The record is no note, and so wakes nobody. It names a time, so the calls that follow it keep their places.
 
 **Cost:** A successor doesn't know which waiters had calls, so it appends one record for each workflow that waits at the lost dispatcher's limits.

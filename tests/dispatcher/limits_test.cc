@@ -301,6 +301,59 @@ TEST_F(Limited, ADeadDispatchersCallsWithoutAClaimHaveTheirPlacesRevoked) {
   }
 }
 
+// The call of ship/a has the only place and hangs, and ship/b waits for that.
+class HungCall : public Limited {
+ protected:
+  HungCall() {
+    options.functions[0].timeout = 1min;
+    fate = [&](const std::string& id) {
+      return id == "ship/a" && calls[id].size() == 2 ? Fate::kHangs : Fate::kRuns;
+    };
+    begin({{"ship/", "dhl", 1}});
+    start("ship/a", {.limit = "dhl"});
+    cluster.run_for(2s);
+    start("ship/b", {.limit = "dhl"});
+    cluster.run_for(2s);
+  }
+  void expect_place_to_outlast_a_crash() {
+    for (DispatcherProcess& process : dispatchers) process.crash();
+    dispatchers[0].boot();
+    EXPECT_FALSE(await_end("ship/b", 40s));
+    EXPECT_TRUE(await_end("ship/b", 40s));
+  }
+};
+
+TEST_F(HungCall, IsFoundBehindManySignals) {
+  claim_limited_step("ship/a");
+  for (int i = 0; i < 200; ++i) append({.tag = "ship/a", .data = "{}", .id = text("signal/", i)});
+  expect_place_to_outlast_a_crash();
+}
+
+TEST_F(HungCall, IsFoundUnderTheClaimThatLaterRunsShare) {
+  append({.tag = "ship/a", .data = R"({"step":"step/limited","run":"1"})", .id = "call/k/8"});
+  append({.tag = "ship/a", .data = R"({"attempt":8})", .id = "workflow/failure/8"});
+  expect_place_to_outlast_a_crash();
+}
+
+TEST_F(HungCall, IsFoundThoughItsWorkflowHasDroppedItAndWaitsElsewhere) {
+  claim_limited_step("ship/a");
+  cluster.run_for(1s);
+  append({.tag = "ship/a", .data = R"({"events":["go"]})", .id = "workflow/suspend/1"});
+  expect_place_to_outlast_a_crash();
+}
+
+TEST_F(HungCall, StaysListedThroughATrimAndItsListIsReleasedLater) {
+  for (DispatcherProcess& process : dispatchers) process.stop();
+  cluster.run_for(2s);
+  trim_all();
+  dispatchers[0].boot();
+  EXPECT_FALSE(await_end("ship/b", 40s));
+  EXPECT_TRUE(await_end("ship/b", 40s));
+  const auto held =
+      await<client::HeldPage>([](WireLog& log, auto done) { log.held({"$workflows/orphans"}, done); });
+  EXPECT_THAT(held->tags, testing::IsEmpty());
+}
+
 TEST_F(Limited, ADispatcherThatWakesUsesNoPlaceThatItHasLost) {
   may_drop_callers = true;
   begin({{"ship/", "dhl", 6}});

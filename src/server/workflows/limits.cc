@@ -85,12 +85,17 @@ bool Limits::is_shut(const Limit& limit, uint64_t gate) const {
   return are_all_shut_ ? limit.concurrency > 0 : !shut_.empty() && shut_.contains(pool_name(gate));
 }
 
-std::optional<uint64_t> Limits::shut_gate_of(Waiter waiter) const {
-  const Rule* rule = rule_for(waiter);
-  if (rule == nullptr) return std::nullopt;
-  const uint64_t key =
-      key_of(rule->limit, partitions_[waiter.shard]->table().limit_wait(waiter.handle)->name);
-  return is_shut(rule->limit, key) ? std::optional(key) : std::nullopt;
+std::optional<Limits::ShutGate> Limits::shut_gate(Bytes id, const LimitName& name,
+                                                  const TagHasher& hasher) const {
+  const std::shared_ptr<Rule> rule = rule_for(id, name, hasher);
+  if (!rule) return std::nullopt;
+  const ShutGate gate{key_of(rule->limit, name), rule->limit.concurrency};
+  return is_shut(rule->limit, gate.key) ? std::optional(gate) : std::nullopt;
+}
+
+bool Limits::may_be_shut_for(Bytes id) const {
+  return std::ranges::any_of(
+      rules_, [&](const auto& it) { return it->limit.concurrency > 0 && id.starts_with(it->limit.prefix); });
 }
 
 // Its handle may name another workflow by now. That does no harm if it waits at the same gate.

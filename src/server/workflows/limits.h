@@ -43,6 +43,11 @@ class Limits {
     bool is_in_use_ = true;
   };
 
+  struct ShutGate {
+    uint64_t key = 0;
+    uint32_t concurrency = 0;
+  };
+
   struct Hooks {
     std::function<bool(Bytes id)> has_function;
     std::function<void(Waiter)> on_admitted;
@@ -76,8 +81,9 @@ class Limits {
     shut_.clear();
     are_all_shut_ = false;
   }
-  // The key of the gate that its last suspension names, if that is shut.
-  std::optional<uint64_t> shut_gate_of(Waiter waiter) const;
+  // The gate that this name has for that workflow, if it is shut.
+  std::optional<ShutGate> shut_gate(Bytes id, const LimitName& name, const TagHasher& hasher) const;
+  bool may_be_shut_for(Bytes id) const;
 
  private:
   struct Rule {

@@ -192,7 +192,10 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
   if (!handle || table.at(*handle).phase == Phase::kLost) return std::nullopt;
   Workflow& workflow = table.at(*handle);
   // Only the history shows whether a run has done anything, and a table may give candidates too many.
-  const bool may_be_same_wait = note.id.starts_with(kSuspendPrefix) &&
+  const bool leaves_limit = note.id.starts_with(kSuspendPrefix) && table.limit_wait(*handle) != nullptr &&
+                            LimitName::of(Suspension::parse(note.data).limit, table.hasher()).whole !=
+                                table.limit_wait(*handle)->name.whole;
+  const bool may_be_same_wait = note.id.starts_with(kSuspendPrefix) && !leaves_limit &&
                                 (workflow.phase != Phase::kWaiting || workflow.due_ms >= note.time_ms);
   if (shows_activity(note.id) && !may_be_same_wait) workflow.active_s = note.time_ms / 1000;
   // Whoever ends a workflow without its history can't know its parent.

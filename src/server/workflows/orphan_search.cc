@@ -1,18 +1,15 @@
 #include "server/workflows/orphan_search.h"
 
 #include "server/workflows/revocation.h"
-#include "server/workflows/run_trace.h"
 
 namespace metalog::dispatcher {
 namespace {
 
 constexpr Duration kPeriod = 50ms;
-// A run with places makes few steps, so its claims are among a history's newest records.
-constexpr uint32_t kNewestRecords = 64;
 // Signals could keep overtaking a revocation.
 constexpr size_t kTries = 4;
 // Most waiters take an append, and their gates are shut meanwhile.
-constexpr size_t kWaitersAtOnce = 256;
+constexpr size_t kHistoriesAtOnce = 256;
 
 }  // namespace
 
@@ -48,60 +45,53 @@ void OrphanSearch::read_histories() {
   for (const auto& partition : partitions_) {
     if (!partition || !partition->is_ready() || partition->ready_since() < search_->since) continue;
     const Table& table = partition->table();
+    search_->hasher = table.hasher();
     table.for_each([&](Table::Handle handle) {
-      if (const auto gate = limits_.shut_gate_of({partition->shard(), handle}))
-        search_->waiters.push_back({.id = std::string(table.at(handle).id()),
-                                    .gate = *gate,
-                                    .places = table.limit_wait(handle)->places});
+      const Workflow& workflow = table.at(handle);
+      if (!limits_.may_be_shut_for(workflow.id())) return;
+      const LimitWait* wait = table.limit_wait(handle);
+      // It may have dropped a step that is still running, and have gone on to another wait.
+      const bool is_recent =
+          (workflow.active_s + uint64_t{1}) * 1000 + hooks_.timeout_of(workflow.id()) / 1ms >
+          context_.log_time_ms();
+      const bool is_at_gate = wait != nullptr && limits_.shut_gate(workflow.id(), wait->name, table.hasher());
+      if (is_at_gate || (is_recent && workflow.phase < Phase::kLost))
+        search_->candidates.push_back({std::string(workflow.id()), is_at_gate});
     });
   }
   const auto read = [this](size_t index, const FanOut::Finish& finish) {
-    read_history(search_->waiters[index], kNewestRecords + 2 * search_->waiters[index].places, kTries,
-                 finish);
+    read_history(search_->candidates[index], kTries, finish);
   };
   const auto tell = [this](const auto& /*none*/) {
     limits_.orphans().bequeath(search_->found,
                                search_->lifetime.guard([this] { search_->stage = Stage::kDone; }));
   };
-  FanOut::run(search_->waiters.size(), read, tell, kWaitersAtOnce);
+  FanOut::run(search_->candidates.size(), read, tell, kHistoriesAtOnce);
 }
 
-void OrphanSearch::read_history(const Orphan& waiter, uint32_t records, size_t tries,
-                                const FanOut::Finish& finish) {
-  const auto on_page = [=, this](const Reply<client::Page>& page) {
-    // A page that reaches what a checkpoint has released fails whole.
-    if (!page && page.error().code == ErrorCode::kTrimmed && records > 1)
-      return read_history(waiter, records * 2 / 3, tries, finish);
-    if (!page || !check(waiter, *page)) return finish({});
-    revoke_places(context_, waiter.id, page->first()->seq,
-                  search_->lifetime.guard([=, this](bool was_overtaken) {
-                    was_overtaken&& tries > 1 ? read_history(waiter, records, tries - 1, finish) : finish({});
-                  }));
+void OrphanSearch::read_history(const Candidate& candidate, size_t tries, const FanOut::Finish& finish) {
+  const auto on_read = [=, this](const LimitedCalls& calls) {
+    const auto on_revoked = [=, this](bool was_overtaken) {
+      if (was_overtaken && tries > 1) return read_history(candidate, tries - 1, finish);
+      list(candidate.id, calls);
+      finish({});
+    };
+    if (!candidate.is_at_gate || !calls.awaits_place) return on_revoked(false);
+    revoke_places(context_, candidate.id, calls.last, search_->lifetime.guard(on_revoked));
   };
-  context_.log.read({.tag = waiter.id, .limit = records, .backward = true}, search_->lifetime.guard(on_page));
+  read_limited_calls(context_, candidate.id, hooks_.timeout_of(candidate.id),
+                     search_->lifetime.guard(on_read));
 }
 
-bool OrphanSearch::check(Orphan waiter, const client::Page& newest) {
-  std::deque<client::Record> records;
-  for (const client::Record& record : newest) {
-    if (record.tag == waiter.id) records.push_front(record);
+// Some of these calls may be over. A gate has no more than its places to lose, and the list must fit a
+// record.
+void OrphanSearch::list(const std::string& id, const LimitedCalls& calls) {
+  for (const auto& [limit, under] : calls.by_limit) {
+    const auto gate = limits_.shut_gate(id, LimitName::of(limit, search_->hasher), search_->hasher);
+    if (!gate || search_->listed_places[gate->key] >= gate->concurrency) continue;
+    search_->listed_places[gate->key] += under.places;
+    search_->found.push_back({id, under.after, gate->key, under.places, under.until_ms});
   }
-  // Only a run that follows a suspension with a limit can have places.
-  RunTrace trace{.has_ended = !newest.more};
-  for (const client::Record& record : records) {
-    trace.take(record);
-    if (record.id.starts_with(kSuspendPrefix)) trace.has_ended = Suspension::parse(record.data).limit.empty();
-    if (record.id.starts_with(kFailurePrefix)) trace.claims.clear();
-  }
-  waiter.after = UINT64_MAX;
-  for (const auto& [step, claim] : trace.claims) {
-    waiter.after = std::min(waiter.after, claim.seq - 1);
-    waiter.until_ms = std::max<uint64_t>(waiter.until_ms, claim.time_ms + hooks_.timeout_of(waiter.id) / 1ms);
-  }
-  waiter.places = std::min<size_t>(waiter.places, trace.claims.size());
-  if (waiter.until_ms <= context_.log_time_ms()) return !newest.empty() && !trace.has_ended;
-  search_->found.push_back(std::move(waiter));
-  return false;
 }
 
 }  // namespace metalog::dispatcher

@@ -1,11 +1,12 @@
 // Finds the limited calls of a dispatcher that was lost, and so couldn't list them. Its last bids name their
-// gates, and each call has left an open claim in the history of a workflow that seems to wait there. Whoever
-// takes that workflow over lists the call, or else revokes the places of any that has yet to make its claim.
-// The gates stay shut until all dispatchers have searched.
+// gates, and each call has left an open claim in the history of a workflow that seems to wait there, or has
+// lately been active. Whoever takes that workflow over lists the call, and revokes the places of any that has
+// yet to make its claim. The gates stay shut until all dispatchers have searched.
 #pragma once
 
 #include "server/workflows/beat.h"
 #include "server/workflows/fan_out.h"
+#include "server/workflows/limited_calls.h"
 #include "server/workflows/limits.h"
 
 namespace metalog::dispatcher {
@@ -28,20 +29,26 @@ class OrphanSearch {
  private:
   enum class Stage { kAwaitingTables, kReading, kDone };
 
+  struct Candidate {
+    std::string id;
+    bool is_at_gate = false;
+  };
+
   struct Search {
     Time since;
     Time until;  // By then all those calls have timed out.
     Stage stage = Stage::kAwaitingTables;
-    std::vector<Orphan> waiters;
+    TagHasher hasher;
+    std::vector<Candidate> candidates;
     std::vector<Orphan> found;
+    std::map<uint64_t, uint32_t> listed_places;  // By gate.
     Lifetime lifetime;
   };
 
   void go_on();
   void read_histories();
-  void read_history(const Orphan& waiter, uint32_t records, size_t tries, const FanOut::Finish& finish);
-  // Whether a call may have places without a claim that shows it.
-  bool check(Orphan waiter, const client::Page& newest);
+  void read_history(const Candidate& candidate, size_t tries, const FanOut::Finish& finish);
+  void list(const std::string& id, const LimitedCalls& calls);
 
   Context& context_;
   const Partitions& partitions_;

@@ -35,12 +35,17 @@ void Orphans::bequeath(const std::vector<Orphan>& calls, const std::function<voi
   if (calls.empty()) return done();
   context_.log.cluster_version([=, this](const Reply<ClusterVersion>& version) {
     if (!version || *version < kSecondClusterVersion) return done();
-    context_.log.append_one(
-        {.tag = kOrphansTag,
-         .data = nlohmann::json(calls).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
-         .id = context_.fresh_id("calls/")},
-        [done](const auto& /*reply*/) { done(); });
+    append(nlohmann::json(calls).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+           client::Hold::kHold, done);
   });
+}
+
+// A full disk refuses a further hold, and a list that a trim may take is better than none.
+void Orphans::append(const std::string& list, client::Hold hold, const std::function<void()>& done) {
+  context_.log.append_one({.tag = kOrphansTag, .data = list, .id = context_.fresh_id("calls/"), .hold = hold},
+                          [=, this](const Reply<client::Appended>& reply) {
+                            reply || hold != client::Hold::kHold ? done() : append(list, {}, done);
+                          });
 }
 
 void Orphans::read() {
@@ -51,11 +56,12 @@ void Orphans::read() {
                       if (!page && (page.error().code != ErrorCode::kTrimmed || page.error().seq <= from + 1))
                         return;
                       for (const client::Record& record : page ? *page : client::Page()) {
-                        if (record.seq > position_)
-                          std::ranges::for_each(parse(record), std::bind_front(&Orphans::adopt, this));
+                        if (record.seq <= position_) continue;
+                        std::ranges::for_each(parse(record), std::bind_front(&Orphans::adopt, this));
+                        last_held_ = record.seq;
                       }
                       position_ = std::max(position_, page ? page->next : page.error().seq - 1);
-                      if (!page || page->more) read();
+                      !page || page->more ? read() : release_if_over();
                     });
 }
 
@@ -97,6 +103,14 @@ void Orphans::drop(Run& run) {
   free_workflow(run);
   places_.at(run.gate) -= run.places;
   if (places_.at(run.gate) == 0) places_.erase(run.gate);
+  release_if_over();
+}
+
+// `upto` spares the hold of a later list.
+void Orphans::release_if_over() {
+  if (last_held_ == 0 || !places_.empty()) return;
+  context_.log.release({.tag = kOrphansTag, .upto = std::exchange(last_held_, 0)},
+                       [](const auto& /*reply*/) {});
 }
 
 }  // namespace metalog::dispatcher

@@ -1,6 +1,6 @@
 // The limited calls that dispatchers left open when they were stopped. Their runs go on, so their places stay
 // taken until the workflow's history shows that the run and its calls of steps are over, or the call would
-// have timed out.
+// have timed out. Their lists are held for that long, since a dispatcher that starts later needs them too.
 #pragma once
 
 #include <set>
@@ -21,7 +21,7 @@ class Orphans {
  public:
   explicit Orphans(Context& context) : context_(context) {}
 
-  // It makes one attempt, since the node is stopping.
+  // It doesn't insist, since the node is stopping.
   void bequeath(const std::vector<Orphan>& calls, const std::function<void()>& done);
   // Call it whenever a dispatcher may have left.
   void read();
@@ -32,13 +32,16 @@ class Orphans {
  private:
   struct Run;
 
+  void append(const std::string& list, client::Hold hold, const std::function<void()>& done);
   void adopt(const Orphan& orphan);
   void watch(const std::shared_ptr<Run>& run);
   void free_workflow(Run& run);
   void drop(Run& run);
+  void release_if_over();
 
   Context& context_;
   uint64_t position_ = 0;
+  uint64_t last_held_ = 0;  // The newest list, until this dispatcher has released it.
   size_t reads_ = 0;
   std::map<uint64_t, uint32_t> places_;  // By gate.
   std::multiset<std::string, std::less<>> ids_;

@@ -7,7 +7,7 @@
 
 namespace metalog::dispatcher {
 
-// The history had no open claim up to its record `last`. If a record has come since, `done` gets true, and
+// The caller has seen the claims up to the record `last`. If a record has come since, `done` gets true, and
 // nothing is revoked. Any other failure is ignored, since it must not stop the limit.
 void revoke_places(Context& context, const std::string& id, uint64_t last,
                    const std::function<void(bool was_overtaken)>& done);
