@@ -13,7 +13,7 @@ class Congestion {
   // Call it every turn.
   void poll() {
     const Log& log = context_.log;
-    const bool syncing = log.durable_position() < log.end_position() && !log.full();
+    const bool syncing = log.durable_position() < log.end_position() && !log.exhausted();
     stuck_ = log_.stuck(log.congested() || syncing, log.durable_position(), context_.env.now);
     stuck_ |= index_.stuck(context_.index.congested(), context_.checkpoints_done, context_.env.now);
     const Time now = context_.env.now;

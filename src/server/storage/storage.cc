@@ -594,6 +594,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   void report() {
     congestion_.poll();
+    if (feed_.state().version() >= kSecondClusterVersion) context_.rations.poll();
     // A loop that hears no cuts is no use as a primary, and its silence says so.
     if (!replaces_ || leftovers_ || !feed_.connected()) return;
     const bool all = context_.due(report_at_);

@@ -63,7 +63,7 @@ bool Puller::must_pause() const {
 // A full disk still takes outcomes and numbers: a trim needs them.
 bool Puller::has_room(const Batch& batch, bool is_paced) const {
   if (is_paced ? takes_nothing() : must_pause()) return false;
-  return !context_.log.full() || !has_payload(batch.entries);
+  return !context_.log.exhausted() || !has_payload(batch.entries);
 }
 
 void Puller::rely_on(Address keeper) {
@@ -209,9 +209,9 @@ void Puller::poll() {
 
 void Puller::pull_page() {
   const Offset end = replica_log_.end().length;
-  if (context_.log.full() || !more_) {
+  if (context_.log.exhausted() || !more_) {
     leave_window();
-    return pull(end, context_.log.full() ? 0 : kFirstPageBytes);
+    return pull(end, context_.log.exhausted() ? 0 : kFirstPageBytes);
   }
   const std::optional<uint32_t> page_bytes =
       context_.pull_window.take_page(replica_log_.shard(), context_.env.now);

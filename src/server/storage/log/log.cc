@@ -268,7 +268,9 @@ class SegmentedLog final : public Log {
   }
   size_t loading_blocks() const override { return cache_.loading_blocks(); }
   const PendingReads& pending_reads() const override { return shared_.pending_reads; }
-  bool full() const override { return old_tail_.lacks_room() || space_.full(writer_.unsynced_bytes()); }
+  bool exhausted() const override { return old_tail_.lacks_room() || space_.full(writer_.unsynced_bytes()); }
+  bool full() const override { return counts_as_full_ || exhausted(); }
+  void count_as_full(bool counts) override { counts_as_full_ = counts; }
   uint64_t room_bytes() const override { return space_.room_bytes(); }
   uint64_t reserve_bytes() const override { return space_.reserve_bytes(); }
   uint64_t stored_bytes() const override { return shared_.catalog.size_bytes() + writer_.unsynced_bytes(); }
@@ -429,6 +431,7 @@ class SegmentedLog final : public Log {
   boost::container::flat_map<ShardId, Offset> read_ahead_marks_;
   uint64_t awaited_block_ = 0;
   bool last_read_failed_ = false;
+  bool counts_as_full_ = false;
   uint64_t loads_at_round_ = 0;
   Time round_began_{};
 };

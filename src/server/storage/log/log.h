@@ -196,7 +196,10 @@ class Log {
   // Of blocks and of tables, and the scrub's.
   virtual const PendingReads& pending_reads() const = 0;
   // Records should be refused. Room remains for the small entries and index files that a trim needs.
+  virtual bool exhausted() const = 0;
+  // The same, or its last room is kept from some tenant. Whatever can make room should do so now.
   virtual bool full() const = 0;
+  virtual void count_as_full(bool counts) = 0;
   // How much room that is, unless another program takes it.
   virtual uint64_t reserve_bytes() const = 0;
   virtual uint64_t stored_bytes() const = 0;

@@ -17,6 +17,7 @@
 #include "server/storage/links/link_router.h"
 #include "server/storage/links/link_stalls.h"
 #include "server/storage/log/log.h"
+#include "server/storage/rations.h"
 #include "server/storage/reads/disk_line.h"
 #include "server/storage/reads/live_records.h"
 #include "server/storage/replica/known_owners.h"
@@ -120,6 +121,7 @@ struct Context {
   HeldDisk& held_disk;
   uint64_t id_grace_records = 0;  // These two are as in StorageOptions.
   bool checks_short_paths = false;
+  Rations rations{log};
   DiskLine disk_line{log};
   BulkReader bulk_reader{log};
   LinkRouter link_router{env, feed};

@@ -82,11 +82,11 @@ void Primary::admit_announced() {
   for (size_t i = 0, unchecked_bytes = kUncheckedBytes; i < announced_; ++i) {
     const Proposal& proposal = proposals_[i];
     if (unchecked_bytes >= kUncheckedBytes) {
-      has_room = !context_.log.full() && !writer_.overloaded();
+      has_room = !context_.log.exhausted() && !writer_.overloaded();
       unchecked_bytes = 0;
     }
     unchecked_bytes += proposal.bytes.size();
-    if (!has_room || !admission_.admits_as_usual(proposal)) {
+    if (!has_room || context_.rations.apply_to(proposal.tenant) || !admission_.admits_as_usual(proposal)) {
       admit(arrivals_[i].asker, proposal);
       continue;
     }
@@ -127,8 +127,11 @@ Ruling Primary::admission(const Proposal& proposal, bool under_way) {
 }
 
 std::optional<AppendStatus> Primary::refuse_if_no_room(bool under_way, TenantId tenant, size_t cost) {
-  const bool full = context_.log.full();
-  if (!full && (under_way || !writer_.overloaded() || spare(tenant, cost))) return std::nullopt;
+  const bool full = context_.log.exhausted() || context_.rations.refuse(tenant);
+  if (!full && (under_way || !writer_.overloaded() || spare(tenant, cost))) {
+    context_.rations.charge(tenant, cost);
+    return std::nullopt;
+  }
   ++context_.counters.refused;
   return full ? AppendStatus::kDiskFull : AppendStatus::kOverloaded;
 }
