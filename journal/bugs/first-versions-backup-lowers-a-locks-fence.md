@@ -8,4 +8,8 @@
 
 **Why no offset can come sooner.** At version 1, any host may run 0.4.0, whose engine grants the number of its record, whatever the log says. Those numbers have no gaps, so that is the backup's tail plus the appends since. It is below a lost fence, and below any fence with an offset that another engine has granted. An offset would thus add a fall at each change between the two releases' engines to the one at the restore.
 
+**Tried, and dropped.** At version 1, this release's engines took an offset from the clock. The case passed, with the fence 3599051446252001 after 41.
+Then the engine went back to 0.4.0, which is allowed until finalizing, and the next fences were 4 and 6. A resource that had seen the large one would refuse every holder from then on.
+Finalizing at the restore isn't possible either, since this release's `restore` is also [the way back to 0.4.0](going-back-by-a-restore-erases-later-records.md).
+
 **Test.** `TermsAfterAnUpgrade.FencesGoOnFromTheClock`. The case of this name shows the fall before finalizing, and is expected to fail.
