@@ -85,6 +85,16 @@ TEST_F(Copies, NeverHaveARefundedChargeThoughAnotherUndoHasFailed) {
   EXPECT_FALSE(keeps_key("charge"));
 }
 
+TEST_F(Copies, OfAHistoryThatARestoreHasCutNeedForce) {
+  begin();
+  step("reserve");
+  step("$undo reserve");
+  add("result",
+      R"json("error":"no (a restore has cut its history, so check for later steps that weren't undone)")json");
+  EXPECT_THAT(refusal(), HasSubstr("could repeat an effect: a restore has cut its history"));
+  EXPECT_THAT(copied(true), IsEmpty());
+}
+
 TEST_F(Copies, EndBeforeAFailedUndoIfNothingWasUndone) {
   begin();
   step("charge");

@@ -46,6 +46,9 @@ class Registration(test_calls.FunctionCase):
         for command in ("backup", backup), ("down",), ("restore", backup), ("up",), ("down",), ("up",):
             self.do(*command)
         self.assertEqual(self.states(), {"ship/": "paused"})
+        for prefix in "ship/", "ship/abroad/":
+            self.do("functions", "register", prefix, f"http://127.0.0.1:{own.port}/")
+        self.assertEqual(self.states(), {"ship/": "paused", "ship/abroad/": "paused"})
         self.do("workflows", "start", "ship/1")
         self.do("functions", "register", "", f"http://127.0.0.1:{other.port}/")
         self.do("workflows", "start", "bill/1")

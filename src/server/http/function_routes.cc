@@ -103,9 +103,13 @@ void register_function(const ServerOptions& options, Exchange& exchange) {
   if (const auto parsed = FunctionUrl::parse(url); !parsed && !url.empty())
     query.fail(parsed.failure().message);
   if (timeout && *timeout < 100ms) query.fail("a call's timeout must be at least 0.1 s");
-  serve(options, exchange, [=](Registry& registry) -> Refusal {
+  serve(options, exchange, [=, &options](Registry& registry) -> Refusal {
+    // Functions may register themselves as they start, and that must not end the pause of any workflow.
+    const bool is_paused = std::ranges::any_of(
+        functions_in_force(options.dispatcher, registry),
+        [&](const Function& it) { return it.is_paused && prefix.starts_with(it.prefix); });
     registry.functions[prefix] = {url, concurrency, static_cast<uint64_t>(timeout.value_or(0ms).count()),
-                                  registry.last_restore};
+                                  is_paused ? 0 : registry.last_restore};
     if (registry.functions.size() <= kMostFunctions) return std::nullopt;
     return client::Error{.code = ErrorCode::kTooLarge,
                          .message = text("at most ", kMostFunctions, " functions can be registered")};

@@ -21,6 +21,8 @@ using Step = RecordedStep;
 
 constexpr size_t kMostNamedRisks = 5;
 constexpr uint64_t kFirstFormatWithClaims = 5;
+// The error of a result has this if its run knew of such a cut.
+constexpr Bytes kCutByARestore = "a restore has cut its history";
 
 // A JSON object's members, each after a comma.
 std::string members_of(const View& object, const std::function<bool(const std::string&)>& wants) {
@@ -176,6 +178,8 @@ class Copier {
 
   std::string risks() const {
     std::vector<std::string> found;
+    if (View::of(result_->data)["error"].text().find(kCutByARestore) != std::string::npos)
+      found.push_back(text(kCutByARestore, ", which may have had later steps"));
     if (start_["parent"].exists()) found.emplace_back("its parent has been told that it failed");
     if (reached_out_ != UINT64_MAX) found.emplace_back("it has signalled or started another workflow since");
     for (const Step& step : steps()) {

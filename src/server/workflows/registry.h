@@ -17,7 +17,7 @@ struct Registration {
   std::string url;
   uint64_t concurrency = 0;  // Zero stands for each engine's default, here and below.
   uint64_t timeout_ms = 0;
-  uint64_t restore = 0;  // The log's last, when it was registered.
+  uint64_t restore = 0;  // The log's last, when it was registered or resumed. Zero if it began paused.
 };
 
 struct Registry {
