@@ -1,6 +1,7 @@
 // Erasures that come after a backup has ended, and a restore on the same disks. Each sequencer is a host.
 #include "backup/rig.h"
 #include "server/backup/pieces.h"
+#include "server/sequencer/raft/messages.h"
 #include "server/storage/erase/redaction.h"
 
 namespace metalog::sim {
@@ -81,6 +82,42 @@ TEST_P(LaterErasuresOnOneHost, ReachTheOthers) {
   cluster.sequencer((GetParam() + 2) % 3).wipe();
   EXPECT_THAT(restored_data(), ElementsAre("eve at 4"));
   EXPECT_EQ(complete_metalogs, 2);
+}
+
+struct LaterErasuresOfADeposedLeader : LaterErasures, testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Restores, LaterErasuresOfADeposedLeader, testing::Values(1, 2));
+
+TEST_P(LaterErasuresOfADeposedLeader, DisplaceNoneThatWasAcknowledged) {
+  const Node& old = *cluster.leader();
+  const SeqNum tail = client.tail();
+  const size_t lost = cluster.drop({.types = {raft::AppendEntries::kType}, .from = {&old.host()}});
+  for (int i = 0; i < 20; ++i)
+    cluster.engine(1).start(wire::Command(wire::EraseCommand{text("visitor/", i), tail}), 20ms);
+  cluster.run_for(50ms);
+  old.crash();
+  ASSERT_GT(read_old_folders(*manifest(), {&old}).erasures().size(), 1);
+  cluster.network().remove_filter(lost);
+  erase("ann");
+  // The second restore finds a cluster that has never started.
+  for (int restores = 0; restores < GetParam(); ++restores) {
+    for (const Node& node : cluster.nodes()) node.crash();
+    ASSERT_TRUE(restore(cluster));
+  }
+  for (const Node* node : cluster.nodes(Role::kEngine)) node->boot();
+  EXPECT_THAT(data(), ElementsAre("bob at 2", "eve at 4"));
+}
+
+TEST_F(LaterErasures, AreInDoubtOnAHostWhoseStorageHasSeenMoreEntries) {
+  cluster.run_for(1s);
+  const Node& sequencer = cluster.sequencer(0);
+  const Folder earlier = sequencer.host().disk().backup();
+  erase("ann");
+  cluster.run_for(2s);
+  for (const Node& node : cluster.nodes()) node.crash();
+  const std::vector<const Node*> host{&sequencer, &cluster.storage(0)};
+  EXPECT_EQ(read_old_folders(*manifest(), host).complete_count(), 1);
+  sequencer.host().disk().restore(earlier);
+  EXPECT_EQ(read_old_folders(*manifest(), host).complete_count(), 0);
 }
 
 struct LaterErasuresOfOneSequencer : LaterErasures {

@@ -135,6 +135,7 @@ Status Rig::join_restore(SimCluster& target, const std::vector<const Node*>& nod
     backup::OldMetalogs old = read_old_folders(*finished, {node});
     if (Status adapted = old.adapt_to_backup(workshop.shelf.disk()); !adapted) return adapted;
     restoring.repeated_erasures = old.erasures();
+    restoring.erasures_weight = old.weight();
     complete_metalogs += old.complete_count();
     for (Host* loop : node->loops) {
       ending.reset();

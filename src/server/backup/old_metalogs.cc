@@ -42,14 +42,17 @@ void OldMetalogs::read(Disk& folder, Address sequencer, bool is_newest) {
   FolderEnv env(manifest_.cluster, sequencer, folder);
   raft::Log log(env, {file_bytes_});
   if (!log.recover()) return;
-  // A disk learns of a commit only with the next write, so an acknowledged erasure may look uncommitted.
+  // A disk learns of a commit only with the next write, so even an acknowledged erasure may look uncommitted.
   Result<State> tip = log.tip();
   if (tip) ends_.emplace_back(tip->index(), tip->incarnations());
   if (!tip || !continues(*tip, manifest_.state)) return;
   const Erasures& listed = tip->erasures();
   const uint64_t known = manifest_.state.erasures().count();
-  for (uint64_t number = std::max(known, listed.compacted()) + 1; number <= listed.count(); ++number)
-    add(limited_to(manifest_.state, listed.at(number)));
+  std::ranges::move(news_in(listed, furthest_), std::back_inserter(erasures_));
+  const State& committed = log.committed();
+  committed_count_ += news_in(committed.erasures(), furthest_committed_).size();
+  if (committed.incarnations().last_restore() == committed.incarnations().current())
+    inherited_weight_ = std::max(inherited_weight_, log.last() - log.commit());
   Coverage& coverage = coverage_[sequencer];
   coverage.has_start |= !tip->incarnations().restored_after(manifest_.state.index());
   coverage.has_end |= is_newest;
@@ -63,11 +66,24 @@ void OldMetalogs::read_anchor(Disk& folder, Address loop) {
   if (anchor && anchor->seen().index > manifest_.state.index()) anchored_.push_back(anchor->seen());
 }
 
-void OldMetalogs::add(Erasure erasure) {
-  SeqNum& furthest = furthest_[erasure.tag];
-  if (erasure.upto <= furthest || manifest_.state.erasures().covers(erasure.tag, erasure.upto)) return;
-  furthest = erasure.upto;
-  erasures_.push_back(std::move(erasure));
+std::vector<Erasure> OldMetalogs::news_in(const Erasures& listed, Furthest& furthest) const {
+  const Erasures& known = manifest_.state.erasures();
+  std::vector<Erasure> news;
+  for (uint64_t number = std::max(known.count(), listed.compacted()) + 1; number <= listed.count();
+       ++number) {
+    Erasure erasure = limited_to(manifest_.state, listed.at(number));
+    SeqNum& upto = furthest[erasure.tag];
+    if (erasure.upto <= upto || known.covers(erasure.tag, erasure.upto)) continue;
+    upto = erasure.upto;
+    news.push_back(std::move(erasure));
+  }
+  return news;
+}
+
+// A deposed leader may have any number that were never committed, so all of those count for less than one.
+uint64_t OldMetalogs::weight() const {
+  if (erasures_.empty()) return 0;
+  return std::max(inherited_weight_, 2 * committed_count_ + (erasures_.size() > committed_count_ ? 1 : 0));
 }
 
 bool OldMetalogs::is_lost(const wire::SeenEntry& seen) const {
@@ -82,9 +98,8 @@ size_t OldMetalogs::complete_count() const {
     return newest_.member_at(sequencer) != nullptr && coverage.has_start && coverage.has_end &&
            !coverage.has_gap;
   });
-  // A few may lag, but any majority has every committed entry.
+  // These may only lag. But if each host's are old copies, no host can tell that from lagging.
   const bool has_lost_end =
-      count >= needed_count() &&
       std::ranges::any_of(anchored_, [this](const auto& seen) { return is_lost(seen); });
   return has_lost_end ? 0 : count;
 }

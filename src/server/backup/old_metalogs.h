@@ -25,6 +25,8 @@ class OldMetalogs {
 
   // Oldest first. None reaches past the backup's cut, and each reaches further than those of its tag before.
   const std::vector<Erasure>& erasures() const { return erasures_; }
+  // Of two hosts, the one with the greater weight has every acknowledged erasure that the other has.
+  uint64_t weight() const;
   // How many sequencers still listed every erasure that they had got since the backup,
   size_t complete_count() const;
   // and how many it takes for one of them to have got each.
@@ -38,7 +40,10 @@ class OldMetalogs {
     bool has_gap = false;
   };
 
-  void add(Erasure erasure);
+  using Furthest = std::map<TagKey, SeqNum>;
+
+  // Those of the listed ones that reach further, which it notes.
+  std::vector<Erasure> news_in(const Erasures& listed, Furthest& furthest) const;
   bool is_lost(const wire::SeenEntry& seen) const;
 
   const Manifest& manifest_;
@@ -47,7 +52,10 @@ class OldMetalogs {
   std::vector<wire::SeenEntry> anchored_;
   std::vector<std::pair<MetaIndex, Incarnations>> ends_;  // Of every metalog that was read.
   std::vector<Erasure> erasures_;
-  std::map<TagKey, SeqNum> furthest_;
+  Furthest furthest_;
+  Furthest furthest_committed_;
+  uint64_t committed_count_ = 0;
+  uint64_t inherited_weight_ = 0;  // From a restore whose cluster never started.
   std::map<Address, Coverage> coverage_;
 };
 

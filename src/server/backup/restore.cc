@@ -53,10 +53,13 @@ class SequencerRestore final : public Restore {
     if (Status status = log_.recover(); !status) end(status);
     log_.install(options.state);
     log_.set_term(options.state.term());
-    // The first election needs every sequencer, and the longest log wins it. With an uncommitted entry for
-    // each erasure, that is the log of the host that knew of the most.
-    for (const Erasure& erasure : options.repeated_erasures) {
-      const entry::Erase erase{options.state.erasures().compacted(), {erasure}};
+    // The first election needs every sequencer, and the longest log wins it. So the erasures are spread over
+    // as many uncommitted entries as they weigh.
+    std::span<const Erasure> rest = options.repeated_erasures;
+    for (uint64_t left = options.erasures_weight; left > 0; --left) {
+      const auto part = rest.first((rest.size() + left - 1) / left);
+      rest = rest.subspan(part.size());
+      const entry::Erase erase{options.state.erasures().compacted(), {part.begin(), part.end()}};
       CHECK(log_.put(log_.last() + 1, encode_entry(log_.hash_at(log_.last()), erase, log_.term())));
     }
   }

@@ -34,6 +34,7 @@ struct RestoreOptions {
   std::function<uint64_t(uint64_t size_bytes)> reserve_room;
   // From OldMetalogs. Hosts may differ in these, so they are no part of `state`.
   std::span<const Erasure> repeated_erasures;
+  uint64_t erasures_weight = 0;
 };
 
 // The Env has the address of the sequencer or the storage loop, and an empty folder.

@@ -189,8 +189,8 @@ Status FolderRestore::fill(Role role, Disk& folder, const Progress& progress) co
         return reserved_bytes[device] += size_bytes;
       };
       const RestoreOptions options{
-          folder,      manifest_, state_,       config_.sequencer,       config_.storage,
-          on_progress, end,       reserve_room, old_metalogs_.erasures()};
+          folder,      manifest_, state_,       config_.sequencer,        config_.storage,
+          on_progress, end,       reserve_room, old_metalogs_.erasures(), old_metalogs_.weight()};
       running.try_emplace(waiting.size(),
                           LoopOptions{config_.cluster, node->member(), loop,
                                       [options](Env& env) { return make_restore(env, options); }, end},

@@ -90,11 +90,17 @@ void Eraser::poll() {
 }
 
 // Whether a replica has applied all that are committed. An engine that gets no fence learns of them there.
+// A restore goes by what the sequencers' disks call committed, and they learn that with the next entry.
 bool Eraser::have_erasures_spread() {
   const State& committed = raft_.log().committed();
   const uint64_t count = committed.erasures().count();
   if (count == spread_ || committed.version() < kSecondClusterVersion) return true;
-  if (std::exchange(spreading_, count) != count) spreading_at_ = committed.index();
+  if (std::exchange(spreading_, count) != count) {
+    spreading_at_ = committed.index();
+    raft_.propose(entry::Erase{raft_.tip().erasures().compacted()});
+    followed_at_ = raft_.tip().index();
+  }
+  if (raft_.log().commit() < followed_at_) return false;
   for (ShardId id = 0; id < committed.shard_count(); ++id) {
     const ShardState& shard = committed.shard(id);
     for (const Address replica : shard.replicas) {

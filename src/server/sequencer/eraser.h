@@ -65,6 +65,7 @@ class Eraser {
   uint64_t spread_ = 0;     // So many erasures have reached a replica.
   uint64_t spreading_ = 0;  // So many will have,
   MetaIndex spreading_at_;  // once one has applied this entry.
+  MetaIndex followed_at_;   // It was proposed after that one was committed.
   Time compact_at_{};
   Time paused_until_{};
   std::deque<std::pair<Time, uint64_t>> purges_;  // When each count of purged erasures was first seen.
