@@ -12,4 +12,14 @@
 
 **What remains:** Storage keeps held tags by their hashes, so even a narrow prefix needs the whole walk. Past about 16,000 held tags it is left out, since every page of every list would pay for it. There only `metalog workflows list` has these workflows.
 
-**Test:** `SelfRun.OfEarlierSdksAreListedWithoutTheirNote`, and the case of this name.
+**Tried:** The walk without that bound. It found the workflow, but the first page of every list then took this long, measured once on three shared cores with four shards:
+
+| held tags | with the bound | a narrow prefix | no prefix |
+| --- | --- | --- | --- |
+| 100,000 | 0.02 s at most | 0.5 s | 0.9 s |
+| 400,000 | 0.01 s at most | 2.6 s | 4.1 to 4.5 s |
+| 1,000,000 | 0.01 s at most | 5.4 s | 9.6 s, and once a timeout |
+
+An engine serves one list at a time, so all tenants would wait behind each walk, and large clusters would lose their lists even if they had no such SDK. Nothing indexes these workflows, so any complete list needs that walk at least once. Upgrading the SDK ends the bug for the workflows that it begins.
+
+**Test:** `SelfRun.OfEarlierSdksAreListedWithoutTheirNote`, and the case of this name. `SelfRun.OfEarlierSdksAreListedAmongManyHeldTags` is expected to fail.

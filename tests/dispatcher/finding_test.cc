@@ -1,5 +1,6 @@
 // Lists of workflows, and what is shown of one.
 #include "dispatcher/stories.h"
+#include "support/known_issue.h"
 
 namespace metalog::sim {
 namespace {
@@ -160,6 +161,17 @@ TEST_P(SelfRun, OfEarlierSdksAreListedWithoutTheirNote) {
   trim_all();
   EXPECT_THAT(find({.limit = 1}), ElementsAre("ship/1", "ship/2"));
   EXPECT_THAT(find({.wants_self_run = false}), IsEmpty());
+}
+
+TEST_P(SelfRun, OfEarlierSdksAreListedAmongManyHeldTags) {
+  begin();
+  cluster.run_for(5s);
+  for (int i = 0; i < 6000; ++i) {
+    const std::string tag = cluster.tag_on(0, text("ship/", i, '/'));
+    const Bytes id = i % 100 == 0 ? "input" : "value";
+    append({.tag = tag, .data = R"({"workflow_format":2})", .id = id, .hold = client::Hold::kHold});
+  }
+  EXPECT_TRUE_ONCE_FIXED(find({}).size() == 60);
 }
 
 TEST_P(SelfRun, AreIdleOnlySinceTheirLastRecord) {
