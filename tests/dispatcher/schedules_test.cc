@@ -1,5 +1,6 @@
 // A schedule starts one workflow for each of its times.
 #include "dispatcher/stories.h"
+#include "server/ordering/incarnations.h"
 #include "server/workflows/retirement.h"
 #include "server/workflows/scheduler.h"
 
@@ -7,6 +8,40 @@ namespace metalog::sim {
 namespace {
 
 using dispatcher::MaybeSchedule;
+
+// It tells of a restore, and is otherwise the log that it is given.
+class RestoredLog final : public dispatcher::Log {
+ public:
+  explicit RestoredLog(Log& log) : log_(log) {}
+
+  void erasures(uint64_t after, client::Callback<std::string> done) override {
+    log_.erasures(after, [done](const auto& /*reply*/) {
+      done(encoded(wire::ErasedTags{.last_restore = id_for_restore(kPausingRestoreBits)}));
+    });
+  }
+  void append(const client::Batch& batch, client::Callback<client::Appended> done) override {
+    log_.append(batch, done);
+  }
+  void read(const client::Read& read, client::Callback<client::Page> done) override { log_.read(read, done); }
+  void release(const client::Release& release, client::Callback<std::string> done) override {
+    log_.release(release, done);
+  }
+  void held(const client::ListHeld& list, client::Callback<client::HeldPage> done) override {
+    log_.held(list, done);
+  }
+  void partitions(client::Callback<std::string> done) override { log_.partitions(done); }
+  void admin(Bytes command, client::Callback<std::string> done) override { log_.admin(command, done); }
+
+ private:
+  Log& log_;
+};
+
+struct NoCaller final : dispatcher::Caller {
+  void call(const dispatcher::Call& /*call*/,
+            std::function<void(const dispatcher::Answer&)> /*done*/) override {}
+  void cancel(uint64_t /*number*/) override {}
+  void probe(const dispatcher::Function& /*function*/, std::function<void(bool)> /*done*/) override {}
+};
 
 class Schedules : public Dispatched {
  protected:
@@ -63,6 +98,35 @@ TEST_F(Schedules, OutlastTrimsAndIdleDeathsAndMakeUpForAnOutage) {
   expect_starts(first_s, {0, 20, 40, 60, 80, 100});
   EXPECT_THAT(find({}), testing::IsEmpty());
   EXPECT_EQ(total("dispatcher_waiting_workflows"), 0);
+}
+
+TEST_F(Schedules, MarkOnlyTheTimesThatARestoreMayHaveLost) {
+  const int64_t first_s = set("*/20 * * * * *");
+  crash_all();
+  RestoredLog restored(log());
+  NoCaller caller;
+  const auto wall_clock_ms = [this] { return cluster.engine(0).host().env().wall_clock_ms(); };
+  dispatcher::Context context({restored, caller, [this] { return cluster.world().now(); }, wall_clock_ms},
+                              {});
+  context.set_log_time(wall_clock_ms());
+  const auto marks_next = [&](dispatcher::Scheduler& scheduler, int64_t offset_s) {
+    scheduler.wake("$workflows/schedules/ship/");
+    CHECK(cluster.world().run_until([&] { return !scheduler.is_busy(); }, 10s));
+    const std::string id = dispatcher::scheduled_id("ship/", first_s + offset_s);
+    const auto input = await<client::Page>(
+        [&](WireLog& log, auto done) { log.read(client::Read::by_id(id, "input"), done); });
+    return input->first().value().data.find(R"("restored":true)") != Bytes::npos;
+  };
+  run_to(first_s + 20);
+  dispatcher::Scheduler after_the_restore(context);
+  cluster.run_for(1s);
+  EXPECT_TRUE(marks_next(after_the_restore, 0));
+  EXPECT_TRUE(marks_next(after_the_restore, 20));
+  run_to(first_s + 41);
+  EXPECT_FALSE(marks_next(after_the_restore, 40));
+  run_to(first_s + 65);
+  dispatcher::Scheduler after_an_outage(context);
+  EXPECT_FALSE(marks_next(after_an_outage, 60));
 }
 
 TEST_F(Schedules, AStartIsNotRepeatedThoughItsDispatcherDiedAndItWasForgotten) {

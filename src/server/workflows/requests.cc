@@ -147,10 +147,11 @@ void start_workflow(Log& log, const Addressee& to, Bytes input, const StartOptio
   const Reply<Bytes> value = checked_value(input);
   if (!value) return done(value.error());
   const std::string traits = options.traits.fields();
-  const Start start{.input = text(R"({"value":)", *value, ',', kStartFormatField, field("name", options.name),
-                                  field("key", options.key), traits, '}'),
-                    .note = text(R"({"nonce":")", random_id(""), '"', traits, '}'),
-                    .witness = options.witness};
+  const Start start{
+      .input = text(R"({"value":)", *value, ',', kStartFormatField, field("name", options.name),
+                    field("key", options.key), traits, options.is_restored ? R"(,"restored":true)" : "", '}'),
+      .note = text(R"({"nonce":")", random_id(""), '"', traits, '}'),
+      .witness = options.witness};
   append_start(log, to, start, 0, done);
 }
 

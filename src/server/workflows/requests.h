@@ -18,8 +18,9 @@ struct Addressee {
 struct StartOptions {
   std::string name;  // That its function must have.
   Traits traits;
-  std::string key;      // Its steps' keys depend on it, so a reused ID can have new ones.
-  std::string witness;  // A further tag for its input.
+  std::string key;           // Its steps' keys depend on it, so a reused ID can have new ones.
+  std::string witness;       // A further tag for its input.
+  bool is_restored = false;  // It may have run in a part of the log that a restore has lost.
 };
 
 // The value is false if the workflow had been started before, whatever its input was. If it was run without

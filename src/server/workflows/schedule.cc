@@ -129,7 +129,8 @@ Schedule parse_fields(const json::View& fields) {
           .next_s = seconds_in(fields[fields["owed"].exists() ? "next" : "until"]),
           .last_s = seconds_in(fields["last"]),
           .edited_s = seconds_in(fields["edited"]),
-          .ended_s = seconds_in(fields["ended"])};
+          .ended_s = seconds_in(fields["ended"]),
+          .restore = fields["restore"].count()};
 }
 
 }  // namespace
@@ -150,6 +151,7 @@ std::string Schedule::data() const {
            due_s() == 0 ? "null" : text(due_s() * 1000), R"(,"last":)", last_s * 1000, R"(,"edited":)",
            edited_s * 1000);
   if (ended_s != 0) out += text(R"(,"ended":)", ended_s * 1000);
+  if (restore != 0) out += text(R"(,"restore":)", restore);
   if (owed.empty()) return out + '}';
   out += text(R"(,"next":)", next_s * 1000, R"(,"owed":)");
   for (const Schedule& past : owed) out += (&past == owed.data() ? "[" : ",") + past.data();

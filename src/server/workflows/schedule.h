@@ -31,7 +31,8 @@ struct Schedule {
   int64_t edited_s = 0;  // Its expression names no further time up to here.
   // What it was before each pause or edit that found times without a start, oldest first.
   std::vector<Schedule> owed{};
-  int64_t ended_s = 0;  // Of such a one: when that change came.
+  int64_t ended_s = 0;   // Of such a one: when that change came.
+  uint64_t restore = 0;  // The last one after which it has caught up.
 };
 
 using MaybeSchedule = std::optional<Schedule>;

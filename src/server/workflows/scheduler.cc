@@ -1,5 +1,6 @@
 #include "server/workflows/scheduler.h"
 
+#include "server/ordering/incarnations.h"
 #include "server/workflows/cron.h"
 #include "server/workflows/request_parts.h"
 
@@ -47,6 +48,14 @@ void Scheduler::begin_next() {
 
 void Scheduler::read(const std::string& prefix) {
   awake_.at(prefix) = false;
+  if (!restore_) {
+    return context_.log.erasures(UINT64_MAX, [this, prefix](const Reply<std::string>& reply) {
+      if (!reply) return finish(prefix, Context::kPause);
+      const auto last = static_cast<uint64_t>(decode<wire::ErasedTags>(*reply).value().last_restore);
+      restore_ = pauses_every_function(last) ? last : 0;  // Others may have cluster version 1.
+      read(prefix);
+    });
+  }
   read_schedule(context_.log, prefix,
                 [this, prefix, read_at = context_.now()](const Reply<StoredSchedule>& stored) {
                   if (!stored) return finish(prefix, Context::kPause);
@@ -75,8 +84,11 @@ void Scheduler::start_if_due(const std::string& prefix, const Schedule& schedule
   }
   const int64_t expired_s = schedule.expired_s(now_s);
   // An edit, a pause or another dispatcher may come first.
-  const auto advance = [=](MaybeSchedule& current) -> std::optional<client::Error> {
+  const bool has_caught_up = due_s > began_s_ || schedule.restore == restore_;
+  const auto advance = [=, restore =
+                               restore_.value_or(0)](MaybeSchedule& current) -> std::optional<client::Error> {
     if (!current) return {};
+    if (has_caught_up) current->restore = restore;
     if (due_s > expired_s) current->last_s = std::max(current->last_s, due_s);
     current->pass(std::max(current->last_s, current->expired_s(now_s)));
     return {};
@@ -84,7 +96,9 @@ void Scheduler::start_if_due(const std::string& prefix, const Schedule& schedule
   if (due_s <= std::max(expired_s, schedule.last_s)) return record(prefix, advance);
   // The date keeps a dispatcher that has frozen from starting a workflow that has been forgotten since.
   start_workflow(context_.log, {scheduled_id(prefix, due_s), client::Passed{read_at}}, due.input,
-                 {.traits = due.traits, .witness = text(kSchedulesPrefix, prefix)},
+                 {.traits = due.traits,
+                  .witness = text(kSchedulesPrefix, prefix),
+                  .is_restored = restore_ != 0U && !has_caught_up},
                  [=, this](const Reply<bool>& started) {
                    if (!started && !can_never_start(started.error())) {
                      context_.note_error(started.error());

@@ -30,6 +30,9 @@ class Scheduler {
   void finish(const std::string& prefix, std::optional<Duration> again_after);
 
   Context& context_;
+  // A restore stops every engine, so the log that it lost had no start of a later time than this.
+  const int64_t began_s_ = static_cast<int64_t>(context_.wall_clock_ms() / 1000);
+  std::optional<uint64_t> restore_;    // The log's last, or zero.
   std::map<std::string, bool> awake_;  // By prefix: whether it has been woken again since it was read.
   std::set<std::string> queue_;
   size_t under_way_ = 0;
