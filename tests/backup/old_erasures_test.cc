@@ -10,7 +10,7 @@ class RepeatAfterARestore : public testing::Test, public Rig {
 
   // The tag's later record is trimmed, so the call could never be ordered again.
   wire::EraseCommand erase_for_good() {
-    const wire::EraseCommand call{person, append(person, 1).back()};
+    wire::EraseCommand call{person, append(person, 1).back()};
     cluster.engine(0).erase_and_wait(call);
     trim(append(person, 1).back() + 1);
     return call;
