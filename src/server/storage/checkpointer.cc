@@ -69,12 +69,15 @@ void Checkpointer::poll() {
   keep_room();
 }
 
-// A program that is still writing would take the ballast's room too, so it is given up only for a trim.
+// A program that is still writing would take the ballast's room too, so it is given up only for a trim,
+// or for a rewrite that needs no more.
 void Checkpointer::keep_room() {
   const bool trim_waits =
       !context_.trims_awaiting_writes.empty() || context_.checkpoints_done < context_.checkpoints_wanted;
   ballast_released_ = trim_waits && (ballast_released_ || context_.log.full());
-  if (ballast_released_) return context_.wake_at(ballast_.release());
+  const uint64_t lacked_bytes = context_.log.bytes_lacked_by_rewrite();
+  ballast_lent_ = lacked_bytes > 0 && (ballast_lent_ || lacked_bytes <= ballast_.size_bytes());
+  if (ballast_released_ || ballast_lent_) return context_.wake_at(ballast_.release());
   const uint64_t log_bytes = std::min(context_.log.stored_bytes() / 16, kMostUnwrittenLogBytes);
   // It stands in for the reserve. Any more, as for a backlog of postings, would be room that they need.
   context_.wake_at(

@@ -39,6 +39,7 @@ class Checkpointer {
   bool awaits_disk_ = false;
   Ballast ballast_{context_.env};
   bool ballast_released_ = false;
+  bool ballast_lent_ = false;  // To a segment's rewrite.
 };
 
 }  // namespace metalog::storage

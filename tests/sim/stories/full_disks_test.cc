@@ -54,6 +54,25 @@ class FullDisks : public Story {
   size_t names_ = 0;
 };
 
+TEST_F(FullDisks, ThatAppendsKeepFullArePurgedAgainAndAgain) {
+  constexpr size_t kUsers = 8;
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 16 * kMiB;
+  for (size_t user = 0; user < kUsers; ++user) {
+    append(text("user/", user), "address", {.data = text("the secret of ", user)});
+    append_many(cluster.tag_on(0, text("filler/", user)), 25, 50'000);
+  }
+  append_until_refused([this] { return large_append(); }, true);
+  for (size_t user = 0; user < kUsers; ++user) {
+    const wire::EraseCommand call{text("user/", user), cluster.state().tail()};
+    for (const Time end = cluster.world().now() + 30s; !engine(0).erase(call);) {
+      ASSERT_LT(cluster.world().now(), end) << user;
+      for (int i = 0; i < 20; ++i, cluster.run_for(10ms)) engine(0).start(large_append(), 1s);
+    }
+    EXPECT_EQ(cluster.find_on_disks(text("the secret of ", user)), "");
+  }
+  expect_a_trim_to_help();
+}
+
 TEST_F(FullDisks, ThatAnotherFileFilledAreFreedByATrimAgainAndAgain) {
   for (int round = 0; round < 2; ++round) {
     for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options = {};

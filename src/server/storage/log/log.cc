@@ -254,6 +254,7 @@ class SegmentedLog final : public Log {
     maintenance_.start_sweep(std::move(redactor), std::move(targets));
   }
   bool is_sweeping() const override { return sweeper_.is_running(); }
+  uint64_t bytes_lacked_by_rewrite() const override { return sweeper_.lacked_bytes(); }
   uint64_t purge_mark() const override { return shared_.purge_mark; }
   void set_purge_mark(uint64_t erasures) override { shared_.purge_mark = erasures; }
   bool is_purge_mark_durable() const override { return maintenance_.is_purge_mark_durable(); }

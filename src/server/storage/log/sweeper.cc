@@ -113,6 +113,7 @@ void Sweeper::pause() {
 }
 
 void Sweeper::drop_copy() {
+  lacked_bytes_ = 0;
   packs_first_ = false;
   // Giving many pages back is slow.
   shared_.env.disk().start_job([copy = std::move(copy_)] { copy->release_memory(); }, [] {});
@@ -212,25 +213,29 @@ void Sweeper::begin_writing() {
 
 // The copy must not take the room that a trim needs.
 Sweeper::Step Sweeper::write() {
-  const auto no_room = std::make_shared<bool>();
+  const auto lacked = std::make_shared<uint64_t>();
   const auto job = [&disk = shared_.env.disk(), copy = copy_, new_file = new_file_,
                     last = is_packing_ ? std::nullopt : std::optional(targets_->back()),
                     cluster = shared_.env.cluster, spare_bytes = space_.reserve_bytes() / 4,
-                    no_room](SegmentFile* file) {
+                    lacked](SegmentFile* file) {
     const auto free = disk.free_bytes();
-    Status status = free && *free < copy->needed_bytes() + spare_bytes
-                        ? Failure{"the disk has no room", ENOSPC}
-                        : copy->write_more(disk, cluster, *file, new_file);
+    const uint64_t wanted = copy->needed_bytes() + spare_bytes;
+    const bool fits = !free || *free >= wanted;
+    Status status =
+        !fits ? Failure{"the disk has no room", ENOSPC} : copy->write_more(disk, cluster, *file, new_file);
     if (status && copy->unwritten_bytes() == 0)
       return mark_swept(disk, cluster, copy->segment(), new_file, last);
-    *no_room = !status && status.failure().error_number == ENOSPC;
-    if (!*no_room) return status;
+    if (status || status.failure().error_number != ENOSPC) return status;
+    *lacked = wanted - (fits ? 0 : *free);
     copy->rewind();
     return SegmentCopy::remove_unfinished(disk);
   };
-  return {copy_->segment(), job, [this, no_room] {
+  return {copy_->segment(), job, [this, lacked] {
             rest();
-            if (*no_room) pause();
+            if (*lacked > 0) {
+              lacked_bytes_ = *lacked;
+              pause();
+            }
             if (copy_->unwritten_bytes() == 0) on_replaced();
           }};
 }

@@ -34,6 +34,7 @@ class Sweeper {
   void start(Log::Redactor redactor, std::vector<Log::Target> targets);
   bool is_running() const { return redactor_ != nullptr; }
   bool is_finishing() const { return stage_ == Stage::kFinishing && !is_packing_; }
+  uint64_t lacked_bytes() const { return lacked_bytes_; }
   // As Log::pack.
   void want_packing() { wanted_resets_ = shared_.layout.resets(); }
   // Begins or resumes that, if it is due. No step is under way.
@@ -89,6 +90,7 @@ class Sweeper {
   SegmentId end_ = 0;  // Segments from here on began after the sweep.
   std::shared_ptr<SegmentCopy> copy_;
   FileId new_file_ = 0;  // For the copy.
+  uint64_t lacked_bytes_ = 0;
   Time step_began_{};
   Time step_at_{};
   uint64_t read_bytes_total_ = 0;

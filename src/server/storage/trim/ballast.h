@@ -19,6 +19,7 @@ class Ballast {
   // It takes no more than half of the room, and tries again later for the rest.
   Time grow_to(uint64_t size_bytes, uint64_t limit_bytes);
   Time release();
+  uint64_t size_bytes() const { return size_bytes_.value_or(0); }
 
  private:
   void make_empty_files();
