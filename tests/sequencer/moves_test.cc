@@ -264,6 +264,29 @@ TEST(Replacing, PassesThePinsOn) {
   EXPECT_THAT(nodes_of(rig, 1), UnorderedElementsAre("store3", "store4", "store5"));
 }
 
+TEST(Replacing, PassesThePinsOnToANodeThatWasAddedBefore) {
+  Rig rig({.stores = 6, .shards = 4});
+  pin(rig, {{0, {"store0", "store1", "store2"}}});
+  const Member fresh = rig.start(Role::kStorage, "fresh");
+  ASSERT_TRUE(rig.complete(wire::AddCommand{fresh}));
+  ASSERT_TRUE(rig.complete(wire::ReplaceCommand{"store0", fresh}));
+  ASSERT_TRUE(rig.complete(wire::AddCommand{fresh}) && rig.complete(wire::RemoveCommand{"store0"}));
+  EXPECT_THAT(nodes_of(rig, 0), UnorderedElementsAre("fresh", "store1", "store2"));
+  for (ShardId shard = 1; shard < 4; ++shard)
+    EXPECT_THAT(nodes_of(rig, shard), UnorderedElementsAre("store3", "store4", "store5"));
+}
+
+TEST(Pins, ToADeadNodeKeepNoOtherShardFromANewOne) {
+  Rig rig({.stores = 6, .shards = 5, .rebuild_after = 2s});
+  pin(rig, {{0, {"store0", "store1", "store2"}}});
+  rig.stores[0]->crash();
+  rig.world.run_for(4s);
+  ASSERT_TRUE(rig.complete(wire::AddCommand{rig.start(Role::kStorage, "fresh")}));
+  size_t taken = 0;
+  for (ShardId shard = 1; shard < 5; ++shard) taken += std::ranges::count(nodes_of(rig, shard), "fresh");
+  EXPECT_EQ(taken, 3);
+}
+
 TEST(AFullNode, ThatDoesNotLagLeavesItsShardsUnderReplicated) {
   Rig rig;
   rig.knobs(*rig.stores[0]).disk_full = true;

@@ -363,21 +363,25 @@ Admin::Answer Admin::run(const wire::ReplaceCommand& command) {
   const Member& member = command.member;
   if (const auto flaw = flaw_of(member)) return refusal(*flaw);
   const Member* old = named(command.old_name);
+  const Policies policies = raft_.tip().policies();
+  const std::vector<Pin> pins = passed_on(policies.in_effect.pins, command.old_name, member.name);
+  entry::Membership next = membership();
   if (const Member* added = named(member.name)) {
     const bool stays = old != nullptr && old != added && old->role == Role::kStorage &&
                        added->role == Role::kStorage && !raft_.tip().is_draining(old->address());
-    // The removal that follows says why it can't be drained.
-    const Answer answer = stays ? begin_drain(old->address(), Fit::kTight) : done();
-    return answer.error ? done() : answer;
+    if (!stays) return done();
+    if (pins == policies.in_effect.pins) {
+      // The removal that follows says why it can't be drained.
+      const Answer answer = begin_drain(old->address(), Fit::kTight);
+      return answer.error ? done() : answer;
+    }
+  } else {
+    if (old == nullptr || old->role != Role::kStorage || member.role != Role::kStorage)
+      return refusal(text("no storage node is named ", command.old_name, ", or ", member.name, " isn't one"));
+    if (const auto obstacle = obstacle_to(member)) return refusal(*obstacle);
+    next.members.push_back(member);
   }
-  if (old == nullptr || old->role != Role::kStorage || member.role != Role::kStorage)
-    return refusal(text("no storage node is named ", command.old_name, ", or ", member.name, " isn't one"));
-  if (const auto obstacle = obstacle_to(member)) return refusal(*obstacle);
-  entry::Membership next = membership();
-  next.members.push_back(member);
   if (!raft_.tip().is_draining(old->address())) next.draining.push_back(old->address());
-  const Policies policies = raft_.tip().policies();
-  const std::vector<Pin> pins = passed_on(policies.in_effect.pins, old->name, member.name);
   if (auto refused = refuse_shrinking(next, pins)) return std::move(*refused);
   if (pins == policies.in_effect.pins || !may_change_members()) return change_members(next);
   if (std::ranges::any_of(policies.declarations,

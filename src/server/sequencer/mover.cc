@@ -42,10 +42,8 @@ entry::ShardChanges Mover::plan(const Failover& failover, Readings& readings) {
   bool calm = progress_.replica_weights().are_measured();
   for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
     if (whole(shard)) continue;
-    // A newcomer that has filled its disk may get room only through further moves.
-    const std::span<const Address> replicas = tip_.shard(shard).replicas;
+    calm &= !holds_up_balance(shard);
     const size_t wanted = wanted_count(shard);
-    calm &= replicas.size() > wanted && full_laggard(shard, replicas.subspan(wanted)) != Address{};
     const bool begins = !is_filling(shard);
     // A repair can't wait, but a drain can.
     if (begins && filling >= shards_in_a_round() && count_spread(shard, healthy(shard)) >= wanted) continue;
@@ -56,6 +54,15 @@ entry::ShardChanges Mover::plan(const Failover& failover, Readings& readings) {
     entry.changes.push_back(addition(shard, {&replica, 1}));
   }
   return calm && entry.changes.empty() ? moves_for_balance(open_nodes(kSteady)) : entry;
+}
+
+bool Mover::holds_up_balance(ShardId shard) const {
+  if (whole(shard)) return false;
+  const std::span<const Address> replicas = tip_.shard(shard).replicas;
+  const size_t wanted = wanted_count(shard);
+  // A newcomer that has filled its disk may get room only through further moves.
+  if (replicas.size() > wanted) return full_laggard(shard, replicas.subspan(wanted)) == Address{};
+  return placement_.pinned_count(shard) == 0 || replacement(shard, nodes_for(shard), Fit::kNone) != Address{};
 }
 
 void Mover::begin_copy(ShardId shard, Address replica) {
@@ -116,10 +123,12 @@ bool Mover::moving() const {
 
 bool Mover::settled() const {
   const std::vector<const Member*> open = open_nodes(0ms);
+  bool is_held_up = false;
   for (ShardId shard = 0; shard < tip_.shard_count(); ++shard) {
     if (!settled(shard, open)) return false;
+    is_held_up |= holds_up_balance(shard);
   }
-  return Mover(*this).moves_for_balance(open).changes.empty();
+  return is_held_up || Mover(*this).moves_for_balance(open).changes.empty();
 }
 
 Address Mover::full_laggard(ShardId shard, std::span<const Address> replicas) const {

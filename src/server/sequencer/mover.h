@@ -47,6 +47,8 @@ class Mover {
   std::vector<Address> staying(ShardId shard) const;
   bool settled(ShardId shard, const std::vector<const Member*>& open) const;
   bool whole(ShardId shard) const;
+  // Repairs go before moves for balance, unless a pin leaves no node for them.
+  bool holds_up_balance(ShardId shard) const;
   // The one of `replicas` whose disk is too full for it to catch up. Zero if there is none.
   Address full_laggard(ShardId shard, std::span<const Address> replicas) const;
   // Whether the others among `replicas` are spread as well without this one.
