@@ -10,6 +10,6 @@
 
 **Left:** [An awaited child](awaited-child-drops-accepted-signals.md) needed more.
 
-**Cost:** One replay for each timeout that is taken back. A sender that never pauses keeps the workflow going.
+**Cost:** One replay for each timeout that is taken back. Their number [has a bound](steady-signals-make-a-workflow-drain-its-backlog-for-ever.md).
 
 **Test:** The case of this name, and `tests/sdk/test_workflow_ends.py`.

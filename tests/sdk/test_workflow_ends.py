@@ -45,6 +45,32 @@ class Ends(Stories):
         self.check_takes_late_signals(prefix, "draining_side_by_side")
 
     @story()
+    def test_a_replay_appends_nothing_for_the_signals_that_had_come_before_it(self, id):
+        workflow.start(self.client, id, ["cash", "card"])
+        for _ in range(20):
+            self.signal(id, "card", 10)
+        answer, *gates = self.stalled(id, "draining", *["result"] * 3)
+        for gate in gates:
+            gate.await_run()
+            self.signal(id, "cash", 1)
+            gate.open()
+        self.assertEqual(answer()["status"], 200)
+        self.assertEqual(self.assert_ends(id, result=203).untaken_count, 0)
+        verdicts = [it for it in self.ids(id) if it.startswith("wait/") and it.endswith("/card")]
+        self.assertEqual(len(verdicts), 20 + 1 + len(gates))
+
+    @story()
+    def test_a_sender_that_overtakes_every_replay_lets_the_drain_end(self, id):
+        workflow.start(self.client, id, ["cash"])
+        answer, *gates = self.stalled(id, "draining", *["result"] * 101)
+        for gate in gates:
+            gate.await_run()
+            self.signal(id, "cash", 1)
+            gate.open()
+        self.assertEqual(answer()["status"], 200)
+        self.assertEqual(self.assert_ends(id, result=100).untaken_count, 1)
+
+    @story()
     def test_a_slow_twins_deadline_for_a_void_poll_halts_nothing(self, prefix):
         for has_condition in True, False:
             workflow.start(self.client, id := f"{prefix[:30]}/{has_condition}", ["cash", "card"])

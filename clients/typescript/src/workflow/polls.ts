@@ -11,6 +11,8 @@ import type { Content } from "./values.js";
 
 /** A flood of signals could keep failing a condition. */
 const MAX_CONFLICTS = 100;
+/** In a round. A sender may be quicker than a replay. */
+const MAX_TAKEN_BACK = 100;
 
 export class Polls {
   readonly #history: History;
@@ -49,6 +51,7 @@ export class Polls {
   /** Appends the result, unless a signal has come for the last polls. Without one, it only closes the workflow. */
   async endWith(result: Content | undefined, checkCode: () => void): Promise<void> {
     const history = this.#history;
+    if ((this.#reopened ?? 0) >= MAX_TAKEN_BACK) return;
     for (
       let conflicts = 0;
       conflicts < MAX_CONFLICTS && !history.hasEnded && !history.get(CLOSED);

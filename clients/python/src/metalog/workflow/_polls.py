@@ -14,6 +14,8 @@ from ._values import Content, encode
 
 # A flood of signals could keep failing a condition.
 _MAX_CONFLICTS = 100
+# In a round. A sender may be quicker than a replay.
+_MAX_TAKEN_BACK = 100
 
 
 class Polls:
@@ -48,7 +50,7 @@ class Polls:
         """If the workflow has ended with polls, it appends the result unless a signal has come for those.
         Without a result, it only closes the workflow to further signals."""
         history = self._history
-        for _ in range(_MAX_CONFLICTS if self._last else 0):
+        for _ in range(_MAX_CONFLICTS if self._last and self._reopened < _MAX_TAKEN_BACK else 0):
             if history.has_ended or history.get(CLOSED):
                 return
             if poll := next((it for it in self._last.values() if history.inbox.first(it.event)), None):
