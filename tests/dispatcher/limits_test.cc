@@ -354,6 +354,24 @@ TEST_F(HungCall, StaysListedThroughATrimAndItsListIsReleasedLater) {
   EXPECT_THAT(held->tags, testing::IsEmpty());
 }
 
+TEST_F(Limited, AGatewaysTimeoutFreesAPlaceOnlyOnceNoClaimIsOpen) {
+  options.functions[0].timeout = 1h;
+  error = [] { return "HTTP 504: timed out"; };
+  fate = [&](const std::string& id) {
+    if (id != "ship/a" || calls[id].size() != 2) return Fate::kRuns;
+    claim_limited_step(id);
+    return Fate::kFails;
+  };
+  begin({{"ship/", "dhl", 1}});
+  start("ship/a", {.limit = "dhl"});
+  cluster.run_for(2s);
+  start("ship/b", {.limit = "dhl"});
+  EXPECT_FALSE(await_ends(1, 30s));
+  append({.tag = "ship/a", .data = "{}", .id = "called/k/1"});
+  EXPECT_TRUE(await_ends(2, 5s));
+  EXPECT_THAT(failures_of("ship/a"), testing::ElementsAre(testing::HasSubstr("HTTP 504")));
+}
+
 TEST_F(Limited, ADispatcherThatWakesUsesNoPlaceThatItHasLost) {
   may_drop_callers = true;
   begin({{"ship/", "dhl", 6}});

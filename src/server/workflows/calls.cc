@@ -210,9 +210,9 @@ void Calls::close_finished_calls() {
       if (!open.is_lingering && now >= open.lingers_from)
         open.is_lingering = routes_[function].lane.begin_lingering(now);
       // Its run may go on all the same, so one with places is closed only when that is over.
-      const bool is_astray = open.runner ? !errands_.await(*open.runner) : has_runner;
-      if (open.over_since == kNever && open.permit && open.runner && is_astray)
-        trace_lost_errand(function, number, open);
+      const bool is_lost = !open.gateways_error.empty() || (open.runner && !errands_.await(*open.runner));
+      const bool is_astray = is_lost || (!open.runner && has_runner);
+      if (open.over_since == kNever && open.permit && is_lost) trace_lost_call(function, number, open);
       if (open.over_since <= now - kAnswerGrace && (!open.permit || is_astray))
         lost[number] = {Answer::Kind::kDone};
       if (open.over_since == kNever && !open.permit && is_astray)
@@ -223,13 +223,14 @@ void Calls::close_finished_calls() {
 }
 
 // As for a lost dispatcher's own calls, only an open claim shows that the places are in use.
-void Calls::trace_lost_errand(size_t function, uint64_t number, Open& open) {
+void Calls::trace_lost_call(size_t function, uint64_t number, Open& open) {
   if (open.trace_at && context_.now() < *open.trace_at) return;
   if (!std::exchange(open.trace_at, context_.now() + kAnswerGrace)) return;
   const auto is_open = [=, this] { return routes_[function].open.contains(number); };
+  const std::string error =
+      open.gateways_error.empty() ? "the engine that was to make the call is gone" : open.gateways_error;
   const auto give_up = [=, this](bool was_overtaken) {
-    if (!was_overtaken && is_open())
-      close(function, number, {.error = "the engine that was to make the call is gone"});
+    if (!was_overtaken && is_open()) close(function, number, {.error = error});
   };
   const auto on_last = [=, this, id = open.target.id,
                         after = open.position](const Reply<client::Page>& last) {
@@ -249,8 +250,9 @@ void Calls::trace_lost_errand(size_t function, uint64_t number, Open& open) {
 }
 
 void Calls::close(size_t function, uint64_t number, const Answer& instead) {
-  const std::optional<Correspondent>& runner = routes_[function].open.at(number).runner;
-  runner ? errands_.cancel(*runner, number) : context_.caller.cancel(number);
+  const Open& open = routes_[function].open.at(number);
+  if (open.gateways_error.empty())
+    open.runner ? errands_.cancel(*open.runner, number) : context_.caller.cancel(number);
   on_answer(function, number, instead);
 }
 
@@ -427,7 +429,7 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
                   queued.queue == Queue::kSpareSuspects,
                   places,
                   admitted};
-  const auto done = [this, function, number](const Answer& answer) { on_answer(function, number, answer); };
+  const auto done = [this, function, number](const Answer& answer) { on_reply(function, number, answer); };
   runner ? errands_.call(*runner, call, done) : context_.caller.call(call, done);
 }
 
@@ -438,6 +440,13 @@ std::optional<Table::Handle> Calls::find(const Target& target, Activity activity
   if (!handle) return std::nullopt;
   const Workflow& workflow = partition->table().at(*handle);
   return workflow.activity == activity && workflow.call == target.call ? handle : std::nullopt;
+}
+
+// After a gateway's timeout, only the history shows when the places are free.
+void Calls::on_reply(size_t function, uint64_t number, const Answer& answer) {
+  Open& open = routes_[function].open.at(number);
+  if (!open.permit || !answer.is_gateways_timeout()) return on_answer(function, number, answer);
+  open.gateways_error = answer.error;
 }
 
 void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
@@ -477,7 +486,9 @@ void Calls::on_answer(size_t function, uint64_t number, const Answer& answer) {
       context_.after(began + kLeastFailureTime - context_.now(), [&lane, queue] { lane.release(queue); });
     };
     const std::optional<uint16_t> attempt = count_failure(open.target, answer);
-    if (attempt && !open.runner) return record_failure(context_, open.target.id, answer, *attempt, done);
+    // A runner has long forgotten a gateway's answer.
+    if (attempt && (!open.runner || !open.gateways_error.empty()))
+      return record_failure(context_, open.target.id, answer, *attempt, done);
     if (attempt) errands_.record_failure(*open.runner, number, *attempt);
     return done();
   }

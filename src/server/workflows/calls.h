@@ -58,7 +58,8 @@ class Calls {
     Time over_since = kNever;             // The log has shown that its run is over.
     Time lingers_from = kNever;
     bool is_lingering = false;
-    std::optional<Time> trace_at;  // Once its runner is gone.
+    std::optional<Time> trace_at;  // Once no answer can come.
+    std::string gateways_error;    // If a gateway has stopped waiting for it.
   };
 
   struct Deadline {
@@ -84,7 +85,7 @@ class Calls {
   void enqueue_if_admitted(Partition& partition, Table::Handle handle);
   void note_end_of_run(Table& table, Table::Handle handle, const client::Record& note);
   void close_finished_calls();
-  void trace_lost_errand(size_t function, uint64_t number, Open& open);
+  void trace_lost_call(size_t function, uint64_t number, Open& open);
   void fire_timers();
   void fire_wall_timers();
   void start(size_t function, const Lane::Queued& queued);
@@ -92,6 +93,7 @@ class Calls {
   void ask_for_permit(Lane& lane, const Lane::Queued& queued);
   void stop_asking(Limits::Waiter waiter);
   void close(size_t function, uint64_t number, const Answer& instead);
+  void on_reply(size_t function, uint64_t number, const Answer& answer);
   void on_answer(size_t function, uint64_t number, const Answer& answer);
   void end_suspended_call(const Target& target);
   // Whether the workflow is to be called again without that counting as its failure.

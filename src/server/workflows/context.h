@@ -71,6 +71,8 @@ struct Answer {
 
   // As opposed to a failure of the connection, or a timeout.
   bool is_from_function() const { return kind != Kind::kFailed || error.starts_with("HTTP "); }
+  // The function may well be running still.
+  bool is_gateways_timeout() const { return error.starts_with("HTTP 504"); }
   // A run that names its failed step has outlived that.
   bool may_be_a_crash() const { return kind >= Kind::kRefused && step.empty(); }
   // The body may quote the workflow's data, so it must not go where no erasure reaches.
