@@ -12,4 +12,7 @@
 Then the engine went back to 0.4.0, which is allowed until finalizing, and the next fences were 4 and 6. A resource that had seen the large one would refuse every holder from then on.
 Finalizing at the restore isn't possible either, since this release's `restore` is also [the way back to 0.4.0](going-back-by-a-restore-erases-later-records.md).
 
+**Not built.** Such a restore's ID could carry a mark, and this release's engines could refuse every grant after it until finalizing. But the mark outlasts going back to 0.4.0, so the next upgrade would stop all locks from its first engine to its end.
+The same kind of mark [once paused functions so](upgrade-after-a-restore-pauses-the-files-functions.md). What is left to try is a refusal that ends once 0.4.0 has served the restored log, which nothing records today.
+
 **Test.** `TermsAfterAnUpgrade.FencesGoOnFromTheClock`. The case of this name shows the fall before finalizing, and is expected to fail.
