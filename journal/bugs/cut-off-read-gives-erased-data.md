@@ -14,7 +14,7 @@ A majority of each shard in place of all loops was rejected on paper: a shard ca
 
 **Cost (reasoned).** A read with `upto` shares a fence round, which a scan waits for before it fetches. During an election it waits 100 ms longer. While the sequencers are down, it is refused if a storage node is down or has restarted, or if the cluster is large. An erasure takes one more report, which its shard's replicas send at once. There are two new messages.
 
-**The last host of three reads nothing.** A model acting as tester showed that, and 0.4.0 served such reads. No program can have both: that host hears the same whether the other two are dead, or are cut off and have acknowledged an erasure. Only an erasure that waits for every host would tell them apart.
+**The last host of three reads nothing.** A model acting as tester showed that on real processes, with nothing ever erased, and 0.4.0 served such reads. No program can have both: that host hears the same whether the other two are dead, or are cut off and have acknowledged an erasure. Only an erasure that waits for every host would tell them apart.
 With one host lost and another's sequencer restarted, reads are refused too. A majority would serve those, with the risk above.
 
 **Test.** The stories `ErasingCutOff.*`, and the case of this name.
