@@ -92,7 +92,10 @@ TEST_F(Releases, AloneLetARepeatThatAFurtherTagsHoldKeepsMeetItsCondition) {
     cluster.run_for(kUsualWindow + 30s);
     lap();
     EXPECT_EQ(engine(0).insist(booking).error, ErrorCode::kTrimmed);
+    const Offset length = shard(0).ordered.length;
     EXPECT_EQ(engine(0).insist(rival).error, ErrorCode::kConflict);
+    cluster.run_for(100ms);
+    EXPECT_EQ(shard(0).ordered.length, length);
 
     trim_all(true);
     append(seat, "another booking", {.if_last = SeqNum()});
@@ -109,6 +112,18 @@ TEST_F(Releases, AConflictNeedsNoLinkIfItsTagHasLostNothingSinceItsCondition) {
   cluster.drop({.types = {storage::AddLink::kType}});
   EXPECT_EQ(engine(0).append(other_tag, "rival", {.also = {tag}, .if_last = first}).error,
             ErrorCode::kConflict);
+}
+
+TEST_F(Releases, AConflictWaitsForTheShardThatItMustAsk) {
+  append(other_tag, "first");
+  trim_all(true);
+  append(other_tag, "second");
+  const size_t cut = cluster.drop({.types = {storage::AddLink::kType}});
+  const Pending rival = engine(0).start(append_of(other_tag, "rival", {.also = {tag}, .if_last = SeqNum()}));
+  cluster.run_for(1500ms);
+  EXPECT_FALSE(rival->arrived);
+  network().remove_filter(cut);
+  EXPECT_EQ(engine(0).await(rival).error, ErrorCode::kConflict);
 }
 
 struct ReleasesAtTheFirstVersion : Releases {

@@ -57,8 +57,8 @@ struct Ruling {
   std::optional<Age> rival;  // The oldest conditional append whose link it waits for.
   HoldEntry hold;            // To be written with what is admitted, unless its change is kNone.
   uint64_t ticket = 0;       // As in KeyOwners::Finding.
-  // The answer stands only once the further tags' shards have taken links, since one may keep the record.
-  bool awaits_links = false;
+  // The answer stands only once the further tags' shards have said that no hold keeps the record.
+  bool asks_further_tags = false;
 };
 
 class Admission {

@@ -111,7 +111,7 @@ Ruling Admission::review_conflict(const Proposal& proposal, Ruling conflict) {
     return conflict;
   met_trimmed_ = true;
   const Ruling late = rule_on_date(proposal.tag, if_last + 1);
-  conflict.awaits_links = late.kind == Ruling::Kind::kAnswer;
+  conflict.asks_further_tags = late.kind == Ruling::Kind::kAnswer;
   return late.kind == Ruling::Kind::kWait ? late : conflict;
 }
 
