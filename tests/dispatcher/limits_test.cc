@@ -1,5 +1,6 @@
 // Steps' limits hold across all dispatchers, and leave no place idle.
 #include "dispatcher/stories.h"
+#include "support/known_issue.h"
 
 namespace metalog::sim {
 namespace {
@@ -340,6 +341,26 @@ TEST_F(HungCall, IsFoundThoughItsWorkflowHasDroppedItAndWaitsElsewhere) {
   cluster.run_for(1s);
   append({.tag = "ship/a", .data = R"({"events":["go"]})", .id = "workflow/suspend/1"});
   expect_place_to_outlast_a_crash();
+}
+
+TEST_F(HungCall, IsFoundBesideADroppedCallUnderAnotherLimit) {
+  change({{"ship/", "dhl", 1}, {"ship/", "acme", 1}});
+  claim_limited_step("ship/a");
+  cluster.run_for(1s);
+  append({.tag = "ship/a", .data = R"({"limit":"acme"})", .id = "workflow/suspend/1"});
+  append({.tag = "ship/a", .data = R"({"step":"step/other","run":"2"})", .id = "call/o/1"});
+  cluster.run_for(1s);
+  expect_place_to_outlast_a_crash();
+}
+
+TEST_F(HungCall, IsFoundThoughItsWorkflowWasEndedByForce) {
+  claim_limited_step("ship/a");
+  cluster.run_for(1s);
+  EXPECT_TRUE(*cancel("ship/a", true));
+  cluster.run_for(3s);
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  dispatchers[0].boot();
+  EXPECT_TRUE_ONCE_FIXED(!await_end("ship/b", 40s));
 }
 
 TEST_F(HungCall, StaysListedThroughATrimAndItsListIsReleasedLater) {

@@ -72,9 +72,10 @@ uint32_t Orphans::places_at(uint64_t gate) const {
 
 void Orphans::adopt(const Orphan& orphan) {
   // A later search may find it again.
-  if (orphan.places == 0 || has_run_of(orphan.id) || orphan.until_ms <= context_.log_time_ms()) return;
+  if (orphan.places == 0 || orphan.until_ms <= context_.log_time_ms() ||
+      !ids_[orphan.id].insert(orphan.gate).second)
+    return;
   places_[orphan.gate] += orphan.places;
-  ids_.insert(orphan.id);
   watch(std::make_shared<Run>(Run{orphan}));
 }
 
@@ -96,7 +97,9 @@ void Orphans::watch(const std::shared_ptr<Run>& run) {
 }
 
 void Orphans::free_workflow(Run& run) {
-  if (std::exchange(run.keeps_workflow, false)) ids_.erase(ids_.find(run.id));
+  if (!std::exchange(run.keeps_workflow, false)) return;
+  ids_.at(run.id).erase(run.gate);
+  if (ids_.at(run.id).empty()) ids_.erase(run.id);
 }
 
 void Orphans::drop(Run& run) {

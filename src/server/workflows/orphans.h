@@ -43,8 +43,8 @@ class Orphans {
   uint64_t position_ = 0;
   uint64_t last_held_ = 0;  // The newest list, until this dispatcher has released it.
   size_t reads_ = 0;
-  std::map<uint64_t, uint32_t> places_;  // By gate.
-  std::multiset<std::string, std::less<>> ids_;
+  std::map<uint64_t, uint32_t> places_;                         // By gate.
+  std::map<std::string, std::set<uint64_t>, std::less<>> ids_;  // Of the runs that go on, with their gates.
 };
 
 }  // namespace metalog::dispatcher
