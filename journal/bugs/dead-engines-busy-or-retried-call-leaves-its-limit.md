@@ -14,6 +14,6 @@
 
 **Cost:** The last two can't be told from calls that are over. So after a crash they may keep places idle for one timeout. The search also reads the lately active workflows under the limits' prefixes, while those limits are shut.
 
-**What remains:** A workflow that was ended by force is in no table, so its running call isn't found.
+**What remains:** A workflow that was ended by force is in no table, so its running call isn't found. An attempt had the dispatcher list such a call in the log as soon as the workflow had ended. The place then outlasted a crash. But nothing records that call's end, so a later clean stop of another engine held the limit up for 276 s, though the call was long over. It was taken out.
 
-**Test:** The three tests `HungCall.IsFound...`, and the case of this name.
+**Test:** The tests `HungCall.IsFound...`, and the case of this name. `HungCall.IsFoundThoughItsWorkflowWasEndedByForce` is expected to fail.

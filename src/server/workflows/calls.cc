@@ -243,7 +243,8 @@ void Calls::trace_lost_call(size_t function, uint64_t number, Open& open) {
         if (record.tag == id) trace.take(record);
       }
       if (trace.claims.empty() && !trace.has_ended)
-        upto == 0 ? give_up(false) : revoke_places(context_, id, upto, give_up);
+        upto == 0 || !context_.has_second_version() ? give_up(false)
+                                                    : revoke_places(context_, id, upto, give_up);
     });
   };
   context_.log.read(client::Read::latest(open.target.id), on_last);
