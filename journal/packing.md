@@ -26,7 +26,7 @@ Three nodes that stored 146 MiB each stored 108 to 110 MiB ten seconds after a f
 
 Each round of moves may have a node read and write its log once more, paced like an erasure. A run of dead bytes frees about 64 bytes less than its size, so very small batches gain less.
 An open packed file takes 16 bytes of memory for each block. Like a repaired segment, it can't be scanned if both manifests or both tables are lost, and then it comes from peers.
-A packed file that was lost and mended is whole again, but counts with its packed size against `storage.capacity`. Nothing is packed before an upgrade is finalized.
+A packed file that was lost is [packed again](bugs/lost-packed-segments-fill-the-disk.md). One that lost its map is whole until the next round, but counts with its packed size against `storage.capacity`. Nothing is packed before an upgrade is finalized.
 
 A patch of a packed file must read the disk blocks that it shares with its neighbours. If one can't be read, the patch [waits until the neighbours have been fetched too](bugs/bad-sectors-in-packed-segments-stop-shards.md).
 Writing zeros for the neighbours was rejected, since a read may fail for a passing reason, and no peer has given their bytes yet.

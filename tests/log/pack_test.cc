@@ -71,6 +71,22 @@ TEST_P(Packing, LeavesFilesThatCanBeMended) {
   expect_it_to_be_mended();
 }
 
+TEST_P(Packing, MendsALostFileIntoAPackedOneWhereverThePowerFails) {
+  pack();
+  const std::string name = packed_file();
+  sim::SimDisk& disk = rig.host.disk();
+  const uint64_t before = disk.folder().find(name)->size();
+  disk.set_aside(name);
+  rig.host.end_after_disk_changes(GetParam(), sim::Ending::kPowerLoss);
+  for (int i = 0; i < 50 && rig.host.up(); ++i) {
+    rig.world.run_for(100ms);
+    if (rig.host.up()) rig.repair();
+  }
+  rig.restart();
+  expect_it_to_be_mended();
+  EXPECT_LE(disk.folder().find(name)->size(), before);
+}
+
 TEST_P(Packing, NeedsNoPeerForOneBadCopyOfItsMap) {
   pack();
   rig.host.disk().flip_bit(packed_file(), random.below(2 * kBlockBytes));

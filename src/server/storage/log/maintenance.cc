@@ -92,6 +92,8 @@ Time Maintenance::poll(bool may_write) {
       if (!running_) wake = std::min(wake, (this->*task)());
     }
   };
+  // A mended file shrinks when it is finished, so that goes before further patches, unless it lacked room.
+  if (may_write && !has_unfinished_try_) try_each({&Maintenance::finish_mending});
   if (may_write) try_each({&Maintenance::seal, &Maintenance::save});
   try_each({&Maintenance::count_files, &Maintenance::load_table, &Maintenance::finish_mending,
             &Maintenance::reread, &Maintenance::read_afresh});
@@ -315,16 +317,21 @@ Time Maintenance::finish_mending() {
   if (shared_.env.now < retry_at_) return retry_at_;
   const Segment segment = shared_.catalog.at(*id);
   auto bad = std::make_shared<std::vector<uint64_t>>();
+  if (is_packed(segment.file)) sweeper_.rewind();
+  has_unfinished_try_ = true;
   start_on(
       segment,
-      [segment, bad, cluster = shared_.env.cluster](SegmentFile& file) {
+      [&disk = shared_.env.disk(), segment, bad, cluster = shared_.env.cluster](SegmentFile& file) {
+        const auto pack = [&] { return SegmentCopy::pack_mended(disk, cluster, segment, file); };
         *bad = file.bad_blocks(segment, segment.id + 1, segment.end_block() - segment.id - 1);
-        return bad->empty() ? file.finish_mending(segment, cluster) : Status();
+        return bad->empty() ? file.finish_mending(segment, cluster, pack) : Status();
       },
       [this, segment, bad] {
+        has_unfinished_try_ = false;
         for (const uint64_t block : *bad) repairs_.report(block);
         if (!bad->empty()) return;
         repairs_.on_file_restored(segment.id);
+        cache_.close(segment.id);
         shared_.env.log(Severity::kInfo, text(file_name(segment.file), " is whole again"));
       });
   return kNever;

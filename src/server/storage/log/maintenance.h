@@ -74,6 +74,7 @@ class Maintenance {
   std::shared_ptr<std::atomic<bool>> reading_;  // If that job only reads: whether a thread has begun it.
   std::optional<PendingReads::Id> read_;
 
+  bool has_unfinished_try_ = false;  // Of finish_mending.
   SegmentId sealed_below_ = 0;
   Time retry_at_{};       // After the disk had no room, or a patch had to wait.
   uint64_t changes_ = 1;  // A boot is one.

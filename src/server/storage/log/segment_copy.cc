@@ -27,7 +27,7 @@ bool is_kept(const StoredBatch& batch, const Segment& segment, const Layout& lay
   return batch.first < layout.span(batch.shard).begin || layout.is_live(batch, segment.id);
 }
 
-// A packed file that was lost is mended into a whole one, and keeps its name.
+// A packed file may have been mended into a whole one, which keeps its name.
 uint64_t present_bytes(Disk& disk, const Segment& segment) {
   const auto file = disk.open(file_name(segment.file), {});
   const Result<uint64_t> size = file ? (*file)->size() : file.failure();
@@ -116,6 +116,26 @@ bool SegmentCopy::is_worth_packing(Disk& disk, const BatchTable& table, const La
 }
 
 void SegmentCopy::pack(const BatchTable& table, const Layout& layout) {
+  keep_only(table, [&](const StoredBatch& batch) { return is_kept(batch, segment_, layout); });
+}
+
+Status SegmentCopy::pack_mended(Disk& disk, ClusterId cluster, const Segment& segment, SegmentFile& mended) {
+  SegmentCopy copy(segment);
+  while (!copy.is_read()) copy.read_more(mended);
+  if (!copy.bad_blocks_.empty()) return beyond_repair(segment.file);
+  BatchTable table;
+  Status status = mended.load_table(segment, cluster, table);
+  if (!status) return status;
+  copy.keep_only(table, [&](const StoredBatch& batch) {
+    return copy.view(batch.location()).find_first_not_of('\0') != Bytes::npos;
+  });
+  while (status && copy.unwritten_bytes() > 0) status = copy.write_more(disk, cluster, mended, segment.file);
+  if (!status) std::ignore = remove_unfinished(disk);
+  return status;
+}
+
+void SegmentCopy::keep_only(const BatchTable& table,
+                            const std::function<bool(const StoredBatch&)>& is_wanted) {
   CHECK(is_read() && bad_blocks_.empty());
   GrainMap& grains = grains_.emplace(segment_);
   uint64_t end = segment_.begin();
@@ -123,7 +143,7 @@ void SegmentCopy::pack(const BatchTable& table, const Layout& layout) {
     replace(end, std::string(range(end, position).size_bytes, '\0'));
   };
   for (const StoredBatch& batch : table.by_position()) {
-    if (!is_kept(batch, segment_, layout)) continue;
+    if (!is_wanted(batch)) continue;
     const Location kept = batch.location();
     clear_until(kept.position);
     grains.keep(kept);
@@ -153,6 +173,11 @@ Status SegmentCopy::write_more(Disk& disk, ClusterId cluster, SegmentFile& origi
   auto file = disk.open(kUnfinishedName, {.create = written_blocks_ == 0, .direct = true});
   if (file && grains_) {
     if (Status status = written_blocks_ == 0 ? grains_->write(**file, target) : Status(); !status)
+      return status;
+    // A mended file may need less than its name says, and than it counts for.
+    const bool is_short =
+        written_blocks_ == 0 && target == segment_.file && stored_bytes_ < segment_.stored_bytes();
+    if (Status status = is_short ? (*file)->resize(segment_.stored_bytes()) : Status(); !status)
       return status;
     file = grains_->view_of(*file);
   }

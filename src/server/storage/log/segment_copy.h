@@ -43,10 +43,13 @@ class SegmentCopy {
   void rewind() { written_blocks_ = 0; }
   // Removes what an unfinished copy has written.
   static Status remove_unfinished(Disk& disk);
+  // Writes the mended stand-in of a lost packed file under that file's name. It leaves out only zeros.
+  static Status pack_mended(Disk& disk, ClusterId cluster, const Segment& segment, SegmentFile& mended);
   // It is of no use afterwards.
   void release_memory() { std::string().swap(payloads_); }
 
  private:
+  void keep_only(const BatchTable& table, const std::function<bool(const StoredBatch&)>& is_wanted);
   Bytes view(Location location) const;
   bool has_patch(Location location) const;
   void replace(uint64_t position, Bytes bytes);

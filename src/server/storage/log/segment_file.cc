@@ -260,7 +260,8 @@ Status SegmentFile::restore_blocks(const Segment& segment, uint64_t first, Bytes
   return rewritten.empty() ? Status() : file_->sync();
 }
 
-Status SegmentFile::finish_mending(const Segment& segment, ClusterId cluster) {
+Status SegmentFile::finish_mending(const Segment& segment, ClusterId cluster,
+                                   const std::function<Status()>& pack) {
   const std::string name = file_name(segment.file);
   if (!is_absent(disk_->open(name, {}))) return {};
   if (!file_) return missing(name);
@@ -269,7 +270,9 @@ Status SegmentFile::finish_mending(const Segment& segment, ClusterId cluster) {
   Status status = file_->write(0, header.view(0, 1));
   if (status) status = check_tables(segment, cluster);
   if (status) status = file_->sync();
-  if (status) status = disk_->rename(file_name(segment.file, kMendingPrefix), name);
+  const std::string mended = file_name(segment.file, kMendingPrefix);
+  if (status)
+    status = is_packed(segment.file) && pack() ? disk_->remove(mended) : disk_->rename(mended, name);
   return status ? disk_->sync_folder() : status;
 }
 

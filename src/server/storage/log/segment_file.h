@@ -1,6 +1,7 @@
 // Blocking work on one segment's file, for boots and jobs.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -76,8 +77,9 @@ class SegmentFile {
   // them.
   Status restore_blocks(const Segment& segment, uint64_t first, Bytes blocks,
                         std::vector<uint64_t>& rewritten);
-  // Gives a lost segment whose blocks are all mended its header, its table and its name.
-  Status finish_mending(const Segment& segment, ClusterId cluster);
+  // Gives a lost segment whose blocks are all mended its header, its table and its name. If `pack` succeeds,
+  // it has put a copy under that name.
+  Status finish_mending(const Segment& segment, ClusterId cluster, const std::function<Status()>& pack);
 
  private:
   // Sound blocks in a row.

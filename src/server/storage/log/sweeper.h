@@ -39,6 +39,10 @@ class Sweeper {
   void want_packing() { wanted_resets_ = shared_.layout.resets(); }
   // Begins or resumes that, if it is due. No step is under way.
   bool start_packing();
+  // Another copy takes the file that its own is being written to. No step is under way.
+  void rewind() {
+    if (copy_) copy_->rewind();
+  }
   // Nothing if it waits. If that is for a time, it lowers `wake`.
   std::optional<Step> next_step(Time& wake);
   void describe(Health& health) const;
