@@ -207,6 +207,34 @@ TEST_F(ObjectLosses, ADeletedQueueDeliversOnlyLaterJobsAfterEveryEngineHasStoppe
   }
 }
 
+TEST_F(ObjectLosses, AWaitingTakeUndoesNoReleaseAndStillGetsTheNextJob) {
+  put("1");
+  EXPECT_EQ(bodies_of(take(first, {1, 1h, 5})), "1");
+  EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Settle{{1, 1}}));
+  const auto waiting = take(first, {1, 1h, 5}, 3s);
+  cluster.run_for(500ms);
+  const uint64_t before = tail();
+  const size_t reads = first.reads;
+  release("jobs");
+  cluster.run_for(500ms);
+  EXPECT_EQ(tail(), before + 1);  // That is the note.
+  EXPECT_LT(first.reads - reads, 20);
+  put("2");
+  EXPECT_FALSE(waiting.is_running());
+  EXPECT_EQ(bodies_of(waiting), "2");
+}
+
+TEST_F(ObjectLosses, ANoteKeepsNoReleasedItemsThatATrimHasPassed) {
+  put("1");
+  EXPECT_EQ(bodies_of(take(first, {1, 1h, 5})), "1");
+  put("2");
+  trim_all();
+  release("jobs");
+  release(items_of("jobs"));
+  put("3");
+  EXPECT_EQ(bodies_of(take_patiently(second)), "3");
+}
+
 TEST_F(ObjectLosses, AReleaseThatAUseUndoesCostsNoJobAndAddsNone) {
   put("1");
   put("2");

@@ -631,6 +631,7 @@ void Appends::answer_appended(Append& append) {
 
 void Appends::acknowledge_command(Append& append) {
   credits_for(append).repay(append.loan, append.answer.congested);
+  if (append.ends_afterwards) return after_give_up(append);
   context_.clients.answer(append.caller, wire::Done{append.caller.request});
   close(append);
 }

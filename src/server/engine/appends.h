@@ -80,10 +80,11 @@ class Appends {
     uint16_t sends = 0;
     uint16_t timeouts = 0;
     ShardId shard = 0;
-    Epoch epoch{};         // Whose primary the latest copy went to,
-    Time sent_at{};        // and when.
-    Address gateway{};     // The one that the copy before the timeouts went through.
-    SeqNum noted_value{};  // While a queue's release appends its note.
+    Epoch epoch{};                 // Whose primary the latest copy went to,
+    Time sent_at{};                // and when.
+    Address gateway{};             // The one that the copy before the timeouts went through.
+    SeqNum noted_value{};          // While a queue's release appends its note.
+    bool ends_afterwards = false;  // The release of a queue's items first gives up those before its notes.
   };
 
   // As in wire::ShardAppendReply.
@@ -153,6 +154,7 @@ class Appends {
   void on_look(Append& append, const Check& check);
   void send_note(Append& append, Bytes items, Bytes id);
   void after_note(Append& append, std::optional<wire::ErrorCode> error);
+  void after_give_up(Append& append);
   void send_instead(Append& append, const Buffer& records, wire::HoldChange hold);
   void send_anew(Append& append);
   void confirm_end(Append& append);

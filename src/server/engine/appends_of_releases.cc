@@ -39,8 +39,17 @@ void Appends::on_look(Append& append, const Check& check) {
   Bytes bytes = check.record.view();
   if (!take_record(bytes, last)) return send_anew(append);
   const Bytes tag = append.first().tag;
-  if (is_note_of_an_object(last.id) && ++append.looks < kMostLooks)
+  const bool has_items = tag.ends_with(kItemsEnding);
+  const bool is_note =
+      has_items ? last.id.starts_with(wire::kReleaseNoteKind) : is_note_of_an_object(last.id);
+  if (is_note && ++append.looks < kMostLooks)
     return reads_.check(append.token, tag, {}, append.caller, check.last - 1);
+  // But for the notes, this release would take the items at once.
+  if (has_items && append.looks > 0 && check.last < context_.state().trims().before &&
+      check.last <= append.form.upto) {
+    append.ends_afterwards = true;
+    return send_instead(append, stand_in_for(tag, check.last + 1), wire::HoldChange::kGiveUp);
+  }
   const std::string items = std::string(tag).append(kItemsEnding);
   if (last.tag != tag || !last.id.starts_with(kQueueKind) || last.data.empty() || broken_tag_limit(items))
     return send_anew(append);
@@ -68,6 +77,11 @@ void Appends::after_note(Append& append, std::optional<wire::ErrorCode> error) {
   send_instead(append, stand_in_for(queue, {}), wire::HoldChange::kEnd);
 }
 
+void Appends::after_give_up(Append& append) {
+  append.ends_afterwards = false;
+  send_instead(append, stand_in_for(append.first().tag, {}), wire::HoldChange::kEnd);
+}
+
 void Appends::send_instead(Append& append, const Buffer& records, wire::HoldChange hold) {
   append.records.clear();
   append.records.append(records.view());
@@ -80,7 +94,8 @@ void Appends::send_instead(Append& append, const Buffer& records, wire::HoldChan
 void Appends::send_anew(Append& append) {
   slots_.rename(append);
   credits_for(append).cancel(append.loan);
-  static_cast<Progress&>(append) = {.room = append.room, .noted_value = append.noted_value};
+  static_cast<Progress&>(append) = {
+      .room = append.room, .noted_value = append.noted_value, .ends_afterwards = append.ends_afterwards};
   append.since = context_.state().trims().before;
   append.tail_at_start = context_.state().tail();
   send(append);

@@ -137,17 +137,21 @@ Task<Reply<Items::Found>> Items::find_ready(Lane& lane, size_t wanted) {
   Found ready = *due_again;
   // A run of items that aren't ready is passed in ever longer steps.
   size_t others = 0;
+  uint64_t& after = ready.read_upto = value.cursor;
   while (ready.items.size() < wanted && lane.room() > 0 && others < kMostPassedInARound) {
     const size_t limit = std::min(wanted - ready.items.size() + others, lane.room());
-    const client::Read read{.tag = tag_, .after = value.cursor, .limit = static_cast<uint32_t>(limit)};
+    const client::Read read{.tag = tag_, .after = after, .limit = static_cast<uint32_t>(limit)};
     const Reply<Page> page = co_await world_.read(read);
-    if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > value.cursor + 1) {
-      value.cursor = page.error().seq - 1;
+    if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > after + 1) {
+      after = value.cursor = page.error().seq - 1;
       continue;
     }
     if (!page) co_return page.error();
     for (const client::Record& item : *page) {
       if (ready.items.size() == wanted) break;
+      after = item.seq;
+      // A note alone must not change the value, whose writing would undo the release.
+      if (wire::released_value_in(item.id, item.data) != 0) continue;
       value.cursor = item.seq;
       others += 1 + item.data.size() / kKiB;
       const uint64_t delay_ms = delay_ms_of(item);

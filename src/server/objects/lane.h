@@ -83,7 +83,8 @@ class Items {
   // Items by their numbers.
   struct Found {
     std::map<uint64_t, client::Record> items;
-    bool has_more = false;  // It was cut short by the limits of a round.
+    bool has_more = false;   // It was cut short by the limits of a round.
+    uint64_t read_upto = 0;  // The lane's cursor, or the last of the notes that follow it.
   };
 
   Items(World& world, const std::string& queue);

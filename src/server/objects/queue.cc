@@ -114,6 +114,7 @@ Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, con
   }
   const Reply<Items::Found> ready = co_await find_ready(value, wanted);
   if (!ready) co_return ready.error();
+  read_upto_ = ready->read_upto == UINT64_MAX ? 0 : ready->read_upto;
   deliver(value, *ready, round);
   co_return Done();
 }
@@ -144,13 +145,15 @@ Task<Reply<uint64_t>> Queue::deleted_upto(const Snapshot& empty) {
 Task<Reply<Items::Found>> Queue::find_ready(QueueLanes& value, size_t wanted) {
   Items::Found ready;
   if (wanted == 0) co_return ready;
+  ready.read_upto = UINT64_MAX;
   value.merge();
   std::vector<Task<Reply<Items::Found>>> searches;
   searches.reserve(value.lanes.size());
   for (Lane& lane : value.lanes) searches.push_back(items_.find_ready(lane, wanted));
-  for (const Task<Reply<Items::Found>>& search : searches) {
-    const Reply<Items::Found> found = co_await search;
+  for (size_t index = 0; index < searches.size(); ++index) {
+    const Reply<Items::Found> found = co_await searches[index];
     if (!found) co_return found;
+    if (value.lanes[index].room() > 0) ready.read_upto = std::min(ready.read_upto, found->read_upto);
     ready.items.insert(found->items.begin(), found->items.end());
     ready.has_more |= found->has_more;
   }
@@ -239,7 +242,7 @@ void Queue::on_waiting(const QueueLanes& value) {
     for (const OpenJob& job : lane.jobs.open)
       due_ms = std::min(due_ms, job.phase == kWaiting ? job.ms : UINT64_MAX);
   }
-  if (cursor != UINT64_MAX) watch(watching_items_, items_.tag(), cursor);
+  if (cursor != UINT64_MAX) watch(watching_items_, items_.tag(), std::max(cursor, read_upto_));
   const uint64_t left_ms = due_ms - std::min(due_ms, world_.timers.unix_ms());
   round_due_ = std::min(round_due_, now() + Milliseconds(std::min<uint64_t>(left_ms, UINT32_MAX)));
 }

@@ -80,6 +80,7 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   bool has_unburied_ = false;
   Time next_burial_{};
   uint64_t first_needed_ = 0;  // No earlier item is.
+  uint64_t read_upto_ = 0;     // By every lane that had room, in the last round.
   uint64_t given_up_before_ = 0;
   Time next_giving_up_{};
   Task<Done> giving_up_;

@@ -48,8 +48,8 @@ bool Rations::refuse(TenantId tenant) const {
          (found->second.awaited_bytes != 0 || found->second.taken_bytes > free_bytes());
 }
 
-void Rations::charge(TenantId tenant, size_t cost) {
-  if (apply_to(tenant)) rations_[tenant].taken_bytes += kChargeForEachByte * cost;
+void Rations::charge(TenantId tenant, size_t size_bytes) {
+  if (apply_to(tenant)) rations_[tenant].taken_bytes += kChargeForEachByte * size_bytes;
 }
 
 }  // namespace metalog::storage

@@ -20,7 +20,7 @@ class Rations {
   bool apply_to(TenantId tenant) const { return used_bytes_ > 0 && tenant != TenantId(); }
   bool refuse(TenantId tenant) const;
   // For a record or a link that a primary admits.
-  void charge(TenantId tenant, size_t cost);
+  void charge(TenantId tenant, size_t size_bytes);
 
  private:
   struct Ration {

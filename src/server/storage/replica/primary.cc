@@ -122,14 +122,15 @@ Ruling Primary::admission(const Proposal& proposal, bool under_way) {
   // A command takes next to no room, and is the way to get some.
   if (ruling.kind != Ruling::Kind::kAdmit || is_command(ruling.hold.change)) return ruling;
   const std::optional<AppendStatus> refusal =
-      refuse_if_no_room(under_way, proposal.tenant, cost_of(proposal));
+      refuse_if_no_room(under_way, proposal.tenant, cost_of(proposal), proposal.bytes.size());
   return refusal ? Ruling{Ruling::Kind::kAnswer, {.status = *refusal}} : ruling;
 }
 
-std::optional<AppendStatus> Primary::refuse_if_no_room(bool under_way, TenantId tenant, size_t cost) {
+std::optional<AppendStatus> Primary::refuse_if_no_room(bool under_way, TenantId tenant, size_t cost,
+                                                       size_t size_bytes) {
   const bool full = context_.log.exhausted() || context_.rations.refuse(tenant);
   if (!full && (under_way || !writer_.overloaded() || spare(tenant, cost))) {
-    context_.rations.charge(tenant, cost);
+    context_.rations.charge(tenant, size_bytes);
     return std::nullopt;
   }
   ++context_.counters.refused;
@@ -328,8 +329,8 @@ void Primary::on_link(Address from, const AddLink& request) {
     added.epoch_offset.length = Offset(repeated.value);
   } else if (request.header.only_asks()) {
     added.epoch_offset = {epoch(), replica_log_.ordering().ordered.length};
-  } else if (const std::optional<AppendStatus> refusal =
-                 refuse_if_no_room(under_way, request.tenant, kRequestCost + request.record.size())) {
+  } else if (const std::optional<AppendStatus> refusal = refuse_if_no_room(
+                 under_way, request.tenant, kRequestCost + request.record.size(), request.record.size())) {
     added.status = *refusal;
   } else {
     newest_linked = request.header.age;

@@ -80,7 +80,8 @@ class Primary {
   [[gnu::noinline]] void admit(const Asker& asker, const Proposal& proposal);
   // Either the ruling, or a refusal in place of an admission.
   Ruling admission(const Proposal& proposal, bool under_way);
-  std::optional<wire::AppendStatus> refuse_if_no_room(bool under_way, TenantId tenant, size_t cost);
+  std::optional<wire::AppendStatus> refuse_if_no_room(bool under_way, TenantId tenant, size_t cost,
+                                                      size_t size_bytes);
   // Lets a little of the light tenants' work into an overloaded shard.
   bool spare(TenantId tenant, size_t cost);
   bool needs_links(const Proposal& proposal) const;
