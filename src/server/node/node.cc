@@ -53,6 +53,7 @@ ActorFactory factory_for(const Config& config, const NodeConfig& node, const std
     case Role::kStorage: {
       StorageOptions options = config.storage;
       options.seeds = members;
+      options.has_tenants = !config.secret_file.empty();
       // The rest is for connections, the index and held files.
       options.log.open_segments = raise_file_limit() / 4 / node.loops;
       options.has_replaced_data = [&has_replaced_data] { return has_replaced_data.load(); };

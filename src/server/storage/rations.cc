@@ -21,7 +21,7 @@ uint64_t Rations::free_bytes() const {
 }
 
 // A refusal lasts until room has been freed, since each change of the log's state may move primaries.
-void Rations::poll() {
+void Rations::poll(bool has_tenants) {
   const uint64_t last_part = last_part_of(log_.room_bytes());
   const uint64_t free = std::min(last_part, free_bytes());
   used_bytes_ = last_part - free;
@@ -39,7 +39,8 @@ void Rations::poll() {
   }
   std::erase_if(rations_,
                 [](const auto& it) { return it.second.taken_bytes + it.second.awaited_bytes == 0; });
-  log_.count_as_full(refuses);
+  // A follower can refuse nobody. But once a shard lacks others with room, a full one becomes its primary.
+  log_.count_as_full(refuses || (has_tenants && free < last_part / 2));
 }
 
 bool Rations::refuse(TenantId tenant) const {

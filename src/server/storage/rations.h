@@ -15,7 +15,7 @@ class Rations {
   explicit Rations(Log& log) : log_(log) {}
 
   // Call it every turn.
-  void poll();
+  void poll(bool has_tenants);
   // Without tokens there is only one tenant, which may have all.
   bool apply_to(TenantId tenant) const { return used_bytes_ > 0 && tenant != TenantId(); }
   bool refuse(TenantId tenant) const;

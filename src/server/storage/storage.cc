@@ -65,6 +65,7 @@ class Storage final : public Actor, private Feed::Listener {
         configured_(options.seeds),
         has_replaced_data_(options.has_replaced_data),
         capacity_bytes_(options.log.capacity_bytes),
+        has_tenants_(options.has_tenants),
         owner_(owner),
         log_(std::move(log)),
         index_(std::move(index)),
@@ -594,7 +595,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   void report() {
     congestion_.poll();
-    if (feed_.state().version() >= kSecondClusterVersion) context_.rations.poll();
+    if (feed_.state().version() >= kSecondClusterVersion) context_.rations.poll(has_tenants_);
     // A loop that hears no cuts is no use as a primary, and its silence says so.
     if (!replaces_ || leftovers_ || !feed_.connected()) return;
     const bool all = context_.due(report_at_);
@@ -663,6 +664,7 @@ class Storage final : public Actor, private Feed::Listener {
   const std::vector<Member> configured_;
   const std::function<bool()> has_replaced_data_;
   const uint64_t capacity_bytes_;
+  const bool has_tenants_;
   FolderOwner owner_;
   const std::unique_ptr<Log> log_;
   const std::unique_ptr<Index> index_;

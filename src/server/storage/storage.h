@@ -24,6 +24,7 @@ struct StorageOptions {
   size_t turn_requests = 32;
   // Compares each result of a short path with the general path's. It is costly, and for the simulator.
   bool checks_short_paths = false;
+  bool has_tenants = false;  // Its cluster has tokens.
   // Whether the node keeps data from before a restore, outside its loops' folders. It doesn't block.
   std::function<bool()> has_replaced_data = [] { return false; };
 };
