@@ -6,7 +6,7 @@ refused, and that tag's primary is on the larger node. Right: another tenant can
 
 import time
 
-from kit.case import CONTROL, MIB, given, until, verdict
+from kit.case import CONTROL, MIB, given, verdict
 from kit.secured import SecuredCluster, refused
 
 
