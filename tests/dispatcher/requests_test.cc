@@ -24,6 +24,11 @@ class Meddler final : public dispatcher::Log {
     error ? done(*error) : log_.append(batch, done);
   }
   void read(const client::Read& read, Callback<client::Page> done) override {
+    if (holds_later_page && read.upto) {
+      holds_later_page = false;
+      resume = [this, read, done] { log_.read(read, done); };
+      return;
+    }
     read_error ? done(*read_error) : log_.read(read, done);
   }
   void release(const client::Release& release, Callback<std::string> done) override {
@@ -35,6 +40,8 @@ class Meddler final : public dispatcher::Log {
   void admin(Bytes command, Callback<std::string> done) override { log_.admin(command, done); }
 
   std::function<Verdict(Bytes tag)> on_append = [](Bytes /*tag*/) { return Verdict(); };
+  bool holds_later_page = false;  // Of a backward read, until `resume`.
+  std::function<void()> resume;
   Verdict read_error;
   bool repeats_appends = false;
 
@@ -133,6 +140,21 @@ TEST_F(Requests, AForcedCancellationThatFailsAfterTellingTheParentIsInDoubt) {
   });
   EXPECT_EQ(reply.error().outcome, Outcome::kUnknown);
   EXPECT_TRUE(*cancel("ship/child", true));
+}
+
+TEST_F(Requests, ASummaryBeginsAgainIfACheckpointHasReleasedItsRound) {
+  append({.tag = "ship/1", .data = "{}", .id = "input", .hold = Hold::kHold});
+  for (int i = 0; i < 100; ++i) append({.tag = "ship/1", .data = "{}", .id = text("step/", i)});
+  meddler.holds_later_page = true;
+  std::optional<client::Reply<dispatcher::Summary>> summary;
+  dispatcher::read_summary(meddler, "ship/1", dispatcher::Detail::kFull,
+                           [&](const auto& reply) { summary = reply; });
+  cluster.run_until("the second page", [&] { return meddler.resume != nullptr; });
+  checkpoint_and_trim("ship/1", R"(,"value":7)");
+  meddler.resume();
+  cluster.run_until("the summary", [&] { return summary.has_value(); });
+  ASSERT_TRUE(*summary);
+  EXPECT_EQ((*summary)->input, "7");
 }
 
 TEST_F(Requests, ARetryDoesNotHandOverAWorkflowThatHasMadeACheckpoint) {

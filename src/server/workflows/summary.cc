@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint32_t kFirstPageRecords = 64;
 constexpr uint32_t kPageRecords = 1024;
+// A busy plain tag may be trimmed as fast as it is read.
+constexpr size_t kMostPasses = 16;
 // Of an untaken signal. Its sender can make it a megabyte long, and a summary lists many.
 constexpr size_t kMostEventBytes = kKiB;
 
@@ -26,7 +28,8 @@ class Reading : public std::enable_shared_from_this<Reading> {
         summarizer_(std::move(id)),
         may_skip_(detail == Detail::kRow),
         done_(std::move(done)),
-        upto_(upto) {}
+        upto_(upto),
+        passes_left_(upto ? 0 : kMostPasses - 1) {}
 
   void read() {
     log_.read({.tag = summary_.id, .upto = upto_, .limit = limit_, .backward = true},
@@ -39,6 +42,7 @@ class Reading : public std::enable_shared_from_this<Reading> {
   void on_page(const client::Page& page) {
     for (const client::Record& record : page) summarizer_.take(record);
     if (!page.more || summarizer_.is_complete()) return done_(summary_);
+    if (loss_ && page.next <= seen_ && lacks_round()) return done_(*loss_);
     upto_ = page.next;
     if (limit_ == kFirstPageRecords && !has_met_trim_) limit_ = kPageRecords;
     const bool lacks_only_input =
@@ -62,10 +66,24 @@ class Reading : public std::enable_shared_from_this<Reading> {
     has_met_trim_ = true;
     limit_ /= 2;
     if (limit_ > 0) return read();
-    if (!summary_.has_begun && summary_.phase != Phase::kEnded) return done_(error);
+    if (lacks_round()) return passes_left_ > 0 && summary_.last > seen_ ? begin_again(error) : done_(error);
     Summary rest = summary_;
     rest.lacks_beginning = !rest.has_begun;
     done_(rest);
+  }
+
+  bool lacks_round() const { return !summary_.has_begun && summary_.phase != Phase::kEnded; }
+
+  // A newer checkpoint may have released this round meanwhile.
+  void begin_again(const client::Error& loss) {
+    --passes_left_;
+    loss_ = loss;
+    seen_ = summary_.last;
+    summarizer_ = Summarizer(summary_.id);
+    upto_.reset();
+    limit_ = kFirstPageRecords;
+    has_met_trim_ = false;
+    read();
   }
 
   Log& log_;
@@ -74,6 +92,9 @@ class Reading : public std::enable_shared_from_this<Reading> {
   bool may_skip_;
   const Callback<Summary> done_;
   std::optional<uint64_t> upto_;
+  size_t passes_left_;
+  uint64_t seen_ = 0;                  // Earlier passes have met no checkpoint up to here,
+  std::optional<client::Error> loss_;  // and then this.
   uint32_t limit_ = kFirstPageRecords;
   bool has_met_trim_ = false;
 };
