@@ -353,6 +353,35 @@ TEST_F(HungCall, IsFoundBesideADroppedCallUnderAnotherLimit) {
   expect_place_to_outlast_a_crash();
 }
 
+TEST_F(Limited, ClaimsOfCallsThatAreOverHideNoLaterCall) {
+  options.functions[0].timeout = 1min;
+  fate = [&](const std::string& id) {
+    if (id != "ship/slow" || calls[id].size() != 2) return Fate::kRuns;
+    claim_limited_step(id);
+    return Fate::kHangs;
+  };
+  begin({{"ship/", "dhl", 1}});
+  start_many("ship/early/", 40, {.signals = 1});
+  ASSERT_TRUE(await_waiting(40));
+  cluster.run_for(10s);  // Dispatchers also search when they first start.
+  for (int i = 0; i < 40; ++i) {
+    const std::string id = text("ship/early/", i);
+    const std::array<client::Batch::Entry, 3> dropped{{{R"({"limit":"dhl"})", "workflow/suspend/a"},
+                                                       {R"({"step":"step/limited","run":"1"})", "call/k/1"},
+                                                       {R"({"events":["go"]})", "workflow/suspend/b"}}};
+    ASSERT_TRUE(await<client::Appended>(
+        [&](WireLog& log, auto done) { log.append({.tag = id, .entries = dropped}, done); }));
+  }
+  cluster.run_for(40s);
+  start("ship/slow", {.limit = "dhl"});
+  ASSERT_TRUE(cluster.world().run_until([&] { return calls["ship/slow"].size() == 2; }, 10s));
+  cluster.run_for(2s);
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  dispatchers[0].boot();
+  EXPECT_FALSE(await_end("ship/slow", 50s));
+  EXPECT_TRUE(await_end("ship/slow", 20s));
+}
+
 TEST_F(HungCall, IsFoundThoughItsWorkflowWasEndedByForce) {
   claim_limited_step("ship/a");
   cluster.run_for(1s);

@@ -63,7 +63,7 @@ void OrphanSearch::read_histories() {
     read_history(search_->candidates[index], kTries, finish);
   };
   const auto tell = [this](const auto& /*none*/) {
-    limits_.orphans().bequeath(search_->found,
+    limits_.orphans().bequeath(take_found(),
                                search_->lifetime.guard([this] { search_->stage = Stage::kDone; }));
   };
   FanOut::run(search_->candidates.size(), read, tell, kHistoriesAtOnce);
@@ -83,15 +83,27 @@ void OrphanSearch::read_history(const Candidate& candidate, size_t tries, const 
                      search_->lifetime.guard(on_read));
 }
 
-// Some of these calls may be over. A gate has no more than its places to lose, and the list must fit a
-// record.
 void OrphanSearch::list(const std::string& id, const LimitedCalls& calls) {
   for (const auto& [limit, under] : calls.by_limit) {
     const auto gate = limits_.shut_gate(id, LimitName::of(limit, search_->hasher), search_->hasher);
-    if (!gate || search_->listed_places[gate->key] >= gate->concurrency) continue;
-    search_->listed_places[gate->key] += under.places;
+    if (!gate) continue;
+    search_->places[gate->key] = gate->concurrency;
     search_->found.push_back({id, under.after, gate->key, under.places, under.until_ms});
   }
+}
+
+// Some of these calls may be over. A gate has no more than its places to lose, and the list must fit a
+// record. So it keeps the calls that may last longest, which outlast any that it leaves out.
+std::vector<Orphan> OrphanSearch::take_found() {
+  std::ranges::stable_sort(search_->found, std::greater(), &Orphan::until_ms);
+  std::vector<Orphan> kept;
+  for (Orphan& orphan : std::exchange(search_->found, {})) {
+    uint32_t& left = search_->places.at(orphan.gate);
+    if (left == 0) continue;
+    left -= std::min(left, orphan.places);
+    kept.push_back(std::move(orphan));
+  }
+  return kept;
 }
 
 }  // namespace metalog::dispatcher

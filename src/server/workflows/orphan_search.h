@@ -41,7 +41,7 @@ class OrphanSearch {
     TagHasher hasher;
     std::vector<Candidate> candidates;
     std::vector<Orphan> found;
-    std::map<uint64_t, uint32_t> listed_places;  // By gate.
+    std::map<uint64_t, uint32_t> places;  // Of each gate.
     Lifetime lifetime;
   };
 
@@ -49,6 +49,7 @@ class OrphanSearch {
   void read_histories();
   void read_history(const Candidate& candidate, size_t tries, const FanOut::Finish& finish);
   void list(const std::string& id, const LimitedCalls& calls);
+  std::vector<Orphan> take_found();
 
   Context& context_;
   const Partitions& partitions_;
