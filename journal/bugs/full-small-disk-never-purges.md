@@ -6,6 +6,6 @@
 
 **Cause:** There a segment's rewrite needs three quarters of the reserve. After [the ballast](../room-for-a-trim.md) has been emptied once, appends take its room, and it grows back into half of the reserve.
 
-**Fix:** The ballast is lent to a rewrite that lacks no more than its size. It isn't lent to one that lacks more, since another program may be filling the disk, and a trim then needs the ballast.
+**Fix:** The ballast is lent to a rewrite that lacks no more than its size. It isn't lent if [another program may be filling the disk](erasure-gives-the-ballast-to-another-program.md), since a trim then needs it.
 
 **Test:** The case of this name, and `FullDisks.ThatAppendsKeepFullArePurgedAgainAndAgain`.

@@ -178,7 +178,8 @@ class Log {
   // It reads only the segments that may have a target for which they have not been swept yet.
   virtual void start_sweep(Redactor redactor, std::vector<Target> targets) = 0;
   virtual bool is_sweeping() const = 0;
-  // The room that the segment which is being rewritten has last had to wait for. Zero if it never has.
+  // The room that the segment which is being rewritten has last had to wait for. Zero if it never has,
+  // or if another program seems to take whatever is freed.
   virtual uint64_t bytes_lacked_by_rewrite() const = 0;
   // How many erasures the files reflect. It is stored with their list, and a swept segment gets a new name.
   // So older files that are put back either bring their own mark, or aren't used. kNoPurgeMark until it is

@@ -213,7 +213,7 @@ void Sweeper::begin_writing() {
 
 // The copy must not take the room that a trim needs.
 Sweeper::Step Sweeper::write() {
-  const auto lacked = std::make_shared<uint64_t>();
+  const auto lacked = std::make_shared<std::optional<uint64_t>>();
   const auto job = [&disk = shared_.env.disk(), copy = copy_, new_file = new_file_,
                     last = is_packing_ ? std::nullopt : std::optional(targets_->back()),
                     cluster = shared_.env.cluster, spare_bytes = space_.reserve_bytes() / 4,
@@ -226,14 +226,15 @@ Sweeper::Step Sweeper::write() {
     if (status && copy->unwritten_bytes() == 0)
       return mark_swept(disk, cluster, copy->segment(), new_file, last);
     if (status || status.failure().error_number != ENOSPC) return status;
-    *lacked = wanted - (fits ? 0 : *free);
+    // Appends never leave less than the spare bytes, so then another program is filling the disk.
+    *lacked = !fits && *free >= spare_bytes ? wanted - *free : 0;
     copy->rewind();
     return SegmentCopy::remove_unfinished(disk);
   };
   return {copy_->segment(), job, [this, lacked] {
             rest();
-            if (*lacked > 0) {
-              lacked_bytes_ = *lacked;
+            if (*lacked) {
+              lacked_bytes_ = **lacked;
               pause();
             }
             if (copy_->unwritten_bytes() == 0) on_replaced();
