@@ -625,3 +625,23 @@ The refusal is meant: [jobs that used the reserve](bugs/producers-fill-a-queue-p
 
 The case was first changed to a smaller backlog, with a held note that took the tenant over its quota. That still showed the bug on 0.4.0, but the backlog alone was no longer over the quota.
 It now has the finder's 75 jobs again, and lowers the quota once they are put. From there on it is the finder's script. It fails on 0.4.0, with 2 jobs of 75 settled, and passes now.
+
+## Old holds, late witnesses and further tags (2f166a1c to b5cfd28e)
+A model that wrote none of these changes read them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The checker's `--finalized-at`, and `load.py` | A hold from before the finalizing may keep its tag's earlier give-ups. | Looser, but only in an upgrade from 0.4.0, and only below the give-up's point. It excuses [that release's own bug](bugs/old-give-up-cuts-a-new-hold.md). |
+| The history's recorder | An erasure that is surely refused counts as not applied. | Stricter. |
+| The simulator's disk | A test may have a bad sector end when it is overwritten. | As strict, since that is off by default. |
+| `Links.AnOverloadedShardRefusesOneAtOnce` | It is now one of two, and the other has a quiet tenant. | As strict. |
+| `Loop.AStopWaitsForTheHandOver` | It waits for the loop's boot. | As strict. |
+| `cancel-of-many-groups-...`, `token-reaches-...` | A helper and the two tags moved into the kit. | As strict. |
+| `fork-from-c-...` | The parent times the child. | Stricter, since it also sees a hang before the child's first statement. |
+| `first-dead-letter-stops-a-full-queue` | It has its finder's backlog again. | As strict as its finder's. |
+| Transactions whose engine freezes | The step is 20 µs and not 100. | Stricter. |
+| `AnIdThatAFurtherTagHadYetToCopy` | It has 12 variants, a forgetting and a restart, and checks that the ID is freed. | Stricter, but its last check is up to 3 s before the window's end and not 100 ms. The old form passes too, at 8df67a6e. |
+| `LastChunksLostBesideStalledWitnesses` | The witnesses' messages are dropped for an hour, and not held. | As strict. It is still expected to fail. |
+| `sim_seeds_within_f` | Seed 344 must pass again. | Stricter. |
+| `QuotasBesideADeadShard`, `test_workflow_limits.py` | They gain a helper, and a call's time. | As strict. |
+| The new cases | Each equals its finder's script, but for `conflicts-escape-the-stored-quota`. | That one has the other tenant append 256 bytes, where its finder's latest has 24 MiB. The finder's passes too. |
