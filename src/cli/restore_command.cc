@@ -44,6 +44,11 @@ class RestoreCommand {
     std::string repeated =
         text("Erasures since the backup that the old folders list, and that stay in force: ",
              old.erasures().size(), ".\n");
+    if (old.complete_count() > 0 && !old.has_read_an_anchor()) {
+      repeated +=
+          "No storage folder here can show whether the sequencers' folders are old copies. If they are, "
+          "erased data may be back.\n";
+    }
     if (old.complete_count() >= old.needed_count()) return repeated;
     return text(repeated, "To know them all takes the old folders of ", old.needed_count(),
                 " of the sequencers, and ", old.complete_count(), " here had the whole list. ",

@@ -63,6 +63,7 @@ void OldMetalogs::read(Disk& folder, Address sequencer, bool is_newest) {
 void OldMetalogs::read_anchor(Disk& folder, Address loop) {
   FolderEnv env(manifest_.cluster, loop, folder);
   const Result<storage::Anchor> anchor = storage::Anchor::read(env);
+  has_read_an_anchor_ |= anchor && anchor->known();
   if (anchor && anchor->seen().index > manifest_.state.index()) anchored_.push_back(anchor->seen());
 }
 

@@ -31,6 +31,8 @@ class OldMetalogs {
   size_t complete_count() const;
   // and how many it takes for one of them to have got each.
   size_t needed_count() const;
+  // Without one, old copies of the sequencers' folders look whole.
+  bool has_read_an_anchor() const { return has_read_an_anchor_; }
 
  private:
   // What one sequencer's folders show of the time since the backup.
@@ -50,6 +52,7 @@ class OldMetalogs {
   const size_t file_bytes_;
   State newest_ = manifest_.state;
   std::vector<wire::SeenEntry> anchored_;
+  bool has_read_an_anchor_ = false;
   std::vector<std::pair<MetaIndex, Incarnations>> ends_;  // Of every metalog that was read.
   std::vector<Erasure> erasures_;
   Furthest furthest_;
