@@ -422,6 +422,25 @@ TEST_F(Limited, AGatewaysTimeoutFreesAPlaceOnlyOnceNoClaimIsOpen) {
   EXPECT_THAT(failures_of("ship/a"), testing::ElementsAre(testing::HasSubstr("HTTP 504")));
 }
 
+TEST_F(Limited, ADeadDispatchersCallsCountThoughTheirPartitionsHadMovedBefore) {
+  options.functions[0].timeout = 1h;
+  begin({{"ship/", "dhl", 6}});
+  for (const size_t index : {1, 2}) dispatchers[index].stop();
+  cluster.run_for(10s);
+  fate = [&](const std::string& id) {
+    if (calls[id].size() != 2) return Fate::kRuns;
+    claim_limited_step(id);
+    return Fate::kHangs;
+  };
+  start_many("ship/", 24, {.limit = "dhl"});
+  cluster.run_for(5s);
+  for (const size_t index : {1, 2}) dispatchers[index].boot();
+  cluster.run_for(10s);
+  dispatchers[0].crash();
+  cluster.run_for(20s);
+  EXPECT_EQ(admissions["dhl"].size(), 6);
+}
+
 TEST_F(Limited, ADispatcherThatWakesUsesNoPlaceThatItHasLost) {
   may_drop_callers = true;
   begin({{"ship/", "dhl", 6}});

@@ -21,8 +21,8 @@ void OrphanSearch::begin(const std::optional<Bids>& lost) {
   // The workflows that were being searched may have moved again.
   if (!has_gates && !search_) return;
   const Time now = context_.now();
-  // One that was never heard may have had any partition.
-  const Time since = !lost ? Time() : search_ ? search_->since : now;
+  // One that was never heard may have had any partition. Calls stay open when their partition moves.
+  const Time since = !lost ? Time() : search_ ? search_->since : now - hooks_.timeout_of({});
   search_ = Search{since, has_gates ? now + hooks_.timeout_of({}) : search_->until};
   context_.after(kPeriod, search_->lifetime.guard([this] { go_on(); }));
 }
@@ -48,7 +48,8 @@ void OrphanSearch::read_histories() {
     search_->hasher = table.hasher();
     table.for_each([&](Table::Handle handle) {
       const Workflow& workflow = table.at(handle);
-      if (!limits_.may_be_shut_for(workflow.id())) return;
+      // This dispatcher counts its own calls itself.
+      if (workflow.activity == Activity::kCalled || !limits_.may_be_shut_for(workflow.id())) return;
       const LimitWait* wait = table.limit_wait(handle);
       // It may have dropped a step that is still running, and have gone on to another wait.
       const bool is_recent =
