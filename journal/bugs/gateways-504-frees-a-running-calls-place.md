@@ -10,6 +10,6 @@
 
 **Cost:** If the function has died behind the 504, the place and the workflow wait for that timeout.
 
-**Limits:** A 502 or a broken connection still frees the places. Those mostly mean that the process is dead, and each deploy would otherwise stop the limit for a timeout.
+**Limits:** The places are also freed if the run [begins only after the 504](slow-start-behind-a-gateway-never-gets-its-place.md), or once it has ended while a dropped step goes on. A 502 or a broken connection still frees the places. Those mostly mean that the process is dead, and each deploy would otherwise stop the limit for a timeout.
 
 **Test:** `Limited.AGatewaysTimeoutFreesAPlaceOnlyOnceNoClaimIsOpen`, and the case of this name.

@@ -413,6 +413,7 @@ TEST_F(Limited, AGatewaysTimeoutFreesAPlaceOnlyOnceNoClaimIsOpen) {
     return Fate::kFails;
   };
   begin({{"ship/", "dhl", 1}});
+  cluster.run_for(10s);  // The search at their start revokes places too.
   start("ship/a", {.limit = "dhl"});
   cluster.run_for(2s);
   start("ship/b", {.limit = "dhl"});
@@ -420,6 +421,8 @@ TEST_F(Limited, AGatewaysTimeoutFreesAPlaceOnlyOnceNoClaimIsOpen) {
   append({.tag = "ship/a", .data = "{}", .id = "called/k/1"});
   EXPECT_TRUE(await_ends(2, 5s));
   EXPECT_THAT(failures_of("ship/a"), testing::ElementsAre(testing::HasSubstr("HTTP 504")));
+  for (const auto& record : history("ship/a"))
+    EXPECT_FALSE(record.id.starts_with(dispatcher::kRevokedPrefix));
 }
 
 TEST_F(Limited, ADeadDispatchersCallsCountThoughTheirPartitionsHadMovedBefore) {

@@ -229,6 +229,8 @@ void Calls::trace_lost_call(size_t function, uint64_t number, Open& open) {
   const auto is_open = [=, this] { return routes_[function].open.contains(number); };
   const std::string error =
       open.gateways_error.empty() ? "the engine that was to make the call is gone" : open.gateways_error;
+  // Behind a gateway, every call may begin this late.
+  const bool may_revoke = open.gateways_error.empty();
   const auto give_up = [=, this](bool was_overtaken) {
     if (!was_overtaken && is_open()) close(function, number, {.error = error});
   };
@@ -243,8 +245,7 @@ void Calls::trace_lost_call(size_t function, uint64_t number, Open& open) {
         if (record.tag == id) trace.take(record);
       }
       if (trace.claims.empty() && !trace.has_ended)
-        upto == 0 || !context_.has_second_version() ? give_up(false)
-                                                    : revoke_places(context_, id, upto, give_up);
+        upto == 0 || !may_revoke ? give_up(false) : revoke_places(context_, id, upto, give_up);
     });
   };
   context_.log.read(client::Read::latest(open.target.id), on_last);
