@@ -8,4 +8,4 @@
 
 **Fix.** Both SDKs skip that check for a restart's copy, whose original had got under way with its function.
 
-**Test.** The case of this name.
+**Test.** `test_the_name_that_a_run_gave_is_not_taken_for_the_functions` in each SDK, and the case of this name.

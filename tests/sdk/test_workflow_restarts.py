@@ -43,6 +43,20 @@ class Restarts(Stories):
         calls = self.call(workflow.restart(self.client, id), "undone_for_a_label", code=1)["calls"]
         self.assertEqual(calls, ["charge", "label"])
 
+    @story()
+    def test_the_name_that_a_run_gave_is_not_taken_for_the_functions(self, id):
+        def dies(_context, _):
+            raise SystemExit
+
+        with self.assertRaises(SystemExit):
+            workflow.run(self.client, id, dies, name="nightly")
+        workflow.start(self.client, id)
+        self.call(id, name := "undone_for_a_label", code=0)
+        # A copy from the first step on has no step to show that it has got under way.
+        copy = workflow.restart(self.client, id, from_step="check", force=True)
+        self.assertEqual(self.call(copy, name, code=1)["calls"], ["check", "charge", "label"])
+        self.assert_ends(copy)
+
     @story("blocking")
     def test_the_steps_inside_one_that_was_undone_are_made_again(self, id):
         self.fail_with(id, name := "undone_with_its_inner_step")
