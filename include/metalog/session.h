@@ -82,6 +82,8 @@ class Session {
   std::optional<uint64_t> cluster_id() const;
   // It covers every answer so far.
   Mark mark() const;
+  // The tail of the last backup that the log was restored from, or zero. It is known after a read.
+  uint64_t restored_at() const;
   // How many attempts have been repeated.
   uint64_t retries() const;
   // For an engine's own HTTP server: the `overloaded` or `disk_full` that is making it repeat attempts, if

@@ -121,7 +121,7 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
     engine.resumed_seq = mark_.seq;
     append_message(engine.connection->output(),
                    wire::Resume{.wishes = wire::Resume::kTellTrimPoint | wire::Resume::kTellCrowded |
-                                          wire::Resume::kTellMissing,
+                                          wire::Resume::kTellMissing | wire::LastRestore::kWish,
                                 .incarnation = IncarnationId{mark_.life},
                                 .seq = SeqNum(mark_.seq)});
   }
@@ -227,6 +227,7 @@ void Engines::on_message(size_t label, const Message& message) {
   if (message.type == wire::Progress::kType) return;
   if (message.type == wire::Incarnation::kType && on_incarnation(label, message)) return;
   if (message.type == wire::NewTrimPoint::kType && on_trim_point(label, message)) return;
+  if (message.type == wire::LastRestore::kType && on_last_restore(message)) return;
   uint64_t request = 0;
   Bytes body = message.body;
   if (!take(body, request) || engine.answers_owed == 0) return on_lost(label, "it sent an answer to nothing");
@@ -268,6 +269,13 @@ bool Engines::on_trim_point(size_t index, const Message& message) {
   const auto told = message.as<wire::NewTrimPoint>();
   if (!told) return false;
   engines_[index].trimmed_before = told->before;
+  return true;
+}
+
+bool Engines::on_last_restore(const Message& message) {
+  const auto told = message.as<wire::LastRestore>();
+  if (!told) return false;
+  restored_at_ = told->backups_tail.value;
   return true;
 }
 

@@ -89,6 +89,7 @@ class Engines final : public Connection::Listener {
   const Error& last_failure() const { return last_failure_; }
   std::optional<uint64_t> cluster_id() const { return cluster_id_; }
   Mark mark() const { return mark_; }
+  uint64_t restored_at() const { return restored_at_; }
 
  private:
   struct Engine {
@@ -127,6 +128,7 @@ class Engines final : public Connection::Listener {
   [[gnu::noinline]] bool on_incarnation(size_t index, const Message& message);
   [[gnu::noinline]] void on_crowded(Engine& engine, Duration queued);
   [[gnu::noinline]] bool on_trim_point(size_t index, const Message& message);
+  [[gnu::noinline]] bool on_last_restore(const Message& message);
   size_t choose_past_suspects(size_t first, Time now);
   void start_trial(size_t index, Time now);
   void end_trial(size_t index, const Message& answer);
@@ -147,6 +149,7 @@ class Engines final : public Connection::Listener {
   bool retry_;
   Random random_;
   Mark mark_;
+  uint64_t restored_at_ = 0;
   Error last_failure_;
   std::optional<uint64_t> cluster_id_;
 };

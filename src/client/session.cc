@@ -92,6 +92,8 @@ std::optional<uint64_t> Session::cluster_id() const { return multiplexer_->clust
 
 Mark Session::mark() const { return multiplexer_->mark(); }
 
+uint64_t Session::restored_at() const { return multiplexer_->restored_at(); }
+
 uint64_t Session::retries() const { return multiplexer_->retries(); }
 
 std::optional<Error> Session::recent_refusal() const { return multiplexer_->recent_refusal(); }

@@ -41,12 +41,12 @@ class Copies : public testing::Test {
   void fail_at(Bytes name) { add("result", text(kFailure, R"(,"step":")", name, '"')); }
 
   std::string refusal(bool force = false, Bytes from_step = "") {
-    const auto copy = copy_history("ship/1", round_, from_step, force);
+    const auto copy = copy_history("ship/1", round_, from_step, force, restored_at);
     return copy ? "" : copy.error().message;
   }
   // The IDs of the copied records. A repeat names the step, and must get the same.
   std::vector<std::string> copied(bool force = false) {
-    const auto copy = copy_history("ship/1", round_, "", force);
+    const auto copy = copy_history("ship/1", round_, "", force, restored_at);
     if (!copy) return {copy.error().message};
     const auto repeat = copy_history("ship/1", round_, copy->from_step, true);
     std::vector<std::string> ids;
@@ -62,6 +62,7 @@ class Copies : public testing::Test {
   }
 
   std::map<std::string, std::string> data_of;
+  uint64_t restored_at = 0;
 
  private:
   static std::string field_for(Bytes within) {
@@ -93,6 +94,27 @@ TEST_F(Copies, OfAHistoryThatARestoreHasCutNeedForce) {
       R"json("error":"no (a restore has cut its history, so check for later steps that weren't undone)")json");
   EXPECT_THAT(refusal(), HasSubstr("could repeat an effect: a restore has cut its history"));
   EXPECT_THAT(copied(true), IsEmpty());
+}
+
+TEST_F(Copies, NeedForceIfTheBackupHadTheStartAndNotTheResult) {
+  add("signal/early", kSuccess);
+  begin();
+  step("label", kFailure);
+  fail_at("label");
+  constexpr uint64_t kInput = 2;
+  constexpr uint64_t kResult = 5;
+  for (restored_at = 0; restored_at <= kResult + 1; ++restored_at) {
+    const bool was_cut = restored_at >= kInput && restored_at < kResult;
+    EXPECT_EQ(refusal().find("a restore has cut") != std::string::npos, was_cut) << restored_at;
+    EXPECT_THAT(refusal(true), IsEmpty());
+  }
+}
+
+TEST_F(Copies, NeedForceIfTheStartKnowsOfARestore) {
+  add("input", R"("workflow_format":5,"restored":true)");
+  step("label", kFailure);
+  fail_at("label");
+  EXPECT_THAT(refusal(), HasSubstr("a restore has cut its history"));
 }
 
 TEST_F(Copies, EndBeforeAFailedUndoIfNothingWasUndone) {

@@ -15,6 +15,7 @@ PLANS = {
     "completing": ["packed", "charge"],
     "waiting": None,
     "counting": None,
+    "unaware": None,
 }
 
 
@@ -75,3 +76,16 @@ class Restored(Stories):
         workflow.cancel(self.client, id := f"{self.kind}/counting")
         self.assertEqual(self.call(id, "counting")["calls"], [])
         self.assertIsNone(self.client.latest(f"count/{id}"))
+
+    @story("blocking")
+    def test_a_restart_needs_force_though_an_old_sdks_result_names_no_restore(self, later):
+        workflow.start(self.client, later)
+        cut = f"{self.kind}/unaware"
+        for id in later, cut:
+            self.client.append(id, '{"step":"step/label","run":"a","ms":9}', id="call/label/1")
+            self.client.append(id, '{"error":"refused"}', id="step/label")
+            self.client.append(id, '{"error":"refused","step":"label"}', id="result", release="workflow")
+        with self.assertRaisesRegex(metalog.MetalogError, "a restore has cut its history"):
+            workflow.restart(self.client, cut)
+        self.assertEqual(workflow.restart(self.client, cut, force=True), f"{cut}~2")
+        self.assertEqual(workflow.restart(self.client, later), f"{later}~2")

@@ -60,12 +60,12 @@ class Copier {
     collect_steps(own_, steps_);
   }
 
-  Reply<HistoryCopy> copy(Bytes from_step, bool force) {
+  Reply<HistoryCopy> copy(Bytes from_step, bool force, uint64_t restored_at) {
     if (const Refusal refusal = check_round()) return *refusal;
     if (const Refusal refusal = choose(from_step)) return *refusal;
     find_cut();
     if (const Refusal refusal = check_prefix()) return *refusal;
-    if (const std::string named = risks(); !named.empty() && !force)
+    if (const std::string named = risks(restored_at); !named.empty() && !force)
       return invalid(text("a restart could repeat an effect: ", named, ". Force it if that is harmless"));
     return copy_records();
   }
@@ -176,9 +176,15 @@ class Copier {
     return {};
   }
 
-  std::string risks() const {
+  // An old SDK's result says nothing of a restore, and only the result still knows of one before the last.
+  bool was_cut_by_a_restore(uint64_t restored_at) const {
+    return (began_ <= restored_at && restored_at < result_->seq) || start_["restored"].exists() ||
+           View::of(result_->data)["error"].text().find(kCutByARestore) != std::string::npos;
+  }
+
+  std::string risks(uint64_t restored_at) const {
     std::vector<std::string> found;
-    if (View::of(result_->data)["error"].text().find(kCutByARestore) != std::string::npos)
+    if (was_cut_by_a_restore(restored_at))
       found.push_back(text(kCutByARestore, ", which may have had later steps"));
     if (start_["parent"].exists()) found.emplace_back("its parent has been told that it failed");
     if (reached_out_ != UINT64_MAX) found.emplace_back("it has signalled or started another workflow since");
@@ -316,11 +322,12 @@ class Copier {
 
 }  // namespace
 
-Reply<HistoryCopy> copy_history(Bytes id, const std::deque<Record>& round, Bytes from_step, bool force) {
+Reply<HistoryCopy> copy_history(Bytes id, const std::deque<Record>& round, Bytes from_step, bool force,
+                                uint64_t restored_at) {
   const auto start =
       std::ranges::find_if(round, [&](const Record& it) { return it.tag == id && begins_round(it); });
   if (start == round.end()) return unstarted();
-  return Copier(id, round, *start).copy(from_step, force);
+  return Copier(id, round, *start).copy(from_step, force, restored_at);
 }
 
 client::Error too_long_to_copy() {

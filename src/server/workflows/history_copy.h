@@ -23,9 +23,10 @@ struct HistoryCopy {
   std::vector<Record> records;  // One batch, which is the same each time.
 };
 
-// `round` has the records from the workflow's last checkpoint on, or else all.
+// `round` has the records from the workflow's last checkpoint on, or else all. `restored_at` is the tail of
+// the last backup that the log was restored from.
 client::Reply<HistoryCopy> copy_history(Bytes id, const std::deque<client::Record>& round, Bytes from_step,
-                                        bool force);
+                                        bool force, uint64_t restored_at = 0);
 client::Error too_long_to_copy();
 
 }  // namespace metalog::dispatcher

@@ -38,6 +38,9 @@ class Log {
   // set.
   virtual std::optional<client::Error> refuse_if_late(uint64_t /*record*/) const { return std::nullopt; }
 
+  // As in client::Session.
+  virtual uint64_t restored_at() const { return 0; }
+
   void append_one(const client::Append& append, Callback<client::Appended> done) {
     const client::Batch::Entry entry{append.data, append.id};
     this->append({append.tag, {&entry, 1}, append.if_last, append.timeout, append.hold, append.passed},
@@ -70,6 +73,7 @@ class SessionLog : public Log {
   void admin(std::string_view command, Callback<std::string> done) override {
     session_.admin(command, std::move(done), within_);
   }
+  uint64_t restored_at() const override { return session_.restored_at(); }
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -119,7 +119,8 @@ class Restart : public std::enable_shared_from_this<Restart> {
   }
 
   bool make_copy() {
-    const Reply<HistoryCopy> copy = copy_history(failed_.id, round_, options_.from_step, options_.force);
+    const Reply<HistoryCopy> copy =
+        copy_history(failed_.id, round_, options_.from_step, options_.force, log_.restored_at());
     copy ? void(copy_ = *copy) : done_(copy.error());
     return copy.ok();
   }
