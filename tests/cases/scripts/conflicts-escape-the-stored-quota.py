@@ -1,7 +1,7 @@
 """A tenant has a quota of 16 MiB, on a disk of 128 MiB. It stores a document with `if_last=0` and three
 further tags, and the log is trimmed. Then it offers the document again and again, and each call is a
-`conflict`, which is "not applied". Right: another tenant can still append, since "a quota keeps a tenant
-from filling the disks" (docs/quotas.md).
+`conflict`, which is "not applied". Right: another tenant can still store 24 MiB, since "a quota keeps a
+tenant from filling the disks" (docs/quotas.md).
 --control: the log isn't trimmed. --full: the tenant is over its quota before it offers.
 """
 
@@ -36,10 +36,11 @@ with SecuredCluster(shards=8, settings={"storage.capacity": "128MiB", "retention
     while not answers["disk_full"] and time.monotonic() < end:
         answers[offer()] += 1
         time.sleep(0.05)
-    code = refused(lambda: c.client(c.tenant("b/"), timeout=10).append("b/1", b"x" * 256))
+    other = c.client(c.tenant("b/"), timeout=10)
+    code = refused(lambda: [other.append("b/1", b"x" * MIB) for _ in range(24)])
     use = c.cli("quota", "list", *c.target()).splitlines()[-1]
     verdict(
-        code is None and not answers["disk_full"],
+        code is None,
         f"its calls got {dict(answers)}, and wrote {c.storage[0].metric('storage_links_total'):.0f} links. "
-        f"Another tenant's first append {'failed as ' + code if code else 'worked'}. The quota: {use}",
+        f"Another tenant's appends {'failed as ' + code if code else 'worked'}. The quota: {use}",
     )
