@@ -49,6 +49,17 @@ class RestoreCommand {
           "No storage folder here can show whether the sequencers' folders are old copies. If they are, "
           "erased data may be back.\n";
     }
+    if (old.may_be_outweighed()) {
+      repeated +=
+          "The cluster was at version 1, so another host's list may take the place of the newest of these. "
+          "Erase the tags of the last erasures again.\n";
+    }
+    if (!flags_.config.empty() && old.last_entry() != MetaIndex{})
+      repeated += text("The old sequencer folders here reach metalog entry ", old.last_entry(), ".\n");
+    if (!flags_.config.empty() && old.last_anchored_entry() != MetaIndex{}) {
+      repeated += text("The old storage folders here have seen metalog entry ", old.last_anchored_entry(),
+                       ". If no host's sequencer folders reach it, erasures may be missing.\n");
+    }
     if (old.complete_count() >= old.needed_count()) return repeated;
     return text(repeated, "To know them all takes the old folders of ", old.needed_count(),
                 " of the sequencers, and ", old.complete_count(), " here had the whole list. ",

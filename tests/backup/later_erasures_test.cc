@@ -120,6 +120,25 @@ TEST_F(LaterErasures, AreInDoubtOnAHostWhoseStorageHasSeenMoreEntries) {
   EXPECT_EQ(read_old_folders(*manifest(), host).complete_count(), 0);
 }
 
+TEST(LaterErasuresAtTheFirstVersion, AreInDoubtWhileTheyLookUncommitted) {
+  for (const bool is_first : {true, false}) {
+    Rig rig({.release = is_first ? SoftwareRelease{"first", kFirstClusterVersion} : this_release()});
+    Client& client = rig.cluster.engine(0);
+    const SeqNum tail = client.append("ann", "address").seq;
+    rig.back_up();
+    const Node& leader = *rig.cluster.leader();
+    EXPECT_FALSE(rig.read_old_folders(*rig.manifest(), {&leader}).may_be_outweighed());
+    rig.cluster.drop({.types = {raft::AppendEntries::kType}, .from = {&leader.host()}});
+    client.start(wire::Command(wire::EraseCommand{"ann", tail}), 20ms);
+    rig.cluster.run_for(50ms);
+    leader.crash();
+    const backup::Manifest manifest = *rig.manifest();
+    const backup::OldMetalogs old = rig.read_old_folders(manifest, {&leader});
+    ASSERT_EQ(old.erasures().size(), 1);
+    EXPECT_EQ(old.may_be_outweighed(), is_first);
+  }
+}
+
 struct LaterErasuresOfOneSequencer : LaterErasures {
   LaterErasuresOfOneSequencer() : LaterErasures({.sequencers = 1}) {
     cluster.run_for(1s);
@@ -170,6 +189,13 @@ TEST_F(LaterErasuresOfOneSequencer, AreInDoubtIfStorageHasSeenMoreEntries) {
   for (const Node* node : all) node->boot();
   cluster.run_for(5s);
   EXPECT_FALSE(are_all_known(all)) << "after an attempt to start";
+}
+
+TEST_F(LaterErasuresOfOneSequencer, ShowAnOldFolderToWhoeverComparesHosts) {
+  const MetaIndex seen = read_old_folders(*manifest(), {&cluster.storage(0)}).last_anchored_entry();
+  EXPECT_GE(read_old_folders(*manifest(), {&cluster.sequencer(0)}).last_entry(), seen);
+  disk.restore(earlier);
+  EXPECT_LT(read_old_folders(*manifest(), {&cluster.sequencer(0)}).last_entry(), seen);
 }
 
 TEST(LaterErasuresPastAnUpgrade, NameSparedRecordsAsTheFirstVersionDoes) {

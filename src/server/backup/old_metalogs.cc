@@ -46,6 +46,8 @@ void OldMetalogs::read(Disk& folder, Address sequencer, bool is_newest) {
   Result<State> tip = log.tip();
   if (tip) ends_.emplace_back(tip->index(), tip->incarnations());
   if (!tip || !continues(*tip, manifest_.state)) return;
+  last_entry_ = std::max(last_entry_, tip->index());
+  has_first_version_ |= tip->version() < kSecondClusterVersion;
   const Erasures& listed = tip->erasures();
   const uint64_t known = manifest_.state.erasures().count();
   std::ranges::move(news_in(listed, furthest_), std::back_inserter(erasures_));
@@ -64,7 +66,9 @@ void OldMetalogs::read_anchor(Disk& folder, Address loop) {
   FolderEnv env(manifest_.cluster, loop, folder);
   const Result<storage::Anchor> anchor = storage::Anchor::read(env);
   has_read_an_anchor_ |= anchor && anchor->known();
-  if (anchor && anchor->seen().index > manifest_.state.index()) anchored_.push_back(anchor->seen());
+  if (!anchor || anchor->seen().index <= manifest_.state.index()) return;
+  anchored_.push_back(anchor->seen());
+  last_anchored_entry_ = std::max(last_anchored_entry_, anchor->seen().index);
 }
 
 std::vector<Erasure> OldMetalogs::news_in(const Erasures& listed, Furthest& furthest) const {

@@ -33,6 +33,12 @@ class OldMetalogs {
   size_t needed_count() const;
   // Without one, old copies of the sequencers' folders look whole.
   bool has_read_an_anchor() const { return has_read_an_anchor_; }
+  // For the operator to compare across hosts: how far the metalogs go, and how far storage has seen them go
+  // since the backup. Zero if no folder says.
+  MetaIndex last_entry() const { return last_entry_; }
+  MetaIndex last_anchored_entry() const { return last_anchored_entry_; }
+  // Before cluster version 2, an acknowledged erasure may weigh no more than a deposed leader's.
+  bool may_be_outweighed() const { return has_first_version_ && erasures_.size() > committed_count_; }
 
  private:
   // What one sequencer's folders show of the time since the backup.
@@ -53,6 +59,9 @@ class OldMetalogs {
   State newest_ = manifest_.state;
   std::vector<wire::SeenEntry> anchored_;
   bool has_read_an_anchor_ = false;
+  bool has_first_version_ = false;
+  MetaIndex last_entry_{};
+  MetaIndex last_anchored_entry_{};
   std::vector<std::pair<MetaIndex, Incarnations>> ends_;  // Of every metalog that was read.
   std::vector<Erasure> erasures_;
   Furthest furthest_;
