@@ -198,6 +198,31 @@ TEST_F(LaterErasuresOfOneSequencer, ShowAnOldFolderToWhoeverComparesHosts) {
   EXPECT_LT(read_old_folders(*manifest(), {&cluster.sequencer(0)}).last_entry(), seen);
 }
 
+TEST(LaterErasuresAtTheFirstVersion, OutweighAFolderFromBeforeAnEarlierRestore) {
+  Rig rig({.release = {"first", kFirstClusterVersion}});
+  Client& client = rig.cluster.engine(0);
+  for (const char* p : {"ann", "bob"}) client.insist(append_of(p, p, {.data = "address", .also = {"city"}}));
+  rig.back_up();
+  client.erase({"bob", client.tail()});
+  for (int i = 0; i < 4; ++i) {
+    rig.cluster.power_cycle_all();
+    client.insist(append_of("filler", text("f", i), {}));
+    rig.cluster.run_for(2s);
+  }
+  const Folder earlier = rig.cluster.sequencer(0).host().disk().backup();
+  ASSERT_TRUE(rig.restore(rig.cluster));
+  client.insist(Read{.tag = "city"});
+  client.erase({"ann", client.tail()});
+  for (int i = 0; i < 3; ++i) client.insist(append_of("filler", text("g", i), {}));
+  rig.cluster.run_for(2s);
+  for (const Node& node : rig.cluster.nodes()) node.crash();
+  rig.cluster.sequencer(0).host().disk().restore(earlier);
+  ASSERT_TRUE(rig.restore(rig.cluster));
+  const auto records = client.insist(Read{.tag = "city"}).records;
+  ASSERT_EQ(records.size(), 2);
+  for (const ReadRecord& record : records) EXPECT_EQ(record.id, kErasedId);
+}
+
 TEST(LaterErasuresPastAnUpgrade, NameSparedRecordsAsTheFirstVersionDoes) {
   Rig rig({.release = {"first", kFirstClusterVersion}});
   Client& client = rig.cluster.engine(0);
