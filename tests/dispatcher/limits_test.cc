@@ -269,6 +269,16 @@ TEST_F(SixOpenCalls, KeepTheirPlacesIfSomeDispatchersAreBackAtOnce) {
 TEST_F(SixOpenCalls, KeepTheirPlacesIfAllAreBackAtOnce) { expect_places_to_outlast({0, 1, 2}, {0, 1, 2}); }
 TEST_F(SixOpenCalls, KeepTheirPlacesIfAllDieAndOneIsBack) { expect_places_to_outlast({0, 1, 2}, {1}); }
 
+// A dispatcher's first beat names no other member.
+TEST_F(SixOpenCalls, KeepTheirPlacesIfTheOthersAreBackRightAfterOnesFirstBeat) {
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  cluster.run_for(300ms);
+  const SeqNum tail = cluster.state().tail();
+  dispatchers[0].boot();
+  cluster.run_until("it has made a beat", [&] { return cluster.state().tail() > tail; });
+  expect_places_to_outlast({}, {1, 2});
+}
+
 TEST_F(SixOpenCalls, KeepTheirPlacesIfTheirDispatchersFreeze) {
   ASSERT_LT(dispatchers[2].admitted_calls("dhl"), 6);
   for (const size_t frozen : {0, 1}) {

@@ -123,9 +123,9 @@ void Roster::take_members(const std::optional<client::Record>& last) {
   if (beat) {
     for (const std::string& name : beat->members) members_[name] = {{last->seq}, last->seq};
   }
-  // Its own last boot may have died unnoticed.
+  // Its own last boot may have died unnoticed. Another's first beat omits it, but tells of a search.
   const std::string& self = context_.options.name;
-  if (beat && !members_.contains(self)) return;
+  if (beat && !members_.contains(self) && !beat->is_searching) return;
   const bool has_all_bids =
       beat && beat->name == self && members_.size() == 1 && beat->base == 0 && !beat->is_searching;
   hooks_.on_loss(has_all_bids ? std::optional(beat->claims) : std::nullopt);
