@@ -644,4 +644,4 @@ A model that wrote none of these changes read them.
 | `LastChunksLostBesideStalledWitnesses` | The witnesses' messages are dropped for an hour, and not held. | As strict. It is still expected to fail. |
 | `sim_seeds_within_f` | Seed 344 must pass again. | Stricter. |
 | `QuotasBesideADeadShard`, `test_workflow_limits.py` | They gain a helper, and a call's time. | As strict. |
-| The new cases | Each equals its finder's script, but for `conflicts-escape-the-stored-quota`. | That one has the other tenant append 256 bytes, where its finder's latest has 24 MiB. The finder's passes too. |
+| The new cases | Each equals its finder's script. | As strict. |
