@@ -6,6 +6,6 @@
 
 **Cause.** [A conflict that asked the further tags](repeat-kept-by-a-further-tag-is-told-conflict.md) did so by writing its links.
 
-**Fix.** Such links only ask, and are never written.
+**Fix.** [The change that caused it](repeat-kept-by-a-further-tag-is-told-conflict.md) was taken back, so a conflict sends no links.
 
-**Test.** `Releases.AloneLetARepeatThatAFurtherTagsHoldKeepsMeetItsCondition` checks that the held tag's log doesn't grow. The case of this name shows it too.
+**Test.** `Releases.LeaveAConflictWithNoNeedOfItsFurtherTagsShard`, and the case of this name.

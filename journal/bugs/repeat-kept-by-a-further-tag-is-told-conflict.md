@@ -1,4 +1,6 @@
-# A repeat that a further tag kept was told `conflict`
+# A repeat that a further tag keeps is told `conflict`
+
+**Open.** It makes no second record.
 
 **Found by.** A model acting as a tester.
 
@@ -6,11 +8,13 @@
 
 **Cause.** Other shards [look for a repeat](held-further-tag-gets-a-record-twice.md) when they get its link, and an append whose condition fails sent none.
 
-**Fix.** An earlier record of the same call would follow right after `if_last`. If the home tag may have lost such a record and its ID, the primary first sends links that only ask, and that are never written.
-That needs cluster version 2, and no new message.
+**Tried in vain, twice.** An earlier record of the same call would follow right after `if_last`. So both attempts acted only if the home tag may have lost such a record and its ID. After a forgetting, that includes each conflict of `if_last=0` with a further tag on another shard. Both passed the case.
 
-A first version wrote those links and gave them up. That [escaped quotas](conflicts-escape-the-stored-quota.md) and [stored erased data again](conflict-writes-erased-data-to-the-disks.md).
+1. b7f77e0f wrote the links before it answered `conflict`, and then gave them up. That [escaped quotas](conflicts-escape-the-stored-quota.md) and [stored erased data again](conflict-writes-erased-data-to-the-disks.md).
+2. 4d72067f sent links that only asked. Beside a dead shard they [stopped appends between healthy ones](conflicts-that-ask-a-dead-shard-stop-healthy-appends.md), and on a slow network [a large conflict never ended](large-conflict-on-a-slow-network-never-ends.md).
 
-**Cost.** Such a conflict takes one more round trip, and needs the primaries of the further tags. After a forgetting, that includes each conflict of `if_last=0` with a further tag on another shard.
+Both were taken back. Their four bugs hit ordinary conflicts, which 0.4.0 answers at once, while this one needs a repeat that outlasts a trim and the window.
 
-**Test.** `Releases.AloneLetARepeatThatAFurtherTagsHoldKeepsMeetItsCondition`, `Releases.AConflictNeedsNoLinkIfItsTagHasLostNothingSinceItsCondition`, and the case of this name.
+**Left to try.** A message of its own for the question, which carries no data and takes no credit.
+
+**Test.** The case of this name is an expected failure.

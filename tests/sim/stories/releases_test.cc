@@ -82,48 +82,17 @@ TEST_F(Releases, AloneFreeTheIdOfAnErasedRecordThatAFurtherTagsHoldKeeps) {
   }
 }
 
-TEST_F(Releases, AloneLetARepeatThatAFurtherTagsHoldKeepsMeetItsCondition) {
-  hold("open");
-  for (const std::string& seat : {cluster.tag_on(0, "seat"), other_tag}) {
-    const Append booking = append_of(seat, "booking", {.also = {tag}, .if_last = SeqNum()});
-    const Append rival = append_of(seat, "rival", {.also = {tag}, .if_last = SeqNum()});
-    ASSERT_TRUE(engine(0).insist(booking).ok());
-    lap();
-    cluster.run_for(kUsualWindow + 30s);
-    lap();
-    EXPECT_EQ(engine(0).insist(booking).error, ErrorCode::kTrimmed);
-    const Offset length = shard(0).ordered.length;
-    EXPECT_EQ(engine(0).insist(rival).error, ErrorCode::kConflict);
-    cluster.run_for(100ms);
-    EXPECT_EQ(shard(0).ordered.length, length);
-
-    trim_all(true);
-    append(seat, "another booking", {.if_last = SeqNum()});
-    EXPECT_EQ(engine(0).insist(booking).error, ErrorCode::kTrimmed);
-    EXPECT_EQ(engine(0).insist(rival).error, ErrorCode::kConflict);
-  }
-}
-
-TEST_F(Releases, AConflictNeedsNoLinkIfItsTagHasLostNothingSinceItsCondition) {
-  const SeqNum first = append(other_tag, "first");
-  lap();
-  cluster.run_for(kUsualWindow + 30s);
-  append(other_tag, "second");
-  cluster.drop({.types = {storage::AddLink::kType}});
-  EXPECT_EQ(engine(0).append(other_tag, "rival", {.also = {tag}, .if_last = first}).error,
-            ErrorCode::kConflict);
-}
-
-TEST_F(Releases, AConflictWaitsForTheShardThatItMustAsk) {
+TEST_F(Releases, LeaveAConflictWithNoNeedOfItsFurtherTagsShard) {
   append(other_tag, "first");
   trim_all(true);
   append(other_tag, "second");
+  const Offset length = shard(0).ordered.length;
   const size_t cut = cluster.drop({.types = {storage::AddLink::kType}});
-  const Pending rival = engine(0).start(append_of(other_tag, "rival", {.also = {tag}, .if_last = SeqNum()}));
-  cluster.run_for(1500ms);
-  EXPECT_FALSE(rival->arrived);
+  EXPECT_EQ(engine(0).append(other_tag, "rival", {.also = {tag}, .if_last = SeqNum()}).error,
+            ErrorCode::kConflict);
   network().remove_filter(cut);
-  EXPECT_EQ(engine(0).await(rival).error, ErrorCode::kConflict);
+  cluster.run_for(1s);
+  EXPECT_EQ(shard(0).ordered.length, length);
 }
 
 struct ReleasesAtTheFirstVersion : Releases {

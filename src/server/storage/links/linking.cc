@@ -8,8 +8,6 @@ constexpr Duration kNewPrimaryPause = 20ms;
 constexpr Duration kRidingPatience = 100ms;
 // An open link keeps its shard from freeing space, and a client may wait for a dead shard for ever.
 constexpr Duration kLongestStandstill = 5s;
-// After that a question gives its engine's credit back, and is asked again.
-constexpr Duration kQuestionsPatience = 1s;
 // A loop that gets no large packets has only such records to link, and must not blame its peers.
 constexpr size_t kSmallRecordBytes = kKiB;
 
@@ -75,8 +73,7 @@ void Linking::on_added(const LinkAdded& added) {
 }
 
 bool Linking::poll() {
-  // A question moves no log, so it can neither show a stall nor end one.
-  if (!only_asks() && meets_stall()) {
+  if (meets_stall()) {
     refusal_ = wire::AppendStatus::kLinkStalled;
     context_.wake_at(context_.env.now);
     return false;
@@ -97,17 +94,13 @@ bool Linking::poll() {
       link.ordered = true;
       ordered_at_ = context_.env.now;
       place_.on_ordered(link.shard);
-      if (!only_asks()) context_.link_stalls.note_ordered(link.shard, context_.env.now - link.still_since);
+      context_.link_stalls.note_ordered(link.shard, context_.env.now - link.still_since);
       continue;
     }
     ordered = false;
     if (verdict == Verdict::kDead) link.epoch_offset.reset();
     if (!link.epoch_offset && (shard.epoch != link.sent_in || context_.due(link.sending.next()))) send(link);
-    if (!only_asks()) {
-      watch_for_stall(link);
-    } else if (context_.due(link.first_sent_at + kQuestionsPatience)) {
-      refusal_ = wire::AppendStatus::kLinkStalled;
-    }
+    watch_for_stall(link);
   }
   // On this answer the engine sends the append again, for a new attempt.
   if (!ordered && ordered_at_ && context_.due(*ordered_at_ + kLongestStandstill))

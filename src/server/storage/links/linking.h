@@ -16,7 +16,6 @@ class Linking {
   Linking(Context& context, const Proposal& proposal, const LinkHeader& first);
 
   Attempt attempt(size_t record) const;
-  bool only_asks() const { return first_.only_asks(); }
   bool covers(const Attempt& attempt) const;
   AttemptRange attempts() const { return {first_.attempt.counter, first_.attempt.counter + records_}; }
   bool has_link_in(ShardId shard) const {

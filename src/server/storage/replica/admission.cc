@@ -109,10 +109,8 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
   Ruling ruling = proposal.is_inner_start() ? rule_on_inner_start(proposal) : Ruling();
   if (ruling.kind == Ruling::Kind::kAdmit) ruling = rule_on_ids(proposal);
   if (ruling.kind == Ruling::Kind::kAdmit) ruling = rule_on_further_tags(proposal);
-  if (ruling.kind == Ruling::Kind::kAdmit && if_last) {
+  if (ruling.kind == Ruling::Kind::kAdmit && if_last)
     ruling = rule_on_condition(proposal.tag, *if_last, proposal.conditions);
-    if (ruling.kind == Ruling::Kind::kAnswer) return review_conflict(proposal, ruling);
-  }
   if (ruling.kind != Ruling::Kind::kAdmit) return ruling;
   if (const auto refusal = room == wire::QuotaRoom::kSome ? std::nullopt : rule_on_quota(proposal))
     return *refusal;

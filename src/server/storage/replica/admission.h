@@ -57,8 +57,6 @@ struct Ruling {
   std::optional<Age> rival;  // The oldest conditional append whose link it waits for.
   HoldEntry hold;            // To be written with what is admitted, unless its change is kNone.
   uint64_t ticket = 0;       // As in KeyOwners::Finding.
-  // The answer stands only once the further tags' shards have said that no hold keeps the record.
-  bool asks_further_tags = false;
 };
 
 class Admission {
@@ -115,7 +113,6 @@ class Admission {
   Ruling rule_on_records(const Proposal& proposal);
   Ruling rule_on_ids(const Proposal& proposal);
   Ruling rule_on_further_tags(const Proposal& proposal);
-  Ruling review_conflict(const Proposal& proposal, Ruling conflict);
   // For IDs that no kept record has. `trimmed` is the newest record that had one, or zero.
   Ruling rule_on_window(const Proposal& proposal, SeqNum trimmed);
   // The replica has every ID that a call with this date or a later one may repeat.

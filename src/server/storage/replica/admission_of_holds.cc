@@ -103,18 +103,6 @@ Ruling Admission::rule_on_further_tags(const Proposal& proposal) {
   return kept == SeqNum() ? Ruling() : refuse_for_trim(AppendStatus::kTrimmed, kept);
 }
 
-// If the call has made a record before, that came right after `if_last`.
-Ruling Admission::review_conflict(const Proposal& proposal, Ruling conflict) {
-  const SeqNum if_last = *proposal.conditions.if_last;
-  if (if_last >= ids_lost_before() || context_.state().version() < kSecondClusterVersion ||
-      std::ranges::all_of(proposal.records, [](const RecordView& record) { return record.also.empty(); }))
-    return conflict;
-  met_trimmed_ = true;
-  const Ruling late = rule_on_date(proposal.tag, if_last + 1);
-  conflict.asks_further_tags = late.kind == Ruling::Kind::kAnswer;
-  return late.kind == Ruling::Kind::kWait ? late : conflict;
-}
-
 Lookup Admission::find_renewal(const TagKey& tag, const Conditions& conditions, bool& renewed) {
   const Trims& trims = context_.state().trims();
   renewed = hold_.ended_at() != SeqNum() && trims.forgotten_before() > conditions.forgotten_before;

@@ -34,13 +34,8 @@ struct Age {
 };
 
 struct LinkHeader {
-  // From the second cluster version on. Such a link is never written. It only asks if a hold keeps its
-  // record.
-  static constexpr Offset kOnlyAsks = Offset::max();
-  bool only_asks() const { return home_from == kOnlyAsks; }
-
   Attempt attempt;
-  Offset home_from;  // Older versions gave the home shard's length when the attempt began.
+  Offset home_from;  // The home shard's length when the attempt began. Only older versions used it.
   Age age;
   bool conditional = false;
 };

@@ -107,7 +107,7 @@ void Primary::admit(const Asker& asker, const Proposal& proposal) {
   Ruling ruling = admission(proposal, false);
   if (ruling.kind == Ruling::Kind::kAdmit && !needs_links(proposal)) {
     ruling.reply = write(proposal, ruling.hold, nullptr);
-  } else if (ruling.kind != Ruling::Kind::kAnswer || ruling.asks_further_tags) {
+  } else if (ruling.kind != Ruling::Kind::kAnswer) {
     return add_pending(asker, proposal);
   }
   // A repeat of a pending append adds no load, and the load may be that of its own links.
@@ -155,7 +155,6 @@ bool Primary::needs_links(const Proposal& proposal) const {
 
 ShardAppendReply Primary::write(const Proposal& proposal, const HoldEntry& hold, const Linking* linking) {
   CHECK(epoch() == replica_log_.ordering().epoch);  // A primary ends with its epoch.
-  CHECK(linking == nullptr || !linking->only_asks());
   const Ordinal first = replica_log_.end().records;
   writer_.make_room(proposal.bytes.size());
   if (is_command(hold.change)) {
@@ -250,15 +249,13 @@ std::optional<ShardAppendReply> Primary::advance(PendingAppend& pending) {
     if (ruling.rival && *ruling.rival < pending.age) end_attempt(pending, false);
     return std::nullopt;
   }
-  const bool is_admitted = ruling.kind == Ruling::Kind::kAdmit;
-  if (is_admitted && pending.linking && pending.linking->only_asks()) end_attempt(pending, false);
-  if ((is_admitted || ruling.asks_further_tags) && !pending.linking && needs_links(pending.proposal)) {
-    start_attempt(pending, !is_admitted);
-    return std::nullopt;
-  }
   if (ruling.kind == Ruling::Kind::kAnswer) {
     end_attempt(pending, false);
     return ruling.reply;
+  }
+  if (!pending.linking && needs_links(pending.proposal)) {
+    start_attempt(pending);
+    return std::nullopt;
   }
   const ShardAppendReply answer =
       write(pending.proposal, ruling.hold, pending.linking ? &*pending.linking : nullptr);
@@ -266,13 +263,13 @@ std::optional<ShardAppendReply> Primary::advance(PendingAppend& pending) {
   return answer;
 }
 
-void Primary::start_attempt(PendingAppend& pending, bool only_asks) {
+void Primary::start_attempt(PendingAppend& pending) {
   CHECK(!pending.linking);
   const Attempt first{replica_log_.shard(), epoch(), next_attempt_};
   next_attempt_ += pending.proposal.records.size();
   const auto& conditions = pending.proposal.conditions;
   const bool waits_for_links = conditions.if_last || conditions.hold == wire::HoldChange::kHoldIfNew;
-  const LinkHeader header{first, only_asks ? LinkHeader::kOnlyAsks : Offset(), pending.age, waits_for_links};
+  const LinkHeader header{first, {}, pending.age, waits_for_links};
   attempts_[first] = &pending;
   pending.linking.emplace(context_, pending.proposal, header);
   pending.linking->poll();
@@ -327,8 +324,6 @@ void Primary::on_link(Address from, const AddLink& request) {
   } else if (repeated != SeqNum()) {
     added.status = AppendStatus::kTrimmed;
     added.epoch_offset.length = Offset(repeated.value);
-  } else if (request.header.only_asks()) {
-    added.epoch_offset = {epoch(), replica_log_.ordering().ordered.length};
   } else if (const std::optional<AppendStatus> refusal = refuse_if_no_room(
                  under_way, request.tenant, kRequestCost + request.record.size(), request.record.size())) {
     added.status = *refusal;

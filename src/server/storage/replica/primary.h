@@ -94,7 +94,7 @@ class Primary {
   void add_pending(const Asker& asker, const Proposal& proposal);
   // The answer, once there is one.
   std::optional<wire::ShardAppendReply> advance(PendingAppend& pending);
-  void start_attempt(PendingAppend& pending, bool only_asks);
+  void start_attempt(PendingAppend& pending);
   void end_attempt(PendingAppend& pending, bool appended);
   void advance_all();
   // Whether it waits for nothing more, and is gone, or only for a link.
