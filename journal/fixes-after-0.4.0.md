@@ -28,6 +28,19 @@ Later fixes added [witnesses](witnesses.md), which account for most of the next 
 
 At f783c704, three runs by turns gave 0.99M to 1.04M steps a second, against 1.03M to 1.05M for 0.4.0. The median append when idle took 1.46 to 1.87 ms, against 1.00 to 1.05.
 
+The last measurement added `bench/objects/run.py --seconds 2`, with three runs of each by turns. Its callers wait for each answer, so a slower append lowers their rate. The rate of workflows wasn't measured.
+
+| measured | 0.4.0 (9bb59d4a) | 14051123 |
+| --- | --- | --- |
+| steps a second | 0.96M to 1.00M | 0.97M to 0.98M |
+| the median append | 14.2 to 14.7 ms | 17.0 to 17.6 ms |
+| the p99 of appends | 29 to 31 ms | 29 to 30 ms |
+| the median append when idle | 1.01 to 1.08 ms | 1.51 to 1.67 ms |
+| operations a second on one key, by 64 writers on 3 engines | 8,500 to 9,400 | 7,100 to 7,800 |
+| operations a second on many keys, by 192 writers | 18,800 to 20,600 | 16,700 to 17,600 |
+| transactions a second, by 32 callers | 3,300 to 3,400 | 2,300 to 2,500 |
+| jobs a second from one queue, to 32 consumers on 3 engines | 3,800 to 4,200 | 2,900 to 3,100 |
+
 ## What testers of the fixes found
 Models that had written none of the fixes tried them on real processes, and found about forty faults. Most were new. Three patterns stand out.
 
@@ -37,8 +50,11 @@ Models that had written none of the fixes tried them on real processes, and foun
 - **A story can pass for the wrong reason.** That of the left-out host passed without its fix, because its node started too early to meet the bug.
 
 Three later fixes were taken back, since testers showed that each was worse than its bug: [telling a loop of its cancel](bugs/cancel-never-reaches-a-polling-loop.md) lost a refund,
-Three more followed. [Hooks for forks from C](bugs/subprocess-beside-handshakes-aborts-the-program.md) aborted the parent, [a cancel's count across checkpoints](bugs/carried-chain-stops-a-paced-batch-without-its-refund.md) lost a refund, and [deleting jobs by a trimmed tag's number](bugs/signal-token-deletes-untaken-jobs.md) lost jobs.
 [a shelf for far-off jobs](bugs/one-delayed-job-fills-a-tenants-quota.md) lost jobs, and [refilling a healthy node](bugs/grown-cluster-never-rebuilds-a-dead-node.md) let one fault stop appends. Each had added a mechanism to cure a stall, and had passed its own tests.
+Three more followed. [Hooks for forks from C](bugs/subprocess-beside-handshakes-aborts-the-program.md) aborted the parent, [a cancel's count across checkpoints](bugs/carried-chain-stops-a-paced-batch-without-its-refund.md) lost a refund, and [deleting jobs by a trimmed tag's number](bugs/signal-token-deletes-untaken-jobs.md) lost jobs.
+
+The last testers of fixes made 22 finds. Ten of them were bred by the fixes that they tried. Nine of those are mended, and one is [a cost that was kept](bugs/cut-off-read-gives-erased-data.md). Four came from [one fix for a conflict's answer](bugs/repeat-kept-by-a-further-tag-is-told-conflict.md), which was taken back after its second form.
+No hour of testing has yet ended without a find. The last mends, from 77cb3fb8 on, had little more than their cases rerun by a tester, and 7deb32ab and 7ec87750 had no tester.
 
 ## Tests that are now weaker
 Second readers compared the changed tests with their earlier forms. These still ask less, and should be tightened:
