@@ -56,6 +56,20 @@ Three more followed. [Hooks for forks from C](bugs/subprocess-beside-handshakes-
 The last testers of fixes made 22 finds. Ten of them were bred by the fixes that they tried. Nine of those are mended, and one is [a cost that was kept](bugs/cut-off-read-gives-erased-data.md). Four came from [one fix for a conflict's answer](bugs/repeat-kept-by-a-further-tag-is-told-conflict.md), which was taken back after its second form.
 No hour of testing has yet ended without a find. The last mends, from 77cb3fb8 on, had little more than their cases rerun by a tester, and 7deb32ab and 7ec87750 had no tester.
 
+## The last checks
+These ran together on one loaded machine, on the programs of 890af337.
+
+| check | result |
+| --- | --- |
+| 100,000 fresh seeds, from 160000000 | All pass. |
+| 54 recorded fault runs | 52 are clean. One ended in [a stall](bugs/queue-size-gets-no-answer-on-one-engine.md). One alarm on `retention.size` came with a flood that draws records of up to 1,000 bytes, where the checker assumes that all are alike. |
+| 8 more, with few kinds of fault | Six are clean, and one didn't start. In one, a released tag kept a record longer than the checker allows. Its release overlapped a later hold and release, so by reading that order is a legal one. |
+| 4 upgrades from 0.4.0 with a rollback, two with workflows | All pass. |
+| 464 covered and 85 timed cases | Beside the expected failures, three failed under load and passed on a quiet machine. `flood-outlasts-its-cause` and `reconnections-outlast-a-restart` failed there too, and are now listed as open. |
+| 203 cases as their first finders wrote them, with controls | Nine open ones fail, and one of those three. `first-dead-letter-stops-a-full-queue` [can't set its scene](changed-fault-tests.md). |
+
+`restart-counts-a-repeated-signal-twice` sets its scene in about half of its runs, and then passes. Its trim probably races the workflow's release.
+
 ## Tests that are now weaker
 Second readers compared the changed tests with their earlier forms. These still ask less, and should be tightened:
 
