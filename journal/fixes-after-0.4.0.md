@@ -62,13 +62,16 @@ These ran together on one loaded machine, on the programs of 890af337.
 | check | result |
 | --- | --- |
 | 100,000 fresh seeds, from 160000000 | All pass. |
-| 54 recorded fault runs | 52 are clean. One ended in [a stall](bugs/queue-size-gets-no-answer-on-one-engine.md). One alarm on `retention.size` came with a flood that draws records of up to 1,000 bytes, where the checker assumes that all are alike. |
+| 54 recorded fault runs | 52 are clean. One ended in a stall that the harness had caused. One alarm on `retention.size` came with a flood that draws records of up to 1,000 bytes, where the checker assumes that all are alike. |
 | 8 more, with few kinds of fault | Six are clean, and one didn't start. In one, a released tag kept a record longer than the checker allows. Its release overlapped a later hold and release, so by reading that order is a legal one. |
 | 4 upgrades from 0.4.0 with a rollback, two with workflows | All pass. |
 | 464 covered and 85 timed cases | Beside the expected failures, three failed under load and passed on a quiet machine. `flood-outlasts-its-cause` and `reconnections-outlast-a-restart` failed there too, and are now listed as open. |
 | 203 cases as their first finders wrote them, with controls | Nine open ones fail, and one of those three. `first-dead-letter-stops-a-full-queue` [can't set its scene](changed-fault-tests.md). |
 
 `restart-counts-a-repeated-signal-twice` sets its scene in about half of its runs, and then passes. Its trim probably races the workflow's release.
+
+In that stall, a queue's `size` got no answer on an engine whose clock was a day behind. I suspected its own session. But libfaketime 0.9.10 also shifts Asio's "fire now" on a monotonic timerfd, which stops all timers of that thread.
+The seed stalled in 6 of 8 runs, and in none of 12 with `timerfd_settime` sent straight to the kernel. Many of those 12 reported jobs that were left or missing at the end. Instrumented runs traced that to delayed jobs, which go by the wrong clock, and to dead letters that the checker then had no time to read. Only counts were compared, not IDs.
 
 ## Tests that are now weaker
 Second readers compared the changed tests with their earlier forms. These still ask less, and should be tightened:
