@@ -645,3 +645,6 @@ A model that wrote none of these changes read them.
 | `sim_seeds_within_f` | Seed 344 must pass again. | Stricter. |
 | `QuotasBesideADeadShard`, `test_workflow_limits.py` | They gain a helper, and a call's time. | As strict. |
 | The new cases | Each equals its finder's script. | As strict. |
+
+## Stories that came back
+A further model found that two changes had dropped checks. The wider `AnIdThatAFurtherTagHadYetToCopy` had lost the plain trim without a restart, and the window's last 100 ms. And 890af337 had deleted two stories of `Releases` that still held in part or whole. All are back, but for the half that is [an open bug](bugs/repeat-kept-by-a-further-tag-is-told-conflict.md).

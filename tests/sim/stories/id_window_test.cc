@@ -123,6 +123,21 @@ TEST_P(AnIdThatOnlyAFurtherTagKept, IsTakenForAWindowAfterThatTagsRelease) {
 INSTANTIATE_TEST_SUITE_P(Ways, AnIdThatOnlyAFurtherTagKept,
                          testing::Values(Way::kReleasingRecord, Way::kRelease, Way::kGiveUp));
 
+struct AnIdAfterAPlainTrim : Story {
+  AnIdAfterAPlainTrim() : Story({.id_window = kUsualWindow}) {}
+};
+
+TEST_F(AnIdAfterAPlainTrim, IsTakenToTheEndOfAWindowAfterAFurtherTagsRelease) {
+  append(tag, "open", {.hold = kHold});
+  const Append payment = append_of(other_tag, "payment", {.also = {tag}});
+  const SeqNum next = engine(0).insist(payment).seq + 1;
+  trim(next);
+  cluster.run_for(10s);
+  ASSERT_TRUE(engine(0).insist(Release{tag, {}, next - 1}).ok());
+  cluster.run_for(kUsualWindow - 100ms);
+  EXPECT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
+}
+
 // The flags say whether the tag is held again at once, and whether the pass goes by an earlier trim, while
 // older IDs wait to be dropped.
 struct AnIdThatAFurtherTagHadYetToCopy : Story, testing::WithParamInterface<std::tuple<Way, bool, bool>> {

@@ -82,6 +82,34 @@ TEST_F(Releases, AloneFreeTheIdOfAnErasedRecordThatAFurtherTagsHoldKeeps) {
   }
 }
 
+TEST_F(Releases, AloneLetARepeatThatAHoldOnItsOwnShardKeepsMeetItsCondition) {
+  hold("open");
+  const std::string seat = cluster.tag_on(0, "seat");
+  const Append booking = append_of(seat, "booking", {.also = {tag}, .if_last = SeqNum()});
+  const Append rival = append_of(seat, "rival", {.also = {tag}, .if_last = SeqNum()});
+  ASSERT_TRUE(engine(0).insist(booking).ok());
+  lap();
+  cluster.run_for(kUsualWindow + 30s);
+  lap();
+  EXPECT_EQ(engine(0).insist(booking).error, ErrorCode::kTrimmed);
+  EXPECT_EQ(engine(0).insist(rival).error, ErrorCode::kConflict);
+
+  trim_all(true);
+  append(seat, "another booking", {.if_last = SeqNum()});
+  EXPECT_EQ(engine(0).insist(booking).error, ErrorCode::kTrimmed);
+  EXPECT_EQ(engine(0).insist(rival).error, ErrorCode::kConflict);
+}
+
+TEST_F(Releases, AConflictNeedsNoLinkIfItsTagHasLostNothingSinceItsCondition) {
+  const SeqNum first = append(other_tag, "first");
+  lap();
+  cluster.run_for(kUsualWindow + 30s);
+  append(other_tag, "second");
+  cluster.drop({.types = {storage::AddLink::kType}});
+  EXPECT_EQ(engine(0).append(other_tag, "rival", {.also = {tag}, .if_last = first}).error,
+            ErrorCode::kConflict);
+}
+
 TEST_F(Releases, LeaveAConflictWithNoNeedOfItsFurtherTagsShard) {
   append(other_tag, "first");
   trim_all(true);
