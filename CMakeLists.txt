@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(metalog VERSION 0.5.0 LANGUAGES CXX)
+project(metalog VERSION 0.6.0 LANGUAGES CXX)
 
 option(METALOG_TESTS "Build the tests and development tools" ON)
 include(cmake/Settings.cmake)

@@ -7,7 +7,7 @@
 namespace metalog {
 
 const SoftwareRelease& this_release() {
-  static const SoftwareRelease kRelease{METALOG_VERSION, kSecondClusterVersion};
+  static const SoftwareRelease kRelease{METALOG_VERSION, kThirdClusterVersion};
   return kRelease;
 }
 

@@ -13,6 +13,7 @@ using ClusterVersion = Counter<struct ClusterVersionName, uint32_t>;
 // A cluster's version unless its metalog says otherwise. Each later one gets a name here, for its gates.
 inline constexpr ClusterVersion kFirstClusterVersion{1};   // Release 0.4.0.
 inline constexpr ClusterVersion kSecondClusterVersion{2};  // Release 0.5.0.
+inline constexpr ClusterVersion kThirdClusterVersion{3};   // Release 0.6.0.
 
 struct SoftwareRelease {
   bool operator==(const SoftwareRelease&) const = default;
