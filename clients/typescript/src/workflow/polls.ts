@@ -2,7 +2,7 @@
 //
 // A signal that comes between that timeout and the result would be accepted, and never taken. But nothing has
 // followed from the timeout yet. So the run takes it back, with the record `wait/N+/EVENT`, and replays.
-import { CLOSED, NEWEST_FORMAT } from "./entries.js";
+import { CLOSED, FORMAT_6 } from "./entries.js";
 import { HistoryMismatch } from "./errors.js";
 import type { History } from "./history.js";
 import { type Operation, Recorded, Wait } from "./operations.js";
@@ -58,7 +58,7 @@ export class Polls {
       conflicts++
     ) {
       const poll = [...(this.#last?.values() ?? [])].find((it) => history.inbox?.first(it.event));
-      if (poll) await this.recorder.extend({ [poll.reopening]: { workflow_format: NEWEST_FORMAT } });
+      if (poll) await this.recorder.extend({ [poll.reopening]: { workflow_format: FORMAT_6 } });
       else if (!result) await this.recorder.extend({ [CLOSED]: {} });
       else
         await this.recorder.extend(history.inbox?.size ? { untaken: history.untaken(), result } : { result });

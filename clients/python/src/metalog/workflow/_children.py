@@ -6,7 +6,7 @@ from typing import Any
 from ..errors import MetalogError, Trimmed
 from ..values import Entry
 from ._code_check import CodeCheck
-from ._entries import NEWEST_FORMAT, START, log
+from ._entries import FORMAT_6, START, log
 from ._errors import TerminalError
 from ._history import History
 from ._interruption import Interruption
@@ -81,7 +81,7 @@ class Start(Step):
         if start := self._history.get(START, self._child):
             self.fields["seq"], nonce = start.seq, start.text("nonce") or ""
             if (started := nonce.partition("/")[0] == self._nonce) and nonce != self._nonce:
-                self.fields |= {"nonce": nonce, "workflow_format": NEWEST_FORMAT}
+                self.fields |= {"nonce": nonce, "workflow_format": FORMAT_6}
         elif not (started := self._has_record()):
             if any(it.code == "ended" and it.seq for it in refusals):
                 raise TerminalError(

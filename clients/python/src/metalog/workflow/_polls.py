@@ -6,7 +6,7 @@ followed from the timeout yet. So the run takes it back, with the record `wait/N
 
 from collections.abc import Callable
 
-from ._entries import CLOSED, NEWEST_FORMAT
+from ._entries import CLOSED, FORMAT_6
 from ._errors import HistoryMismatch
 from ._operations import Operation, Recorded, Wait
 from ._recorder import Recorder
@@ -54,7 +54,7 @@ class Polls:
             if history.has_ended or history.get(CLOSED):
                 return
             if poll := next((it for it in self._last.values() if history.inbox.first(it.event)), None):
-                batch = {poll.reopening: encode({"workflow_format": NEWEST_FORMAT})}
+                batch = {poll.reopening: encode({"workflow_format": FORMAT_6})}
             elif result is None:
                 batch = {CLOSED: b"{}"}
             elif history.count_untaken():
