@@ -7,6 +7,7 @@ still have had its effect, so every claim binds the code until the step has an o
 
 from collections.abc import Sequence
 
+from ._causes import summary_of
 from ._entries import CALL_PREFIX, Claim, Entry
 from ._recorder import Recorder
 from ._renewals import Renewals
@@ -73,8 +74,7 @@ class Claims:
 
     async def close(self, error: Exception) -> None:
         if (own := self.own()) and not self._is_shared(own):
-            cause = f"{type(error).__name__}: {error}"
-            await self._recorder.append_now(own.end, {"error": cause[:_MAX_FAILURE_CHARACTERS]})
+            await self._recorder.append_now(own.end, {"error": summary_of(error)[:_MAX_FAILURE_CHARACTERS]})
 
     def stop(self, has_called: bool) -> None:
         by_others = any(it.run != self.run for it in self._all()) or self.may_lack_a_call()

@@ -1,0 +1,28 @@
+"""How an error that isn't recorded as an outcome is shown to an operator."""
+
+import traceback
+
+_MOST_CAUSES = 4
+
+
+def summary_of(error: BaseException) -> str:
+    """Its class and message, and then its causes'. A wrapper's own message seldom says what went wrong."""
+    summary = _line_of(error)
+    for _ in range(_MOST_CAUSES):
+        if (cause := _cause_of(error)) is None:
+            break
+        if (line := _line_of(cause)) not in summary:
+            is_context = cause is error.__context__ and not error.__suppress_context__
+            summary += f" ({'while handling' if is_context else 'caused by'} {line})"
+        error = cause
+    return summary
+
+
+def _line_of(error: BaseException) -> str:
+    return "".join(traceback.format_exception_only(type(error), error)).rstrip()
+
+
+def _cause_of(error: BaseException) -> BaseException | None:
+    if isinstance(error, BaseExceptionGroup):
+        return error.exceptions[0]
+    return error.__cause__ if error.__suppress_context__ else error.__context__
