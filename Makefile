@@ -101,14 +101,14 @@ prepare: build/build.ninja build-sanitize/build.ninja test-packages typescript .
 packages:
 	@tools/install-packages tools/packages.txt
 
-test-packages: .tools/prometheus .tools/python node_modules/.package-lock.json
+test-packages: .tools/prometheus .tools/nginx .tools/python node_modules/.package-lock.json
 	@tools/install-packages tools/test-packages.txt
 
-# Unpacked, since installing it would start a server.
-.tools/prometheus: | packages
+# Unpacked, since installing them would start servers.
+.tools/prometheus .tools/nginx: | packages
 	tools/install-packages --update
-	mkdir -p .tools && cd .tools && apt-get download -qq prometheus && dpkg-deb -x prometheus_*.deb prometheus
-	rm .tools/prometheus_*.deb
+	mkdir -p .tools && cd .tools && apt-get download -qq $(@F) && dpkg-deb -x $(@F)_*.deb $(@F)
+	rm $@_*.deb
 
 build/build.ninja: | packages
 	$(CONFIGURE) -B build

@@ -24,7 +24,7 @@ def listed(name):
 def run(name, flags):
     env = {k: v for k, v in os.environ.items() if not k.startswith("METALOG_") or k in KEPT_SETTINGS}
     env |= {"PYTHONPATH": f"{HERE}:{ROOT}/clients/python/src", "PYTHONDONTWRITEBYTECODE": "1"}
-    env["PATH"] += f":{ROOT}/.tools/python/bin"
+    env["PATH"] += f":{ROOT}/.tools/python/bin:{ROOT}/.tools/nginx/usr/sbin"
     case = [sys.executable, "-m", "kit", str(HERE / f"scripts/{name}.py"), *flags]
     # The shell stays as the namespace's first process, which collects the nodes that `metalog up` leaves.
     shell = ["bash", "-c", f'ip link set lo up && timeout --foreground -k 20 {LIMIT_S} "$@"; exit $?', "-"]
