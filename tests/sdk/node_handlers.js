@@ -13,6 +13,7 @@ console.error = () => undefined;
 const client = new Client({ timeoutMs: 60_000, silenceLimitMs: 30_000 });
 const workflows = { "node/": async () => "done" };
 const handler = workflow.nodeHandler(client, workflows);
+const fetchHandler = workflow.fetchHandler(client, workflows);
 
 async function callOf(id, timeoutMs = 60_000) {
   await workflow.start(client, id);
@@ -69,6 +70,46 @@ test("a body that is too large is answered", async (t) => {
   const [port] = await serve(t);
   const response = await fetch(`http://127.0.0.1:${port}/`, { method: "POST", body: "x".repeat(4 << 20) });
   assert.equal(response.status, 413);
+});
+
+async function throughFetchHandler(request, response) {
+  const call = { method: request.method, headers: request.headers, body: await buffer(request) };
+  const answer = await fetchHandler(new Request("http://function/", call));
+  response.writeHead(answer.status, Object.fromEntries(answer.headers)).end(await answer.text());
+}
+
+for (const [name, handle] of Object.entries({ nodeHandler: handler, fetchHandler: throughFetchHandler })) {
+  test(`${name} ends its connections once its server is closed`, async (t) => {
+    const server = createServer(handle).listen(0, "127.0.0.1");
+    t.after(() => server.closeAllConnections());
+    await once(server, "listening");
+    const url = `http://127.0.0.1:${server.address().port}/`;
+    const post = async (id) => (await fetch(url, await callOf(id))).headers.get("connection");
+    assert.equal(await post(`node/${name}/open`), "keep-alive");
+    server.once("request", () => server.close());
+    assert.equal(await post(`node/${name}/closed`), "close");
+  });
+}
+
+test("a run behind API Gateway ends before that gives up", async (t) => {
+  const [{ headers, body }, http, steps] = [await callOf("node/gateway"), { method: "POST" }, []];
+  let now = performance.now();
+  t.mock.method(performance, "now", () => now);
+  async function slow(context) {
+    for (let n = 0; n < 99; n++) await context.step(String(n), () => void (now += 4000));
+  }
+  const patient = new Client({ timeoutMs: 3_600_000, silenceLimitMs: 3_600_000 });
+  const handle = workflow.lambdaHandler(patient, { "node/": slow });
+  for (const origin of [
+    { httpMethod: "POST", requestContext: {} },
+    { requestContext: { http, domainName: "a.execute-api.example" } },
+    { httpMethod: "POST", requestContext: { elb: {} } },
+    { requestContext: { http, domainName: "a.lambda-url.example" } },
+  ]) {
+    await handle({ headers, body, ...origin });
+    steps.push((await workflow.show(patient, "node/gateway")).steps.length);
+  }
+  assert.deepEqual(steps, [4, 8, 16, 24]);
 });
 
 test("a refusal has the headers that HTTP asks for", async () => {

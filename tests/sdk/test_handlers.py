@@ -141,6 +141,27 @@ class Handlers(unittest.TestCase):
             (statuses, len(workflow.show(self.client, self.id()).steps)), (["twin", 502, 200], 4)
         )
 
+    def test_a_run_behind_api_gateway_ends_before_that_gives_up(self):
+        clock = self.enterContext(unittest.mock.patch("metalog.workflow._dispatch.time"))
+        clock.monotonic.return_value, steps = 0, []
+
+        def work(_):
+            clock.monotonic.return_value += 4
+
+        handle = workflow.lambda_handler(
+            self.client, {"": lambda context, _: [context.step(str(n), work) for n in range(99)]}
+        )
+        post = {"http": {"method": "POST"}}
+        for origin in (
+            {"httpMethod": "POST", "requestContext": {}},
+            {"requestContext": post | {"domainName": "a.execute-api.example"}},
+            {"httpMethod": "POST", "requestContext": {"elb": {}}},
+            {"requestContext": post | {"domainName": "a.lambda-url.example"}},
+        ):
+            handle({"headers": {"metalog-signature": self.signature}, "body": self.body.decode(), **origin})
+            steps.append(len(workflow.show(self.client, self.id()).steps) - sum(steps))
+        self.assertEqual(steps, [4, 4, 8, 8])
+
     def test_node(self):
         environment = {**os.environ, "METALOG_ENDPOINT": self.endpoint}
         command = ["node", HERE / "node_handlers.js"]

@@ -81,14 +81,27 @@ class Limits(Stories):
     def check_answer_waits(self, id, input):
         self.begin_with(id, "limited_race", input)
         gate = Gate(self.client)
-        call = self.begin_call(id, "limited_race", fields=self.places(id), holds={"label": gate.tag})
+        place = self.places(id) | {"call": 7}
+        call = self.begin_call(id, "limited_race", fields=place, holds={"label": gate.tag})
         gate.await_run()
         self.signal(id, "stop")
         workflow.result(self.client, id, timeout=PATIENCE_S)
         with ThreadPoolExecutor() as threads:
             answered_early, _ = wait([answer := threads.submit(call)], timeout=0.5)
+            freed_early = "freed/7" in self.ids(id)
             gate.open()
-        self.assertEqual((answered_early, answer.result()["status"]), (set(), 200))
+        self.assertEqual((answered_early, freed_early, answer.result()["status"]), (set(), False, 200))
+        self.assertEqual(self.ids(id)[-1], "freed/7")
+
+    @story()
+    def test_a_claim_names_its_call_and_a_repeat_of_that_call_makes_no_run(self, id):
+        self.begin_with(id, "two_limits")
+        place = self.places(id) | {"call": 7, "report": 1}
+        finish = self.held(id, "two_limits", "first", fields=place)
+        self.assertEqual(json.loads(self.client.latest(id).data)["place"], 7)
+        self.assertEqual(self.call(id, "two_limits", 508, fields=place)["calls"], [])
+        self.assertEqual(json.loads(finish()["text"]), {"call": 7, "outcome": "done"})
+        self.assertNotIn("freed/7", self.ids(id))
 
     @story()
     def test_a_cancel_needs_no_place(self, id):

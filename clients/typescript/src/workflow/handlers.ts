@@ -2,12 +2,17 @@
 import type { IncomingMessage, ServerResponse } from "node:http";
 
 import type { Client } from "../client.js";
-import { type Answer, answerOf, Functions, MAX_BODY_BYTES } from "./functions.js";
+import { type Answer, answerOf } from "./answers.js";
+import { closeIfServerHas, SIGNATURE, watchServers } from "./closing.js";
+import { Functions, MAX_BODY_BYTES } from "./functions.js";
 import type { Workflow } from "./rounds.js";
 
-const SIGNATURE = "metalog-signature";
-const WAS_READ = answerOf(500, "the call's body was read before this handler, and not kept");
-const BROKEN_OFF = answerOf(400, "the call's body broke off");
+const API_GATEWAYS_TIMEOUT_MS = 29_000;
+const WAS_READ = answerOf({
+  status: 500,
+  text: "the call's body was read before this handler, and not kept",
+});
+const BROKEN_OFF = answerOf({ status: 400, text: "the call's body broke off" });
 
 /** Platforms and body parsers that read a request first leave its bytes here, or what they made of them. */
 type NodeRequest = IncomingMessage & { rawBody?: unknown; body?: unknown };
@@ -21,6 +26,7 @@ export function fetchHandler(
   workflows: Record<string, Workflow>,
 ): (request: Request) => Promise<Response> {
   const functions = new Functions(client, workflows);
+  watchServers();
   return async (request) => {
     const body = request.bodyUsed
       ? WAS_READ
@@ -29,6 +35,7 @@ export function fetchHandler(
     const { status, headers, text } = Buffer.isBuffer(body)
       ? await functions.answer(request.method, signature, body)
       : body;
+    closeIfServerHas(signature);
     return new Response(request.method === "HEAD" ? null : text, { status, headers });
   };
 }
@@ -39,6 +46,7 @@ export function nodeHandler(
   workflows: Record<string, Workflow>,
 ): (request: IncomingMessage, response: ServerResponse) => Promise<void> {
   const functions = new Functions(client, workflows);
+  watchServers();
   return async (request, response) => {
     try {
       const body = await bodyOf(request);
@@ -48,6 +56,7 @@ export function nodeHandler(
         : body;
       // A time limit around this handler may have answered. The cluster goes by the log anyway.
       if (response.headersSent) return;
+      closeIfServerHas(signature);
       response.writeHead(status, { ...headers, "content-length": Buffer.byteLength(text) });
       response.end(text);
     } catch (error) {
@@ -88,18 +97,23 @@ export function lambdaHandler(
     );
     const signature = String(given.find(([name]) => name.toLowerCase() === SIGNATURE)?.[1]);
     const call = Buffer.from(event.body ?? "", event.isBase64Encoded ? "base64" : "utf8");
-    const { status, headers, text } = await functions.answer(
-      method,
-      signature,
-      call,
-      context?.getRemainingTimeInMillis?.(),
+    const leftMs = Math.min(
+      context?.getRemainingTimeInMillis?.() ?? Infinity,
+      isFromApiGateway(event) ? API_GATEWAYS_TIMEOUT_MS : Infinity,
     );
+    const { status, headers, text } = await functions.answer(method, signature, call, leftMs);
     // A load balancer takes headers only in the form in which it has given them.
     const form = event.multiValueHeaders
       ? { multiValueHeaders: Object.fromEntries(Object.entries(headers).map(([name, it]) => [name, [it]])) }
       : { headers };
     return { statusCode: status, body: method === "HEAD" ? "" : text, isBase64Encoded: false, ...form };
   };
+}
+
+/** A REST API's event looks like a load balancer's, and an HTTP API's like a function URL's. */
+function isFromApiGateway({ httpMethod, requestContext }: LambdaEvent): boolean {
+  const { elb, domainName } = (requestContext ?? {}) as { elb?: unknown; domainName?: string };
+  return httpMethod ? !elb : !!domainName && !domainName.includes(".lambda-url.");
 }
 
 function bodyOf(request: NodeRequest): Buffer | Answer | Promise<Buffer | Answer> {

@@ -8,10 +8,13 @@ from typing import Any
 
 from ..async_client import AsyncClient
 from ..client import Client
+from ._answers import Answer
 from ._async_run import AsyncContext
 from ._blocking_run import Context
-from ._functions import MAX_BODY_BYTES, Answer, Functions
+from ._functions import MAX_BODY_BYTES, Functions
 from ._io import AsyncIo, BlockingIo, complete
+
+_API_GATEWAYS_TIMEOUT_MS = 29_000
 
 _Message = MutableMapping[str, Any]
 _Receive = Callable[[], Awaitable[_Message]]
@@ -69,6 +72,8 @@ def lambda_handler(
         if event.get("isBase64Encoded"):
             call = base64.b64decode(call)
         left_ms = getattr(context, "get_remaining_time_in_millis", lambda: math.inf)()
+        if _is_from_api_gateway(event):
+            left_ms = min(left_ms, _API_GATEWAYS_TIMEOUT_MS)
         answer = complete(functions.answer(method, signature.encode(errors="replace"), call, left_ms))
         headers, body = answer.headers_and_body(method)
         # A load balancer takes headers only in the form in which it has given them.
@@ -80,6 +85,14 @@ def lambda_handler(
         return {"statusCode": answer.status, "body": body.decode(), "isBase64Encoded": False, **form}
 
     return handle
+
+
+def _is_from_api_gateway(event: Mapping[str, Any]) -> bool:
+    """A REST API's event looks like a load balancer's, and an HTTP API's like a function URL's."""
+    origin = event.get("requestContext") or {}
+    if "httpMethod" in event:
+        return "elb" not in origin
+    return "domainName" in origin and ".lambda-url." not in origin["domainName"]
 
 
 def asgi_app(

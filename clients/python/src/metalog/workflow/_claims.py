@@ -58,7 +58,7 @@ class Claims:
         shared = () if self._attempts else self._all()[_SHARED_CLAIM - 1 :]
         return any(self._is_open(it) and not self._history.is_abandoned(it) for it in shared)
 
-    def take(self, cancellable: bool | None, within: str | None, is_stopping: bool) -> str:
+    def take(self, cancellable: bool | None, within: str | None, is_stopping: bool, has_place: bool) -> str:
         """Queues the next one, and gives its ID."""
         fields: Content = {"step": self._step, "run": self.run}
         fields["patches"] = self._recorder.unrecorded_patches()
@@ -66,6 +66,8 @@ class Claims:
             fields["cancellable"] = bool(cancellable)
         if within:
             fields |= {"in_step": True, "within": within}
+        if has_place and (dispatch := self._recorder.dispatch) and dispatch.number is not None:
+            fields["place"] = dispatch.number
         if is_stopping:
             fields["stopping"] = True
         if self._attempts or self.has_undo:

@@ -1,0 +1,33 @@
+// A gateway may cut off the answer that frees a call's places under a limit, so the history shows it too.
+//
+// A claim that takes a place has its call's number as `place`. The step's outcome or the claim's end gives the
+// place back. A dropped step gets neither, so its run appends `freed/CALL` once the function has ended.
+import type { Dispatch } from "./dispatch.js";
+import type { Claim } from "./entries.js";
+import type { History } from "./history.js";
+import type { Recorder } from "./recorder.js";
+
+/** Whether a proxy has made this call twice, and its first run has taken the places. */
+export function isRepeated(history: History, dispatch: Dispatch): boolean {
+  return dispatch.places > 0 && placed(history, dispatch).length > 0;
+}
+
+/** If this fails, and the answer is lost too, the call's timeout frees them. */
+export async function freePlaces(recorder: Recorder, dispatch: Dispatch): Promise<void> {
+  const histories = [...(recorder.placedIn ?? [])];
+  if (!histories.some((history) => placed(history, dispatch).some((it) => seemsInUse(history, it)))) return;
+  const freed = { data: "{}", id: `freed/${String(dispatch.number)}` };
+  await recorder.client
+    .appendBatch(recorder.history.tag, [freed], { since: recorder.date })
+    .catch(() => undefined);
+}
+
+function placed(history: History, { number }: Dispatch): Claim[] {
+  return history.claims.filter((it) => number !== undefined && it.fields.place === number);
+}
+
+/** The outcome of a step that was stopped is not its function's. */
+function seemsInUse(history: History, claim: Claim): boolean {
+  const wasStopped = history.claimsByStep.get(claim.step)?.some((it) => !it.run);
+  return !history.get(claim.end) && (wasStopped || !history.get(claim.step));
+}
