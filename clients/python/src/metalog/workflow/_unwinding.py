@@ -10,6 +10,10 @@ from typing import Any, NoReturn
 _MAX_REFUSALS = 100
 
 
+class Ended(BaseException):
+    """Unwinds a blocking workflow whose run is over, past its `except Exception`."""
+
+
 class Refusals:
     def __init__(self) -> None:
         self._counts: dict[object, int] = {}
