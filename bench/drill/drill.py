@@ -13,7 +13,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "scale"))
 from host import Host
 from launch import launch, names_in
-from phases import Drill
+from phases import PHASES, Drill
 
 BUILT = Path(__file__).resolve().parents[2] / "build/bin"
 
@@ -36,6 +36,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--load", type=float, default=0.6, help="the share of that peak to begin with")
     parser.add_argument("--keep", type=int, default=20, help="seconds of the log to keep")
     parser.add_argument("--seconds", type=float, default=10, help="how long the flood and the loss last")
+    parser.add_argument("--until", choices=PHASES, metavar="PHASE", help="the last phase to run")
     parser.add_argument("--limit", type=int, default=900, help="seconds after which it is cut short")
     parser.add_argument("--report", type=path, help="a file for the results, as JSON")
     parser.add_argument("--plot", type=path, help="a file for a picture of them; needs matplotlib")

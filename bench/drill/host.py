@@ -5,12 +5,15 @@ import json
 import os
 import shutil
 import signal
+import string
 import subprocess
 import tempfile
 import time
 import tomllib
 from pathlib import Path
 from typing import Any, Self
+
+from cpu import CpuWatch
 
 _PATIENCE_S = 200
 _TENANTS = {"large": 0.7, "medium": 0.25, "small": 0.05}
@@ -31,6 +34,7 @@ class Host:
         self._children: list[subprocess.Popen[bytes]] = []
         self._nodes: dict[str, subprocess.Popen[bytes]] = {}
         self._loads: dict[str, subprocess.Popen[bytes]] = {}
+        self.cpu = CpuWatch(self._processes)
         self._secret = ["--secret-file", arguments.secret_file]
         (self._folder / "ca.pem").write_text(self.run("ca", *self._secret))
         self._environment.update(METALOG_CA="ca.pem", METALOG_TOKEN=self.run("token", *self._secret, "--all"))
@@ -43,6 +47,12 @@ class Host:
             child.kill()
             child.wait()
         shutil.rmtree(self._folder / "data", ignore_errors=True)
+
+    def _processes(self) -> list[tuple[str, int]]:
+        """With their kinds. The flooder is meant to saturate its generator, so it is left out."""
+        nodes = [(name.rstrip(string.digits), node.pid) for name, node in self._nodes.copy().items()]
+        loads = [load.pid for name, load in self._loads.copy().items() if not name.startswith("flood")]
+        return nodes + [("generator", pid) for pid in loads]
 
     def run(self, *words: object) -> str:
         done = subprocess.run(

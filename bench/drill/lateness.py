@@ -7,7 +7,10 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
+import cpu
+
 _TICK_S = 0.1
+_KINDS = ("generator", "engine", "storage")
 
 
 @dataclass
@@ -76,7 +79,11 @@ def _plot(timeline: Timeline, phases: list[Phase], picture: Path) -> None:
 
 
 def report(
-    arguments: argparse.Namespace, peak: float, starts: list[tuple[str, float]], results: list[dict[str, Any]]
+    arguments: argparse.Namespace,
+    peak: float,
+    starts: list[tuple[str, float]],
+    results: list[dict[str, Any]],
+    cpu_samples: list[dict[str, Any]],
 ) -> bool:
     """Returns whether every answer was right."""
     timeline = Timeline(starts[0][1], results)
@@ -84,10 +91,20 @@ def report(
     spans = ((name, range(bounds[i], bounds[i + 1])) for i, (name, _) in enumerate(starts))
     phases = [timeline.phase(name, ticks) for name, ticks in spans if ticks]
     print(f"\nThe first hosts' peak is {peak:,.0f} steps a second.")
-    print(f"{'phase':<15}{'seconds':>9}{'steps/s':>11}{'late seconds':>14}{'longest wait, ms':>18}")
+    print(
+        "The last columns give the cores used on the busiest host, and how much the busiest thread wanted one."
+    )
+    print(
+        f"{'phase':<15}{'seconds':>9}{'steps/s':>11}{'late seconds':>14}{'longest wait, ms':>18}",
+        *(f"{kind:>11}" for kind in _KINDS),
+    )
     for row in [*phases, timeline.phase("all", timeline.ticks)]:
         print(
-            f"{row.name:<15}{row.seconds:>9.1f}{row.offered_per_s:>11,.0f}{row.late_s:>14.3f}{row.longest_wait_ms:>18.0f}"
+            f"{row.name:<15}{row.seconds:>9.1f}{row.offered_per_s:>11,.0f}{row.late_s:>14.3f}{row.longest_wait_ms:>18.0f}",
+            *(
+                f"{cpu.summarize(cpu_samples, kind, starts[0][1] + row.begin_s, row.seconds):>11}"
+                for kind in _KINDS
+            ),
         )
     wrong = sum(result["wrong_answers"] for result in results)
     print(
@@ -97,7 +114,9 @@ def report(
         print(f"steps that the retention may have overtaken: {unchecked}")
     if arguments.report:
         arguments.report.write_text(
-            json.dumps({"peak": peak, "phases": list(map(asdict, phases)), "loads": results})
+            json.dumps(
+                {"peak": peak, "phases": list(map(asdict, phases)), "loads": results, "cpu": cpu_samples}
+            )
         )
     if arguments.plot:
         _plot(timeline, phases, arguments.plot)

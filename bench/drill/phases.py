@@ -8,18 +8,34 @@ import subprocess
 import time
 import tomllib
 from collections.abc import Container, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import lateness
 from host import Host
 from meeting import Meeting
 
+PHASES = [
+    "calm",
+    "upgrade",
+    "roll back",
+    "upgrade again",
+    "finalize",
+    "grow",
+    "flood",
+    "lose a third",
+    "get it back",
+    "shrink",
+]
 _MEETING_PORT = 7399
 _RESULTS_PORT = 7398
 _DOMAINS = 3
 _REST_S = 2
 _FLOOD_IN_PEAKS = 3
+
+
+class _LastPhaseEnded(Exception):
+    pass
 
 
 class Drill:
@@ -47,7 +63,8 @@ class Drill:
         peak = arguments.peak or self._measure_peak()
         failure = None
         try:
-            self._go_through_phases(peak)
+            with suppress(_LastPhaseEnded):
+                self._go_through_phases(peak)
         except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
             failure = (time.time() + behind_s, f"{host.name}: {error}")
         signal.alarm(0)
@@ -56,10 +73,12 @@ class Drill:
         for result in host.results:
             result["start_unix_ms"] += 1000 * behind_s
         results = [result for of_host in self._last_meeting.share(host.results) for result in of_host]
+        own_samples = [{**one, "unix_s": one["unix_s"] + behind_s} for one in host.cpu.samples.copy()]
+        samples = [sample for of_host in self._last_meeting.share(own_samples) for sample in of_host]
         failures = sorted(one for one in self._last_meeting.share(failure) if one)
         if not self._meeting.is_chair:
             return not failures
-        right = bool(self._phases) and lateness.report(arguments, peak, self._phases, results)
+        right = bool(self._phases) and lateness.report(arguments, peak, self._phases, results, samples)
         if failures:
             print(f"The drill was cut short, on {failures[0][1]}")
         return right and not failures
@@ -103,6 +122,8 @@ class Drill:
         yield
         self._wait_for_all()
         time.sleep(_REST_S)
+        if name == self._arguments.until:
+            raise _LastPhaseEnded
 
     def _command(self, hosts: Container[int], *words: object) -> None:
         if self._own in hosts:
