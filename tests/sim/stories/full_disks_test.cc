@@ -28,14 +28,14 @@ class FullDisks : public Story {
     return batch;
   }
 
-  // Between two measurements a node underestimates its room, so one refusal near the limit may not last.
-  void append_until_refused(const std::function<Append()>& next, bool may_pass = false) {
+  // Between two measurements a node underestimates its room, so refusals near the limit may not last.
+  void append_until_refused(const std::function<Append()>& next, int may_pass = 0) {
     Answer answer;
     for (size_t i = 0; i < 5000 && !answer.error; ++i) answer = engine(0).call(next(), 2s);
     ASSERT_EQ(answer.error, ErrorCode::kDiskFull);
     cluster.run_for(2s);
     answer = engine(0).call(next(), 2s);
-    if (answer.ok() && may_pass) return append_until_refused(next);
+    if (answer.ok() && may_pass > 0) return append_until_refused(next, may_pass - 1);
     EXPECT_EQ(answer.error, ErrorCode::kDiskFull);
   }
 
@@ -61,7 +61,7 @@ TEST_F(FullDisks, ThatAppendsKeepFullArePurgedAgainAndAgain) {
     append(text("user/", user), "address", {.data = text("the secret of ", user)});
     append_many(cluster.tag_on(0, text("filler/", user)), 25, 50'000);
   }
-  append_until_refused([this] { return large_append(); }, true);
+  append_until_refused([this] { return large_append(); }, 1);
   for (size_t user = 0; user < kUsers; ++user) {
     const wire::EraseCommand call{text("user/", user), cluster.state().tail()};
     for (const Time end = cluster.world().now() + 30s; !engine(0).erase(call);) {
@@ -139,7 +139,7 @@ TEST_F(FullDisks, AreFreedByATrimAfterARestart) {
 
 TEST_F(FullDisks, ThatTheIndexHelpedToFillAreFreedByATrim) {
   for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 12 * kMiB;
-  append_until_refused([this] { return batch_of_many_tags(); }, true);
+  append_until_refused([this] { return batch_of_many_tags(); }, 10);
   expect_a_trim_to_help();
 }
 
