@@ -86,3 +86,26 @@ Each host had one storage loop and two busy cores, with TLS and held shipments. 
 | storage's CPU a step, µs | 14.7 | 14.5 | 19.6 |
 
 With 256 shards, the drill's three hosts also couldn't make up for a restart. So `metalog config` doesn't yet choose that many, though 10M steps a second would need them.
+
+## The search for queues
+Release 0.5.0 could no longer make up for a restart. It had also measured a higher peak in some runs, so the first trial gave both commits one rate: 131,600 steps a second, on a quiet 32-core machine with data in memory. Each column is one run of the nine restarts.
+
+| | 9bb59d4a, after measuring its peak | 9bb59d4a, with `--peak` | 0.5.0, after measuring its peak | 0.5.0, with `--peak` |
+| --- | --- | --- | --- | --- |
+| late seconds | 0.10 | 0.05 | 38.2 | 23.8 |
+| the three storage loops, in percent of a core | 169 | 156 | 231 | 237 |
+| of that, listing held tags | none | none | 76 | 86 |
+| the index's checkpoints a second; its files | | 0.65; 16 | 108; 175 | 189; 151 |
+
+The rate was not the cause, and nor were my other guesses: reading the held files at a start, witnesses, or the window of IDs. The profile made a bisection needless.
+Since 0.5.0, three engines [look for queues among the held tags](bugs/queue-metrics-vanish-at-a-restart.md) when they start. Each asked for page after page, and a page took longer the further storage fell behind, so no search ended before the next restart.
+Each page also found postings that were only in memory, and asked for a checkpoint to sort them. The many small files then slowed every lookup, among them the search's own.
+
+| way | verdict |
+| --- | --- |
+| **A pause of a second after each page that doesn't end its shard** | Built. A cluster with up to 256 held tags on each shard is searched at once, as before. A million take about an hour. |
+| A pause in proportion to the page's time | A page that waits for a restarting shard would stop the search for minutes. |
+| **A scan asks for a checkpoint only once a sixteenth of a table is unwritten** | Built. It also covers `metalog holds`, the console and the quotas' census. |
+| A tag that lists the queues | It would make the search needless, but it needs a format, must forget deleted and erased queues, and lacks those of 0.5.0. Not built. |
+
+A listing is still unpaced when a user asks for it, and storage makes the whole page again whenever any load of the loop has finished. A scheduler for storage should charge such looks to the listing's tenant.

@@ -56,7 +56,7 @@ class CpuWatch:
 
 
 def summarize(samples: list[dict[str, Any]], kind: str, begin_s: float, seconds: float) -> str:
-    """The cores of the busiest host, and how much its busiest thread wanted one, as means over the seconds."""
+    """The cores of the busiest host, and how much its busiest thread wanted one, as means over time."""
     by_second = defaultdict(list)
     for sample in samples:
         if sample["kind"] == kind and 0 <= sample["unix_s"] - begin_s < seconds:

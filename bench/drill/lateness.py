@@ -91,9 +91,7 @@ def report(
     spans = ((name, range(bounds[i], bounds[i + 1])) for i, (name, _) in enumerate(starts))
     phases = [timeline.phase(name, ticks) for name, ticks in spans if ticks]
     print(f"\nThe first hosts' peak is {peak:,.0f} steps a second.")
-    print(
-        "The last columns give the cores used on the busiest host, and how much the busiest thread wanted one."
-    )
+    print("The last columns are the busiest host's cores, and how much the busiest thread wanted one.")
     print(
         f"{'phase':<15}{'seconds':>9}{'steps/s':>11}{'late seconds':>14}{'longest wait, ms':>18}",
         *(f"{kind:>11}" for kind in _KINDS),

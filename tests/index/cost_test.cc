@@ -219,6 +219,18 @@ TEST(IndexCost, TheLastNumbersOfIdleTagsRarelyNeedTheDisk) {
   EXPECT_LT(rig.waits, kTags / 12);
 }
 
+TEST(IndexUnderLoad, ScansBetweenAppendsCauseFewCheckpoints) {
+  IndexRig rig({.table_postings = 4096});
+  for (uint64_t seq = 1; seq <= 2000; ++seq) {
+    rig.index->add(0, tag_number(seq), record(seq));
+    if (seq % 10 != 0) continue;
+    ASSERT_EQ(rig.markers(SeqNum::max()).size(), seq);
+    if (rig.index->wants_checkpoint()) rig.checkpoint();
+    rig.settle();
+  }
+  EXPECT_THAT(rig.metric("index_checkpoints_total"), testing::AllOf(testing::Gt(1), testing::Lt(10)));
+}
+
 TEST(IndexUnderLoad, CheckpointsThatCanWaitDoNotOutrunTheMerges) {
   IndexRig rig({.table_postings = 4096});
   double most_files = 0;

@@ -1,5 +1,7 @@
 #include "server/objects/queue_gauges.h"
 
+#include "common/wire/hold.h"
+
 namespace metalog::objects {
 namespace {
 
@@ -9,6 +11,11 @@ constexpr size_t kMostInAll = 10'000;
 constexpr TenantId kUnknownTenant = kDispatcherTenant;
 constexpr Duration kSearchPeriod = 10min;
 constexpr Duration kPauseAfterAFailure = 1s;
+// Each listed tag costs storage several lookups, and few are queues. Without a pause, the search would take
+// as much of a loop as it can get (journal/the-drill.md).
+constexpr Duration kPauseAfterAFullPage = 1s;
+
+bool is_within_a_shard(Bytes cursor) { return wire::HeldPlace::of(cursor).value().tag != TagKey(); }
 
 }  // namespace
 
@@ -63,6 +70,7 @@ Task<Done> QueueGauges::run() {
     }
     cursor = page->cursor;
     if (cursor.empty()) co_await sleep_until(now() + kSearchPeriod);
+    if (is_within_a_shard(cursor)) co_await sleep_until(now() + kPauseAfterAFullPage);
   }
 }
 

@@ -10,6 +10,9 @@ namespace {
 
 // Lookups in key order read ahead. Unbounded, they would take all the cache's room for loads from the others.
 constexpr size_t kMaxReadsInKeyOrder = 8;
+// Going through a smaller part of a table costs a scan less than a checkpoint, whose run slows every lookup.
+// Under load there are always new postings, so otherwise each page would cause one.
+constexpr size_t kSortedPartsOfATable = 16;
 
 struct Shard : ShardView {
   std::shared_ptr<const Trims> trims;
@@ -30,7 +33,8 @@ class FileIndex final : public Index {
         files_(env, options, std::move(recovered)),
         cache_(env.disk(), options.cache_bytes, [this](const Failure& damage) { files_.fail(damage); }),
         search_(recent_, cache_),
-        last_numbers_(options.cache_bytes) {
+        last_numbers_(options.cache_bytes),
+        least_sorted_postings_(options.table_postings / kSortedPartsOfATable) {
     restore_shards(files_.durable());
     rebuild_views();
   }
@@ -267,7 +271,8 @@ class FileIndex final : public Index {
     if (!known(id)) cursor.reset();
     return look_up(id, page.tags, [&](const Shard& shard) {
       // Until these postings are in a run, every page has to go through the ring.
-      if (cursor && shard.unfrozen.reaches(*cursor, goal.before)) markers_unsorted_ = true;
+      markers_unsorted_ |= cursor && shard.unfrozen.reaches(*cursor, goal.before) &&
+                           recent_.unwritten_postings() >= least_sorted_postings_;
       return scan_.next_page(shard, goal, cursor, page);
     });
   }
@@ -340,6 +345,7 @@ class FileIndex final : public Index {
   Search search_;
   Scan scan_{recent_, cache_, search_};
   LastNumbers last_numbers_;
+  const size_t least_sorted_postings_;
   std::vector<Posting> newest_;
 
   std::vector<Shard> shards_;  // By ID.
