@@ -116,7 +116,7 @@ export class Client {
   }
 
   /** Deletes the records below `before`. */
-  async trim(before: Seq, options: TrimOptions = {}): Promise<void> {
+  async trim(before: Seq, { ...options }: TrimOptions = {}): Promise<void> {
     const trim = request.trim(before, options.forget ?? false);
     const { upto, rest } = await this.#readTail(options);
     if (before > upto + 1n) {
@@ -131,13 +131,13 @@ export class Client {
   }
 
   /** Ends the tag's hold, or gives up its older records. */
-  async release(tag: string, options: ReleaseOptions = {}): Promise<void> {
+  async release(tag: string, { ...options }: ReleaseOptions = {}): Promise<void> {
     const { upto, rest } = await this.#readTail(options, options.upto);
     return this.#call(() => request.release(tag, upto, options.before), rest);
   }
 
   /** Removes the data of the records with this home tag, for good. It needs the admin right. */
-  async erase(tag: string, options: EraseOptions = {}): Promise<void> {
+  async erase(tag: string, { ...options }: EraseOptions = {}): Promise<void> {
     const { upto, rest } = await this.#readTail(options, options.upto);
     const erasure = request.erase(tag, upto);
     let purged = await this.#call(() => erasure, rest);
@@ -178,7 +178,7 @@ export class Client {
   }
 
   /** The pages of (after, upto], all from the snapshot of the first. */
-  pages(tag?: string, options: RecordsOptions = {}): AsyncGenerator<Page> {
+  pages(tag?: string, { ...options }: RecordsOptions = {}): AsyncGenerator<Page> {
     return snapshotPages((range) => this.#readPage(tag, range), options);
   }
 
@@ -196,7 +196,7 @@ export class Client {
    * The pages of `follow`, and a quiet tag gives empty ones. Each `next` is a position to save, unless the last record
    * so far has `batchContinues`.
    */
-  followPages(tag?: string, options: FollowOptions = {}): AsyncGenerator<Page> {
+  followPages(tag?: string, { ...options }: FollowOptions = {}): AsyncGenerator<Page> {
     const pages = (after: Seq | undefined): AsyncGenerator<Page> =>
       followedPages((range, follows) => this.#readPage(tag, range, follows), {
         ...options,

@@ -76,3 +76,11 @@ export function inDoubt(error: unknown): unknown {
     maybeApplied: true,
   });
 }
+
+export function checkLimit(what: string, size: number, limit: number, unit = "bytes"): void {
+  if (size <= limit) return;
+  throw new MetalogError({
+    code: "too_large",
+    message: `${what} has ${size} ${unit}; the limit is ${limit}`,
+  });
+}

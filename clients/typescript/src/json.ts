@@ -1,35 +1,131 @@
-// The values of keys and queues.
-import { MetalogError } from "./errors.js";
-import { decode, mayHaveLargeNumber } from "./workflow/values.js";
+// Every value that a caller hands over passes through here. It is stored as it was at the call, or refused.
+import { checkLimit } from "./errors.js";
 
-const MAX_VALUE_BYTES = 64 << 10;
+export const MAX_DEPTH = 500;
+const MAX_SHARED_BYTES = 64 << 10;
 
-/** Parses an answer that has such values. Another language's whole numbers past 2^53 become bigints. */
-export function exactly(text: string): unknown {
-  return mayHaveLargeNumber(text) ? decode(Buffer.from(text)) : JSON.parse(text);
+/**
+ * A workflow gets its own values back, and must find them as they were: large numbers too, and no instance.
+ * Any program may read and write a shared value, so it has only safe numbers. An instance's fields will do there.
+ */
+type Use = "workflow" | "shared";
+type Class = { name: string; toString(): string };
+
+/** Throws for a value that wouldn't come back as it was, or as its `toJSON` says. */
+export function jsonText(what: string, value: unknown, use: Use): string {
+  return (isPlain(value, 1) ? JSON.stringify(value) : new Encoder(what, use).write(value, 1)) ?? "null";
 }
 
-/** Throws for a value that JSON would silently turn into another, such as NaN or a Map. */
+/** The same, for a state, an operation, an answer or a job. */
 export function jsonOf(what: string, value: unknown): string {
-  const text = JSON.stringify(value ?? null, (_, part: unknown) => {
-    const isLost =
-      typeof part === "number"
-        ? !Number.isFinite(part)
-        : [Map, Set, Promise, Function].some((kind) => part instanceof kind);
-    if (isLost) throw new TypeError(`${what} must be JSON, which can't hold ${String(part)}`);
+  const text = jsonText(what, value, "shared");
+  checkLimit(what, Buffer.byteLength(text), MAX_SHARED_BYTES);
+  return text;
+}
+
+/** For a value that is needed later, or never. It is encoded at once, and a refusal is thrown only then. */
+export function takenNow<T>(take: () => T): () => T {
+  try {
+    const taken = take();
+    return () => taken;
+  } catch (refusal) {
+    return () => {
+      throw refusal;
+    };
+  }
+}
+
+export function isObject(value: unknown): value is Record<string, unknown> {
+  return typeof value === "object" && value !== null;
+}
+
+/** True only if an Encoder would give what JSON.stringify does, which is several times as fast. */
+function isPlain(value: unknown, depth: number): boolean {
+  if (typeof value === "number") return Math.abs(value) <= Number.MAX_SAFE_INTEGER && !Object.is(value, -0);
+  if (!isObject(value)) return typeof value === "string" || typeof value === "boolean" || value == null;
+  if (depth > MAX_DEPTH || value.toJSON !== undefined) return false;
+  if (Array.isArray(value)) return value.every((item) => isPlain(item, depth + 1));
+  if (Object.getPrototypeOf(value) !== Object.prototype) return false;
+  for (const key in value) if (!isPlain(value[key], depth + 1)) return false;
+  return true;
+}
+
+class Encoder {
+  constructor(
+    private readonly what: string,
+    private readonly use: Use,
+  ) {}
+
+  write(value: unknown, depth: number): string | undefined {
+    // `Buffer.from` takes a Buffer's JSON, but a workflow would expect a Buffer back.
     if (
-      (typeof part === "number" || typeof part === "bigint") &&
-      Math.abs(Number(part)) > Number.MAX_SAFE_INTEGER
-    )
+      isObject(value) &&
+      typeof value.toJSON === "function" &&
+      (this.use === "shared" || !ArrayBuffer.isView(value))
+    ) {
+      if (value instanceof Date && Number.isNaN(value.getTime())) this.#refuse("invalid Date");
+      value = (value as { toJSON(): unknown }).toJSON();
+    }
+    if (typeof value === "number" || typeof value === "bigint") return this.#writeNumber(value);
+    if (typeof value === "function" || typeof value === "symbol") this.#refuse(typeof value);
+    if (!isObject(value)) return JSON.stringify(value);
+    if (depth > MAX_DEPTH) this.#refuse(`value that contains itself, or is nested over ${MAX_DEPTH} deep`);
+    const parts: string[] = [];
+    if (Array.isArray(value)) {
+      for (const item of value) parts.push(this.write(item, depth + 1) ?? "null");
+      return `[${parts.join()}]`;
+    }
+    const classes = classesOf(value);
+    if (classes.length > 0 && !(this.use === "shared" && showsAll(value, classes)))
+      this.#refuse(classes[0]?.name || "class");
+    for (const [key, item] of Object.entries(value)) {
+      const text = this.write(item, depth + 1);
+      if (text !== undefined) parts.push(`${JSON.stringify(key)}:${text}`);
+    }
+    return `{${parts.join()}}`;
+  }
+
+  #writeNumber(value: number | bigint): string {
+    if (!Number.isFinite(Number(value)))
+      this.#refuse(typeof value === "number" ? String(value) : "number past 1.8e308");
+    const isLarge = Math.abs(Number(value)) > Number.MAX_SAFE_INTEGER;
+    if (isLarge && this.use === "shared")
       throw new RangeError(
-        `${what} has the number ${part}, which JavaScript may have rounded: keep it as a string`,
+        `${this.what} has the number ${value}, which JavaScript may have rounded: keep it as a string`,
       );
-    return part;
-  });
-  const size = Buffer.byteLength(text);
-  if (size <= MAX_VALUE_BYTES) return text;
-  throw new MetalogError({
-    code: "too_large",
-    message: `${what} has ${size} bytes; the limit is ${MAX_VALUE_BYTES}`,
-  });
+    if (typeof value === "bigint") {
+      if (!isLarge)
+        this.#refuse(
+          "bigint below 2^53, which would come back as a number: convert it with Number or String",
+        );
+      return String(value);
+    }
+    if (Object.is(value, -0) && this.use === "workflow") return "-0.0";
+    // With all its digits, a large one would come back as a bigint.
+    return isLarge ? value.toExponential() : String(value);
+  }
+
+  #refuse(kind: string): never {
+    throw new TypeError(`${this.what} must be JSON, which has no ${kind}`);
+  }
+}
+
+/** Nearest first, without Object. Another realm, such as a test runner's, has an Object of its own. */
+function classesOf(value: object): (Class | undefined)[] {
+  const prototypes: { constructor?: Class }[] = [];
+  for (let it: object | null = value; (it = Object.getPrototypeOf(it) as object | null);) prototypes.push(it);
+  return prototypes.slice(0, -1).map((it) => (Object.hasOwn(it, "constructor") ? it.constructor : undefined));
+}
+
+/**
+ * Whether an instance's content is all in its own fields. That of a built-in, such as a Blob or an Error, isn't.
+ * Only a class's source shows its private fields.
+ */
+function showsAll(instance: object, classes: (Class | undefined)[]): boolean {
+  const isBuiltIn = Object.prototype.toString.call(instance) !== "[object Object]";
+  return (
+    !isBuiltIn &&
+    Object.keys(instance).length > 0 &&
+    classes.every((it) => it && !it.toString().includes(".#"))
+  );
 }

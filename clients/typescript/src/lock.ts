@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Client } from "./client.js";
+import { spellingOf } from "./naming.js";
 import { unlessOutage } from "./paging.js";
 import { checkedMs, drawId } from "./request.js";
 import type { ApiOptions, CallOptions, Seq } from "./values.js";
@@ -18,13 +19,15 @@ export interface LockOptions {
  * than all before it, so have the guarded resource refuse a lower one than it has seen.
  */
 export class Lock {
+  readonly name: string;
   readonly #leaseMs: number;
 
   constructor(
     private readonly client: Client,
-    readonly name: string,
+    name: string,
     { leaseMs = 10_000 }: LockOptions = {},
   ) {
+    this.name = spellingOf("a lock's name", name);
     this.#leaseMs = checkedMs("leaseMs", leaseMs);
   }
 

@@ -1,6 +1,7 @@
 // A queue whose consumers compete for its jobs.
 import type { Client } from "./client.js";
 import { jsonOf } from "./json.js";
+import { spellingOf } from "./naming.js";
 import { FOLLOW_WAIT_MS, unlessOutage } from "./paging.js";
 import type { ApiOptions, Appended, CallOptions } from "./values.js";
 
@@ -38,14 +39,16 @@ export interface Job<T = unknown> extends Delivery<T> {
 
 /** Each job is delivered at least once. */
 export class Queue<T = unknown> {
+  readonly name: string;
   readonly #leaseMs: number;
   readonly #attempts: number;
 
   constructor(
     private readonly client: Client,
-    readonly name: string,
+    name: string,
     { leaseMs = 30_000, attempts = 5 }: QueueOptions = {},
   ) {
+    this.name = spellingOf("a queue's name", name);
     this.#leaseMs = leaseMs;
     this.#attempts = attempts;
   }

@@ -1,9 +1,9 @@
 // Operations, checked and encoded once for all their attempts.
 import { randomFillSync } from "node:crypto";
-import { existsSync, openSync, readSync } from "node:fs";
+import { openSync, readSync } from "node:fs";
 
-import { invalid, MetalogError } from "./errors.js";
-import { exactly } from "./json.js";
+import { checkLimit, invalid } from "./errors.js";
+import { spellingOf, utf8 } from "./naming.js";
 import type {
   ApiOptions,
   Appended,
@@ -17,6 +17,7 @@ import type {
   Seq,
 } from "./values.js";
 import * as wire from "./wire.js";
+import { exactly } from "./workflow/values.js";
 import { Writer } from "./writer.js";
 
 export const MAX_DATA_BYTES = 1028 << 10;
@@ -251,7 +252,7 @@ export function api(method: string, path: string, options: ApiOptions): Request<
   const query = new URLSearchParams();
   for (const [name, given] of Object.entries(options.parameters ?? {})) {
     for (const value of [given ?? []].flat())
-      query.append(name, utf8(`\`${name}\``, String(value)).toString());
+      query.append(name, utf8(`\`${name}\``, spellingOf(`\`${name}\``, value)).toString());
   }
   const has = (name: string): boolean => query.has(name) || new RegExp(`[?&]${name}=`).test(path);
   const changes = method !== "GET" && method !== "HEAD";
@@ -317,9 +318,19 @@ const drawn = Buffer.alloc(16);
 
 /** Asks the OS each time: a generator in memory would repeat itself in a snapshotted process. */
 export function drawId(): string {
-  urandom ??= existsSync("/dev/urandom") ? openSync("/dev/urandom", "r") : -1;
+  urandom ??= openUrandom();
   if (urandom < 0 || readSync(urandom, drawn, 0, drawn.length, null) < drawn.length) randomFillSync(drawn);
   return drawn.toString("hex");
+}
+
+/** Gives -1 on a system that has none, or if Node's permission model forbids it. */
+function openUrandom(): number {
+  try {
+    return openSync("/dev/urandom", "r");
+  } catch (error) {
+    if (["ENOENT", "ERR_ACCESS_DENIED"].includes((error as { code: string }).code)) return -1;
+    throw error;
+  }
 }
 
 function beginAppend(ifLast: Seq | undefined): number {
@@ -395,19 +406,4 @@ function name(what: string, text: string, limit: number): number {
   checkLimit(what, bytes.length, limit);
   out.bytes(bytes);
   return bytes.length;
-}
-
-/** Node would turn a lone surrogate into U+FFFD, and so two different IDs into one. */
-function utf8(what: string, text: unknown): Buffer {
-  if (typeof text !== "string" || /\p{Surrogate}/u.test(text))
-    throw invalid(`${what} is not valid Unicode text`);
-  return Buffer.from(text);
-}
-
-function checkLimit(what: string, size: number, limit: number, unit = "bytes"): void {
-  if (size <= limit) return;
-  throw new MetalogError({
-    code: "too_large",
-    message: `${what} has ${size} ${unit}; the limit is ${limit}`,
-  });
 }

@@ -6,6 +6,7 @@ import { REDATING_MS } from "./dates.js";
 import { unavailable } from "./engine.js";
 import { hasCode, inDoubt, invalid, MetalogError } from "./errors.js";
 import { jsonOf } from "./json.js";
+import { spellingOf } from "./naming.js";
 import { checkedMs, checkedWhole, drawId } from "./request.js";
 import { type Operation, type Transition, Turn } from "./turn.js";
 import type { ApiOptions, CallOptions, EraseOptions, Seq } from "./values.js";
@@ -53,22 +54,24 @@ type Result = { answer: unknown } | { failure: unknown };
  * than once, and in any process that applies operations to the key, so it must have no side effects.
  */
 export class State<S, Op = unknown, Answer = unknown> {
+  readonly #prefix: string;
   readonly #initial: string;
   readonly #version: number;
 
   constructor(
     private readonly client: Client,
-    private readonly prefix: string,
+    prefix: string,
     private readonly reducer: ((state: S, op: Op) => readonly [S, Answer]) | undefined,
     private readonly options: StateOptions<S> = { initial: null as S },
   ) {
+    this.#prefix = spellingOf("a State's prefix", prefix);
     this.#initial = jsonOf("the initial state", options.initial);
     this.#version = checkedWhole("version", options.version ?? 1);
   }
 
   /** The same keys, through another client. */
   through(client: Client): State<S, Op, Answer> {
-    return new State(client, this.prefix, this.reducer, {
+    return new State(client, this.#prefix, this.reducer, {
       ...this.options,
       initial: JSON.parse(this.#initial) as S,
     });
@@ -109,8 +112,9 @@ export class State<S, Op = unknown, Answer = unknown> {
     options: ChangeOptions = {},
   ): Promise<T> {
     const transition: Transition<S> = (states) => {
+      const count = states.length;
       const result = pair(change(states));
-      if (Array.isArray(result[0]) && result[0].length === keys.length) return result;
+      if (Array.isArray(result[0]) && result[0].length === count) return result;
       throw new TypeError("a transaction must return an array with one state for each key, and an answer");
     };
     return (await this.#change("transact", keys, "", transition, options)) as T;
@@ -207,7 +211,7 @@ export class State<S, Op = unknown, Answer = unknown> {
   #tags(keys: readonly string[]): string[] {
     if (typeof keys === "string" || !keys.every((key) => typeof key === "string"))
       throw invalid("a key must be a string, and several must be an array of strings");
-    return keys.map((key) => this.prefix + key);
+    return keys.map((key) => this.#prefix + key);
   }
 
   #current({ key, version, state }: Stored): S {

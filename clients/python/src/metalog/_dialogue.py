@@ -1,7 +1,6 @@
 """A call of several requests, written once as a generator, for the blocking client and the asyncio one."""
 
 import asyncio
-import json
 import time
 from collections.abc import Generator
 from typing import Any, TypeVar
@@ -15,9 +14,6 @@ T = TypeVar("T")
 
 # It yields a request, and gets the result or the error. Or it yields the seconds of a pause.
 Dialogue = Generator[Request[Any] | float, Any, T]
-
-MAX_VALUE_BYTES = 64 << 10
-_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, ensure_ascii=False)
 
 
 def run(client: Client | AsyncClient, dialogue: Dialogue[Any]) -> Any:
@@ -35,24 +31,6 @@ def run(client: Client | AsyncClient, dialogue: Dialogue[Any]) -> Any:
         except MetalogError as error:
             result = error
     return step.value
-
-
-def json_of(what: str, value: Any) -> bytes:
-    """Raises TypeError or ValueError for a value that wouldn't come back equal. A tuple becomes a list."""
-    data = b"%d" % value if type(value) is int else _ENCODER.encode(value).encode()
-    if len(data) > MAX_VALUE_BYTES:
-        raise MetalogError("too_large", f"{what} has {len(data)} bytes; the limit is {MAX_VALUE_BYTES}")
-    unchecked = [value] if b"{" in data else []
-    while unchecked:
-        part = unchecked.pop()
-        if isinstance(part, dict):
-            for key in part:
-                if not isinstance(key, str):
-                    raise TypeError(f"{what} must be JSON, whose keys are strings, not {key!r}")
-            unchecked += part.values()
-        elif isinstance(part, list | tuple):
-            unchecked += part
-    return data
 
 
 async def _run_async(client: AsyncClient, dialogue: Dialogue[Any]) -> Any:

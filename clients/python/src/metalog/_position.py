@@ -5,6 +5,7 @@ import time
 from typing import Any
 
 from . import request
+from ._naming import characters_of
 from .values import Page, Position
 
 # A follower that finds nothing must still save now and then, or the retention would pass its position.
@@ -21,7 +22,7 @@ class SavedPosition:
         self._parameters = {
             "name": name,
             "tag": tag,
-            "prefix": prefix or None,
+            "prefix": characters_of(prefix) or None,
             "share": "/".join(map(str, share)),
         }
         self._saved_at = -math.inf

@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
-from ._dialogue import json_of
+from ._handover import json_of
 
 # From the states and an operation to the new states and the answer.
 Transition = Callable[[list[Any], Any], tuple[list[Any], Any]]

@@ -7,6 +7,7 @@ from typing import TypeVar
 from . import request
 from ._cursor import OUTAGE_PAUSE_SECONDS, Cursor
 from ._event_loop import LoopDriver
+from ._handover import copies_arguments
 from ._position import position_of
 from ._settings import Configured
 from .errors import MetalogError, client_closed
@@ -44,6 +45,7 @@ class AsyncClient(Configured):
             raise request.failure(client_closed())
         return await self._driver().call(request)
 
+    @copies_arguments
     async def append(
         self,
         tag: str,
@@ -66,6 +68,7 @@ class AsyncClient(Configured):
             )
         )
 
+    @copies_arguments
     async def append_batch(
         self,
         tag: str,

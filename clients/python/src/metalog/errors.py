@@ -75,5 +75,9 @@ def invalid(message: str) -> MetalogError:
     return MetalogError("invalid", message)
 
 
+def too_large(what: str, size: int, limit: int, unit: str = "bytes") -> MetalogError:
+    return MetalogError("too_large", f"{what} has {size} {unit}; the limit is {limit}")
+
+
 def client_closed() -> MetalogError:
     return MetalogError("unavailable", "the client was closed")

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from . import request
 from ._dialogue import Dialogue, run
+from ._naming import spelling_of
 from .async_client import AsyncClient
 from .client import Client
 from .errors import MetalogError
@@ -32,7 +33,7 @@ class Lock:
 
     def __init__(self, client: Client | AsyncClient, name: str, *, lease: float = 10) -> None:
         self._client = client
-        self._name = name
+        self._name = spelling_of("a lock's name", name)
         self._lease = request.checked_seconds("lease", lease)
         self._blocks: list[_Block] = []  # Several are open only if a lease has ended within one.
 

@@ -6,7 +6,9 @@ from typing import Any
 
 from . import request
 from ._cursor import FOLLOW_WAIT_SECONDS, OUTAGE_PAUSE_SECONDS
-from ._dialogue import Dialogue, json_of, run
+from ._dialogue import Dialogue, run
+from ._handover import json_of
+from ._naming import spelling_of
 from .async_client import AsyncClient
 from .client import Client
 from .errors import MetalogError
@@ -65,7 +67,7 @@ class Queue:
         self, client: Client | AsyncClient, name: str, *, lease: float = 30, attempts: int = 5
     ) -> None:
         self.client = client
-        self.name = name
+        self.name = spelling_of("a queue's name", name)
         self.lease = lease
         self.attempts = attempts
 

@@ -12,7 +12,8 @@ from urllib.parse import quote_from_bytes
 
 from . import _wire
 from ._dates import CallDate
-from .errors import BeyondTail, MetalogError, Outcome, error_for, invalid, with_missing
+from ._naming import characters_of, encoded_name, spelling_of
+from .errors import BeyondTail, MetalogError, Outcome, error_for, invalid, too_large, with_missing
 from .values import Appended, Entry, HeldPage, Hold, Page, Record, Release
 
 T = TypeVar("T")
@@ -42,6 +43,8 @@ _WAIT_AT = _READ.size - _wire.U32.size
 _READS = (_wire.READ, _wire.FOLLOW, _wire.SCAN, _wire.LIST_HELD, _wire.FUNCTION_KEYS)
 _CALL_WAIT_AT = len(_wire.CALL)
 _GET, _METHOD_AT = b"\3GET", _CALL_WAIT_AT + _wire.U32.size
+# These parameters also go into records, by `encoded_name` or as JSON, and must be spelled alike.
+_STORED_AS_GIVEN = ("tag", "key", "id", "new_id", "event", "reason")
 _SIZES = [bytes([size]) for size in range(256)]
 
 
@@ -144,7 +147,9 @@ def append(
     timeout: float | None = None,
 ) -> Request[Appended]:
     change = _change(hold, release) if hold or release else _wire.UNCHANGED
-    return _append(_record(_name("a tag", tag, MAX_TAG_BYTES), data, id, also), if_last, change, timeout)
+    return _append(
+        _record(encoded_name("a tag", tag, MAX_TAG_BYTES), data, id, also), if_last, change, timeout
+    )
 
 
 def append_batch(
@@ -163,10 +168,10 @@ def append_batch(
     if not records:
         raise invalid("the batch is empty")
     if len(records) > MAX_BATCH_RECORDS:
-        raise _too_large("the batch", len(records), MAX_BATCH_RECORDS, "records")
+        raise too_large("the batch", len(records), MAX_BATCH_RECORDS, "records")
     joined = b"".join(records)
     if len(joined) > MAX_BATCH_BYTES:
-        raise _too_large("the batch", len(joined), MAX_BATCH_BYTES)
+        raise too_large("the batch", len(joined), MAX_BATCH_BYTES)
     request = _append(joined, if_last, _change(hold, release), timeout)
     if since is not None:
         request.since, request.keeps_date = max(checked_number("since", since), 1), True
@@ -203,7 +208,7 @@ def read(
         if tag is not None:
             raise invalid("`prefix`, `share` and `batches` are for the whole log, and can't go with a tag")
         request.kind = _wire.SCAN
-        request.body += _sized(b"" if prefix == "" else _name("the prefix", prefix, MAX_TAG_BYTES))
+        request.body += _sized(b"" if prefix == "" else encoded_name("the prefix", prefix, MAX_TAG_BYTES))
         request.body += _SHARE.pack(*_checked_share(share), batches)
     return request
 
@@ -217,7 +222,7 @@ def latest(
 def by_id(
     tag: str, id: str, *, after: int = 0, wait: float = 0, timeout: float | None = None
 ) -> Request[Record | None]:
-    home, name = _tag(tag), _name("the request ID", id, MAX_ID_BYTES)
+    home, name = _tag(tag), encoded_name("the request ID", id, MAX_ID_BYTES)
     names = _SIZES[len(home)] + home + _SIZES[len(name)] + name
     request = _read(_wire.first_record_of, names, checked_number("after", after), None, 1, False, timeout)
     if wait:
@@ -259,7 +264,7 @@ def release(
 
 def held(prefix: str = "", *, cursor: str | None = None, timeout: float | None = None) -> Request[HeldPage]:
     names = (("the prefix", prefix), ("the cursor", cursor))
-    body = b"".join(_sized(_name(what, text, MAX_TAG_BYTES) if text else b"") for what, text in names)
+    body = b"".join(_sized(encoded_name(what, text, MAX_TAG_BYTES) if text else b"") for what, text in names)
     return Request(_wire.LIST_HELD, body, _wire.held_page_of, timeout)
 
 
@@ -302,8 +307,8 @@ def function_keys(prefix: str, voucher: str = "") -> Request[list[bytes]]:
 
     With a call's `voucher`, there are none unless the cluster has a function with just that prefix.
     """
-    body = _sized(_name("the prefix", prefix, MAX_TAG_BYTES) if prefix else b"")
-    body += _sized(_name("the voucher", voucher, MAX_TAG_BYTES)) if voucher else b""
+    body = _sized(encoded_name("the prefix", prefix, MAX_TAG_BYTES) if prefix else b"")
+    body += _sized(encoded_name("the voucher", voucher, MAX_TAG_BYTES)) if voucher else b""
     request = Request(_wire.FUNCTION_KEYS, body, _wire.keys_of)
     request.needs_quorum = False
     return request
@@ -334,11 +339,11 @@ def api(
     target, data = f"{path}?{'&'.join(filter(None, [written, *query]))}".encode(), _payload(body)
     most = _MAX_COMMIT_BYTES if path == "/v1/state/commit" else MAX_DATA_BYTES
     if (size := max(len(target), len(data))) > most:
-        raise _too_large("the call", size, most)
+        raise too_large("the call", size, most)
     changes = method not in ("GET", "HEAD")
     if changes and id is None:
         id = os.urandom(16).hex()
-    key = b"" if id is None else _name("the request ID", id, MAX_ID_BYTES)
+    key = b"" if id is None else encoded_name("the request ID", id, MAX_ID_BYTES)
     u32 = _wire.U32.pack
     fields = u32(0), _sized(method.encode()), u32(len(target)), target, _sized(key), u32(len(data)), data
     request = Request(_wire.ENVELOPE, _wire.CALL + b"".join(fields), _wire.json_of, timeout)
@@ -353,7 +358,7 @@ def api(
 
 
 def check_id(id: str) -> None:
-    _name("the request ID", id, MAX_ID_BYTES)
+    encoded_name("the request ID", id, MAX_ID_BYTES)
 
 
 def checked_number(what: str, value: int) -> int:
@@ -362,11 +367,11 @@ def checked_number(what: str, value: int) -> int:
     return value
 
 
-def _spelling(name: str, value: object) -> str:
+def _spelling(name: str, value: Any) -> str:
     if type(value) is int:
         return str(value)
-    text = str(value).lower() if isinstance(value, bool) else str(value)
-    return quote_from_bytes(_name(f"`{name}`", text, MAX_DATA_BYTES))
+    text = spelling_of(f"`{name}`", characters_of(value) if name in _STORED_AS_GIVEN else value)
+    return quote_from_bytes(encoded_name(f"`{name}`", text, MAX_DATA_BYTES))
 
 
 def _checked_share(share: object) -> tuple[int, int]:
@@ -450,10 +455,10 @@ def _read(
 
 def _record(tag: bytes, data: bytes | str, id: str | None, also: Sequence[str]) -> bytes:
     # Asks the OS each time: a generator in memory would repeat itself in a forked or snapshotted process.
-    name = os.urandom(16).hex().encode() if id is None else _name("the request ID", id, MAX_ID_BYTES)
+    name = os.urandom(16).hex().encode() if id is None else encoded_name("the request ID", id, MAX_ID_BYTES)
     payload = data if type(data) is bytes else _payload(data)
     if len(payload) > MAX_DATA_BYTES:
-        raise _too_large("the data", len(payload), MAX_DATA_BYTES)
+        raise too_large("the data", len(payload), MAX_DATA_BYTES)
     head = _RECORD_HEAD.pack
     if not also:
         return b"".join((head(len(tag), len(name), 0, len(payload)), tag, name, payload))
@@ -477,32 +482,16 @@ def _further_tags(also: Sequence[str]) -> list[bytes]:
         raise invalid("`also` must be a list of tags, not one string")
     tags = [_SIZES[len(tag)] + tag for tag in map(_tag, also)]
     if len(tags) > MAX_ALSO_TAGS:
-        raise _too_large("the record", len(tags), MAX_ALSO_TAGS, "further tags")
+        raise too_large("the record", len(tags), MAX_ALSO_TAGS, "further tags")
     return tags
 
 
 def _names(tag: str | None) -> bytes:
     if tag is None:
         return b"\0\0"
-    name = _name("a tag", tag, MAX_TAG_BYTES)
+    name = encoded_name("a tag", tag, MAX_TAG_BYTES)
     return _SIZES[len(name)] + name + b"\0"
 
 
 def _tag(tag: str) -> bytes:
-    return _name("a tag", tag, MAX_TAG_BYTES)
-
-
-def _name(what: str, text: str, limit: int) -> bytes:
-    try:
-        name = text.encode()
-    except (AttributeError, UnicodeEncodeError):
-        raise invalid(f"{what} is not valid Unicode text") from None
-    if not name:
-        raise invalid(f"{what} is empty")
-    if len(name) > limit:
-        raise _too_large(what, len(name), limit)
-    return name
-
-
-def _too_large(what: str, size: int, limit: int, unit: str = "bytes") -> MetalogError:
-    return MetalogError("too_large", f"{what} has {size} {unit}; the limit is {limit}")
+    return encoded_name("a tag", tag, MAX_TAG_BYTES)

@@ -10,7 +10,8 @@ from typing import Any
 
 from . import request
 from ._dates import REDATING_SECONDS
-from ._dialogue import Dialogue, json_of, run
+from ._dialogue import Dialogue, run
+from ._handover import as_it_is, json_of
 from ._turn import Transition, Turn
 from .async_client import AsyncClient
 from .client import Client
@@ -57,7 +58,7 @@ class State:
 
     def get_many(self, keys: Sequence[str], *, timeout: float | None = None) -> Any:
         """A list of these keys' states, all of one moment."""
-        return run(self._client, self._get(keys, timeout, list))
+        return run(self._client, self._get(as_it_is(keys), timeout, list))
 
     def apply(
         self,
@@ -97,6 +98,7 @@ class State:
 
         `function(states)` returns the list of new states and the answer. It may run more than once.
         """
+        keys = as_it_is(keys)
 
         def transition(states: list[Any], _: Any) -> tuple[list[Any], Any]:
             changed, answer = _pair(function(states))

@@ -1,5 +1,6 @@
 // `context.apply` is a step whose key is its operation's ID.
 import { hasCode } from "../errors.js";
+import { jsonOf, takenNow } from "../json.js";
 import type { State } from "../state.js";
 import type { Claim } from "./entries.js";
 import { TerminalError } from "./errors.js";
@@ -34,9 +35,11 @@ export function applying<S, Op, Answer>(
   key: string,
   op: Op,
 ): (id: string) => Promise<Answer> {
+  // The function is called after its claim, and perhaps again for its undo. The workflow has gone on by then.
+  const taken = takenNow(() => JSON.parse(jsonOf("the operation", op)) as Op);
   return async (id) => {
     const after = beforeFirstCall(recorder.history, `step/${name}`);
-    const call = () => state.through(recorder.client).apply(key, op, { id, after });
+    const call = () => state.through(recorder.client).apply(key, taken(), { id, after });
     try {
       // One call may be refused for its own age. A second refusal is for the ID, and lasts.
       return await call().catch((cause: unknown) => {

@@ -1,5 +1,6 @@
 // Finding workflows, and repairing them. The engines do the work.
 import type { Client } from "../client.js";
+import { spellingOf } from "../naming.js";
 import type { ApiOptions } from "../values.js";
 import { spelledLabels } from "./starting.js";
 import type { Status } from "./status.js";
@@ -105,7 +106,7 @@ function queryOf(prefix: string, { state, labels = {}, idleForMs, ...others }: F
   if (typeof prefix !== "string") throw new TypeError("the prefix must be a string");
   return {
     prefix: prefix || undefined,
-    state,
+    state: state == null ? undefined : spellingOf("`state`", state),
     label: spelledLabels(labels),
     idle_for: idleForMs === undefined ? undefined : idleForMs / 1000,
     limit: PAGE_ROWS,

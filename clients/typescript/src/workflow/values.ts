@@ -1,14 +1,19 @@
 // A record's data as JSON. Both SDKs accept and refuse the same bytes: clients/workflow-format.md.
+import { isObject, jsonText, MAX_DEPTH } from "../json.js";
 
 export type Content = Record<string, unknown>;
 
-const MAX_DEPTH = 500;
 const UTF8 = new TextDecoder("utf-8", { fatal: true });
 const NUMBER = /-?\d+(\.\d+)?([eE][+-]?\d+)?/y;
 
 /** Throws a TypeError for a value that wouldn't come back as it was, or as its `toJSON` says. */
 export function encode(content: Content): string {
-  return isPlain(content, 1) ? JSON.stringify(content) : (write(content, 1) ?? "");
+  return jsonText("a workflow's values", content, "workflow");
+}
+
+/** Parses an answer that has users' values. Another language's whole numbers past 2^53 become bigints. */
+export function exactly(text: string): unknown {
+  return mayHaveLargeNumber(text) ? decode(Buffer.from(text)) : JSON.parse(text);
 }
 
 /** Throws, with the cause, unless the data is a JSON object. Whole numbers past 2^53 become bigints. */
@@ -54,61 +59,6 @@ export function withoutBigints(value: unknown): unknown {
 
 function lengthOf(value: unknown): number | undefined {
   return Array.isArray(value) ? value.length : undefined;
-}
-
-function isObject(value: unknown): value is Content {
-  return typeof value === "object" && value !== null;
-}
-
-function refuse(what: string): never {
-  throw new TypeError(`a workflow's values must be JSON, which has no ${what}`);
-}
-
-/** True only if `write` would give what JSON.stringify does, which is several times as fast. */
-function isPlain(value: unknown, depth: number): boolean {
-  if (typeof value === "number") return Math.abs(value) <= Number.MAX_SAFE_INTEGER && !Object.is(value, -0);
-  if (!isObject(value)) return typeof value === "string" || typeof value === "boolean" || value == null;
-  if (depth > MAX_DEPTH || value.toJSON !== undefined) return false;
-  if (Array.isArray(value)) return value.every((item) => isPlain(item, depth + 1));
-  if (Object.getPrototypeOf(value) !== Object.prototype) return false;
-  for (const key in value) if (!isPlain(value[key], depth + 1)) return false;
-  return true;
-}
-
-function write(value: unknown, depth: number): string | undefined {
-  if (isObject(value) && typeof value.toJSON === "function" && !ArrayBuffer.isView(value)) {
-    if (value instanceof Date && Number.isNaN(value.getTime())) refuse("invalid Date");
-    value = (value as { toJSON(): unknown }).toJSON();
-  }
-  if (typeof value === "number") return writeNumber(value);
-  if (typeof value === "bigint") {
-    if (Number.isSafeInteger(Number(value)))
-      refuse("bigint below 2^53, which would come back as a number: convert it with Number or String");
-    return Number.isFinite(Number(value)) ? String(value) : refuse("number past 1.8e308");
-  }
-  if (typeof value === "function" || typeof value === "symbol") refuse(typeof value);
-  if (!isObject(value)) return JSON.stringify(value);
-  if (depth > MAX_DEPTH) refuse(`value that contains itself, or is nested over ${MAX_DEPTH} deep`);
-  const parts: string[] = [];
-  if (Array.isArray(value)) {
-    for (const item of value) parts.push(write(item, depth + 1) ?? "null");
-    return `[${parts.join()}]`;
-  }
-  // An object from another realm, such as a test runner's, has an Object.prototype of its own.
-  const prototype = Object.getPrototypeOf(value) as object | null;
-  if (prototype && Object.getPrototypeOf(prototype)) refuse(prototype.constructor.name || "class");
-  for (const [key, item] of Object.entries(value)) {
-    const text = write(item, depth + 1);
-    if (text !== undefined) parts.push(`${JSON.stringify(key)}:${text}`);
-  }
-  return `{${parts.join()}}`;
-}
-
-function writeNumber(value: number): string {
-  if (!Number.isFinite(value)) refuse(String(value));
-  if (Object.is(value, -0)) return "-0.0";
-  // With all its digits, a large one would come back as a bigint.
-  return Math.abs(value) > Number.MAX_SAFE_INTEGER ? value.toExponential() : String(value);
 }
 
 /** Windows tools save text as UTF-16. JSON begins with an ASCII character, which shows the byte order. */

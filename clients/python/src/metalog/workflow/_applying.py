@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Iterator
 from typing import Any
 
+from .._handover import as_it_is
 from ..errors import IdReused, Trimmed
 from ..state import State
 from ._errors import TerminalError
@@ -16,6 +17,7 @@ def applying(
     io: Io, history: History, name: str, state: State, key: str, op: Any, options: dict[str, Any]
 ) -> dict[str, Any]:
     """The step's arguments."""
+    op = as_it_is(op)  # Retries and the undo need it again, after the workflow has gone on.
 
     def call(id: str) -> Any:
         return state.through(io.client).apply(

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mappin
 from typing import Any, TypeVar, cast
 
 from .._cursor import OUTAGE_PAUSE_SECONDS
+from .._handover import copies_arguments
 from ..async_client import AsyncClient
 from ..client import Client
 from ..errors import IdReused, MetalogError
@@ -45,6 +46,7 @@ def run(
     return cast(T, complete(_run(BlockingIo(client), id, workflow, input, name, key, hold)))
 
 
+@copies_arguments
 async def run_async(
     client: AsyncClient,
     id: str,
@@ -75,6 +77,7 @@ def start(
     return complete(_start(BlockingIo(client), id, input_of(input, key) | traits_of(fair_key, labels)))
 
 
+@copies_arguments
 async def start_async(
     client: AsyncClient,
     id: str,
@@ -92,6 +95,7 @@ def signal(client: Client, workflow: str, event: str, value: Any = None, *, id: 
     return complete(send_signal(BlockingIo(client), workflow, event, value, id))
 
 
+@copies_arguments
 async def signal_async(
     client: AsyncClient, workflow: str, event: str, value: Any = None, *, id: str | None = None
 ) -> bool:

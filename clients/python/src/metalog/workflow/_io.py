@@ -7,12 +7,12 @@ import weakref
 from collections.abc import Coroutine, Iterable
 from typing import Any, Generic, Self, TypeVar, cast
 
+from .._handover import SCALARS
 from .._settings import Configured
 from ..async_client import AsyncClient
 from ..client import Client
 from ..errors import Restored
 from ..request import Request
-from ._values import SCALARS
 
 T = TypeVar("T")
 AnyClient = TypeVar("AnyClient", bound=Configured)

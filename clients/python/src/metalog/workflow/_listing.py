@@ -5,6 +5,8 @@ from collections.abc import AsyncIterator, Iterator, Mapping
 from typing import Literal, NamedTuple
 
 from .. import request
+from .._handover import copies_arguments
+from .._naming import spelling_of
 from ..async_client import AsyncClient
 from ..client import Client
 from ._io import AsyncIo, BlockingIo, Io, complete
@@ -116,6 +118,7 @@ def retry_all(
     return complete(pages.act(abandon_claims=abandon_claims, dry_run=dry_run))
 
 
+@copies_arguments
 async def retry_all_async(
     client: AsyncClient,
     prefix: str = "",
@@ -145,6 +148,7 @@ def cancel_all(
     return complete(pages.act(reason=reason or None, dry_run=dry_run))
 
 
+@copies_arguments
 async def cancel_all_async(
     client: AsyncClient,
     prefix: str = "",
@@ -164,7 +168,8 @@ async def _retry(io: Io, workflow: str, abandon_claims: bool) -> bool:
     return bool((await io.call(call))["retried"])
 
 
-async def _restart(io: Io, **parameters: object) -> str:
+async def _restart(io: Io, from_step: str | None, **parameters: object) -> str:
+    parameters["from_step"] = None if from_step is None else f"{from_step}"  # As the step's record has it.
     return str((await io.call(request.api("POST", "/v1/workflows/restart", parameters)))["id"])
 
 
@@ -185,7 +190,7 @@ class _Pages:
         self._action = action
         self._parameters: dict[str, object] = {
             "prefix": prefix or None,
-            "state": state,
+            "state": None if state is None else spelling_of("`state`", state),
             "label": spelled_labels({} if labels is None else labels),
             "idle_for": idle_for,
             "limit": _PAGE_ROWS,

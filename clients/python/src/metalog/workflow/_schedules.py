@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Iterator, Mapping
 from typing import Any, NamedTuple
 
 from .. import request
+from .._handover import copies_arguments
 from ..async_client import AsyncClient
 from ..client import Client
 from ._io import AsyncIo, BlockingIo, Io, complete
@@ -56,6 +57,7 @@ def schedule(
     )
 
 
+@copies_arguments
 async def schedule_async(
     client: AsyncClient,
     prefix: str,

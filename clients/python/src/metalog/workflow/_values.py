@@ -6,24 +6,21 @@ import math
 from itertools import accumulate
 from typing import Any, NoReturn
 
-Content = dict[str, Any]
+from .._handover import MAX_DEPTH, json_text
 
-# Python's parser recurses, so without a limit what it can read would depend on the caller's stack.
-MAX_DEPTH = 500
+Content = dict[str, Any]
 
 # Checks that call Python code for each item would take longer than the parser. These let them use bytes'
 # methods: the first turns brackets into 1 and -1, and the second makes all numbers look alike.
 _NESTING = bytes.maketrans(b"[{]}", b"\x01\x01\xff\xff"), bytes(set(range(256)) - set(b'[{]}"'))
 _NUMBERS = bytes.maketrans(b"123456789E", b"000000000e"), b"+"
 _MANY_DIGITS = b"0" * 200
-SCALARS = frozenset((str, int, float, bool, type(None)))
 
 
 def encode(content: Content) -> bytes:
     """Raises TypeError or ValueError for a value that wouldn't come back equal. A tuple becomes a list."""
-    _check(content, 1)
     # A lone surrogate gets the escape that JSON has for it.
-    data = _ENCODER.encode(content).encode(errors="backslashreplace")
+    data = json_text("a workflow's value", content).encode(errors="backslashreplace")
     if len(data) > len(_MANY_DIGITS) and _MANY_DIGITS in data.translate(*_NUMBERS):
         _WARY_DECODER.decode(data.decode())
     return data
@@ -59,21 +56,6 @@ def same(first: Any, second: Any) -> bool:
     return True
 
 
-def _check(value: Any, depth: int) -> None:
-    if isinstance(value, dict):
-        for key in value:
-            if not isinstance(key, str):
-                raise TypeError(f"a workflow's values must be JSON, whose keys are strings, not {key!r}")
-        value = value.values()
-    elif not isinstance(value, (list, tuple)):
-        return
-    if depth > MAX_DEPTH:
-        raise ValueError(f"a workflow's value contains itself, or is nested over {MAX_DEPTH} deep")
-    for item in value:
-        if type(item) not in SCALARS:
-            _check(item, depth + 1)
-
-
 def _encoding_of(data: bytes) -> str:
     """Windows tools save text as UTF-16. JSON begins with an ASCII character, which shows the byte order."""
     if data.startswith(codecs.BOM_UTF16_LE) or data[1:2] == b"\0":
@@ -105,6 +87,5 @@ def _int(text: str) -> int:
     return int(text)
 
 
-_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, ensure_ascii=False, check_circular=False)
 _DECODER = json.JSONDecoder(parse_constant=_refuse_number)
 _WARY_DECODER = json.JSONDecoder(parse_float=_float, parse_int=_int, parse_constant=_refuse_number)
