@@ -1,9 +1,10 @@
-"""Which groups of exceptions are a workflow's result."""
+"""Which groups of exceptions are a workflow's result, and how other errors are shown."""
 
 import unittest
 from asyncio import CancelledError
 
 from metalog.workflow import TerminalError
+from metalog.workflow._causes import summary_of
 from metalog.workflow._errors import recorded_form
 
 
@@ -28,3 +29,23 @@ class ErrorGroups(unittest.TestCase):
             group(TerminalError(), KeyboardInterrupt()),
         ):
             self.assertIsNone(recorded_form(errors))
+
+
+class Causes(unittest.TestCase):
+    def test_an_error_names_what_it_wraps_and_not_what_its_callers_are_handling(self):
+        def library():
+            try:
+                raise OSError("refused")
+            except OSError:
+                raise RuntimeError("request failed")  # noqa: B904
+
+        def step():
+            try:
+                library()
+            except RuntimeError as error:
+                return summary_of(error)
+
+        try:
+            raise TerminalError("declined")
+        except TerminalError:
+            self.assertEqual(step(), "RuntimeError: request failed (caused by OSError: refused)")

@@ -12,8 +12,7 @@ def summary_of(error: BaseException) -> str:
         if (cause := _cause_of(error)) is None:
             break
         if (line := _line_of(cause)) not in summary:
-            is_context = cause is error.__context__ and not error.__suppress_context__
-            summary += f" ({'while handling' if is_context else 'caused by'} {line})"
+            summary += f" (caused by {line})"
         error = cause
     return summary
 
@@ -25,4 +24,8 @@ def _line_of(error: BaseException) -> str:
 def _cause_of(error: BaseException) -> BaseException | None:
     if isinstance(error, BaseExceptionGroup):
         return error.exceptions[0]
-    return error.__cause__ if error.__suppress_context__ else error.__context__
+    if error.__suppress_context__ or not (context := error.__context__):
+        return error.__cause__
+    # A step may be called from a workflow's handler, whose error has nothing to do with the step's.
+    frames = {frame for frame, _ in traceback.walk_tb(error.__traceback__)}
+    return context if context.__traceback__ and context.__traceback__.tb_frame in frames else None
