@@ -1,0 +1,540 @@
+#!/usr/bin/env python3
+"""One seeded fault run. Run it as root from the project's root. Exits with 1 on a breach, 2 if its own setup
+failed.
+"""
+
+import argparse
+import glob
+import json
+import multiprocessing
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+import types
+from functools import partial
+from pathlib import Path
+
+import faulty_cluster
+import limit_calls
+import log_calls
+import object_calls
+import scenes
+import slow_proxy
+import workflow_calls
+from log_calls import Caller
+from model import lines_of
+
+
+def draw_shape(rng, overrides):
+    overrides = scenes.SHAPES.get(overrides.get("scene"), {}) | overrides
+    f, storage, sequencer = rng.choice(
+        [(1, 3, 3)] * 3
+        + [(1, 4, 3)] * 3
+        + [(1, 5, 5), (2, 5, 3), (0, 1, 1), (1, 3, 1), (0, 2, 3), (1, 2, 3), (2, 4, 4), (1, 4, 2), (1, 6, 3)]
+    )
+    bench = overrides.get(
+        "bench", rng.choice([0, 0, 0, 100, 600])
+    )  # Functions of `metalog bench`, in a closed loop.
+    settings = {
+        "storage.segment": rng.choice(["1MiB", "4MiB"]),
+        "sequencer.rebuild_after": rng.choice(["2s", "1m"]),
+    }
+    if rng.random() < 0.6:
+        settings |= {
+            "storage.recent": "8MiB",
+            "storage.live": rng.choice([0, "1MiB"]),
+            "storage.index_postings": 32768 if bench else 4096,
+            "sequencer.snapshot_every": 500,
+        }
+    if rng.random() < 0.4 and not bench:
+        settings |= {
+            "storage.segment": "256KiB",
+            "storage.index_postings": 256,
+            "sequencer.snapshot_every": 100,
+        }
+    age, size = rng.choice(
+        [(3, 0), (6, 0), (0, 8), (0, 16), (5, 12)] if bench else [(0, 0), (0, 0), (4, 0), (0, 8)]
+    )
+    if rng.random() < 0.25 and (age or size):
+        settings["storage.capacity"] = "32MiB"
+    for key, values in {
+        "engine.memory": ["16MiB", "32MiB"],
+        "engine.http_threads": [2],
+        "storage.cache": ["1MiB"],
+        "storage.index_cache": ["1MiB"],
+        "storage.write_depth": [1, 4],
+        "storage.linger": ["0s", "5ms"],
+        "storage.prepared_segments": [0, 8],
+        "sequencer.file": ["64KiB"],
+        "storage.scrub_period": ["2s"],
+    }.items():
+        if rng.random() < 0.25:
+            settings[key] = rng.choice(values)
+    quiet = not bench and rng.random() < 0.3  # So few callers that trims reach the very tail.
+    return (
+        dict(
+            f=f,
+            storage=storage,
+            sequencer=sequencer,
+            engine=rng.choice([2, 3]),
+            relay=rng.choice([0, 0, 1, 2]),
+            shards=rng.choice([1, 2, 4, 16, 64]),
+            loops=rng.choice([1, 1, 2]),
+            power=rng.random() < 0.3,
+            clocks=rng.random() < 0.2,
+            flips=rng.random() < 0.25,
+            large=rng.random() < 0.25,
+            dense=rng.random() < 0.4,
+            bursts=rng.choice([0, 0.02, 0.2]),
+            bench=bench,
+            bench_holds=rng.random() < 0.4,
+            age=age,
+            size=size,
+            forget_age=rng.choice([0, 0, age + 1]) if age or size else 0,
+            trims=1 if quiet else rng.choice([0, 0, 0.05, 0.5] if age or size else [0.1, 0.3, 1]),
+            stories=0.9 if quiet else rng.choice([0.03, 0.1, 0.4]),
+            delays=rng.choice([0, 0.001, 0.001, 0.004]),
+            callers=[1, 2] if quiet else [2, 8],
+            weather=rng.random() < 0.6,
+            races=rng.choice([0.1, 0.3, 0.6]),
+            ids=rng.choice([0, 1, 1, 3, 3, 120]),
+            forgets=rng.random() < 0.7,
+            eraser=rng.random() < 0.6,
+            backups=2 * (rng.random() < 0.6),
+            objects=rng.random() < 0.7 - 0.4 * quiet,
+            flows=rng.random() < 0.6 - 0.4 * quiet,
+            shocks=rng.choice([0, 0.4, 0.8]),
+            typescript=rng.random() < 0.5,
+            wide=rng.choice([0, 0, 200]),
+            cleanup=rng.random() < 0.5,
+            limits=rng.random() < 0.5,
+            set=settings,
+        )
+        | overrides
+    )
+
+
+def start_bench(c, seed, seconds):
+    words = [
+        "--json",
+        "--functions",
+        c.shape["bench"],
+        "--seconds",
+        seconds,
+        "--warmup",
+        0,
+        "--threads",
+        1 + c.shape["bench"] // 3000,
+        "--seed",
+        seed,
+        "--record-bytes",
+        64,
+        "--window",
+        1,
+    ]
+    words += ["--hold", "--waiting", 0.01] * c.shape["bench_holds"] + ["--retention", c.shape["age"]] * bool(
+        c.shape["age"]
+    )
+    with open(c.dir + "/bench.json", "w") as out, open(c.dir + "/bench.log", "w") as log:
+        return subprocess.Popen(
+            [faulty_cluster.BIN, "bench", *map(str, words), *c.target],
+            stdin=subprocess.DEVNULL,
+            stdout=out,
+            stderr=log,
+        )
+
+
+def read_everything(c, seed, shared, round, as_of=None):
+    """Reads each tag to its end, on one engine after the other."""
+    tags = set()
+    for name in os.listdir(c.dir):
+        if name.startswith("w") and name.endswith(".history"):
+            tags |= {
+                json.loads(line)["tag"]
+                for line in lines_of(f"{c.dir}/{name}")
+                if '"op": "append"' in line and line.endswith("\n")
+            }
+    for n, ip in enumerate(c.engines):
+        last = Caller(c, f"final{round}.{n}", seed, shared, [ip], 20)
+        last.as_of = as_of
+        last.held("x/")
+        for tag in sorted(tags)[(n + round) % len(c.engines) :: len(c.engines)]:
+            if not last.pages(10000, tag=tag, limit=1000):
+                return [("HEAL", f"the final read of {tag} on engine{n} failed: {last.event}")]
+    return []
+
+
+def erased_secrets(c, before):
+    lines = lines_of(c.dir + "/wz.history") if c.shape["eraser"] else []
+    return {
+        secret
+        for line in lines
+        if '"op": "secrets"' in line and (e := json.loads(line))["t1"] < before
+        for secret in e["secrets"]
+    }
+
+
+def back_up(c, rng, note, end, made):
+    """Backs up into one folder again and again, also slowly, and interrupts some. `made` gets a copy of each,
+    with its times.
+    """
+    while time.monotonic() < end or (not made and time.monotonic() < end + 20):
+        t0, words = time.monotonic(), [faulty_cluster.BIN, "backup", c.dir + "/backup", "--config", c.config]
+        words += ["--rate", rng.choice(["64KiB", "256KiB", "1MiB"])] * (t0 < end and rng.random() < 0.6)
+        with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+            for _ in range(rng.choice([0, 0, 1, 5])):
+                time.sleep(0.15 * rng.random())
+                process.send_signal(signal.SIGSTOP)
+                time.sleep(rng.choice([0.1, 0.5, 2.5]) * (process.poll() is None))
+                process.send_signal(signal.SIGCONT)
+            try:
+                said, status = (
+                    process.communicate(timeout=rng.choice([0.1, 0.4, 10, 10, 10, 10]))[0],
+                    process.returncode,
+                )
+            except subprocess.TimeoutExpired:
+                said, status = "interrupted", process.kill() or 124
+        note(op="backup", began=t0, status=status, said=said[-300:])
+        if status < 0:
+            note(op="problem", promise="CRASH", text=f"the backup ended with {status}: {said[-500:]}")
+        if status == 0:
+            made.append((f"{c.dir}/backup.{len(made)}", t0, time.monotonic()))
+            faulty_cluster.sh("cp", "-al", c.dir + "/backup", made[-1][0])
+            note(
+                op="search",
+                where="backup",
+                final=True,
+                found=log_calls.search(c, [c.dir + "/backup"], erased_secrets(c, t0)),
+            )
+        if made:
+            check = subprocess.run(
+                [faulty_cluster.BIN, "restore", c.dir + "/backup", "--check"], capture_output=True, text=True
+            )
+            note(
+                op="problem" if check.returncode else "met",
+                promise="P18/P20",
+                text=f"after a backup that ended with {status}: {check.stderr[-300:]}",
+            )
+        time.sleep(rng.choice([0.2, 1, 3]))
+
+
+def restore(c, seed, shared, first, folder, *made):
+    """Restores a backup. What is read then is judged as if it had been read during that backup."""
+    made, witness = list(made), Caller(c, "restored", seed, shared, c.engines, 20).sdk
+    seen = witness.tail()
+    [shutil.rmtree(path) for path in glob.glob(c.dir + "/*/data/replaced-*")]
+    [node.stop() for node in c.nodes]
+    c.tables["retention"] = {"ids": "1h"}  # So that it deletes nothing more.
+    c.write_config()
+    names = [node.name for node in c.of("storage", "sequencer")]
+    began = time.monotonic()
+    done = subprocess.run(
+        [faulty_cluster.BIN, "restore", folder, "--config", c.config, *(f"--name={name}" for name in names)],
+        capture_output=True,
+        text=True,
+    )
+    if done.returncode or not c.healthy(60):
+        return [
+            (
+                "P17",
+                f"no healthy cluster after the restore: {done.stderr[-400:]} "
+                f"{c.cli('status', '--check').stderr[-400:]}",
+            )
+        ]
+    made += [
+        int(re.search(r"record (\d+)", done.stdout + done.stderr)[1]),
+        began,
+        "erased data may be back: erase" not in done.stdout,
+    ]
+    first.write(op="restore.said", text=done.stdout, t1=0)
+    for name in object_calls.LOCKS * c.shape["objects"]:
+        first.write(
+            op="lock.restored",
+            lock=name,
+            fence=log_calls.metalog.Lock(
+                Caller(c, "restored", seed, shared, c.engines, 20).sdk, name, lease=1
+            ).acquire(wait=30),
+            t1=0,
+        )
+    problems = read_everything(c, seed, shared, 9, made)
+    new = Caller(c, "restored", seed, shared, c.engines, 20)
+    new.as_of = made
+    new.pages(30, limit=1000, prefix="x/", batches=True)
+    c.shape["objects"] and object_calls.read_keys(new)
+    calls = [json.loads(line) for line in lines_of(c.dir + "/w0.0.history") if '"op": "append"' in line]
+    for e in new.rng.sample(
+        calls, min(300, len(calls))
+    ):  # With other data and a false condition, it shows the ID's record or the tag's last.
+        new.append(
+            e["tag"],
+            [log_calls.metalog.Entry(b"", e["entries"][0][0], [])],
+            if_last=1 + (e["tag"] == "x/h/0"),
+        )
+    if made[2] < seen:
+        try:
+            problems.append(("P24", f"a client that saw {seen} is given the tail {witness.tail()}"))
+        except log_calls.metalog.MetalogError as e:
+            first.write(op="met" if e.code == "restored" else "problem", promise="P24", text=str(e), t1=0)
+    c.shape["objects"] and object_calls.drain_restored(new)
+    if c.shape["flows"] and not problems:
+        first.write(op="flow.again", t1=time.monotonic())
+        left = workflow_calls.finish_restored(c, new.sdk)
+        first.write(
+            op="problem" if left else "met",
+            promise="O1/P25/D1",
+            text=f"restored workflows didn't end: {left}",
+            t1=0,
+        )
+    return problems
+
+
+def clean_up(c, seed, shared, first, catch_up):
+    """Releases and forgets everything. Every tag must then be new, also after a refill, and the tenant must
+    store nothing.
+    """
+    for held in list(first.sdk.held()):
+        if held.tag.startswith("x/"):
+            first.record(
+                "release", partial(first.sdk.release, held.tag), tag=held.tag, before=None, upto=None
+            )
+        elif not held.tag.startswith("$"):
+            first.sdk.release(held.tag)
+    time.sleep(4.5)
+    if problems := catch_up() or catch_up() or catch_up():
+        return problems
+    before, end = shared.audited.value, time.monotonic() + 30
+    while not first.record(
+        "trim",
+        lambda: first.sdk.call(log_calls.metalog.request.forget(before)),
+        before=before,
+        forget=True,
+        upto=None,
+    ).get("ok"):
+        if time.monotonic() > end:
+            return [("L9", "a forgetting doesn't come")]
+        time.sleep(0.2)
+    problems = read_everything(c, seed, shared, 5)
+    while (quotas := first.sdk.call(log_calls.metalog.request.api("GET", "/v1/quotas"))["quotas"]) and quotas[
+        0
+    ]["usage"]["stored_bytes"]:
+        if time.monotonic() > end + 30:
+            return [
+                (
+                    "S17",
+                    f"a minute after all was released and trimmed: {quotas}, held: {list(first.sdk.held())}",
+                )
+            ]
+        time.sleep(0.5)
+    quotas and first.write(op="met", promise="S17", t1=0)
+    c.of("storage")[0].stop()
+    c.shape["f"] and shutil.rmtree(c.of("storage")[0].data)
+    if not c.healthy(60):
+        return [("HEAL", "not healthy after a refill: " + c.cli("status", "--check").stderr[-400:])]
+    c.shape["f"] and c.of("storage")[-1].stop()
+    return problems or read_everything(c, seed, shared, 6) or catch_up()
+
+
+def run(folder, seed, shape, seconds):
+    rng, problems = random.Random(seed), []
+    c, (processes, threads) = faulty_cluster.Cluster(folder, shape), shape["callers"]
+    shared = types.SimpleNamespace(
+        stop=multiprocessing.RawValue("i"),
+        audited=multiprocessing.RawValue("q"),
+        delay=multiprocessing.RawArray("d", 64),
+        skip=multiprocessing.RawArray("i", 64),
+    )
+    jobs, bench, made, servers = [], None, [], None
+    try:
+        if not c.healthy(30):
+            raise RuntimeError(f"the cluster didn't start: {c.exits[:1]} {c.cli('status', '--check').stderr}")
+        first = Caller(c, "setup", seed, shared, c.engines, 20)
+        c.try_everything = Caller(c, "trier", seed, shared, c.engines, 20).try_everything
+        shape["cleanup"] and c.cli("quota", "set", "callers", "--prefix", "x", "--stored", "100GiB")
+        first.write(op="shape", **shape, t1=0)
+        for n in range(8):
+            assert "ok" in first.append(f"x/h/{n}", [first.entry()], hold=True)
+        jobs = [
+            multiprocessing.Process(target=job, args=(c, seed, shared))
+            for job in (log_calls.run_auditor, log_calls.run_probes, slow_proxy.run)
+        ]
+        callers = [
+            multiprocessing.Process(target=log_calls.run_callers, args=(c, n, seed, shared, threads))
+            for n in range(processes)
+        ]
+        extras = dict(
+            eraser=log_calls.run_eraser,
+            objects=object_calls.run,
+            flows=workflow_calls.run,
+            limits=limit_calls.run,
+        )
+        callers += [
+            multiprocessing.Process(target=job, args=(c, seed, shared))
+            for key, job in extras.items()
+            if shape[key]
+        ]
+        shape["limits"] and limit_calls.prepare(first)
+        servers = shape["flows"] and workflow_calls.Servers(c, first)
+        [job.start() for job in jobs + callers]
+        jobs += callers
+        bench, end = shape["bench"] and start_bench(c, seed, seconds), time.monotonic() + seconds
+        lock = threading.Lock()
+
+        def note(op="fault", **fault):
+            with lock:
+                first.write(**fault, op=op, t1=time.monotonic())
+
+        def overlap(rng):
+            while shape["weather"] and shape.get("only") != ["none"] and time.monotonic() < end:
+                faulty_cluster.bad_weather(c, rng, note)
+                time.sleep(rng.choice([0.1, 0.5, 2]))
+
+        (weather := threading.Thread(target=overlap, args=(random.Random(-seed),), daemon=True)).start()
+        others = [
+            threading.Thread(
+                target=back_up, args=(c, random.Random(seed + 0.5), note, end - 3, made), daemon=True
+            )
+        ] * bool(shape["backups"])
+        others += (
+            [
+                threading.Thread(
+                    target=servers.disturb, args=(random.Random(seed + 0.25), note, end), daemon=True
+                )
+            ]
+            if servers and shape.get("only") != ["none"]
+            else []
+        )
+        [thread.start() for thread in others]
+        while time.monotonic() < end:
+            time.sleep(rng.choice([0.2, 1, 2]))
+            if shape.get("only") != ["none"]:
+                faulty_cluster.one_fault(c, rng, note)
+        weather.join()
+        shared.stop.value = 1
+        [thread.join() for thread in others]
+        if not c.healthy(60):
+            return [
+                ("HEAL", "not healthy 60 s after the last fault: " + c.cli("status", "--check").stderr[-400:])
+            ] + [("CRASH", text) for text in c.exits[:3]]
+        [job.join(110 if shape["limits"] else 40) for job in callers]
+        if any(job.exitcode != 0 for job in callers) or not all(job.is_alive() for job in jobs[:3]):
+            raise RuntimeError("a recorder failed, or didn't end")
+        if servers and not problems:
+            workflow_calls.finish(c, Caller(c, "flows-end", seed, shared, c.engines, 20))
+        problems = problems or read_everything(c, seed, shared, 0)
+        if (
+            bench and not shape["trims"] and not shape["size"]
+        ):  # It checks its own answers, but knows of no trim other than by age.
+            bench.wait(30)
+            problems += [
+                ("BENCH", text)
+                for text in json.loads(Path(c.dir, "bench.json").read_text())["wrong_examples"]
+            ]
+
+        def catch_up():
+            last, end = first.append("x/h/1", [first.entry()]).get("ok", [0])[0], time.monotonic() + 20
+            while shared.audited.value < last and time.monotonic() < end:
+                time.sleep(0.02)
+            return [("K7", f"the auditor stands at {shared.audited.value} of {last}")] * (
+                shared.audited.value < last
+            )
+
+        if not (
+            problems := problems or catch_up()
+        ):  # What is held must outlast a trim of everything and a restart, and nothing else may.
+            before = shared.audited.value
+            first.record("trim", lambda: first.sdk.trim(before), before=before, forget=False, upto=None)
+            [node.stop() for node in c.of("storage")]
+            problems = (
+                read_everything(c, seed, shared, 1)
+                if c.healthy(60)
+                else [("HEAL", "not healthy after a restart: " + c.cli("status", "--check").stderr[-400:])]
+            )
+            for round, node in enumerate(
+                rng.sample(c.of("storage"), 2) if shape["f"] else [], 2
+            ):  # Other replicas must give the same.
+                node.stop()
+                problems = problems or read_everything(c, seed, shared, round)
+                problems = problems or [("HEAL", f"not healthy after a restart of {node.name}")] * (
+                    not c.healthy(60)
+                )
+            if not problems and (shape["objects"] or servers):
+                [
+                    node.set_clock(7200) for node in c.of("engine")
+                ]  # So a job is due that a clock which was ahead has delayed (N37).
+                object_calls.finish(Caller(c, "objects-end", seed, shared, c.engines, 20))
+                [node.set_clock(0) for node in c.of("engine")]
+            if shape["eraser"] and not problems:
+                first.sdk.append("last", b"")
+                if (done := c.cli("erase", "last", "--wait", timeout=60)).returncode:
+                    problems.append(("HEAL", "a purge doesn't end: " + done.stderr[-300:]))
+                else:
+                    note(
+                        op="search",
+                        where="members",
+                        final=True,
+                        found=log_calls.search(
+                            c, [n.data for n in c.of("storage", "sequencer")], erased_secrets(c, 1e18)
+                        ),
+                    )
+            problems = problems or catch_up()
+            if shape["cleanup"] and shape["ids"] < 10 and not problems:
+                problems = clean_up(c, seed, shared, first, catch_up)
+            [job.kill() for job in jobs]
+            for backup in sorted(made, key=lambda it: it[1] - it[2])[
+                : shape["backups"]
+            ]:  # Those that took longest.
+                problems = problems or restore(c, seed, shared, first, *backup)
+    finally:
+        servers and servers.close()
+        [job.kill() for job in jobs]
+        bench and bench.kill()
+        c.close()
+    return problems + [("CRASH", text) for text in c.exits]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=25)
+    parser.add_argument(
+        "--shape", type=json.loads, default={}, help='overrides, as in {"shards": 1, "only": ["kill"]}'
+    )
+    parser.add_argument("--keep", action="store_true", help="keep the histories and logs of a clean run too")
+    a = parser.parse_args()
+    faulty_cluster.enter_namespaces()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    shape, folder = draw_shape(random.Random(a.seed), a.shape), tempfile.mkdtemp(prefix=f"history-{a.seed}-")
+    print("seed", a.seed, json.dumps(shape), flush=True)
+    try:
+        problems = run(folder, a.seed, shape, a.seconds)
+    except Exception:
+        traceback.print_exc()
+        return 2
+    finally:
+        for entry in os.scandir(folder):
+            if entry.is_dir():
+                shutil.rmtree(entry.path, ignore_errors=True)
+            elif entry.name.endswith(".img"):
+                os.unlink(entry.path)
+    with open(folder + "/problems.history", "w") as file:
+        file.writelines(
+            json.dumps(dict(op="problem", promise=promise, text=text, t1=0)) + "\n"
+            for promise, text in problems
+        )
+    import judge
+
+    status = judge.report(judge.load(folder))
+    print("kept " + folder) if status or a.keep else shutil.rmtree(folder)
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())

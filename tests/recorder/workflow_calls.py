@@ -1,0 +1,520 @@
+"""Workflows that the cluster calls in two processes, which get killed and paused, and the rules for what a
+mock bank sees of them.
+
+The bank is the record itself: it takes each key once, and a refund voids the charge's key, also if the charge
+comes later.
+"""
+
+import calendar
+import itertools
+import json
+import os
+import random
+import signal
+import socketserver
+import subprocess
+import sys
+import threading
+import time
+from functools import partial
+from wsgiref.simple_server import WSGIRequestHandler, WSGIServer, make_server
+
+from model import group, may_apply
+
+now = time.monotonic
+PREFIXES, HOST = ["xw/a/", "xw/b/"], "198.18.1.1"
+
+
+def serve(folder, port, token, *engines):
+    sys.path.insert(0, os.path.abspath("clients/python/src"))
+    import metalog
+    import object_calls
+    from metalog import workflow
+
+    out = os.open(f"{folder}/server{port}.history", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+
+    def write(**event):
+        return os.write(out, json.dumps(event).encode() + b"\n")
+
+    sdk = metalog.Client(
+        [f"tls://{ip}:7400" for ip in engines],
+        token=token,
+        ca_file=folder + "/ca.pem",
+        timeout=random.choice([0.5, 3]),
+    )
+    state, _ = object_calls.state_for(sdk, write)
+
+    def order(context, plan):
+        run, plan = os.urandom(4).hex(), dict(plan, nonce=plan["nonce"] or context.id[5:])
+
+        def note(op, **more):
+            return write(
+                op="flow." + op,
+                flow=context.id,
+                nonce=plan["nonce"],
+                round=plan["round"],
+                run=run,
+                t1=now(),
+                **more,
+            )
+
+        def bank(name, key, **more):
+            random.random() < 0.05 and 1 / 0
+            note("bank", name=name, key=key, **more)
+            time.sleep(random.choice([0, 0, 0.01, 0.2]))
+            random.random() < 0.05 and 1 / 0
+            return os.urandom(4).hex()
+
+        def saw(name, value):
+            note("saw", name=name, value=value)
+            return value
+
+        def decline(key):
+            raise workflow.TerminalError("declined")
+
+        def put_back(key, done):
+            note("put back", key=done.key, value=done.value)
+
+        got = list(plan["got"])
+        for n, what in enumerate(plan["steps"]):
+            name = f"{what} {n}"
+            if what == "charge":
+                saw(
+                    name,
+                    context.step(
+                        name,
+                        partial(bank, name),
+                        undo=lambda key, done, name=name: bank("undo " + name, key, voids=done.key),
+                        limit="bank" if n % 2 else None,
+                    ),
+                )
+            elif what == "once":
+                try:
+                    saw(name, context.step(name, partial(bank, name), attempts=1))
+                except workflow.Cancelled:
+                    raise
+                except workflow.TerminalError:
+                    saw(name, "gave up")
+            elif what == "stock":
+                saw(
+                    name,
+                    context.apply(
+                        name,
+                        state,
+                        "stock",
+                        dict(id=f"{plan['nonce']}/{plan['round']}/{name}", key="stock"),
+                        undo=put_back,
+                    ),
+                )
+            elif what == "sleep":
+                began = saw(name, context.step(name, lambda key: now()))
+                context.sleep(name, 0.5)
+                note("slept", seconds=now() - began)
+            elif what == "wait":
+                got.append(saw(name, context.wait_for("money")))
+            elif what == "hurry":
+                try:
+                    got.append(saw(name, context.wait_for("tip", timeout=0.4)))
+                except workflow.WaitTimeout:
+                    saw(name, None)
+            elif what == "child":
+                child = dict(
+                    nonce=f"{plan['nonce']}.{plan['round']}.{n}",
+                    round=0,
+                    got=[],
+                    steps=["charge", "tell"],
+                    parent=context.id,
+                )
+                saw(name, context.child(PREFIXES[n % 2] + child["nonce"], child))
+                saw(name + " told", context.wait_for("told")) == child["nonce"] or note("wrong signal")
+            elif what == "tell":
+                saw(name, context.signal(plan["parent"], "told", plan["nonce"]))
+            elif what == "checkpoint":
+                saw(name, None)
+                return workflow.Checkpoint(
+                    dict(plan, round=plan["round"] + 1, got=got, steps=plan["steps"][n + 1 :])
+                )
+            else:
+                context.step(name, decline)
+        return dict(nonce=plan["nonce"], got=got)
+
+    class Server(socketserver.ThreadingMixIn, WSGIServer):
+        daemon_threads, request_queue_size = True, 256
+
+    class Quiet(WSGIRequestHandler):
+        def log_message(*_):
+            return None
+
+    make_server(
+        HOST, int(port), workflow.wsgi_app(sdk, dict.fromkeys(PREFIXES, order)), Server, Quiet
+    ).serve_forever()
+
+
+class Servers:
+    def __init__(self, c, caller):
+        from metalog import workflow
+
+        self.c, self.processes = c, {}
+        for n, prefix in enumerate(PREFIXES):
+            self.start(n)
+            workflow.register(
+                caller.sdk, prefix, f"http://{HOST}:{8000 + n}/", call_timeout=3, concurrency=16
+            )
+            workflow.schedule(
+                caller.sdk,
+                prefix + "cron/",
+                "* * * * * *",
+                dict(nonce=None, round=0, got=[], steps=["charge", "stock"] * n),
+            )
+        workflow.set_limit(caller.sdk, "xw/", "bank", concurrency=3)
+
+    def start(self, n):
+        with open(f"{self.c.dir}/server{n}.log", "a") as log:
+            self.processes[n] = subprocess.Popen(
+                [
+                    sys.executable,
+                    __file__,
+                    self.c.dir,
+                    str(8000 + n),
+                    self.c.token,
+                    *self.c.engines[:: 1 - 2 * n],
+                ],
+                stdout=log,
+                stderr=log,
+            )
+
+    def disturb(self, rng, note, end):
+        while now() < end - 3:
+            time.sleep(rng.choice([1, 3]))
+            n, kind, span = (
+                rng.randrange(2),
+                rng.choice(["kill function", "pause function"]),
+                rng.choice([0.2, 1, 4]),
+            )
+            note(op="weather", kind=kind, nodes=[n], span=span)
+            if kind == "kill function":
+                self.processes[n].kill()
+                self.processes[n].wait()
+                self.start(n)
+            else:
+                self.processes[n].send_signal(signal.SIGSTOP)
+                time.sleep(span)
+                self.processes[n].send_signal(signal.SIGCONT)
+
+    def close(self):
+        [process.kill() for process in self.processes.values()]
+
+
+def run(c, seed, shared):
+    """Starts, signals and cancels workflows. Each call is repeated with its ID until it has an answer."""
+    from log_calls import Caller
+    from metalog import workflow
+
+    def work(me):
+        rng = me.rng
+
+        def surely(op, action, **args):
+            for _ in range(40):
+                if me.proxied and rng.random() < 0.05:
+                    me.due = rng.choice([0.2, 1.2, 3, 7])
+                    me.order_delay(rng.randrange(3))
+                if (
+                    not (e := me.record("flow." + op, action, flow=id, **args)).get("retry")
+                    and e.get("outcome") != "unknown"
+                ):
+                    break
+
+        while not shared.stop.value:
+            me.count += 1
+            nonce = f"{me.name}-{me.count}"
+            id, steps = (
+                rng.choice(PREFIXES) + nonce,
+                rng.choices(
+                    [
+                        "charge",
+                        "charge",
+                        "charge",
+                        "once",
+                        "stock",
+                        "stock",
+                        "sleep",
+                        "wait",
+                        "wait",
+                        "hurry",
+                        "child",
+                        "checkpoint",
+                    ],
+                    k=rng.choice([2, 4, 7]),
+                ),
+            )
+            plan = dict(nonce=nonce, round=0, got=[], steps=steps + ["fail"] * (rng.random() < 0.25))
+            signals = [
+                (event, f"{event}{n}")
+                for event, what in (("money", "wait"), ("tip", "hurry"))
+                for n in range(steps.count(what))
+            ]
+            actions = (
+                signals + rng.sample(signals, len(signals) // 2) + [("cancel", None)] * (rng.random() < 0.25)
+            )
+            rng.shuffle(actions)
+            actions.insert(rng.choice([0, 0, 0, 1]), ("start", None))
+            actions.insert(rng.randrange(len(actions) + 1), ("list", None))
+            for what, value in actions:
+                if what == "start":
+                    surely(what, partial(workflow.start, me.sdk, id, plan), plan=plan)
+                elif what == "list":
+                    me.record("flow.list", lambda: [row.id for row in workflow.list(me.sdk, "xw/")])
+                elif what == "cancel":
+                    surely(what, partial(workflow.cancel, me.sdk, id))
+                else:
+                    surely("signal", partial(workflow.signal, me.sdk, id, what, value, id=value), value=value)
+                time.sleep(rng.choice([0, 0.02, 0.3]))
+
+    failed = threading.Event()
+    threading.excepthook = lambda problem: (threading.__excepthook__(problem), failed.set())
+    threads = [
+        threading.Thread(
+            target=work,
+            args=(Caller(c, f"f{n}", seed, shared, proxied=(58 + n) * bool(n % 2 and c.shape["delays"])),),
+        )
+        for n in range(4)
+    ]
+    [t.start() for t in threads]
+    [t.join() for t in threads]
+    sys.exit(failed.is_set())
+
+
+def finish(c, caller):
+    """Waits until every workflow has ended. Failed calls may be a minute apart."""
+    from metalog import workflow
+
+    time.sleep(3)
+    [workflow.unschedule(caller.sdk, prefix + "cron/") for prefix in PREFIXES]
+    time.sleep(0.5)
+    end = now() + 80
+    while (left := list(workflow.unfinished(caller.sdk, "xw/"))) and now() < end:
+        time.sleep(0.5)
+    caller.write(op="flow.left", left=[repr(it)[:1500] for it in left], seconds=now() - end + 80, t1=now())
+
+
+def finish_restored(c, sdk):
+    """Gives the restored workflows the signals that they wait for. Returns those that don't end."""
+    from metalog import workflow
+
+    [workflow.unschedule(sdk, prefix + "cron/") for prefix in PREFIXES]
+    c.cli("functions", "resume")
+    end = now() + 80
+    while (left := list(workflow.unfinished(sdk, "xw/"))) and now() < end:
+        [workflow.signal(sdk, it.id, "money") for it in left if "money" in (it.events or [])]
+        time.sleep(0.3)
+    return left[:3]
+
+
+def check(c):
+    def need(holds, promise, what, *subjects):
+        c.met[promise] += 1
+        holds or c.breaches.append((promise, f"{what}: {subjects}"))
+        return holds
+
+    def by_flow(op):
+        return group(c.ops["flow." + op], lambda e: e["flow"])
+
+    records, starts, signals, cancels, banks, saws, put_backs = map(
+        by_flow, ("record", "start", "signal", "cancel", "bank", "saw", "put back")
+    )
+    for e in c.ops["flow.left"]:
+        need(not e["left"], "D1/W2", "workflows didn't end", e)
+    for e in c.ops["flow.slept"] if not c.shape["clocks"] else []:
+        need(e["seconds"] > 0.45, "W7", "a sleep of 0.5 s was shorter", e)
+    for e in c.ops["flow.wrong signal"]:
+        need(False, "W8", "a child's signal came twice", e)
+    for e in c.ops["flow.start"] + c.ops["flow.signal"] + c.ops["flow.cancel"]:
+        "error" in e and need(
+            e["error"] in ("unavailable", "overloaded", "disk_full", "trimmed"),
+            "K2 (workflows)",
+            "an unexpected error",
+            e,
+        )
+    spans = {
+        flow: [
+            next((r["seq"] for r in some if r["id"] == id), 1 << 62) for id in ("workflow/start", "result")
+        ]
+        for flow, some in records.items()
+    }
+    for e in c.ops["flow.list"] if not c.gaps else []:
+        if "ok" in e:
+            lacking = [
+                flow
+                for flow, (start, end) in spans.items()
+                if start <= c.floor(e["t0"]) and end > c.ceiling(e["t1"]) and flow not in e["ok"]
+            ]
+            stale = [
+                flow
+                for flow in e["ok"]
+                if spans.get(flow, [0, 1 << 62])[1] <= c.floor(e["t0"])
+                and sum(r["id"] == "input" for r in records[flow]) == 1
+            ]
+            need(
+                not lacking and not stale, "D9", f"a list lacks {lacking}, or has {stale} after their ends", e
+            )
+    for prefix in PREFIXES if not c.gaps and not c.shape["clocks"] else []:
+        times = sorted(
+            calendar.timegm(time.strptime(flow[-20:], "%Y-%m-%dT%H:%M:%SZ"))
+            for flow in records
+            if flow.startswith(prefix + "cron/2")
+        )
+        for a, b in itertools.pairwise(times):
+            need(b == a + 1, "D17/D19", "a schedule skipped times", prefix, a, b)
+    for flow in set(records) | set(starts):
+        inputs, results = ([r for r in records[flow] if r["id"] == id] for id in ("input", "result"))
+        if len(inputs) > 1:  # Its tag was forgotten between two starts.
+            need(
+                len(starts[flow]) > 1 and inputs[1]["t1"] > c.window_after(c.passed_after(inputs[0]["seq"])),
+                "W3/W8/D17",
+                "a workflow began twice",
+                inputs,
+                starts[flow],
+            )
+            continue
+        need(
+            sum(e.get("ok") is True for e in starts[flow]) <= 1 or c.gaps,
+            "W3",
+            "two starts were told that they began it",
+            starts[flow],
+        )
+        need(len(results) <= 1, "W1", "two results", results)
+        for _step, seen in group(saws[flow], lambda e: (e["round"], e["name"])).items():
+            need(
+                len({json.dumps(e["value"]) for e in seen}) == 1,
+                "W1/W14",
+                "runs saw different outcomes",
+                seen,
+            )
+        calls = group(banks[flow], lambda e: (e["round"], e["name"]))
+        for (_, name), some in calls.items():
+            need(len({e["key"] for e in some}) == 1, "W1 (keys)", "a step had two keys", some)
+            name.startswith("once") and need(
+                len(some) == 1, "W12", "a step with attempts=1 was called twice", some
+            )
+        need(
+            len({some[0]["key"] for some in calls.values()}) == len(calls),
+            "W18",
+            "two steps share a key",
+            flow,
+        )
+        if c.gaps or not c.ops["flow.left"] or c.ops["flow.left"][0]["left"] or c.ops["problem"]:
+            continue
+        if not results:
+            need(
+                not inputs and not any("ok" in e for e in starts[flow]),
+                "D1/W20",
+                "a workflow has no result",
+                flow,
+                starts[flow],
+                records[flow][-3:],
+            )
+            continue
+        need(
+            not starts[flow] or any(map(may_apply, starts[flow])),
+            "K2 (workflows)",
+            "a start that was not applied began it",
+            starts[flow],
+        )
+        result, ended = json.loads(results[0]["data"]), c.ordered_by(results[0]["seq"])
+        last_round = sum(r["id"].endswith("checkpoint") for r in records[flow])
+        voided = {e["voids"] for e in banks[flow] if "voids" in e}
+        cancelled = [e for e in cancels[flow] if e.get("ok") or e.get("outcome") == "unknown"]
+        for e in signals[flow] + cancels[flow]:
+            begun = e["op"] == "flow.signal" or (
+                c.ordered_by(inputs[0]["seq"]) < e["t0"] and e is cancels[flow][0]
+            )
+            e.get("ok") is False and begun and need(
+                c.ordered_after(results[0]["seq"]) < e["t1"], "W5/W27", "false before the end", e, results
+            )
+            if (
+                e.get("ok")
+                and e["t0"] > ended
+                and (
+                    (not c.shape["forgets"] and not c.shape["forget_age"])
+                    or e["t1"] < c.window_after(c.ordered_after(results[0]["seq"]))
+                )
+            ):
+                need(
+                    any(
+                        x["t0"] < ended and x.get("value") == e.get("value")
+                        for x in signals[flow] + cancels[flow]
+                    ),
+                    "W5/W27",
+                    "true after the end",
+                    e,
+                    results,
+                )
+        if "error" in result:
+            need(
+                cancelled
+                or (starts[flow] and "fail" in starts[flow][0]["plan"]["steps"])
+                or "erased or trimmed during" in str(result),
+                "W10/W20",
+                "it failed with no cause",
+                flow,
+                result,
+                cancels[flow],
+            )
+            for (round, name), some in calls.items():
+                name.startswith("charge") and need(
+                    (some[0]["key"] in voided) == (round == last_round),
+                    "W28",
+                    "a charge's refund is missing, or came after a checkpoint",
+                    some,
+                    result,
+                )
+            undos = [(e["t1"], e["run"], int(e["name"].split()[-1])) for e in banks[flow] if "voids" in e]
+            need(
+                all(a[2] >= b[2] for a in undos for b in undos if a[0] < b[0] and a[1] == b[1]),
+                "W28 (order)",
+                "undos out of order",
+                flow,
+                undos,
+            )
+            stock = [
+                id for id in (f"{flow[5:]}/{last_round}/stock {n}" for n in range(8)) if c.counted_ids[id]
+            ]
+            need(
+                len({e["key"] for e in put_backs[flow]}) == len(stock)
+                or "erased or trimmed during" in str([r["data"] for r in records[flow]]),
+                "O6",
+                "what counted wasn't put back",
+                flow,
+                stock,
+                put_backs[flow],
+            )
+            continue
+        need(not voided and not put_backs[flow], "W28", "a workflow that completed was undone", flow, result)
+        got, plan = result["value"]["got"], json.loads(inputs[0]["data"])["value"]
+        need(
+            len(got) == len(set(got)) and set(got) <= {e["value"] for e in signals[flow] if may_apply(e)},
+            "W4/W18",
+            "a signal was taken twice, or never sent",
+            flow,
+            got,
+            signals[flow],
+        )
+        need(
+            sum(name.startswith("charge") for _, name in calls) == plan["steps"].count("charge"),
+            "W1",
+            "a charge is missing",
+            flow,
+            plan,
+            list(calls),
+        )
+        for e in saws[flow]:
+            e["name"].startswith("stock") and need(
+                c.counted_ids[f"{e['nonce']}/{e['round']}/{e['name']}"] == 1,
+                "O6",
+                "an operation didn't count once",
+                e,
+            )
+
+
+if __name__ == "__main__":
+    serve(*sys.argv[1:])
