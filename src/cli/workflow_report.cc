@@ -89,6 +89,7 @@ std::string as_text(const Summary& summary, bool is_unserved, const std::vector<
     out += text("label ", escaped(name), '=', escaped(value), '\n');
   if (!summary.traits.fair_key.empty()) out += text("fair key ", escaped(summary.traits.fair_key), '\n');
   for (const std::string& event : summary.events) out += text("waits for the event ", escaped(event), '\n');
+  for (const std::string& child : summary.children) out += text("waits for the child ", escaped(child), '\n');
   if (summary.until_ms != Workflow::kNoTime) out += text("waits until ", format_time(summary.until_ms), '\n');
   if (!summary.limit.empty()) out += text("waits for the limit ", escaped(summary.limit), '\n');
   if (!summary.restarted_as.empty()) out += text("was restarted as ", escaped(summary.restarted_as), '\n');
@@ -143,6 +144,8 @@ std::string line_for(const json::View& row, bool as_json) {
     out += text('\t', escaped(name.text()), '=', escaped(value.text()));
   });
   row["events"].for_each_element([&](const json::View& event) { out += "\tevent " + escaped(event.text()); });
+  row["children"].for_each_element(
+      [&](const json::View& child) { out += "\tchild " + escaped(child.text()); });
   if (row["until"].number()) out += "\tuntil " + format_time(row["until"].count());
   if (const std::string limit = row["limit"].text(); !limit.empty()) out += "\tlimit " + escaped(limit);
   if (const std::string id = row["restarted_as"].text(); !id.empty()) out += "\trestarted as " + escaped(id);

@@ -9,6 +9,7 @@ import { Client, workflow } from "metalog";
 
 async function ship(context, plan) {
   if (plan === "begin") return new workflow.Checkpoint("wait");
+  if (plan === "await") return context.child(`${context.id}/parcel`, "wait");
   if (plan === "limited") return context.step("label", () => context.id, { limit: "dhl" });
   if (plan !== "wait")
     return context.step("charge", () => Promise.reject(new workflow.TerminalError("declined")));
@@ -88,6 +89,11 @@ await workflow.resumeSchedule(client, "js/s/");
 await workflow.unschedule(client, "js/s/");
 assert.equal((await workflow.schedules(client, "js/").next()).done, true);
 await workflow.removeLimit(client, "js/", "dhl");
+
+await workflow.start(client, "js/parent", "await", { labels: { has: "child" } });
+const [parent] = await awaitRows(1, { state: "waiting", labels: { has: "child" } });
+for (const { children } of [parent, await workflow.show(client, "js/parent")])
+  assert.deepEqual(children, ["js/parent/parcel"]);
 
 const own = async () =>
   (await client.api("GET", "/v1/functions")).functions.find((it) => it.prefix === "js/");

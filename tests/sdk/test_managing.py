@@ -28,6 +28,9 @@ def ship(context, plan):
     if plan == "wait":
         context.start(f"{context.id}/child", "decline")
         return context.wait_for("go")
+    if plan == "await":
+        context.step("pack", str)
+        return context.child(f"{context.id}/parcel", "wait")
     if plan == "limited":
         return context.step("label", lambda _: context.id, limit="carrier/dhl")
     return context.step("charge", decline)
@@ -99,6 +102,21 @@ class Managing(unittest.TestCase):
         self.assertEqual(workflow.cancel_all(self.client, "py/", labels=ACME, reason="closed"), ["py/a/1"])
         self.assertIn("closed", self.await_rows(["py/a/1"], "py/", state="cancelled")[0].error)
         self.assertEqual([workflow.retry(self.client, f"py/a/{n}") for n in (1, 2)], [False, True])
+
+    def test_show_and_a_list_name_the_child_that_is_awaited(self):
+        workflow.start(self.client, "py/parent/1", "await")
+        rows = self.await_rows(["py/parent/1", "py/parent/1/parcel"], "py/parent/", state="waiting")
+        self.assertEqual([it.children for it in rows], [["py/parent/1/parcel"], []])
+        status = workflow.show(self.client, "py/parent/1")
+        self.assertEqual((status.steps, status.children), (["pack"], ["py/parent/1/parcel"]))
+        for command in ("show", "py/parent/1"), ("list", "py/parent/", "--long"):
+            self.assertIn("child py/parent/1/parcel", self.cluster.run("workflows", *command))
+
+    def test_show_has_nothing_for_a_tag_that_is_no_workflow(self):
+        self.client.append("plain/input", '{"sensor": 7}', id="input")
+        workflow.signal(self.client, "plain/signal", "go")
+        for tag in "plain/input", "plain/signal", "plain/empty":
+            self.assertIsNone(workflow.show(self.client, tag), tag)
 
     def test_bad_labels_are_refused(self):
         for labels in (

@@ -271,7 +271,9 @@ export function api(method: string, path: string, options: ApiOptions): Request<
   return {
     type: wire.ENVELOPE,
     body: out.take(),
-    decode: /^\/v1\/(state|queues)\b/.test(path) ? (answer) => wire.jsonOf(answer, exactly) : wire.jsonOf,
+    decode: /^\/v1\/(state|queues|workflows\/show|schedules)\b/.test(path)
+      ? (answer) => wire.jsonOf(answer, exactly)
+      : wire.jsonOf,
     waitMs: checkedMs("waitMs", options.waitMs ?? 0),
     needsQuorum: false, // Its answer doesn't prove that this engine's trim point is fresh.
     readsTag: true,

@@ -43,6 +43,7 @@ interface WorkflowRow {
   labels: Record<string, string>;
   fair_key: string | null;
   events: string[];
+  children: string[];
   until: number | null;
   error: string | null;
   step: string | null;

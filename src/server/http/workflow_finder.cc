@@ -73,15 +73,16 @@ void WorkflowFinder::search(const Exchange& exchange, dispatcher::Query query,
                                  [asker] { return !asker->done; });
 }
 
-void WorkflowFinder::check_served(const std::string& id,
+void WorkflowFinder::check_served(const std::string& id, client::Milliseconds timeout,
                                   const std::function<void(std::optional<bool>)>& done) {
-  begin_request().log.read(
-      client::Read::latest(dispatcher::kRosterTag), [=, this](const client::Reply<client::Page>& page) {
-        end_request(is_restored(page));
-        if (!page) return done(std::nullopt);
-        const auto beat = page->empty() ? std::nullopt : dispatcher::Beat::parse(*page->first());
-        done(beat && beat->serves(id));
-      });
+  client::Read latest = client::Read::latest(dispatcher::kRosterTag);
+  latest.timeout = timeout;
+  begin_request().log.read(latest, [=, this](const client::Reply<client::Page>& page) {
+    end_request(is_restored(page));
+    if (!page) return done(std::nullopt);
+    const auto beat = page->empty() ? std::nullopt : dispatcher::Beat::parse(*page->first());
+    done(beat && beat->serves(id));
+  });
 }
 
 }  // namespace metalog::http

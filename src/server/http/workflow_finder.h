@@ -21,7 +21,8 @@ class WorkflowFinder {
   void search(const Exchange& exchange, dispatcher::Query query,
               const client::Callback<dispatcher::Candidates>& done);
   // Whether a function would be called for the ID. Nothing if that can't be told now.
-  void check_served(const std::string& id, const std::function<void(std::optional<bool>)>& done);
+  void check_served(const std::string& id, client::Milliseconds timeout,
+                    const std::function<void(std::optional<bool>)>& done);
 
  private:
   struct Open {

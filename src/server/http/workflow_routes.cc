@@ -168,19 +168,22 @@ void show_workflow(WorkflowFinder& finder, Exchange& exchange) {
   const std::string id = exchange.query.take_needed("id");
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
-  finder.check_served(id, [=, caller = std::weak_ptr(exchange.call.carrier),
-                           log = log_for(*session, exchange.timeout),
-                           respond = exchange.respond](std::optional<bool> served) {
-    const auto render = [served](const Summary& summary) {
-      if (summary.last == 0) return refusal(404, "not_found", "no workflow has this ID");
-      const bool is_unserved = summary.needs_function() && served == false;
-      return Response{
-          200, json_of(summary, text(full_fields(summary), R"(,"unserved":)", std::boolalpha, is_unserved))};
+  const auto log = log_for(*session, exchange.timeout);
+  // The dispatchers' shard may be down. That leaves only one field unknown, and must not fail the call.
+  const client::Milliseconds patience = exchange.timeout.value_or(client::Options().timeout) / 2;
+  const auto on_summary = [=, &finder, caller = std::weak_ptr(exchange.call.carrier),
+                           respond = exchange.respond](const Reply<Summary>& reply) {
+    const auto answer = [=](std::optional<bool> served) {
+      const auto render = [served](const Summary& summary) {
+        if (summary.last == 0) return refusal(404, "not_found", "no workflow has this ID");
+        return Response{200, json_of(summary, text(full_fields(summary), R"(,"unserved":)", std::boolalpha,
+                                                   served == false))};
+      };
+      if (const auto alive = caller.lock()) Exchange::answer_through(session, respond, render)(reply);
     };
-    if (const auto alive = caller.lock())
-      read_summary(*log, id, dispatcher::Detail::kFull,
-                   keeping(log, Exchange::answer_through(session, respond, render)));
-  });
+    reply && reply->needs_function() ? finder.check_served(id, patience, answer) : answer(std::nullopt);
+  };
+  read_summary(*log, id, dispatcher::Detail::kFull, keeping(log, on_summary));
 }
 
 Response answer_with_result(const client::Page& page) {

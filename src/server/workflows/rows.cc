@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kMostTextBytes = 1100;
 constexpr size_t kMostNameBytes = 256;
-constexpr size_t kMostEvents = 8;
+constexpr size_t kMostAwaited = 8;
 constexpr size_t kMostTries = 20;
 
 bool matches(const Query& query, const Candidates::Candidate& candidate, const Summary& summary) {
@@ -29,8 +29,11 @@ Summary shortened(Summary row) {
   cut(row.failure ? row.failure->error : row.error, kMostTextBytes);
   cut(row.failure ? row.failure->step : row.failed_step, kMostNameBytes);
   row.untaken.clear();
-  row.events.resize(std::min(row.events.size(), kMostEvents));
-  for (std::string& event : row.events) cut(event, kMostNameBytes);
+  row.steps.clear();
+  for (std::vector<std::string>* awaited : {&row.events, &row.children}) {
+    awaited->resize(std::min(awaited->size(), kMostAwaited));
+    for (std::string& name : *awaited) cut(name, kMostNameBytes);
+  }
   return row;
 }
 

@@ -20,17 +20,6 @@ bool is_systems_note(Bytes id) {
          std::ranges::any_of(kPrefixes, [&](Bytes prefix) { return id.starts_with(prefix); });
 }
 
-// An input of version 1 names no format, and has nothing but its value.
-bool is_workflows(const json::View& round) {
-  bool names_format = false;
-  bool has_other_fields = false;
-  const bool is_object = round.for_each_member([&](const json::View& name, const json::View& /*value*/) {
-    names_format |= name.text() == "workflow_format";
-    has_other_fields |= name.text() != "value";
-  });
-  return is_object && (names_format || !has_other_fields);
-}
-
 class Search : public std::enable_shared_from_this<Search> {
  public:
   Search(Log& log, std::string id, Callback<Standing> done)
@@ -154,6 +143,17 @@ class Search : public std::enable_shared_from_this<Search> {
 };
 
 }  // namespace
+
+// An input of version 1 names no format, and has nothing but its value.
+bool is_workflows(const json::View& round) {
+  bool names_format = false;
+  bool has_other_fields = false;
+  const bool is_object = round.for_each_member([&](const json::View& name, const json::View& /*value*/) {
+    names_format |= name.text() == "workflow_format";
+    has_other_fields |= name.text() != "value";
+  });
+  return is_object && (names_format || !has_other_fields);
+}
 
 bool begins_round(const client::Record& record) {
   const Bytes id = record.id;

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "common/base/json_view.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/log.h"
 #include "server/workflows/traits.h"
@@ -14,6 +15,8 @@ inline constexpr std::string_view kUntakenId = "untaken";
 
 // Whether it is an input or a checkpoint.
 bool begins_round(const client::Record& record);
+// Whether the content of such a record is an SDK's.
+bool is_workflows(const json::View& round);
 // As a further tag.
 bool carries(const client::Record& record, Bytes tag);
 

@@ -13,12 +13,23 @@ constexpr uint32_t kPageRecords = 1024;
 constexpr size_t kMostPasses = 16;
 // Of an untaken signal. Its sender can make it a megabyte long, and a summary lists many.
 constexpr size_t kMostEventBytes = kKiB;
+constexpr size_t kMostEvents = 10'000;
+// JSON's escapes can make them six times as long, and an answer has at most 16 MiB.
+constexpr size_t kMostStepBytes = 2 * kMiB;
 
 // A child's start is one too.
 bool is_step(Bytes id) { return id.starts_with(kStepPrefix) || id.starts_with("start/"); }
 
 void add_to(std::set<std::string>& list, Bytes item) {
   if (list.size() < Summary::kMostListed) list.emplace(item);
+}
+
+std::vector<std::string> texts_of(const json::View& list, size_t most) {
+  std::vector<std::string> texts;
+  list.for_each_element([&](const json::View& item) {
+    if (texts.size() < most) texts.push_back(item.text());
+  });
+  return texts;
 }
 
 class Reading : public std::enable_shared_from_this<Reading> {
@@ -120,7 +131,7 @@ void Summarizer::take(const client::Record& record) {
   if (summary_.has_begun) return;
   if (begins_round(record)) return take_round(record);
   const Bytes name = without_round(record.id);
-  if (is_step(name)) outcomes_.emplace(name);
+  if (is_step(name)) take_step(name);
   if (name.starts_with(kClaimEndPrefix)) settled_.emplace(name);
   is_freed_ |= name.starts_with(kAbandonPrefix) && !summary_.failure;
   if (name.starts_with(kClaimPrefix)) take_claim(record, name);
@@ -154,6 +165,7 @@ void Summarizer::take_result(const client::Record& record) {
               .error = result["error"].text(),
               .failed_step = result["step"].text(),
               .restarted_as = successor_};
+  outcomes_.clear();
   has_note_ = has_suspension_ = true;
 }
 
@@ -176,13 +188,17 @@ void Summarizer::take_note(const client::Record& note) {
   const Suspension suspension = Suspension::parse(note.data);
   summary_.until_ms = suspension.until_ms;
   summary_.limit = suspension.limit;
-  json::View::of(note.data)["events"].for_each_element([&](const json::View& event) {
-    if (summary_.events.size() < Summary::kMostListed) summary_.events.push_back(event.text());
-  });
+  const auto content = json::View::of(note.data);
+  summary_.events = texts_of(content["events"], kMostEvents);
+  summary_.children = texts_of(content["children"], Summary::kMostListed);
 }
 
 void Summarizer::take_round(const client::Record& record) {
   const auto round = json::View::of(record.data);
+  // A plain record may have the ID of an input too.
+  if (record.id == kInputId && !is_workflows(round) && summary_.phase == Phase::kRunning &&
+      !summary_.is_dispatched)
+    return;
   summary_.has_begun = true;
   summary_.input = round["value"].spelling();
   summary_.traits = Traits::parse(record.data);
@@ -220,6 +236,13 @@ void Summarizer::take_untaken(const client::Record& record) {
   for (; !late_signals_.empty(); late_signals_.pop_back())
     untaken.insert(untaken.begin() + static_cast<ptrdiff_t>(listed_signals_), late_signals_.back());
   untaken.resize(std::min(untaken.size(), Summary::kMostListed));
+}
+
+void Summarizer::take_step(Bytes name) {
+  if (!outcomes_.emplace(name).second || !name.starts_with(kStepPrefix)) return;
+  name.remove_prefix(kStepPrefix.size());
+  step_bytes_ += name.size();
+  if (step_bytes_ <= kMostStepBytes) summary_.steps.emplace_front(name);
 }
 
 void Summarizer::take_claim(const client::Record& claim, Bytes name) {

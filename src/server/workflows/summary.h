@@ -11,7 +11,7 @@
 namespace metalog::dispatcher {
 
 struct Summary {
-  // Each list has at most so many.
+  // Each list of signals, children or pending steps has at most so many.
   static constexpr size_t kMostListed = 100;
 
   struct Signal {
@@ -33,8 +33,11 @@ struct Summary {
   uint64_t active_ms = 0;  // When it last did more than fail.
   Traits traits;
   std::string input;  // As it is spelled. After a checkpoint, its state.
+  // The names of this round's recorded steps, oldest first. Of very many, the newest.
+  std::deque<std::string> steps;
 
-  std::vector<std::string> events;  // That it waits for.
+  std::vector<std::string> events;    // That it waits for.
+  std::vector<std::string> children;  // The first of those that it waits for.
   uint64_t until_ms = Workflow::kNoTime;
   std::string limit;
 
@@ -77,12 +80,14 @@ class Summarizer {
   void take_note(const client::Record& note);
   void take_round(const client::Record& record);
   void take_untaken(const client::Record& record);
+  void take_step(Bytes name);
   void take_claim(const client::Record& claim, Bytes name);
 
   Summary summary_;
   uint64_t oldest_ = UINT64_MAX;
   uint64_t newest_ms_ = 0;
   uint64_t needs_after_ = 0;
+  size_t step_bytes_ = 0;
   std::string successor_;
   bool knows_activity_ = false;
   bool has_note_ = false;

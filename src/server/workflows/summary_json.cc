@@ -37,7 +37,8 @@ std::string error_fields(const Summary& summary) {
 std::string row_fields(const Summary& summary) {
   return text(R"("active":)", summary.active_ms, R"(,"labels":)", json_of(summary.traits.labels),
               R"(,"fair_key":)", text_or_null(summary.traits.fair_key), R"(,"events":)",
-              list_of(summary.events, json::quoted), R"(,"until":)",
+              list_of(summary.events, json::quoted), R"(,"children":)",
+              list_of(summary.children, json::quoted), R"(,"until":)",
               summary.until_ms == Workflow::kNoTime ? "null" : std::to_string(summary.until_ms), ',',
               error_fields(summary), R"(,"halted":)", std::boolalpha, summary.is_halted(), R"(,"limit":)",
               text_or_null(summary.limit), R"(,"restarted_as":)", text_or_null(summary.restarted_as));
@@ -49,7 +50,8 @@ std::string full_fields(const Summary& summary) {
   };
   return text(row_fields(summary), R"(,"input":)", value_or_null(summary.input), R"(,"result":)",
               value_or_null(summary.result), R"(,"cancelled":)", std::boolalpha, summary.was_cancelled,
-              R"(,"last_error":)", summary.failure ? summary.failure->data() : "null", R"(,"pending_steps":)",
+              R"(,"last_error":)", summary.failure ? summary.failure->data() : "null", R"(,"steps":)",
+              list_of(summary.steps, json::quoted), R"(,"pending_steps":)",
               list_of(summary.pending_steps, json::quoted), R"(,"steps_after_cancel":)",
               list_of(summary.plain_steps_after_cancel, json::quoted), R"(,"untaken_count":)",
               summary.untaken_count, R"(,"untaken":)", list_of(summary.untaken, of_signal));

@@ -162,8 +162,8 @@ export class Inbox {
     return backlog ? { ...ids, backlog } : ids;
   }
 
-  listing(after: JsonSeq = 0, before: JsonSeq = Infinity): Listing {
-    const all = [...this.#held.values()].filter(({ signal: { seq } }) => after < seq && seq < before);
+  listing(): Listing {
+    const all = [...this.#held.values()];
     const named = ({ signal, event }: Held): UntakenSignal => ({
       id: signal.id.slice(SIGNAL_PREFIX.length),
       event: shortened(event),

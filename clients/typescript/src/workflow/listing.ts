@@ -10,7 +10,7 @@ const PAGE_ROWS = 200;
 
 export interface Row extends Pick<
   Status,
-  "id" | "state" | "labels" | "events" | "until" | "error" | "step" | "limit"
+  "id" | "state" | "labels" | "events" | "children" | "until" | "error" | "step" | "limit"
 > {
   /** When it last did more than fail, in Unix milliseconds. */
   active: number;

@@ -1,15 +1,25 @@
-// What has become of a workflow, by its records.
+// What has become of a workflow, as the engine sums up its records.
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
-import { type Entry, FAILURE_PREFIX, fieldsOf, isNote, type JsonSeq, SUSPEND_PREFIX } from "./entries.js";
-import { Cancelled, HistoryMismatch } from "./errors.js";
-import type { History } from "./history.js";
-import type { Listing, UntakenSignal } from "./inbox.js";
-import { Reader } from "./reader.js";
-import { isWorkflows, mayHaveInput } from "./starting.js";
+import type { UntakenSignal } from "./inbox.js";
+import { mayHaveInput } from "./starting.js";
 import { current, replaceIfRestored, withCurrent } from "./successors.js";
+import type { Content } from "./values.js";
 
 const READS_AT_ONCE = 64;
+const FIELDS = [
+  "id",
+  "state",
+  "steps",
+  "events",
+  "children",
+  "until",
+  "limit",
+  "error",
+  "step",
+  "labels",
+  "untaken",
+];
 
 export interface Status {
   id: string;
@@ -20,6 +30,8 @@ export interface Status {
   steps: string[];
   /** Those that it is waiting for. */
   events: string[];
+  /** The first of those that it waits for. */
+  children: string[];
   /** When its first timer ends, in Unix milliseconds by the log's clock. */
   until?: number;
   /** The one that it waits for. */
@@ -38,9 +50,12 @@ export interface Status {
 /** Undefined if the workflow hasn't begun. */
 export function show(client: Client, workflow: string): Promise<Status | undefined> {
   return withCurrent(client, async (client) => {
-    const reader = new Reader(client, workflow);
-    await reader.open();
-    return isWorkflows(reader.history) ? fold(reader.history) : undefined;
+    // The engine refuses an ID that has no records as it refuses a bad call.
+    if (!(await client.latest(workflow ?? ""))) return undefined;
+    const shown = (await client.api("GET", "/v1/workflows/show", {
+      parameters: { id: workflow },
+    })) as Content;
+    return shown.state === "unstarted" ? undefined : statusOf(shown);
   });
 }
 
@@ -64,48 +79,18 @@ async function ifUnfinished(client: Client, tag: string): Promise<Status[]> {
     const status = (await mayHaveInput(client, tag)) && (await show(client, tag));
     return status && ["running", "waiting", "retrying"].includes(status.state) ? [status] : [];
   } catch (error) {
-    if (hasCode(error, "trimmed") || error instanceof HistoryMismatch) return [];
+    if (hasCode(error, "trimmed")) return [];
     throw error;
   }
 }
 
-function fold(history: History): Status {
-  const own = history.entries.filter(({ tag }) => tag === history.tag);
-  const steps = own.filter(({ id }) => id.startsWith("step/")).map(({ id }) => id.slice("step/".length));
-  const status: Status = {
-    id: history.tag,
-    state: "running",
-    input: history.start.value,
-    labels: (history.start.labels ?? {}) as Status["labels"],
-    steps,
-    events: [],
-    untaken: [],
-    untakenCount: 0,
-  };
-  const result = history.get("result");
-  if (result) {
-    Object.assign(status, untakenOf(history, result));
-    const { error, classes, value, step } = history.content(result) as Recorded;
-    if (error === undefined) return { ...status, state: "completed", result: value };
-    return { ...status, state: classes?.includes(Cancelled.name) ? "cancelled" : "failed", error, step };
-  }
-  const notes = own.filter(({ id }) => isNote(id));
-  const [last, failure] = [notes.at(-1), notes.filter(({ id }) => id.startsWith(FAILURE_PREFIX)).at(-1)];
-  // A suspension shows that a run has got past the failures before it.
-  if (failure && failure.seq > (history.suspension?.seq ?? 0n))
-    ({ error: status.error, step: status.step } = history.content(failure) as Recorded);
-  if (!last?.id.startsWith(SUSPEND_PREFIX))
-    return failure && failure === last ? { ...status, state: "retrying" } : status;
-  const { events = [], until, limit } = history.content(last) as Partial<Status>;
-  return { ...status, state: "waiting", events, until, ...(limit && { limit }) };
+function statusOf(shown: Content): Status {
+  const { input, result, untaken_count: untakenCount } = shown;
+  const given = FIELDS.filter((name) => shown[name] !== null).map((name) => [name, shown[name]]);
+  return {
+    ...Object.fromEntries(given),
+    input,
+    untakenCount,
+    ...(shown.state === "completed" && { result }),
+  } as Status;
 }
-
-function untakenOf(history: History, result: Entry): Partial<Status> {
-  const record = history.get("untaken");
-  if (!record || !("seen" in fieldsOf(record))) return {};
-  const known = history.content(record) as Listing & { seen: JsonSeq };
-  const later = history.inbox?.listing(known.seen, result.seq) ?? { count: 0, signals: [] };
-  return { untaken: [...known.signals, ...later.signals], untakenCount: known.count + later.count };
-}
-
-type Recorded = { value?: unknown; error?: string; step?: string; classes?: string[] };

@@ -103,15 +103,15 @@ class ChildResult(Operation):
 
     def __init__(self, recorder: Recorder, child: str) -> None:
         super().__init__(recorder, _note_of(recorder.history, child))
-        self._child = child
+        self.child = child
 
     def position(self) -> Position | None:
         if note := self._history.get(self.id):
             return position_of(note)
-        start = self._history.get(START, self._child)
-        if not start or self._history.lost_children.get(self._child, 0) > start.seq:
+        start = self._history.get(START, self.child)
+        if not start or self._history.lost_children.get(self.child, 0) > start.seq:
             # It may have been about to give its own note. The first one counts.
-            self._recorder.put(self.id, {"error": f"{self._child} was erased or trimmed before it ended"})
+            self._recorder.put(self.id, {"error": f"{self.child} was erased or trimmed before it ended"})
         return None
 
     def finish(self) -> Content:

@@ -121,10 +121,8 @@ class Inbox:
         backlog, self._to_report, self._reported = self._summary(), {}, set()
         return self._ids.save() | ({"backlog": backlog} if backlog else {})
 
-    def listing(self, after: int = 0, before: float = math.inf) -> Content:
-        signals = [
-            (it, event) for event, queue in self._queues.items() for it in queue if after < it.seq < before
-        ]
+    def listing(self) -> Content:
+        signals = [(it, event) for event, queue in self._queues.items() for it in queue]
         oldest = heapq.nsmallest(_LISTED_SIGNALS, signals)
         names = [
             {"id": it.id.removeprefix(SIGNAL_PREFIX), "event": _shortened(event)} for it, event in oldest

@@ -1,7 +1,7 @@
 """Finding workflows, and repairing them. The engines do the work."""
 
 import builtins
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 from .. import request
@@ -33,6 +33,8 @@ class Row(NamedTuple):
     limit: str | None
     """The one that it waits for."""
     restarted_as: str | None
+    children: Sequence[str] = ()
+    """The first of those that it waits for."""
 
 
 def list(
@@ -201,7 +203,7 @@ class _Pages:
         page = await self._io.call(request.api(method, "/v1/workflows" + self._action, self._parameters))
         self._parameters["cursor"] = page["cursor"]
         self.has_more = page["cursor"] is not None
-        return [Row(*(row[field] for field in Row._fields)) for row in page["workflows"]]
+        return [Row(*map(row.get, Row._fields)) for row in page["workflows"]]
 
     async def act(self, **options: object) -> builtins.list[str]:
         self._parameters |= options | {"upto": await self._io.call(request.tail())}

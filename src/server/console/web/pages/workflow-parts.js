@@ -51,9 +51,10 @@ export function Labels({ row }) {
 }
 
 /** @param {WorkflowRow} row */
-export function awaited({ state, events, until, limit }) {
+export function awaited({ state, events, children, until, limit }) {
   if (state !== "waiting") return "";
   const things = events.map((event) => `the signal “${event}”`);
+  things.push(...children.map((child) => `the child “${child}”`));
   if (limit) things.push(`a place under the limit “${limit}”`);
   if (typeof until === "number")
     things.push(until === 0 ? "its next run" : `a timer, due ${relative(until)}`);
