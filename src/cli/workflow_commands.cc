@@ -16,6 +16,7 @@ namespace metalog::cli {
 namespace {
 
 using client::Reply;
+using dispatcher::Cancel;
 
 // What any of these commands may be given.
 struct Arguments {
@@ -41,6 +42,7 @@ struct Arguments {
   bool dry_run = false;
   bool abandon_claims = false;
   bool force = false;
+  bool stop_steps = false;
   bool json = false;
 };
 
@@ -161,13 +163,21 @@ Status cancel(const Arguments& arguments, Connection& connection) {
   if (!names_one(arguments)) {
     return act_on_all(arguments, connection,
                       text("/v1/workflows/cancel-all?force=", std::boolalpha, arguments.force,
-                           parameter("reason", arguments.reason)),
+                           "&stop_steps=", arguments.stop_steps, parameter("reason", arguments.reason)),
                       "cancelled");
   }
-  const auto cancelled = connection.await<bool>([&](auto& log, auto done) {
-    cancel_workflow(log, {arguments.id}, arguments.reason, arguments.force, done);
-  });
+  const Cancel how = arguments.force        ? Cancel::kForce
+                     : arguments.stop_steps ? Cancel::kStopSteps
+                                            : Cancel::kAsk;
+  const auto cancelled = connection.await<bool>(
+      [&](auto& log, auto done) { cancel_workflow(log, {arguments.id}, arguments.reason, how, done); });
   return print_verdict(arguments, cancelled, "cancelled", "it had ended before");
+}
+
+Status close(const Arguments& arguments, Connection& connection) {
+  const auto closed =
+      connection.await<bool>([&](auto& log, auto done) { close_signals(log, {arguments.id}, done); });
+  return print_verdict(arguments, closed, "closed", "it had ended before");
 }
 
 Status retry(const Arguments& arguments, Connection& connection) {
@@ -329,7 +339,13 @@ void add_workflow_commands(CLI::App& app) {
       add("cancel", "Interrupt a workflow's waits and cancellable steps, so that it compensates and ends",
           cancel);
   command->add_option("--reason", arguments->reason, "For its error");
-  command->add_flag("--force", arguments->force, "End it at once, without calling its function");
+  CLI::Option* stop_steps =
+      command->add_flag("--stop-steps", arguments->stop_steps,
+                        "Also stop the steps and waits that have no option. Undos still run");
+  command->add_flag("--force", arguments->force, "End it at once, without calling its function")
+      ->excludes(stop_steps);
+
+  add("close-signals", "Have a workflow refuse further signals", close);
 }
 
 }  // namespace metalog::cli

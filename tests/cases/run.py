@@ -40,7 +40,7 @@ def main():
     parser.add_argument("name", choices=names, metavar="NAME")
     parser.add_argument("flags", nargs=argparse.REMAINDER, help="for the case, such as --control")
     arguments = parser.parse_args()
-    if unknown := (listed("expected-failures") | listed("timed") | listed("covered")) - set(names):
+    if unknown := set().union(*map(listed, ("expected-failures", "timed", "covered", "limits"))) - set(names):
         sys.exit(f"these are listed, and are no cases: {sorted(unknown)}")
     if subprocess.run([*ISOLATED, "true"], stderr=subprocess.DEVNULL).returncode:
         print("it needs root, for its namespaces")

@@ -106,6 +106,17 @@ class Pages(unittest.TestCase):
         self.assertRaisesRegex(workflow.Cancelled, "by hand", self.result_of, "shipment/doomed/c")
         page.see("Undo charge", within="tr")
 
+    def test_an_operator_closes_the_signals_of_a_workflow_and_stops_its_steps(self):
+        workflow.start(self.client, id := "unserved/stopped", None)
+        page = self.open("workflow", id=id)
+        page.act("Close signals")
+        self.assertFalse(workflow.signal(self.client, id, "customs"))
+        page.click("Cancel workflow")
+        page.script("document.querySelector('dialog [name=stop_steps]').click()")
+        page.confirm("Cancel workflow")
+        for row in "Signals closed", "Steps stopped":
+            page.see(row, within="tr")
+
     def test_a_bulk_cancel_reaches_only_what_its_dialog_has_counted(self):
         def fail(id):
             self.client.append(id, '{"attempt": 1}', id="workflow/failure/1")

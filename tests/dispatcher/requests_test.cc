@@ -122,7 +122,7 @@ TEST_F(Requests, AForcedCancellationListsNoSignalThatABusyRunTakesMeanwhile) {
     return Meddler::Verdict();
   };
   EXPECT_TRUE(*await<bool>([&](WireLog& /*log*/, auto done) {
-    dispatcher::cancel_workflow(meddler, {"ship/1"}, "", true, done);
+    dispatcher::cancel_workflow(meddler, {"ship/1"}, "", dispatcher::Cancel::kForce, done);
   }));
   const auto ended = history("ship/1");
   EXPECT_THAT(ended.rbegin()[1].data, testing::StartsWith(R"({"count":2,"signals":[{"id":"c")"));
@@ -136,7 +136,7 @@ TEST_F(Requests, AForcedCancellationThatFailsAfterTellingTheParentIsInDoubt) {
     return tag == "ship/child" ? Meddler::Verdict(client::Error()) : std::nullopt;
   };
   const auto reply = await<bool>([&](WireLog& /*log*/, auto done) {
-    dispatcher::cancel_workflow(meddler, {"ship/child"}, "", true, done);
+    dispatcher::cancel_workflow(meddler, {"ship/child"}, "", dispatcher::Cancel::kForce, done);
   });
   EXPECT_EQ(reply.error().outcome, Outcome::kUnknown);
   EXPECT_TRUE(*cancel("ship/child", true));

@@ -44,8 +44,10 @@ class Undispatched : public testing::Test, protected Rig {
     return failures;
   }
   client::Reply<bool> cancel(const char* id, bool force) {
-    return await<bool>(
-        [&](WireLog& log, auto done) { dispatcher::cancel_workflow(log, {id}, "", force, done); });
+    return await<bool>([&](WireLog& log, auto done) {
+      dispatcher::cancel_workflow(log, {id}, "",
+                                  force ? dispatcher::Cancel::kForce : dispatcher::Cancel::kAsk, done);
+    });
   }
   client::Reply<client::Appended> send(const char* id, const char* signal_id) {
     return await<client::Appended>(

@@ -498,8 +498,9 @@ TEST_F(Dispatched, ACancellationWakesAndAForcedOneEnds) {
 TEST_F(Undispatched, AForcedCancellationTellsTheParentFirst) {
   start_child("ship/child", "ship/1", {});
   await_acknowledgements();
-  EXPECT_TRUE(*await<bool>(
-      [](WireLog& log, auto done) { dispatcher::cancel_workflow(log, {"ship/child"}, "lost", true, done); }));
+  EXPECT_TRUE(*await<bool>([](WireLog& log, auto done) {
+    dispatcher::cancel_workflow(log, {"ship/child"}, "lost", dispatcher::Cancel::kForce, done);
+  }));
   const std::vector<client::Record> records = history("ship/child");
   ASSERT_THAT(records, SizeIs(5));
   EXPECT_EQ(text(records[2].tag, ' ', records[2].id), "ship/1 workflow/child/k");

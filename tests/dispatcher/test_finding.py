@@ -36,6 +36,35 @@ class Finding(test_calls.FunctionCase):
     def own(self, *arguments):
         return self.cluster.run("workflows", *arguments, "--token", self.token)
 
+    def test_a_tenant_stops_the_steps_and_closes_the_signals_of_its_own(self):
+        def with_note(note):
+            histories = {id: self.show(id)["history"] for id in sorted(self.listed())}
+            return [id for id, records in histories.items() if any(it["id"] == note for it in records)]
+
+        upto, one = int(self.do("tail")), {"id": "a/ship/stuck"}
+        self.assertEqual(
+            self.call("POST", "/cancel", stop_steps="true", force="true", upto=upto, **one)[0], 400
+        )
+        self.refusal("workflows", "cancel", "a/ship/stuck", "--stop-steps", "--force", *self.flags)
+        self.assertEqual(self.call("POST", "/close-signals", id="b/ship/1", upto=upto)[0], 403)
+        self.assertEqual(self.call("POST", "/close-signals", id="a/ship/none", upto=upto)[0], 400)
+        for _ in range(2):
+            self.assertEqual(self.own("close-signals", "a/ship/1"), "closed\n")
+            self.assertEqual(self.call("POST", "/close-signals", upto=upto, **one), (200, {"closed": True}))
+        self.assertEqual(with_note("workflow/closed"), ["a/ship/1", "a/ship/stuck"])
+        self.refusal("workflows", "signal", "a/ship/1", "customs", *self.flags)
+
+        ids = [f"a/ship/stuck/{way}" for way in ("all", "command", "http")]
+        for id in ids:
+            self.own("start", id)
+        self.own("cancel", ids[0])
+        for _ in range(2):
+            self.own("cancel", "--prefix", ids[0], "--stop-steps")
+            self.assertEqual(self.own("cancel", ids[1], "--stop-steps"), "cancelled\n")
+            answer = self.call("POST", "/cancel", id=ids[2], stop_steps="true", upto=int(self.do("tail")))
+            self.assertEqual(answer, (200, {"cancelled": True}))
+        self.assertEqual([with_note("workflow/cancel"), with_note("workflow/cancel/steps")], [ids, ids])
+
     def test_a_tenant_finds_and_sees_only_its_own(self):
         self.assertEqual(self.ids(), ["a/ship/1", "a/ship/2", "a/ship/stuck"])
         self.assertEqual(self.ids(label="customer=a&c=me ü"), ["a/ship/1", "a/ship/stuck"])

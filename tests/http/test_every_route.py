@@ -78,6 +78,7 @@ ROWS = {
     "POST workflows/retry": Row(BOTH, {"id": "a/flow"}, "a/flow"),
     "POST workflows/retry-all": Row(BOTH, {"prefix": "a/flow", "state": "running", "upto": TAIL}, "a/flow"),
     "POST workflows/cancel": Row(BOTH, {"id": STARTED, "upto": TAIL}, "a/"),
+    "POST workflows/close-signals": Row(BOTH, {"id": STARTED, "upto": TAIL}, "a/"),
     "POST workflows/cancel-all": Row(BOTH, {"prefix": STARTED, "upto": TAIL}, "a/"),
     "POST workflows/restart": Row(BOTH, {"id": FAILED}, "a/"),
     "GET schedules": Row(READ, {"prefix": "a/"}),

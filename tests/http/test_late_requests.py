@@ -143,6 +143,8 @@ class LateRequests(unittest.TestCase):
             f"/v1/records?tag=t&release=true&upto={date}": "conflict",
             f"/v1/workflows/cancel?id=w&upto={date}": "conflict",
             f"/v1/workflows/cancel?id=w&force=true&upto={date}": "conflict",
+            f"/v1/workflows/cancel?id=w&stop_steps=true&upto={date}": "conflict",
+            f"/v1/workflows/close-signals?id=w&upto={date}": "conflict",
         }
         with self.paused_engine():
             callers = [self.send_late(target) for target in targets]
@@ -164,6 +166,7 @@ class LateRequests(unittest.TestCase):
             ("release", {"tag": "t", "before": 2}),
             ("records", {"tag": "t", "release": "true"}),
             ("workflows/cancel", {"id": "w"}),
+            ("workflows/close-signals", {"id": "w"}),
         ):
             status, error = self.other.call("POST", f"/v1/{path}", b"", None, query)
             self.assertEqual((status, error["tail"], error["outcome"]), (400, tail, "not_applied"), query)

@@ -218,7 +218,7 @@ def retrying(log, name):
     yield lambda: len(list(log.held(name)))
 
 
-@story("POST workflows/cancel", may_fail=True)
+@story("POST workflows/cancel", "POST workflows/close-signals", may_fail=True)
 def cancelling(log, name):
     workflow.start(log, name, None)
     yield {"id": name, "upto": log.tail()}, ""

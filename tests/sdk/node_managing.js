@@ -66,6 +66,14 @@ assert.deepEqual(await workflow.cancelAll(client, "js/", { labels, reason: "clos
 assert.match((await awaitRows(1, { state: "cancelled", labels }))[0].error, /closed/);
 assert.equal(await workflow.retry(client, "js/1"), false);
 
+for (const id of ["unserved/1", "unserved/2"]) await workflow.start(client, id);
+assert.equal(await workflow.closeSignals(client, "unserved/1"), true);
+assert.equal(await workflow.signal(client, "unserved/1", "go"), false);
+assert.equal(await workflow.closeSignals(client, "js/1"), false);
+assert.equal(await workflow.cancel(client, "unserved/1", "", { stopSteps: true }), true);
+assert.deepEqual(await workflow.cancelAll(client, "unserved/2", { stopSteps: true }), ["unserved/2"]);
+for (const id of ["unserved/1", "unserved/2"]) assert.ok(await client.byId(id, "workflow/cancel/steps"));
+
 await client.append("js/2", '{"step": "step/new", "run": "killed"}', { id: "call/0123456789abcdef/1" });
 await workflow.signal(client, "js/2", "go", "on");
 await awaitRows(1, { state: "halted" });

@@ -204,6 +204,13 @@ class Managing(unittest.TestCase):
                 self.assertTrue(await workflow.retry_async(client, "async/2", abandon_claims=True))
                 self.assertEqual(await workflow.retry_all_async(client, "async/"), ["async/1", "async/2"])
                 self.assertEqual(await workflow.cancel_all_async(client, "async/", labels=ACME), ["async/1"])
+                await workflow.start_async(client, "idle/1")
+                self.assertTrue(await workflow.close_signals_async(client, "idle/1"))
+                self.assertFalse(await workflow.signal_async(client, "idle/1", "go"))
+                self.assertEqual(
+                    await workflow.cancel_all_async(client, "idle/", stop_steps=True), ["idle/1"]
+                )
+                self.assertTrue(await client.by_id("idle/1", "workflow/cancel/steps"))
                 await workflow.register_async(client, "async/", self.url, concurrency=3, call_timeout=90.5)
                 self.assertIn("3 at once\t90.5 s", self.cluster.run("functions", "list"))
                 self.await_rows(["async/1"], "async/", state="cancelled")

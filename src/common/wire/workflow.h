@@ -16,6 +16,8 @@ inline constexpr Bytes kSignalPrefix = "signal/";
 inline constexpr Bytes kWorkflowPrefix = "workflow/";
 inline constexpr Bytes kSuspendPrefix = "workflow/suspend/";
 inline constexpr Bytes kInputId = "input";
+// The workflow refuses the signals that follow it.
+inline constexpr Bytes kClosedId = "workflow/closed";
 inline constexpr Bytes kStartId = "workflow/start";
 inline constexpr Bytes kResultId = "result";
 

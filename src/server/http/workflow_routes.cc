@@ -148,14 +148,21 @@ void retry_all(WorkflowFinder& finder, Exchange& exchange) {
   act_on_all(finder, exchange, query, BulkAction::kRetry, action);
 }
 
+dispatcher::Cancel take_cancel(QueryString& query) {
+  const bool force = query.take_flag("force");
+  if (!query.take_flag("stop_steps")) return force ? dispatcher::Cancel::kForce : dispatcher::Cancel::kAsk;
+  if (force) query.fail("`stop_steps` runs the undos and `force` doesn't, so give only one of them");
+  return dispatcher::Cancel::kStopSteps;
+}
+
 void cancel_all(WorkflowFinder& finder, Exchange& exchange) {
-  const auto action = [reason = exchange.query.take("reason").value_or(""),
-                       force = exchange.query.take_flag("force"), passed = exchange.take_since()](
-                          dispatcher::Log& log, const Summary& row, const auto& done) {
+  const auto action = [reason = exchange.query.take("reason").value_or(""), how = take_cancel(exchange.query),
+                       passed = exchange.take_since()](dispatcher::Log& log, const Summary& row,
+                                                       const auto& done) {
     // It started by `upto`, but may have made a checkpoint since.
     dispatcher::Addressee to{row.id, passed, row.last};
     to.passed->upto = row.last;
-    dispatcher::cancel_workflow(log, to, reason, force, done);
+    dispatcher::cancel_workflow(log, to, reason, how, done);
   };
   const dispatcher::Query query = take_query(exchange.query);
   if (query.prefix.empty() && query.labels.empty() && query.state.empty() &&
@@ -252,16 +259,26 @@ void signal_workflow(Exchange& exchange) {
                               keeping(log, exchange.answer(answer_to_append)));
 }
 
+// For a call that must spare a later workflow with the same ID. Null if the call has been answered.
+auto begin_upto(Exchange& exchange, dispatcher::Addressee& to) {
+  to.upto = to.passed->upto = exchange.query.take_number("upto");
+  client::Session* session = exchange.begin_dated(to.upto.has_value());
+  return session == nullptr ? nullptr : log_for(*session, exchange.timeout);
+}
+
 void cancel_workflow(Exchange& exchange) {
   dispatcher::Addressee to = take_addressee(exchange);
   const std::string reason = exchange.query.take("reason").value_or("");
-  const bool force = exchange.query.take_flag("force");
-  to.upto = to.passed->upto = exchange.query.take_number("upto");
-  client::Session* session = exchange.begin_dated(to.upto.has_value());
-  if (session == nullptr) return;
-  const auto log = log_for(*session, exchange.timeout);
-  dispatcher::cancel_workflow(*log, to, reason, force,
-                              keeping(log, exchange.answer(answer_when_decided("cancelled", 200))));
+  const dispatcher::Cancel how = take_cancel(exchange.query);
+  if (const auto log = begin_upto(exchange, to))
+    dispatcher::cancel_workflow(*log, to, reason, how,
+                                keeping(log, exchange.answer(answer_when_decided("cancelled", 200))));
+}
+
+void close_signals(Exchange& exchange) {
+  dispatcher::Addressee to = take_addressee(exchange);
+  if (const auto log = begin_upto(exchange, to))
+    dispatcher::close_signals(*log, to, keeping(log, exchange.answer(answer_when_decided("closed", 200))));
 }
 
 void restart_workflow(Exchange& exchange) {
@@ -308,6 +325,7 @@ Routes workflow_routes(const RouteContext& context) {
                 {{"POST", Late::kAdds}, "/v1/workflows/start", start_workflow, Body::kTaken},
                 {{"POST", Late::kAdds}, "/v1/workflows/signal", signal_workflow, Body::kTaken},
                 {{"POST", Late::kHasToken}, "/v1/workflows/cancel", cancel_workflow},
+                {{"POST", Late::kHasToken}, "/v1/workflows/close-signals", close_signals},
                 {{"POST", Late::kAdds}, "/v1/workflows/restart", restart_workflow}};
   std::ranges::copy(schedule_routes(context.options, finder), std::back_inserter(routes));
   return routes;

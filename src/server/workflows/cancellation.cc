@@ -14,12 +14,33 @@ using State = Standing::State;
 
 // A run that meets it acts no more, and finishes the forced end if nothing else does.
 constexpr Bytes kEndingId = "workflow/ending";
+// An SDK that doesn't know this note would go on with the steps, so it must refuse the history.
+constexpr Bytes kStopStepsData = R"({"workflow_format":7})";
 
 client::Error started_later(uint64_t seq) {
   return {.code = ErrorCode::kConflict,
           .seq = seq,
           .message =
               "the workflow's round began after `upto`, and it may be a later workflow, so nothing was done"};
+}
+
+bool is_later(const Addressee& to, uint64_t seq) { return to.upto && seq > *to.upto; }
+
+// Of a workflow that hasn't ended.
+std::optional<client::Error> refusal_for(const Addressee& to, const Standing& standing) {
+  if (standing.state == State::kGone) return gone(standing);
+  if (standing.state == State::kUnstarted || standing.evidence == 0) return unstarted();
+  if (is_later(to, standing.round)) return started_later(standing.round);
+  return std::nullopt;
+}
+
+// Another caller's note with this ID will do too. The value is false if it comes too late.
+void append_once(Log& log, const Addressee& to, Bytes id, Bytes data, const Callback<bool>& done) {
+  log.append_one({.tag = to.id, .data = data, .id = id, .passed = to.passed, .hold = Hold::kHoldIfNew},
+                 [done](const Appended& reply) {
+                   if (reply || reply.error().code == ErrorCode::kIdReused) return done(true);
+                   is_too_late(reply.error()) ? done(false) : done(reply.error());
+                 });
 }
 
 // A child's result, from its note to its parent. The values keep their spelling.
@@ -60,16 +81,13 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   void on_standing(const Standing& standing) {
     standing_ = standing;
     if (standing.state == State::kEnded) return done_(false);
-    if (standing.state == State::kGone) return force_ ? look_for_workflow() : done_(gone(standing));
-    if (standing.state == State::kUnstarted || standing.evidence == 0) return done_(unstarted());
-    if (is_later(standing.round)) return done_(started_later(standing.round));
+    if (standing.state == State::kGone && force_) return look_for_workflow();
+    if (const auto refusal = refusal_for(to_, standing)) return done_(*refusal);
     if (force_) return find_parent();
     // A trim may have taken the first cancel, whose request ID would have kept this one out.
     if (standing.was_cancelled) return done_(true);
-    append(kCancelId, note(), Hold::kHoldIfNew);
+    append_once(log_, to_, kCancelId, note(), done_);
   }
-
-  bool is_later(uint64_t seq) const { return to_.upto && seq > *to_.upto; }
 
   // Any tag may have lost records. Ending one that is no workflow would release the rest.
   void look_for_workflow() {
@@ -84,8 +102,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
   void end_lost(const uint64_t& evidence) {
     if (evidence == 0)
       return done_(invalid("the tag has lost records, and nothing shows that it is a workflow"));
-    is_later(evidence) ? done_(started_later(evidence))
-                       : append(wire::kResultId, kLostResult, Hold::kEndWorkflow);
+    is_later(to_, evidence) ? done_(started_later(evidence)) : append_result(kLostResult);
   }
 
   // Whoever may append to the workflow could have named any parent, and this call may have wider rights. Once
@@ -150,7 +167,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
 
   void list(const Standing& standing) {
     if (standing.state == State::kEnded) return read_result();
-    if (standing.state == State::kGone) return append(wire::kResultId, result_, Hold::kEndWorkflow);
+    if (standing.state == State::kGone) return append_result(result_);
     last_ = standing.last;
     list_untaken(log_, to_.id, standing, then(&Cancellation::on_untaken));
   }
@@ -165,7 +182,7 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
                   if (reply || reply.error().code != ErrorCode::kIdReused) return self->finish(reply);
                   // A run may have died between its own list and its result.
                   self->done_ = after(reply.error(), self->done_);
-                  self->append(wire::kResultId, self->result_, Hold::kEndWorkflow);
+                  self->append_result(self->result_);
                 });
   }
 
@@ -194,15 +211,19 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
 
   std::string note() const { return text('{', kFormatField, field("reason", reason_), '}'); }
 
-  void append(Bytes id, Bytes data, Hold hold) {
-    log_.append_one({.tag = to_.id, .data = data, .id = id, .passed = to_.passed, .hold = hold},
+  void append_result(Bytes data) {
+    log_.append_one({.tag = to_.id,
+                     .data = data,
+                     .id = wire::kResultId,
+                     .passed = to_.passed,
+                     .hold = Hold::kEndWorkflow},
                     [self = shared_from_this()](const Appended& reply) { self->finish(reply); });
   }
 
   void finish(const Appended& reply) {
     if (reply || is_too_late(reply.error())) return done_(reply.ok());
-    // Another cancellation came first, or another result.
-    reply.error().code == ErrorCode::kIdReused ? done_(!force_) : done_(reply.error());
+    // Another result came first.
+    reply.error().code == ErrorCode::kIdReused ? done_(false) : done_(reply.error());
   }
 
   Log& log_;
@@ -218,8 +239,26 @@ class Cancellation : public std::enable_shared_from_this<Cancellation> {
 
 }  // namespace
 
-void cancel_workflow(Log& log, const Addressee& to, Bytes reason, bool force, Callback<bool> done) {
-  std::make_shared<Cancellation>(log, to, reason, force, std::move(done))->begin();
+void cancel_workflow(Log& log, const Addressee& to, Bytes reason, Cancel how, Callback<bool> done) {
+  if (how == Cancel::kStopSteps) {
+    done = [&log, to, done](const Reply<bool>& cancelled) {
+      if (!cancelled || !*cancelled) return done(cancelled);
+      // The cancel may have ended it already.
+      append_once(log, to, kStopStepsId, kStopStepsData, [rest = in_doubt(done)](const Reply<bool>& stopped) {
+        stopped ? rest(true) : rest(stopped);
+      });
+    };
+  }
+  std::make_shared<Cancellation>(log, to, reason, how == Cancel::kForce, std::move(done))->begin();
+}
+
+void close_signals(Log& log, const Addressee& to, const Callback<bool>& done) {
+  read_standing(log, to.id, [&log, to, done](const Reply<Standing>& standing) {
+    if (!standing) return done(standing.error());
+    if (standing->state == State::kEnded) return done(false);
+    if (const auto refusal = refusal_for(to, *standing)) return done(*refusal);
+    append_once(log, to, kClosedId, "{}", done);
+  });
 }
 
 }  // namespace metalog::dispatcher

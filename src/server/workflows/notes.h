@@ -12,6 +12,9 @@ using wire::kStartId;
 // In place of a start, if the workflow's own process runs it.
 inline constexpr Bytes kSelfRunId = "workflow/run";
 inline constexpr Bytes kCancelId = "workflow/cancel";
+// From here on, the cancel also stops the operations that have no option.
+inline constexpr Bytes kStopStepsId = "workflow/cancel/steps";
+using wire::kClosedId;
 using wire::kSuspendPrefix;
 inline constexpr Bytes kFailurePrefix = "workflow/failure/";
 // The number of the record before it follows, so that the note can be found after an erasure.

@@ -30,7 +30,7 @@ void RecentRequests::read_notes(const std::string& tag, size_t pages, const FanO
     if (!page) return read_notes(tag, pages - 1, done);
     for (const client::Record& note : *page) {
       if (note.id.starts_with(kRetryPrefix)) requests_[std::string(note.tag)].retry = note.seq;
-      if (note.id == kCancelId ||
+      if (note.id == kCancelId || note.id == kStopStepsId ||
           (note.id == wire::kResultId && outcome_of(note.data) == Outcome::kCancelled))
         requests_[std::string(note.tag)].cancel = note.seq;
     }

@@ -23,6 +23,12 @@ struct StartOptions {
   bool is_restored = false;  // It may have run in a part of the log that a restore has lost.
 };
 
+enum class Cancel : uint8_t {
+  kAsk,        // Its function is called, and may compensate.
+  kStopSteps,  // The same, but only undos and operations that say so are spared.
+  kForce,      // It ends at once, and its function isn't called.
+};
+
 // The value is false if the workflow had been started before, whatever its input was. If it was run without
 // the cluster so far, the cluster runs it from now on.
 void start_workflow(Log& log, const Addressee& to, std::string_view input, const StartOptions& options,
@@ -30,9 +36,10 @@ void start_workflow(Log& log, const Addressee& to, std::string_view input, const
 // Without a `signal_id`, the caller mustn't repeat it.
 void signal_workflow(Log& log, const Addressee& to, std::string_view event, std::string_view value,
                      std::string_view signal_id, const Callback<client::Appended>& done);
-// Its function is called, and may compensate. With `force` it ends at once, and isn't called. The value is
-// false if it had ended before.
-void cancel_workflow(Log& log, const Addressee& to, std::string_view reason, bool force, Callback<bool> done);
+// The value is false if it had ended before.
+void cancel_workflow(Log& log, const Addressee& to, std::string_view reason, Cancel how, Callback<bool> done);
+// It refuses further signals, and keeps those that it has. The value is false if it has ended.
+void close_signals(Log& log, const Addressee& to, const Callback<bool>& done);
 // Has its function called now. The value is false if it has ended.
 void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done);
 // The same, after it has abandoned the claims at which the workflow halts, if any.

@@ -17,6 +17,7 @@ BIN = os.path.abspath(os.environ.get("METALOG_BINARY", "build/bin/metalog"))
 PYTHON_SDK = os.path.abspath("clients/python/src")
 TS_SDK = os.path.abspath("clients/typescript/dist/index.js")
 CONTROL = "--control" in sys.argv
+SAFE = "--safe" in sys.argv  # The case of a limit takes the way that the manual advises.
 MIB = 1 << 20
 # The kit outwaits the product's own timeouts. This only keeps a broken case from hanging.
 PATIENCE_S = 60

@@ -1,12 +1,10 @@
-"""docs/cancelling.md: until a cancelled task gets its `CancelledError`, "the tasks that it has started are
-held at such operations and at asyncio's queues, so they take no signal or item". Two workers ship parcels
-from a queue with one carrier. Their pool is cancelled while each is in a plain step, and the workflow ships
-what is left in the queue with another carrier. Right: each parcel is shipped once.
+"""Two workers ship parcels from a queue with one carrier. Their pool is cancelled while each is in a plain
+step, and the workflow ships what is left in the queue with another carrier. Right: each is shipped once.
 
-In the control the queue is empty until those plain steps have ended.
+In the control the queue is empty until those plain steps have ended. --safe: those steps are droppable.
 """
 
-from kit.case import CONTROL, given, until, verdict
+from kit.case import CONTROL, SAFE, given, until, verdict
 from kit.workflows import World
 
 SOURCE = """
@@ -19,7 +17,7 @@ async def ship(context, fills_late):
         while True:
             n = await queue.get()
             await context.step(f"dhl {n}", call(f"ship {n}"), cancellable=True)
-            await context.step(f"mail {n}", call(f"mail {n}"))
+            await context.step(f"mail {n}", call(f"mail {n}")%s)
     async def workers():
         await asyncio.gather(worker(), worker())
     pool = asyncio.create_task(workers())
@@ -31,7 +29,7 @@ async def ship(context, fills_late):
     while not queue.empty():
         n = queue.get_nowait()
         await context.step(f"ups {n}", call(f"ship {n}"))
-"""
+""" % (", droppable=True" * SAFE)
 
 with World() as w:
     w.serve("aio", SOURCE)

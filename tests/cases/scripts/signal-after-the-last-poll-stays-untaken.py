@@ -1,13 +1,15 @@
 """A till polls until it has no more deposits, and then books their sum in a step. A deposit is signalled
 during that step. Right: it is refused, or it is in the sum. --control: it comes before the polls.
+--safe: the till closes its signals first.
 """
 
-from kit.case import CONTROL, given, until, verdict
+from kit.case import CONTROL, SAFE, given, until, verdict
 from kit.workflows import World
 
 PYTHON = """
 async def till(context, _):
     await context.step("open", lambda key: bank("open", key, context.id))
+    %s
     total = 0
     try:
         while True:
@@ -16,7 +18,7 @@ async def till(context, _):
         pass
     await context.step("close", lambda key: bank("close", key, context.id))
     return total
-"""
+""" % ("await context.close_signals()" * SAFE)
 with World() as w:
     w.serve("aio", PYTHON)
     gate = w.bank.delay("open" if CONTROL else "close", id := "aio/till/1")

@@ -1,8 +1,8 @@
 """Three parcels are charged, and take turns at p-limit for a wait that has no option. After a cancel, every
-charge must be refunded. --control: the limiter has room for all.
+charge must be refunded. --control: the limiter has room for all. --safe: the waits are cancellable.
 """
 
-from kit.case import CONTROL, given, until, verdict
+from kit.case import CONTROL, SAFE, given, until, verdict
 from kit.workflows import World
 from metalog import workflow
 
@@ -16,14 +16,14 @@ async function ship(context, room) {
   await Promise.all([0, 1, 2].map(async (n) => {
     await book(`charge ${n}`, true);
     try {
-      await limit(() => context.waitFor(`customs ${n}`));
+      await limit(() => context.waitFor(`customs ${n}`%s));
     } catch (error) {
       await book(`refund ${n}`, false);
       throw error;
     }
   }));
 }
-"""
+""" % (", { cancellable: true }" * SAFE)
 with World() as w:
     w.serve("ts", SOURCE)
     w.start(id := "ts/ship/1", 3 if CONTROL else 1)

@@ -3,7 +3,8 @@
 // A branch that goes on afterwards may be a handler, or a loop that nobody awaits. Where only its author can
 // tell which, the run fails and names the operation.
 import type { Beliefs } from "./beliefs.js";
-import { Abandoned, Cancelled } from "./errors.js";
+import { type Entry, STOP_STEPS } from "./entries.js";
+import { Abandoned, Cancelled, Undecided } from "./errors.js";
 import type { History } from "./history.js";
 import { type Position, positionOf, precedes } from "./position.js";
 import type { Recorder } from "./recorder.js";
@@ -52,6 +53,7 @@ export class Interruption {
   #hasReturned = false;
   #lateSteps: Map<string, number> | undefined;
   #refusedWaits = 0;
+  #turnsPastStop: Set<number> | undefined;
 
   constructor({ history, beliefs }: Recorder) {
     this.#history = history;
@@ -63,6 +65,15 @@ export class Interruption {
   /** Whether the workflow has been given it. */
   knowsOfCancel(): boolean {
     return this.gaveCancel || this.#wasCancelled;
+  }
+
+  isPast(): boolean {
+    return this.wasGiven || this.#wasCancelled;
+  }
+
+  /** The record from which on the cancel also stops the operations that have no option. */
+  stop(): Entry | undefined {
+    return this.#history.get(STOP_STEPS);
   }
 
   noteEnd(result: Content): void {
@@ -95,21 +106,28 @@ export class Interruption {
    * may have lacked the mark.
    */
   refusesWait(id: string): boolean {
-    if ((!this.wasGiven && !this.#wasCancelled) || !this.#beliefs.hold("refused waits")) return false;
+    if (!this.isPast() || !this.#beliefs.hold("refused waits")) return false;
     if (++this.#refusedWaits <= MAX_REFUSED_WAITS) return true;
-    throw new Error(`a loop of ${this.#history.tag} keeps catching the error of '${id}'`);
+    throw new Undecided(`a loop of ${this.#history.tag} keeps catching the error of '${id}'`);
   }
 
   /** A catch-all may have taken `Abandoned` for a failure, and must not begin its fallback. */
   checkUnmarked(id: string): void {
     if (!this.wasGiven || this.gaveCancel || !this.#hasReturned) return;
     const problem = `has returned, and a branch that it left behind has begun '${id}'`;
-    throw new Error(`${this.#history.tag} ${problem}: ${ADVICE}`);
+    throw new Undecided(`${this.#history.tag} ${problem}: ${ADVICE}`);
   }
 
   stuckAt(id: string): Error {
     const problem = `has ended, and a branch that it left behind waits at '${id}'`;
-    return new Error(`${this.#history.tag} ${problem}: ${ADVICE}`);
+    return new Undecided(`${this.#history.tag} ${problem}: ${ADVICE}`);
+  }
+
+  /** A loop that catches every error would have its operations stopped for ever. */
+  checkPastStop(id: string, horizon: bigint, turn: number): void {
+    const stop = this.stop();
+    if (stop && horizon >= stop.seq && (this.#turnsPastStop ??= new Set()).add(turn).size > MAX_LATE_STEPS)
+      throw new Undecided(`${this.#history.tag} has had its steps stopped, and has gone on to '${id}'`);
   }
 
   /** A branch that has been left behind begins an unmarked step. */
@@ -120,7 +138,7 @@ export class Interruption {
 
   checkLateStep(id: string): void {
     if ((this.#lateSteps?.get(id) ?? 0) <= MAX_LATE_STEPS) return;
-    throw new Error(
+    throw new Undecided(
       `a branch of ${this.#history.tag} was told to stop, and has gone on to '${id}': ` +
         "give that step cancellable: true, or false if it must be made",
     );

@@ -51,6 +51,15 @@ export function retry(client: Client, workflow: string, { abandonClaims = false 
   });
 }
 
+/** Has it refuse further signals, and keep those that it has. False if it has ended. */
+export function closeSignals(client: Client, workflow: string): Promise<boolean> {
+  return withCurrent(client, async (client) => {
+    const parameters = { id: workflow, upto: await client.tail() };
+    return ((await client.api("POST", "/v1/workflows/close-signals", { parameters })) as { closed: boolean })
+      .closed;
+  });
+}
+
 /**
  * Continues a failed workflow from a step, as a new one, and gives that one's ID.
  * Without `force`, it is refused if an effect could be repeated.
@@ -79,9 +88,18 @@ export function retryAll(
 export function cancelAll(
   client: Client,
   prefix = "",
-  { reason = "", dryRun, ...filters }: Filters & { reason?: string; dryRun?: boolean } = {},
+  {
+    reason = "",
+    stopSteps,
+    dryRun,
+    ...filters
+  }: Filters & { reason?: string; stopSteps?: boolean; dryRun?: boolean } = {},
 ): Promise<string[]> {
-  return act(client, "/cancel-all", prefix, filters, { reason: reason || undefined, dry_run: dryRun });
+  return act(client, "/cancel-all", prefix, filters, {
+    reason: reason || undefined,
+    stop_steps: stopSteps || undefined,
+    dry_run: dryRun,
+  });
 }
 
 function act(

@@ -52,13 +52,10 @@ export class Polls {
   async endWith(result: Content | undefined, checkCode: () => void): Promise<void> {
     const history = this.#history;
     if ((this.#reopened ?? 0) >= MAX_TAKEN_BACK) return;
-    for (
-      let conflicts = 0;
-      conflicts < MAX_CONFLICTS && !history.hasEnded && !history.get(CLOSED);
-      conflicts++
-    ) {
+    for (let conflicts = 0; conflicts < MAX_CONFLICTS && !history.hasEnded; conflicts++) {
       const poll = [...(this.#last?.values() ?? [])].find((it) => history.inbox?.first(it.event));
       if (poll) await this.recorder.extend({ [poll.reopening]: { workflow_format: FORMAT_6 } });
+      else if (history.closedAt()) return;
       else if (!result) await this.recorder.extend({ [CLOSED]: {} });
       else
         await this.recorder.extend(history.inbox?.size ? { untaken: history.untaken(), result } : { result });

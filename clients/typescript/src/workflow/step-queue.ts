@@ -19,6 +19,8 @@ function withStep(steps: Step[], step: Step): Step[] {
 export class StepQueue {
   /** When to `take` again at the latest, by the monotonic clock. */
   failsAt = Infinity;
+  /** With which a step has ended the run. */
+  failure: Step["failure"];
   #uncalled = NONE;
   /** They have queued a record, and go on when the history does. */
   #recording = NONE;
@@ -38,6 +40,11 @@ export class StepQueue {
   noteNewRecords(): void {
     for (const step of this.#recording) this.add(step);
     this.#recording = NONE;
+  }
+
+  /** Before the first `take`: all that have begun and lack an outcome, also those that were dropped. */
+  unrecorded(): Step[] {
+    return this.#uncalled.filter((it) => !it.position());
   }
 
   /** After `take`: those that are left to another run, or wait for one. */
@@ -102,6 +109,7 @@ export class StepQueue {
     }
     const step = failed.reduce((first, it) => (it.inStep && !first.inStep ? it : first));
     if (dispatch) dispatch.failedStep = step.name;
+    this.failure = step.failure;
     throw step.failure?.error;
   }
 }

@@ -31,15 +31,25 @@ interface Registered {
 }
 
 export class Undos {
-  readonly #all: Registered[] = [];
+  #all: Registered[] = [];
+  #left: Step[] = [];
 
   add(turn: number, step: Step, undo: Undo): void {
     this.#all.push({ turn, step, undo });
   }
 
-  /** Their calls may still be under way, and must end before their undos. */
-  droppedSteps(): Step[] {
-    return this.#latestFirst().flatMap(({ step }) => (step.isAbandoned ? [step] : []));
+  /** The function goes no further. Its steps that may have been called still get their outcomes. */
+  giveUp(unrecorded: Step[]): void {
+    const begun = unrecorded.filter((it) => it.claims.wereMade());
+    this.#left = begun.filter((it) => !(it.cancellable || it.isAbandoned || it.claims.hasUndo || it.isUndo));
+    const uncalled = new Set(unrecorded.filter(({ claims }) => !claims.wereMade() && !claims.mayLackACall()));
+    this.#all = this.#all.filter(({ step }) => !uncalled.has(step));
+  }
+
+  /** Their calls may still be under way, and must end before the undos. */
+  unfinishedSteps(): Step[] {
+    const steps = this.#latestFirst().map(({ step }) => step);
+    return [...this.#left, ...steps.filter((it) => it.isAbandoned || !it.position())];
   }
 
   /**

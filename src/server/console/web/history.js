@@ -127,7 +127,12 @@ class Grouping {
       case "workflow/retry":
         return this.#add(record, "Retry requested", {});
       case "workflow/cancel":
+        if (record.id === "workflow/cancel/steps") return this.#add(record, "Steps stopped", {});
         return this.#add(record, "Cancel requested", { note: text(content.reason) });
+      case "workflow/closed":
+        return this.#add(record, "Signals closed", {});
+      case "gave_up":
+        return this.#add(record, "Function given up", { tone: "amber", note: text(content.error) });
       case "result":
         return this.#add(record, "Ended", outcomeOf(content));
     }

@@ -3,12 +3,6 @@
 #include "server/storage/replica/admission.h"
 
 namespace metalog::storage {
-namespace {
-
-// A child must tell its parent before its result, so it turns signals away with this record.
-constexpr Bytes kClosedId = "workflow/closed";
-
-}  // namespace
 
 bool Proposal::is_start() const {
   return conditions.hold == wire::HoldChange::kHold && records.size() == 2 &&
@@ -74,7 +68,7 @@ Ruling Admission::rule_on_signal(const Proposal& proposal) {
   Lookup lookup = find_id(tag, wire::kResultId, record, result, trimmed);
   if (lookup == Lookup::kReady && !result && record.id.starts_with(wire::kSignalPrefix) &&
       context_.state().version() >= kSecondClusterVersion)
-    lookup = find_id(tag, kClosedId, record, result, trimmed);
+    lookup = find_id(tag, wire::kClosedId, record, result, trimmed);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   // A result that isn't ordered yet may never be.
   if (result) return result->seq == SeqNum() ? Ruling{Ruling::Kind::kWait} : refuse_as_ended(result->seq);

@@ -8,7 +8,7 @@ still have had its effect, so every claim binds the code until the step has an o
 from collections.abc import Sequence
 
 from ._causes import summary_of
-from ._entries import CALL_PREFIX, Claim, Entry
+from ._entries import CALL_PREFIX, STOP_STEPS, Claim, Entry
 from ._recorder import Recorder
 from ._renewals import Renewals
 from ._timer import Timer, timer_fields
@@ -98,7 +98,8 @@ class Claims:
         if not (dispatch := self._recorder.dispatch):
             return not has_called
         times = [it.time for it in others if it is others[0] or not it.fields.get("stopping")]
-        cancel = self._history.cancel if self.has_shared() else None  # Calls under that one have no times.
+        # Calls under the shared claim have no times.
+        cancel = (self._history.get(STOP_STEPS) or self._history.cancel) if self.has_shared() else None
         return not dispatch.is_two_timeouts_past(max(*times, cancel.time if cancel else 0))
 
     def are_suspect(self) -> bool:

@@ -14,7 +14,7 @@ from ..errors import IdReused, MetalogError
 from ._async_run import AsyncContext
 from ._blocking_run import Context
 from ._checkpoints import Checkpoint
-from ._entries import CANCEL, CANCEL_FORMAT
+from ._entries import CANCEL, CANCEL_FORMAT, FORMAT_7, STOP_STEPS
 from ._errors import value_of
 from ._io import AsyncIo, BlockingIo, Io, complete
 from ._reader import Reader
@@ -111,13 +111,18 @@ async def result_async(client: AsyncClient, workflow: str, *, timeout: float = m
     return await _result(AsyncIo(client), workflow, timeout)
 
 
-def cancel(client: Client, workflow: str, reason: str = "") -> bool:
-    """Has the workflow's operations raise Cancelled, once. False if it hasn't begun, or has ended."""
-    return complete(_cancel(BlockingIo(client), workflow, reason))
+def cancel(client: Client, workflow: str, reason: str = "", *, stop_steps: bool = False) -> bool:
+    """Has the workflow's operations raise Cancelled, once. False if it hasn't begun, or has ended.
+
+    With `stop_steps`, also after an earlier cancel, it spares only undos and what has `cancellable=False`.
+    """
+    return complete(_cancel(BlockingIo(client), workflow, reason, stop_steps))
 
 
-async def cancel_async(client: AsyncClient, workflow: str, reason: str = "") -> bool:
-    return await _cancel(AsyncIo(client), workflow, reason)
+async def cancel_async(
+    client: AsyncClient, workflow: str, reason: str = "", *, stop_steps: bool = False
+) -> bool:
+    return await _cancel(AsyncIo(client), workflow, reason, stop_steps)
 
 
 def show(client: Client, workflow: str) -> Status | None:
@@ -158,17 +163,24 @@ async def _start(io: Io, id: str, input: Content) -> bool:
     return await start_or_adopt(io, id, start_records(input, os.urandom(16).hex()))
 
 
-async def _cancel(io: Io, workflow: str, reason: str) -> bool:
+async def _cancel(io: Io, workflow: str, reason: str, stop_steps: bool) -> bool:
     if not isinstance(reason, str):
         raise TypeError(f"the reason must be a string, not {reason!r}")
     reader = Reader(io, workflow)
     if not (await reader.open_if_kept() and is_workflows(reader.history)) or reader.history.get("result"):
         return False
-    if reader.history.cancel or reader.history.start.get("was_cancelled"):
-        return True
-    data = encode({"workflow_format": CANCEL_FORMAT} | ({"reason": reason} if reason else {}))
+    was_cancelled = reader.history.cancel or reader.history.start.get("was_cancelled")
+    note = {"workflow_format": CANCEL_FORMAT} | ({"reason": reason} if reason else {})
+    if not (was_cancelled or await _append_once(io, workflow, CANCEL, note)):
+        return False
+    if stop_steps:
+        await _append_once(io, workflow, STOP_STEPS, {"workflow_format": FORMAT_7})
+    return True
+
+
+async def _append_once(io: Io, workflow: str, id: str, note: Content) -> bool:
     try:
-        return await append_note(io, workflow, CANCEL, data)
+        return await append_note(io, workflow, id, encode(note))
     except IdReused:
         return True
 

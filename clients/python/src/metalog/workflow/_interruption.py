@@ -6,7 +6,8 @@ tell which, the run fails and names the operation.
 
 from typing import NamedTuple
 
-from ._errors import Abandoned, Cancelled
+from ._entries import STOP_STEPS, Entry
+from ._errors import Abandoned, Cancelled, Undecided
 from ._recorder import Recorder
 from ._timer import Position, position_of
 from ._values import Content
@@ -49,10 +50,18 @@ class Interruption:
         self._has_returned = False
         self._late_steps: dict[str, int] = {}
         self._refused_waits = 0
+        self._turns_past_stop: set[int] = set()
 
     def knows_of_cancel(self) -> bool:
         """Whether the workflow has been given it."""
         return self.gave_cancel or self._was_cancelled
+
+    def is_past(self) -> bool:
+        return self.was_given or self._was_cancelled
+
+    def stop(self) -> Entry | None:
+        """The record from which on the cancel also stops the operations that have no option."""
+        return self._history.get(STOP_STEPS)
 
     def note_end(self, result: Content) -> None:
         self._has_returned = "error" not in result
@@ -78,22 +87,29 @@ class Interruption:
     def refuses_wait(self, id: str) -> bool:
         """Whether a cancellable wait that begins now gets the error at once. That leaves no record, and
         earlier code may have lacked the mark."""
-        if not ((self.was_given or self._was_cancelled) and self._beliefs.hold("refused waits")):
+        if not (self.is_past() and self._beliefs.hold("refused waits")):
             return False
         self._refused_waits += 1
         if self._refused_waits > _MAX_REFUSED_WAITS:
-            raise RuntimeError(f"a loop of {self._history.tag} keeps catching the error of {id!r}")
+            raise Undecided(f"a loop of {self._history.tag} keeps catching the error of {id!r}")
         return True
 
     def check_unmarked(self, id: str) -> None:
         """A catch-all may have taken `Abandoned` for a failure, and must not begin its fallback."""
         if self.was_given and not self.gave_cancel and self._has_returned:
             problem = f"has returned, and a branch that it left behind has begun {id!r}"
-            raise RuntimeError(f"{self._history.tag} {problem}: {_ADVICE}")
+            raise Undecided(f"{self._history.tag} {problem}: {_ADVICE}")
 
     def stuck_at(self, id: str) -> Exception:
         problem = f"has ended, and a branch that it left behind waits at {id!r}"
-        return RuntimeError(f"{self._history.tag} {problem}: {_ADVICE}")
+        return Undecided(f"{self._history.tag} {problem}: {_ADVICE}")
+
+    def check_past_stop(self, id: str, horizon: int, turn: int) -> None:
+        """A loop that catches every error would have its operations stopped for ever."""
+        if (stop := self.stop()) and horizon >= stop.seq:
+            self._turns_past_stop.add(turn)
+            if len(self._turns_past_stop) > _MAX_LATE_STEPS:
+                raise Undecided(f"{self._history.tag} has had its steps stopped, and has gone on to {id!r}")
 
     def count_late_step(self, id: str) -> None:
         """A branch that has been told to stop begins an unmarked step."""
@@ -101,7 +117,7 @@ class Interruption:
 
     def check_late_step(self, id: str) -> None:
         if self._late_steps.get(id, 0) > _MAX_LATE_STEPS:
-            raise RuntimeError(
+            raise Undecided(
                 f"a branch of {self._history.tag} was told to stop, and has gone on to {id!r}: "
                 "give that step cancellable=True, or False if it must be made"
             )

@@ -77,6 +77,15 @@ async def retry_async(client: AsyncClient, workflow: str, *, abandon_claims: boo
     return await _retry(AsyncIo(client), workflow, abandon_claims)
 
 
+def close_signals(client: Client, workflow: str) -> bool:
+    """Has it refuse further signals, and keep those that it has. False if it has ended."""
+    return complete(_close_signals(BlockingIo(client), workflow))
+
+
+async def close_signals_async(client: AsyncClient, workflow: str) -> bool:
+    return await _close_signals(AsyncIo(client), workflow)
+
+
 def restart(
     client: Client,
     workflow: str,
@@ -140,6 +149,7 @@ def cancel_all(
     prefix: str = "",
     *,
     reason: str = "",
+    stop_steps: bool = False,
     dry_run: bool = False,
     state: _State | None = None,
     labels: Mapping[str, str] | None = None,
@@ -147,7 +157,7 @@ def cancel_all(
 ) -> builtins.list[str]:
     """Cancels those that `list` gives, and returns their IDs. It spares those that start meanwhile."""
     pages = _Pages(BlockingIo(client), "/cancel-all", prefix, state, labels, idle_for)
-    return complete(pages.act(reason=reason or None, dry_run=dry_run))
+    return complete(pages.act(reason=reason or None, stop_steps=stop_steps or None, dry_run=dry_run))
 
 
 @copies_arguments
@@ -156,18 +166,24 @@ async def cancel_all_async(
     prefix: str = "",
     *,
     reason: str = "",
+    stop_steps: bool = False,
     dry_run: bool = False,
     state: _State | None = None,
     labels: Mapping[str, str] | None = None,
     idle_for: float | None = None,
 ) -> builtins.list[str]:
     pages = _Pages(AsyncIo(client), "/cancel-all", prefix, state, labels, idle_for)
-    return await pages.act(reason=reason or None, dry_run=dry_run)
+    return await pages.act(reason=reason or None, stop_steps=stop_steps or None, dry_run=dry_run)
 
 
 async def _retry(io: Io, workflow: str, abandon_claims: bool) -> bool:
     call = request.api("POST", "/v1/workflows/retry", {"id": workflow, "abandon_claims": abandon_claims})
     return bool((await io.call(call))["retried"])
+
+
+async def _close_signals(io: Io, workflow: str) -> bool:
+    parameters = {"id": workflow, "upto": await io.call(request.tail())}
+    return bool((await io.call(request.api("POST", "/v1/workflows/close-signals", parameters)))["closed"])
 
 
 async def _restart(io: Io, from_step: str | None, **parameters: object) -> str:

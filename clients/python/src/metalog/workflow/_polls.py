@@ -51,10 +51,12 @@ class Polls:
         Without a result, it only closes the workflow to further signals."""
         history = self._history
         for _ in range(_MAX_CONFLICTS if self._last and self._reopened < _MAX_TAKEN_BACK else 0):
-            if history.has_ended or history.get(CLOSED):
+            if history.has_ended:
                 return
             if poll := next((it for it in self._last.values() if history.inbox.first(it.event)), None):
                 batch = {poll.reopening: encode({"workflow_format": FORMAT_6})}
+            elif history.closed_at():
+                return
             elif result is None:
                 batch = {CLOSED: b"{}"}
             elif history.count_untaken():

@@ -22,6 +22,7 @@ class StepQueue:
         self._recording: list[Step] = []  # They have queued a record, and go on when the history does.
         self.held: list[Step] = []  # By a task's cancel that has been put off.
         self.fails_at = math.inf  # When to `take` again at the latest, by the monotonic clock.
+        self.failure: Exception | None = None  # With which a step has ended the run.
         self._due_starts: deque[Step] = deque()
         self._starting: set[Step] = set()
 
@@ -35,6 +36,10 @@ class StepQueue:
 
     def has_uncalled(self) -> bool:
         return bool(self._uncalled)
+
+    def unrecorded(self) -> list[Step]:
+        """Before the first `take`: all that have begun and lack an outcome, also those that were dropped."""
+        return [it for it in self._uncalled if not it.position()]
 
     def resting(self) -> list[Step]:
         """After `take`: those that are left to another run, or wait for one."""
@@ -102,4 +107,5 @@ class StepQueue:
         assert step.failure
         if self._dispatch:
             self._dispatch.failed_step = step.name
+        self.failure = step.failure
         raise step.failure

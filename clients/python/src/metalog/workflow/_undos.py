@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple
 
 from ._errors import Cancelled, recorded_form
+from ._loop_variables import LoopVariables
 from ._running_calls import is_running
 from ._steps import Done, Step
 from ._timer import Timer
@@ -39,20 +40,32 @@ class _Registered(NamedTuple):
 class Undos:
     def __init__(self) -> None:
         self._all: list[_Registered] = []
+        self._left: list[Step] = []
+        self.variables = LoopVariables()
 
     def __bool__(self) -> bool:
-        return bool(self._all)
+        return bool(self._all or self._left)
 
     def add(self, turn: int, step: Step, undo: Undo) -> None:
         self._all.append(_Registered(turn, step, undo))
 
-    def dropped_steps(self) -> list[Step]:
-        """Their calls may still be under way, and must end before their undos."""
-        return [it.step for it in self._latest_first() if it.step.is_abandoned]
+    def give_up(self, unrecorded: list[Step]) -> None:
+        """The function goes no further. Its steps that may have been called still get their outcomes."""
+        begun = [it for it in unrecorded if it.claims.were_made()]
+        self._left = [it for it in begun if it.is_firm() and not (it.claims.has_undo or it.is_undo)]
+        uncalled = {it for it in unrecorded if not it.claims.may_lack_a_call()}.difference(begun)
+        self._all = [it for it in self._all if it.step not in uncalled]
+
+    def unfinished_steps(self) -> list[Step]:
+        """Their calls may still be under way, and must end before the undos."""
+        steps = (it.step for it in self._latest_first())
+        return self._left + [it for it in steps if it.is_abandoned or not it.position()]
 
     def due(self) -> list[DueUndo]:
         """Every registered step must have its record. Once a call has succeeded, the step's key makes any
         other harmless. Otherwise the undo must not overtake one."""
+        undone = [(it, done) for it in self._latest_first() if (done := it.step.done())]
+        self.variables.check({it.step.name for it, _ in undone})
         return [
             DueUndo(
                 undo_name(it.step.name),
@@ -60,8 +73,7 @@ class Undos:
                 None if done.has_value else it.step.open_call(),
                 it.step.limit,
             )
-            for it in self._latest_first()
-            if (done := it.step.done())
+            for it, done in undone
         ]
 
     def _latest_first(self) -> list[_Registered]:

@@ -45,6 +45,25 @@ function Signal({ workflow: { id, events }, onDone }) {
 }
 
 /** @param {Props} props */
+function CloseSignals({ workflow: { id }, onDone }) {
+  const act = async () =>
+    (await post("workflows/close-signals", { id, upto: await tail() })).closed
+      ? "Its signals are closed."
+      : TOO_LATE;
+  return html`
+    <${Action}
+      label="Close signals"
+      title="Close the signals of ${id}"
+      look="danger"
+      act=${act}
+      onDone=${onDone}
+    >
+      <p>It refuses every further signal, and still gets those that it has. This can't be taken back.</p>
+    <//>
+  `;
+}
+
+/** @param {Props} props */
 function Cancel({ workflow: { id }, onDone }) {
   const act = async (/** @type {Query} */ fields) =>
     (await post("workflows/cancel", { id, ...fields, upto: await tail() })).cancelled
@@ -105,6 +124,7 @@ export function WorkflowActions({ rights, ...props }) {
     ${
       mayManage &&
       html`
+        <${CloseSignals} ...${props} />
         <${Cancel} ...${props} />
       `
     }

@@ -63,6 +63,7 @@ export function awaited({ state, events, children, until, limit }) {
 
 export const CancelFields = () => html`
   <${Field} label="Reason" name="reason" />
+  <${Option} name="stop_steps">Stop steps: also those with no option, and still run the undos<//>
   <${Option} name="force">Force: end at once, and run no undo<//>
 `;
 

@@ -1,0 +1,57 @@
+"""A cancel ends a workflow whose code fails outside its steps, and still runs the undos.
+
+The failing run only records the result, as `gave_up`. Each later replay takes the function as far as the
+history does, to learn its undos, and then leaves it. So code that has been mended can't go on half undone.
+"""
+
+from typing import Any
+
+from ..errors import MetalogError
+from ._causes import summary_of
+from ._dispatch import Suspect
+from ._entries import FORMAT_7, GAVE_UP
+from ._errors import GaveUp, HistoryMismatch, Undecided, value_of
+from ._recorder import Recorder
+from ._replay import Replay
+
+_MAX_FAILURE_CHARACTERS = 1000
+
+
+async def give_up(recorder: Recorder, replay: Replay, failure: Exception) -> Replay:
+    """Call it with what has ended a run. Gives the replay for `raise_result`, or else raises."""
+    history = recorder.history
+    if history.has_ended or not _ends_by_cancel(replay, failure):
+        raise failure
+    if replay.follows_giving_up:
+        return replay.after_giving_up()
+    if not history.get(GAVE_UP):
+        cause = summary_of(failure)[:_MAX_FAILURE_CHARACTERS]
+        try:
+            replay.check_reached()
+        except HistoryMismatch as mismatch:
+            mismatch.args = (f"{mismatch}. Its cancel waits for that, since this code fails with {cause}",)
+            raise mismatch from failure
+        result = history.cancellation()
+        error = f"{result['error']} (its code failed with {cause})"
+        # A handler that has failed may have left a refund unmade, so someone must look at it.
+        if replay.interruption.knows_of_cancel() and not replay.interruption.stop():
+            result = {}
+        await recorder.append_now(GAVE_UP, result | {"error": error, "workflow_format": FORMAT_7})
+    raise GaveUp(f"the cancel has given {history.tag} up")
+
+
+def raise_result(recorder: Recorder, _context: Any) -> Any:
+    """It stands in for the workflow's function."""
+    record = recorder.history.get(GAVE_UP)
+    assert record
+    return value_of(record.content())
+
+
+def _ends_by_cancel(replay: Replay, failure: Exception) -> bool:
+    if isinstance(failure, GaveUp):
+        return True
+    if not replay.may_give_up(failure) or isinstance(failure, HistoryMismatch | Suspect):
+        return False
+    if isinstance(failure, MetalogError):
+        return failure.code in ("too_large", "invalid")
+    return not isinstance(failure, Undecided) or bool(replay.interruption.stop() or replay.follows_giving_up)

@@ -1,0 +1,42 @@
+// A cancel ends a workflow whose code fails outside its steps, and still runs the undos.
+//
+// The failing run only records the result, as `gave_up`. Each later replay takes the function as far as the
+// history does, to learn its undos, and then leaves it. So code that has been mended can't go on half undone.
+import { MetalogError } from "../errors.js";
+import { summaryOf } from "./causes.js";
+import { Suspect } from "./dispatch.js";
+import { FORMAT_7, GAVE_UP } from "./entries.js";
+import { GaveUp, HistoryMismatch, Undecided } from "./errors.js";
+import type { Recorder } from "./recorder.js";
+import type { Replay } from "./replay.js";
+
+const MAX_FAILURE_CHARACTERS = 1000;
+
+/** Call it with what has ended a run. It throws that, or has the round replayed. */
+export async function giveUp(recorder: Recorder, replay: Replay, failure: unknown): Promise<never> {
+  const { history } = recorder;
+  if (history.hasEnded || replay.isPastFunction || !endsByCancel(replay, failure)) throw failure;
+  if (!history.get(GAVE_UP)) {
+    const cause = summaryOf(failure).slice(0, MAX_FAILURE_CHARACTERS);
+    try {
+      replay.checkReached();
+    } catch (mismatch) {
+      (mismatch as Error).message += `. Its cancel waits for that, since this code fails with ${cause}`;
+      throw mismatch;
+    }
+    const result = history.cancellation();
+    const error = `${result.error as string} (its code failed with ${cause})`;
+    // A handler that has failed may have left a refund unmade, so someone must look at it.
+    const hasFailed = replay.interruption.knowsOfCancel() && !replay.interruption.stop();
+    await recorder.appendNow(GAVE_UP, { ...(hasFailed ? {} : result), error, workflow_format: FORMAT_7 });
+  }
+  throw new GaveUp(`the cancel has given ${history.tag} up`);
+}
+
+export function endsByCancel(replay: Replay, failure: unknown): boolean {
+  if (failure instanceof GaveUp) return true;
+  if (!replay.mayGiveUp(failure) || failure instanceof HistoryMismatch || failure instanceof Suspect)
+    return false;
+  if (failure instanceof MetalogError) return failure.code === "too_large" || failure.code === "invalid";
+  return !(failure instanceof Undecided) || !!replay.interruption.stop() || replay.followsGivingUp;
+}

@@ -1,0 +1,41 @@
+"""A workflow whose signals are closed takes each signal that it has accepted, and refuses the others."""
+
+from metalog import workflow
+from workflow_stories import Stories, story
+
+
+class ClosedSignals(Stories):
+    def assert_refuses(self, id):
+        self.assertFalse(workflow.signal(self.client, id, "deposit", 100))
+
+    @story()
+    def test_a_step_after_the_last_poll_lets_no_signal_in(self, id):
+        workflow.start(self.client, id, [True, 0])
+        self.signal(id, "deposit", 5)
+        finish = self.held(id, "closing_till", "sum")
+        self.assert_refuses(id)
+        finish()
+        self.assertEqual(self.assert_ends(id, result=5).untaken_count, 0)
+
+    @story()
+    def test_they_stay_closed_through_checkpoints_and_trims(self, prefix):
+        for closes_itself in True, False:
+            workflow.start(self.client, id := f"{prefix}/{closes_itself}", [closes_itself, 3])
+            self.assertTrue(closes_itself or workflow.close_signals(self.client, id))
+            self.call(id, "closing_till", status=500, fails=["round 0"])
+            self.trim()
+            self.assert_refuses(id)
+            self.assertTrue(workflow.close_signals(self.client, id))
+            self.call(id, "closing_till")
+            self.assert_ends(id, result=0)
+            self.assertFalse(workflow.close_signals(self.client, id))
+
+    @story()
+    def test_a_signal_between_the_last_poll_and_a_closing_from_outside_is_taken(self, id):
+        workflow.start(self.client, id, [False, 0])
+        answer, gate = self.stalled(id, "closing_till", "result")
+        self.signal(id, "deposit", 5)
+        self.assertTrue(workflow.close_signals(self.client, id))
+        gate.open()
+        answer()
+        self.assert_ends(id, result=5)

@@ -1,0 +1,143 @@
+"""Python's undos that read a variable of their loop."""
+
+import asyncio
+import unittest
+
+import metalog
+from conformance_cluster import ConformanceCluster
+from metalog import workflow
+from watching import PATIENCE_S
+
+NAMES = "ada", "bob", "cy"
+
+
+def sell_out():
+    raise workflow.TerminalError("sold out")
+
+
+# ruff: noqa: B023
+class LoopUndos(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cluster = ConformanceCluster()
+        cls.addClassCleanup(cluster.close)
+        cls.endpoint = cluster.names["engine0"]
+        cls.client = cls.enterClassContext(metalog.Client(cls.endpoint, timeout=PATIENCE_S))
+
+    def setUp(self):
+        self.refunds = []
+
+    def complete(self, body):
+        async def with_asyncio():
+            async with metalog.AsyncClient(self.endpoint, timeout=PATIENCE_S) as client:
+                await workflow.run_async(client, self.id(), lambda context, _: body(context))
+
+        if asyncio.iscoroutinefunction(body):
+            return asyncio.run(with_asyncio())
+        workflow.run(self.client, self.id(), lambda context, _: body(context))
+
+    def assert_stops(self, body, variable="name"):
+        with self.assertRaisesRegex(RuntimeError, f"reads '{variable}'"):
+            self.complete(body)
+        self.assertEqual(self.refunds, [])
+
+    def assert_refunds(self, body, *refunds):
+        with self.assertRaisesRegex(workflow.TerminalError, "sold out"):
+            self.complete(body)
+        self.assertEqual(self.refunds, list(refunds))
+
+    def test_none_runs_until_the_code_is_mended_even_after_a_cancel(self):
+        def unbound(context):
+            for name in NAMES:
+                context.step(name, str, undo=lambda *_: self.refunds.append(name))
+            sell_out()
+
+        def bound(context):
+            for name in NAMES:
+                context.step(name, str, undo=lambda *_, name=name: self.refunds.append(name))
+            sell_out()
+
+        self.assert_stops(unbound)
+        workflow.cancel(self.client, self.id(), stop_steps=True)
+        self.assert_stops(unbound)
+        self.assert_refunds(bound, "cy", "bob", "ada")
+
+    def test_a_loop_that_has_gone_on_after_its_only_undo(self):
+        def body(context):
+            for name in NAMES:
+                if name == "bob":
+                    sell_out()
+                context.step(name, str, undo=lambda *_: self.refunds.append(name))
+
+        self.assert_stops(body)
+
+    def test_a_variable_that_is_assigned_after_each_step(self):
+        def body(context):
+            for name in NAMES[:2]:
+                receipt = context.step(name, str, undo=lambda *_: self.refunds.append(receipt))
+            sell_out()
+
+        self.assert_stops(body, "receipt")
+
+    def test_one_function_for_all_items(self):
+        def body(context):
+            def refund(*_):
+                self.refunds.append(name)
+
+            for name in NAMES:
+                context.step(name, str, undo=refund)
+            sell_out()
+
+        self.assert_stops(body)
+
+    def test_an_undo_in_a_wrapper(self):
+        def logged(undo):
+            return lambda *arguments: undo(*arguments)
+
+        def body(context):
+            for name in NAMES:
+                context.step(name, str, undo=logged(lambda *_: self.refunds.append(name)))
+            sell_out()
+
+        self.assert_stops(body)
+
+    def test_steps_that_begin_after_their_comprehension_has_ended(self):
+        async def body(context):
+            steps = [context.step(name, str, undo=lambda *_: self.refunds.append(name)) for name in NAMES]
+            await asyncio.gather(*steps)
+            sell_out()
+
+        self.assert_stops(body)
+
+    def test_operations_on_a_state(self):
+        stock = metalog.State(self.client, "stock/", lambda count, op: (count + op, None), initial=0)
+
+        async def body(context):
+            await asyncio.gather(
+                *[
+                    context.apply(name, stock, name, 1, undo=lambda *_: self.refunds.append(name))
+                    for name in NAMES
+                ]
+            )
+            sell_out()
+
+        self.assert_stops(body)
+
+    def test_variables_that_are_meant_to_change_stop_nothing(self):
+        def body(context):
+            count, stage = 0, "packed"
+
+            def refund(*_):
+                nonlocal count
+                self.refunds.append(count := count + 1)
+
+            receipt = context.step(
+                "fee", lambda _: "paid", undo=lambda *_: self.refunds.append(f"{receipt} {stage}")
+            )
+            for name in NAMES[:2]:
+                count += 10
+                context.step(name, str, undo=refund)
+            stage = "shipped"
+            sell_out()
+
+        self.assert_refunds(body, 21, 22, "paid shipped")
