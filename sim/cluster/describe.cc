@@ -7,6 +7,7 @@
 #include "common/wire/admin.h"
 #include "common/wire/connectivity.h"
 #include "common/wire/feed.h"
+#include "common/wire/panel.h"
 #include "common/wire/reading.h"
 #include "common/wire/report.h"
 #include "common/wire/scan.h"
@@ -116,6 +117,7 @@ std::string describe_message(const World& world, const Message& message) {
       printer.print_as_one_of<raft::VoteRequest, raft::VoteReply, raft::AppendEntries, raft::Snapshot>(
           message) ||
       printer.print_as_one_of<raft::AppendEntriesReply, raft::Resign, Witness, Witnessed>(message) ||
+      printer.print_as_one_of<Keep, Kept, AskKept, TellKept, raft::Retract>(message) ||
       printer.print_as_one_of<Subscribe, CatchUp, Update, SnapshotPiece, HintsUp, HintsDown>(message) ||
       printer.print_as_one_of<Probe, ProbeReply, Presence, NotLeading, Disconnected, AskSeen, Seen>(
           message) ||

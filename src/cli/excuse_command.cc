@@ -1,4 +1,4 @@
-// `metalog member excuse`: lets one or two sequencers start without a storage node that is dead or emptied.
+// `metalog member excuse`: lets the sequencers start without a storage node that is dead or emptied.
 #include <iostream>
 
 #include "cli/cluster/local_cluster.h"
@@ -23,12 +23,7 @@ struct ExcuseFlags {
 Status excuse(const ExcuseFlags& flags, const Config& config) {
   raft::ExcuseOptions options{.sequencers = config.members(), .name = flags.name};
   std::erase_if(options.sequencers, [](const Member& member) { return member.role != Role::kSequencer; });
-  // A sequencer that asks for an excuse then has a disk from before the cluster grew.
-  if (options.sequencers.size() > raft::kMostThatNeedConsent) {
-    return Failure{text(config.file, " has ", options.sequencers.size(),
-                        " sequencers, and so many need no excuse: start them all. Take any that isn't a "
-                        "member out of the file")};
-  }
+  options.is_for_consent = options.sequencers.size() <= raft::kMostThatNeedConsent;
   ClusterAccess access{.cluster = config.cluster, .secret_file = config.path_to(config.secret_file)};
   flags.secret.apply(access.secret_file);
   for (const Member& sequencer : options.sequencers) access.endpoints.push_back(sequencer.endpoint);
@@ -54,8 +49,8 @@ Status excuse(const ExcuseFlags& flags, const Config& config) {
 
 void add_excuse_command(CLI::App& member) {
   const auto flags = std::make_shared<ExcuseFlags>();
-  CLI::App& command = *member.add_subcommand(
-      "excuse", "Let one or two sequencers start without a dead or emptied storage node");
+  CLI::App& command =
+      *member.add_subcommand("excuse", "Let the sequencers start without a dead or emptied storage node");
   command.add_option("name", flags->name, "The storage node")->required();
   auto* dir = command.add_option("--dir", flags->dir, "A local cluster's folder")
                   ->check(no_url())

@@ -1,5 +1,6 @@
 // Erasures that come after a backup has ended, and a restore on the same disks. Each sequencer is a host.
 #include "backup/rig.h"
+#include "common/wire/panel.h"
 #include "server/backup/pieces.h"
 #include "server/sequencer/raft/messages.h"
 #include "server/storage/erase/redaction.h"
@@ -186,9 +187,13 @@ TEST_F(LaterErasuresOfOneSequencer, AreKnownOrInDoubtWhicheverChunkIsDamaged) {
 TEST_F(LaterErasuresOfOneSequencer, AreInDoubtIfStorageHasSeenMoreEntries) {
   disk.restore(earlier);
   EXPECT_FALSE(are_all_known(all));
+  const size_t no_mending = cluster.drop({.types = {wire::TellKept::kType}});
   for (const Node* node : all) node->boot();
   cluster.run_for(5s);
   EXPECT_FALSE(are_all_known(all)) << "after an attempt to start";
+  cluster.network().remove_filter(no_mending);
+  cluster.run_for(5s);
+  EXPECT_EQ(read_old_folders(*manifest(), all).erasures().size(), 1U) << "once the witnesses have mended it";
 }
 
 TEST_F(LaterErasuresOfOneSequencer, ShowAnOldFolderToWhoeverComparesHosts) {

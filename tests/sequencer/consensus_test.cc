@@ -93,7 +93,7 @@ TEST(PreVote, AnElectionByAllCountsOnlyTheBootsThatGaveIt) {
   for (const BootId voter : {BootId{1}, BootId{2}}) {
     raft::Campaign campaign({.term = Term(2), .pre = true, .round = 1}, {sequencer});
     campaign.count(sequencer, {.round = 1, .granted = true, .boot = BootId{1}});
-    campaign.begin_voting(2);
+    campaign.begin_voting(2, Term());
     campaign.count(sequencer, {.round = 2, .granted = true, .boot = voter});
     EXPECT_EQ(campaign.won_by_all().empty(), voter != BootId{1});
   }
@@ -202,7 +202,8 @@ TEST(Rule4RepliesEchoTheBoot, VotesForAnEarlierBootElectNoOne) {
   rig.world.network().heal();
   rig.world.network().add_filter([&](const Host& from, const Host& to, const Message& message) {
     if (&from == &node && message.type == raft::VoteRequest::kType) request = message.as<raft::VoteRequest>();
-    return &to == &node && message.type != raft::VoteReply::kType ? Treatment::kDrop : Treatment::kDeliver;
+    const bool is_answer = message.type == raft::VoteReply::kType || message.type == wire::TellKept::kType;
+    return &to == &node && !is_answer ? Treatment::kDrop : Treatment::kDeliver;
   });
   ASSERT_TRUE(rig.world.run_until([&] { return request.has_value(); }));
   const auto grant_all = [&](BootId asker, uint64_t round) {

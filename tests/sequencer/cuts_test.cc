@@ -1,6 +1,5 @@
 // Cuts, epochs and removals, from reports that each test makes up.
 #include "common/wire/reading.h"
-#include "common/wire/witness.h"
 #include "sequencer/rig.h"
 #include "server/sequencer/raft/messages.h"
 
@@ -66,11 +65,10 @@ class Script {
       if (const auto ask = message.as<wire::AskReading>())
         host.send(from, wire::TellReading{ask->shard, ask->check, ask->reader,
                                           rig.state().boot_of(ask->reader), wire::Reading::kDone});
-      if (const auto cut = message.as<wire::Witness>())
-        host.send(from, wire::Witnessed{cut->entry, cut->witness});
+      play_witness(host, from, message);
     };
     // That opens the connections.
-    for (const Host* sequencer : rig.sequencers) host.send(sequencer->address(), wire::Witnessed{});
+    for (const Host* sequencer : rig.sequencers) host.send(sequencer->address(), wire::Kept{});
   }
 
   static RigOptions scripted(RigOptions options) {

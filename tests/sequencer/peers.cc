@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "common/wire/reading.h"
-#include "common/wire/witness.h"
 
 namespace metalog::test {
 namespace {
@@ -54,7 +53,7 @@ void FakeStore::receive(Address from, const Message& message) {
   if (const auto ask = message.as<wire::AskSeen>())
     env_.send(from,
               wire::Seen{.asker = ask->asker, .anchored = {.index = MetaIndex(knobs_.has_anchor ? 1 : 0)}});
-  if (const auto cut = message.as<wire::Witness>()) env_.send(from, wire::Witnessed{cut->entry, env_.self});
+  play_witness(env_, from, message);
   if (const auto ask = message.as<wire::AskReading>())
     env_.send(from, wire::TellReading{ask->shard, ask->check, env_.self, env_.boot, wire::Reading::kDone});
   const auto batch = message.as<Replicate>();

@@ -7,6 +7,7 @@
 #include "common/actor/env.h"
 #include "common/wire/connectivity.h"
 #include "common/wire/feed.h"
+#include "common/wire/panel.h"
 #include "server/ordering/state.h"
 
 namespace metalog::test {
@@ -28,6 +29,19 @@ class Subscriber {
   Term term_;
   Time renew_at_{};
 };
+
+// A witness without a disk, which confirms whatever it is sent.
+template <class Sender>
+void play_witness(Sender& sender, Address from, const Message& message) {
+  if (const auto keep = message.as<wire::Keep>()) {
+    wire::Kept kept{keep->leader, keep->witness};
+    if (!keep->entries.empty())
+      kept.end = {header_of(keep->entries.back()).term, keep->first + (keep->entries.size() - 1)};
+    sender.send(from, kept);
+  }
+  if (const auto ask = message.as<wire::AskKept>())
+    sender.send(from, wire::TellKept{.asker = ask->asker, .round = ask->round, .era = ask->era});
+}
 
 // What a test may change on a FakeStore, across its boots.
 struct StoreKnobs {

@@ -9,6 +9,7 @@ namespace {
 constexpr uint32_t kFanOut = 6;
 constexpr size_t kPeersInGrid = 8;
 constexpr size_t kOtherSequencers = 4;
+constexpr size_t kWitnesses = 9;
 
 ScaleOptions shape(size_t racks) {
   return {.racks = racks,
@@ -28,7 +29,7 @@ TEST(Growth, FourTimesTheRacksGiveTheLeaderNoMorePeersOrFrames) {
   ScaleRun large(shape(size_t{4} * kFanOut));
   const Usage few = calm_leader(small);
   const Usage many = calm_leader(large);
-  EXPECT_EQ(few.peers, kFanOut + kOtherSequencers);
+  EXPECT_EQ(few.peers, kFanOut + kOtherSequencers + kWitnesses);
   EXPECT_EQ(many.peers, few.peers);
   EXPECT_LT(many.packets, few.packets * 5 / 4);
 }
@@ -41,7 +42,8 @@ TEST(Growth, NobodyGoesPastTheHubsWhileNodesAreLostOrComeBack) {
     for (const auto action : {&Node::power_loss, &Node::boot}) {
       for (const Node* victim : victims) (victim->*action)();
       const Window window = run.run_for(500ms);
-      EXPECT_LE(window.busiest_of(Role::kSequencer).peers, kFanOut + kOtherSequencers) << victims.size();
+      EXPECT_LE(window.busiest_of(Role::kSequencer).peers, kFanOut + kOtherSequencers + kWitnesses)
+          << victims.size();
       EXPECT_GT(window.per_second(window.steps.finished), 0.9 * 3000) << victims.size();
     }
   }

@@ -52,6 +52,9 @@ class Frames {
   // The earliest time at which a message to this peer would leave. Work that only makes sense once for each
   // frame can wait for it.
   Time ready_at(Address peer) const;
+  // What is sent to this peer in this turn leaves at its end. It is for the few messages that every append
+  // waits for.
+  void hurry(Address peer) { lane_to(peer).ready_at = {}; }
   // With the queues on the way. Zero if it isn't known.
   Duration round_trip(Address peer) const;
   // After this long, an answer that the peer gives at once is overdue. So is a message that it sends at fixed

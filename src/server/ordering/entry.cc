@@ -126,6 +126,11 @@ std::optional<Entry> decode_entry(Bytes encoded) {
   return cut;
 }
 
+bool names_witnesses(Bytes encoded) {
+  const std::optional<Entry> entry = is_cut(encoded) ? std::nullopt : decode_entry(encoded);
+  return entry && std::holds_alternative<entry::SetWitnesses>(*entry);
+}
+
 std::string encode_entry(uint64_t previous_hash, const Entry& entry, Term term) {
   std::string out(kEntryHeaderBytes, '\0');
   if (const auto* cut = std::get_if<entry::Cut>(&entry)) {

@@ -18,6 +18,7 @@
 #include "common/wire/tag.h"
 #include "server/ordering/completions.h"
 #include "server/ordering/trims.h"
+#include "server/ordering/witness_panel.h"
 
 namespace metalog::entry {
 
@@ -199,6 +200,11 @@ struct ComingForgetting {
   SeqNum before;
 };
 
+// The panel of witnesses. Written from the third cluster version on.
+struct SetWitnesses {
+  std::vector<WitnessSet> sets;
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
@@ -210,7 +216,7 @@ using Entry =
                  entry::Declaration, entry::NewIncarnation, entry::OldErase, entry::Erase, entry::LinksClosed,
                  entry::WindowTick, entry::SetQuota, entry::QuotaUse, entry::Upgrade, entry::CaughtUp,
                  entry::WindowDeclaration, entry::FiledReports, entry::SetObjectTerms,
-                 entry::ComingForgetting>;
+                 entry::ComingForgetting, entry::SetWitnesses>;
 
 struct EntryHeader {
   uint64_t hash = 0;
@@ -227,6 +233,7 @@ inline EntryHeader header_of(Bytes encoded) {
   return {load<uint64_t>(encoded.data()), load<Term>(encoded.data() + 8)};
 }
 bool is_cut(Bytes encoded);
+bool names_witnesses(Bytes encoded);
 // These two take any bytes. The same entry, less the linked records of a cut. It has the same hash.
 Bytes abridged(Bytes encoded);
 // Whether some were left off.

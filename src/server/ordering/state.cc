@@ -290,6 +290,15 @@ bool State::take_in(const entry::SetObjectTerms& entry) {
   return true;
 }
 
+bool State::take_in(const entry::SetWitnesses& entry) {
+  if (version_ < kThirdClusterVersion || entry.sets.empty() ||
+      std::ranges::any_of(entry.sets, &WitnessSet::empty))
+    return false;
+  if (panel_.sets.empty()) panel_ = {hash_, tail_};
+  panel_.sets = entry.sets;
+  return true;
+}
+
 bool State::take_in(const entry::Declaration& declaration) {
   std::erase_if(policies_.declarations,
                 [&](const entry::Declaration& old) { return old.boot.address == declaration.boot.address; });
@@ -308,6 +317,7 @@ bool State::take_in(const entry::WindowDeclaration& declaration) {
 bool State::take_in(const entry::NewIncarnation& incarnation) {
   if (incarnation.id == IncarnationId{} || incarnations_.knows(incarnation.id)) return false;
   incarnations_.begin({incarnation.id, index_ + 1, tail_});
+  if (is_of_restore(incarnation.id)) panel_ = {};
   return true;
 }
 

@@ -182,6 +182,7 @@ class State {
   BootId boot_of(Address replica) const;
   Tenure tenure(Address loop) const { return {boot_of(loop), index_}; }
 
+  const WitnessPanel& panel() const { return panel_; }
   const Trims& trims() const { return trims_; }
   const IdWindow& id_window() const { return id_window_; }
   SeqNum ids_before() const { return id_window_.ids_before; }
@@ -231,6 +232,7 @@ class State {
   bool take_in(const entry::QuotaUse& use);
   bool take_in(const entry::Upgrade& upgrade);
   bool take_in(const entry::SetObjectTerms& entry);
+  bool take_in(const entry::SetWitnesses& entry);
 
   bool trims_are_in_order() const;
   void note_past_trim();
@@ -264,6 +266,7 @@ class State {
   MetaIndex members_index_;
   std::vector<Address> draining_;
   std::vector<entry::Boot> boots_;  // By rising address.
+  WitnessPanel panel_;
   Trims trims_;
   IdWindow id_window_;
   SeqNum coming_forgetting_;

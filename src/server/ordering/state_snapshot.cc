@@ -106,7 +106,8 @@ std::string State::snapshot() const {
       (version_ >= kSecondClusterVersion
            ? encoded(newcomers) + encoded(declared_windows_) + encoded(receipts_) + encoded(object_terms_) +
                  encoded(uint8_t{has_first_versions_records_}) + encoded(coming_forgetting_)
-           : "");
+           : "") +
+      (version_ >= kThirdClusterVersion ? encoded(panel_) : "");
   return content + encoded(hash64(content));
 }
 
@@ -147,8 +148,11 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   SeqNum coming_forgetting;
   if (!rest.empty() && (!take(rest, newcomers) || !take(rest, declared_windows) || !take(rest, receipts) ||
                         !take(rest, object_terms) || !take(rest, has_first_versions_records) ||
-                        !take(rest, coming_forgetting) || !rest.empty()))
+                        !take(rest, coming_forgetting)))
     return damaged;
+  // Snapshots of the second cluster version end here.
+  WitnessPanel panel;
+  if ((!rest.empty() && !take(rest, panel)) || !rest.empty()) return damaged;
   if (!std::ranges::is_sorted(quotas.accounts, {}, &QuotaAccount::tenant)) return damaged;
   if (!std::ranges::is_sorted(receipts.kept, {}, &ReportReceipts::Receipt::boot)) return damaged;
 
@@ -186,6 +190,7 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   state.declared_windows_ = std::move(declared_windows);
   state.object_terms_ = object_terms;
   state.coming_forgetting_ = coming_forgetting;
+  state.panel_ = std::move(panel);
   state.quotas_ = std::move(quotas);
   state.receipts_ = std::move(receipts);
   constexpr uint64_t kMostRecords = uint64_t{1} << 63;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "common/wire/erasure.h"
+#include "common/wire/panel.h"
 #include "common/wire/reading.h"
 #include "common/wire/witness.h"
 #include "server/ordering/feed.h"
@@ -56,6 +57,16 @@ class Relay final : public Actor, Feed::Listener {
         if (const auto answer = message.as<wire::Witnessed>();
             answer && from == answer->witness && role_of(answer->leader) == Role::kSequencer)
           env_.send(answer->leader, message);
+        return;
+      case wire::Keep::kType:
+        if (const auto keep = message.as<wire::Keep>();
+            keep && role_of(from) == Role::kSequencer && role_of(keep->witness) == Role::kStorage)
+          env_.send(keep->witness, message);
+        return;
+      case wire::Kept::kType:
+        if (const auto kept = message.as<wire::Kept>();
+            kept && from == kept->witness && role_of(kept->leader) == Role::kSequencer)
+          env_.send(kept->leader, message);
         return;
       case wire::HintsDown::kType:
         if (const auto hints = message.as<wire::HintsDown>();

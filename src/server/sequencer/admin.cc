@@ -410,6 +410,10 @@ Admin::Answer Admin::run(const wire::RemoveCommand& command) {
     }
   }
   if (replicas_on(raft_.tip(), member->address()) > 0) return run(wire::DrainCommand{command.name});
+  // A cut doesn't wait for a witness that was removed, but sequencers that have lost the removal would trust
+  // it.
+  if (raft_.tip().panel().names(member->address()) && raft_.panel().answers())
+    return waiting_for("other nodes to witness the metalog");
   entry::Membership next = membership();
   std::erase(next.members, *member);
   std::erase(next.draining, member->address());

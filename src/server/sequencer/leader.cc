@@ -101,6 +101,7 @@ void Leader::on_report(const wire::Report& report, Address relay) {
   }
   progress_.on_report(report, relay);
   raft_.witnesses().on_report(report, relay);
+  if (relay != Address()) raft_.panel().note_relay(report.replica, relay);
   // A loop whose relay has stalled can't tell that from a quiet log, and would soon lose its primaries.
   if (relay == Address() && progress_.absence(report.replica) > kTrailing + progress_.usual_absence()) {
     const State& committed = raft_.log().committed();
@@ -127,6 +128,8 @@ Time Leader::poll() {
 
 Time Leader::cut() {
   if (!progress_.may_cut() || in_flight() >= env_.tuning.cuts_in_flight) return kNever;
+  // Commands would wait behind it.
+  if (!raft_.panel().answers()) return kNever;
   // Every node applies every cut, so a frame to the followers carries one large cut, and not several small
   // ones.
   Time frame_at = raft_.followers().all().empty() ? env_.now : kNever;
@@ -231,7 +234,7 @@ void Leader::resign_if_cut_off() {
     heir = sequencer;
   }
   if (!heir) heir = suits_an_engine(env_.self) ? reached_by_more_engines() : sought_by_engines();
-  if (!heir && hears_enough(unheard)) {
+  if (!heir && hears_enough(unheard) && (raft_.panel().answers() || !raft_.tip().in_use())) {
     in_touch_at_ = clock_.now();
     outage_ = {};
   }

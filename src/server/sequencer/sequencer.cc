@@ -9,6 +9,7 @@
 #include "server/sequencer/leader_watch.h"
 #include "server/sequencer/presence.h"
 #include "server/sequencer/sightings.h"
+#include "server/sequencer/status.h"
 #include "server/sequencer/whole_fences.h"
 
 namespace metalog {
@@ -121,7 +122,7 @@ class Sequencer final : public Actor {
     } else if (!log_.committed().in_use()) {
       health.problem = "no shard has begun: storage nodes are down, or have refused this metalog";
     } else if (raft_.serving()) {
-      health.problem = raft_.witnesses().obstacle();
+      health.problem = obstacle_of_witnesses(raft_);
     }
     health.gauge("sequencer_leader", "1 while this sequencer leads.", raft_.serving() ? 1 : 0);
     health.gauge("sequencer_voter", "0 while this sequencer is a learner.", raft_.voter() ? 1 : 0);

@@ -114,7 +114,11 @@ bool can_commit(const raft::Raft& raft) {
 
 std::string obstacle_to_all(const raft::Raft& raft) {
   if (!can_commit(raft)) return "it needs a majority of the sequencers that are up and whose disks answer";
-  return raft.witnesses().obstacle();
+  return obstacle_of_witnesses(raft);
+}
+
+std::string obstacle_of_witnesses(const raft::Raft& raft) {
+  return raft.witnesses().may_object() ? raft.witnesses().obstacle() : raft.panel().obstacle();
 }
 
 std::optional<ShardId> first_shard_down(const State& tip, const Progress& progress) {
@@ -160,7 +164,11 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
              progress.is_freeing_room() ? " yet" : ": add one or trim the log"));
   const std::string obstacle = obstacle_to_all(raft);
   if (obstacle.empty()) return status;
-  for (wire::ShardStatus& shard : status.shards) shard.problem = obstacle;
+  // Witnesses are replicas, so a shard that has too few of those says what ends both waits.
+  const bool is_cause_of_all = obstacle != raft.panel().obstacle();
+  for (wire::ShardStatus& shard : status.shards) {
+    if (is_cause_of_all || shard.problem.empty()) shard.problem = obstacle;
+  }
   return status;
 }
 

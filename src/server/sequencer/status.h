@@ -30,5 +30,7 @@ std::optional<ShardId> first_shard_down(const State& tip, const Progress& progre
 bool can_commit(const raft::Raft& raft);
 // Why no shard can take appends, or nothing.
 std::string obstacle_to_all(const raft::Raft& raft);
+// The part of that which is a wait for witnesses.
+std::string obstacle_of_witnesses(const raft::Raft& raft);
 
 }  // namespace metalog

@@ -5,6 +5,7 @@
 
 #include "common/actor/folder_owner.h"
 #include "server/storage/anchor.h"
+#include "server/storage/keeper.h"
 #include "server/storage/trim/ballast.h"
 
 namespace metalog::storage {
@@ -42,6 +43,7 @@ Result<Permit> apply_permit(Disk& disk) {
   if (Status status = disk.sync_folder(); !status) return status.failure();
   for (const std::string& name : *names) {
     if (name == kEmptyFolderFile || name == Anchor::kFile || name == FolderOwner::kFile) continue;
+    if (std::ranges::count(Keeper::kFiles, name) > 0) continue;  // They name their own history.
     if (Status status = disk.remove(name); !status) return status.failure();
   }
   if (Status status = disk.sync_folder(); !status) return status.failure();

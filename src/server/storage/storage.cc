@@ -13,6 +13,7 @@
 #include "server/storage/gateway.h"
 #include "server/storage/given_up.h"
 #include "server/storage/intake.h"
+#include "server/storage/keeper.h"
 #include "server/storage/leftovers.h"
 #include "server/storage/log/recovery.h"
 #include "server/storage/reads/fetcher.h"
@@ -94,6 +95,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   void receive(Address from, const Message& message) override {
     if (message.type == Replicate::kType && !standstill_) return on_replicate(from, message.body);
+    if (keeper_.receive(from, message)) return;
     if (tell_what_it_has_seen(env_, feed_.state(), anchor_.seen(), from, message)) return;
     if (const auto ask = message.as<wire::AskErasureCount>()) return tell_erasure_count(from, *ask);
     if (standstill_) return receive_while_stopped(from, message);
@@ -127,8 +129,9 @@ class Storage final : public Actor, private Feed::Listener {
   void lost(Address peer) override { feed_.lost(peer); }
 
   Time poll() override {
+    if (registered_) keeper_.follow(feed_.state());
+    context_.next_turn = keeper_.poll();
     if (standstill_) return poll_while_stopped();
-    context_.next_turn = kNever;
     context_.followers_are_read = gateway_.in_use();
     if (registered_) {
       if (owner_.version() < feed_.state().version()) label_folder();
@@ -223,6 +226,7 @@ class Storage final : public Actor, private Feed::Listener {
     purger_.describe(health);
     log_->describe(health);
     index_->describe(health);
+    if (!keeper_.problem().empty()) health.problem = keeper_.problem();
     if (!anchor_.problem().empty()) health.problem = anchor_.problem();
     if (congestion_.stuck()) health.problem = "its disk hangs";
     if (log_->full()) health.problem = "the disk is full";
@@ -295,7 +299,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   Time poll_while_stopped() {
     const Time next = standstill_->poll();
-    return std::min(next, feed_.poll());
+    return std::min({next, feed_.poll(), keeper_.poll()});
   }
 
   void on_replicate(Address from, Bytes body) {
@@ -674,6 +678,7 @@ class Storage final : public Actor, private Feed::Listener {
   Context context_;
   Anchor anchor_;
   Witness witness_{env_};
+  Keeper keeper_{env_};
   Checkpointer checkpointer_;
   Purger purger_;
   std::optional<Leftovers> leftovers_;    // While the whole loop waits to hear that they are spare.

@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "server/storage/keeper.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -31,6 +33,7 @@ class AwaitingFile final : public Actor, private Feed::Listener {
         standstill_(env, feed_, failure, at_stake, std::move(found)) {}
 
   void receive(Address from, const Message& message) override {
+    if (keeper_.receive(from, message)) return;
     if (anchor_ && tell_what_it_has_seen(env_, feed_.state(), anchor_->seen(), from, message)) return;
     // The replicas of another history are no copies of this disk's.
     if (!anchor_ || !anchor_->objection(feed_.state(), true)) standstill_.receive(from, message);
@@ -39,7 +42,7 @@ class AwaitingFile final : public Actor, private Feed::Listener {
   void lost(Address peer) override { feed_.lost(peer); }
   Time poll() override {
     const Time next = standstill_.poll();
-    return std::min(next, feed_.poll());
+    return std::min({next, feed_.poll(), keeper_.poll()});
   }
   Tenure tenure(Address loop) const override { return feed_.state().tenure(loop); }
   void describe(Health& health) const override { health.problem = standstill_.problem(); }
@@ -50,6 +53,7 @@ class AwaitingFile final : public Actor, private Feed::Listener {
 
   Env& env_;
   const std::optional<Anchor> anchor_;
+  Keeper keeper_{env_};  // Its refill needs a leader, which may need this witness.
   Feed feed_;
   Standstill standstill_;
 };

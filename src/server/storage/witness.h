@@ -1,5 +1,6 @@
-// Syncs the place of a cut before the leader commits it. See server/sequencer/raft/witnesses.h. The anchor is
-// too slow for that, so this has a file of one block, which a boot takes as the anchor's newest part.
+// Syncs the place of a cut while the cluster has no panel of witnesses. See
+// server/sequencer/raft/witnesses.h. The anchor is too slow for that, so this has a file of one block, which
+// a boot takes as the anchor's newest part.
 #pragma once
 
 #include "common/actor/block_memory.h"

@@ -1,5 +1,7 @@
-// After a start of all sequencers, the leader serves nothing until enough witnesses are up, and says so.
+// After a start of all sequencers, a leader without a panel serves nothing until enough witnesses are up, and
+// says so.
 #include "sim/stories/story.h"
+#include "sim/stories/witnessing.h"
 
 namespace metalog::sim {
 namespace {
@@ -9,7 +11,7 @@ using testing::Field;
 using testing::HasSubstr;
 
 struct AwaitedWitnesses : Story {
-  AwaitedWitnesses() : Story({.storage_nodes = 12, .shards = 4}) {}
+  AwaitedWitnesses() : Story({.storage_nodes = 12, .shards = 4, .release = second_release()}) {}
 };
 
 TEST_F(AwaitedWitnesses, AreNamedByTheStatusWhichCallsNoRunningNodeDownOrSafeToStop) {

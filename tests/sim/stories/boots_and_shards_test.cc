@@ -290,10 +290,16 @@ struct MostShardsDown : Story {
 TEST_F(MostShardsDown, TheyAreRebuiltThoughTheLeadGoesRound) {
   const SeqNum seq = append(tag, "first");
   cluster.settle();
-  for (const Node* node : cluster.followers(0)) node->power_loss();
+  const std::vector<Node*> dead = cluster.followers(0);
+  for (const Node* node : dead) node->power_loss();
   cluster.run_for(cluster.options().rebuild_after - 1s);
   EXPECT_EQ(shard(0).replicas.size(), 3);
   cluster.run_for(10s);
+  for (const Node* node : dead) EXPECT_FALSE(shard(0).has_replica(node->member.address()));
+  // They were most of the only witnesses too, and only an operator can know that they are gone.
+  const auto status = decode<wire::ClusterStatus>(engine(0).insist(wire::StatusCommand{}).text).value();
+  EXPECT_THAT(status.shards[0].problem, testing::HasSubstr("remove those that are dead"));
+  for (const Node* node : dead) carry_out(cluster, wire::RemoveCommand{node->member.name});
   EXPECT_EQ(engine(0).append(tag, "second").seq, seq + 1);
 }
 

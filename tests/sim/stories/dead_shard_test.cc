@@ -126,7 +126,7 @@ TEST_F(DeadShard, TheNumberOutlastsPowerCutsAndEveryReplicaOfTheHome) {
   const SeqNum linked = link_and_kill();
   expect_to_free_space(0);
   cluster.power_cycle_all();
-  kill();
+  kill();  // It had left the panel of witnesses, so the election does without it.
   expect_to_free_space(0);
   for (Host* host : replicas_of(0)) {
     cluster.node_at(host->address()).wipe();

@@ -300,7 +300,7 @@ TEST_F(OneSequencer, RestartsWithoutOneReplicaOnceThatIsExcused) {
 // As if one had been removed since, and so were none of the f that may fail.
 TEST_F(OneSequencer, TheWordOfTwoOldReplicasIsNotEnoughAndNoExcuseOverrulesTheThird) {
   Disks old = copy_disks();
-  append("later", 2);
+  append("later", 400);  // More than a witness could give back.
   cluster.run_for(2s);
   const Node& current = cluster.storage(2);
   old.erase(&current.host());

@@ -3,6 +3,7 @@
 #include "server/ordering/tree.h"
 #include "sim/stories/load.h"
 #include "sim/stories/story.h"
+#include "sim/stories/witnessing.h"
 
 namespace metalog::sim {
 namespace {
@@ -27,10 +28,10 @@ class Hubs : public Story {
       (tree.hubs_of(relay->member.address()).empty() ? hubs : leaves).push_back(relay);
     load.run_for(1500ms, 1);
     load.finish();
-    network().add_filter([this](const Host& from, const Host& to, const Message& /*any*/) {
+    network().add_filter([this](const Host& from, const Host& to, const Message& message) {
       const auto is_hub = [&](const Node* hub) { return &hub->host() == &from; };
       if (role_of(to.address()) == Role::kSequencer && role_of(from.address()) != Role::kSequencer &&
-          std::ranges::none_of(hubs, is_hub))
+          std::ranges::none_of(hubs, is_hub) && !is_witnessing(message))
         past_the_hubs.insert(from.name());
       return Treatment::kDeliver;
     });
@@ -44,7 +45,8 @@ class Hubs : public Story {
   Load load{cluster};
   std::vector<Node*> hubs;
   std::vector<Node*> leaves;
-  std::set<std::string> past_the_hubs;  // The other nodes that have written to a sequencer.
+  std::set<std::string>
+      past_the_hubs;  // The other nodes that have written to a sequencer, except as witnesses.
 };
 
 TEST_F(Hubs, AloneTalkToTheSequencers) {
@@ -58,6 +60,20 @@ TEST_F(Hubs, AloneTalkToTheSequencers) {
   const auto status = *decode<wire::ClusterStatus>(engine(0).insist(wire::StatusCommand{}).text);
   EXPECT_EQ(status.additions.engines.size(), kRacks);
   EXPECT_EQ(std::ranges::count(status.nodes, false, &wire::NodeStatus::up), 0);
+}
+
+TEST_F(Hubs, OnlyAFewWitnessesAnswerTheLeaderBesideThem) {
+  std::set<std::string> witnesses;
+  const size_t count =
+      network().add_filter([&](const Host& from, const Host& /*to*/, const Message& message) {
+        if (role_of(from.address()) == Role::kStorage && is_witnessing(message))
+          witnesses.insert(from.name());
+        return Treatment::kDeliver;
+      });
+  load.run_for(200ms, 5);
+  load.finish();
+  network().remove_filter(count);
+  EXPECT_EQ(witnesses.size(), 9U);
 }
 
 TEST_F(Hubs, OneThatLostTheSequencersGivesNoStaleFence) {
@@ -265,8 +281,13 @@ class ManyStorageLoops : public Story {
 };
 
 TEST_F(ManyStorageLoops, ReportOnlyThroughRelaysUnlessAllOfThoseAreLost) {
-  const auto direct = [&] { return network().traffic(Role::kStorage, Role::kSequencer).messages; };
-  const uint64_t before = direct();
+  size_t direct = 0;
+  const size_t count = network().add_filter([&](const Host& from, const Host& to, const Message& message) {
+    if (role_of(from.address()) == Role::kStorage && role_of(to.address()) == Role::kSequencer &&
+        !is_witnessing(message))
+      ++direct;
+    return Treatment::kDeliver;
+  });
   for (const Node* relay : cluster.nodes(Role::kRelay)) {
     relay->pause();
     append_many(tag, 10);
@@ -274,10 +295,11 @@ TEST_F(ManyStorageLoops, ReportOnlyThroughRelaysUnlessAllOfThoseAreLost) {
     relay->resume();
     cluster.run_for(1500ms);
   }
-  EXPECT_EQ(direct(), before);
+  EXPECT_EQ(direct, 0U);
   for (const Node* relay : cluster.nodes(Role::kRelay)) relay->power_loss();
   append_many(tag, 10);
-  EXPECT_GT(direct(), before);
+  network().remove_filter(count);
+  EXPECT_GT(direct, 0U);
   EXPECT_EQ(cluster.leader()->host().metric("shard_failovers_total"), 0);
 }
 

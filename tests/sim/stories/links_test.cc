@@ -109,7 +109,8 @@ TEST_F(LinksToAnOverloadedShard, OfAQuietTenantAreTakenUpToABound) {
     appends.push_back(quiet.start(append_of(tag, text(appends.size()), linked)));
   cluster.run_for(5ms);
   network().remove_filter(no_cuts);
-  for (size_t i = 0; i < appends.size(); ++i) EXPECT_EQ(quiet.await(appends[i]).ok(), i < 3) << *appends[i];
+  // They may overtake each other on their way.
+  EXPECT_EQ(std::ranges::count_if(appends, [&](const Pending& one) { return quiet.await(one).ok(); }), 3);
   cluster.run_until("the flood's answers", [&] { return engine(1).in_flight() == 0; });
 }
 

@@ -1,6 +1,7 @@
 // The sequencers start more often than the metalog keeps incarnations.
 #include "server/sequencer/raft/messages.h"
 #include "sim/stories/story.h"
+#include "sim/stories/witnessing.h"
 
 namespace metalog::sim {
 namespace {
@@ -16,9 +17,10 @@ class ManyStarts : public Story {
 
   void expect_to_outlive_them() {
     cluster.run_for(2s);
-    for (const Node* node : cluster.nodes(Role::kStorage)) node->crash();
+    const size_t absence = leave_storage_only_witnessing(cluster);
     restart_sequencers(3 * Incarnations::kMaxKept);
-    for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+    network().remove_filter(absence);
+    for (const Node* node : cluster.nodes(Role::kStorage)) node->restart();
     EXPECT_EQ(engine(0).read(tag).records.size(), 1U);
     EXPECT_LE(cluster.state().incarnations().kept.size(), 2 * Incarnations::kMaxKept);
   }
@@ -38,7 +40,7 @@ TEST_F(ManyStarts, LockNoneOutThatLastSawAnIdleIncarnation) {
 TEST_F(ManyStarts, DoNotLengthenTheVotesWhileStorageIsDown) {
   append(tag, "first");
   cluster.run_for(2s);
-  for (const Node* node : cluster.nodes(Role::kStorage)) node->crash();
+  leave_storage_only_witnessing(cluster);
   uint64_t most_uncommitted = 0;
   const size_t filter = network().add_filter([&](const Host&, const Host&, const Message& message) {
     if (const auto vote = message.as<raft::VoteRequest>())

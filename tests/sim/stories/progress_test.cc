@@ -1,5 +1,6 @@
 // Nodes that are heard, but that can't do their work.
 #include "sim/stories/story.h"
+#include "sim/stories/witnessing.h"
 
 namespace metalog::sim {
 namespace {
@@ -172,9 +173,10 @@ using CutOffStorage = Story;
 
 TEST_F(CutOffStorage, GetsAnotherLeaderThanTheOneThatAllHaveElected) {
   append(tag, "reserve");
-  for (const Node* node : cluster.nodes(Role::kStorage)) node->crash();
+  const size_t absence = leave_storage_only_witnessing(cluster);
   for (const Node* node : cluster.nodes(Role::kSequencer)) node->restart();
   ASSERT_TRUE(cluster.run_until("a leader", [&] { return cluster.leader() != nullptr; }));
+  network().remove_filter(absence);
   put_firewall(network(), cluster.hosts(Role::kStorage), cluster.leader()->loops);
   EXPECT_TRUE(engine(0).call(append_of(tag, "charge"), 15s).ok());
   network().heal();

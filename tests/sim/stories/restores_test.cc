@@ -1,10 +1,9 @@
 // Folders are copied back from a backup, and the log gives its numbers out again. That breaks the promises on
 // purpose, so these stories do without the history's checker.
-#include <gtest/gtest-spi.h>
-
 #include "common/wire/watermark.h"
 #include "common/wire/witness.h"
 #include "sim/stories/story.h"
+#include "sim/stories/witnessing.h"
 
 namespace metalog::sim {
 namespace {
@@ -114,12 +113,19 @@ TEST_F(Restores, OfARunningClustersCopyAreNoticedToo) {
   EXPECT_EQ(resume(early), std::nullopt);
 }
 
-// With no copy of its newest entries left, the metalog is as if it had been restored.
+// Without a panel of witnesses, no copy of its newest entries is left, and the metalog is as if it had been
+// restored. See lost_chunks_test.cc for a cluster that has one.
 class LastChunksLostEverywhere : public Restores {
  protected:
+  static ClusterOptions with(ClusterOptions options, SoftwareRelease release) {
+    options.release = std::move(release);
+    return options;
+  }
+
   explicit LastChunksLostEverywhere(const ClusterOptions& options = {.shards = 1},
-                                    Duration witnesses_stall = {})
-      : Restores(options) {
+                                    Duration witnesses_stall = {},
+                                    const SoftwareRelease& release = second_release())
+      : Restores(with(options, release)) {
     // A write that nobody waits for then ends long after the acknowledgement.
     for (Host* host : cluster.hosts(Role::kStorage))
       host->disk().options = {.min_latency = 20ms, .max_latency = 21ms};
@@ -201,19 +207,6 @@ TEST_F(LastChunksLostBesideCongestedWitnesses, HaltStorageThatAllShardsShare) {
   expect_no_number_to_be_given_again();
 }
 
-struct LastChunksLostBesideStalledWitnesses : LastChunksLostEverywhere {
-  LastChunksLostBesideStalledWitnesses() : LastChunksLostEverywhere({.shards = 1}, 1h) {}
-};
-
-// A known issue: see journal/bugs/stalled-witnesses-miss-a-shortened-metalog.md.
-TEST_F(LastChunksLostBesideStalledWitnesses, AreExpectedToGoUnnoticed) {
-  std::vector<Host*> all = hosts_with_disks();
-  std::ranges::copy(cluster.hosts(Role::kEngine), std::back_inserter(all));
-  restart_with_damage(all);
-  const bool goes_on = cluster.engine(0).call(append_of("tag", "new"), 20s).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(goes_on), "goes_on");
-}
-
 struct LastChunksLostBesideOtherLoops : LastChunksLostEverywhere, testing::WithParamInterface<bool> {
   LastChunksLostBesideOtherLoops()
       : LastChunksLostEverywhere(
@@ -241,6 +234,19 @@ TEST_F(LastChunksLostEverywhere, AClientIsTold) {
   std::ranges::copy(cluster.hosts(Role::kEngine), std::back_inserter(all));
   restart_with_damage(all);
   EXPECT_EQ(resume(late), ErrorCode::kRestored);
+}
+
+struct LastChunksLostBesideAPanel : LastChunksLostEverywhere {
+  LastChunksLostBesideAPanel() : LastChunksLostEverywhere({.shards = 1}, {}, this_release()) {}
+};
+
+TEST_F(LastChunksLostBesideAPanel, AClientGoesOn) {
+  const wire::Resume late = mark_now();
+  std::vector<Host*> all = hosts_with_disks();
+  std::ranges::copy(cluster.hosts(Role::kEngine), std::back_inserter(all));
+  restart_with_damage(all);
+  EXPECT_EQ(resume(late), std::nullopt);
+  EXPECT_EQ(cluster.engine(0).insist(append_of("tag", "lost0", {.data = "lost"})).seq, late.seq);
 }
 
 TEST_F(Restores, AnEngineThatIsAIncarnationBehindDoesNotCallARestartOne) {

@@ -6,10 +6,11 @@ Campaign::Campaign(const VoteRequest& request, const std::vector<Address>& seque
   for (const Address sequencer : sequencers) ballots_.push_back({.from = sequencer});
 }
 
-void Campaign::begin_voting(uint64_t round) {
+void Campaign::begin_voting(uint64_t round, Term least) {
   CHECK(request_.pre && round > request_.round);
   request_.pre = false;
   request_.round = round;
+  request_.term = std::max(request_.term, least);
   for (Ballot& ballot : ballots_) ballot = {.from = ballot.from, .pre_vote_boot = ballot.boot};
 }
 

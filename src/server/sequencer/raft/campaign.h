@@ -19,8 +19,8 @@ class Campaign {
   Campaign(const VoteRequest& request, const std::vector<Address>& sequencers);
 
   const VoteRequest& request() const { return request_; }
-  // Goes on from pre-votes to votes.
-  void begin_voting(uint64_t round);
+  // Goes on from pre-votes to votes, in that term at least.
+  void begin_voting(uint64_t round, Term least);
   // Asks the others that haven't granted yet.
   void ask(Env& env) const;
   // Its own vote comes this way too.

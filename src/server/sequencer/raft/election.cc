@@ -64,13 +64,32 @@ void Raft::step_election() {
   const std::vector<entry::Boot> all = by_voters ? std::vector<entry::Boot>() : campaign_->won_by_all();
   if (by_voters || !all.empty()) {
     if (!request.pre) return take_office(all);
-    if (!by_voters && take_later_branch()) return;
-    if (by_voters || has_consent()) begin_vote();
+    if (by_voters) {
+      begin_vote();
+    } else if (!take_branch(campaign_->later_branch(log_))) {
+      ask_storage(all);
+    }
   }
-  if (clock_.now() >= ask_at_) {
+  if (campaign_ && clock_.now() >= ask_at_) {
     campaign_->ask(env_);
+    if (inquiry_ && campaign_->request().pre) inquiry_->ask();
     ask_at_ = clock_.now() + kAskInterval;
   }
+}
+
+// The witnesses come first, since what they keep may be the very entries that a consent needs.
+void Raft::ask_storage(const std::vector<entry::Boot>& electors) {
+  if (!inquiry_ || inquiry_->electors() != electors)
+    inquiry_.emplace(env_, log_, electors, ++rounds_, excused_);
+  if (take_branch(inquiry_->newer_branch()))
+    return env_.log(Severity::kInfo, text("takes the entries up to ", log_.last(), " from a witness"));
+  const std::optional<Term> least = inquiry_->poll();
+  if (has_consent() && least) begin_vote(*least);
+}
+
+void Raft::forget_storages_answers() {
+  consent_.reset();
+  inquiry_.reset();
 }
 
 bool Raft::has_consent() {
@@ -83,13 +102,20 @@ bool Raft::has_consent() {
   return consent_->given();
 }
 
-std::string Raft::take_excuse(const std::string& name) {
-  const std::vector<Member> named = members();
+std::string Raft::take_excuse(const std::string& name, bool is_for_consent) {
+  if (!is_for_consent && sequencers_.size() <= kMostThatNeedConsent) {
+    return text("its metalog names only ", sequencers_.size(),
+                " of the file's sequencers, so its folder may be an old copy: start them all. Take any that "
+                "isn't a member out of the file");
+  }
+  // An election still waits for a witness whose removal it doesn't know to be committed.
+  std::vector<Member> named = members();
+  std::ranges::copy(log_.committed().members(), std::back_inserter(named));
   const auto node = std::ranges::find(named, name, &Member::name);
   if (node == named.end() || node->role != Role::kStorage)
     return text("its metalog has no storage node named '", name, "'");
   if (consent_ && consent_->is_refused()) return "no excuse counts, since " + consent_->obstacle();
-  if (!has_leader() && excused_.insert(name).second)
+  if (awaits_first_commit() && excused_.insert(name).second)
     env_.log(Severity::kWarning, text("an operator has excused ", name, " from this election"));
   return "";
 }
@@ -124,12 +150,12 @@ bool Raft::take_salvaged(const std::vector<Bytes>& entries) {
   return took;
 }
 
-// Damage may have spread a later leader's log over several sequencers, so that none could stand with it. Even
-// a voter may take it, since that leader had all that was committed in this log's terms.
-bool Raft::take_later_branch() {
-  const std::optional<Campaign::Branch> branch = campaign_->later_branch(log_);
+// A newer log may be left only on witnesses, or damage may have spread it over several sequencers. Even a
+// voter may take it, since its leader had all that was committed in this log's terms.
+bool Raft::take_branch(const std::optional<Campaign::Branch>& branch) {
   if (!branch) return false;
-  enter_term(log_.term() + 1);  // Then no leader counts on the entries that it replaces.
+  // Then no leader counts on the entries that it replaces.
+  enter_term(std::max(log_.term() + 1, header_of(branch->entries.back()).term));
   MetaIndex index = branch->previous;
   for (const std::string& entry : branch->entries) CHECK(log_.put(++index, entry));
   campaign_with_new_log();
@@ -139,14 +165,14 @@ bool Raft::take_later_branch() {
 void Raft::campaign_with_new_log() {
   read_members();
   campaign_.reset();
-  consent_.reset();
+  forget_storages_answers();
   campaign_at_ = clock_.now();
 }
 
-void Raft::begin_vote() {
+void Raft::begin_vote(Term least) {
   CHECK(campaign_ && campaign_->request().term > log_.term());  // A newer term would have ended it.
   Campaign campaign = std::move(*campaign_);
-  campaign.begin_voting(++rounds_);
+  campaign.begin_voting(++rounds_, least);
   enter_term(campaign.request().term);
   voted_for_ = {env_.self, env_.boot};
   campaign_ = std::move(campaign);

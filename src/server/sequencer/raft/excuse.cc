@@ -29,7 +29,13 @@ class Excuser final : public Actor {
       end(Failure{unanswered_.front().name + " doesn't answer, and the election needs every sequencer"});
     if (unanswered_.empty()) return kNever;
     if (env_.now < send_at_) return send_at_;
-    for (const Member& sequencer : unanswered_) env_.send(sequencer.address(), Excuse{options_.name});
+    for (const Member& sequencer : unanswered_) {
+      if (options_.is_for_consent) {
+        env_.send(sequencer.address(), Excuse{options_.name});
+      } else {
+        env_.send(sequencer.address(), ExcuseWitness{options_.name});
+      }
+    }
     return send_at_ = env_.now + kResendInterval;
   }
 

@@ -1,4 +1,4 @@
-// How an operator lets one or two sequencers start without a storage node's consent. See consent.h. No leader
+// How an operator lets the sequencers start without a storage node. See consent.h and inquiry.h. No leader
 // can take the command, so an actor under an engine's address tells each sequencer.
 #pragma once
 
@@ -15,6 +15,13 @@ struct Excuse {
   std::string name;
 };
 
+// For a cluster whose file has too many sequencers to need a consent. One that asks for a consent then has a
+// disk from before the cluster grew, and must not be excused from that.
+struct ExcuseWitness {
+  static constexpr uint8_t kType = 129;
+  std::string name;
+};
+
 struct ExcuseReply {
   static constexpr uint8_t kType = 104;
   std::string refusal;      // For a person. Empty if the name is a storage node's.
@@ -24,6 +31,7 @@ struct ExcuseReply {
 struct ExcuseOptions {
   std::vector<Member> sequencers;
   std::string name;
+  bool is_for_consent = true;
   Duration timeout = 10s;
   // Runs once, on the loop. It is given false if a sequencer leads already.
   std::function<void(Result<bool> was_needed)> on_end;

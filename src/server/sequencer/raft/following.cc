@@ -23,7 +23,7 @@ bool Raft::heed(Address from, Term term, const Lineage& lineage) {
     return false;
   }
   campaign_.reset();
-  consent_.reset();
+  forget_storages_answers();
   following_ = true;
   fruitless_terms_ = 0;
   leader_ = from;
@@ -105,6 +105,22 @@ void Raft::on_resign(Address from, const Resign& resign) {
   } else if (resign.successor == Address{}) {
     miss_leader();
   }
+}
+
+void Raft::on_retract(Address from, const Retract& retract) {
+  if (retract.term != log_.term() || !following_ || from != leader_) return;
+  retract_after(retract.commit);
+  miss_leader();
+}
+
+void Raft::retract_after(MetaIndex commit) {
+  log_.truncate(commit);
+  matched_ = std::min(matched_, log_.last());
+  read_members();
+  campaign_.reset();
+  forget_storages_answers();
+  retractions_ = clock_.now() - retracted_at_ < kRetractionsRememberedFor ? retractions_ + 1 : 1;
+  retracted_at_ = clock_.now();
 }
 
 AppendEntriesReply Raft::append_reply() const {

@@ -1,6 +1,7 @@
 // A sequencer that has been elected.
 #include <algorithm>
 
+#include "common/base/backoff.h"
 #include "server/sequencer/object_terms.h"
 #include "server/sequencer/raft/raft.h"
 
@@ -8,6 +9,8 @@ namespace metalog::raft {
 namespace {
 
 constexpr Duration kMajorityTimeout = 150ms;
+constexpr Duration kWitnessTimeout = 1s;
+constexpr unsigned kMostDoublings = 3;
 
 }  // namespace
 
@@ -16,14 +19,15 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
   CHECK((voted_for_ == entry::Boot{env_.self, env_.boot}));
   CHECK(elected_by_all.empty() ? voter_ : elected_by_all.size() == sequencers_.size());
   campaign_.reset();
-  consent_.reset();
+  forget_storages_answers();
   Result<State> tip = log_.tip();
   if (!tip) return env_.halt(tip.failure().message);
   leader_ = env_.self;
   office_.emplace(Office{std::move(*tip), Followers(env_, clock_, log_, agreed_clock_, elected_by_all),
-                         Witnesses(env_, clock_, log_), MetaIndex::max(), clock_.now(),
-                         !elected_by_all.empty()});
+                         Witnesses(env_, clock_, log_), Panel(env_, clock_, log_, excused_), MetaIndex::max(),
+                         clock_.now(), !elected_by_all.empty()});
   office_->followers.set_members(sequencers_);
+  const bool begins_a_history = office_->tip.tail() == SeqNum() || office_->tip.lineage().restore();
   if (log_.last() == MetaIndex()) {
     propose(setup_.founding());
     if (env_.release.newest > kFirstClusterVersion) propose(entry::Upgrade{env_.release.newest});
@@ -31,6 +35,10 @@ void Raft::take_office(const std::vector<entry::Boot>& elected_by_all) {
     // Every restore ends in an election by all. This goes first, so that no voter's log lacks it.
     propose(entry::NewIncarnation{id_for_election(env_.random.next())});
   }
+  // No record has been ordered in this history, so there is nothing to hand over to its first panel.
+  if (begins_a_history && awaits_all() && office_->tip.version() >= kThirdClusterVersion &&
+      office_->tip.panel().sets.empty())
+    propose(plan_panel(office_->tip));
   // The last leader may have fallen just after an upgrade.
   if (!elected_by_all.empty() || !office_->tip.object_terms().is_set) propose_object_terms();
   office_->first = propose(entry::TermStart{elected_by_all});
@@ -61,9 +69,15 @@ void Raft::step_office() {
   // An earlier term's entry on a majority can still be overwritten, until one of this term follows it.
   // After an election by all, a sequencer that lacked the first entry could still side with a displaced twin.
   const MetaIndex durable = awaits_all() ? followers().durable_on_all() : followers().durable_on_majority();
-  // No storage node can witness before the new incarnation has begun, and then each saves its anchor at once.
-  if (durable >= office_->first && awaits_all()) commit_to(durable);
-  if (durable >= office_->first) commit_to(office_->witnesses.poll(durable));
+  if (durable >= office_->first) commit_witnessed(durable);
+  if (serving()) review_panel();
+  // Another sequencer may reach them. If none does, it can at least take commands.
+  if (panel().is_blocked_for(patience_with_witnesses())) {
+    env_.log(Severity::kWarning,
+             text("steps down in term ", log_.term(), ": too few witnesses answer and sync"));
+    if (serving() || !resign()) step_down(Address{});
+    return;
+  }
 
   // By then, followers whose disks have hung together with this one have said so.
   if (disk_wait() >= 2 * kDiskHangsAfter && resign())
@@ -76,6 +90,31 @@ void Raft::step_office() {
              text("steps down in term ", log_.term(), ": too few sequencers answer and sync"));
     step_down(Address{});
   }
+}
+
+void Raft::commit_witnessed(MetaIndex durable) {
+  // Without a panel, no storage node can witness before the new incarnation has begun, and then each saves
+  // its anchor at once.
+  const MetaIndex without_panel = awaits_all() ? durable : office_->witnesses.poll(durable);
+  for (MetaIndex next = log_.commit() + 1; next <= durable && next == log_.commit() + 1; ++next) {
+    if (log_.committed().panel().sets.empty() ? next <= without_panel
+                                              : office_->panel.allows_next(office_->first))
+      commit_to(next);
+  }
+}
+
+// The first panel waits for the witnesses before it, so it is proposed only when those answer.
+void Raft::review_panel() {
+  if (log_.committed().version() < kThirdClusterVersion) return;
+  if (tip().panel().sets.empty() && (witnesses().may_object() || !witnesses().has_outvoted(log_.commit())))
+    return;
+  if (const std::optional<entry::SetWitnesses> better = office_->panel.review(tip())) propose(*better);
+}
+
+// Witnesses that are only very slow must not lose every cut to a retraction.
+Duration Raft::patience_with_witnesses() const {
+  const bool is_in_a_row = clock_.now() - retracted_at_ < kRetractionsRememberedFor;
+  return doubled(kWitnessTimeout, is_in_a_row ? retractions_ : 0, kMostDoublings);
 }
 
 void Raft::on_append_reply(Address from, const AppendEntriesReply& reply) {
@@ -113,11 +152,20 @@ bool Raft::resign(std::optional<Address> heir) {
 
 // Followers that still hear this one would stay loyal for a while, so they are told.
 void Raft::step_down(Address successor) {
-  if (const Member* heir = tip().member_at(successor))
+  // Until it has committed in its term, earlier leaders may have committed what it would retract. A
+  // successor's votes could overtake the retraction, and then a longer log would win.
+  const bool retracts = serving() && panel().is_blocked_for(panel().answers() ? kMajorityTimeout : 0s);
+  if (const Member* heir = retracts ? nullptr : tip().member_at(successor))
     env_.log(Severity::kInfo, "hands the lead to " + heir->name);
-  for (const Follower& follower : followers().all())
-    env_.send(follower.address, Resign{log_.term(), successor});
+  for (const Follower& follower : followers().all()) {
+    if (retracts) {
+      env_.send(follower.address, Retract{log_.term(), log_.commit()});
+    } else {
+      env_.send(follower.address, Resign{log_.term(), successor});
+    }
+  }
   office_.reset();
+  if (retracts) retract_after(log_.commit());
   wait_for_leader();
 }
 

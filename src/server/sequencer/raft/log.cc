@@ -47,6 +47,7 @@ Status Log::recover() {
   for (const std::string& body : bodies->others) add_to_salvage(body);
   durable_ = written_ = {term_, last()};
   written_commits_term_ = committed_.term();
+  owes_commit_ = false;
   return {};
 }
 
@@ -142,15 +143,23 @@ bool Log::put(MetaIndex index, Bytes entry) {
   if (!verify_entry(entry, hash_at(index - 1)) || is_abridged(entry)) return false;
   if (index <= last()) {
     if (at(index) == entry) return true;
-    for (; last() >= index; entries_.pop_back()) entry_bytes_ -= entries_.back().size();
-    forget_writes_after(last());
+    truncate(index - 1);
   }
   entries_.emplace_back(entry);
   entry_bytes_ += entry.size();
   return true;
 }
 
-Status Log::commit_next() { return apply_next(committed_); }
+void Log::truncate(MetaIndex index) {
+  for (; last() > std::max(index, commit()); entries_.pop_back()) entry_bytes_ -= entries_.back().size();
+  forget_writes_after(last());
+}
+
+Status Log::commit_next() {
+  // An election by all waits for the witnesses of the panel before, until it knows this one to be committed.
+  owes_commit_ |= names_witnesses(at(commit() + 1));
+  return apply_next(committed_);
+}
 
 void Log::install(State state) {
   forget_writes_after(commit());
@@ -182,7 +191,8 @@ void Log::flush() {
   CHECK(base_ <= commit() && commit() <= last());
   CHECK(durable_.last <= written_.last && written_.last <= last());
   // No entry may follow a term's first, and then each start would leave a longer tail that seems uncommitted.
-  if (written_.term == term_ && written_.last == last() && written_commits_term_ == committed_.term()) return;
+  owes_commit_ |= written_commits_term_ != committed_.term();
+  if (written_.term == term_ && written_.last == last() && !owes_commit_) return;
   const bool checkpoint = file_.needs_checkpoint() || written_.last < base_ ||
                           commit() - checkpoint_ >= options_.snapshot_every_entries;
   if (!file_.can_write(checkpoint)) return;
@@ -193,6 +203,7 @@ void Log::flush() {
   for (MetaIndex index = body.first; index <= last(); ++index) body.entries.push_back(at(index));
   written_ = {term_, last()};
   written_commits_term_ = committed_.term();
+  owes_commit_ = false;
   in_flight_.push_back(written_);
   file_.write(encoded(body), checkpoint);
 }

@@ -61,6 +61,8 @@ class Log {
   // Makes `entry` the one at `index`, in (commit, last + 1]. Unless it is there already, what followed is
   // dropped. False if it doesn't continue the hash chain.
   [[nodiscard]] bool put(MetaIndex index, Bytes entry);
+  // Drops the uncommitted entries after this one. A restart may bring them back.
+  void truncate(MetaIndex index);
   // Applies the entry after `commit`.
   Status commit_next();
   // Replaces everything by a State that is further on.
@@ -99,6 +101,7 @@ class Log {
   std::deque<Point> in_flight_;
   Point durable_;
   Term written_commits_term_;  // Of the newest entry that a write has called committed.
+  bool owes_commit_ = false;   // The commit index alone is worth a write.
   uint64_t finished_writes_ = 0;
   MetaIndex checkpoint_;
 };

@@ -79,6 +79,14 @@ struct Resign {
   Address successor{};
 };
 
+// The leader gives up, and has no successor. It found no witnesses for the entries after its commit index,
+// and they would hold up every later leader's commands. Sent from the third cluster version on.
+struct Retract {
+  static constexpr uint8_t kType = 128;
+  Term term;
+  MetaIndex commit;
+};
+
 inline constexpr Duration kHeartbeatInterval = 20ms;
 
 inline size_t majority_of(size_t count) { return count / 2 + 1; }

@@ -33,8 +33,20 @@ bool Raft::receive(Address from, const Message& message) {
       office_->witnesses.on_answer(*answer);
     return true;
   }
+  if (const auto kept = message.as<wire::Kept>()) {
+    if (leading() && (from == kept->witness || role_of(from) == Role::kRelay)) panel().on_answer(from, *kept);
+    return true;
+  }
+  if (const auto tell = message.as<wire::TellKept>()) {
+    if (inquiry_) inquiry_->on_answer(from, *tell);
+    return true;
+  }
   if (const auto excuse = message.as<Excuse>()) {
-    env_.send(from, ExcuseReply{take_excuse(excuse->name), has_leader()});
+    env_.send(from, ExcuseReply{take_excuse(excuse->name, true), !awaits_first_commit()});
+    return true;
+  }
+  if (const auto excuse = message.as<ExcuseWitness>()) {
+    env_.send(from, ExcuseReply{take_excuse(excuse->name, false), !awaits_first_commit()});
     return true;
   }
   if (role_of(from) != Role::kSequencer || from == env_.self) return false;
@@ -50,6 +62,8 @@ bool Raft::receive(Address from, const Message& message) {
     on_snapshot(from, *snapshot);
   } else if (const auto resign = message.as<Resign>()) {
     on_resign(from, *resign);
+  } else if (const auto retract = message.as<Retract>()) {
+    on_retract(from, *retract);
   } else {
     return false;
   }
@@ -65,6 +79,7 @@ void Raft::on_seeker(Address loop) const {
 }
 
 std::string Raft::obstacle() const {
+  if (leading() && !serving() && panel().is_blocked_for(0s)) return panel().obstacle();
   if (has_leader()) return "";
   if (spares_its_disk()) return "it can't read its metalog, and the others can't go on without it";
   if (log_.lacks_committed()) {
@@ -75,7 +90,8 @@ std::string Raft::obstacle() const {
   }
   if (stranger_ != Address{} && clock_.now() - stranger_heard_ < kStrangerShownFor)
     return describe_stranger(stranger_);
-  return consent_ ? consent_->obstacle() : "";
+  if (consent_ && !consent_->given()) return consent_->obstacle();
+  return inquiry_ ? inquiry_->obstacle() : "";
 }
 
 void Raft::step() {
@@ -88,7 +104,7 @@ void Raft::step() {
 Time Raft::flush() {
   if (!spares_its_disk() && !log_.lacks_committed()) log_.flush();
   if (leading()) {
-    const Time next = std::min(office_->followers.send(), office_->witnesses.due());
+    const Time next = std::min({office_->followers.send(), office_->witnesses.due(), office_->panel.send()});
     if (office_->successor == Address{}) return next;
     step_down(office_->successor);
   }

@@ -18,6 +18,8 @@
 #include "server/sequencer/raft/campaign.h"
 #include "server/sequencer/raft/consent.h"
 #include "server/sequencer/raft/followers.h"
+#include "server/sequencer/raft/inquiry.h"
+#include "server/sequencer/raft/panel.h"
 #include "server/sequencer/raft/witnesses.h"
 
 namespace metalog::raft {
@@ -53,7 +55,7 @@ class Raft {
   bool serving() const { return leading() && log_.commit() >= office_->first; }
   // Whether it leads or has lately heard from a leader.
   bool has_leader() const;
-  // What keeps it from being elected, other than too few votes, for a person. Empty if nothing does.
+  // What keeps it from serving as the leader, other than too few votes, for a person. Empty if nothing does.
   std::string obstacle() const;
   // The newest known, perhaps of an earlier term.
   Address leader() const { return leader_; }
@@ -73,6 +75,9 @@ class Raft {
   // Raises the cluster's version.
   void propose_upgrade(ClusterVersion version);
   const Followers& followers() const { return office_->followers; }
+  Panel& panel() { return office_->panel; }
+  const Panel& panel() const { return office_->panel; }
+  // These are for the time before the first panel.
   Witnesses& witnesses() { return office_->witnesses; }
   const Witnesses& witnesses() const { return office_->witnesses; }
   void invite(const Member& joiner);
@@ -81,10 +86,13 @@ class Raft {
   bool resign(std::optional<Address> heir = std::nullopt);
 
  private:
+  static constexpr Duration kRetractionsRememberedFor = 15s;
+
   struct Office {
     State tip;
     Followers followers;
     Witnesses witnesses;
+    Panel panel;
     MetaIndex first;  // Its TermStart.
     Time since;
     bool elected_by_all = false;
@@ -109,6 +117,8 @@ class Raft {
   void on_append(Address from, const AppendEntries& append);
   void on_snapshot(Address from, const Snapshot& snapshot);
   void on_resign(Address from, const Resign& resign);
+  void on_retract(Address from, const Retract& retract);
+  void retract_after(MetaIndex commit);
   void acknowledge();
   AppendEntriesReply append_reply() const;
 
@@ -118,14 +128,19 @@ class Raft {
   void wait_for_leader();
   void miss_leader();
   void step_election();
+  void ask_storage(const std::vector<entry::Boot>& electors);
+  void forget_storages_answers();
   bool has_consent();
+  // Whether an operator's excuse could end a wait.
+  bool awaits_first_commit() const { return !has_leader() || log_.committed().term() != log_.term(); }
   // Returns why it can't, or nothing.
-  std::string take_excuse(const std::string& name);
+  std::string take_excuse(const std::string& name, bool is_for_consent);
   void begin_pre_vote();
-  void begin_vote();
+  void begin_vote(Term least = {});
   // Takes those that fit and make the log newer. False if none does.
   bool take_salvaged(const std::vector<Bytes>& entries);
-  bool take_later_branch();
+  // False if there is none.
+  bool take_branch(const std::optional<Campaign::Branch>& branch);
   void campaign_with_new_log();
   void on_vote_request(Address from, const VoteRequest& request);
   void on_vote_reply(Address from, const VoteReply& reply);
@@ -135,6 +150,9 @@ class Raft {
   void propose_object_terms();
   void take_office(const std::vector<entry::Boot>& elected_by_all);
   void step_office();
+  void commit_witnessed(MetaIndex durable);
+  void review_panel();
+  Duration patience_with_witnesses() const;
   // It was elected by all, and they don't all hold its first entry yet.
   bool awaits_all() const { return office_->elected_by_all && !serving(); }
   void on_append_reply(Address from, const AppendEntriesReply& reply);
@@ -158,12 +176,15 @@ class Raft {
   // Until it leads or follows. If each term asked anew, two candidates would get it at once, and split the
   // vote again.
   std::optional<Consent> consent_;
+  std::optional<Inquiry> inquiry_;
   // Until a leader has committed. It is never stored, so no old disk brings it back.
   std::set<std::string> excused_;
   uint64_t rounds_ = 0;
   Time campaign_at_{};
   Time ask_at_{};
-  int fruitless_terms_ = 0;  // Since it last heard from a leader, or committed as one.
+  int fruitless_terms_ = 0;   // Since it last heard from a leader, or committed as one.
+  unsigned retractions_ = 0;  // In a row, by any leader.
+  Time retracted_at_{};
 
   Address leader_{};
   Time leader_heard_{};

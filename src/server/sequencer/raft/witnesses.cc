@@ -17,13 +17,13 @@ constexpr Duration kPatienceWithTheRest = 3ms;
 // If every shard needs the late ones anyway, only commands and the status lose by the wait.
 constexpr Duration kPatienceWithAllShards = 3s;
 
-struct Panel {
+struct Choice {
   std::vector<Address> loops;  // One of each node.
   size_t whole_shards = 0;     // So many have all their nodes in it, and share none.
 };
 
-Panel panel_of(const State& state) {
-  Panel panel;
+Choice choice_in(const State& state) {
+  Choice choice;
   std::set<Address> nodes;
   const auto is_new = [&](Address replica) { return !nodes.contains(with_loop(replica, 0)); };
   for (const bool only_whole : {true, false}) {
@@ -32,14 +32,14 @@ Panel panel_of(const State& state) {
       const bool is_whole =
           nodes.size() + replicas.size() <= kMostWitnesses && std::ranges::all_of(replicas, is_new);
       if (only_whole && !is_whole) continue;
-      panel.whole_shards += is_whole ? 1 : 0;
+      choice.whole_shards += is_whole ? 1 : 0;
       for (const Address replica : replicas) {
         if (nodes.size() < kMostWitnesses && nodes.insert(with_loop(replica, 0)).second)
-          panel.loops.push_back(replica);
+          choice.loops.push_back(replica);
       }
     }
   }
-  return panel;
+  return choice;
 }
 
 }  // namespace
@@ -47,17 +47,29 @@ Panel panel_of(const State& state) {
 MetaIndex Witnesses::poll(MetaIndex durable) {
   due_ = kNever;
   if (log_.committed().version() < kSecondClusterVersion) return durable;
+  if (!log_.committed().panel().sets.empty()) return durable;
   if (clock_.now() >= choose_at_) choose();
-  MetaIndex last_cut = durable;
-  while (last_cut > log_.commit() && !is_cut(log_.at(last_cut))) last_cut = last_cut - 1;
-  if (last_cut <= log_.commit()) return durable;
+  // The first panel is proposed once they have a committed entry. Entries after it may yet be retracted.
+  MetaIndex asked = log_.committed().version() >= kThirdClusterVersion ? log_.commit() : MetaIndex();
+  bool has_panel = false;
+  for (MetaIndex index = log_.commit() + 1; index <= durable && !has_panel; ++index) {
+    has_panel = names_witnesses(log_.at(index));
+    if (has_panel || is_cut(log_.at(index))) asked = index;
+  }
 
-  for (Witness& witness : witnesses_) ask(witness, last_cut);
-  for (MetaIndex index = log_.commit() + 1; index <= last_cut; ++index) {
+  for (Witness& witness : witnesses_) ask(witness, asked);
+  for (MetaIndex index = log_.commit() + 1; index <= asked; ++index) {
     if (is_cut(log_.at(index)) && !is_witnessed(index)) return index - 1;
   }
+  if (has_panel && !has_outvoted(asked)) return asked - 1;
   due_ = kNever;
   return durable;
+}
+
+bool Witnesses::has_outvoted(MetaIndex entry) const {
+  const size_t missing =
+      std::ranges::count_if(witnesses_, [&](const auto& one) { return one.synced < entry; });
+  return missing < enough_followers_;
 }
 
 void Witnesses::choose() {
@@ -66,11 +78,11 @@ void Witnesses::choose() {
   const State& state = log_.committed();
   const Tree tree(state.members(), env_.tuning.fan_out);
   is_large_ = tree.is_large();
-  const Panel panel = panel_of(state);
-  shares_all_nodes_ = panel.loops.size() <= std::min(2 * size_t{state.f()} + 1, kMostWitnesses - 1);
+  const Choice choice = choice_in(state);
+  shares_all_nodes_ = choice.loops.size() <= std::min(2 * size_t{state.f()} + 1, kMostWitnesses - 1);
   // No more may be asked for than are left when f replicas of each shard are down.
-  enough_followers_ = std::min(panel.whole_shards * (state.f() + 1), (panel.loops.size() + 1) / 2);
-  for (const Address loop : panel.loops) {
+  enough_followers_ = std::min(choice.whole_shards * (state.f() + 1), (choice.loops.size() + 1) / 2);
+  for (const Address loop : choice.loops) {
     if (const auto found = std::ranges::find(former, loop, &Witness::address); found != former.end()) {
       witnesses_.push_back(*found);
       continue;
@@ -136,7 +148,7 @@ void Witnesses::on_report(const wire::Report& report, Address relay) {
 
 bool Witnesses::may_object() const {
   const State& state = log_.committed();
-  if (state.tail() == SeqNum() || state.lineage().restore()) return false;
+  if (state.tail() == SeqNum() || state.lineage().restore() || !state.panel().sets.empty()) return false;
   const size_t following = std::ranges::count_if(witnesses_, &Witness::follows);
   return state.tail() == state.incarnations().kept.back().tail_before && following < enough_followers_;
 }

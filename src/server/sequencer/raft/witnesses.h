@@ -1,8 +1,9 @@
-// If every sequencer loses its newest entries, their disks look as after an ordinary power loss, and the
-// numbers of acknowledged records would be given out again. So the leader commits a cut only when storage
-// nodes, its *witnesses*, have synced the fact that the cut exists. They halt on a metalog that lacks it.
+// The witnesses of a cluster that has no panel yet, as at the second cluster version: see panel.h. The leader
+// commits a cut only when storage nodes have synced the fact that it exists, or are late. They halt on a
+// metalog that lacks it.
 //
-// Witnesses guard only against that fault, so late ones don't stop the log.
+// An election by all asks no panel that the sequencers have all lost. So for the first one, no witness counts
+// as late.
 #pragma once
 
 #include "common/base/awake_clock.h"
@@ -18,6 +19,8 @@ class Witnesses {
 
   // `durable` is an entry of the leader's term that a majority has synced. Returns how far it may commit.
   MetaIndex poll(MetaIndex durable);
+  // Whether so many have synced this entry that a metalog without it finds too few to follow it.
+  bool has_outvoted(MetaIndex entry) const;
   // When to poll again.
   Time due() const { return due_; }
   void on_answer(const wire::Witnessed& answer);

@@ -1,0 +1,254 @@
+#include "server/sequencer/raft/panel.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/join.hpp>
+#include <boost/container/small_vector.hpp>
+
+namespace metalog::raft {
+namespace {
+
+constexpr size_t kMostNodes = 9;
+constexpr size_t kMostSets = 9;
+
+constexpr Duration kReviewInterval = 50ms;
+constexpr Duration kShareInterval = 50ms;
+constexpr Duration kPingInterval = 100ms;
+constexpr Duration kSilence = 1s;
+// The quickest set gets at least this long before all are asked.
+constexpr Duration kLeastPatience = 3ms;
+constexpr Duration kFirstAnswersWithin = 150ms;
+
+bool needs_witnesses(Bytes entry) { return is_cut(entry) || names_witnesses(entry); }
+
+Address node_of(Address loop) { return with_loop(loop, 0); }
+
+// While a replica moves, a shard has one too many. A witness needs no copy, so even a newcomer is better
+// than a replica that is down.
+WitnessSet set_of(const State& state, const ShardState& shard, const std::function<bool(Address)>& is_up) {
+  WitnessSet set = shard.replicas;
+  std::ranges::stable_sort(set, {},
+                           [&](Address loop) { return std::pair(!is_up(loop), shard.is_newcomer(loop)); });
+  set.resize(std::min(set.size(), full_replica_count(state.f())));
+  std::ranges::sort(set);
+  return set;
+}
+
+WitnessSet usual_set_of(const State& state, const ShardState& shard) {
+  return set_of(state, shard, [](Address /*loop*/) { return true; });
+}
+
+// A few, on few nodes in all. Those that share no node come first.
+std::vector<ShardId> shards_for_panel(const State& state) {
+  std::vector<ShardId> shards;
+  std::set<std::set<Address>> groups;
+  std::set<Address> nodes;
+  for (const bool only_apart : {true, false}) {
+    for (ShardId id = 0; id < state.shard_count() && shards.size() < kMostSets; ++id) {
+      std::set<Address> group;
+      for (const Address loop : usual_set_of(state, state.shard(id))) group.insert(node_of(loop));
+      const size_t added = std::ranges::count_if(group, [&](Address node) { return !nodes.contains(node); });
+      const bool fits = shards.empty() || nodes.size() + added <= kMostNodes;
+      if (!fits || (only_apart && added < group.size()) || !groups.insert(group).second) continue;
+      nodes.merge(group);
+      shards.push_back(id);
+    }
+  }
+  return shards;
+}
+
+void drop_repeats(std::vector<WitnessSet>& sets) {
+  std::ranges::sort(sets);
+  sets.erase(std::unique(sets.begin(), sets.end()), sets.end());
+}
+
+}  // namespace
+
+entry::SetWitnesses plan_panel(const State& state) {
+  entry::SetWitnesses plan;
+  for (const ShardId id : shards_for_panel(state)) plan.sets.push_back(usual_set_of(state, state.shard(id)));
+  drop_repeats(plan.sets);
+  return plan;
+}
+
+const Panel::Witness& Panel::witness_at(Address loop) const {
+  static const Witness kUnasked;
+  const auto found = witnesses_.find(loop);
+  return found == witnesses_.end() ? kUnasked : found->second;
+}
+
+// Only an operator can know that a node is gone for good.
+bool Panel::is_awaited(Address loop) const {
+  const Member* member = log_.committed().member_at(loop);
+  return member != nullptr && !excused_.contains(member->name);
+}
+
+bool Panel::is_filled(const WitnessSet& set, const Counts& counts) const {
+  const size_t counted = std::ranges::count_if(set, [&](Address loop) { return counts(witness_at(loop)); });
+  return counted >= witnesses_to_write(set, log_.committed().f());
+}
+
+std::optional<size_t> Panel::find_quorum(const Counts& counts) const {
+  for (size_t i = 0; i < sets().size(); ++i) {
+    if (const size_t place = (quickest_ + i) % sets().size(); is_filled(sets()[place], counts)) return place;
+  }
+  for (const WitnessSet& set : sets()) {
+    if (std::ranges::any_of(set, [&](Address loop) { return !counts(witness_at(loop)) && is_awaited(loop); }))
+      return std::nullopt;
+  }
+  return quickest_;
+}
+
+bool Panel::answers() const {
+  return find_quorum([this](const Witness& witness) { return is_heard(witness); }).has_value();
+}
+
+bool Panel::allows_next(MetaIndex first) {
+  const MetaIndex next = log_.commit() + 1;
+  const std::optional<size_t> quorum =
+      find_quorum([&](const Witness& witness) { return witness.kept >= std::max(next, first); });
+  if (quorum) quickest_ = *quorum;
+  const bool waits = !quorum && (needs_witnesses(log_.at(next)) || answers());
+  waits_since_ = waits ? std::min(waits_since_, clock_.now()) : kNever;
+  return !waits;
+}
+
+bool Panel::is_blocked_for(Duration duration) const {
+  if (waits_since_ == kNever || clock_.now() - waits_since_ < duration) return false;
+  for (MetaIndex index = log_.commit() + 1; index <= log_.last(); ++index) {
+    if (needs_witnesses(log_.at(index))) return true;
+  }
+  return false;
+}
+
+std::string Panel::obstacle() const {
+  if (clock_.now() < began_ + kFirstAnswersWithin || answers()) return "";
+  std::set<std::string> silent;
+  for (const WitnessSet& set : sets()) {
+    for (const Address loop : set) {
+      if (!is_heard(witness_at(loop)) && is_awaited(loop))
+        silent.insert(log_.committed().member_at(loop)->name);
+    }
+  }
+  return text("too few of its witnesses answer: start ", boost::join(silent, ", "),
+              ", with empty folders where disks are gone, or else ",
+              log_.committed().term() == log_.term()
+                  ? "replace or remove those that are dead"
+                  : text("run `metalog member excuse ", *silent.begin(), "` for each that is dead"));
+}
+
+// For the quickest set's answers, beyond the sequencers'.
+Duration Panel::patience() const {
+  boost::container::small_vector<Duration, 8> round_trips;
+  for (const Address loop : sets()[quickest_]) round_trips.push_back(env_.frames.round_trip(loop));
+  std::ranges::sort(round_trips);
+  return std::max(kLeastPatience,
+                  round_trips[witnesses_to_write(sets()[quickest_], log_.committed().f()) - 1]);
+}
+
+Time Panel::send() {
+  const Time now = clock_.now();
+  Time due = kNever;
+  if (!sets().empty()) {
+    quickest_ %= sets().size();
+    // The other sets get a chance now and then, and the first to answer is the quickest from then on.
+    const Duration usual = patience();
+    const Time share_at = waits_since_ == kNever ? share_at_ : std::min(share_at_, waits_since_ + usual);
+    if (shared_ < log_.last() && now >= share_at) {
+      shared_ = log_.last();
+      share_at_ = now + kShareInterval;
+    }
+    if (shared_ < log_.last()) due = share_at;
+    // Many frames to a slow loop would slow the leader's frames to all storage.
+    for (const Address loop : sets()[quickest_]) {
+      if (env_.frames.round_trip(loop) <= env_.tuning.round_trips_behind * usual)
+        send_to(loop, witnesses_[loop], log_.last());
+    }
+  }
+  for (const WitnessSet& set : sets()) {
+    for (const Address loop : set) send_to(loop, witnesses_[loop], shared_);
+  }
+  for (auto& [loop, witness] : witnesses_) due = std::min(due, send_to(loop, witness, MetaIndex()));
+  return due;
+}
+
+Time Panel::send_to(Address loop, Witness& witness, MetaIndex last) {
+  const bool is_due = clock_.now() >= witness.ask_at;
+  // One that has let a repeat go by gets only repeats, so a paused one has no backlog.
+  if (!is_due && (last <= witness.sent || witness.repeats > 1)) return witness.ask_at;
+  if (is_due || witness.sent == MetaIndex()) {
+    if (const Member* member = log_.committed().member_at(loop)) env_.introduce(*member);
+  }
+  if (is_due && witness.owes_answer) {
+    ++witness.repeats;
+    witness.sent = std::min(witness.kept, log_.commit());
+  }
+
+  wire::Keep keep{env_.self, loop, log_.committed().panel().history, log_.commit()};
+  if (const MetaIndex known = std::max(witness.sent, log_.base()); last > known) {
+    keep.first = std::max(known, std::min(log_.commit(), last - 1)) + 1;
+    for (size_t size_bytes = 0; keep.first > known + 1 && size_bytes < wire::kWitnessedBytes;)
+      size_bytes += log_.at(keep.first = keep.first - 1).size();
+    for (MetaIndex index = keep.first; index <= last; ++index) keep.entries.push_back(log_.at(index));
+    witness.sent = last;
+    env_.frames.hurry(loop);
+  } else if (!is_due) {
+    return witness.ask_at;
+  }
+  env_.send(loop, keep);
+  if (witness.relay != Address() && (witness.repeats > 0 || witness.needs_relay))
+    env_.send(witness.relay, keep);
+  if (!std::exchange(witness.owes_answer, true) || is_due)
+    witness.ask_at = clock_.now() + env_.frames.timeout(loop, witness.repeats);
+  return witness.ask_at;
+}
+
+void Panel::note_relay(Address loop, Address relay) {
+  if (const auto found = witnesses_.find(loop); found != witnesses_.end()) found->second.relay = relay;
+}
+
+void Panel::on_answer(Address from, const wire::Kept& kept) {
+  const Address loop = kept.witness;
+  const auto found = witnesses_.find(loop);
+  if (found == witnesses_.end() || kept.end > wire::LogEnd{log_.term(), log_.last()}) return;
+  Witness& witness = found->second;
+  const bool has_more = kept.end.term == log_.term() && kept.end.index > witness.kept;
+  if (has_more || from == loop) witness.needs_relay = from != loop;
+  if (has_more) witness.kept = kept.end.index;
+  if (!has_more && witness.kept < witness.sent) return;
+  witness.owes_answer = witness.kept < witness.sent;
+  witness.repeats = 0;
+  witness.ask_at = clock_.now() + (witness.owes_answer ? env_.frames.timeout(loop) : kPingInterval);
+  witness.silent_at = clock_.now() + kSilence;
+  witness.is_blank = kept.is_blank;
+}
+
+// A set that doesn't answer leaves the panel, or an election by all would wait for it.
+std::optional<entry::SetWitnesses> Panel::review(const State& tip) {
+  if (clock_.now() < review_at_ || tip.panel().sets != sets()) return std::nullopt;
+  review_at_ = clock_.now() + kReviewInterval;
+  std::set<Address> named;
+  for (const WitnessSet& set : sets()) named.insert(set.begin(), set.end());
+  const auto is_up = [&](Address loop) {
+    return is_heard(witness_at(loop)) || (clock_.now() < began_ + kSilence && named.contains(loop));
+  };
+  const auto is_unfit = [&](const WitnessSet& set) {
+    const size_t fit =
+        std::ranges::count_if(set, [&](Address loop) { return is_up(loop) && !witness_at(loop).is_blank; });
+    return fit < std::max(witnesses_to_write(set, tip.f()), witnesses_to_hear(set, tip.f()));
+  };
+
+  entry::SetWitnesses wanted;
+  std::set<Address> asked = named;
+  for (const ShardId id : shards_for_panel(tip)) {
+    wanted.sets.push_back(set_of(tip, tip.shard(id), is_up));
+    asked.insert(tip.shard(id).replicas.begin(), tip.shard(id).replicas.end());
+  }
+  std::erase_if(witnesses_, [&](const auto& item) { return !asked.contains(item.first); });
+  for (const Address loop : asked) witnesses_.try_emplace(loop);
+  std::erase_if(wanted.sets, is_unfit);
+  drop_repeats(wanted.sets);
+  if (wanted.sets.empty() || wanted.sets == sets() || !answers()) return std::nullopt;
+  return wanted;
+}
+
+}  // namespace metalog::raft

@@ -1,0 +1,203 @@
+#include "server/storage/keeper.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "common/actor/small_file.h"
+#include "server/storage/index/upkeep/job.h"
+#include "server/storage/trouble.h"
+
+namespace metalog::storage {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+// So a full disk stops no witness. Only large uncommitted cuts need more, and those need room for records
+// too.
+constexpr size_t kReservedBytes = 4 * kBlockBytes;
+
+FileFormat format_of(const Env& env) {
+  return {.magic = 0x50454b4d /* "MKEP" */, .version = 1, .cluster = env.cluster};
+}
+
+}  // namespace
+
+bool Keeper::receive(Address from, const Message& message) {
+  if (role_of(from) != Role::kSequencer && role_of(from) != Role::kRelay) return false;
+  if (const auto request = message.as<wire::Keep>()) {
+    if (is_open() && !is_foreign(request->history)) keep(from, *request);
+  } else if (const auto ask = message.as<wire::AskKept>()) {
+    askers_[from] = *ask;
+    if (is_open() && !is_foreign(ask->history)) raise_era(ask->era);
+  } else {
+    return false;
+  }
+  is_needed_ = true;
+  return true;
+}
+
+// This disk was left out of a restore, or the sender's was.
+bool Keeper::is_foreign(uint64_t history) const {
+  return history != 0 && record_.history != 0 && history != record_.history;
+}
+
+void Keeper::keep(Address way, const wire::Keep& keep) {
+  leaders_[way] = keep.leader;
+  const auto is_malformed = [](Bytes entry) { return entry.size() <= kEntryHeaderBytes; };
+  if (keep.entries.empty() || std::ranges::any_of(keep.entries, is_malformed)) return;
+  const wire::LogEnd end{header_of(keep.entries.back()).term, keep.first + (keep.entries.size() - 1)};
+  if (end <= record_.end) return;
+
+  std::vector<std::string>& entries = record_.entries;
+  const uint64_t replaced = record_.end.index.value + 1 - keep.first.value;
+  size_t staying = replaced < entries.size() ? entries.size() - replaced : 0;
+  if (staying > 0 && !verify_entry(keep.entries.front(), header_of(entries[staying - 1]).hash)) staying = 0;
+  // It has missed some that no sequencer may have after a power cut. The leader will send them again.
+  if (keep.first.value > keep.commit.value + 1 + staying) return;
+  entries.resize(staying);
+  entries.insert(entries.end(), keep.entries.begin(), keep.entries.end());
+
+  auto oldest = entries.end();
+  for (size_t size_bytes = 0; oldest != entries.begin(); --oldest) {
+    size_bytes += encoded_size(*std::prev(oldest));
+    const bool is_committed = end.index.value <= keep.commit.value + (entries.end() - oldest);
+    if (size_bytes > wire::kWitnessedBytes && is_committed) break;
+  }
+  entries.erase(entries.begin(), oldest);
+  record_.history = keep.history;
+  record_.end = end;
+  raise_era(wire::era_of(end.term));
+  is_changed_ = true;
+}
+
+void Keeper::raise_era(uint64_t era) {
+  is_changed_ |= era > record_.era;
+  record_.era = std::max(record_.era, era);
+}
+
+void Keeper::follow(const State& state) {
+  if (state.version() < kThirdClusterVersion) return;
+  is_needed_ = is_registered_ = true;
+  const uint64_t history = state.panel().history;
+  if (!is_open() || (has_followed_ && (history == 0 || history == record_.history))) return;
+  if (is_foreign(history)) record_ = {.generation = record_.generation};
+  if (history != 0) record_.history = history;
+  if (const wire::LogEnd end{state.term(), state.index()}; end > record_.end) {
+    record_.end = end;
+    record_.entries.clear();
+  }
+  raise_era(wire::era_of(state.term()));
+  record_.is_blank = false;
+  has_followed_ = is_changed_ = true;
+}
+
+Time Keeper::poll() {
+  if (!is_needed_ || is_busy_) return kNever;
+  if (env_.now < retry_at_) return retry_at_;
+  if (!is_open()) {
+    open();
+  } else if (is_changed_) {
+    write();
+  } else {
+    answer();
+  }
+  return kNever;
+}
+
+void Keeper::confirm(const Leaders& leaders, const wire::LogEnd& end, bool is_blank) {
+  for (const auto& [way, leader] : leaders) {
+    env_.frames.hurry(way);
+    env_.send(way, wire::Kept{leader, env_.self, end, is_blank});
+  }
+}
+
+void Keeper::answer() {
+  confirm(std::exchange(leaders_, {}), record_.end, record_.is_blank);
+  for (const auto& [asker, ask] : std::exchange(askers_, {})) {
+    wire::TellKept tell{ask.asker, ask.round, true, ask.era};
+    if (!is_foreign(ask.history)) tell = {ask.asker, ask.round, record_.is_blank, record_.era, record_.end};
+    if (tell.end > ask.end) tell.entries.assign(record_.entries.begin(), record_.entries.end());
+    env_.send(asker, tell);
+  }
+}
+
+// A file that can't be read may be sound, and so may one of another cluster. So only a loop that the metalog
+// has registered gives those up.
+Result<Keeper::Opened> Keeper::open_files(Disk& disk, const FileFormat& format, bool may_give_up) {
+  Opened opened;
+  bool has_lost_one = false;
+  for (const char* name : kFiles) {
+    const Result<std::string> content = read_whole_file(disk, name);
+    if (!content && content.failure().error_number != ENOENT && !may_give_up) return content.failure();
+    has_lost_one |= !content;
+    Bytes bytes = content ? Bytes(*content) : Bytes();
+    Envelope envelope;
+    if (!take_envelope(bytes, envelope)) continue;
+    const Status is_ours = check_format(envelope.format, format, name);
+    if (!is_ours && !may_give_up) return is_ours.failure();
+    std::optional<Record> record = is_ours ? decode<Record>(envelope.content) : std::nullopt;
+    if (record && record->generation > opened.record.generation) opened.record = std::move(*record);
+  }
+  opened.record.is_blank |= has_lost_one;
+  for (size_t i = 0; i < kFiles.size(); ++i) {
+    const auto file = disk.open(kFiles[i], {.create = true, .direct = true});
+    if (!file) return file.failure();
+    if (Status status = (*file)->allocate(kReservedBytes); !status) return status.failure();
+    // The last boot may have died before what it wrote was durable.
+    if (Status status = (*file)->sync(); !status) return status.failure();
+    opened.files[i] = *file;
+  }
+  if (Status status = disk.sync_folder(); !status) return status.failure();
+  return opened;
+}
+
+void Keeper::open() {
+  is_busy_ = true;
+  tag_index::start_job(
+      env_.disk(),
+      [&disk = env_.disk(), format = format_of(env_), may_give_up = is_registered_] {
+        return open_files(disk, format, may_give_up);
+      },
+      [this](Result<Opened> opened) {
+        finish(opened ? Status() : opened.failure());
+        if (!opened) return;
+        files_ = std::move(opened->files);
+        record_ = std::move(opened->record);
+        synced_ = encoded(record_);
+        // The next boot will find both files, and must still know that one was lost.
+        is_changed_ = record_.is_blank && record_.generation > 0;
+      });
+}
+
+void Keeper::write() {
+  ++record_.generation;
+  std::string content = encoded(record_);
+  const std::string bytes = with_checksum({format_of(env_), content});
+  const size_t size_bytes = (bytes.size() + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+  if (size_bytes > memory_bytes_) memory_ = allocate_block_memory(memory_bytes_ = size_bytes);
+  std::memset(memory_.get() + bytes.copy(memory_.get(), size_bytes), 0, size_bytes - bytes.size());
+  is_changed_ = false;
+  is_busy_ = true;
+  auto on_written = [this, content = std::move(content), leaders = std::exchange(leaders_, {}),
+                     end = record_.end, is_blank = record_.is_blank](const Status& status) mutable {
+    finish(status);
+    if (!status) {
+      // The record may have outgrown a full disk. It answers again once it can write the one before.
+      record_ = decode<Record>(synced_).value();
+      has_followed_ = false;
+      is_changed_ = true;
+      return;
+    }
+    synced_ = std::move(content);
+    confirm(leaders, end, is_blank);
+  };
+  files_[record_.generation % kFiles.size()]->start_durable_write(0, {memory_.get(), size_bytes},
+                                                                  std::move(on_written));
+}
+
+void Keeper::finish(const Status& status) {
+  is_busy_ = false;
+  note_outcome(env_, "witness the metalog", status, problem_);
+  if (!status) retry_at_ = env_.now + kRetryDelay;
+}
+
+}  // namespace metalog::storage
