@@ -1,0 +1,28 @@
+# Which path a workflow is on
+
+`context.patched` said false whenever a run had gone past the call without recording the patch. That takes such a run for old code. But code with only the *new* path doesn't ask either, and two ordinary deploys have it:
+
+- **After the call is deleted,** as the manual advises. While both releases serve, the older one sent a new workflow down the deleted path, if the newer one had ended its run just there.
+- **Before the call is added.** A team forgets `patched`, gets `HistoryMismatch`, and follows its advice. Every workflow that had begun meanwhile then stopped with the same advice, and no code could serve both kinds.
+
+## Options
+| option | result |
+| --- | --- |
+| A third release that keeps the call, like Temporal's `deprecatePatch` | It is sound, but it does nothing for the forgotten call, or for a team that follows the manual of 0.5.0. |
+| True whenever the new path fits the history | A patch that changes only what a step does, such as its currency, would turn true in old workflows. |
+| A fingerprint of the code in each claim | It tells two releases apart, but not which is the newer. |
+| **False, unless only the new path fits** | It needs no new record, and mends workflows that are stranded already. |
+
+The SDKs already replayed a round without a belief that the history contradicts. "This workflow took the old path" is now one more, and is doubted only after all others, so every history that fitted before gets the same answers from its records.
+
+Trying the other deploys showed that records aren't enough:
+
+- A run that has only left its steps to the next, or waits for a limit, has done nothing on either path. Its suspension no longer counts as having passed. A crash at that point never did.
+- A wait for a signal has no record. If the new path begins with one, the old path fitted, and its step was called. So the last suspension is compared too. A deploy may change a wait, so this only chooses between the paths, and stops nothing.
+
+## What is left
+If both paths have made the same records and waits so far, the history of code from before the patch equals that of code from after its deletion. The first must get false, so the second does too. The manual says to keep the call for one more release then.
+
+Each doubt costs one more read and replay of the round. That happens once, since the patch is then recorded. A workflow that fits neither path pays it at every call, with at most 32 such replays.
+
+The patch's record is the one that 0.5.0 knows, so that SDK follows an inferred answer, and restarts copy it. Trims, holds, erasures and quotas see nothing new. A restore that loses the record loses only the shortcut.
