@@ -79,29 +79,42 @@ void Commands::begin_erasure(Command& command) {
   to_check_.push_back(command.token);
 }
 
-// A key's writers copy its state into each new record, past any `upto`. So an erasure of a key must end where
-// the key was cleared.
 void Commands::on_check(const Check& check) {
   Command* command = slots_.find(check.append);
   if (command == nullptr) return;
   CHECK(command->stage == Stage::kChecking);
+  command->search ? check_for_copy(*command, check) : check_for_key(*command, check);
+}
+
+// A key's writers copy its state into each new record, past any `upto`. So an erasure of a key must end where
+// the key was cleared.
+void Commands::check_for_key(Command& command, const Check& check) {
   RecordView last;
   Bytes bytes = check.record.view();
   const bool is_kept = take_record(bytes, last);
-  if (is_state_of(std::get<wire::EraseCommand>(command->body).tag, last) ||
-      (may_follow_state(last) && command->checks + 1 == kMaxChecks)) {
-    return refuse(*command,
+  if (is_state_of(std::get<wire::EraseCommand>(command.body).tag, last) ||
+      (may_follow_state(last) && command.checks + 1 == kMaxChecks)) {
+    return refuse(command,
                   {wire::ErrorCode::kInvalid,
                    "the tag is a key of shared state, which its writers would copy into newer records. "
                    "Use `metalog erase --key`, or the `erase` of a State"});
   }
   // A trim may have taken the state only because a writer has copied it.
   const bool may_have_moved =
-      !is_kept && check.last < std::max(check.kept_from, SeqNum(1)) && command->check_upto;
-  if (!(is_tombstone(last) || may_follow_state(last) || may_have_moved) || ++command->checks == kMaxChecks)
-    return send(*command);
-  command->check_upto = is_kept ? std::optional(check.last - 1) : std::nullopt;
-  to_check_.push_back(command->token);
+      !is_kept && check.last < std::max(check.kept_from, SeqNum(1)) && command.check_upto;
+  if (!(is_tombstone(last) || may_follow_state(last) || may_have_moved) || ++command.checks == kMaxChecks)
+    command.search.emplace(std::get<wire::EraseCommand>(command.body).tag);
+  command.check_upto = is_kept ? std::optional(check.last - 1) : std::nullopt;
+  to_check_.push_back(command.token);
+}
+
+void Commands::check_for_copy(Command& command, const Check& check) {
+  CopySearch& search = *command.search;
+  search.on_check(check);
+  if (!search.is_over()) return to_check_.push_back(command.token);
+  if (search.copy().empty()) return send(command);
+  refuse(command, {wire::ErrorCode::kInvalid, text("the workflow was restarted as ", search.copy(),
+                                                   ", which has a copy of its data. Erase that first")});
 }
 
 // Only the leader answers, so there is no need to know which it is.
@@ -183,9 +196,13 @@ void Commands::poll() {
     if (Command* command = slots_.find(unsent_erasures_.front())) begin_erasure(*command);
   }
   for (const Token token : std::exchange(to_check_, {})) {
-    if (const Command* command = slots_.find(token))
-      reads_.check(token, std::get<wire::EraseCommand>(command->body).tag, {}, command->caller,
-                   command->check_upto);
+    const Command* command = slots_.find(token);
+    if (command == nullptr) continue;
+    const CopySearch::Look look =
+        command->search
+            ? command->search->look()
+            : CopySearch::Look{std::get<wire::EraseCommand>(command->body).tag, {}, command->check_upto};
+    reads_.check(token, look.tag, look.id, command->caller, look.upto);
   }
 }
 

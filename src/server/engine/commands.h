@@ -6,6 +6,7 @@
 
 #include "common/wire/admin.h"
 #include "server/engine/context.h"
+#include "server/engine/copy_search.h"
 #include "server/engine/fence_queue.h"
 #include "server/engine/reads.h"
 
@@ -28,7 +29,7 @@ class Commands {
  private:
   enum class Stage : uint8_t {
     kUnsent,
-    kChecking,  // An erasure, whose tag may be a key's.
+    kChecking,  // An erasure, whose tag may be a key's or a restarted workflow's.
     kPaced,     // An erasure, whose first copy has yet to be answered or to time out.
     kSent,
   };
@@ -45,12 +46,15 @@ class Commands {
     bool has_one_copy = false;
     uint8_t checks = 0;
     std::optional<SeqNum> check_upto{};  // Empty for the tag's newest record.
+    std::optional<CopySearch> search{};  // Once the tag is known to be no key's.
   };
 
   void follow_members();
   void on_fence(Command& command);
   void enqueue(Command& command);
   void begin_erasure(Command& command);
+  void check_for_key(Command& command, const Check& check);
+  void check_for_copy(Command& command, const Check& check);
   void send(Command& command);
   void set_stage(Command& command, Stage stage);
   void close(Command& command);

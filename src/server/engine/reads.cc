@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/wire/conflict.h"
+#include "common/wire/restart.h"
 #include "common/wire/workflow.h"
 #include "server/engine/foreign_notes.h"
 
@@ -282,8 +283,12 @@ void Reads::end_check(Read& read, const wire::FetchReply& reply, const Excerpt& 
   if (read.seeks_missing() && !excerpt.more && items.size() <= wire::kMaxMissingBytes &&
       !(read.text && has_foreign_record(excerpt, *read.text)))
     checks_.back().missing = reversed(items);
-  if (Item item; !read.id && take_item(items, item))
-    append_record(checks_.back().record, item.record.tag, item.record.id, {}, item.record.data.substr(0, 1));
+  checks_.back().id_seq = reply.id_seq;
+  if (Item item; !read.id && take_item(items, item)) {
+    const size_t data_bytes = wire::names_a_restart(item.record.id) ? wire::kMostRestartBytes : 1;
+    append_record(checks_.back().record, item.record.tag, item.record.id, {},
+                  item.record.data.substr(0, data_bytes));
+  }
   close(read);
 }
 

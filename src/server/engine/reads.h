@@ -27,9 +27,11 @@ struct Check {
   bool has_id = false;
   SeqNum trimmed_before;  // No record below this was searched for the ID, unless it is held.
   SeqNum kept_from;       // The tag's own trim point.
-  // Only without an ID: the last record with a byte of its data at most, unless that record is trimmed.
+  // Only without an ID: the last record, unless it is trimmed. It has a byte of its data, or a restart's
+  // names.
   Buffer record{};
   Buffer missing{};  // As in wire::Conflict, or nothing.
+  SeqNum id_seq{};
 };
 
 class Reads {

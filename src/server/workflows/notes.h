@@ -2,6 +2,7 @@
 // a table that already reflects some of them.
 #pragma once
 
+#include "common/wire/restart.h"
 #include "common/wire/workflow.h"
 #include "metalog/types.h"
 #include "server/workflows/table.h"
@@ -31,9 +32,9 @@ inline constexpr Bytes kGonePrefix = "gone/";
 // Of each record of a schedule.
 inline constexpr Bytes kScheduleNotePrefix = "workflow/schedule/";
 
-// The rest are no notes. This one follows a failed workflow's result, and names its successor.
-inline constexpr Bytes kRestartedPrefix = "restarted/";
-inline constexpr Bytes kCopyId = "restart";  // In that successor, it names the failed workflow.
+// The rest are no notes.
+using wire::kCopyId;
+using wire::kRestartedPrefix;
 inline constexpr Bytes kStepPrefix = "step/";
 // A run claims each call of a step, and closes the claim if that call fails.
 inline constexpr Bytes kClaimPrefix = "call/";

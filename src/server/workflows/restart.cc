@@ -1,7 +1,5 @@
 #include "server/workflows/restart.h"
 
-#include <charconv>
-
 #include "common/base/json_view.h"
 #include "server/workflows/history_copy.h"
 #include "server/workflows/request_parts.h"
@@ -15,23 +13,15 @@ constexpr uint32_t kPageRecords = 1024;
 // A copy is one batch, and leaves most notes and claims out. Far longer histories needn't be read to the end.
 constexpr size_t kMostReadBytes = 16 * kMiB;
 
-std::string counted_up(Bytes id) {
-  const size_t mark = std::min(id.rfind('~'), id.size());
-  uint32_t number = 0;
-  const Bytes digits = id.substr(std::min(mark + 1, id.size()));
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
-  if (error != std::errc() || end != digits.end()) return text(id, "~2");
-  return text(id.substr(0, mark), '~', uint64_t{number} + 1);
-}
-
 // A user's own ID may end in a tilde and a number too, and the next number may be their next workflow's. So
 // only a number that a restart has added counts up.
 std::string successor_of(Bytes id, const std::deque<client::Record>& round) {
   const auto mark =
       std::ranges::find_if(round, [&](const client::Record& it) { return it.tag == id && it.id == kCopyId; });
   const std::string original = mark == round.end() ? "" : json::View::of(mark->data)["of"].text();
-  const bool is_numbered = !original.empty() && (id == text(original, "~2") || id == counted_up(original));
-  return is_numbered ? counted_up(id) : text(id, "~2");
+  const bool is_numbered =
+      !original.empty() && (id == wire::first_copy_of(original) || id == wire::next_copy_after(original));
+  return is_numbered ? wire::next_copy_after(id) : wire::first_copy_of(id);
 }
 
 // A copy needs an empty tag, so it can never land in one that has begun with other records. One whose
