@@ -1,6 +1,5 @@
 // Lists of workflows, and what is shown of one.
 #include "dispatcher/stories.h"
-#include "support/known_issue.h"
 
 namespace metalog::sim {
 namespace {
@@ -159,7 +158,7 @@ TEST_P(SelfRun, OfEarlierSdksAreListedWithoutTheirNote) {
   const client::Release earlier{.tag = "ship/1", .before = history("ship/1").back().seq};
   EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.release(earlier, done); }));
   trim_all();
-  EXPECT_THAT(find({.limit = 1}), ElementsAre("ship/1", "ship/2"));
+  EXPECT_THAT(find({.limit = 1}), UnorderedElementsAre("ship/1", "ship/2"));
   EXPECT_THAT(find({.wants_self_run = false}), IsEmpty());
 }
 
@@ -171,7 +170,13 @@ TEST_P(SelfRun, OfEarlierSdksAreListedAmongManyHeldTags) {
     const Bytes id = i % 100 == 0 ? "input" : "value";
     append({.tag = tag, .data = R"({"workflow_format":2})", .id = id, .hold = client::Hold::kHold});
   }
-  EXPECT_TRUE_ONCE_FIXED(find({}).size() == 60);
+  start_many("ship/new/", 7, {.signals = 1});
+  await_acknowledgements();
+  for (const size_t limit : {1, 7, 100}) {
+    const std::vector<std::string> found = find({.limit = limit});
+    EXPECT_THAT(found, SizeIs(67));
+    EXPECT_THAT(std::set(found.begin(), found.end()), SizeIs(67));
+  }
 }
 
 TEST_P(SelfRun, AreIdleOnlySinceTheirLastRecord) {

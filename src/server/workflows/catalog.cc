@@ -11,7 +11,13 @@ using Candidate = Candidates::Candidate;
 
 constexpr size_t kMostSearchesOfATenant = 32;
 constexpr size_t kMostPlainTags = 50'000;
-constexpr size_t kSkippedAfterACrowd = 100;
+// Before a slice's beginning. It follows all IDs, so an engine of 0.5.0 takes it for the listing's end.
+constexpr Bytes kSliceCursor = "\U0010FFFF$workflows/held/";
+
+std::optional<uint64_t> slice_of(Bytes cursor) {
+  if (!cursor.starts_with(kSliceCursor)) return std::nullopt;
+  return json::View::of(cursor.substr(kSliceCursor.size())).count();
+}
 
 // Any tag may use the ID `input`. The SDKs have named their format ever since they have held histories.
 bool begins_sdks_round(const client::Record& record) {
@@ -76,16 +82,20 @@ void Catalog::date_idle_time(uint64_t after) {
 
 void Catalog::scan_tables() {
   lowest_.clear();
-  const auto load = [this](size_t index, const FanOut::Finish& loaded) {
-    readers_[index].load([this, index, loaded](const Reply<bool>& reply) {
+  page_ = {.idle_since_ms = current_->query.idle_since_ms};
+  slice_.reset();
+  const std::optional<uint64_t> slice = slice_of(current_->query.cursor);
+  const auto load = [this, slice](size_t index, const FanOut::Finish& loaded) {
+    readers_[index].load([this, slice, index, loaded](const Reply<bool>& reply) {
       if (!reply) return loaded(reply.error());
       // After a gap, it knows no workflow's state.
-      if (!readers_[index].has_met_gap()) scan(readers_[index]);
+      if (!slice && !readers_[index].has_met_gap()) scan(readers_[index]);
       loaded({});
     });
   };
-  FanOut::run(readers_.size(), load, [this](const std::optional<client::Error>& error) {
-    error ? finish_page(error) : walk_held_tags();
+  FanOut::run(readers_.size(), load, [this, slice](const std::optional<client::Error>& error) {
+    if (error) return finish(*error);
+    slice ? walk_slice(*slice) : walk_held_tags();
   });
 }
 
@@ -111,18 +121,42 @@ void Catalog::scan(const NoteReader& reader) {
   }
 }
 
-// Without a function nobody holds the notes, so a trim may have taken a workflow's start. A whole table lacks
-// only the self-run workflows of SDKs before 0.5.0, and those aren't worth a long walk for each page.
+// Without a function nobody holds the notes, so a trim may have taken a workflow's start.
 void Catalog::walk_held_tags() {
-  HeldWalk::Visitor visitor{std::bind_front(&Catalog::check_held, this),
-                            std::bind_front(&Catalog::finish_page, this)};
+  walk_.reset();
+  if (std::ranges::all_of(readers_, &NoteReader::is_whole)) return finish_page({});
+  walk_.emplace(log_, layout_.note_tags.size(), current_->query.prefix,
+                HeldWalk::Visitor{std::bind_front(&Catalog::check_held, this),
+                                  std::bind_front(&Catalog::finish_page, this)});
+}
+
+// Only a start gives labels, and a start is a note.
+void Catalog::go_on_to_unnoted() {
   const Query& query = current_->query;
-  if (std::ranges::all_of(readers_, &NoteReader::is_whole)) {
-    walks_to_skip_ -= walks_to_skip_ > 0 ? 1 : 0;
-    if (walks_to_skip_ > 0 || query.wants_schedules || !query.wants(Phase::kSelfRun)) return finish_page({});
-    visitor.on_crowd = [this] { walks_to_skip_ = kSkippedAfterACrowd; };
+  const bool may_want = query.wants(Phase::kSelfRun) && query.labels.empty() && !query.wants_schedules;
+  may_want && !walk_ && page_.cursor.empty() ? walk_slice(0) : finish(page_);
+}
+
+void Catalog::walk_slice(uint64_t from) {
+  slice_ = from;
+  unnoted_.clear();
+  const auto on_end = [this](const std::optional<client::Error>& error) {
+    error ? finish(*error) : finish_slice();
+  };
+  walk_.emplace(log_, layout_.note_tags.size(), current_->query.prefix,
+                HeldWalk::Visitor{std::bind_front(&Catalog::check_held, this), on_end}, from);
+}
+
+void Catalog::finish_slice() {
+  std::optional<uint64_t> rest = walk_->rest();
+  for (const auto& [high, candidate] : unnoted_) {
+    if (rest && high >= *rest) break;
+    if (std::ranges::count(page_.found, candidate.id, &Candidate::id) > 0) continue;
+    page_.found.size() < current_->query.limit ? page_.found.push_back(candidate) : void(rest = high);
   }
-  walk_.emplace(log_, layout_.note_tags.size(), query.prefix, std::move(visitor));
+  std::ranges::sort(page_.found, {}, &Candidate::id);
+  if (rest) page_.cursor = text(kSliceCursor, *rest);
+  finish(page_);
 }
 
 void Catalog::check_held(const client::HeldTag& held) {
@@ -175,31 +209,33 @@ void Catalog::check_standing(const std::string& tag) {
 // It keeps one more than the limit, which shows whether there is a further page.
 bool Catalog::may_be_on_page(Bytes id) const {
   const Query& query = current_->query;
+  if (slice_) return query.wants_id(id);
   return (lowest_.size() <= query.limit || id < lowest_.front().id) && id > query.cursor &&
          query.wants_id(id);
 }
 
 void Catalog::put_on_page(Bytes id, uint64_t begun_by) {
+  const Candidate candidate{.id = std::string(id), .may_be_later = begun_by > current_->query.upto};
+  if (slice_) return void(unnoted_.emplace(layout_.hasher(id).high, candidate));
   lowest_.size() > current_->query.limit ? void(std::ranges::pop_heap(lowest_, {}, &Candidate::id))
                                          : void(lowest_.emplace_back());
-  lowest_.back() = {.id = std::string(id), .may_be_later = begun_by > current_->query.upto};
+  lowest_.back() = candidate;
   std::ranges::push_heap(lowest_, {}, &Candidate::id);
 }
 
 void Catalog::finish_page(const std::optional<client::Error>& error) {
   if (error) return finish(*error);
   std::ranges::sort_heap(lowest_, {}, &Candidate::id);
-  Candidates page{.idle_since_ms = current_->query.idle_since_ms};
   if (lowest_.size() > current_->query.limit) {
     lowest_.pop_back();
-    page.cursor = lowest_.back().id;
+    page_.cursor = lowest_.back().id;
   }
-  page.found = std::exchange(lowest_, {});
-  if (current_->query.action == BulkAction::kNone) return finish(page);
-  recent_.read(layout_.note_tags, current_->query.upto, [this, page](const auto& failure) mutable {
+  page_.found = std::exchange(lowest_, {});
+  if (current_->query.action == BulkAction::kNone) return go_on_to_unnoted();
+  recent_.read(layout_.note_tags, current_->query.upto, [this](const auto& failure) {
     if (failure) return finish(*failure);
-    recent_.add_to(page, current_->query);
-    finish(page);
+    recent_.add_to(page_, current_->query);
+    go_on_to_unnoted();
   });
 }
 

@@ -1,6 +1,8 @@
 // Finds the candidates for a listing. It has a copy of every partition's table, which it brings up to date
 // for each query and then scans. So it costs nothing between queries, and never delays a dispatcher.
-// It also goes through the held tags, unless they are many and every table is whole.
+// If a table isn't whole, it goes through the held tags too. Otherwise those can add only the self-run
+// workflows of SDKs before 0.5.0, which have no note. A listing's last pages look for them, each in a slice
+// of the tags.
 #pragma once
 
 #include <unordered_set>
@@ -38,12 +40,15 @@ class Catalog {
   void scan_tables();
   void scan(const NoteReader& reader);
   void walk_held_tags();
+  void walk_slice(uint64_t from);
+  void finish_slice();
   void check_held(const client::HeldTag& held);
   void check_unnoted(const client::HeldTag& held);
   void check_standing(const std::string& tag);
   bool may_be_on_page(Bytes id) const;
   void put_on_page(Bytes id, uint64_t begun_by);
   void finish_page(const std::optional<client::Error>& error);
+  void go_on_to_unnoted();
   void answer(const Reply<Candidates>& reply);
   void finish(const Reply<Candidates>& reply);
 
@@ -57,7 +62,9 @@ class Catalog {
   std::optional<HeldWalk> walk_;
   std::unordered_set<uint64_t>
       plain_tags_;  // Hashes of held tags that were no workflows, with their extents.
-  size_t walks_to_skip_ = 0;
+  Candidates page_;
+  std::optional<uint64_t> slice_;                      // Where the one that is being walked begins,
+  std::map<uint64_t, Candidates::Candidate> unnoted_;  // and what it has, by the `high` of their keys.
   RecentRequests recent_{log_};
 };
 

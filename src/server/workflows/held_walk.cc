@@ -8,14 +8,15 @@ namespace metalog::dispatcher {
 namespace {
 
 constexpr size_t kJobsAtOnce = 256;
-constexpr size_t kPagesOfACrowd = 64;
+constexpr size_t kPagesOfASlice = 64;
 
 }  // namespace
 
-HeldWalk::HeldWalk(Log& log, size_t shards, std::string prefix, Visitor visitor)
-    : log_(log), shards_(shards), prefix_(std::move(prefix)), visitor_(std::move(visitor)) {
+HeldWalk::HeldWalk(Log& log, size_t shards, std::string prefix, Visitor visitor, std::optional<uint64_t> from)
+    : log_(log), shards_(shards), prefix_(std::move(prefix)), visitor_(std::move(visitor)), from_(from) {
   CHECK(shards > 0);
-  for (size_t shard = 0; shard < shards; ++shard) list({static_cast<ShardId>(shard)});
+  for (size_t shard = 0; shard < shards; ++shard)
+    list({static_cast<ShardId>(shard), {.high = from.value_or(0)}});
   go_on();
 }
 
@@ -25,9 +26,8 @@ void HeldWalk::list(const wire::HeldPlace& place) {
       if (!page) return finish(page.error());
       const auto next = wire::HeldPlace::of(page->cursor);
       if (!page->cursor.empty() && next && next->shard == place.shard) {
-        // Keys are hashes, so the first page shows how many there will be.
-        const bool is_crowd = next->tag.high < UINT64_MAX / std::max<size_t>(kPagesOfACrowd / shards_, 2);
-        (is_crowd && visitor_.on_crowd) ? visitor_.on_crowd() : list(*next);
+        if (place.tag.high == from_) end_slice_by(next->tag.high);
+        if (!rest_ || next->tag.high < *rest_) list(*next);
       }
       for (const client::HeldTag& held : page->tags) {
         if (!wire::is_dispatchers(held.tag) || is_schedule(held.tag)) visitor_.on_tag(held);
@@ -35,6 +35,13 @@ void HeldWalk::list(const wire::HeldPlace& place) {
       finish({});
     });
   });
+}
+
+// Keys are hashes, so a shard's first page shows how far its share of the pages will reach.
+void HeldWalk::end_slice_by(uint64_t first_page_end) {
+  const uint64_t pages = std::max<size_t>(kPagesOfASlice / shards_, 2);
+  const uint64_t width = first_page_end - *from_ + 1;
+  if (width < (rest_.value_or(UINT64_MAX) - *from_) / pages) rest_ = *from_ + width * pages;
 }
 
 void HeldWalk::run(const Job& job) {

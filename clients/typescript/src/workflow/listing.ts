@@ -28,7 +28,7 @@ export interface Filters {
 
 type Query = ApiOptions["parameters"];
 
-/** By default those that haven't ended, in the order of their IDs. Ended ones come newest first. */
+/** By default those that haven't ended, mostly in the order of their IDs. Ended ones come newest first. */
 export async function* list(client: Client, prefix = "", filters: Filters = {}): AsyncGenerator<Row> {
   const used = current(client);
   try {

@@ -45,7 +45,7 @@ def list(
     labels: Mapping[str, str] | None = None,
     idle_for: float | None = None,
 ) -> Iterator[Row]:
-    """By default those that haven't ended, in the order of their IDs. Ended ones come newest first."""
+    """By default those that haven't ended, mostly in the order of their IDs. Ended ones come newest first."""
     pages = _Pages(BlockingIo(client), "", prefix, state, labels, idle_for)
     while pages.has_more:
         yield from complete(pages.next())
