@@ -62,6 +62,15 @@ class OnLoopback(HostCase):
         self.await_append()
         self.assertEqual(self.pids(), pids)
 
+    def test_a_node_that_another_process_stops_starts_again(self) -> None:
+        host = self.start(*self.command)
+        self.await_line("running as", len(self.nodes))
+        os.kill(int(re.findall(r"engine0 is process (\d+)", self.log.read_text())[-1]), signal.SIGTERM)
+        self.await_line("engine0 was stopped by another process, and starts again")
+        self.await_line("running as", len(self.nodes) + 1)
+        host.terminate()
+        self.assertEqual(host.wait(PATIENCE_S), 0)
+
     def test_it_fails_if_no_node_can_start(self) -> None:
         host = self.start(*self.command, "--secret-file", self.folder / "missing")
         self.assertEqual(host.wait(PATIENCE_S), 1)

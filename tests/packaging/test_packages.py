@@ -51,6 +51,14 @@ class Packages(unittest.TestCase):
         for name in ("metalog.service", "metalog@.service"):
             self.assertIn("\nRuntimeDirectory=metalog\nRuntimeDirectoryPreserve=yes\n", self.unit(name))
 
+    def test_only_an_operator_or_a_halt_keeps_a_node_down(self) -> None:
+        for name in ("metalog.service", "metalog@.service"):
+            settings = {"Restart=always", "RestartPreventExitStatus=3", "OOMPolicy=continue"}
+            self.assertLessEqual(settings, set(self.unit(name).splitlines()))
+
+    def test_the_server_depends_on_what_functions_and_schedules_need(self) -> None:
+        self.assertRegex((self.folder / "metalog/control").read_text(), "Depends: .*ca-certificates, tzdata")
+
     @unittest.skipUnless(os.geteuid() == 0, "only root can write the account files")
     def test_installing_makes_the_user(self) -> None:
         output(self.folder / "metalog/postinst", "configure", DPKG_ROOT=str(self.root))

@@ -112,7 +112,13 @@ class Supervisor {
     if (child.pid == 0) return !stopping_ && (monotonic_now() < child.start_at || start(child));
     const std::optional<int> end = reap(child.pid);
     if (!end) return true;
-    if (*end == 0 || (stopping_ && WIFSIGNALED(*end))) return false;
+    if (stopping_ && (*end == 0 || WIFSIGNALED(*end))) return false;
+    if (*end == 0) {
+      // A node ends well only after a signal, and this process has sent none.
+      if (!options_.leave_dead) return start_later(child, "was stopped by another process", false);
+      log_line(Severity::kWarning, "host", child.name + " was stopped by another process");
+      return false;
+    }
     const bool halted = WIFEXITED(*end) && WEXITSTATUS(*end) == kHaltedExitStatus;
     halted_ |= halted;
     if (halted || stopping_ || options_.leave_dead) return fail(child, describe_exit(*end));

@@ -7,7 +7,7 @@ namespace metalog {
 
 struct HostOptions {
   std::string host;  // Empty: every node whose address is one of this machine's.
-  // Otherwise a node that crashes or fails starts again. One that was stopped or has halted never does.
+  // Otherwise a node starts again however it has ended, unless it has halted.
   bool leave_dead = false;
   std::vector<std::string> node_arguments;
 };
