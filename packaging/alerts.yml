@@ -50,6 +50,11 @@ groups:
         for: 30m
         labels: { severity: ticket }
         annotations: { summary: "Workflows keep waiting for room at their functions." }
+      - alert: MetalogScheduleOverdue
+        expr: max(metalog_dispatcher_schedule_delay_seconds) > 60
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "A schedule is not starting its workflows on time." }
       - alert: MetalogLoopBusy
         expr: rate(metalog_loop_busy_seconds_total[5m]) > 0.8
         for: 15m

@@ -43,12 +43,12 @@ Result<wire::ClusterStatus> ask(const Target& target, const LocalCluster* local)
 }
 
 // The rest of the status must show even if this shard is down, or a trim has just taken older beats.
-std::optional<dispatcher::Overview> ask_dispatchers(const Target& target) {
+std::optional<dispatcher::Overview> ask_dispatchers(const Target& target, client::Milliseconds timeout) {
   std::optional<dispatcher::Overview> overview;
   std::ignore = target.with_client([&](client::Client& client) {
     for (const uint32_t limit : {64, 16, 4, 1}) {
       const auto page =
-          client.read({.tag = dispatcher::kRosterTag, .limit = limit, .backward = true, .timeout = 300ms});
+          client.read({.tag = dispatcher::kRosterTag, .limit = limit, .backward = true, .timeout = timeout});
       if (page) overview = dispatcher::Overview::of(*page);
       if (page || page.error().code != client::ErrorCode::kTrimmed) break;
     }
@@ -61,7 +61,7 @@ Status show(const StatusFlags& flags, const LocalCluster* local) {
   const Result<wire::ClusterStatus> answer = ask(flags.target, local);
   if (!answer && local == nullptr) return answer.failure();
   Survey survey = Survey::of(answer, local);
-  if (answer && survey.serving()) survey.workflows = ask_dispatchers(flags.target);
+  if (answer && survey.serving()) survey.workflows = ask_dispatchers(flags.target, flags.check ? 5s : 300ms);
   std::cout << (flags.json ? format_json(survey) : format_text(survey, flags.shards));
   if (flags.check && !survey.problems().empty()) return Failure{boost::join(survey.problems(), "; ")};
   return {};

@@ -129,6 +129,35 @@ TEST_F(Schedules, MarkOnlyTheTimesThatARestoreMayHaveLost) {
   EXPECT_FALSE(marks_next(after_an_outage, 60));
 }
 
+TEST_F(Schedules, OneThatCannotStartIsOverdueUntilItHasCaughtUp) {
+  const auto move_to = [&](const char* zone) {
+    change([=](MaybeSchedule& schedule) {
+      schedule->time_zone = zone;
+      return std::nullopt;
+    });
+  };
+  const auto overdue = [&] {
+    const client::Read beats{.tag = dispatcher::kRosterTag, .limit = 64, .backward = true};
+    return dispatcher::Overview::of(
+               *await<client::Page>([&](WireLog& log, auto done) { log.read(beats, done); }))
+        .value()
+        .overdue;
+  };
+  const int64_t first_s = set("*/20 * * * * *");
+  run_to(first_s + 18);
+  EXPECT_EQ(overdue().late_ms, 0);
+  move_to("Asia/Gone");
+  run_to(first_s + 50);
+  EXPECT_EQ(overdue().prefix, "ship/");
+  EXPECT_THAT(overdue().cause, testing::HasSubstr("time zone"));
+  EXPECT_NEAR(total("dispatcher_schedule_delay_seconds"), 30, 2);
+  move_to("UTC");
+  run_to(first_s + 95);
+  EXPECT_EQ(overdue().late_ms, 0);
+  EXPECT_EQ(total("dispatcher_schedule_delay_seconds"), 0);
+  expect_starts(first_s, {0, 20, 40, 60, 80});
+}
+
 TEST_F(Schedules, AStartIsNotRepeatedThoughItsDispatcherDiedAndItWasForgotten) {
   const int64_t first_s = set("*/20 * * * * *");
   crash_all();

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/join.hpp>
 
 #include "cli/cluster/survey_policy.h"
+#include "client/json/answers.h"
 #include "server/node/probe.h"
 #include "server/node/spelling.h"
 #include "server/sequencer/founding_check.h"
@@ -141,6 +142,11 @@ std::vector<std::string> Survey::problems() const {
       nodes, [](const auto& node) { return node.status.disk_full; }, "nodes with a full disk");
   for (const wire::Twin& twin : cluster.additions.twins)
     found.push_back(text("a second process has lately run as ", twin.node, ", on ", twin.host));
+  if (workflows && workflows->overdue.late_ms > 0) {
+    const auto& [prefix, late_ms, cause] = workflows->overdue;
+    found.push_back(text("the schedule ", json::quoted(prefix), " is overdue by ", late_ms / 1000, " s",
+                         cause.empty() ? "" : ": " + cause));
+  }
   found.insert(found.end(), file_disputes.begin(), file_disputes.end());
   // The sequencers' files are usually alike, and one of them says enough.
   if (file_disputes.empty() && !cluster.additions.mistakes.empty())

@@ -6,10 +6,11 @@ namespace metalog::dispatcher {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, running, waiting, retrying)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, notes, erasures, due_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LateSchedule, prefix, late_ms, cause)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Bid, has, asks, wants, ticket)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beat, name, members, counts, progress, claims, functions,
                                                 paused, is_early, base, changes, unreached, reached,
-                                                is_searching, lacks, boot, runs_errands)
+                                                is_searching, lacks, boot, runs_errands, overdue)
 
 std::optional<Beat> Beat::parse(const client::Record& record) {
   // Earlier releases let any client append here.
@@ -27,6 +28,7 @@ std::string Beat::data() const {
        {"base", "changes", "unreached", "reached", "is_searching", "lacks", "boot", "runs_errands"}) {
     if (fields[later] == nlohmann::json(fields[later].type())) fields.erase(later);
   }
+  if (overdue.late_ms == 0) fields.erase("overdue");
   return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
@@ -74,6 +76,7 @@ std::optional<Overview> Overview::of(const client::Page& newest) {
     }
     if (std::erase(uncounted, beat->name) == 0) continue;
     overview->due_ms = std::min(overview->due_ms, beat->progress.due_ms);
+    if (beat->overdue.late_ms > overview->overdue.late_ms) overview->overdue = beat->overdue;
     overview->counts.running += beat->counts.running;
     overview->counts.waiting += beat->counts.waiting;
     overview->counts.retrying += beat->counts.retrying;

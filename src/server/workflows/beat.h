@@ -26,6 +26,16 @@ struct Progress {
   uint64_t due_ms = 0;    // If no more of either come, it is idle until the log's time is past this.
 };
 
+// The schedule that has waited longest for its start.
+struct LateSchedule {
+  // Any schedule may be this late after a failover, or when thousands share a time.
+  static constexpr uint64_t kOverdueMs = 15'000;
+
+  std::string prefix;
+  uint64_t late_ms = 0;
+  std::string cause;  // If it is known.
+};
+
 // By pool. Empty ones are left out.
 using Bids = std::map<std::string, Bid>;
 
@@ -56,6 +66,7 @@ struct Beat {
   std::vector<std::string> lacks;      // Its writer has missed a base of these members.
   uint64_t boot = 0;                   // As in Context.
   bool runs_errands = false;
+  LateSchedule overdue;  // For `metalog status`, if one is.
 };
 
 // What the dispatchers at work last said.
@@ -67,6 +78,7 @@ struct Overview {
   uint64_t time_ms = 0;
   Counts counts;
   uint64_t due_ms = UINT64_MAX;  // Until then they have no reason to say more.
+  LateSchedule overdue;
 };
 
 }  // namespace metalog::dispatcher

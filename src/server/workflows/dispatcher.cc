@@ -158,6 +158,8 @@ void Dispatcher::describe(Beat& beat) {
   beat.boot = context_.has_second_version() ? context_.boot : 0;
   beat.runs_errands = errand_runner_.is_busy();
   beat.is_searching = orphan_search_.is_searching();
+  if (LateSchedule late = calls_.scheduler().latest(); late.late_ms > LateSchedule::kOverdueMs)
+    beat.overdue = std::move(late);
   if (!roster_->seat()) return;
   Progress progress{UINT64_MAX, UINT64_MAX, calls_.is_busy() ? 0 : Workflow::kNoTime};
   for (const auto& partition : partitions_) {
@@ -190,6 +192,8 @@ void Dispatcher::describe(Health& health) const {
                count(Phase::kWaiting));
   health.gauge("dispatcher_retrying_workflows", "Its workflows whose last call failed.",
                count(Phase::kRetrying));
+  health.gauge("dispatcher_schedule_delay_seconds", "How long its most overdue schedule has been due.",
+               calls_.scheduler().latest().late_ms / 1000);
   health.gauge("dispatcher_table_bytes", "The memory that those workflows take.", memory_bytes);
   health.counter("dispatcher_log_errors_total", "Its requests to the log that failed.", context_.log_errors);
   calls_.describe(health);

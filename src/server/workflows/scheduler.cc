@@ -35,10 +35,18 @@ const std::string& draw_fairly(const std::set<std::string>& prefixes, Random& ra
 }
 
 void Scheduler::wake(Bytes tag) {
-  const auto [entry, is_new] =
-      awake_.insert_or_assign(std::string(tag.substr(kSchedulesPrefix.size())), true);
+  const auto [entry, is_new] = awake_.try_emplace(std::string(tag.substr(kSchedulesPrefix.size())),
+                                                  Awake{.due_ms = context_.log_time_ms()});
+  entry->second.was_woken_again = true;
   if (is_new) queue_.insert(entry->first);
   begin_next();
+}
+
+LateSchedule Scheduler::latest() const {
+  const auto first = std::ranges::min_element(awake_, {}, [](const auto& it) { return it.second.due_ms; });
+  const uint64_t now_ms = context_.log_time_ms();
+  if (first == awake_.end() || first->second.due_ms >= now_ms) return {};
+  return {first->first, now_ms - first->second.due_ms, first->second.cause};
 }
 
 void Scheduler::begin_next() {
@@ -47,7 +55,7 @@ void Scheduler::begin_next() {
 }
 
 void Scheduler::read(const std::string& prefix) {
-  awake_.at(prefix) = false;
+  awake_.at(prefix).was_woken_again = false;
   if (!restore_) {
     return context_.log.erasures(UINT64_MAX, [this, prefix](const Reply<std::string>& reply) {
       if (!reply) return finish(prefix, Context::kPause);
@@ -67,11 +75,14 @@ void Scheduler::start_if_due(const std::string& prefix, const Schedule& schedule
   const auto now_s = static_cast<int64_t>(context_.log_time_ms() / 1000);
   const int64_t due_s = schedule.due_s();
   const Schedule& due = schedule.first();
+  Awake& awake = awake_.at(prefix);
+  awake.due_ms = 1000 * static_cast<uint64_t>(due_s == 0 ? now_s : std::min(due_s, now_s));
   if (due_s == 0 || due_s > now_s) return record(prefix, keep);
   const Result<Cron> cron = Cron::parse(due.cron, due.time_zone);
   if (!cron) {
     context_.report(Severity::kWarning, text("a schedule in ", due.time_zone,
                                              " can't start its workflows: ", cron.failure().message));
+    awake.cause = cron.failure().message;
     return finish(prefix, kPauseWithoutZone);
   }
   // New rules for its zone have put this time off. A start now would be followed by a second one.
@@ -100,10 +111,7 @@ void Scheduler::start_if_due(const std::string& prefix, const Schedule& schedule
                   .witness = text(kSchedulesPrefix, prefix),
                   .is_restored = restore_ != 0U && !has_caught_up},
                  [=, this](const Reply<bool>& started) {
-                   if (!started && !can_never_start(started.error())) {
-                     context_.note_error(started.error());
-                     return finish(prefix, Context::kPause);
-                   }
+                   if (!started && !can_never_start(started.error())) return fail(prefix, started.error());
                    starts_ += started && *started ? 1 : 0;
                    record(prefix, advance);
                  });
@@ -112,14 +120,21 @@ void Scheduler::start_if_due(const std::string& prefix, const Schedule& schedule
 void Scheduler::record(const std::string& prefix, const ScheduleChange& change) {
   advance_schedule(context_.log, prefix, context_.fresh_id(""), change,
                    [this, prefix](const Reply<MaybeSchedule>& reply) {
-                     if (!reply) context_.note_error(reply.error());
-                     finish(prefix, reply ? std::nullopt : std::optional(Context::kPause));
+                     if (!reply) return fail(prefix, reply.error());
+                     awake_.at(prefix).cause.clear();
+                     finish(prefix, std::nullopt);
                    });
+}
+
+void Scheduler::fail(const std::string& prefix, const client::Error& error) {
+  context_.note_error(error);
+  awake_.at(prefix).cause = error.message;
+  finish(prefix, Context::kPause);
 }
 
 void Scheduler::finish(const std::string& prefix, std::optional<Duration> again_after) {
   --under_way_;
-  if (again_after || awake_.at(prefix)) {
+  if (again_after || awake_.at(prefix).was_woken_again) {
     context_.after(again_after.value_or(0s), [this, prefix] {
       queue_.insert(prefix);
       begin_next();

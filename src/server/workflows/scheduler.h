@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "server/workflows/beat.h"
 #include "server/workflows/context.h"
 #include "server/workflows/schedule.h"
 
@@ -22,18 +23,27 @@ class Scheduler {
   bool is_busy() const { return !awake_.empty(); }
   uint64_t starts() const { return starts_; }
 
+  LateSchedule latest() const;
+
  private:
+  struct Awake {
+    bool was_woken_again = false;  // Since it was read.
+    uint64_t due_ms = 0;           // Until it has been read, when it was woken.
+    std::string cause{};           // Of its last failure.
+  };
+
   void begin_next();
   void read(const std::string& prefix);
   void start_if_due(const std::string& prefix, const Schedule& schedule, Time read_at);
   void record(const std::string& prefix, const ScheduleChange& change);
+  void fail(const std::string& prefix, const client::Error& error);
   void finish(const std::string& prefix, std::optional<Duration> again_after);
 
   Context& context_;
   // A restore stops every engine, so the log that it lost had no start of a later time than this.
   const int64_t began_s_ = static_cast<int64_t>(context_.wall_clock_ms() / 1000);
-  std::optional<uint64_t> restore_;    // The log's last, or zero.
-  std::map<std::string, bool> awake_;  // By prefix: whether it has been woken again since it was read.
+  std::optional<uint64_t> restore_;     // The log's last, or zero.
+  std::map<std::string, Awake> awake_;  // By prefix.
   std::set<std::string> queue_;
   size_t under_way_ = 0;
   uint64_t starts_ = 0;

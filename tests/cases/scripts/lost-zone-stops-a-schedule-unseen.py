@@ -5,7 +5,6 @@ says why. --control: the zone is Asia/Kolkata, which stays.
 """
 
 import os
-import time
 
 from kit.case import CONTROL, given, scratch, sh, until, verdict
 from kit.workflows import World
@@ -24,9 +23,11 @@ with World() as w:
     workflow.schedule(w.client, "py/report/", "* * * * * *", time_zone=zone)
     given(until(lambda: len(w.calls) >= 3), "the schedule didn't start")
     os.remove(f"{zones}/Calcutta")
-    time.sleep(2)
     before = len(w.calls)
-    time.sleep(20)
-    started, check = len(w.calls) - before, w.cli("status", "--check")
-    said = f"status --check exits with {check.returncode}; the list has {w.cli('schedules', 'list').stdout!r}"
-    verdict(started >= 10 or check.returncode != 0, f"{started} of 20 times got a workflow; {said}")
+
+    def is_reported():
+        check = w.cli("status", "--check")
+        return check.returncode != 0 and all(it in check.stderr for it in ('"py/report/"', "time zone"))
+
+    is_right = until(lambda: len(w.calls) >= before + 10 or is_reported(), 120)
+    verdict(is_right, f"{len(w.calls) - before} more were started; {w.cli('status', '--check').stderr}")
