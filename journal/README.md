@@ -155,6 +155,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [bulk-calls](bulk-calls.md): Which workflows a bulk call reaches.
 - [values-and-names](values-and-names.md): Storing what a caller hands over as it was at the call, or refusing it.
 - [which-path](which-path.md): How `patched` answers for a history that code without the call has made.
+- [copies-slices-and-late-schedules](copies-slices-and-late-schedules.md): Erasing a restarted workflow, complete lists among many held tags, overdue schedules, and one `show`.
 
 ## Measuring
 - [fixes-after-0.4.0](fixes-after-0.4.0.md): What the fixes cost the main job, what their testers found, and which tests became weaker.

@@ -10,7 +10,7 @@
 
 **Cost:** Each page of a list takes up to 64 pages of held tags, or two for each shard.
 
-**What remains:** Storage keeps held tags by their hashes, so even a narrow prefix needs the whole walk. Past about 16,000 held tags it is left out, since every page of every list would pay for it. There only `metalog workflows list` has these workflows.
+**What remained:** Past about 16,000 held tags the walk was left out. [It is now made in slices](../copies-slices-and-late-schedules.md#old-self-run-workflows).
 
 **Tried:** The walk without that bound. It found the workflow, but the first page of every list then took this long, measured once on three shared cores with four shards:
 
@@ -22,4 +22,4 @@
 
 An engine serves one list at a time, so all tenants would wait behind each walk, and large clusters would lose their lists even if they had no such SDK. Nothing indexes these workflows, so any complete list needs that walk at least once. Upgrading the SDK ends the bug for the workflows that it begins.
 
-**Test:** `SelfRun.OfEarlierSdksAreListedWithoutTheirNote`, and the case of this name. `SelfRun.OfEarlierSdksAreListedAmongManyHeldTags` is expected to fail.
+**Test:** `SelfRun.OfEarlierSdksAreListedWithoutTheirNote`, and the case of this name. So is `SelfRun.OfEarlierSdksAreListedAmongManyHeldTags`.

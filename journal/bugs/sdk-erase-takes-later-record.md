@@ -23,6 +23,6 @@ No client can do better. Take two runs in which the client's first message reach
 - Refusing whenever the tag has a record past the mark is right, and would refuse every erase from the command line.
 - Refusing only if the tag got a record during the read's round trip needs clocks that run at one rate, and could never erase a busy tag. It also gains nothing: the caller would call again, and erase that very record.
 
-**Test.** `test_an_erase_or_a_release_with_upto_spares_what_is_later` in `tests/sdk/test_late_calls.py`, and `test_a_gather_is_dated_before_it_sends_anything_else`. The case `delayed-erase-covers-what-it-promises` checks the promise below. The case of this name shows the bug itself, and is expected to fail.
+**Test.** `test_an_erase_or_a_release_with_upto_spares_what_is_later` in `tests/sdk/test_late_calls.py`, and `test_a_gather_is_dated_before_it_sends_anything_else`. The case `delayed-erase-covers-what-it-promises` checks the promise below. The case of this name shows [the limit](../../docs/limits.md#clients) itself, and passes with `--safe`, which gives `upto`.
 
 **Second reading.** A model that wrote none of this tried to refute the argument, on paper. It stands for a call that names only a tag. One design escapes it: each append waits until every connected eraser has heard of it, and an eraser that was dropped for its silence is refused. That needs no clock, but it needs a connection from before the call, which a new process lacks, and a paused client would stall all appends. Demanding `upto` only moves the window to the caller's own read. So the most that can be promised is this: an erase covers all that was acknowledged before it began, nothing whose append began after it ended, and perhaps what came between. The same goes for a release and a cancel.

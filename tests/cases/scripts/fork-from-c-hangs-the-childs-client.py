@@ -1,16 +1,23 @@
 """A thread makes a Python program's first call, over TLS, and C code forks within 3 ms without Python's
 hooks, in up to 30 programs. Right: each child is told the tail. --control: the fork is Python's own.
+--safe: the C code calls `PyOS_BeforeFork` and its partners, as CPython requires.
 """
 
 from pathlib import Path
 
 from kit.callers import output, python
-from kit.case import CONTROL, given, verdict
+from kit.case import CONTROL, SAFE, given, verdict
 from kit.local import give_a_secret, run_metalog, small_cluster
 
 PROGRAM = """
 import ctypes, os, signal, threading
-fork = os.fork if %r else ctypes.PyDLL(None).fork
+c = ctypes.PyDLL(None)
+def fork_with_hooks():
+    c.PyOS_BeforeFork()
+    child = c.fork()
+    c.PyOS_AfterFork_Parent() if child else c.PyOS_AfterFork_Child()
+    return child
+fork = os.fork if %r else fork_with_hooks if %r else c.fork
 def connect():
     with metalog.Client(%r, token=%r, ca_file=%r, timeout=10) as client:
         client.tail()
@@ -31,6 +38,6 @@ with small_cluster(engines=1) as c:
     token, ca = give_a_secret(c)("--all"), Path(c.dir, "ca.pem")
     ca.write_text(run_metalog("ca", "--config", Path(c.dir, "cluster.toml")).stdout)
     address = c.nodes("engine")[0]["address"]
-    said = output(python(address, PROGRAM % (CONTROL, "tls://" + address, token, str(ca))), 120)
+    said = output(python(address, PROGRAM % (CONTROL, SAFE, "tls://" + address, token, str(ca))), 120)
     given(said.endswith(("hung", "answered")), said)
     verdict(said.endswith("answered"), said)

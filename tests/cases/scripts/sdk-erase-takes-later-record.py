@@ -1,10 +1,10 @@
 """An erase's first request is delayed on its way. Right: a record that is appended after the call began keeps
-its data. --control: there is no delay.
+its data. --control: there is no delay. --safe: the caller passes the tail at which it decided, as `upto`.
 """
 
 import metalog
 from kit.callers import Background
-from kit.case import CONTROL, given, verdict
+from kit.case import CONTROL, SAFE, given, verdict
 from kit.local import client_of, configured_engine, small_cluster
 from kit.proxies import Proxy
 
@@ -12,7 +12,8 @@ with small_cluster(engines=1) as c:
     client = client_of(c)
     old = client.append("person/7", "old address").seq
     proxy = Proxy(configured_engine(c), lambda _: not CONTROL)
-    eraser = Background(lambda: metalog.Client(proxy.address).erase("person/7"))
+    upto = client.tail() if SAFE else None
+    eraser = Background(lambda: metalog.Client(proxy.address).erase("person/7", upto=upto))
     if CONTROL:
         eraser.result()
     else:
