@@ -79,6 +79,14 @@ std::string lines_on_errors(const Summary& summary) {
   return out;
 }
 
+std::string lines_on_ending(const Summary& summary) {
+  if (summary.phase == Phase::kEnded) return "";
+  std::string signals = summary.has_closed_signals ? "refuses further signals\n" : "";
+  if (summary.stops_steps) return signals + "its cancel also stops plain steps and waits\n";
+  if (!summary.was_cancelled) return signals;
+  return signals + "its cancel spares plain steps and later waits, which `--stop-steps` would stop\n";
+}
+
 std::string as_text(const Summary& summary, bool is_unserved, const std::vector<client::Record>& records) {
   const Bytes id = summary.id;
   std::string out =
@@ -98,7 +106,7 @@ std::string as_text(const Summary& summary, bool is_unserved, const std::vector<
                 '\n');
   for (const std::string& step : summary.plain_steps_after_cancel)
     out += text("the plain step ", escaped(step), " was called after the cancel\n");
-  out += lines_on_errors(summary);
+  out += lines_on_ending(summary) + lines_on_errors(summary);
   for (const auto& [signal, event] : summary.untaken)
     out += text("never took the signal ", escaped(signal), ", of the event ", escaped(event), '\n');
   if (summary.untaken_count > summary.untaken.size())

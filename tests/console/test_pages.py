@@ -116,6 +116,7 @@ class Pages(unittest.TestCase):
         page.confirm("Cancel workflow")
         for row in "Signals closed", "Steps stopped":
             page.see(row, within="tr")
+        page.see("and to stop its steps", "It refuses further signals")
 
     def test_a_bulk_cancel_reaches_only_what_its_dialog_has_counted(self):
         def fail(id):

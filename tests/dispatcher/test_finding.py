@@ -58,12 +58,15 @@ class Finding(test_calls.FunctionCase):
         for id in ids:
             self.own("start", id)
         self.own("cancel", ids[0])
+        self.assertIn("`--stop-steps` would stop", self.own("show", ids[0]))
         for _ in range(2):
             self.own("cancel", "--prefix", ids[0], "--stop-steps")
             self.assertEqual(self.own("cancel", ids[1], "--stop-steps"), "cancelled\n")
             answer = self.call("POST", "/cancel", id=ids[2], stop_steps="true", upto=int(self.do("tail")))
             self.assertEqual(answer, (200, {"cancelled": True}))
         self.assertEqual([with_note("workflow/cancel"), with_note("workflow/cancel/steps")], [ids, ids])
+        self.assertIn("also stops plain steps", self.own("show", ids[0]))
+        self.assertIn("refuses further signals", self.own("show", "a/ship/1"))
 
     def test_a_tenant_finds_and_sees_only_its_own(self):
         self.assertEqual(self.ids(), ["a/ship/1", "a/ship/2", "a/ship/stuck"])

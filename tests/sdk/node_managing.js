@@ -72,6 +72,8 @@ assert.equal(await workflow.signal(client, "unserved/1", "go"), false);
 assert.equal(await workflow.closeSignals(client, "js/1"), false);
 assert.equal(await workflow.cancel(client, "unserved/1", "", { stopSteps: true }), true);
 assert.deepEqual(await workflow.cancelAll(client, "unserved/2", { stopSteps: true }), ["unserved/2"]);
+const { cancelled, pendingSteps, signalsClosed } = await workflow.show(client, "unserved/1");
+assert.deepEqual([cancelled, pendingSteps, signalsClosed], [true, [], true]);
 for (const id of ["unserved/1", "unserved/2"]) assert.ok(await client.byId(id, "workflow/cancel/steps"));
 
 await client.append("js/2", '{"step": "step/new", "run": "killed"}', { id: "call/0123456789abcdef/1" });

@@ -25,6 +25,7 @@ class ClosedSignals(Stories):
             self.call(id, "closing_till", status=500, fails=["round 0"])
             self.trim()
             self.assert_refuses(id)
+            self.assertTrue(workflow.show(self.client, id).signals_closed)
             self.assertTrue(workflow.close_signals(self.client, id))
             self.call(id, "closing_till")
             self.assert_ends(id, result=0)

@@ -54,6 +54,8 @@ class Stops(Stories):
         self.begin_with(id, "unending", "step", status=500, fails=["track"])
         self.cancel(id)
         self.call(id, "unending", status=500, fails=["track"])
+        status = workflow.show(self.client, id)
+        self.assertEqual((status.cancelled, status.pending_steps), (True, ["track"]))
         self.cancel(id, stop_steps=True)
         self.cancel(id, stop_steps=True)
         self.call(id, "unending")
@@ -96,6 +98,7 @@ class Stops(Stories):
     @story()
     def test_a_cancel_undoes_a_workflow_whose_code_fails(self, prefix):
         causes = {"error": "'to'", "name": "twice", "set": "JSON"}
+        causes |= {} if self.kind == "node" else {"no exception": "Timeout"}
         for how, cause in (causes | dict.fromkeys(("large", "signal", "checkpoint"), "the limit is")).items():
             with self.subTest(how):
                 self.begin_with(id := f"{prefix}/{how}", "broken", how, status=500)
@@ -125,6 +128,17 @@ class Stops(Stories):
             self.call(id, "broken")
             self.assert_ends(id, "cancelled")
             self.assertEqual(self.books(id)[-2:], ["undo charge", "undo reserve"])
+
+    @story()
+    def test_a_cancel_during_a_bad_deploy_waits_for_the_rollback_unless_it_stops_steps(self, prefix):
+        for stops_steps in False, True:
+            self.begin_with(id := f"{prefix}/{stops_steps}", "broken", "error", code=3)
+            self.cancel(id)
+            self.assertIn("got further", self.call(id, "broken", status=500)["text"])
+            self.cancel(id, stop_steps=stops_steps)
+            self.call(id, "broken", code=0 if stops_steps else 3)
+            self.assert_ends(id, "cancelled")
+            self.assertEqual(self.books(id), UNDONE[:2] + ["refund"] * (not stops_steps) + UNDONE[2:])
 
     @story()
     def test_undos_that_have_begun_are_finished_by_mended_code_and_no_worse(self, prefix):

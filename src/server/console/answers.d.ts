@@ -61,6 +61,8 @@ interface Workflow extends WorkflowRow {
   input: unknown;
   result: unknown;
   cancelled: boolean;
+  stop_steps: boolean;
+  signals_closed: boolean;
   pending_steps: string[];
   steps_after_cancel: string[];
   untaken_count: number;

@@ -172,6 +172,8 @@ void Summarizer::take_result(const client::Record& record) {
 void Summarizer::take_note(const client::Record& note) {
   const Phase phase = phase_after(note.id);
   summary_.is_dispatched |= note.id == kStartId || phase != Phase::kRunning;
+  summary_.stops_steps |= note.id == kStopStepsId;
+  summary_.has_closed_signals |= note.id == kClosedId;
   if (note.id == kCancelId) {
     summary_.was_cancelled = true;
     summary_.plain_steps_after_cancel = plain_steps_;
@@ -206,6 +208,7 @@ void Summarizer::take_round(const client::Record& record) {
   // A workflow that its own process runs waits without a note.
   if (!summary_.is_dispatched && summary_.phase != Phase::kEnded) summary_.active_ms = newest_ms_;
   if (record.id == kInputId) return;
+  summary_.has_closed_signals |= round["closed"].exists();
   // Signals and a cancel may lie between a checkpoint and what it covers.
   needs_after_ = round["covers"].exists() ? round["covers"].count() : record.seq;
   if (round["was_cancelled"].spelling() != "true" && !round["cancel"].is_object()) return;

@@ -29,6 +29,8 @@ struct Summary {
   bool has_begun = false;
   bool is_dispatched = false;
   bool was_cancelled = false;
+  bool stops_steps = false;
+  bool has_closed_signals = false;
   Phase phase = Phase::kRunning;
   uint64_t active_ms = 0;  // When it last did more than fail.
   Traits traits;

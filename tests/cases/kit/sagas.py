@@ -3,7 +3,7 @@
 A plan is a list: `[pay, NAME, ATTEMPTS]`, `[decline, NAME]`, `[wait, NAME]`, `[label, NAME]`, `[late, NAME]`,
 `[child, NAME, PLAN]`, or `in turn`, `at once` or `limited` with a list of plans. `late` drops a payment at a
 deadline, and fails. Version 1 of the code patches the label, and version 2 also renames the payments of the
-sagas that allow it.
+sagas that allow it. In the saga that an order names as `faulty`, a decline is a bug outside any step.
 """
 
 import itertools
@@ -25,6 +25,8 @@ async def saga(context, order):
     async def follow(do, *words):
         if do == "pay":
             await pay(words[0], attempts=words[1])
+        elif do == "decline" and order["name"] == order.get("faulty"):
+            raise KeyError(words[0])
         elif do == "decline":
             await context.step(words[0], decline, undo=lambda key, done: book(f"doubt {words[0]}", key))
         elif do == "wait":
@@ -79,7 +81,10 @@ async function saga(context, order) {
   const follow = ([what, ...words]) => ways[what](...words);
   const ways = {
     pay: (name, attempts) => pay(name, { attempts: attempts ?? undefined }),
-    decline: (name) => context.step(name, decline, { undo: (key) => book(`doubt ${name}`, key) }),
+    async decline(name) {
+      if (order.name === order.faulty) throw new RangeError(name);
+      await context.step(name, decline, { undo: (key) => book(`doubt ${name}`, key) });
+    },
     wait: (name) => context.waitFor(name, { cancellable }),
     label: (name) => pay(name + (VERSION && context.patched(name) ? "+" : "-")),
     child: (name, plan) =>
@@ -141,11 +146,11 @@ def repeats_in(books):
     return [f"{what} twice" for what, count in Counter(books).items() if count > 1]
 
 
-def problems_with(books, claims, plan, is_completed, timed_out):
+def problems_with(books, claims, plan, is_completed, timed_out, must_close):
     """An undo may overtake only the payments in `timed_out`, which it has awaited for a whole timeout."""
     yield from repeats_in(books)
     doubted = {what.split()[1] for what in books if what.startswith("doubt")}
-    if "close" not in books or any(claims[f"step/{it}"] < 2 for it in doubted):
+    if (must_close and "close" not in books) or any(claims[f"step/{it}"] < 2 for it in doubted):
         yield "it wasn't closed, or a step was undone whose only call was declined"
     charged, refunded, voided = (
         {what.split()[1]: at for at, what in enumerate(books) if what.startswith(kind)}

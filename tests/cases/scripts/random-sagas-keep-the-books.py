@@ -1,10 +1,12 @@
 """Drawn sagas keep a bank's books right. Each call goes to any SDK and any version of the code, and some go
 to two. Sagas are cancelled and processes killed. After each batch, its IDs are forgotten and used again with
 other keys. Every fifth batch has a restore. `--workflows N` and `--seed N` choose another run.
+With `--stops`, half of the cancels stop steps, and half of the cancelled sagas have faulty code.
 """
 
 import json
 import random
+import sys
 import threading
 import time
 from collections import Counter
@@ -45,6 +47,14 @@ class Order:
         self.events += ["cancel"] * (draw.random() < 0.4)
         draw.shuffle(self.events)
         self.sent, self.has_lost_records = 0, False
+        may_stop = "--stops" in sys.argv and "cancel" in self.events
+        self.stops_steps = may_stop and draw.random() < 0.5
+        if may_stop and draw.random() < 0.5:
+            self.plan = self.input["plan"] = [
+                draw.choice(["in turn", "at once"][: 1 + ("py" not in sdks)]),
+                [self.plan, ["decline", "bug"]],
+            ]
+            self.input["faulty"] = self.name
 
     def start(self):
         workflow.start(w.client, self.id, self.input, key=self.name)
@@ -52,7 +62,7 @@ class Order:
     def send(self, count):
         for event in self.events[self.sent : self.sent + count]:
             if event == "cancel":
-                workflow.cancel(w.client, self.id)
+                workflow.cancel(w.client, self.id, stop_steps=self.stops_steps)
             else:
                 w.signal(self.id, event, name=event)
         self.sent += count
@@ -70,10 +80,13 @@ class Order:
         for id, name, plan in self.family():
             books, state = w.bank.effects(name), w.show(id).state
             counts.update([state, *(it.split()[0] for it in books)])
+            counts["given up"] += "workflow/gave_up" in w.ids(id)
             calls = (it for it in w.client.records(id) if it.id.startswith("call/"))
             claims = Counter(json.loads(it.data)["step"] for it in calls)
             # What it did after the backup is unknown to its history, so only its keys can protect it.
-            found = problems_with(books, claims, plan, state == "completed", timed_out(id))
+            # Code that fails at once has `close` as its first step, which an early cancel stops.
+            must_close = not self.stops_steps and (books or "faulty" not in self.input)
+            found = problems_with(books, claims, plan, state == "completed", timed_out(id), must_close)
             if found := list(repeats_in(books) if self.has_lost_records else found):
                 problems.append(f"{name} is {state}: {found}. Plan: {plan}. Books: {books}. Log: {w.ids(id)}")
 

@@ -19,6 +19,7 @@ const FIELDS = [
   "step",
   "labels",
   "untaken",
+  "cancelled",
 ];
 
 export interface Status {
@@ -45,6 +46,10 @@ export interface Status {
   /** Once it has ended: the oldest signals that it accepted and never took. */
   untaken: UntakenSignal[];
   untakenCount: number;
+  cancelled: boolean;
+  /** They have been called and have no outcome, so a cancel waits for them. */
+  pendingSteps: string[];
+  signalsClosed: boolean;
 }
 
 /** Undefined if the workflow hasn't begun. */
@@ -85,12 +90,20 @@ async function ifUnfinished(client: Client, tag: string): Promise<Status[]> {
 }
 
 function statusOf(shown: Content): Status {
-  const { input, result, untaken_count: untakenCount } = shown;
+  const {
+    input,
+    result,
+    untaken_count: untakenCount,
+    pending_steps: pendingSteps,
+    signals_closed: signalsClosed,
+  } = shown;
   const given = FIELDS.filter((name) => shown[name] !== null).map((name) => [name, shown[name]]);
   return {
     ...Object.fromEntries(given),
     input,
     untakenCount,
+    pendingSteps,
+    signalsClosed,
     ...(shown.state === "completed" && { result }),
   } as Status;
 }

@@ -131,7 +131,7 @@ class Grouping {
         return this.#add(record, "Cancel requested", { note: text(content.reason) });
       case "workflow/closed":
         return this.#add(record, "Signals closed", {});
-      case "gave_up":
+      case "workflow/gave_up":
         return this.#add(record, "Function given up", { tone: "amber", note: text(content.error) });
       case "result":
         return this.#add(record, "Ended", outcomeOf(content));

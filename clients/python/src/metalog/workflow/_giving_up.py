@@ -1,6 +1,6 @@
 """A cancel ends a workflow whose code fails outside its steps, and still runs the undos.
 
-The failing run only records the result, as `gave_up`. Each later replay takes the function as far as the
+The failing run only records the result in a note. Each later replay takes the function as far as the
 history does, to learn its undos, and then leaves it. So code that has been mended can't go on half undone.
 """
 

@@ -37,6 +37,10 @@ class Status(NamedTuple):
     """The one that it waits for."""
     children: Sequence[str] = ()
     """The first of those that it waits for."""
+    cancelled: bool = False
+    pending_steps: Sequence[str] = ()
+    """They have been called and have no outcome, so a cancel waits for them."""
+    signals_closed: bool = False
 
 
 async def status_of(io: Io, workflow: str) -> Status | None:

@@ -1,17 +1,31 @@
 """A run that has ended refuses each further operation, and a loop with a bare `except` would ask for ever."""
 
 import sys
+import threading
 import weakref
 from collections.abc import Callable
 from functools import partial
 from types import FrameType
 from typing import Any, NoReturn
 
+from ._dispatch import Dispatch
+from ._errors import is_only_cancels
+
 _MAX_REFUSALS = 100
 
 
 class Ended(BaseException):
     """Unwinds a blocking workflow whose run is over, past its `except Exception`."""
+
+
+def is_stray(error: BaseException, dispatch: Dispatch | None) -> bool:
+    """Whether what is no `Exception` counts as an ordinary failure. Most may be meant for the caller of
+    `run`, but a run that the cluster has called has no such caller."""
+    if isinstance(error, Exception | Ended | GeneratorExit | KeyboardInterrupt):
+        return False
+    # A signal's handler may be ending the process.
+    is_exit = isinstance(error, SystemExit) and threading.current_thread() is threading.main_thread()
+    return is_only_cancels(error) or bool(dispatch and not is_exit)
 
 
 class Refusals:

@@ -80,9 +80,12 @@ function Diagnosis({ workflow }) {
     [
       cancelled && !hasEnded(state),
       "gray",
-      "It has been asked to cancel",
+      workflow.stop_steps
+        ? "It has been asked to cancel, and to stop its steps"
+        : "It has been asked to cancel",
       pending_steps.length > 0 && `The cancel waits for: ${pending_steps.join(", ")}`,
     ],
+    [workflow.signals_closed && !hasEnded(state), "gray", "It refuses further signals"],
     [
       steps_after_cancel.length > 0,
       "gray",
