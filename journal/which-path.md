@@ -19,6 +19,7 @@ Trying the other deploys showed that records aren't enough:
 
 - A run that has only left its steps to the next, or waits for a limit, has done nothing on either path. Its suspension no longer counts as having passed. A crash at that point never did.
 - A wait for a signal has no record. If the new path begins with one, the old path fitted, and its step was called. So the last suspension is compared too. A deploy may change a wait, so this only chooses between the paths, and stops nothing.
+- The first version let an error of the tried path end the run. But a new path may well fail on an old workflow's input, so a deploy that only changed a wait would have stranded it. Such an error now counts only if the history fits up to there.
 
 ## What is left
 If both paths have made the same records and waits so far, the history of code from before the patch equals that of code from after its deletion. The first must get false, so the second does too. The manual says to keep the call for one more release then.

@@ -15,6 +15,7 @@ const MAX_FAILURE_CHARACTERS = 1000;
 /** Call it with what has ended a run. It throws that, or has the round replayed. */
 export async function giveUp(recorder: Recorder, replay: Replay, failure: unknown): Promise<never> {
   const { history } = recorder;
+  replay.checkNewPath();
   if (history.hasEnded || replay.isPastFunction || !endsByCancel(replay, failure)) throw failure;
   if (!history.get(GAVE_UP)) {
     const cause = summaryOf(failure).slice(0, MAX_FAILURE_CHARACTERS);

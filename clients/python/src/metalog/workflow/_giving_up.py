@@ -20,6 +20,7 @@ _MAX_FAILURE_CHARACTERS = 1000
 async def give_up(recorder: Recorder, replay: Replay, failure: Exception) -> Replay:
     """Call it with what has ended a run. Gives the replay for `raise_result`, or else raises."""
     history = recorder.history
+    replay.check_new_path()
     if history.has_ended or not _ends_by_cancel(replay, failure):
         raise failure
     if replay.follows_giving_up:
