@@ -20,9 +20,11 @@ Trying the other deploys showed that records aren't enough:
 - A run that has only left its steps to the next, or waits for a limit, has done nothing on either path. Its suspension no longer counts as having passed. A crash at that point never did.
 - A wait for a signal has no record. If the new path begins with one, the old path fitted, and its step was called. So the last suspension is compared too. A deploy may change a wait, so this only chooses between the paths, and stops nothing.
 - The first version let an error of the tried path end the run. But a new path may well fail on an old workflow's input, so a deploy that only changed a wait would have stranded it. Such an error now counts only if the history fits up to there.
+- A cancel checks failing code against the history. If a bad deploy crashed on just one path, the other one then fitted, and a charge in dollars was refunded in cents. So a failure is evidence only if the code has already passed a record by.
 
 ## What is left
 If both paths have made the same records and waits so far, the history of code from before the patch equals that of code from after its deletion. The first must get false, so the second does too. The manual says to keep the call for one more release then.
+Likewise, a deploy that changes only the old path's steps, while the new path has exactly the history's, moves those workflows to the new one. They used to halt.
 
 Each doubt costs one more read and replay of the round. That happens once, since the patch is then recorded. A workflow that fits neither path pays it at every call, with at most 32 such replays.
 

@@ -86,13 +86,16 @@ class Interruptions(unittest.TestCase):
             self.check_records()
 
     def test_an_event_loop_runs_on_after_it(self):
+        async def append(client):  # The call itself runs lines of the SDK, before its coroutine does.
+            return await client.append("t", DATA)
+
         async def interrupt(interruption):
             caught = []
             asyncio.get_running_loop().set_exception_handler(lambda _, news: caught.append(news["exception"]))
             async with metalog.AsyncClient(self.endpoint, **self.options) as client:
                 with interruption:
                     async with asyncio.timeout(PATIENCE_S):
-                        caught += await asyncio.gather(client.append("t", DATA), return_exceptions=True)
+                        caught += await asyncio.gather(append(client), return_exceptions=True)
                 self.assertEqual(interruption.error in caught, interruption.struck)
                 self.assertFalse((await client.append("t", b"next")).duplicate)
 

@@ -32,6 +32,12 @@ export class Beliefs {
     return true;
   }
 
+  /** The code has failed short of the history's end. That another answer avoids this proves nothing. */
+  trustPatches(): void {
+    for (const it of this.#held ?? [])
+      if (it.startsWith("patch/") || it.startsWith(OLD_PATH)) this.#held?.delete(it);
+  }
+
   /** Prepares the next replay. If none is left, it throws the first one's mismatch. */
   revise(mismatch: HistoryMismatch): void {
     const [tried, isOnlyWait] = [this.#doubts[this.#replays] ?? [], mismatch instanceof OtherWait];

@@ -15,13 +15,14 @@ const MAX_FAILURE_CHARACTERS = 1000;
 /** Call it with what has ended a run. It throws that, or has the round replayed. */
 export async function giveUp(recorder: Recorder, replay: Replay, failure: unknown): Promise<never> {
   const { history } = recorder;
-  replay.checkNewPath();
+  replay.checkInferredPath();
   if (history.hasEnded || replay.isPastFunction || !endsByCancel(replay, failure)) throw failure;
   if (!history.get(GAVE_UP)) {
     const cause = summaryOf(failure).slice(0, MAX_FAILURE_CHARACTERS);
     try {
       replay.checkReached();
     } catch (mismatch) {
+      recorder.beliefs.trustPatches();
       (mismatch as Error).message += `. Its cancel waits for that, since this code fails with ${cause}`;
       throw mismatch;
     }

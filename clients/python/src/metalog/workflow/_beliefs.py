@@ -35,6 +35,10 @@ class Beliefs:
         self._held[name] = None
         return True
 
+    def trust_patches(self) -> None:
+        """The code has failed short of the history's end. That another answer avoids this proves nothing."""
+        self._held = {it: None for it in self._held if not it.startswith(("patch/", OLD_PATH))}
+
     def revise(self, mismatch: HistoryMismatch) -> None:
         """Prepares the next replay. If none is left, it raises the first one's mismatch."""
         tried, is_only_wait = self._doubts[self._replays], isinstance(mismatch, OtherWait)

@@ -20,7 +20,7 @@ _MAX_FAILURE_CHARACTERS = 1000
 async def give_up(recorder: Recorder, replay: Replay, failure: Exception) -> Replay:
     """Call it with what has ended a run. Gives the replay for `raise_result`, or else raises."""
     history = recorder.history
-    replay.check_new_path()
+    replay.check_inferred_path()
     if history.has_ended or not _ends_by_cancel(replay, failure):
         raise failure
     if replay.follows_giving_up:
@@ -30,6 +30,7 @@ async def give_up(recorder: Recorder, replay: Replay, failure: Exception) -> Rep
         try:
             replay.check_reached()
         except HistoryMismatch as mismatch:
+            recorder.beliefs.trust_patches()
             mismatch.args = (f"{mismatch}. Its cancel waits for that, since this code fails with {cause}",)
             raise mismatch from failure
         result = history.cancellation()
