@@ -207,12 +207,7 @@ class RestoreCommand {
     if (Status status = folders.finish(); !status) return status;
     std::cout << "Restored " << describe_cut() << " to " << nodes.size() << " nodes.\n"
               << describe_erasures(folders.old_metalogs())
-              << (manifest_.state.version() >= kSecondClusterVersion
-                      ? "No workflow's function is called until you run `metalog functions resume`.\n"
-                      : "Registered functions wait for `metalog functions resume`. Since this backup has "
-                        "cluster version 1, those of the file don't: take them out until you have checked "
-                        "the workflows.\nLocks' fences go back too. Run `metalog upgrade finalize` before "
-                        "any lock is used, which raises them.\n");
+              << "No workflow's function is called until you run `metalog functions resume`.\n";
     if (!old->empty())
       std::cout
           << "Their earlier data is kept. No erasure reaches it, so delete it when you no longer need it:\n";

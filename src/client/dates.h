@@ -2,14 +2,9 @@
 // is so late that the ID of the call's record may be gone.
 #pragma once
 
-#include <string_view>
-
 #include "common/base/types.h"
 
 namespace metalog::client {
-
-// An engine of 0.4.0 takes no date on most routes of its API, so the call then goes without one.
-inline constexpr std::string_view kRefusalOfDates = R"(unknown parameter "since")";
 
 // Its times are real ones.
 class Dates {

@@ -366,16 +366,11 @@ void Multiplexer::on_error(Operation& operation, const Error& error) {
 }
 
 bool Multiplexer::dates_call_anew(Operation& operation, const Error& error) {
-  if (error.code == ErrorCode::kInvalid && error.message == kRefusalOfDates) {
-    operation.request.needs_date = false;
-  } else if (error.code == ErrorCode::kConflict && error.retry &&
-             operation.request.take_new_upto(SeqNum(error.seq))) {
-    // Its caller still waits, so all that has happened so far is no later than the call.
-    operation.tail_seen = SeqNum(error.seq);
-    operation.began = kNever;  // From now on `upto` bounds its date, and no clock.
-  } else {
+  if (error.code != ErrorCode::kConflict || !error.retry || !operation.request.take_new_upto(SeqNum(error.seq)))
     return false;
-  }
+  // Its caller still waits, so all that has happened so far is no later than the call.
+  operation.tail_seen = SeqNum(error.seq);
+  operation.began = kNever;  // From now on `upto` bounds its date, and no clock.
   attempt(operation, operation.engine, clock_.read());
   return true;
 }

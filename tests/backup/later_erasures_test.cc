@@ -1,9 +1,7 @@
 // Erasures that come after a backup has ended, and a restore on the same disks. Each sequencer is a host.
 #include "backup/rig.h"
 #include "common/wire/panel.h"
-#include "server/backup/pieces.h"
 #include "server/sequencer/raft/messages.h"
-#include "server/storage/erase/redaction.h"
 
 namespace metalog::sim {
 namespace {
@@ -121,25 +119,6 @@ TEST_F(LaterErasures, AreInDoubtOnAHostWhoseStorageHasSeenMoreEntries) {
   EXPECT_EQ(read_old_folders(*manifest(), host).complete_count(), 0);
 }
 
-TEST(LaterErasuresAtTheFirstVersion, AreInDoubtWhileTheyLookUncommitted) {
-  for (const bool is_first : {true, false}) {
-    Rig rig({.release = is_first ? SoftwareRelease{"first", kFirstClusterVersion} : this_release()});
-    Client& client = rig.cluster.engine(0);
-    const SeqNum tail = client.append("ann", "address").seq;
-    rig.back_up();
-    const Node& leader = *rig.cluster.leader();
-    EXPECT_FALSE(rig.read_old_folders(*rig.manifest(), {&leader}).may_be_outweighed());
-    rig.cluster.drop({.types = {raft::AppendEntries::kType}, .from = {&leader.host()}});
-    client.start(wire::Command(wire::EraseCommand{"ann", tail}), 20ms);
-    rig.cluster.run_for(50ms);
-    leader.crash();
-    const backup::Manifest manifest = *rig.manifest();
-    const backup::OldMetalogs old = rig.read_old_folders(manifest, {&leader});
-    ASSERT_EQ(old.erasures().size(), 1);
-    EXPECT_EQ(old.may_be_outweighed(), is_first);
-  }
-}
-
 struct LaterErasuresOfOneSequencer : LaterErasures {
   LaterErasuresOfOneSequencer() : LaterErasures({.sequencers = 1}) {
     cluster.run_for(1s);
@@ -203,8 +182,8 @@ TEST_F(LaterErasuresOfOneSequencer, ShowAnOldFolderToWhoeverComparesHosts) {
   EXPECT_LT(read_old_folders(*manifest(), {&cluster.sequencer(0)}).last_entry(), seen);
 }
 
-TEST(LaterErasuresAtTheFirstVersion, OutweighAFolderFromBeforeAnEarlierRestore) {
-  Rig rig({.release = {"first", kFirstClusterVersion}});
+TEST(LaterErasuresOfTwoHistories, OutweighAFolderFromBeforeAnEarlierRestore) {
+  Rig rig;
   Client& client = rig.cluster.engine(0);
   for (const char* p : {"ann", "bob"}) client.insist(append_of(p, p, {.data = "address", .also = {"city"}}));
   rig.back_up();
@@ -228,43 +207,25 @@ TEST(LaterErasuresAtTheFirstVersion, OutweighAFolderFromBeforeAnEarlierRestore) 
   for (const ReadRecord& record : records) EXPECT_EQ(record.id, kErasedId);
 }
 
-TEST(LaterErasuresPastAnUpgrade, NameSparedRecordsAsTheFirstVersionDoes) {
-  Rig rig({.release = {"first", kFirstClusterVersion}});
+TEST(LaterErasuresOfAHeldTag, SpareRecordsThatWereCopiedAfterTheBackup) {
+  Rig rig;
   Client& client = rig.cluster.engine(0);
   const std::string tag = rig.cluster.tag_on(0, "account");
   const SeqNum upto = client.append(tag, "erased", {.hold = wire::HoldChange::kHold}).seq;
   ASSERT_TRUE(client.append(tag, "plain").ok());
   ASSERT_TRUE(client.append(tag, "linked", {.also = {rig.cluster.tag_on(1, "city")}}).ok());
   rig.back_up();
-  for (const Node& node : rig.cluster.nodes()) node.install(this_release());
-  rig.cluster.power_cycle_all();
-  while (rig.cluster.state().version() < kSecondClusterVersion)
-    ASSERT_TRUE(client.insist(wire::FinalizeCommand{kSecondClusterVersion}).ok());
   rig.trim(rig.append(rig.cluster.tag_on(0, "filler"), 200, 1000).back() + 1);
   rig.cluster.run_for(16s);
   client.erase({tag, upto});
 
-  const backup::Manifest manifest = *rig.manifest();
-  backup::OldMetalogs old = rig.read_old_folders(manifest, {rig.cluster.leader()});
-  ASSERT_TRUE(old.adapt_to_backup(rig.folder()));
-  std::vector<std::string> spared;
-  for (ShardId shard = 0; shard < manifest.state.shard_count(); ++shard) {
-    for (backup::ShardReader reader(rig.folder(), manifest, shard); !reader.done();) {
-      ASSERT_TRUE(reader.advance());
-      for (const Batch& batch : reader.batches()) {
-        storage::Entry entry;
-        for (Bytes rest = batch.entries; take_entry(rest, entry);) {
-          const bool has_data = entry.is_record() || entry.kind == storage::EntryKind::kLink;
-          if (has_data && std::ranges::binary_search(old.erasures().at(0).spared, digest_of(entry, batch)))
-            spared.emplace_back(entry.record.id);
-        }
-      }
-    }
-  }
-  EXPECT_THAT(spared, ElementsAre("plain", "linked", "linked"));
   ASSERT_TRUE(rig.restore(rig.cluster));
   EXPECT_EQ(client.insist(Read{.tag = tag}).error, wire::ErrorCode::kTrimmed);
-  EXPECT_EQ(client.insist(Read{.tag = tag, .after = upto}).records.size(), 2);
+  rig.cluster.run_for(10s);
+  rig.cluster.power_cycle_all();
+  std::vector<std::string> ids;
+  for (const ReadRecord& record : client.insist(Read{.tag = tag, .after = upto}).records) ids.push_back(record.id);
+  EXPECT_THAT(ids, ElementsAre("plain", "linked"));
 }
 
 struct LaterErasuresPastTheList : LaterErasures {

@@ -132,8 +132,7 @@ Status Rig::join_restore(SimCluster& target, const std::vector<const Node*>& nod
                            [&](Status status) { ending = std::move(status); }};
   for (const Node* node : nodes) {
     node->crash();
-    backup::OldMetalogs old = read_old_folders(*finished, {node});
-    if (Status adapted = old.adapt_to_backup(workshop.shelf.disk()); !adapted) return adapted;
+    const backup::OldMetalogs old = read_old_folders(*finished, {node});
     restoring.repeated_erasures = old.erasures();
     restoring.erasures_weight = old.weight();
     complete_metalogs += old.complete_count();

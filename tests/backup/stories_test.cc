@@ -726,16 +726,6 @@ TEST_F(Backups, DamageToOneCopyOfTheManifestCostsNothingAndIsMended) {
   }
 }
 
-TEST(BackupOfTheFirstVersion, LeavesNothingThatTheFirstReleaseWouldNotKeepUp) {
-  Rig rig({.release = {"first", kFirstClusterVersion}});
-  rig.append("tag", 1);
-  rig.back_up();
-  EXPECT_FALSE(rig.folder().open(backup::kSpareName, {}));
-  ASSERT_TRUE(rig.restore(rig.cluster) && rig.cluster.settle());
-  EXPECT_FALSE(pauses_every_function(
-      static_cast<uint64_t>(rig.cluster.state().incarnations().last_restore().value())));
-}
-
 TEST_F(Backups, AMissingPieceIsRefusedAndAQuickBackupMendsIt) {
   append(tag, 30, 1000);
   back_up();

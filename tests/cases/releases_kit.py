@@ -39,6 +39,13 @@ class Releases(Nodes):
             self.start(name)
             given(self.healthy(), f"{name} didn't come back: {self.log(name)[-300:]}")
 
+    def upgrade(self, binary=NEW):
+        """With a full stop, since no node of this release serves beside those of 0.4.0."""
+        self.stop(*self.nodes, how=signal.SIGTERM)
+        self.binaries = dict.fromkeys(self.nodes, binary)
+        self.start()
+        given(self.healthy(), "the upgraded cluster didn't start")
+
     def client(self):
         return Client([self.nodes["engine0"]["address"]], timeout=30)
 

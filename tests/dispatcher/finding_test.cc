@@ -90,19 +90,15 @@ TEST_F(Finding, ADatedSearchNeverSkipsOneWhoseStartIsTrimmed) {
   EXPECT_THAT(find({.upto = before_trim}), ElementsAre("ship/old is unreached"));
 }
 
-class SelfRun : public Finding, public testing::WithParamInterface<ClusterVersion> {
+class SelfRun : public Finding {
  protected:
-  SelfRun() : Finding(2, {"any", GetParam()}) {}
-
   void begin_own(const char* id) {
     append({.tag = id, .data = R"({"value":1})", .id = "input", .hold = client::Hold::kHold});
     append({.tag = id, .data = "{}", .id = dispatcher::kSelfRunId});
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(, SelfRun, testing::Values(kFirstClusterVersion, kSecondClusterVersion));
-
-TEST_P(SelfRun, AreListedThroughTrimsAndTakeoversAndNeverCalled) {
+TEST_F(SelfRun, AreListedThroughTrimsAndTakeoversAndNeverCalled) {
   options.save_within = 1s;
   begin_own("ship/1");
   EXPECT_THAT(find({}), SizeIs(1));
@@ -120,10 +116,10 @@ TEST_P(SelfRun, AreListedThroughTrimsAndTakeoversAndNeverCalled) {
   EXPECT_THAT(find({.state = "running"}), SizeIs(3));
   EXPECT_THAT(find({.wants_self_run = false}), IsEmpty());
   EXPECT_THAT(calls, IsEmpty());
-  EXPECT_THAT(list(), SizeIs(GetParam() == kFirstClusterVersion ? 0 : 3)) << "in the saved tables";
+  EXPECT_THAT(list(), SizeIs(3)) << "in the saved tables";
 }
 
-TEST_P(SelfRun, LeaveTheTablesHoweverTheyEndAndGetNoResultFromTheCluster) {
+TEST_F(SelfRun, LeaveTheTablesHoweverTheyEndAndGetNoResultFromTheCluster) {
   begin();
   for (const char* id : {"ship/done", "ship/erased", "ship/released", "ship/adopted"}) begin_own(id);
   const uint64_t date = cluster.state().tail().value;
@@ -143,7 +139,7 @@ TEST_P(SelfRun, LeaveTheTablesHoweverTheyEndAndGetNoResultFromTheCluster) {
   EXPECT_THAT(list(), ElementsAre(Pair("ship/adopted", "waiting")));
 }
 
-TEST_P(SelfRun, OfEarlierSdksAreListedWithoutTheirNote) {
+TEST_F(SelfRun, OfEarlierSdksAreListedWithoutTheirNote) {
   const auto hold = [&](const char* tag, const char* id, const char* data) {
     append({.tag = tag, .data = data, .id = id, .hold = client::Hold::kHold});
   };
@@ -162,7 +158,7 @@ TEST_P(SelfRun, OfEarlierSdksAreListedWithoutTheirNote) {
   EXPECT_THAT(find({.wants_self_run = false}), IsEmpty());
 }
 
-TEST_P(SelfRun, OfEarlierSdksAreListedAmongManyHeldTags) {
+TEST_F(SelfRun, OfEarlierSdksAreListedAmongManyHeldTags) {
   begin();
   cluster.run_for(5s);
   for (int i = 0; i < 6000; ++i) {
@@ -179,7 +175,7 @@ TEST_P(SelfRun, OfEarlierSdksAreListedAmongManyHeldTags) {
   }
 }
 
-TEST_P(SelfRun, AreIdleOnlySinceTheirLastRecord) {
+TEST_F(SelfRun, AreIdleOnlySinceTheirLastRecord) {
   begin_own("ship/1");
   const uint64_t began_ms = summary_of("ship/1").active_ms;
   cluster.run_for(10s);

@@ -138,17 +138,6 @@ TEST_F(ManyKeys, TheBidsAreBounded) {
   EXPECT_EQ(ended.size(), 100);
 }
 
-class ManyKeysBeforeVersion2 : public ManyKeys {
- protected:
-  ManyKeysBeforeVersion2() : ManyKeys({"0.4.0", kFirstClusterVersion}) {}
-};
-
-TEST_F(ManyKeysBeforeVersion2, BeatsHaveAllBids) {
-  take_all_places();
-  EXPECT_EQ(ended.size(), 200);
-  EXPECT_EQ(beats().find("base"), std::string::npos);
-}
-
 TEST_F(Limited, FairKeysTakeTurnsAndASignalCostsNoPlaceInTheQueue) {
   begin({{"ship/", "dhl", 1}});
   start_many("ship/bulk", 200, {.work = 50ms, .traits = {"bulk"}, .limit = "dhl"});

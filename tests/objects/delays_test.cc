@@ -99,16 +99,6 @@ TEST_F(Delays, ASplitLaneHasAsManyPlacesAsTheFirst) {
   for (int takes = 0; takes < 11; ++takes) EXPECT_NE(bodies_of(take(first, {100, 1h, 1})), "");
 }
 
-TEST_F(Delays, NoLaneIsSplitAtVersionOne) {
-  first.cluster_version = ClusterVersion(1);
-  put_many(kMaxOpenDelayedJobs, 1h);
-  put("1", 1s);
-  EXPECT_EQ(bodies_of(take(first, {1, 1h, 1}, 3s)), "");
-  EXPECT_EQ(stored_format(), 1);
-  EXPECT_EQ(bodies_of(take(second, {1, 1h, 1})), "1");
-  EXPECT_EQ(bodies_of(take(first, {1, 1h, 1})), "");
-}
-
 TEST_F(Delays, ErasedJobsKeepNoLaneFull) {
   put_many(kMaxOpenDelayedJobs, 1h);
   EXPECT_EQ(bodies_of(take(first, {1, 1h, 1})), "");

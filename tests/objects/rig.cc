@@ -83,7 +83,9 @@ void ObjectServer::boot() {
       .cluster_version = [this] { return cluster_version; },
       .object_terms =
           [this] {
-            return cluster_version < kSecondClusterVersion ? ObjectTerms() : cluster_.state().object_terms();
+            ObjectTerms terms = cluster_.state().object_terms();
+            terms.stamped_after = std::max(terms.stamped_after, stamped_after);
+            return knows_terms ? terms : ObjectTerms();
           }});
   host_.on_poll = [this] {
     for (const std::function<void()>& arrival : std::exchange(arrivals_, {})) arrival();

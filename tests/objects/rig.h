@@ -33,6 +33,8 @@ class ObjectServer {
   std::set<std::string> expired_tokens;
   std::function<void()> before_next_append;  // That append waits long enough for this to land first.
   ClusterVersion cluster_version = kSecondClusterVersion;
+  bool knows_terms = true;
+  SeqNum stamped_after;
   size_t offers_sent = 0;
   size_t reads = 0;
 

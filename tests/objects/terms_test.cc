@@ -5,8 +5,6 @@ namespace metalog::objects {
 namespace {
 
 struct Terms : ObjectStories {
-  using ObjectStories::ObjectStories;
-
   uint64_t next_fence() {
     const uint64_t fence = fence_of(acquire(first, text(tail()), 1min));
     EXPECT_TRUE(call(first, &Objects::use_lock, "lock", Unlock{fence}));
@@ -29,10 +27,10 @@ TEST_F(Terms, AStampedOfferIsAbortedForGood) {
 }
 
 TEST_F(Terms, AnOfferThatLandsAfterTheUpgradeWithoutAStampIsNotCommitted) {
-  first.cluster_version = kFirstClusterVersion;
+  first.knows_terms = false;
   const auto committing = set_both_to_one(first, {"home", "other"});
   freeze_at_offer(first);
-  first.cluster_version = kSecondClusterVersion;
+  first.knows_terms = true;
   expect_an_abort(committing);
 }
 
@@ -48,36 +46,13 @@ TEST_F(Terms, NoClockLowersAFenceOrMakesItTooLargeForADouble) {
   EXPECT_LT(last, uint64_t{1} << 53);
 }
 
-struct TermsAfterAnUpgrade : Terms {
-  TermsAfterAnUpgrade() : Terms({"first", kFirstClusterVersion}) {
-    cluster.install(this_release());
-    for (const Node& node : cluster.nodes()) node.restart();
-    cluster.settle();
-  }
-
-  void finalize() {
-    second.log().admin(encoded(wire::Command(wire::FinalizeCommand{kSecondClusterVersion})), kSucceeds);
-    cluster.run_for(1s);
-    EXPECT_EQ(cluster.state().version(), kSecondClusterVersion);
-  }
-};
-
-// The log may have been restored from a backup of the first version.
-TEST_F(TermsAfterAnUpgrade, FencesGoOnFromTheClock) {
-  const uint64_t fence = next_fence();
-  EXPECT_LE(fence, tail());
-  cluster.run_for(1min);
-  const uint64_t lost_fence = 2000 * (first.host().env().wall_clock_ms() - 30'000);
-  finalize();
-  EXPECT_GT(next_fence(), lost_fence);
-}
-
-TEST_F(TermsAfterAnUpgrade, AnEarlierOfferIsAbortedForGood) {
+// The cluster had its first version then, which knew no stamps.
+TEST_F(Terms, AnOfferFromBeforeTheStampsIsAbortedForGood) {
   const Offer offer{{"home", "$mark/late"}, 0, {1, "50"}};
   first.log().append_one({.tag = "other", .data = value_of({1, "1"}, &offer), .id = "$state/dead"},
                          kSucceeds);
   cluster.run_for(1min);
-  finalize();
+  second.stamped_after = SeqNum(tail());
   EXPECT_TRUE(call(second, &Objects::transact, Transact{{"other"}, "u", 1}));
   bool is_refused = false;
   first.log().append_one({.tag = "home", .id = "$mark/late", .if_last = 0}, [&](const auto& verdict) {

@@ -1,5 +1,6 @@
 // Waiters keep their order, and leases end on time, whichever engines and tokens the calls use.
 #include "objects/stories.h"
+#include "server/objects/line.h"
 
 namespace metalog::objects {
 namespace {
@@ -32,33 +33,26 @@ TEST_F(Waiters, KeepTheirOrderBeyondTheLinesPlaces) {
   expect_their_order(fence);
 }
 
-TEST_F(Waiters, HavePlainPlacesAtVersionOneAndKeepThemAfterIt) {
-  const uint64_t fence = fence_of(acquire(first, "holder", 0s));
-  first.cluster_version = ClusterVersion(1);
-  queue_up(first, 2);
-  first.log().read(client::Read::latest("lock"), [](const Reply<client::Page>& page) {
-    EXPECT_THAT(decode<LockValue>(page->begin()->data).value().line, testing::ElementsAre("0", "1"));
-  });
-  cluster.run_for(100ms);
-  first.cluster_version = kSecondClusterVersion;
-  queue_up(first, 2);
-  expect_their_order(fence);
+TEST(Line, KeepsThePlainPlacesOfTheFirstVersionInFront) {
+  std::vector<std::string> places{"b", "a"};
+  Line line(places);
+  for (const char* id : {"c", "a", "b"}) line.join(id, line.ticket_for(id, 0));
+  std::vector<Bytes> ids;
+  std::ranges::transform(places, std::back_inserter(ids), Line::id_in);
+  EXPECT_THAT(ids, testing::ElementsAre("b", "a", "c"));
 }
 
-TEST_F(Waiters, GetTurnsWithoutADateAtVersionOne) {
-  for (const ClusterVersion version : {ClusterVersion(1), kSecondClusterVersion}) {
-    first.cluster_version = version;
-    for (const bool applies : {true, false}) {
-      const auto asking = first.ask([=](Objects& objects, Caller caller) {
-        caller.date.since = 1;
-        const std::string key = text(version.value, applies);
-        applies ? objects.apply(caller, key, {{"id", "1"}, 1, {}, kNever})
-                : objects.transact(caller, {{key}, "id", 1});
-      });
-      const Reply<Answer> turn = result_of(cluster, asking);
-      EXPECT_EQ(Turn::parse(json_in(turn)["turn"].text()).value().since.has_value(), version.value > 1);
-      EXPECT_EQ(json_in(turn)["since"].count(), version.value - 1);
-    }
+TEST_F(Waiters, GetTurnsWithTheirDates) {
+  for (const bool applies : {true, false}) {
+    const auto asking = first.ask([=](Objects& objects, Caller caller) {
+      caller.date.since = 1;
+      const std::string key = text(applies);
+      applies ? objects.apply(caller, key, {{"id", "1"}, 1, {}, kNever})
+              : objects.transact(caller, {{key}, "id", 1});
+    });
+    const Reply<Answer> turn = result_of(cluster, asking);
+    EXPECT_TRUE(Turn::parse(json_in(turn)["turn"].text()).value().since);
+    EXPECT_EQ(json_in(turn)["since"].count(), 1);
   }
 }
 

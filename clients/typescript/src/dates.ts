@@ -5,8 +5,6 @@
 export const REDATING_MS = 10_000;
 /** An append first asks for a date, unless an answer has brought the trim point within this time. */
 const LIFETIME_MS = 1000;
-/** An engine of 0.4.0 takes no date on most routes of its API, so the call then goes without one. */
-export const REFUSAL_OF_DATES = 'unknown parameter "since"';
 
 export class Dates {
   trimmedBefore = 1n;

@@ -1,7 +1,7 @@
 // Takes each operation through its attempts: which engine, when to retry, when to give up, and the outcome.
 import { Aborts } from "./aborts.js";
 import { Clock } from "./clock.js";
-import { Dates, REDATING_MS, REFUSAL_OF_DATES } from "./dates.js";
+import { Dates, REDATING_MS } from "./dates.js";
 import { backoff, Engine, type Operation, type Owner, unavailable } from "./engine.js";
 import { type Failure, MetalogError } from "./errors.js";
 import { Mark } from "./mark.js";
@@ -156,9 +156,6 @@ export class Session implements Owner {
       this.#onTrim(operation, failure, engine);
     } else if (callDate && failure.code === "conflict" && failure.retry) {
       this.#onOutdatedCall(operation, callDate, failure, engine);
-    } else if (callDate && failure.message === REFUSAL_OF_DATES) {
-      operation.request.callDate = undefined;
-      this.#attempt(operation, engine, this.clock.read());
     } else if (failure.code === "conflict" && extendRelease(operation.request, failure.seq ?? 0n)) {
       // Its caller still waits, so the hold that overtook it is no later than the call.
       this.#attempt(operation, engine, this.clock.read());

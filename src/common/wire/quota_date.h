@@ -5,7 +5,6 @@
 namespace metalog::wire {
 
 // If a QuotaCommand's `if_version` has this bit, later changes of other tenants' quotas needn't make it fail.
-// To a leader of release 0.4.0, that is just a version which the quotas don't have.
 inline constexpr uint64_t kOfOwnTenant = uint64_t{1} << 63;
 
 }  // namespace metalog::wire

@@ -201,7 +201,6 @@ class Backup final : public Actor, private Feed::Listener {
 
   std::vector<Marker> erased_tags() const {
     std::vector<Marker> tags;
-    if (cut_.version() < kSecondClusterVersion) return tags;
     for (const ShardCopy& shard : shards_) std::ranges::copy(shard.erased_tags(), std::back_inserter(tags));
     const Erasures& followed = shared_.erasures;
     for (uint64_t number = followed.compacted() + 1; number <= cut_.erasures().compacted(); ++number)
@@ -289,7 +288,7 @@ class Backup final : public Actor, private Feed::Listener {
   }
 
   std::string obstacle() const {
-    if (!feed_.connected()) return feed_.outage();
+    if (!feed_.connected() || !feed_.state().may_serve()) return feed_.problem();
     const std::optional<ShardId> behind = first_behind();
     return behind ? text("no replica of shard ", *behind, " gives its log") : "the sequencers give no cut";
   }

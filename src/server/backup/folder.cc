@@ -91,11 +91,8 @@ Status Folder::finish(Manifest manifest) {
     CHECK(shard.holds.points.decided <= manifest.state.trims().before);
     CHECK(shard.outcomes.dropped.closed_by <= manifest.state.index());
   }
-  // In this order the spare is never the older, and a failure leaves the previous backup in force. Release
-  // 0.4.0 would leave it stale, so a folder gets one only once that release can't use it any more.
-  if (manifest.state.version() >= kSecondClusterVersion) {
-    if (Status replaced = replace_manifest(kSpareName, manifest); !replaced) return replaced;
-  }
+  // In this order the spare is never the older, and a failure leaves the previous backup in force.
+  if (Status replaced = replace_manifest(kSpareName, manifest); !replaced) return replaced;
   if (Status replaced = replace_manifest(kManifestName, manifest); !replaced) return replaced;
   finished_ = std::move(manifest);
   return drop_unfinished();

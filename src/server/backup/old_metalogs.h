@@ -6,7 +6,6 @@
 
 #include "common/wire/consent.h"
 #include "server/backup/manifest.h"
-#include "server/backup/spared_records.h"
 
 namespace metalog::backup {
 
@@ -20,8 +19,6 @@ class OldMetalogs {
   void read(Disk& folder, Address sequencer, bool is_newest);
   // A storage loop's folder shows how far the metalog went, and so whether the sequencers have lost its end.
   void read_anchor(Disk& folder, Address loop);
-  // Call it last, with the backup's folder.
-  Status adapt_to_backup(Disk& folder) { return name_spared_by_place(folder, manifest_, erasures_); }
 
   // Oldest first. None reaches past the backup's cut, and each reaches further than those of its tag before.
   const std::vector<Erasure>& erasures() const { return erasures_; }

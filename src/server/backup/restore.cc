@@ -215,6 +215,8 @@ class StorageRestore final : public Restore {
     replica.holds.file.live_bytes = copied.holds.file.live_bytes;
     replica.holds.points.ids_lost_before = options_.state.trims().before;  // A backup lacks the index.
     replica.outcomes = copied.outcomes;
+    replica.unhashed_through = replica.replica_log.max_seq;
+    replica.has_erased_tags = true;
     if (copied.base.extent.length > Offset())
       storage::finish_copied_markers(*index_, replica.shard, copied.holds.points.copied_forward,
                                      options_.state.trims().forgotten_before());
@@ -281,9 +283,9 @@ Result<State> restored_state(const backup::Manifest& manifest, const SequencerOp
   };
   // The cut's incarnation must end exactly there, or these entries would pass for those that followed it
   // before.
-  const uint64_t top_bits = cut.version() >= kSecondClusterVersion ? kPausingRestoreBits : 0;
-  order(entry::NewIncarnation{id_for_restore(top_bits | (hash & 0xffff) << 32 | low_half)});
+  order(entry::NewIncarnation{id_for_restore(kPausingRestoreBits | (hash & 0xffff) << 32 | low_half)});
   order(entry::Membership{options.members});
+  if (!state.may_serve()) order(entry::Upgrade{kSecondClusterVersion});
   // A host that was left out may have batches of epochs that its anchor doesn't know of yet. Those epochs
   // must end here, with nothing ordered, or its batches would pass for the new history's.
   const Entry next_epoch = std::move(placement);

@@ -117,9 +117,7 @@ void ShardCopy::check_next_piece() {
 }
 
 void ShardCopy::end_checking() {
-  const bool has_unlisted =
-      shared_.state.version() >= kSecondClusterVersion && shared_.erasures.compacted() > 0;
-  enter(has_unlisted ? Stage::kErased : Stage::kProbing);
+  enter(shared_.erasures.compacted() > 0 ? Stage::kErased : Stage::kProbing);
 }
 
 std::optional<size_t> ShardCopy::first_unredacted() const {

@@ -71,12 +71,12 @@ Appends::Appends(const Context& context, Reads& reads, Meters& meters, bool netw
     append.further_tags += copies - 1;
     append.terms.add(record, request.hold);
   }
-  if (context_.founded()) append.tag = context_.hasher()(record.tag);
+  if (context_.may_serve()) append.tag = context_.hasher()(record.tag);
   append.records.append(request.records);
   if (Meter* meter = append.caller.account->tenant->meter) begin_metering(append, *meter);
   const Buffer& upcoming = slots_.upcoming().records;
   prefetch_memory(upcoming.view().data(), std::min(upcoming.capacity(), request.records.size()));
-  if (context_.founded() && !is_command(append.hold) && append.if_last <= state.tail() &&
+  if (context_.may_serve() && !is_command(append.hold) && append.if_last <= state.tail() &&
       append.form.upto <= state.tail() && append.since <= state.trims().before && context_.feed.connected())
     return send(append);
   fencing_.add(append.token);

@@ -11,12 +11,14 @@ namespace metalog::engine {
 
 struct Context {
   const State& state() const { return feed.state(); }
-  bool founded() const { return state().index() != MetaIndex(); }
+  // Until then, every request waits for a fence.
+  bool may_serve() const { return state().may_serve(); }
   TagHasher hasher() const { return state().hasher(env.cluster); }
   // Names the likeliest reason why a request reached its deadline.
   Refusal timed_out(const std::string& waiting_for) const {
-    return {wire::ErrorCode::kUnavailable, feed.connected() ? text("timed out waiting for ", waiting_for)
-                                                            : "timed out at the engine: " + feed.outage()};
+    const std::string problem = feed.connected() && may_serve() ? "" : feed.problem();
+    return {wire::ErrorCode::kUnavailable,
+            problem.empty() ? text("timed out waiting for ", waiting_for) : "timed out at the engine: " + problem};
   }
 
   Env& env;

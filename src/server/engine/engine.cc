@@ -143,7 +143,7 @@ class Engine final : public Actor, Feed::Listener {
       health.problem = "the engine is stopping";
     } else if (std::string problem = feed_.problem(); !problem.empty()) {
       health.problem = std::move(problem);
-    } else if (!context_.founded()) {
+    } else if (!context_.may_serve()) {
       health.problem = "the engine is still fetching the metalog";
     }
     const State& state = feed_.state();
@@ -374,7 +374,7 @@ class Engine final : public Actor, Feed::Listener {
   }
 
   void start(Address client, const wire::ListPartitions& request) {
-    if (!context_.founded())
+    if (!context_.may_serve())
       return clients_.refuse(caller_of(client, request),
                              {wire::ErrorCode::kUnavailable, "the engine is still fetching the metalog"});
     const State& state = feed_.state();

@@ -33,12 +33,10 @@ struct Query {
   SeqNum furthest() const { return std::max(after, upto.value_or(after)); }
   // A read within what is ordered already has its records without one.
   bool needs_fence(const Context& context) const {
-    return !upto || !context.founded() || furthest() > context.state().tail();
+    return !upto || !context.may_serve() || furthest() > context.state().tail();
   }
   // But their data may have been erased. For that alone, a RollCall is as good as a fence.
-  bool must_hear_of_erasures(const Context& context) const {
-    return limit > 0 && context.state().version() >= kSecondClusterVersion;
-  }
+  bool must_hear_of_erasures() const { return limit > 0; }
   // After the fence, if it needed one: sets `least`. False if the range lies `beyond` the tail.
   [[nodiscard]] bool pin(SeqNum tail, SeqNum fenced_tail) {
     least = upto ? *upto : std::max(after, fenced_tail);

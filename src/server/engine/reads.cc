@@ -45,14 +45,14 @@ Reads::Reads(const Context& context, RollCall& roll_call, size_t early_answer_by
   read.has_notes = may_meet_foreign_data(request.tag, context_.env, client);
   read.peeks = request.limit == 0 && request.id.empty();
   if (!request.id.empty() || read.peeks) read.query.limit = 1;
-  if (request.wait_ms > 0 && context_.founded()) waiters_.expect(context_.state().home_of(read.tag));
+  if (request.wait_ms > 0 && context_.may_serve()) waiters_.expect(context_.state().home_of(read.tag));
   begin(read, request.id);
 }
 
 void Reads::name(Read& read, Bytes tag) {
   CHECK(!read.text);
-  if (context_.founded()) read.tag = context_.hasher()(tag);
-  if (!context_.founded() || context_.hasher().is_forgeable()) read.text = std::make_unique<std::string>(tag);
+  if (context_.may_serve()) read.tag = context_.hasher()(tag);
+  if (!context_.may_serve() || context_.hasher().is_forgeable()) read.text = std::make_unique<std::string>(tag);
 }
 
 Reads::Read& Reads::make_check(Token append, Bytes tag, const Caller& caller) {
@@ -92,13 +92,13 @@ void Reads::begin(Read& read, Bytes id) {
   read.stage = Stage::kFencing;
   read.hot = read.waited = read.answered = false;
   const bool is_ordered = !read.query.needs_fence(context_);
-  if (is_ordered && (read.append != 0 || !read.query.must_hear_of_erasures(context_)))
+  if (is_ordered && (read.append != 0 || !read.query.must_hear_of_erasures()))
     return pin(read) ? fetch(read) : void();
   read.ticket = context_.feed.request_fence();
   if (is_ordered) read.round = roll_call_.join(read.ticket, read.caller.deadline);
   CHECK(!is_fenced(read));  // A fence that has passed may predate the request.
   const State& state = context_.state();
-  bool fetches = context_.founded();
+  bool fetches = context_.may_serve();
   if (fetches) {
     read.shard = state.home_of(read.tag);
     read.tail_at_start = state.tail();

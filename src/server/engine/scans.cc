@@ -36,7 +36,7 @@ void Scans::start(Caller caller, const wire::Scan& request) {
   context_.clients.track(scan.caller, scan.token);
   slots_.set_timer(scan, caller.deadline);
   if (query.needs_fence(context_)) return fencing_.add(scan.token);
-  if (!query.must_hear_of_erasures(context_)) return pin(scan);
+  if (!query.must_hear_of_erasures()) return pin(scan);
   const FenceTicket ticket = context_.feed.request_fence();
   fencing_.add(scan.token, ticket);
   scan.round = roll_call_.join(ticket, caller.deadline);

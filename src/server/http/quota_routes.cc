@@ -32,22 +32,7 @@ Done telling_new_date(client::Session& session, std::optional<client::Millisecon
   };
 }
 
-// A leader of release 0.4.0 takes a version with kOfOwnTenant for a wrong one.
-Done repeating_with(const wire::QuotaCommand& plain, client::Session& session,
-                    std::optional<client::Milliseconds> timeout, const Done& done) {
-  return [=, &session](const client::Reply<std::string>& first) {
-    if (first || first.error().code != client::ErrorCode::kConflict) return done(first);
-    const auto on_reply = [done, outcome = first.error().outcome](const client::Reply<std::string>& second) {
-      if (second || outcome == client::Outcome::kNotApplied) return done(second);
-      client::Error error = second.error();
-      error.outcome = outcome;
-      done(error);
-    };
-    session.admin(encoded(wire::Command{plain}), on_reply, timeout);
-  };
-}
-
-void serve(const ServerOptions& options, Exchange& exchange, std::optional<wire::Quota> quota) {
+void serve(Exchange& exchange, std::optional<wire::Quota> quota) {
   wire::QuotaCommand command{std::move(quota)};
   if (const auto version = command.quota ? exchange.query.take_number("if_version") : std::nullopt)
     command.if_version = MetaIndex(*version);
@@ -58,17 +43,13 @@ void serve(const ServerOptions& options, Exchange& exchange, std::optional<wire:
   if (session == nullptr) return;
   Done done = exchange.answer(answer_with_quotas);
   if (is_dated) done = telling_new_date(*session, exchange.timeout, done);
-  if (upto != 0) {
-    if (options.cluster_version() < kSecondClusterVersion)
-      done = repeating_with(command, *session, exchange.timeout, done);
-    command.if_version = MetaIndex((upto - 1) | wire::kOfOwnTenant);
-  }
+  if (upto != 0) command.if_version = MetaIndex((upto - 1) | wire::kOfOwnTenant);
   session->admin(encoded(wire::Command{command}), done, exchange.timeout);
 }
 
-void list_quotas(const ServerOptions& options, Exchange& exchange) { serve(options, exchange, std::nullopt); }
+void list_quotas(Exchange& exchange) { serve(exchange, std::nullopt); }
 
-void set_quota(const ServerOptions& options, Exchange& exchange) {
+void set_quota(Exchange& exchange) {
   QueryString& query = exchange.query;
   const std::optional<uint64_t> rate = query.take_number("rate");
   const std::optional<uint64_t> stored_bytes = query.take_number("stored_bytes");
@@ -77,20 +58,19 @@ void set_quota(const ServerOptions& options, Exchange& exchange) {
   quota.drop_stars();
   query.require(rate || stored_bytes, "rate or stored_bytes");
   if (rate == 0U || stored_bytes == 0U) query.fail("a limit must be above 0: leave it out to have none");
-  serve(options, exchange, std::move(quota));
+  serve(exchange, std::move(quota));
 }
 
-void remove_quota(const ServerOptions& options, Exchange& exchange) {
-  serve(options, exchange, wire::Quota{exchange.query.take_needed("tenant")});
+void remove_quota(Exchange& exchange) {
+  serve(exchange, wire::Quota{exchange.query.take_needed("tenant")});
 }
 
 }  // namespace
 
-Routes quota_routes(const RouteContext& context) {
-  const auto options = std::cref(context.options);
-  return {{"GET", "/v1/quotas", std::bind_front(list_quotas, options)},
-          {{"PUT", Late::kHasToken}, "/v1/quotas", std::bind_front(set_quota, options)},
-          {{"DELETE", Late::kHasToken}, "/v1/quotas", std::bind_front(remove_quota, options)}};
+Routes quota_routes(const RouteContext& /*context*/) {
+  return {{"GET", "/v1/quotas", list_quotas},
+          {{"PUT", Late::kHasToken}, "/v1/quotas", set_quota},
+          {{"DELETE", Late::kHasToken}, "/v1/quotas", remove_quota}};
 }
 
 }  // namespace metalog::http

@@ -112,7 +112,6 @@ Status FolderRestore::build(Disk& folder, const Progress& progress) {
     if (status && node.role == Role::kSequencer) read_old_metalogs(node);
     if (status && node.role == Role::kStorage) read_anchors(node);
   }
-  if (status) status = old_metalogs_.adapt_to_backup(folder);
   // A storage loop sees whether its disk has room left, so it comes after a sequencer that may share that.
   for (const Role role : {Role::kSequencer, Role::kStorage}) {
     if (status) status = fill(role, folder, progress);

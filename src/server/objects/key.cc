@@ -101,7 +101,6 @@ bool Key::give_turn(const KeyState& key, const Waiters& waiters) {
   for (Waiter* waiter : waiters) {
     waiter->is_in_turn = false;
     if (const std::optional<Error> refusal = refuse_older(waiter->version, key)) waiter->call->fail(*refusal);
-    gate_date(world_, *waiter->call);
     if (waiter->is_split_off) give_own_turn(*waiter->call, {&key, 1}, waiter->operation);
     if (waiter->call->has_ended() || size_bytes > kTurnBytes) continue;
     if (holder == nullptr) holder = waiter;
@@ -191,10 +190,7 @@ Task<Done> Key::append(const KeyState& key, const Waiters& waiters, Time began) 
 // so may be many of the others. None of them must get to hold up the key in its turn.
 void Key::split(const KeyState& key, const Waiters& waiters) {
   for (Waiter& waiter : waiters_) waiter.is_split_off = true;
-  for (const Waiter* waiter : waiters) {
-    gate_date(world_, *waiter->call);
-    give_own_turn(*waiter->call, {&key, 1}, waiter->operation);
-  }
+  for (const Waiter* waiter : waiters) give_own_turn(*waiter->call, {&key, 1}, waiter->operation);
 }
 
 void Key::drop_ended() {

@@ -30,9 +30,8 @@ uint64_t Line::ticket_for(Bytes id, uint64_t least) const {
 }
 
 void Line::join(Bytes id, uint64_t ticket) {
-  if (places_.size() >= kMostPlaces && (ticket == 0 || ticket_in(places_.back()) <= ticket)) return;
+  if (places_.size() >= kMostPlaces && ticket_in(places_.back()) <= ticket) return;
   if (std::ranges::find(places_, id, id_in) != places_.end()) return;
-  if (ticket == 0) return void(places_.emplace_back(id));
   const auto next = std::ranges::find_if(places_, [&](Bytes place) { return ticket_in(place) > ticket; });
   places_.insert(next, kTicketStart + std::to_string(ticket) + ' ' + std::string(id));
   if (places_.size() > kMostPlaces) places_.pop_back();

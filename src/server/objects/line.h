@@ -11,16 +11,15 @@ namespace metalog::objects {
 
 class Line {
  public:
-  // A place is a byte that no ID has, a ticket, a space and the waiter's ID. At cluster version 1 it is just
-  // the ID.
+  // A place is a byte that no ID has, a ticket, a space and the waiter's ID. One that cluster version 1
+  // has left is just the ID, and its ticket is zero.
   explicit Line(std::vector<std::string>& places) : places_(places) {}
 
   static Bytes id_in(Bytes place);
 
   // That of its place, or else one that follows all others and `least`.
   uint64_t ticket_for(Bytes id, uint64_t least) const;
-  // If the line is full, the highest ticket goes without a place. With no ticket, which is zero, it joins at
-  // the end.
+  // If the line is full, the highest ticket goes without a place.
   void join(Bytes id, uint64_t ticket);
   void leave(Bytes id);
 

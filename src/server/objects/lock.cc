@@ -112,10 +112,9 @@ void Lock::serve_holder(LockValue& value, Waiter& waiter) {
 }
 
 void Lock::serve_line(LockValue& value, const Round& acquirers, uint64_t next_fence) {
-  const bool has_tickets = world_.cluster_version() >= kSecondClusterVersion;
   for (const Waiter* waiter : acquirers) {
     const std::string& id = std::get<Acquire>(waiter->request).id;
-    if (id != Line::id_in(value.holder)) Line(value.line).join(id, has_tickets ? tickets_.at(id) : 0);
+    if (id != Line::id_in(value.holder)) Line(value.line).join(id, tickets_.at(id));
   }
   if (value.phase == kFree && !value.line.empty()) {
     value.phase = kPromised;

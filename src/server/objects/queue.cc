@@ -164,7 +164,6 @@ Task<Reply<Items::Found>> Queue::find_ready(QueueLanes& value, size_t wanted) {
 }
 
 Task<Reply<bool>> Queue::split_a_full_lane(QueueLanes& value) {
-  if (world_.cluster_version() < kSecondClusterVersion) co_return false;
   for (size_t index = 1; index < value.lanes.size(); ++index) {
     if (value.lanes[index].room() > 0) continue;
     std::vector<OpenJob>& open = value.lanes[index].jobs.open;

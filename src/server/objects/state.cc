@@ -191,10 +191,6 @@ std::optional<Error> refuse_older(uint64_t version, const KeyState& key) {
                       ", and this caller knows only ", version));
 }
 
-void gate_date(const World& world, Call& call) {
-  if (world.cluster_version() < kSecondClusterVersion) call.date.since.reset();
-}
-
 void give_own_turn(Call& call, std::span<const KeyState> keys, const Operation& operation) {
   Turn turn{.since = call.date.since};
   for (const KeyState& key : keys) turn.lasts.push_back(key.last);

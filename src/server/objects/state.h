@@ -86,8 +86,6 @@ Error failure_of(const Commit& commit, const Error& error, uint64_t last);
 // For a caller whose ID the `applied` operation has.
 Reply<Answer> answer_to_repeat(Bytes op, const Operation& applied);
 std::optional<Error> refuse_older(uint64_t version, const KeyState& key);
-// Comes before each turn. An engine of 0.4.0 may get the commit, and would refuse a turn that has a date.
-void gate_date(const World& world, Call& call);
 // Nobody waits for its commit.
 void give_own_turn(Call& call, std::span<const KeyState> keys, const Operation& operation);
 Answer answer_with_turn(const Turn& turn, const CallDate& date, std::span<const KeyState> keys,

@@ -188,7 +188,6 @@ Task<Done> begin_transaction(World& world, Transact transact, CallPtr call) {
     for (const KeyState& key : *keys) {
       if (const std::optional<Error> refusal = refuse_older(transact.version, key)) call->fail(*refusal);
     }
-    gate_date(world, *call);
     give_own_turn(*call, *keys, operation);
   }
   co_return Done();

@@ -47,6 +47,7 @@ bool Feed::receive(Address from, const Message& message) {
 
 std::string Feed::problem() const {
   if (!connected()) return outage();
+  if (state().index() != MetaIndex() && !state().may_serve()) return kAwaitsSecondVersion;
   return fences_.failing() ? "it hears the leading sequencer, but gets no answer from a majority" : "";
 }
 
@@ -108,7 +109,7 @@ void Feed::on_fence_reply(Address from, wire::FenceReply reply) {
 }
 
 void Feed::pass_fences() {
-  while (!unapplied_.empty() && unapplied_.front().index <= state().index()) {
+  while (state().may_serve() && !unapplied_.empty() && unapplied_.front().index <= state().index()) {
     if (!applier_.check_incarnation(unapplied_.front().index, unapplied_.front().incarnation)) return;
     CHECK(unapplied_.front().ticket > fenced_);
     fenced_tail_ = std::max(fenced_tail_, applier_.tail_at(unapplied_.front().index));

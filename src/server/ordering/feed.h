@@ -69,6 +69,7 @@ class Feed : Applier::Listener {
   void want_tags(ShardId shard, Duration lease) { upstream_.want_tags(shard, lease); }
 
   // Once fenced() reaches the ticket, the State has every entry that anyone had applied at this call.
+  // No fence passes before the State may serve.
   FenceTicket request_fence() { return fences_.request(); }
   FenceTicket fenced() const { return fenced_; }
   // No one had seen a later sequence number when fenced() was requested. At most the State's tail.

@@ -41,6 +41,9 @@ struct TrimPoint {
   SeqNum before;
 };
 
+inline constexpr const char* kAwaitsSecondVersion =
+    "the cluster has version 1, and serves once every node of its file is up with release 0.5.0 or later";
+
 enum class Verdict { kPending, kOrdered, kDead };
 
 struct ShardState {
@@ -105,6 +108,8 @@ class State {
 
   // Whoever applies an entry that raises it past its own release's must halt.
   ClusterVersion version() const { return version_; }
+  // Nothing is served at the first version, so no writer needs its formats. The leader raises it by itself.
+  bool may_serve() const { return version_ >= kSecondClusterVersion; }
 
   // Zero until the first entry, which founds the cluster. Until then there are no shards and no members.
   MetaIndex index() const { return index_; }

@@ -149,7 +149,7 @@ class Relay final : public Actor, Feed::Listener {
     for (const ShardId shard : request.tags_of) feed_.want_tags(shard, 2 * wire::kKeepaliveInterval);
     if (role_of(from) != Role::kEngine || !feed_.connected()) return;
     env_.send(from, wire::RelayLoad{publisher_.subscribed_engines()});
-    if (!feed_.missed_groups().empty() && feed_.state().version() >= kSecondClusterVersion)
+    if (!feed_.missed_groups().empty())
       env_.send(from, wire::MissedGroups{feed_.missed_groups()});
   }
 

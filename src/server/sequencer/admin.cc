@@ -24,6 +24,12 @@ bool changes_members(const wire::Command& command) {
          std::holds_alternative<wire::RemoveCommand>(command);
 }
 
+bool manages_cluster(const wire::Command& command) {
+  return changes_members(command) || std::holds_alternative<wire::DatedChange>(command) ||
+         std::holds_alternative<wire::StatusCommand>(command) ||
+         std::holds_alternative<wire::FinalizeCommand>(command);
+}
+
 bool is_carried_out(const State& state, const wire::TrimCommand& command) {
   const Trims& trims = state.trims();
   return command.before <= (command.forget ? std::max(trims.forgotten_before(), SeqNum(1)) : trims.before);
@@ -65,6 +71,7 @@ void Admin::on_request(Address from, const wire::AdminRequest& request) {
   const std::optional<wire::Command> command = decode<wire::Command>(request.command);
   if (!command) return send(from, request.token, refusal("the command is malformed or unknown"));
   if (request.incarnation && *request.incarnation != raft_.tip().incarnations().current_in_short()) return;
+  if (!raft_.tip().may_serve() && !manages_cluster(*command)) return;  // The engine repeats it.
   if (changes_members(*command) && request.members_index < raft_.tip().members_index())
     return send(from, request.token, waiting_for(kLastChange));
   std::visit([&](const auto& body) { serve({from, request.token}, body); }, *command);

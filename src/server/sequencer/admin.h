@@ -23,6 +23,8 @@ class Admin {
   void pause_erasures(Duration duration) { eraser_.pause(duration); }
   // Gives a member this endpoint and domain, unless another change is under way.
   void update(const Member& member) { run(wire::AddCommand{member}); }
+  // Only once every node supports the second. An operator decides on any later one.
+  void leave_first_version() { run(wire::FinalizeCommand{kSecondClusterVersion}); }
   // Sends the answers whose entries have been committed.
   void poll();
 

@@ -94,7 +94,7 @@ void Eraser::poll() {
 bool Eraser::have_erasures_spread() {
   const State& committed = raft_.log().committed();
   const uint64_t count = committed.erasures().count();
-  if (count == spread_ || committed.version() < kSecondClusterVersion) return true;
+  if (count == spread_) return true;
   if (std::exchange(spreading_, count) != count) {
     spreading_at_ = committed.index();
     raft_.propose(entry::Erase{raft_.tip().erasures().compacted()});

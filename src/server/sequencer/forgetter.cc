@@ -30,8 +30,7 @@ void Forgetter::announce(SeqNum before) {
   if (before <= std::max(tip.trims().forgotten_before(), SeqNum(1)) || tip.is_forgetting() ||
       clock_.now() < announce_at_ || !has_room_for_forgetting(tip))
     return;
-  raft_.propose(tip.version() >= kSecondClusterVersion ? Entry(entry::ComingForgetting{before})
-                                                       : forgetting(tip, before));
+  raft_.propose(entry::ComingForgetting{before});
   epochs_.clear();
   for (ShardId id = 0; id < raft_.tip().shard_count(); ++id) epochs_.push_back(raft_.tip().shard(id).epoch);
   ready_.clear();

@@ -116,7 +116,7 @@ Time Leader::poll() {
   progress_.observe(raft_.log().commit());
   timekeeper_.begin_turn();
   admin_.poll();
-  if (raft_.witnesses().may_object()) {
+  if (raft_.witnesses().may_object() || !raft_.tip().may_serve()) {
     if (clock_.now() >= chores_at_) do_chores();
     return clock_.now() + 2 * kReviewInterval;
   }
@@ -173,6 +173,11 @@ void Leader::do_chores() {
 }
 
 void Leader::propose_upkeep() {
+  // No command could bring its new address, since no engine finds it.
+  if (const auto moved = moved_self(env_, options_, raft_.tip());
+      moved && !progress_.attendance().has_engine())
+    admin_.update(*moved);
+  if (!raft_.tip().may_serve()) return admin_.leave_first_version();
   if (declarations_.up_to_date()) window_keeper_.trim(trimmer_.trim());
   if (const entry::LinksClosed closed = progress_.closed_links(); !closed.shards.empty())
     raft_.propose(closed);
@@ -182,10 +187,6 @@ void Leader::propose_upkeep() {
   }
   if (clock_.now() >= moves_at_) move_replicas();
   refiller_.poll();
-  // No command could bring its new address, since no engine finds it.
-  if (const auto moved = moved_self(env_, options_, raft_.tip());
-      moved && !progress_.attendance().has_engine())
-    admin_.update(*moved);
 }
 
 void Leader::keep_time() {

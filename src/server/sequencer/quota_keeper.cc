@@ -80,9 +80,7 @@ void QuotaKeeper::file_reports() {
   for (auto& [tenant, use] : uses_) {
     if (use.unfiled_bytes > 0) filed.appended.push_back({tenant, std::exchange(use.unfiled_bytes, 0)});
   }
-  if (filed.appended.empty()) return;
-  raft_.propose(raft_.tip().version() >= kSecondClusterVersion ? Entry(filed)
-                                                               : entry::QuotaUse{filed.appended});
+  if (!filed.appended.empty()) raft_.propose(filed);
 }
 
 void QuotaKeeper::on_page(const wire::FetchReply& reply) {

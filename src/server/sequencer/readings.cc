@@ -11,7 +11,7 @@ constexpr Duration kAnswersLife = 1s;
 
 bool Readings::require(ShardId shard, const std::vector<Address>& staying) {
   const auto has_read = [&](Address replica) { return reading_of(shard, replica) == wire::Reading::kDone; };
-  if (tip_.version() < kSecondClusterVersion || std::ranges::any_of(staying, has_read)) return true;
+  if (std::ranges::any_of(staying, has_read)) return true;
   // The newest copy shares the fewest blocks with other shards, so the others are spared while it is read.
   for (const Address replica : boost::adaptors::reverse(staying)) {
     ask(shard, replica);

@@ -50,7 +50,6 @@ class Sequencer final : public Actor {
       env_.send(from, raft_.fence(*request));
     } else if (message.type == PolicyRequest::kType && role_of(from) == Role::kSequencer) {
       env_.send(from, PolicyReply{env_.boot, options_.policy});
-      if (log_.committed().version() >= kSecondClusterVersion)
         env_.send(from, WindowReply{env_.boot, options_.id_window});
     } else if (const auto twin = message.as<TwinSeen>()) {
       sightings_.note(*twin);

@@ -114,7 +114,7 @@ bool can_commit(const raft::Raft& raft) {
 
 std::string obstacle_to_all(const raft::Raft& raft) {
   if (!can_commit(raft)) return "it needs a majority of the sequencers that are up and whose disks answer";
-  return obstacle_of_witnesses(raft);
+  return raft.tip().may_serve() ? obstacle_of_witnesses(raft) : kAwaitsSecondVersion;
 }
 
 std::string obstacle_of_witnesses(const raft::Raft& raft) {

@@ -28,7 +28,7 @@ void WindowKeeper::trim(const entry::Trim& wanted) {
   if (std::max(before, wanted.before) > SeqNum(1) && raft_.tip().id_window().trim_points.points.empty())
     raft_.propose(entry::WindowTick{.ids_before = before});
   if (wanted.forget_before > before && wanted.forget_before == wanted.before &&
-      raft_.tip().version() >= kSecondClusterVersion && declarations_.up_to_date() &&
+      declarations_.up_to_date() &&
       window_in_effect(raft_.tip(), own_window_) == 0s)
     forgetter_.announce(wanted.before);
   if (raft_.tip().coming_forgetting() > before) return;

@@ -51,7 +51,7 @@ void Checkpointer::poll() {
     begin_at_ = kNever;
     std::vector<SavedReplica> replicas = save_();
     for (SavedReplica& replica : replicas) replica.purge_mark = context_.log.purge_mark();
-    context_.index.freeze(encode_replicas(replicas, context_.state().version()));
+    context_.index.freeze(encode_replicas(replicas));
     frozen_at_ = context_.log.end_position();
     frozen_bytes_ = context_.counters.logged_bytes;
     frozen_time_ = context_.env.now;

@@ -232,6 +232,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (log_->full()) health.problem = "the disk is full";
     if (is_stuck_read_only()) health.problem = tail_check_->problem();
     if (!registered_) health.problem = "the sequencers have yet to register this boot";
+    if (feed_.state().index() != MetaIndex() && !feed_.state().may_serve()) health.problem = kAwaitsSecondVersion;
     if (withheld_) health.problem = withheld_->problem();
     if (leftovers_) health.problem = leftovers_->problem();
     if (standstill_) health.problem = standstill_->problem();
@@ -381,7 +382,7 @@ class Storage final : public Actor, private Feed::Listener {
   // Its call waits until a replica has reported it. One shard's replicas are enough for that.
   void report_erasure() {
     const State& state = feed_.state();
-    if (state.version() >= kSecondClusterVersion && seen_erasures_ > state.erasures().compacted() &&
+    if (seen_erasures_ > state.erasures().compacted() &&
         placed_here(state.home_of(state.erasures().at(seen_erasures_).tag)))
       busy_report_at_ = {};
   }
@@ -406,7 +407,7 @@ class Storage final : public Actor, private Feed::Listener {
     }
     // A restored metalog may name the boot that this one replaced, and must not take this one back.
     replaces_ = env_.boot;
-    if (standstill_) return;
+    if (standstill_ || !state.may_serve()) return;
     if (registered_) return follow_placement({});
     if (const auto mismatch = mismatch_of_loops()) return env_.halt(*mismatch);
     std::vector<ShardId> unplaced = unplaced_on_disk();
@@ -599,7 +600,7 @@ class Storage final : public Actor, private Feed::Listener {
 
   void report() {
     congestion_.poll();
-    if (feed_.state().version() >= kSecondClusterVersion) context_.rations.poll(has_tenants_);
+    context_.rations.poll(has_tenants_);
     // A loop that hears no cuts is no use as a primary, and its silence says so.
     if (!replaces_ || leftovers_ || !feed_.connected()) return;
     const bool all = context_.due(report_at_);

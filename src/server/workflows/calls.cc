@@ -419,8 +419,7 @@ void Calls::start(size_t function, const Lane::Queued& queued) {
                                std::move(permit),
                                partitions_[queued.shard]->position(),
                                runner});
-  if (queued.queue == Queue::kSpareSuspects && (workflow.failures + 1U) % kCallsForOneAlone != 0 &&
-      context_.has_second_version())
+  if (queued.queue == Queue::kSpareSuspects && (workflow.failures + 1U) % kCallsForOneAlone != 0)
     route.open.at(number).lingers_from = now + kTimeBeforeLingering;
   const Call call{number,
                   route.function,

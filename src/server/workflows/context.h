@@ -138,19 +138,6 @@ class Context : public World {
   uint64_t log_time_ms() const { return (now() - log_epoch_) / 1ms; }
   bool is_log_ahead() const { return log_time_ms() > wall_clock_ms() + 2s / 1ms; }
 
-  // It may say no for a while after the cluster has got that version, and does so at first.
-  bool has_second_version() {
-    if (!has_second_version_ && now() >= ask_version_at_) ask_for_version([] {});
-    return has_second_version_;
-  }
-  void ask_for_version(std::function<void()> done) {
-    ask_version_at_ = now() + 5s;
-    log.cluster_version([this, done = std::move(done)](const Reply<ClusterVersion>& version) {
-      has_second_version_ |= version && *version >= kSecondClusterVersion;
-      done();
-    });
-  }
-
   std::string fresh_id(Bytes prefix) { return text(prefix, std::hex, random.next()); }
   void note_error(const client::Error& error) {
     ++log_errors;
@@ -171,8 +158,6 @@ class Context : public World {
   std::multimap<Time, std::function<void()>> timers_;
   Time log_epoch_ = now();  // When the log's clock read zero.
   Time quiet_until_{};
-  Time ask_version_at_{};
-  bool has_second_version_ = false;
 };
 
 }  // namespace metalog::dispatcher

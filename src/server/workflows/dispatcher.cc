@@ -155,7 +155,7 @@ void Dispatcher::describe(Beat& beat) {
   for (const Function& function : *functions_)
     (function.is_paused ? beat.paused : beat.functions).push_back(function.prefix);
   function_reach_.describe(beat);
-  beat.boot = context_.has_second_version() ? context_.boot : 0;
+  beat.boot = context_.boot;
   beat.runs_errands = errand_runner_.is_busy();
   beat.is_searching = orphan_search_.is_searching();
   if (LateSchedule late = calls_.scheduler().latest(); late.late_ms > LateSchedule::kOverdueMs)

@@ -41,7 +41,7 @@ void FunctionReach::on_beat(const Beat& beat) {
 
 void FunctionReach::describe(Beat& beat) const {
   for (const auto& [prefix, target] : targets_) {
-    if (target->misses > kMostMisses && context_.has_second_version()) beat.unreached.push_back(prefix);
+    if (target->misses > kMostMisses) beat.unreached.push_back(prefix);
     if (context_.now() < std::min(target->asked_until, target->reached_until)) beat.reached.push_back(prefix);
   }
 }

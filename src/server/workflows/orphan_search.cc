@@ -14,7 +14,6 @@ constexpr size_t kHistoriesAtOnce = 256;
 }  // namespace
 
 void OrphanSearch::begin(const std::optional<Bids>& lost) {
-  if (!context_.has_second_version()) return;
   bool has_gates = !lost;
   if (!lost) limits_.shut_all();
   for (const auto& [pool, bid] : lost.value_or(Bids())) has_gates |= bid.asks > 0 && limits_.shut(pool);

@@ -157,18 +157,6 @@ TableSaver::TableSaver(Context& context, const Table& table, OutcomeIndex& index
       table_tag_(table_tag_for(note_tag_)),
       done_(std::move(done)),
       own_{as_of, kThisPiece, kThisPiece, erasures} {
-  // Those that begin from now on are among the later notes.
-  if (table_.count(Phase::kSelfRun) == 0) {
-    begin();
-    return;
-  }
-  context_.log.cluster_version(lifetime_.guard([this](const Reply<ClusterVersion>& version) {
-    own_.is_whole = takes_self_run_ = version && *version >= kSecondClusterVersion;
-    version ? begin() : finish(false);
-  }));
-}
-
-void TableSaver::begin() {
   find_saved_table(context_.log, table_tag_,
                    lifetime_.guard([this](const Reply<SavedTable>& found, uint64_t last) {
                      if (!found) return finish(false);
@@ -187,7 +175,6 @@ void TableSaver::write_piece(uint64_t if_last) {
   auto next = table_.first_from(cursor_);
   for (; next && piece.size() < full_bytes; next = table_.first_from(*next + 1)) {
     const Workflow& workflow = table_.at(*next);
-    if (workflow.phase == Phase::kSelfRun && !takes_self_run_) continue;
     const uint64_t started = workflow.started;
     encode(piece, Row{{workflow.id(), workflow.phase, workflow.due_ms, static_cast<uint32_t>(started),
                        workflow.failures, table_.wall_timer(*next)},

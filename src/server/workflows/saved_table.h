@@ -34,7 +34,6 @@ class TableSaver {
              uint64_t erasures, std::function<void(bool saved)> done);
 
  private:
-  void begin();
   void write_piece(uint64_t if_last);
   void append(Bytes piece, uint64_t if_last, bool complete);
   void on_written(const Reply<client::Appended>& reply, bool complete);
@@ -51,7 +50,6 @@ class TableSaver {
   SavedTable own_;
   Table::Handle cursor_ = 0;
   bool tag_looks_new_ = false;
-  bool takes_self_run_ = false;
   Lifetime lifetime_;
 };
 

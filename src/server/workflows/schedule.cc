@@ -47,29 +47,18 @@ void read_upto(std::optional<uint64_t> upto, Log& log, const std::string& prefix
 // What earlier tries of a change have shown.
 struct Known {
   uint64_t last = 0;  // Once the tag's last record is trimmed or erased, only a conflict tells its number.
-  bool may_owe = false;
   bool is_advance = false;
 };
 
 void change_with(Known known, Log& log, const std::string& prefix, const std::string& id,
                  const ScheduleChange& change, const Callback<MaybeSchedule>& done) {
-  const auto on_version = [=, &log](const Reply<ClusterVersion>& version) {
-    if (!version) return done(version.error());
-    if (*version >= kSecondClusterVersion)
-      return change_with({known.last, true, known.is_advance}, log, prefix, id, change, done);
-    done(client::Error{.retry = true,
-                       .message = "the schedule has times that await their start, and until `metalog upgrade "
-                                  "finalize` it can be changed only after those"});
-  };
   read_schedule(log, prefix, [=, &log](const Reply<StoredSchedule>& old) {
     if (!old) return done(old.error());
     if (const Refusal late =
             log.refuse_if_late(old->changed != 0 ? old->changed : std::max(old->seq, known.last)))
       return done(*late);
     MaybeSchedule schedule = old->schedule;
-    const bool may_owe = known.may_owe || (schedule && !schedule->owed.empty());
     if (const Refusal refusal = change(schedule)) return done(*refusal);
-    if (schedule && !schedule->owed.empty() && !may_owe) return log.cluster_version(on_version);
     const std::string tag = text(kSchedulesPrefix, prefix);
     const auto on_reply = [=, &log](const Reply<client::Appended>& reply) {
       // If this fails, the next change releases those records.
@@ -79,7 +68,7 @@ void change_with(Known known, Log& log, const std::string& prefix, const std::st
       if (reply) return done(schedule);
       if (reply.error().code == ErrorCode::kIdReused) return done(old->schedule);
       if (reply.error().code != ErrorCode::kConflict) return done(reply.error());
-      change_with({reply.error().seq, may_owe, known.is_advance}, log, prefix, id, change,
+      change_with({reply.error().seq, known.is_advance}, log, prefix, id, change,
                   after(reply.error(), done));
     };
     log.append_one({.tag = tag,

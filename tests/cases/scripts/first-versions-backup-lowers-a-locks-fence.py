@@ -1,6 +1,5 @@
 """A backup that release 0.4.0 made (METALOG_OLD_BINARY) is restored by this one, while a lock's holder is
-frozen. Right: the next holder's fence is higher than that one's. --control: the upgrade is finalized first,
-as `restore` says.
+frozen. Right: the next holder's fence is higher than that one's. --control: the upgrade is finalized first.
 """
 
 import metalog

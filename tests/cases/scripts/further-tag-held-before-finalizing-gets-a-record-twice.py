@@ -19,7 +19,7 @@ for _ in range(3):
         log.append("other", "x" * 400_000)
     trim_all(log, forget=True, wait=True)
     time.sleep(1)
-c.install(NEW)
+c.upgrade()
 given(c.cli("upgrade", "finalize")[0] == 0, "it wasn't finalized")
 log = c.client()
 answer = attempt(lambda: log.append("order", "", id="charge", also=["account"]))

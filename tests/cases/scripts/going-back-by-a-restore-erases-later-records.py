@@ -1,6 +1,6 @@
-"""A cluster of 0.4.0 is backed up, upgraded and finalized. A trim passes a held account, and its first two
+"""A cluster of 0.5.0 is backed up, upgraded and finalized. A trim passes a held account, and its first two
 records are erased with `--upto`. The operator then goes back as docs/operations.md says: restores the backup,
-and starts 0.4.0. Right: the account's four later records are still there, since an erasure "covers the tag's
+starts it, and goes back to 0.5.0. Right: the account's four later records are still there, since an erasure "covers the tag's
 records up to its `upto`". --control: there is no trim. METALOG_OLD_BINARY names the old program.
 """
 
@@ -12,7 +12,7 @@ import metalog
 from kit.case import BIN, CONTROL, given, old_binary, scratch, until, verdict
 from kit.hosts import Local
 
-old, root = old_binary("0.4.0"), scratch()
+old, root = old_binary("0.5.0"), scratch()
 c = Local(root + "/c", "--shards", 4, "--set", "storage.segment=4MiB", binary=old)
 
 
@@ -50,6 +50,8 @@ c.must("down")
 c.must("restore", root + "/backup")
 for folder in glob.glob(c.dir + "/*/replaced-*"):
     shutil.rmtree(folder)
+c.must("up")
+c.must("down")
 c.bin = old
 c.must("up")
 c.must("erase", "nobody", "--wait")  # Returns once every earlier erasure is purged too.

@@ -19,7 +19,7 @@ log.release("case", before=log.append("case", "", id="snapshot", hold=True).seq)
 for _ in range(80):
     log.append("other", "x" * 500_000)
 time.sleep(3)
-c.install(NEW)
+c.upgrade()
 given(c.cli("upgrade", "finalize")[0] == 0, "it wasn't finalized")
 replaced = c.named("storage")[-1]
 c.stop(replaced)

@@ -24,7 +24,7 @@ def upgraded(label, trims_first):
         given(ids_of(log, "case") == "trimmed", "the record wasn't trimmed")
     else:
         time.sleep(2)
-    c.install(OLD if CONTROL else NEW, *c.named("storage"), *c.named("sequencer"), "engine0")
+    c.upgrade(OLD if CONTROL else NEW)
     log = c.client()
     if not trims_first:
         trim_all(log)

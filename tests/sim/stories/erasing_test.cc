@@ -192,28 +192,6 @@ TEST_F(Erasing, ACallThatNamesNoRecordIsNeverTooOld) {
   EXPECT_THAT(ids_of(engine(0).read(tag)), testing::Contains("kept"));
 }
 
-// Only that version lets a further tag have one record twice.
-struct ErasingAtTheFirstVersion : Erasing {
-  ErasingAtTheFirstVersion()
-      : Erasing({.id_grace_records = 10, .release = {"first", kFirstClusterVersion}}) {}
-};
-
-// The earlier one is trimmed at home, and its further tag's hold keeps it. That tag may be on either shard.
-TEST_F(ErasingAtTheFirstVersion, ALaterRecordWithTheSameBytesDoesNotSpareAnEarlierOne) {
-  for (const ShardId shard : {0, 1}) {
-    const std::string home = cluster.tag_on(0, text("home", shard));
-    const std::string further = cluster.tag_on(shard, "further");
-    append(further, "hold", {.hold = wire::HoldChange::kHold});
-    const SeqNum earlier = append(home, "twin", {.data = kSecret, .also = {further}});
-    trim(earlier + 1, true);
-    const wire::EraseCommand call{home, earlier};
-    append(home, "twin", {.data = kSecret, .also = {further}});
-    engine(0).erase_and_wait(call);
-    for (const Node* node : cluster.nodes(Role::kStorage))
-      EXPECT_THAT(ids_of(read_from(*node, further)), ElementsAre("hold", kErasedId, "twin")) << shard;
-  }
-}
-
 TEST_F(Erasing, ALinkThatComesAfterThePurgeIsNotWritten) {
   const size_t slow = cluster.hold({.types = {storage::AddLink::kType}});
   if (&cluster.primary(0) == &cluster.primary(1)) fail_over(1);

@@ -8,8 +8,7 @@ using enum wire::HoldChange;
 
 class Releases : public Story {
  protected:
-  explicit Releases(const SoftwareRelease& software = this_release())
-      : Story({.id_grace_records = 10, .release = software}) {}
+  Releases() : Story({.id_grace_records = 10}) {}
 
   SeqNum hold(const std::string& id) { return append(tag, id, {.hold = kHold}); }
   void trim_all(bool forget = false) { trim(cluster.state().tail() + 1, forget); }
@@ -121,64 +120,6 @@ TEST_F(Releases, LeaveAConflictWithNoNeedOfItsFurtherTagsShard) {
   network().remove_filter(cut);
   cluster.run_for(1s);
   EXPECT_EQ(shard(0).ordered.length, length);
-}
-
-struct ReleasesAtTheFirstVersion : Releases {
-  ReleasesAtTheFirstVersion() : Releases({"first", kFirstClusterVersion}) {}
-
-  void upgrade() {
-    cluster.install(this_release());
-    for (const Node& node : cluster.nodes()) node.restart();
-    cluster.settle();
-    carry_out(cluster, wire::FinalizeCommand{this_release().newest});
-  }
-};
-
-// A primary of release 0.4.0 logs nothing for the second give-up, and its replicas may be beside these.
-TEST_F(ReleasesAtTheFirstVersion, KeepTheirRuleUntilAHoldFollowsTheUpgrade) {
-  const SeqNum first = hold("first");
-  release(first + 1);
-  release();
-  const SeqNum second = hold("second");
-  cluster.run_for(1s);
-  const Offset length = shard(0).ordered.length;
-  release(first + 1);
-  EXPECT_EQ(shard(0).ordered.length, length);
-  trim(first + 1);
-  release(second + 1);
-  release();
-
-  upgrade();
-  const SeqNum third = hold("third");
-  lap();
-  EXPECT_EQ(engine(0).read(tag).error, ErrorCode::kTrimmed);
-  EXPECT_THAT(engine(0).read(tag, first).seqs(), ElementsAre(second, third));
-}
-
-TEST_F(ReleasesAtTheFirstVersion, AloneFreeAnIdThatAFurtherTagsHoldKeepsAfterTheUpgrade) {
-  std::vector<SeqNum> kept{hold("opening")};
-  std::vector<Append> payments;
-  for (const std::string& home : {cluster.tag_on(0, "shipment"), other_tag})
-    kept.push_back(engine(0).insist(payments.emplace_back(append_of(home, "payment", {.also = {tag}}))).seq);
-  lap();
-  trim_all(true);
-  upgrade();
-  for (const Append& payment : payments) EXPECT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
-  EXPECT_EQ(engine(0).read(tag).seqs(), kept);
-}
-
-TEST_F(ReleasesAtTheFirstVersion, AloneFreeAnIdThatAFurtherTagsHoldHasYetToCopy) {
-  hold("opening");
-  const SeqNum earlier = append_many(tag, 300).back();
-  const Append payment = append_of(other_tag, "payment", {.also = {tag}});
-  const SeqNum paid = engine(0).insist(payment).seq;
-  append_many(cluster.tag_on(0, "filler"), 300);
-  upgrade();
-  trim_all(true);
-  EXPECT_EQ(engine(0).insist(payment).error, ErrorCode::kTrimmed);
-  const SeqNum next = append(other_tag, "another", {.also = {tag}});
-  EXPECT_THAT(engine(0).read(tag, earlier).seqs(), ElementsAre(paid, next));
-  EXPECT_EQ(cluster.primary(0).host().metric("storage_held_bytes"), 0);
 }
 
 TEST_F(Releases, ASecondReleaseBringsNothingBack) {

@@ -114,15 +114,6 @@ TEST_F(SharedScans, ABatchEndsWithItsLastRecordThatTheReaderGets) {
   EXPECT_EQ(ids({}), "alone a b c d e f ");
 }
 
-TEST(BackwardScan, MarksAsTheFirstReleaseDoesUntilTheUpgradeIsFinalized) {
-  SimCluster cluster({.release = {"first", kFirstClusterVersion}});
-  ASSERT_TRUE(cluster.settle());
-  ASSERT_TRUE(cluster.engine(0).call(Append{"tag", {{"a"}, {"b"}}}).ok());
-  const Answer page = cluster.engine(0).call(Read{.backward = true, .batches = true});
-  ASSERT_EQ(page.records.size(), 2);
-  EXPECT_TRUE(page.records[1].batch_continues && !page.records[0].batch_continues);
-}
-
 TEST_F(SharedScans, AScanThatMakesNoSenseIsRefused) {
   for (const Read& read :
        {Read{.tag = tag, .prefix = "t"}, Read{.prefix = "\xff"}, Read{.share = {0, kMaxShares + 1}}}) {

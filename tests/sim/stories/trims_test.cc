@@ -155,13 +155,7 @@ TEST_F(Trimming, ARefusedTrimNeverTakesEffectLater) {
   EXPECT_EQ(engine(0).read(tag).records.size(), 4);
 }
 
-struct TrimmingAtVersion : Story, testing::WithParamInterface<ClusterVersion> {
-  TrimmingAtVersion() : Story({.release = {"some", GetParam()}}) {}
-};
-INSTANTIATE_TEST_SUITE_P(Each, TrimmingAtVersion,
-                         testing::Values(kFirstClusterVersion, kSecondClusterVersion));
-
-TEST_P(TrimmingAtVersion, ForgettingDoesNotTurnAnAppendThatLandsIntoAConflict) {
+TEST_F(Trimming, ForgettingDoesNotTurnAnAppendThatLandsIntoAConflict) {
   const SeqNum last = append(tag, "first");
   const size_t no_copies = cluster.drop({.types = kEntries});
   engine(1).start(append_of(tag, "rival that dies"));
@@ -182,10 +176,6 @@ TEST_P(TrimmingAtVersion, ForgettingDoesNotTurnAnAppendThatLandsIntoAConflict) {
   network().remove_filter(no_copies);
   network().remove_filter(no_replies);
   const Answer answer = engine(0).await(pending);
-  if (GetParam() == kFirstClusterVersion) {
-    EXPECT_EQ(answer.seq, last + 1);
-    return;
-  }
   // The forgetting has ended the epoch that admitted it.
   EXPECT_EQ(answer.error, ErrorCode::kConflict);
   expect_on_every_replica(tag, {});

@@ -99,5 +99,51 @@ TEST_P(UpgradeOfData, DoesNotTakeTheWordOfAnEarlierBoot) {
   EXPECT_THAT(obstacle(), HasSubstr(odd.member.name + " (not heard)"));
 }
 
+// Its parameter is the role of the node that still has the first release.
+class FirstVersion : public testing::TestWithParam<Role> {
+ protected:
+  FirstVersion() {
+    cluster.run_for(3s);
+    for (const Node& node : cluster.nodes()) {
+      if (&node != &odd) upgrade(node);
+    }
+    cluster.run_for(6s);  // For the leader to forget the engines' earlier boots.
+  }
+
+  static void upgrade(const Node& node) {
+    node.install(this_release());
+    node.restart();
+  }
+
+  SimCluster cluster{{.relays = 2, .release = {"first", kFirstClusterVersion}}};
+  const Node& odd = *cluster.nodes(GetParam()).back();
+  Client& client = cluster.engine(0);
+};
+INSTANTIATE_TEST_SUITE_P(Roles, FirstVersion,
+                         testing::Values(Role::kSequencer, Role::kStorage, Role::kEngine, Role::kRelay));
+
+TEST_P(FirstVersion, ServesNothingAndSaysWhy) {
+  for (const Answer& answer :
+       {client.call(append_of("tag", "early"), 1s), client.call(Read{.tag = "tag"}, 1s),
+        client.call(Read{}, 1s), client.call(Trim{SeqNum(1)}, 1s),
+        client.call(wire::Command(wire::EraseCommand{"tag"}), 1s)}) {
+    EXPECT_EQ(answer.error, wire::ErrorCode::kUnavailable);
+    EXPECT_THAT(answer.text, HasSubstr("has version 1"));
+  }
+  const auto status = decode<wire::ClusterStatus>(client.insist(wire::StatusCommand{}).text).value();
+  EXPECT_THAT(status.shards.at(0).problem, HasSubstr("has version 1"));
+  EXPECT_EQ(cluster.state().version(), kFirstClusterVersion);
+  EXPECT_FALSE(cluster.state().in_use());
+}
+
+TEST_P(FirstVersion, RisesToTheSecondByItselfAndNoFurther) {
+  const Pending waiting = client.start(append_of("tag", "early"), 20s);
+  upgrade(odd);
+  EXPECT_TRUE(client.await(waiting).ok());
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.state().version(), kSecondClusterVersion);
+  EXPECT_TRUE(cluster.state().object_terms().is_set);
+}
+
 }  // namespace
 }  // namespace metalog::sim

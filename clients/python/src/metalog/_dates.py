@@ -11,8 +11,6 @@ from ._wire import U32
 REDATING_SECONDS = 10
 # An append first asks for a date, unless an answer has brought the trim point within this time.
 _LIFETIME_SECONDS = 1
-# An engine of 0.4.0 takes no date on most routes of its API, so the call then goes without one.
-REFUSAL_OF_DATES = 'unknown parameter "since"'
 
 
 class Dates:

@@ -13,7 +13,7 @@ from typing import Any
 from . import _wire, request
 from ._clock import Clock
 from ._connection import PING, TRIAL, Connection, Operation, Transport, Waiter
-from ._dates import REDATING_SECONDS, REFUSAL_OF_DATES, CallDate
+from ._dates import REDATING_SECONDS, CallDate
 from ._engines import Engine, backoff, choose
 from ._interruption import raise_if_interruption
 from ._overload import Backlog, RetryBudget, needs_budget
@@ -373,9 +373,6 @@ class Session:
             self._on_trim(connection, operation, error)
         elif date and error.code == "conflict" and error.retry:
             self._on_outdated_call(connection, operation, date, error)
-        elif date and error.message == REFUSAL_OF_DATES:
-            operation.request.call_date = None
-            self._attempt(operation, connection.index)
         elif error.code == "conflict" and operation.request.extend_release(error.seq):
             # Its caller still waits, so the hold that overtook it is no later than the call.
             self._attempt(operation, connection.index)

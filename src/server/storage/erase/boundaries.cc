@@ -70,7 +70,7 @@ Boundaries::Progress Boundaries::advance(Search& search) {
     bool erased = false;
     if (was_erased(context_, erasure.tag, erasure.upto, erased) != Lookup::kReady) return Progress::kWaiting;
     if (erased) return Progress::kErased;
-    search.may_be_repeat = erased_tags_.is_under_way();
+    search.may_be_repeat = !erased_tags_.is_done();
     // If they die instead, this primary ends with them, and the next one's boundary covers their bytes.
     if (replica_log_.settled().length < erasure.boundary.offset && replica_log_.has_pending(erasure.tag))
       return Progress::kWaiting;
@@ -110,7 +110,7 @@ Boundaries::Progress Boundaries::turn_round(Search& search) const {
     return Progress::kWaiting;
   }
   if (erasure.spared.size() <= kMaxSpared) return Progress::kDone;
-  if (std::exchange(search.is_narrowed, true) || context_.state().version() < kSecondClusterVersion)
+  if (std::exchange(search.is_narrowed, true))
     return Progress::kTooOld;
   erasure.spared = {};
   search.narrowing.emplace();
@@ -125,7 +125,7 @@ Boundaries::Progress Boundaries::find_postings(Search& search) {
   const SeqNum first = search.searched + 1;
   const SeqNum trimmed_before = context_.state().trims().before;
   if (first <= *search.last && first < trimmed_before) {
-    const bool reads_held = !search.narrowing && context_.state().version() >= kSecondClusterVersion;
+    const bool reads_held = !search.narrowing;
     Hold hold;
     bool lost = false;
     if ((reads_held && history_.hold(tag, hold) != Lookup::kReady) ||

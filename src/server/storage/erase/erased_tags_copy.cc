@@ -38,7 +38,7 @@ void ErasedTagsCopy::turn_to_next_peer() {
 }
 
 void ErasedTagsCopy::poll() {
-  if (!is_under_way()) return;
+  if (is_done_) return;
   const ShardState& shard = context_.state().shard(shard_);
   const auto is_left = [&](Address peer) {
     return shard.has_replica(peer) && peer != context_.env.self && !copied_.contains(peer);

@@ -18,7 +18,6 @@ class ErasedTagsCopy {
 
   // It has those of a peer that lacked none, or those of all its peers.
   bool is_done() const { return is_done_; }
-  bool is_under_way() const { return !is_done_ && context_.state().version() >= kSecondClusterVersion; }
   void on_page(Address from, const PulledErased& page);
   void poll();
 

@@ -21,8 +21,7 @@ enum class HoldState : uint8_t {
 };
 
 // A *renewing* hold of a released tag ends the earlier give-ups. Any other keeps them, as all holds of
-// release 0.4.0 did. Replicas must agree on that, so the primary sets this bit in the holder, from the second
-// cluster version on.
+// release 0.4.0 did. Replicas must agree on that, so the primary sets this bit in the holder.
 inline constexpr uint8_t kRenewing = 4;
 inline bool is_renewing(wire::Holder holder) { return (static_cast<uint8_t>(holder) & kRenewing) != 0; }
 inline wire::Holder with_renewing(wire::Holder holder, bool renews) {

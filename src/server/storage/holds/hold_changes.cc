@@ -84,11 +84,10 @@ void HoldChanges::settle_command(const Change& change, SeqNum through) {
   // The primary's trim point is the cut's too, unless a trim overtook the command.
   const SeqNum date = context_.state().id_window().is_vague(cut_point) ? command.point : cut_point;
   const bool begins_window = command.ended_at != SeqNum() && command.seq < date;
-  const bool is_second = context_.state().version() >= kSecondClusterVersion;
-  const bool is_dated = begins_window || (is_second && kind == HoldCommand::Kind::kGiveUp);
+  const bool is_dated = begins_window || kind == HoldCommand::Kind::kGiveUp;
   holds_.add_command(command.tag, {kind, command.seq, command.point, is_dated ? date : SeqNum()}, cut_point,
                      change.offset, through);
-  if (begins_window && date > command.point && is_second)
+  if (begins_window && date > command.point)
     unsettled_dates_.push_back({HoldChange::kEnd, command.tag, command.seq, command.point, {}, {}, date});
 }
 

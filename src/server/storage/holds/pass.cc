@@ -205,7 +205,7 @@ Lookup Pass::find_outlived(const Work& work, const StoredHold& stored, const Hol
       std::min(hold.lost_below(), std::max({hold.outlived_before(), last_step, held_again_by}));
   // A hold that reaches older records has an event at its floor.
   const bool began_later = !work.is_stored && !work.events.empty() && work.events.front().seq >= before;
-  if (from >= before || began_later || state.version() < kSecondClusterVersion) return Lookup::kReady;
+  if (from >= before || began_later) return Lookup::kReady;
   const Lookup lookup = history_.find(work.tag, {from - 1, before - 1, kPagePostings, true}, found_);
   if (lookup != Lookup::kReady) return lookup;
   if (const auto further = std::ranges::find_if(found_, has_short_id); further != found_.end()) {

@@ -82,8 +82,7 @@ class Pass {
            must_move(posting.location);
   }
   bool must_read(const Work& work, const Posting& posting) const {
-    const bool needs_id = (posting.id_hash != 0 || context_.state().version() >= kSecondClusterVersion) &&
-                          !HeldFile::has_only_id(posting.location);
+    const bool needs_id = !HeldFile::has_only_id(posting.location);
     return must_copy(work, posting) && (work.keeps_data(posting) || needs_id);
   }
   bool must_gather(const Work& work, const Posting& posting) const {

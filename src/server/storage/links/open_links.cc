@@ -105,7 +105,7 @@ SeqNum OpenLinks::close(Offset offset, std::vector<TaggedPosting>& indexed) {
   const SeqNum seq = link.outcome->seq;
   if (link.has_number()) {
     Posting posting = link.posting();
-    const IdHashes id = context_.further_id(link.home_tag, link.id_hash);
+    const IdHashes id = further_id_hashes(link.home_tag, link.id_hash);
     posting.id_hash = id.hash;
     posting.id_check = id.check;
     for (const TagKey& tag : link.tags) {

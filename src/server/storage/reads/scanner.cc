@@ -88,16 +88,14 @@ bool Scanner::parse_row(const Posting& posting, const wire::Fetch& fetch, Bytes 
     row_.push_back({selects(fetch, entry.record) ? entry.record.bytes : Bytes(),
                     entry.continues && fetch.scan->batches, context_.is_erased(entry, seq)});
   }
-  // Replicas of release 0.4.0 always mark upward, and all replicas must answer alike.
-  const bool downward = fetch.backward && context_.state().version() >= kSecondClusterVersion;
   // An entry says whether its batch goes on upward, which tells the next whether it goes on downward.
-  if (bool joined = false; downward) {
+  if (bool joined = false; fetch.backward) {
     for (Listed& listed : row_) std::swap(listed.continues, joined);
   }
   // A row has whole batches. For this reader, one ends with its last selected record.
   bool more_selected = false;
   for (size_t i = 0; i < row_.size(); ++i) {
-    Listed& listed = row_[downward ? i : row_.size() - 1 - i];
+    Listed& listed = row_[fetch.backward ? i : row_.size() - 1 - i];
     listed.continues &= more_selected;
     more_selected = listed.continues || !listed.record.empty();
   }

@@ -43,8 +43,7 @@ Ruling Admission::rule_on_start(const Proposal& proposal) {
     return wait_for(lookup);
   if (lost == SeqNum()) return ruling;
   // A caller that may not read learns by the number that nothing is left to show that the workflow has run.
-  const bool is_unknown = !proposal.is_inner_start() && !hold_.keeps_records() &&
-                          context_.state().version() >= kSecondClusterVersion;
+  const bool is_unknown = !proposal.is_inner_start() && !hold_.keeps_records();
   return refuse_as_ended(is_unknown ? lost : SeqNum());
 }
 
@@ -66,8 +65,7 @@ Ruling Admission::rule_on_signal(const Proposal& proposal) {
   std::optional<wire::ShardAppendReply> result;
   SeqNum trimmed;
   Lookup lookup = find_id(tag, wire::kResultId, record, result, trimmed);
-  if (lookup == Lookup::kReady && !result && record.id.starts_with(wire::kSignalPrefix) &&
-      context_.state().version() >= kSecondClusterVersion)
+  if (lookup == Lookup::kReady && !result && record.id.starts_with(wire::kSignalPrefix))
     lookup = find_id(tag, wire::kClosedId, record, result, trimmed);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   // A result that isn't ordered yet may never be.

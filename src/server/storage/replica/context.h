@@ -45,10 +45,6 @@ struct NoteTag {
 struct Context {
   const State& state() const { return feed.state(); }
   TagHasher hasher() const { return state().hasher(env.cluster); }
-  // Earlier releases take a posting that has an ID for its home tag's.
-  IdHashes further_id(const TagKey& home_tag, uint32_t id_hash) const {
-    return state().version() >= kSecondClusterVersion ? further_id_hashes(home_tag, id_hash) : IdHashes();
-  }
   uint32_t further_hash(const RecordView& record) const {
     return further_id_hashes(key_of(record.tag), id_hash(env.cluster, record.id)).hash;
   }

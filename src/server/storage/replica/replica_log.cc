@@ -157,7 +157,7 @@ void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) 
   record.for_each_also([&](Bytes also) {
     const ShardId home = context_.home_of(also);
     if (home == shard_ && also != record.tag)
-      post(context_.key_of(also), context_.further_id(home_tag, id.hash));
+      post(context_.key_of(also), further_id_hashes(home_tag, id.hash));
     if (home != shard_ && is_linked) pending_linked_.add_link(home);
   });
   if (wire::may_be_input(record) && context_.state().indexes_all_inputs()) post(wire::input_key(home_tag));
@@ -190,7 +190,6 @@ void ReplicaLog::add_pending(const Batch& batch, uint64_t position) {
   CHECK(batch.first == closed().length && batch.end() == end_.length);
   context_.index.place_pending(shard_, batch.first, position);
   links_.place(batch.first, position);
-  if (context_.state().version() < kSecondClusterVersion) unhashed_length_ = end_.length;
   const Location location{position, static_cast<uint32_t>(batch.entries.size())};
   pending_.push_back({batch.epoch, end_, location, std::exchange(staged_outcomes_, {}),
                       end_.length <= ordering().ordered.length});
@@ -288,7 +287,6 @@ bool ReplicaLog::settle(const PendingBatch& batch) {
     sample_for_holds(context_.log, holds_, context_.settled_postings);
   }
 
-  if (settled_.length < unhashed_length_) unhashed_through_ = max_seq_;
   settled_ = batch.end;
   return true;
 }

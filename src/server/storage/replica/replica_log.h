@@ -129,7 +129,6 @@ class ReplicaLog {
   SeqNum max_seq_;
   SeqNum deleted_through_;
   SeqNum unhashed_through_;
-  Offset unhashed_length_;  // The same for the entries that are pending.
   std::deque<PendingBatch> pending_;
   size_t pending_bytes_ = 0;
   std::deque<Unsynced> unsynced_;

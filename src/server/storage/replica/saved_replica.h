@@ -34,13 +34,11 @@ struct SavedReplica : FirstSavedReplica {
 };
 
 // Each later version's fields follow all the rest, since the earlier ones end there.
-inline std::string encode_replicas(const std::vector<SavedReplica>& replicas,
-                                   ClusterVersion version = kFirstClusterVersion) {
+inline std::string encode_replicas(const std::vector<SavedReplica>& replicas) {
   std::string state = encoded(std::vector<SavedLog>(replicas.begin(), replicas.end()));
   for (const SavedReplica& replica : replicas) state += encoded(replica.holds) + encoded(replica.outcomes);
   for (const SavedReplica& replica : replicas) state += encoded(replica.held_begin_bytes);
   for (const SavedReplica& replica : replicas) state += encoded(replica.purge_mark);
-  if (version < kSecondClusterVersion) return state;
   for (const SavedReplica& replica : replicas)
     state += encoded(replica.due_ids) + encoded(replica.unhashed_through) + encoded(replica.unsettled_dates) +
              encoded(replica.has_erased_tags);

@@ -22,7 +22,7 @@ void divide(uint64_t size_bytes, std::vector<wire::ShardBytes>& shards,
 
 void RoomGauge::tell(Address way) {
   Env& env = context_.env;
-  if (env.now < tell_at_ || context_.state().version() < kSecondClusterVersion) return;
+  if (env.now < tell_at_) return;
   if (env.now >= measure_at_) measure();
   env.send(way, room_);
   tell_at_ = env.now + wire::kRoomInterval;
