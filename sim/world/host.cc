@@ -32,11 +32,7 @@ class Host::HostEnv final : public Env {
   Disk& disk() override { return host_.disk_; }
 
   Time read_clock() const override { return host_.clock(); }
-  uint64_t wall_clock_ms() const override {
-    constexpr std::chrono::milliseconds kStart{1'700'000'000'000};
-    const Duration elapsed = host_.world_.now().time_since_epoch();
-    return (kStart + host_.wall_offset_ + elapsed) / 1ms;
-  }
+  uint64_t wall_clock_ms() const override { return host_.wall_clock_ms(); }
 
   void log(Severity /*severity*/, const std::string& line) override { host_.world_.trace(host_.name_, line); }
 
@@ -294,6 +290,11 @@ void Host::quit() {
   world_.scheduler().after(options.reboot_delay, [this, boots = boots_] {
     if (boots_ == boots && powered_) boot();
   });
+}
+
+uint64_t Host::wall_clock_ms() const {
+  constexpr std::chrono::milliseconds kStart{1'700'000'000'000};
+  return (kStart + wall_offset_ + world_.now().time_since_epoch()) / 1ms;
 }
 
 }  // namespace metalog::sim

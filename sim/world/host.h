@@ -98,6 +98,7 @@ class Host final : private SimDisk::Owner {
 
   void set_clock_rate(double rate);
   void jump_clock(Duration forward) { clock_base_ += forward; }
+  uint64_t wall_clock_ms() const;
   void jump_wall_clock(std::chrono::milliseconds change) { wall_offset_ += change; }
 
   // For the network.

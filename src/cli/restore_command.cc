@@ -41,30 +41,27 @@ class RestoreCommand {
   std::string describe_cut() const { return text("the log through record ", manifest_.state.tail()); }
 
   std::string describe_erasures(const backup::OldMetalogs& old) const {
-    std::string repeated =
-        text("Erasures since the backup that the old folders list, and that stay in force: ",
-             old.erasures().size(), ".\n");
+    std::string said = text("Erasures since the backup that the old folders list, and that stay in force: ",
+                            old.erasures().size(), ".\n");
     if (old.complete_count() > 0 && !old.has_read_an_anchor()) {
-      repeated +=
-          "No storage folder here can show whether the sequencers' folders are old copies. If they are, "
-          "erased data may be back.\n";
+      said +=
+          "If the sequencers' folders here are old copies, only the storage nodes' old folders have the "
+          "later erasures. Without those, erased data may be back.\n";
     }
-    if (old.may_be_outweighed()) {
-      repeated +=
-          "The cluster was at version 1, so another host's list may take the place of the newest of these. "
-          "Erase the tags of the last erasures again.\n";
-    }
-    if (!flags_.config.empty() && old.last_entry() != MetaIndex{})
-      repeated += text("The old sequencer folders here reach metalog entry ", old.last_entry(), ".\n");
-    if (!flags_.config.empty() && old.last_anchored_entry() != MetaIndex{}) {
-      repeated += text("The old storage folders here have seen metalog entry ", old.last_anchored_entry(),
-                       ". If no host's sequencer folders reach it, erasures may be missing.\n");
-    }
-    if (old.complete_count() >= old.needed_count()) return repeated;
-    return text(repeated, "To know them all takes the old folders of ", old.needed_count(),
+    if (old.complete_count() >= old.needed_count()) return said;
+    if (old.has_complete_storage())
+      said += "A storage folder here lists all but those of its last second, and any after it had stopped.\n";
+    return text(said, "To know them all takes the old folders of ", old.needed_count(),
                 " of the sequencers, and ", old.complete_count(), " here had the whole list. ",
                 flags_.config.empty() ? "So" : "Unless the other hosts make up that number,",
-                " erased data may be back: erase those tags again.\n");
+                old.has_complete_storage() ? " erase the tags of the last erasures again.\n"
+                                           : " erased data may be back: erase those tags again.\n");
+  }
+
+  static const char* describe_fences(const backup::OldMetalogs& old) {
+    if (old.has_read_fences()) return "";
+    return "No old folder here shows how far locks' fences went, so they go on by the clock. If a sequencer's "
+           "clock was ahead when the cluster restarted after the backup, they may be lower than before.\n";
   }
 
   Status check() {
@@ -206,7 +203,7 @@ class RestoreCommand {
     if (Status status = before_start(); !status) return status;
     if (Status status = folders.finish(); !status) return status;
     std::cout << "Restored " << describe_cut() << " to " << nodes.size() << " nodes.\n"
-              << describe_erasures(folders.old_metalogs())
+              << describe_erasures(folders.old_metalogs()) << describe_fences(folders.old_metalogs())
               << "No workflow's function is called until you run `metalog functions resume`.\n";
     if (!old->empty())
       std::cout

@@ -83,6 +83,97 @@ TEST_P(LaterErasuresOnOneHost, ReachTheOthers) {
   EXPECT_EQ(complete_metalogs, 2);
 }
 
+TEST_P(LaterErasuresOnOneHost, ReachTheOthersFromStorageThoughEverySequencerIsOld) {
+  std::vector<Folder> earlier;
+  for (Host* host : cluster.hosts(Role::kSequencer)) earlier.push_back(host->disk().backup());
+  client.erase_and_wait({"ann", client.tail()});
+  for (const Node& node : cluster.nodes()) node.crash();
+  for (size_t i = 0; i < 3; ++i) cluster.sequencer(i).disk().restore(earlier[i]);
+  const Node& keeper = cluster.storage(GetParam());
+  EXPECT_TRUE(read_old_folders(*manifest(), {&keeper}).has_complete_storage());
+  // The one without its old folder makes no quorum alone.
+  cluster.storage((GetParam() + 1) % 3).wipe();
+  EXPECT_THAT(restored_data(), ElementsAre("bob at 2", "eve at 4"));
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.find_on_disks("address of ann"), "");
+  for (const Node& node : cluster.nodes()) EXPECT_EQ(node.disk().folder().find("carried"), nullptr);
+}
+
+// No host has all, and the leader may have none.
+TEST_P(LaterErasuresOnOneHost, AddUpWithThoseOfAnotherBeforeAnythingIsServed) {
+  const Node& one = cluster.sequencer(GetParam());
+  const Node& other = cluster.sequencer((GetParam() + 1) % 3);
+  const auto restore_to_new_disks = [&](const std::map<const Node*, Folder>& except) {
+    for (const Node& node : cluster.nodes()) node.wipe();
+    for (const auto& [node, folder] : except) node->disk().restore(folder);
+    ASSERT_TRUE(restore(cluster));
+  };
+  std::map<const Node*, Folder> old;
+  for (const auto& [node, person] : {std::pair(&one, "ann"), {&other, "bob"}}) {
+    erase(person);
+    cluster.run_for(100ms);
+    old[node] = node->disk().backup();
+    restore_to_new_disks({});
+  }
+  restore_to_new_disks(old);
+  const size_t slow = cluster.drop({.types = {wire::Carried::kType}, .from = {&one.host(), &other.host()}});
+  EXPECT_EQ(client.call(Read{.tag = "city"}, 3s).error, wire::ErrorCode::kUnavailable);
+  const auto status = decode<wire::ClusterStatus>(client.insist(wire::StatusCommand{}).text).value();
+  EXPECT_THAT(status.shards.at(0).problem, testing::HasSubstr("to pass on the erasures"));
+  cluster.network().remove_filter(slow);
+  EXPECT_THAT(data(), ElementsAre("eve at 4"));
+}
+
+TEST_F(LaterErasures, KeepOutAReleaseThatWouldIgnoreThemUntilTheyAreInForce) {
+  const SoftwareRelease second{"second", kSecondClusterVersion};
+  SimCluster old(with_same_id({.release = second}));
+  ASSERT_TRUE(old.settle());
+  old.engine(0).append("ann", "address");
+  folder().restore({});
+  back_up_from(old);
+  back_up();
+  old.engine(0).erase({"ann", old.engine(0).tail()});
+  ASSERT_TRUE(restore(old));
+  old.run_for(1s);
+  for (const Node* node : {&old.sequencer(0), &old.storage(0)})
+    EXPECT_THAT(node->host().halt_reason(), testing::Optional(testing::HasSubstr("is too old")));
+  for (const SoftwareRelease& release : {this_release(), second}) {
+    old.install(release);
+    for (const Node& node : old.nodes()) node.restart();
+    ASSERT_TRUE(old.settle()) << release.name;
+    EXPECT_EQ(old.engine(0).insist(Read{.tag = "ann"}).error, wire::ErrorCode::kTrimmed);
+    old.run_for(1s);
+  }
+}
+
+TEST_F(LaterErasures, ArePurgedThoughTheirListCanNotBeSavedWhichARestoreNotices) {
+  const Node& node = cluster.storage(0);
+  cluster.run_for(2s);
+  node.disk().options.unopenable = "erasures.new";
+  client.erase_and_wait({"ann", client.tail()});
+  EXPECT_FALSE(read_old_folders(*manifest(), {&node}).has_complete_storage());
+  node.disk().options.unopenable.clear();
+  note("eve");
+  cluster.run_for(2s);
+  EXPECT_TRUE(read_old_folders(*manifest(), {&node}).has_complete_storage());
+}
+
+struct LaterErasuresBehindRelays : LaterErasures {
+  LaterErasuresBehindRelays() : LaterErasures({.relays = 2, .metalog_file_bytes = 512 * kKiB, .tuning = {.fan_out = 2}}) {}
+};
+
+TEST_F(LaterErasuresBehindRelays, ArePassedOnInSeveralParts) {
+  const SeqNum tail = client.tail();
+  std::vector<Pending> calls;
+  for (uint64_t i = 0; i < 2 * kMaxEraseWeight; ++i)
+    calls.push_back(client.start(wire::Command(wire::EraseCommand{text("visitor/", i), tail}), 60s));
+  for (const Pending& call : calls) ASSERT_TRUE(client.await(call).ok());
+  client.erase_and_wait({"ann", tail});
+  for (const Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->wipe();
+  EXPECT_THAT(restored_data(), ElementsAre("bob at 2", "eve at 4"));
+  EXPECT_EQ(cluster.state().erasures().count(), 2 * kMaxEraseWeight + 1);
+}
+
 struct LaterErasuresOfADeposedLeader : LaterErasures, testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Restores, LaterErasuresOfADeposedLeader, testing::Values(1, 2));
 
@@ -175,13 +266,6 @@ TEST_F(LaterErasuresOfOneSequencer, AreInDoubtIfStorageHasSeenMoreEntries) {
   EXPECT_EQ(read_old_folders(*manifest(), all).erasures().size(), 1U) << "once the witnesses have mended it";
 }
 
-TEST_F(LaterErasuresOfOneSequencer, ShowAnOldFolderToWhoeverComparesHosts) {
-  const MetaIndex seen = read_old_folders(*manifest(), {&cluster.storage(0)}).last_anchored_entry();
-  EXPECT_GE(read_old_folders(*manifest(), {&cluster.sequencer(0)}).last_entry(), seen);
-  disk.restore(earlier);
-  EXPECT_LT(read_old_folders(*manifest(), {&cluster.sequencer(0)}).last_entry(), seen);
-}
-
 TEST(LaterErasuresOfTwoHistories, OutweighAFolderFromBeforeAnEarlierRestore) {
   Rig rig;
   Client& client = rig.cluster.engine(0);
@@ -232,7 +316,6 @@ struct LaterErasuresPastTheList : LaterErasures {
   LaterErasuresPastTheList() : LaterErasures({.kept_erasures = 1}) {}
 };
 
-// The sequencers then begin with different entries of one term.
 TEST_F(LaterErasuresPastTheList, AreOwnedUpTo) {
   erase("ann");
   cluster.settle();
@@ -240,6 +323,7 @@ TEST_F(LaterErasuresPastTheList, AreOwnedUpTo) {
   erase("bob");
   cluster.run_for(20s);
   ASSERT_EQ(cluster.state().erasures().compacted(), 1);
+  EXPECT_FALSE(read_old_folders(*manifest(), {&cluster.storage(0)}).has_complete_storage());
   EXPECT_THAT(restored_data(), testing::SizeIs(testing::Lt(4)));
   EXPECT_EQ(complete_metalogs, 1);
   note("eve");

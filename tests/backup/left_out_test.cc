@@ -13,9 +13,11 @@ class LeftOut : public testing::Test, public Rig {
     node.host().disk().options.unopenable = "anchor";
   }
 
-  // The sequencers' old folders are gone, so no erasure of the lost history is repeated.
+  // The others' old folders are gone, so no erasure of the lost history is repeated.
   Status restore_without_the_node() {
-    for (const Node* sequencer : cluster.nodes(Role::kSequencer)) sequencer->wipe();
+    for (const Node& other : cluster.nodes()) {
+      if (other.role() <= Role::kStorage && &other != &node) other.wipe();
+    }
     return restore(cluster, {&node});
   }
 

@@ -100,11 +100,10 @@ Status Rig::restore(SimCluster& target, const std::vector<const Node*>& except) 
 
 backup::OldMetalogs Rig::read_old_folders(const backup::Manifest& finished,
                                           const std::vector<const Node*>& nodes) const {
-  backup::OldMetalogs old(finished, cluster.options().metalog_file_bytes);
+  backup::OldMetalogs old(finished, cluster.options().metalog_file_bytes, machine->wall_clock_ms());
   for (const Node* node : nodes) {
     Workshop reader(cluster, finished.cluster, node->host().disk().backup());
-    if (node->role() == Role::kSequencer) old.read(reader.shelf.disk(), node->member.address(), true);
-    if (node->role() == Role::kStorage) old.read_anchor(reader.shelf.disk(), node->member.address());
+    old.read(reader.shelf.disk(), node->member.address(), true);
   }
   return old;
 }
@@ -123,9 +122,11 @@ Status Rig::join_restore(SimCluster& target, const std::vector<const Node*>& nod
 
   std::optional<Status> ending;
   Workshop workshop(cluster, finished->cluster, folder().backup());
-  RestoreOptions restoring{workshop.shelf.disk(),
+  wire::Carried carried;
+  const RestoreOptions restoring{workshop.shelf.disk(),
                            *finished,
                            *state,
+                           carried,
                            sequencer,
                            {.log = shape.log, .index = shape.index},
                            nullptr,
@@ -133,8 +134,7 @@ Status Rig::join_restore(SimCluster& target, const std::vector<const Node*>& nod
   for (const Node* node : nodes) {
     node->crash();
     const backup::OldMetalogs old = read_old_folders(*finished, {node});
-    restoring.repeated_erasures = old.erasures();
-    restoring.erasures_weight = old.weight();
+    carried = old.carried_to(*state);
     complete_metalogs += old.complete_count();
     for (Host* loop : node->loops) {
       ending.reset();

@@ -20,6 +20,10 @@ FileFormat format_of(const Env& env) {
   return {.magic = 0x4e574f4d /* "MOWN" */, .version = 1, .cluster = env.cluster};
 }
 
+std::string label_of(const Env& env, const std::string& node_name, ClusterVersion version) {
+  return encoded(Label{env.self, node_name}) + (version > kFirstClusterVersion ? encoded(version) : "");
+}
+
 Failure not_ours(const std::string& whose) {
   return {text("its folder holds the data of ", whose,
                ", and is left alone: give each node the folder and the name that it had, or an empty folder"),
@@ -56,14 +60,16 @@ Result<FolderOwner> FolderOwner::read(Env& env) {
   return FolderOwner(env, version);
 }
 
+Status FolderOwner::save_label(Env& env, const std::string& node_name, ClusterVersion version) {
+  return replace_small_file(env.disk(), kFile, format_of(env), label_of(env, node_name, version));
+}
+
 void FolderOwner::write_label(const std::string& node_name, ClusterVersion version) {
   if (env_->now < label_at_) return;
   const bool is_first = std::exchange(label_at_, kNever) == Time{};
   auto status = std::make_shared<Status>();
   Env& env = *env_;
-  std::string label = encoded(Label{env.self, node_name});
-  if (version > kFirstClusterVersion) label += encoded(version);
-  env.disk().start_job([&disk = env.disk(), format = format_of(env), label,
+  env.disk().start_job([&disk = env.disk(), format = format_of(env), label = label_of(env, node_name, version),
                         status] { *status = replace_small_file(disk, kFile, format, label); },
                        [this, &env, status, is_first, version] {
                          if (*status) version_ = version;

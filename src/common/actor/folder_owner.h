@@ -14,6 +14,9 @@ class FolderOwner {
   // another loop, node, role or cluster, or if this release is too old for it.
   static Result<FolderOwner> read(Env& env);
 
+  // Blocking, for a folder that no loop runs on yet.
+  static Status save_label(Env& env, const std::string& node_name, ClusterVersion version);
+
   // False if the folder is new, its label is damaged, or a release without labels wrote it.
   bool labelled() const { return version_ != ClusterVersion(); }
   // The cluster's version as the label has it, or zero.

@@ -8,8 +8,6 @@
 namespace metalog {
 namespace {
 
-std::string unfinished_name(const std::string& name) { return name + ".new"; }
-
 Status write_unfinished(Disk& disk, const std::string& name, const std::string& bytes) {
   auto file = disk.open(unfinished_name(name), {.create = true});
   if (!file) return file.failure();
@@ -19,6 +17,8 @@ Status write_unfinished(Disk& disk, const std::string& name, const std::string& 
 }
 
 }  // namespace
+
+std::string unfinished_name(const std::string& name) { return name + ".new"; }
 
 Result<std::string> read_whole_file(Disk& disk, const std::string& name) {
   auto file = disk.open(name, {});

@@ -11,6 +11,8 @@ namespace metalog {
 class Env;
 
 Result<std::string> read_whole_file(Disk& disk, const std::string& name);
+// Where the next content is written.
+std::string unfinished_name(const std::string& name);
 
 // Durable on success. A crash leaves the old content or the new.
 Status replace_small_file(Disk& disk, const std::string& name, const FileFormat& format, Bytes content);

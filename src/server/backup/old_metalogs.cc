@@ -1,11 +1,18 @@
 #include "server/backup/old_metalogs.h"
 
+#include "server/ordering/carrier.h"
+#include "server/sequencer/object_terms.h"
 #include "server/sequencer/raft/log.h"
 #include "server/sequencer/raft/messages.h"
 #include "server/storage/anchor.h"
+#include "server/storage/erase/erasure_list.h"
+#include "server/storage/erase/purger.h"
 
 namespace metalog::backup {
 namespace {
+
+// An anchor is saved once a second, and the log went on after the last.
+constexpr uint64_t kUnanchoredFences = 2000 * kFencesPerMs;
 
 // It has a folder, and no peers.
 class FolderEnv final : public Env {
@@ -25,9 +32,10 @@ class FolderEnv final : public Env {
   Disk& folder_;
 };
 
-bool continues(const State& later, const State& cut) {
-  return later.index() >= cut.index() &&
-         later.incarnations().reaches(cut.incarnations().current(), cut.index());
+// The restore that wrote the folder may never have been started.
+wire::Carried still_carried(Env& env) {
+  Result<wire::Carried> carried = load_carried(env);
+  return carried ? std::move(*carried) : wire::Carried();
 }
 
 }  // namespace
@@ -38,57 +46,81 @@ Erasure limited_to(const State& cut, Erasure erasure) {
   return erasure;
 }
 
-void OldMetalogs::read(Disk& folder, Address sequencer, bool is_newest) {
-  FolderEnv env(manifest_.cluster, sequencer, folder);
+OldMetalogs::OldMetalogs(const Manifest& manifest, size_t file_bytes, uint64_t unix_ms)
+    : manifest_(manifest), file_bytes_(file_bytes), last_fence_(fence_reached_by(manifest.state, unix_ms)) {}
+
+void OldMetalogs::read(Disk& folder, Address loop, bool is_newest) {
+  FolderEnv env(manifest_.cluster, loop, folder);
+  role_of(loop) == Role::kSequencer ? read_sequencer(env, is_newest) : read_storage(env, is_newest);
+}
+
+void OldMetalogs::read_sequencer(Env& env, bool is_newest) {
   raft::Log log(env, {file_bytes_});
   if (!log.recover()) return;
   // A disk learns of a commit only with the next write, so even an acknowledged erasure may look uncommitted.
+  // One that a deposed leader never committed had an unknown outcome, so it may count too.
   Result<State> tip = log.tip();
-  if (tip) ends_.emplace_back(tip->index(), tip->incarnations());
-  if (!tip || !continues(*tip, manifest_.state)) return;
-  last_entry_ = std::max(last_entry_, tip->index());
-  has_first_version_ |= tip->version() < kSecondClusterVersion;
-  const Erasures& listed = tip->erasures();
-  const uint64_t known = manifest_.state.erasures().count();
-  std::ranges::move(news_in(listed, furthest_), std::back_inserter(erasures_));
-  const State& committed = log.committed();
-  committed_count_ += news_in(committed.erasures(), furthest_committed_).size();
-  if (committed.incarnations().last_restore() == committed.incarnations().current())
-    inherited_weight_ = std::max(inherited_weight_, log.last() - log.commit());
-  Coverage& coverage = coverage_[sequencer];
+  if (!tip || tip->index() == MetaIndex()) return;
+  ends_.emplace_back(tip->index(), tip->incarnations());
+  const wire::Carried carried = still_carried(env);
+  take_fence(std::max(tip->last_fence(), carried.last_fence));
+  if (!continues_cut(tip->incarnations(), tip->index())) return;
+  take_erasures(tip->erasures(), carried);
+  Coverage& coverage = coverage_[env.self];
   coverage.has_start |= !tip->incarnations().restored_after(manifest_.state.index());
   coverage.has_end |= is_newest;
-  coverage.has_gap |= listed.outdates(known) || log.may_lack_end();
+  coverage.has_gap |= has_gap(tip->erasures()) || log.may_lack_end();
   if (is_newest && tip->index() > newest_.index()) newest_ = std::move(*tip);
 }
 
-void OldMetalogs::read_anchor(Disk& folder, Address loop) {
-  FolderEnv env(manifest_.cluster, loop, folder);
+void OldMetalogs::read_storage(Env& env, bool is_newest) {
   const Result<storage::Anchor> anchor = storage::Anchor::read(env);
+  const wire::SeenEntry seen = anchor ? anchor->seen() : wire::SeenEntry();
   has_read_an_anchor_ |= anchor && anchor->known();
-  if (!anchor || anchor->seen().index <= manifest_.state.index()) return;
-  anchored_.push_back(anchor->seen());
-  last_anchored_entry_ = std::max(last_anchored_entry_, anchor->seen().index);
+  if (seen.index > manifest_.state.index()) anchored_.push_back(seen);
+
+  const auto list = storage::ErasureList::load(env, std::bind_front(&State::home_of, &manifest_.state));
+  if (!list) return;
+  const wire::Carried carried = still_carried(env);
+  const SeqNum tail = std::max(anchor ? anchor->tail() : SeqNum(), list->erasures.upto());
+  take_fence(std::max(list->fence_offset + tail.value + kUnanchoredFences, carried.last_fence));
+  // It is saved only when it changes, unless the disk is full or an earlier release runs.
+  const Result<uint64_t> purged = storage::load_purged(env);
+  const bool is_current =
+      seen.incarnation == list->incarnations.current() && purged && *purged <= list->erasures.count();
+  if (!continues_cut(list->incarnations, is_current ? seen.index : list->index)) return;
+  take_erasures(list->erasures, carried);
+  has_complete_storage_ |= is_newest && is_current && !has_gap(list->erasures) &&
+                           !list->incarnations.restored_after(manifest_.state.index());
 }
 
-std::vector<Erasure> OldMetalogs::news_in(const Erasures& listed, Furthest& furthest) const {
-  const Erasures& known = manifest_.state.erasures();
-  std::vector<Erasure> news;
-  for (uint64_t number = std::max(known.count(), listed.compacted()) + 1; number <= listed.count();
-       ++number) {
-    Erasure erasure = limited_to(manifest_.state, listed.at(number));
-    SeqNum& upto = furthest[erasure.tag];
-    if (erasure.upto <= upto || known.covers(erasure.tag, erasure.upto)) continue;
-    upto = erasure.upto;
-    news.push_back(std::move(erasure));
-  }
-  return news;
+bool OldMetalogs::continues_cut(const Incarnations& incarnations, MetaIndex index) const {
+  const State& cut = manifest_.state;
+  return index >= cut.index() && incarnations.reaches(cut.incarnations().current(), cut.index());
 }
 
-// A deposed leader may have any number that were never committed, so all of those count for less than one.
-uint64_t OldMetalogs::weight() const {
-  if (erasures_.empty()) return 0;
-  return std::max(inherited_weight_, 2 * committed_count_ + (erasures_.size() > committed_count_ ? 1 : 0));
+void OldMetalogs::take_erasures(const Erasures& listed, const wire::Carried& carried) {
+  const uint64_t known = std::max(manifest_.state.erasures().count(), listed.compacted());
+  for (uint64_t number = known + 1; number <= listed.count(); ++number) take_erasure(listed.at(number));
+  for (const Erasure& erasure : carried.erasures) take_erasure(erasure);
+}
+
+void OldMetalogs::take_erasure(const Erasure& found) {
+  Erasure erasure = limited_to(manifest_.state, found);
+  if (erasure.upto == SeqNum() || manifest_.state.erasures().covers(erasure.tag, erasure.upto)) return;
+  Erasure& furthest = erasures_[erasure.tag];
+  if (erasure.upto > furthest.upto) furthest = std::move(erasure);
+}
+
+void OldMetalogs::take_fence(uint64_t fence) {
+  has_read_fences_ = true;
+  last_fence_ = std::max(last_fence_, fence);
+}
+
+wire::Carried OldMetalogs::carried_to(const State& restored) const {
+  wire::Carried carried{restored.incarnations().current(), last_fence_};
+  for (const auto& [tag, erasure] : erasures_) carried.erasures.push_back(erasure);
+  return carried;
 }
 
 bool OldMetalogs::is_lost(const wire::SeenEntry& seen) const {

@@ -1,9 +1,11 @@
-// An erasure can't be undone, so a restore repeats those that came after its backup. It finds them in what
-// the sequencers' folders held before. docs/protocol/backup.md has the rules.
+// An erasure can't be undone, and a lock's fence must not fall. So a restore looks for both in what its host's
+// folders held before. docs/protocol/backup.md has the rules.
 #pragma once
 
 #include <map>
 
+#include "common/actor/env.h"
+#include "common/wire/carried.h"
 #include "common/wire/consent.h"
 #include "server/backup/manifest.h"
 
@@ -12,30 +14,26 @@ namespace metalog::backup {
 class OldMetalogs {
  public:
   // A sequencer gives each of its files `file_bytes` before it writes to them.
-  OldMetalogs(const Manifest& manifest, size_t file_bytes) : manifest_(manifest), file_bytes_(file_bytes) {}
+  OldMetalogs(const Manifest& manifest, size_t file_bytes, uint64_t unix_ms);
 
-  // Blocks, and changes no file. A folder that can't be read, or whose history isn't the backup's, adds
-  // nothing. `is_newest` unless an earlier restore has set it aside.
-  void read(Disk& folder, Address sequencer, bool is_newest);
-  // A storage loop's folder shows how far the metalog went, and so whether the sequencers have lost its end.
-  void read_anchor(Disk& folder, Address loop);
+  // Blocks, and changes no file. A folder that can't be read adds nothing, and one whose history isn't the
+  // backup's adds no erasures. `is_newest` unless an earlier restore has set it aside.
+  void read(Disk& folder, Address loop, bool is_newest);
 
-  // Oldest first. None reaches past the backup's cut, and each reaches further than those of its tag before.
-  const std::vector<Erasure>& erasures() const { return erasures_; }
-  // Of two hosts, the one with the greater weight has every acknowledged erasure that the other has.
-  uint64_t weight() const;
+  // For the new folders of the restore that begins this State.
+  wire::Carried carried_to(const State& restored) const;
+  // The furthest of each tag. None reaches past the backup's cut.
+  const std::map<TagKey, Erasure>& erasures() const { return erasures_; }
   // How many sequencers still listed every erasure that they had got since the backup,
   size_t complete_count() const;
   // and how many it takes for one of them to have got each.
   size_t needed_count() const;
+  // Whether a storage loop still listed all of them, up to its last anchor.
+  bool has_complete_storage() const { return has_complete_storage_; }
   // Without one, old copies of the sequencers' folders look whole.
   bool has_read_an_anchor() const { return has_read_an_anchor_; }
-  // For the operator to compare across hosts: how far the metalogs go, and how far storage has seen them go
-  // since the backup. Zero if no folder says.
-  MetaIndex last_entry() const { return last_entry_; }
-  MetaIndex last_anchored_entry() const { return last_anchored_entry_; }
-  // Before cluster version 2, an acknowledged erasure may weigh no more than a deposed leader's.
-  bool may_be_outweighed() const { return has_first_version_ && erasures_.size() > committed_count_; }
+  // If not, only clocks say how far fences went after the backup.
+  bool has_read_fences() const { return has_read_fences_; }
 
  private:
   // What one sequencer's folders show of the time since the backup.
@@ -45,10 +43,13 @@ class OldMetalogs {
     bool has_gap = false;
   };
 
-  using Furthest = std::map<TagKey, SeqNum>;
-
-  // Those of the listed ones that reach further, which it notes.
-  std::vector<Erasure> news_in(const Erasures& listed, Furthest& furthest) const;
+  void read_sequencer(Env& env, bool is_newest);
+  void read_storage(Env& env, bool is_newest);
+  bool continues_cut(const Incarnations& incarnations, MetaIndex index) const;
+  void take_erasures(const Erasures& listed, const wire::Carried& carried);
+  void take_erasure(const Erasure& found);
+  void take_fence(uint64_t fence);
+  bool has_gap(const Erasures& listed) const { return listed.outdates(manifest_.state.erasures().count()); }
   bool is_lost(const wire::SeenEntry& seen) const;
 
   const Manifest& manifest_;
@@ -56,15 +57,11 @@ class OldMetalogs {
   State newest_ = manifest_.state;
   std::vector<wire::SeenEntry> anchored_;
   bool has_read_an_anchor_ = false;
-  bool has_first_version_ = false;
-  MetaIndex last_entry_{};
-  MetaIndex last_anchored_entry_{};
+  bool has_complete_storage_ = false;
+  bool has_read_fences_ = false;
   std::vector<std::pair<MetaIndex, Incarnations>> ends_;  // Of every metalog that was read.
-  std::vector<Erasure> erasures_;
-  Furthest furthest_;
-  Furthest furthest_committed_;
-  uint64_t committed_count_ = 0;
-  uint64_t inherited_weight_ = 0;  // From a restore whose cluster never started.
+  std::map<TagKey, Erasure> erasures_;
+  uint64_t last_fence_;
   std::map<Address, Coverage> coverage_;
 };
 

@@ -7,6 +7,7 @@
 #include "server/backup/old_metalogs.h"
 #include "server/backup/pieces.h"
 #include "server/backup/restored_placement.h"
+#include "server/ordering/carrier.h"
 #include "server/sequencer/placement.h"
 #include "server/sequencer/raft/log.h"
 #include "server/storage/anchor.h"
@@ -24,7 +25,11 @@ class Restore : public Actor {
   Restore(Env& env, RestoreOptions options) : env_(env), options_(std::move(options)) {
     // A write that fails reboots the loop, and has been logged.
     const auto names = env.disk().list();
-    if (!names || !names->empty()) end(Failure{"can't write the restored data"});
+    if (!names || !names->empty()) {
+      end(Failure{"can't write the restored data"});
+    } else if (Status saved = save_carried(env, options_.state.member_at(env.self)->name, options_.carried); !saved) {
+      end(saved);
+    }
   }
 
   Time poll() final { return ended_ ? kNever : step(); }
@@ -53,15 +58,6 @@ class SequencerRestore final : public Restore {
     if (Status status = log_.recover(); !status) end(status);
     log_.install(options.state);
     log_.set_term(options.state.term());
-    // The first election needs every sequencer, and the longest log wins it. So the erasures are spread over
-    // as many uncommitted entries as they weigh.
-    std::span<const Erasure> rest = options.repeated_erasures;
-    for (uint64_t left = options.erasures_weight; left > 0; --left) {
-      const auto part = rest.first((rest.size() + left - 1) / left);
-      rest = rest.subspan(part.size());
-      const entry::Erase erase{options.state.erasures().compacted(), {part.begin(), part.end()}};
-      CHECK(log_.put(log_.last() + 1, encode_entry(log_.hash_at(log_.last()), erase, log_.term())));
-    }
   }
 
  private:

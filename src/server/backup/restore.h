@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "common/wire/carried.h"
 #include "server/backup/manifest.h"
 #include "server/sequencer/sequencer.h"
 #include "server/storage/storage.h"
@@ -21,7 +22,8 @@ struct RestoreOptions {
   // These must outlive the actor. Only blocking reads touch the backup's folder.
   Disk& folder;
   const backup::Manifest& manifest;
-  const State& state;  // From `restored_state`.
+  const State& state;            // From `restored_state`.
+  const wire::Carried& carried;  // From OldMetalogs. Hosts may differ in it, so it is no part of `state`.
 
   SequencerOptions sequencer;
   StorageOptions storage;
@@ -32,9 +34,6 @@ struct RestoreOptions {
   // For loops that share a disk. It is given the room that this one will need at its first start, and returns
   // the sum for all that have said so.
   std::function<uint64_t(uint64_t size_bytes)> reserve_room;
-  // From OldMetalogs. Hosts may differ in these, so they are no part of `state`.
-  std::span<const Erasure> repeated_erasures;
-  uint64_t erasures_weight = 0;
 };
 
 // The Env has the address of the sequencer or the storage loop, and an empty folder.

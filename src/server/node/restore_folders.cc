@@ -109,8 +109,7 @@ Status FolderRestore::build(Disk& folder, const Progress& progress) {
   Status status;
   for (auto node = nodes_.begin(); status && node != nodes_.end(); ++node) status = take_folder(*node);
   for (const NodeConfig& node : nodes_) {
-    if (status && node.role == Role::kSequencer) read_old_metalogs(node);
-    if (status && node.role == Role::kStorage) read_anchors(node);
+    if (status) read_old_folders(node);
   }
   // A storage loop sees whether its disk has room left, so it comes after a sequencer that may share that.
   for (const Role role : {Role::kSequencer, Role::kStorage}) {
@@ -137,18 +136,11 @@ Status FolderRestore::take_folder(const NodeConfig& node) {
   return make_folders(restoring);
 }
 
-void FolderRestore::read_old_metalogs(const NodeConfig& sequencer) {
-  for (const std::string& dir : old_folders(dir_of(sequencer))) {
-    if (const auto disk = RealDisk::for_reading(loop_folder(dir, 0)))
-      old_metalogs_.read(**disk, sequencer.member().address(), dir == dir_of(sequencer));
-  }
-}
-
-void FolderRestore::read_anchors(const NodeConfig& storage) {
-  for (const std::string& dir : old_folders(dir_of(storage))) {
-    for (uint8_t loop = 0; loop < storage.loops; ++loop) {
+void FolderRestore::read_old_folders(const NodeConfig& node) {
+  for (const std::string& dir : old_folders(dir_of(node))) {
+    for (uint8_t loop = 0; loop < node.loops; ++loop) {
       if (const auto disk = RealDisk::for_reading(loop_folder(dir, loop)))
-        old_metalogs_.read_anchor(**disk, storage.member().address(loop));
+        old_metalogs_.read(**disk, node.member().address(loop), dir == dir_of(node));
     }
   }
 }
@@ -169,6 +161,7 @@ Status FolderRestore::fill(Role role, Disk& folder, const Progress& progress) co
     progress(done += bytes, total);
   };
   std::map<dev_t, uint64_t> reserved_bytes;
+  const wire::Carried carried = old_metalogs_.carried_to(state_);
 
   Mailbox<std::pair<size_t, Status>> endings;
   Dialer dialer(nullptr);
@@ -187,9 +180,7 @@ Status FolderRestore::fill(Role role, Disk& folder, const Progress& progress) co
         const std::lock_guard lock(mutex);
         return reserved_bytes[device] += size_bytes;
       };
-      const RestoreOptions options{
-          folder,      manifest_, state_,       config_.sequencer,        config_.storage,
-          on_progress, end,       reserve_room, old_metalogs_.erasures(), old_metalogs_.weight()};
+      const RestoreOptions options{folder, manifest_, state_, carried, config_.sequencer, config_.storage, on_progress, end, reserve_room};
       running.try_emplace(waiting.size(),
                           LoopOptions{config_.cluster, node->member(), loop,
                                       [options](Env& env) { return make_restore(env, options); }, end},

@@ -28,7 +28,7 @@ class FolderRestore {
 
   // After a failure, the nodes' folders are as they were.
   Status build(Disk& folder, const Progress& progress);
-  // After `build`: what the sequencers' earlier data says of erasures, which the new data repeats.
+  // After `build`: what the nodes' earlier data says of erasures and fences, which the new data carries.
   const backup::OldMetalogs& old_metalogs() const { return old_metalogs_; }
   // Swaps the new data in, and returns the folders that now have the old.
   Result<std::vector<std::string>> install();
@@ -38,15 +38,14 @@ class FolderRestore {
  private:
   std::string dir_of(const NodeConfig& node) const { return config_.path_to(node.dir); }
   Status take_folder(const NodeConfig& node);
-  void read_old_metalogs(const NodeConfig& sequencer);
-  void read_anchors(const NodeConfig& storage);
+  void read_old_folders(const NodeConfig& node);
   Status fill(Role role, Disk& folder, const Progress& progress) const;
 
   const Config config_;
   const std::vector<NodeConfig> nodes_;
   const backup::Manifest& manifest_;
   const State state_;
-  backup::OldMetalogs old_metalogs_{manifest_, config_.sequencer.file_bytes};
+  backup::OldMetalogs old_metalogs_{manifest_, config_.sequencer.file_bytes, unix_time_ms()};
   std::vector<Fd> locks_;
   std::vector<std::string> marked_;  // The restoring folders that this restore has made.
 };

@@ -11,6 +11,9 @@
 
 namespace metalog {
 
+// An entry of the metalog takes no further erasure once it has this weight.
+inline constexpr uint64_t kMaxEraseWeight = 1024;
+
 class Erasures {
  public:
   // In version 3 of the metalog every erasure began an epoch, which was its boundary.

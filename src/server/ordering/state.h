@@ -148,6 +148,8 @@ class State {
   SeqNum last_by(uint64_t served_ms) const { return timeline_.last_by(served_ms); }
 
   const ObjectTerms& object_terms() const { return object_terms_; }
+  // No lock has had a higher fence in this history, and every later one is higher.
+  uint64_t last_fence() const { return object_terms_.fence_offset + tail_.value; }
   const Policy& policy() const { return policies_.in_effect; }
   const Policies& policies() const { return policies_; }
   // At most one for each sequencer that is a member.
@@ -155,11 +157,13 @@ class State {
   const Quotas& quotas() const { return quotas_; }
   const ReportReceipts& receipts() const { return receipts_; }
 
-  // Whether some shard has begun. Sequencers that have all lost their disks found a second metalog. Until
-  // storage nodes have accepted it, a fence could pass a log that has records off as empty.
+  // Whether some shard has had a primary since the founding or the last restore. Sequencers that have all
+  // lost their disks found a second metalog. Until storage nodes have accepted it, a fence could pass a log
+  // that has records off as empty. After a restore, it could miss what the hosts carry.
   bool in_use() const {
-    return std::ranges::any_of(shards_, [](const ShardState& shard) { return shard.epoch != Epoch(); });
+    return std::ranges::any_of(shards_, [](const ShardState& shard) { return shard.primary_boot != BootId{}; });
   }
+  bool is_newly_restored() const { return !in_use() && incarnations_.last_restore(); }
   // How many replicas of a shard may fail.
   size_t f() const { return f_; }
   ShardId shard_count() const { return static_cast<ShardId>(shards_.size()); }

@@ -1,5 +1,6 @@
 #include "server/relay/relay.h"
 
+#include "common/wire/carried.h"
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
@@ -29,6 +30,7 @@ class Relay final : public Actor, Feed::Listener {
         if (role_of(from) == Role::kStorage) reporters_.insert(from);
         [[fallthrough]];
       case wire::Room::kType:
+      case wire::Carried::kType:
       case wire::ReadyToForget::kType:
       case wire::HintsUp::kType:
       case wire::Disconnected::kType:

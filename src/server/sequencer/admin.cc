@@ -162,6 +162,9 @@ Admin::Answer Admin::run(const wire::TrimCommand& command) {
 Admin::Answer Admin::run(const wire::StatusCommand& command) {
   if (command.version < 1) return refusal("this version of status is unknown");
   wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
+  if (const std::string obstacle = carried_.obstacle(); !obstacle.empty()) {
+    for (wire::ShardStatus& shard : status.shards) shard.problem = obstacle;
+  }
   add_attendance(raft_.tip(), progress_.attendance(), status);
   add_safe_stops(raft_, progress_, options_.engines, status);
   sightings_.add_to(status);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/wire/admin.h"
+#include "server/sequencer/carried_intake.h"
 #include "server/sequencer/eraser.h"
 #include "server/sequencer/mover.h"
 #include "server/sequencer/quota_keeper.h"
@@ -20,6 +21,7 @@ class Admin {
 
   void on_request(Address from, const wire::AdminRequest& request);
   void on_boundary(Address from, wire::TellBoundary told) { eraser_.on_boundary(from, std::move(told)); }
+  CarriedIntake& carried() { return carried_; }
   void pause_erasures(Duration duration) { eraser_.pause(duration); }
   // Gives a member this endpoint and domain, unless another change is under way.
   void update(const Member& member) { run(wire::AddCommand{member}); }
@@ -92,6 +94,7 @@ class Admin {
   const SequencerOptions& options_;
   const Sightings& sightings_;
   Eraser eraser_;
+  CarriedIntake carried_{raft_};
   std::deque<Waiting> waiting_;
   std::vector<Waiting> unfiled_reports_;
   std::vector<Waiting> filed_reports_;

@@ -8,7 +8,6 @@ namespace {
 using wire::ErrorCode;
 
 constexpr size_t kMaxGathered = 16'384;
-constexpr uint64_t kMaxEntryWeight = 1024;
 // Every node keeps them in memory, and every snapshot has them.
 constexpr uint64_t kMaxListedWeight = 100'000;
 constexpr Duration kQuietBeforeCompacting = 5s;
@@ -90,15 +89,18 @@ void Eraser::poll() {
 }
 
 // Whether a replica has applied all that are committed. An engine that gets no fence learns of them there.
-// A restore goes by what the sequencers' disks call committed, and they learn that with the next entry.
 bool Eraser::have_erasures_spread() {
   const State& committed = raft_.log().committed();
   const uint64_t count = committed.erasures().count();
   if (count == spread_) return true;
   if (std::exchange(spreading_, count) != count) {
     spreading_at_ = committed.index();
-    raft_.propose(entry::Erase{raft_.tip().erasures().compacted()});
-    followed_at_ = raft_.tip().index();
+    // A restore by release 0.5.0 goes by what the sequencers' disks call committed, which they learn with the
+    // next entry.
+    if (committed.version() < kThirdClusterVersion) {
+      raft_.propose(entry::Erase{raft_.tip().erasures().compacted()});
+      followed_at_ = raft_.tip().index();
+    }
   }
   if (raft_.log().commit() < followed_at_) return false;
   for (ShardId id = 0; id < committed.shard_count(); ++id) {
@@ -118,7 +120,7 @@ uint64_t Eraser::compactable(uint64_t purged) {
   if (purges_.empty() || purges_.back().second < purged) purges_.emplace_back(env_.now, purged);
   const auto has_lingered = [&](size_t i) { return purges_[i].first + linger_ <= env_.now; };
   while (purges_.size() > 1 && has_lingered(1)) purges_.pop_front();
-  const bool is_nearly_full = raft_.tip().erasures().weight() + 2 * kMaxEntryWeight >= kMaxListedWeight;
+  const bool is_nearly_full = raft_.tip().erasures().weight() + 2 * kMaxEraseWeight >= kMaxListedWeight;
   return is_nearly_full ? purged : std::min(purged, has_lingered(0) ? purges_[0].second : 0);
 }
 
@@ -132,7 +134,7 @@ void Eraser::propose(const Slowest& slowest) {
     listed -= erasures.at(++entry.compacted).weight();
 
   std::map<TagKey, Erasure> furthest;
-  for (uint64_t added = 0; !gathered_.empty() && added < kMaxEntryWeight; gathered_.pop_front()) {
+  for (uint64_t added = 0; !gathered_.empty() && added < kMaxEraseWeight; gathered_.pop_front()) {
     auto& [commander, erasure, is_repeat] = gathered_.front();
     const TagKey tag = erasure.tag;
     if (!is_repeat && !is_erased(erasures, tag, erasure.upto)) {

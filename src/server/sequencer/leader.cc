@@ -65,6 +65,8 @@ void Leader::receive(Address from, const Message& message) {
   } else if (auto told = message.as<wire::TellBoundary>();
              told && (role_of(from) == Role::kStorage || role_of(from) == Role::kRelay)) {
     admin_.on_boundary(from, std::move(*told));
+  } else if (auto carried = message.as<wire::Carried>(); carried && role_of(from) != Role::kEngine) {
+    admin_.carried().on_carried(from, std::move(*carried));
   } else if (const auto page = message.as<wire::FetchReply>()) {
     quota_keeper_.on_page(*page);
   } else if (const auto pause = message.as<wire::PauseErasures>()) {
@@ -85,6 +87,7 @@ void Leader::receive(Address from, const Message& message) {
 
 void Leader::on_report(const wire::Report& report, Address relay) {
   if (role_of(report.replica) != Role::kStorage || report.boot == BootId{}) return;
+  if (admin_.carried().awaited() != nullptr) return;
   const Incarnations& incarnations = raft_.tip().incarnations();
   if (report.incarnation != IncarnationId{} && !incarnations.reaches(report.incarnation, report.applied))
     return;

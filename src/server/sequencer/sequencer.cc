@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "common/actor/folder_owner.h"
+#include "server/ordering/carrier.h"
 #include "server/ordering/connectivity.h"
 #include "server/ordering/publisher.h"
 #include "server/sequencer/leader.h"
@@ -74,13 +75,14 @@ class Sequencer final : public Actor {
     if (const wire::Presence* own = presence_.poll(); own != nullptr && leader_)
       leader_->receive(env_.self, {wire::Presence::kType, encoded(*own)});
     whole_fences_.poll();
+    const Time carrier_due = carrier_->poll(log_.committed(), *owner_);
     const Time leader_due = leader_ ? leader_->poll() : kNever;
     const Time watch_due = leader_watch_.poll();
     const Time raft_due = raft_.flush();
     follow_role();
     env_.awaits_answer = raft_.leading() && log_.last() > log_.commit();
     publisher_.ask_for_tags(publisher_.tags_wanted());
-    return std::min(publisher_.poll(), clock_.wake_for(std::min({leader_due, watch_due, raft_due})));
+    return std::min({publisher_.poll(), carrier_due, clock_.wake_for(std::min({leader_due, watch_due, raft_due}))});
   }
 
   void lost(Address peer) override {
@@ -138,9 +140,17 @@ class Sequencer final : public Actor {
  private:
   Status start() {
     if (!owner_) return owner_.failure();
+    Result<wire::Carried> carried = load_carried(env_);
+    if (!carried) return carried.failure();
+    carrier_.emplace(env_, std::move(*carried), std::bind_front(&Sequencer::pass_on, this));
     if (Status status = log_.recover(); !status || log_.commit() > MetaIndex()) return status;
     if (Status status = check_founding(options_); !status) return Failure{status.failure().message, EPROTO};
     return {};
+  }
+
+  void pass_on(const wire::Carried& carried) {
+    if (leader_) return leader_->receive(env_.self, {wire::Carried::kType, encoded(carried)});
+    if (raft_.has_leader() && !raft_.leading()) env_.send(raft_.leader(), carried);
   }
 
   // Another sequencer's files are no worse than an old disk. But a node that isn't a member may be misnamed.
@@ -188,6 +198,7 @@ class Sequencer final : public Actor {
   AwakeClock clock_;
   raft::Log log_;
   Result<FolderOwner> owner_;
+  std::optional<Carrier> carrier_;  // Once it has started.
   const Status started_;
   Publisher publisher_;
   raft::Raft raft_;

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "common/actor/small_file.h"
+#include "server/storage/index/upkeep/job.h"
 #include "server/storage/trouble.h"
 #include "server/storage/witness.h"
 
@@ -108,19 +109,28 @@ Time Anchor::poll(const State& state, const SyncedLog& log) {
   if (std::exchange(incarnation_, point.incarnation) != point.incarnation) hurry();
   // A sequencer's disk from before the change must get no consent to lead with the old members.
   if (std::exchange(members_index_, state.members_index()) != state.members_index()) hurry();
+  // Fences may leap with the offset, and a restore can't tell how far.
+  if (std::exchange(fence_offset_, state.object_terms().fence_offset) != state.object_terms().fence_offset) hurry();
   if (env_.now < save_at_) return save_at_;
   saving_ = true;
   save_at_ = env_.now + kSaveInterval;
-  auto status = std::make_shared<Status>();
-  env_.disk().start_job([&disk = env_.disk(), format = format_of(env_), point,
-                         status] { *status = rewrite_small_file(disk, kFile, format, encoded(point)); },
-                        [this, point, status, erasures = state.erasures().count()] {
-                          saving_ = false;
-                          note_outcome(env_, "save the anchor", *status, problem_);
-                          if (!*status) return;
-                          saved_ = point;
-                          erasures_ = erasures;
-                        });
+  const auto edition = ErasureList::Edition::of(state);
+  // A purge waits for the anchor, so the list goes first. But neither waits for a disk to have room for it.
+  const auto save = [&disk = env_.disk(), format = format_of(env_), point,
+                     list = edition == listed_ ? "" : ErasureList::encode(state)] {
+    const Status listed = list.empty() ? Status() : ErasureList::save(disk, format.cluster, list);
+    return std::pair(listed, rewrite_small_file(disk, kFile, format, encoded(point)));
+  };
+  tag_index::start_job(env_.disk(), save, [this, point, edition](const std::pair<Status, Status>& outcome) {
+    const auto& [listed, anchored] = outcome;
+    saving_ = false;
+    note_outcome(env_, "save its list of erasures", listed, list_problem_);
+    note_outcome(env_, "save the anchor", anchored, problem_);
+    if (listed) listed_ = edition;
+    if (!anchored) return;
+    saved_ = point;
+    erasures_ = edition.erasures;
+  });
   return kNever;
 }
 

@@ -6,6 +6,7 @@
 #include "common/actor/env.h"
 #include "common/wire/consent.h"
 #include "server/ordering/state.h"
+#include "server/storage/erase/erasure_list.h"
 #include "server/storage/log/synced_log.h"
 
 namespace metalog::storage {
@@ -31,12 +32,13 @@ class Anchor {
   uint64_t erasures() const { return erasures_; }
   // The newest entry that the disk says it has seen.
   wire::SeenEntry seen() const;
+  SeqNum tail() const { return saved_.tail; }
   const SyncedLog& synced_log() const { return saved_.log; }
   // Empty unless the last save failed.
   const std::string& problem() const { return problem_; }
   // Saves at the next poll. Call it when a replica comes, since an older placement would delete it.
   void hurry() { save_at_ = {}; }
-  // Call it every turn once the State has been accepted. Returns when to call it again.
+  // Call it every turn once the State has been accepted. It saves the ErasureList too. Returns when to call it again.
   Time poll(const State& state, const SyncedLog& log);
 
  private:
@@ -53,12 +55,15 @@ class Anchor {
   Env& env_;
   Point saved_;
   uint64_t erasures_ = 0;
+  ErasureList::Edition listed_;
   std::optional<std::string> foreign_;  // The file is of another cluster or version.
-  IncarnationId incarnation_{};         // These two are as of the last poll.
+  IncarnationId incarnation_{};         // These three are as of the last poll.
   MetaIndex members_index_;
+  uint64_t fence_offset_ = 0;
   bool saving_ = false;
   Time save_at_{};
   std::string problem_;
+  std::string list_problem_;
 };
 
 // Answers a sequencer that needs this loop's consent to lead. False for any other message. A loop that waits

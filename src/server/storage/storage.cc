@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "common/actor/folder_owner.h"
+#include "server/ordering/carrier.h"
 #include "server/routing/gateways.h"
 #include "server/routing/grid.h"
 #include "server/storage/anchor.h"
@@ -61,7 +62,7 @@ AtStake at_stake_in(const FolderOwner& owner, const Anchor& anchor) {
 class Storage final : public Actor, private Feed::Listener {
  public:
   Storage(Env& env, const StorageOptions& options, FolderOwner owner, Anchor anchor, uint64_t purged,
-          std::unique_ptr<Log> log, std::unique_ptr<Index> index)
+          wire::Carried carried, std::unique_ptr<Log> log, std::unique_ptr<Index> index)
       : env_(env),
         configured_(options.seeds),
         has_replaced_data_(options.has_replaced_data),
@@ -89,6 +90,7 @@ class Storage final : public Actor, private Feed::Listener {
         checkpointer_(context_, anchor_, kSegmentsPerCheckpoint * options.log.segment_bytes,
                       [this] { return save(); }),
         purger_(context_, anchor_, purged),
+        carrier_(env, std::move(carried), std::bind_front(&Storage::pass_on, this)),
         intake_(env, options.turn_requests) {
     index_->on_upcoming([&log = *log_](std::span<const Location> records) { log.prefetch(records); });
   }
@@ -167,6 +169,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (log_->bad_file()) return stop_for(*log_->bad_file(), at_stake());
     if (index_->bad_file())
       return stop_for(*index_->bad_file(), is_trimmed(*log_) ? at_stake() : AtStake::kNone);
+    context_.wake_at(carrier_.poll(feed_.state(), owner_));
     report();
     context_.wake_at(feed_.poll());
     return context_.next_turn;
@@ -233,6 +236,7 @@ class Storage final : public Actor, private Feed::Listener {
     if (is_stuck_read_only()) health.problem = tail_check_->problem();
     if (!registered_) health.problem = "the sequencers have yet to register this boot";
     if (feed_.state().index() != MetaIndex() && !feed_.state().may_serve()) health.problem = kAwaitsSecondVersion;
+    if (carrier_.is_under_way(feed_.state())) health.problem = "it is passing on what its restore has found";
     if (withheld_) health.problem = withheld_->problem();
     if (leftovers_) health.problem = leftovers_->problem();
     if (standstill_) health.problem = standstill_->problem();
@@ -598,11 +602,18 @@ class Storage final : public Actor, private Feed::Listener {
     return context_.due(env_.frames.ready_at(usual)) ? usual : Address();
   }
 
+  void pass_on(const wire::Carried& carried) {
+    const Address way = feed_.upstream().toward_leader();
+    if (way != Address() && !carried.is_empty()) env_.send(way, carried);
+  }
+
   void report() {
     congestion_.poll();
     context_.rations.poll(has_tenants_);
     // A loop that hears no cuts is no use as a primary, and its silence says so.
     if (!replaces_ || leftovers_ || !feed_.connected()) return;
+    // The first report has it registered, and then it could give data that its old folder knew to be erased.
+    if (carrier_.is_under_way(feed_.state())) return;
     const bool all = context_.due(report_at_);
     const Address way = all ? feed_.upstream().toward_leader() : way_to_leader();
     if (way == Address()) return;
@@ -682,6 +693,7 @@ class Storage final : public Actor, private Feed::Listener {
   Keeper keeper_{env_};
   Checkpointer checkpointer_;
   Purger purger_;
+  Carrier carrier_;
   std::optional<Leftovers> leftovers_;    // While the whole loop waits to hear that they are spare.
   std::optional<Leftovers> withheld_;     // Unfit shards that wait alone, with no replica.
   std::optional<Standstill> standstill_;  // Once there is one, the loop only follows the metalog.
@@ -745,9 +757,11 @@ std::unique_ptr<Actor> make_storage(Env& env, const StorageOptions& options) {
   if (!index) return unopened(index.failure(), !is_trimmed);
   const auto purged = storage::load_purged(env);
   if (!purged) return unopened(purged.failure());
+  auto carried = load_carried(env);
+  if (!carried) return unopened(carried.failure());
   if (*permit >= storage::Permit::kCutLog) (*log)->allow_writes();
   return std::make_unique<storage::Storage>(env, options, *owner, std::move(*anchor), *purged,
-                                            std::move(*log), std::move(*index));
+                                            std::move(*carried), std::move(*log), std::move(*index));
 }
 
 }  // namespace metalog
