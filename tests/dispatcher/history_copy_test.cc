@@ -26,6 +26,10 @@ class Copies : public testing::Test {
                       .id = texts_.emplace_back(id),
                       .data = texts_.emplace_back(text('{', members, '}'))});
   }
+  void begin_as_child(Bytes members) {
+    add("input", members);
+    round_.back().packed_also = "\x06parent";
+  }
   void begin(int format = 5) { add("input", text(R"("workflow_format":)", format)); }
   void claim(Bytes name, Bytes within = "") {
     add(text("call/", name, "/1"),
@@ -92,11 +96,11 @@ TEST_F(Copies, OfAHistoryThatARestoreHasCutNeedForce) {
   step("$undo reserve");
   add("result",
       R"json("error":"no (a restore has cut its history, so check for later steps that weren't undone)")json");
-  EXPECT_THAT(refusal(), HasSubstr("could repeat an effect: a restore has cut its history"));
+  EXPECT_THAT(refusal(), HasSubstr("could repeat an effect: a restore may have cut its history"));
   EXPECT_THAT(copied(true), IsEmpty());
 }
 
-TEST_F(Copies, NeedForceIfTheBackupHadTheStartAndNotTheResult) {
+TEST_F(Copies, NeedForceIfTheBackupHadTheStart) {
   add("signal/early", kSuccess);
   begin();
   step("label", kFailure);
@@ -104,8 +108,25 @@ TEST_F(Copies, NeedForceIfTheBackupHadTheStartAndNotTheResult) {
   constexpr uint64_t kInput = 2;
   constexpr uint64_t kResult = 5;
   for (restored_at = 0; restored_at <= kResult + 1; ++restored_at) {
-    const bool was_cut = restored_at >= kInput && restored_at < kResult;
-    EXPECT_EQ(refusal().find("a restore has cut") != std::string::npos, was_cut) << restored_at;
+    const bool was_cut = restored_at >= kInput;
+    EXPECT_EQ(refusal().find("a restore may have cut") != std::string::npos, was_cut) << restored_at;
+    EXPECT_THAT(refusal(true), IsEmpty());
+  }
+}
+
+struct CopiesOfARoundWithAPast : Copies, testing::WithParamInterface<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(, CopiesOfARoundWithAPast, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(CopiesOfARoundWithAPast, NeedForceAfterAnyRestoreUnlessItIsMarkedWhole) {
+  const auto [is_child, is_marked] = GetParam();
+  add("signal/early", kSuccess);
+  const std::string start = text(R"("workflow_format":5,"round":1)", is_marked ? R"(,"whole":true)" : "");
+  is_child ? begin_as_child(start) : add("checkpoint", start);
+  add(is_child ? "step/label" : "1/step/label", kFailure);
+  fail_at("label");
+  for (restored_at = 0; restored_at <= 2; ++restored_at) {
+    const bool is_whole = restored_at == 0 || (restored_at == 1 && is_marked);
+    EXPECT_EQ(refusal().find("a restore may have cut") == std::string::npos, is_whole) << restored_at;
     EXPECT_THAT(refusal(true), IsEmpty());
   }
 }
@@ -114,7 +135,7 @@ TEST_F(Copies, NeedForceIfTheStartKnowsOfARestore) {
   add("input", R"("workflow_format":5,"restored":true)");
   step("label", kFailure);
   fail_at("label");
-  EXPECT_THAT(refusal(), HasSubstr("a restore has cut its history"));
+  EXPECT_THAT(refusal(), HasSubstr("a restore may have cut"));
 }
 
 TEST_F(Copies, EndBeforeAFailedUndoIfNothingWasUndone) {

@@ -1,6 +1,7 @@
 """Workflows charge after a backup, and are cancelled once that has been restored."""
 
 import itertools
+import json
 import tempfile
 
 import metalog
@@ -77,6 +78,20 @@ class Restored(Stories):
         self.assertEqual(self.call(id, "counting")["calls"], [])
         self.assertIsNone(self.client.latest(f"count/{id}"))
 
+    @story()
+    def test_only_what_is_provably_whole_is_marked_so(self, later):
+        def marks(id):
+            starts = [it for it in self.client.records(id) if it.tag == id and it.id.endswith(("input", "checkpoint"))]
+            return [json.loads(it.data).get("whole") for it in starts]
+
+        plan = ["checkpoint", "checkpoint", "child", "charge"]
+        workflow.start(self.client, later, plan)
+        start = json.dumps({"value": plan, "workflow_format": 5})
+        self.client.append(old := f"{later}/old sdks child", start, id="input", also=["parent"], hold=True)
+        for id, mark in (later, True), (old, None):
+            self.call(id, "packed_first")
+            self.assertEqual(marks(id) + marks(f"{id}/child"), [None, mark, mark, mark])
+
     @story("blocking")
     def test_a_restart_needs_force_though_an_old_sdks_result_names_no_restore(self, later):
         workflow.start(self.client, later)
@@ -85,7 +100,7 @@ class Restored(Stories):
             self.client.append(id, '{"step":"step/label","run":"a","ms":9}', id="call/label/1")
             self.client.append(id, '{"error":"refused"}', id="step/label")
             self.client.append(id, '{"error":"refused","step":"label"}', id="result", release="workflow")
-        with self.assertRaisesRegex(metalog.MetalogError, "a restore has cut its history"):
+        with self.assertRaisesRegex(metalog.MetalogError, "a restore may have cut its history"):
             workflow.restart(self.client, cut)
         self.assertEqual(workflow.restart(self.client, cut, force=True), f"{cut}~2")
         self.assertEqual(workflow.restart(self.client, later), f"{later}~2")

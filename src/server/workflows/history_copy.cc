@@ -49,6 +49,7 @@ class Copier {
       : id_(id),
         start_(View::of(start.data)),
         began_(start.seq),
+        has_past_(start.id != kInputId || !start.packed_also.empty()),
         round_prefix_(start.id == kInputId ? "" : text(start_["round"].count(), '/')),
         life_(start_["key"].text()) {
     start_["keys"].for_each_member(
@@ -176,16 +177,18 @@ class Copier {
     return {};
   }
 
-  // An old SDK's result says nothing of a restore, and only the result still knows of one before the last.
-  bool was_cut_by_a_restore(uint64_t restored_at) const {
-    return (began_ <= restored_at && restored_at < result_->seq) || start_["restored"].exists() ||
+  // A checkpoint or a child may go on with what a restore has cut. An old SDK doesn't say so, and nothing
+  // tells of a restore before the last. So after any restore, only a mark shows that such a round is whole.
+  bool may_be_cut_by_a_restore(uint64_t restored_at) const {
+    return began_ <= restored_at || (restored_at != 0 && has_past_ && !start_["whole"].exists()) ||
+           start_["restored"].exists() ||
            View::of(result_->data)["error"].text().find(kCutByARestore) != std::string::npos;
   }
 
   std::string risks(uint64_t restored_at) const {
     std::vector<std::string> found;
-    if (was_cut_by_a_restore(restored_at))
-      found.push_back(text(kCutByARestore, ", which may have had later steps"));
+    if (may_be_cut_by_a_restore(restored_at))
+      found.emplace_back("a restore may have cut its history, and so lost later steps");
     if (start_["parent"].exists()) found.emplace_back("its parent has been told that it failed");
     if (reached_out_ != UINT64_MAX) found.emplace_back("it has signalled or started another workflow since");
     for (const Step& step : steps()) {
@@ -302,6 +305,7 @@ class Copier {
   const Bytes id_;
   const View start_;      // The round's input or checkpoint,
   const uint64_t began_;  // and its number.
+  const bool has_past_;   // It is a checkpoint, or a child's input, which has its parent's tag too.
   const std::string round_prefix_;
   const std::string life_;
   std::map<std::string, std::string> inherited_keys_;  // By the IDs of their steps' records.

@@ -30,6 +30,15 @@ export class Reader {
     return "restored" in this.history.start || (!!input && input.seq <= this.client.restoredAt());
   }
 
+  /** What a checkpoint or a child inherits. Earlier SDKs pass on neither, so no mark proves nothing. */
+  restoreMarks(): { restored?: true; whole?: true } {
+    if (this.wasRestored()) return { restored: true };
+    const { start } = this.history;
+    const input = this.history.get("input");
+    const hasPast = "round" in start || !input || !!input.also?.length;
+    return this.client.restoredAt() > 0n && ("whole" in start || !hasPast) ? { whole: true } : {};
+  }
+
   /**
    * False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a search, so
    * it is gone only if none came meanwhile.

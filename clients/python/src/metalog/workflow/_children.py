@@ -37,7 +37,7 @@ class Start(Step):
         super().__init__(recorder, interruption, f"start/{self._nonce}", str, retries=0)
         self._child = child
         self._awaited = awaited
-        fields: Content = {"restored": True} if recorder.was_restored() else {}
+        fields = recorder.restore_marks()
         if "fair_key" in history.start:
             fields["fair_key"] = history.start["fair_key"]
         key = history.step_key(self.id) if "key" in history.start else None

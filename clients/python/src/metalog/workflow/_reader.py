@@ -11,6 +11,7 @@ from ._checkpoints import find_checkpoint, may_have_checkpoint
 from ._entries import Entry, forgotten
 from ._history import History
 from ._io import Io
+from ._values import Content
 
 
 class Reader:
@@ -28,6 +29,14 @@ class Reader:
         anything."""
         input = self.history.get("input")
         return "restored" in self.history.start or (input is not None and input.seq <= self.io.restored_at)
+
+    def restore_marks(self) -> Content:
+        """What a checkpoint or a child inherits. Earlier SDKs pass on neither, so no mark proves nothing."""
+        if self.was_restored():
+            return {"restored": True}
+        input, start = self.history.get("input"), self.history.start
+        has_past = "round" in start or input is None or bool(input.also)
+        return {"whole": True} if self.io.restored_at and ("whole" in start or not has_past) else {}
 
     async def open_if_kept(self) -> bool:
         """False if the workflow hasn't begun, or its history is gone. A twin's checkpoints can outrun a
