@@ -12,6 +12,7 @@
 #include "client/json/answers.h"
 #include "common/base/json_view.h"
 #include "common/wire/client.h"
+#include "common/wire/hold.h"
 #include "common/wire/workflow.h"
 #include "server/runtime/system.h"
 
@@ -127,12 +128,37 @@ Status tail(const Arguments& arguments, Client& client) {
   return print(arguments.json ? text("{\"seq\":", *seq, "}\n") : text(*seq, '\n'));
 }
 
+// The forgetting has succeeded, so a failure of this list doesn't fail the command.
+Status name_spared_tags(SeqNum before, Client& client) {
+  std::string lines;
+  size_t count = 0;
+  size_t unnamed = 0;
+  for (std::string cursor = wire::SparedPlace{.before = before}.cursor(); !cursor.empty();) {
+    const auto page = client.held({.cursor = cursor});
+    if (!page)
+      return print(text("It has spared any tag that was released after the trim, but can't name those: ", page.error().message, '\n'));
+    for (const client::HeldTag& spared : page->tags) {
+      if (spared.tag.starts_with(wire::kDispatchersPrefix)) continue;
+      ++count;
+      unnamed += spared.tag.empty() ? 1 : 0;
+      if (spared.tag.empty()) continue;
+      append_escaped(lines += "  ", spared.tag);
+      lines += '\n';
+    }
+    cursor = page->cursor;
+  }
+  if (count == 0) return print("The tags are forgotten.\n");
+  return print(text("It has spared these tags, which were released after the trim. A higher --before forgets them:\n", lines,
+                    unnamed == 0 ? "" : text("  ", unnamed, " whose names are no longer stored\n")));
+}
+
 Status trim(const Arguments& arguments, Client& client) {
   const auto done = client.trim({.before = arguments.before.value_or(0), .forget = arguments.forget});
   if (!done) return failure_of(done.error());
   if (!arguments.wait) return {};
-  return see_through(client, wire::TrimCommand{SeqNum(arguments.before.value_or(0)), true},
-                     "The tags are forgotten.", {.was_accepted = true});
+  const SeqNum before(arguments.before.value_or(0));
+  const Status ended = see_through(client, wire::TrimCommand{before, true}, "The forgetting is over.", {.was_accepted = true});
+  return ended ? name_spared_tags(before, client) : ended;
 }
 
 Status release(const Arguments& arguments, Client& client) {
@@ -251,7 +277,7 @@ void add_record_commands(CLI::App& app) {
   number(command, "--before", arguments->before, "The first sequence number to keep")->required();
   auto* forget = command->add_flag("--forget", arguments->forget,
                                    "Make wholly trimmed tags new again, after retention.ids");
-  command->add_flag("--wait", arguments->wait, "Return only once the tags are forgotten")->needs(forget);
+  command->add_flag("--wait", arguments->wait, "Return only once the tags are forgotten, and name those that were spared")->needs(forget);
 
   command = add("release", "End a tag's hold, so that trims take its records", release);
   command->add_option("TAG", arguments->tag, "The held tag")->required();

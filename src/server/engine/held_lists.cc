@@ -34,10 +34,12 @@ HeldLists::HeldLists(const Context& context)
       fencing_(context.feed) {}
 
 void HeldLists::start(const Caller& caller, const wire::ListHeld& request) {
-  const std::optional<Place> place = Place::of(request.cursor);
+  const auto spared = wire::SparedPlace::of(request.cursor);
+  const std::optional<Place> place = spared ? spared->place : Place::of(request.cursor);
   if (!place) return context_.clients.refuse(caller, bad_cursor());
   List& list = slots_.acquire();
   list = {list.token, caller, std::string(request.prefix), place->tag, *place};
+  if (spared) list.spared_before = std::max(spared->before, SeqNum(1));
   context_.clients.track(list.caller, list.token);
   fencing_.add(list.token);
   slots_.set_timer(list, caller.deadline);
@@ -46,6 +48,8 @@ void HeldLists::start(const Caller& caller, const wire::ListHeld& request) {
 void HeldLists::on_fence(List& list) {
   const State& state = context_.state();
   if (list.place.shard >= state.shard_count()) return refuse(list, bad_cursor());
+  if (list.spared_before && state.version() < kThirdClusterVersion)
+    return refuse(list, {wire::ErrorCode::kInvalid, "a list of spared tags needs `metalog upgrade finalize`"});
   list.fenced_tail = state.tail();
   list.fenced_length = state.shard(list.place.shard).ordered.length;
   fetch(list);
@@ -55,7 +59,9 @@ void HeldLists::fetch(List& list) {
   wire::Fetch request{.shard = list.place.shard,
                       .tag = list.place.tag,
                       .after = list.counted,
+                      .upto = list.spared_before ? *list.spared_before - 1 : SeqNum::max(),
                       .min_through = list.fenced_tail,
+                      .backward = list.spared_before.has_value(),
                       .id = Bytes(list.prefix),
                       .lists_held = true,
                       .tenant = list.caller.tenant};
@@ -107,7 +113,8 @@ std::optional<HeldLists::Place> HeldLists::end_page_of_prefix(List& list,
 }
 
 void HeldLists::answer(List& list, const Place& next) {
-  list.page.cursor = next.shard < context_.state().shard_count() ? next.cursor() : "";
+  if (next.shard < context_.state().shard_count())
+    list.page.cursor = list.spared_before ? wire::SparedPlace{next, *list.spared_before}.cursor() : next.cursor();
   context_.clients.answer_result(list.caller, encoded(std::exchange(list.page, {})));
   slots_.release(list);
 }

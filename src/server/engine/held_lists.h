@@ -28,6 +28,7 @@ class HeldLists {
     std::string prefix;
     TagKey from;  // Where the page begins,
     Place place;  // and its next fetch.
+    std::optional<SeqNum> spared_before;  // As in wire::SparedPlace.
     SeqNum fenced_tail;
     Offset fenced_length;
     Tries tries;

@@ -1,6 +1,6 @@
-"""All nodes are killed, and a bit of the newest record is flipped on each of the three replicas. Right: the
-shard takes appends again with no operator. That is more damage than the promises cover. The control spares
-one replica.
+"""All nodes are killed, and a bit of the newest record is flipped on each of the three replicas. That is more
+damage than the promises cover, and nothing tells the lost record's tag or ID. Right: the shard refuses appends
+and reads, and says why. The control spares one replica, and the shard serves.
 """
 
 import time
@@ -23,5 +23,18 @@ for name in c.named("storage")[CONTROL:]:
         while (at := path.read_bytes().find(MARK)) >= 0:
             flip(path, at)
 c.start()
-serves = until(lambda: c.engine().append("parcels", "later", b"x", timeout=2)[0] in (200, 201), 30)
-verdict(serves, f"storage2 says {c.engine('storage2').get('/healthz')}")
+
+
+def appends():
+    return c.engine().append("parcels", "later", b"x", timeout=2)[0] in (200, 201)
+
+
+def says_why():
+    return "all its ordered entries" in str(c.status())
+
+
+if CONTROL:
+    verdict(until(appends, 60), f"storage2 says {c.engine('storage2').get('/healthz')}")
+has_said = until(says_why, 30)
+read = c.engine().get(tag="orders", timeout=2)[0]
+verdict(has_said and read == 503 and not appends(), f"a read got {read}, and the status is {c.status()}")

@@ -1,12 +1,12 @@
 """`trim --before N --forget --wait` makes the tags whose records were all below N look as if they had never
-been used. A held tag is trimmed and then released, so it has lost all its records. After such a forgetting
-has returned, the tag must read as new, or soon do so, and take its first record again. A refusal of the
-forgetting is right too.
+been used. A held tag is trimmed and then released, so it has lost all its records. A late attempt of its
+first append would look like a new call, so the forgetting must spare it. Right: the command names the tag,
+and doesn't call it forgotten. It stays `trimmed` until a higher forgetting takes it.
 --control: the tag is released before the first trim.
 """
 
 from kit.callers import ids_of
-from kit.case import CONTROL, given, until, verdict
+from kit.case import CONTROL, given, verdict
 from lifetime_kit import attempt, cluster
 
 c, log = cluster("retention.ids=1s")
@@ -17,11 +17,13 @@ log.trim(point)
 log.release("account/7")
 given(ids_of(log, "account/7") == "trimmed" and not list(log.held()), "the tag still has its record")
 status, said = c.cli("trim", "--before", point, "--forget", "--wait")
-until(lambda: ids_of(log, "account/7") == [], 25)
+given(status == 0, said)
+told = ("  account/7" in said.splitlines(), "The tags are forgotten" in said)
 read = ids_of(log, "account/7")
-anew = attempt(lambda: log.append("account/7", "", id="open again", if_last=0))
+given(c.cli("trim", "--before", log.append("other", "").seq + 1, "--forget", "--wait")[0] == 0, "no second")
+anew = attempt(lambda: log.append("account/7", "", id="open", if_last=0))
 verdict(
-    status != 0 or (read == [] and not isinstance(anew, str)),
-    f"the forgetting exited with {status} {said}; then a read gave {read}, and an append with "
-    f"if_last=0 gave {anew}",
+    (told, read) == (((False, True), []) if CONTROL else ((True, False), "trimmed"))
+    and not isinstance(anew, str),
+    f"the forgetting said {said}; then a read gave {read}. After a higher one, an append gave {anew}",
 )

@@ -1,6 +1,6 @@
 """A cluster that 0.2.0 (e21aa9e) has founded is started by this build. Two tags have one key under its hash,
-and the first gets a record. Right: the second can be appended to as well, and each has its own record. The
-control founds the cluster with this build. METALOG_OLD_BINARY names the old program.
+and the first gets a record. Right: the second is refused, and the first keeps its record. The control founds
+the cluster with this build, and both are taken. METALOG_OLD_BINARY names the old program.
 """
 
 import shutil
@@ -23,4 +23,5 @@ c.must("up")
 engine = Engine(c.url())
 given(engine.append(FORGED_TWIN, "forged", b"x")[0] == 201, "the first tag was refused")
 answer = engine.append(TWIN, "invoice", b"paid")
-verdict(answer[0] == 201 and [it["id"] for it in engine.read_all(TWIN)] == ["invoice"], answer)
+kept = [it["id"] for it in engine.read_all(FORGED_TWIN)]
+verdict(answer[0] == (201 if CONTROL else 400) and kept == ["forged"], f"{answer}, and the first has {kept}")

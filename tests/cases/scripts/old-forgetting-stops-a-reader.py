@@ -1,5 +1,6 @@
 """After another tag was forgotten, a tag that was never used is read over HTTP from an earlier position.
-Right: an empty page, since the reader has missed nothing. --control: the log is trimmed without forgetting.
+The cluster can't tell it from the forgotten one. Right: it gets `trimmed`, and a read from 0 goes on.
+--control: the log is trimmed without forgetting, and the page is empty.
 """
 
 from kit.case import CONTROL, verdict
@@ -9,4 +10,6 @@ with Cluster(shards=1, engines=1, set="retention.ids=200ms") as c, client_of(c) 
     first, tail = (log.append("other", b"").seq for _ in range(2))
     log.trim(tail + 1, forget=not CONTROL, wait=True)
     status, page = Engine(c.urls()[0]).get(tag="unused", after=first)
-    verdict(status == 200 and not page["records"], f"{status} {page}")
+    answer = page["records"] if status == 200 else page["error"]
+    anew = log.read("unused").records
+    verdict(answer == ([] if CONTROL else "trimmed") and not anew, f"{status} {page}, and from 0 {anew}")

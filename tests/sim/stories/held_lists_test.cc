@@ -42,6 +42,55 @@ TEST_F(HeldLists, ALongTagIsCountedOverSeveralFetches) {
   EXPECT_THAT(most_at_once, testing::AllOf(testing::Gt(1), testing::Lt(40'000)));
 }
 
+struct SparedTags : Story {
+  SparedTags() : Story({.id_window = 20s}) {}
+
+  std::set<std::string> spared_before(SeqNum before) {
+    std::set<std::string> names;
+    for (ListHeld list{.cursor = wire::SparedPlace{.before = before}.cursor()}; !list.cursor.empty();) {
+      const auto page = decode<wire::HeldPage>(engine(0).insist(list).text).value();
+      for (const wire::HeldTag& spared : page.tags) names.insert(spared.tag);
+      list.cursor = page.cursor;
+    }
+    return names;
+  }
+  void forget(SeqNum before) { carry_out(cluster, wire::TrimCommand{before, true}); }
+  // The replicas then rewrite their held files.
+  void fill() {
+    for (int i = 0; i < 400; ++i) append(i % 2 == 0 ? tag : other_tag, text(cluster.state().tail()), {.data = std::string(1000, 'd')});
+    cluster.run_for(16s);
+  }
+};
+
+TEST_F(SparedTags, AreExactlyThoseThatAForgettingLeavesThoughNobodyHoldsThem) {
+  std::set<std::string> late;
+  for (int i = 0; i < 600; ++i) late.insert(text("late/", i));
+  for (const char* name : {"early", "held", "used again"}) append(name, "open", {.hold = wire::HoldChange::kHold});
+  for (const std::string& name : late) append(name, "open", {.hold = wire::HoldChange::kHold});
+  ASSERT_TRUE(engine(0).insist(Release{"early"}).ok());
+  fill();
+  const SeqNum point = engine(0).tail() + 1;
+  trim(point);
+  cluster.run_for(16s);
+  for (const std::string& name : late) ASSERT_TRUE(engine(0).insist(Release{name}).ok());
+  ASSERT_TRUE(engine(0).insist(Release{"used again"}).ok());
+  append("used again", "more");
+  forget(point);
+  EXPECT_EQ(spared_before(point), late);
+  EXPECT_TRUE(engine(0).read("early").ok());
+  EXPECT_EQ(engine(0).read("late/0").error, wire::ErrorCode::kTrimmed);
+
+  fill();
+  const SeqNum next = engine(0).tail() + 1;
+  trim(next);
+  cluster.run_for(16s);
+  cluster.power_cycle_all();
+  EXPECT_EQ(spared_before(point), late) << "once the held files have the releases";
+  forget(next);
+  EXPECT_THAT(spared_before(next), testing::IsEmpty());
+  EXPECT_TRUE(engine(0).read("late/0").ok());
+}
+
 TEST_F(HeldLists, APrefixsLongTagsAreCountedExactlyToo) {
   std::map<std::string, uint64_t> expected;
   for (int i = 0; i < 300; ++i) {

@@ -49,6 +49,18 @@ TEST_F(Promises, ACutOffEngineRefusesButServesTheOrderedPrefix) {
   EXPECT_THAT(engine(0).call(Read{.tag = tag, .upto = seq}).seqs(), ElementsAre(seq));
 }
 
+// It hears the same whether the others are dead, or are cut off and have erased the tag.
+TEST_F(Promises, TheLastHostOfThreeGivesNoDataEvenOfTheOrderedPrefix) {
+  const SeqNum seq = append(tag, "reserve");
+  cluster.run_for(100ms);
+  const std::vector<Host*> last{&engine(0).host(), &cluster.sequencer(0).host(), &cluster.storage(0).host()};
+  network().partition(last, {&engine(1).host(), &cluster.sequencer(1).host(), &cluster.sequencer(2).host(),
+                             &cluster.storage(1).host(), &cluster.storage(2).host()});
+  EXPECT_EQ(engine(0).call(Read{.tag = tag, .upto = seq}, 2s).error, ErrorCode::kUnavailable);
+  ASSERT_TRUE(engine(1).erase({tag, seq}));
+  EXPECT_EQ(engine(0).call(Read{.tag = tag, .upto = seq}, 2s).error, ErrorCode::kUnavailable);
+}
+
 TEST_F(Promises, NothingIsAcknowledgedWithoutAMajorityOfSequencers) {
   const Node& leader = *cluster.leader();
   for (const Node* node : cluster.nodes(Role::kSequencer)) {

@@ -30,6 +30,21 @@ class Lister {
                    page.tags.emplace_back(wire::HeldTag{std::string(name)}));
   }
 
+  Lookup add_if_spared(const TagKey& tag) {
+    Hold hold;
+    Lookup lookup = history_.hold(tag, hold);
+    if (lookup == Lookup::kReady && (hold.state() == HoldState::kHeld || hold.state() == HoldState::kUnheld))
+      return lookup;
+    ++held_;
+    SeqNum last;
+    if (lookup == Lookup::kReady) lookup = history_.last(tag, hold, last);
+    if (lookup != Lookup::kReady || last == SeqNum() || last > upto_) return lookup;
+    Bytes name;
+    lookup = history_.name_of(tag, hold.newest(), name);
+    if (lookup == Lookup::kReady && name.starts_with(prefix_)) page.tags.push_back({std::string(name)});
+    return lookup;
+  }
+
   wire::HeldPage page;
   std::optional<SeqNum> cut_at;  // The last tag's records after this have yet to be counted.
 
@@ -80,7 +95,7 @@ Lookup list_held(const Context& context, TagHistory& history, const wire::Fetch&
       cursor = tag;
       break;
     }
-    lookup = std::max(lookup, lister.add_if_held(tag, fetch.after));
+    lookup = std::max(lookup, fetch.backward ? lister.add_if_spared(tag) : lister.add_if_held(tag, fetch.after));
     if (lister.cut_at) {
       cursor = tag;
       break;

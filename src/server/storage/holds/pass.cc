@@ -271,11 +271,19 @@ Lookup Pass::plan(Work& work) {
 // It follows the copies, so a restart that has it has them too.
 Lookup Pass::store_hold(Work& work) {
   StoredHold& next = *work.next;
-  Bytes name = next.state() == HoldState::kHeld ? work.name : Bytes();
-  if (next.state() == HoldState::kHeld && name.empty()) {
+  // A forgetting that spares the tag can then name it.
+  const bool may_be_spared = next.state() == HoldState::kEnded && next.ended_at != SeqNum() &&
+                             context_.state().version() >= kThirdClusterVersion;
+  const bool keeps_name = next.state() == HoldState::kHeld || may_be_spared;
+  Bytes name = keeps_name ? work.name : Bytes();
+  if (keeps_name && name.empty()) {
     Lookup lookup = history_.name_of(work.tag, next.newest, name);
-    if (lookup == Lookup::kDamaged) lookup = borrower_.get(work.tag, SeqNum(), name);
-    if (lookup != Lookup::kReady) return lookup;
+    if (lookup == Lookup::kDamaged && may_be_spared) {
+      name = {};
+    } else {
+      if (lookup == Lookup::kDamaged) lookup = borrower_.get(work.tag, SeqNum(), name);
+      if (lookup != Lookup::kReady) return lookup;
+    }
   }
   if (next.state() != HoldState::kUnheld) next.copied_before = std::max(work.copy_from, goal_.before);
   work.chunk = output_.add_hold(work.tag, next, name);

@@ -47,7 +47,7 @@ class TagHistory {
   Lookup add_events(const ListedTag& listed, SeqNum trimmed_before, Hold& hold);
   // For a hold whose tag lacks its record. Returns kDamaged.
   Lookup halt_for_bare_hold();
-  // The name of a tag whose hold keeps records.
+  // The name of a tag that has a hold. It may be empty once that has ended.
   Lookup name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name);
   // Its newest record below `end`. Zero if there is none, or it was forgotten when the hold began.
   Lookup newest_below(const TagKey& tag, const Hold& hold, SeqNum end, SeqNum& seq);
