@@ -82,6 +82,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [whose-hold](whose-hold.md): How a shard knows a workflow's tag once its input is gone.
 - [erasing](erasing.md): Removing one tag's data from every disk.
 - [backup](backup.md): Copying a running cluster, and restoring it onto other nodes.
+- [what-a-restore-keeps](what-a-restore-keeps.md): Erasures, fences and restarts after a restore, leaving cluster version 1, and five refusals.
 - [restore-identity](restore-identity.md): Telling a second restore from a host that is restored late.
 - [one-cut](one-cut.md): Ending a backup at an exact cut while erasures never let up.
 - [open-bugs-of-the-log](open-bugs-of-the-log.md): Options for the bugs of the log that are still open.

@@ -1,4 +1,4 @@
-# Open: an engine that missed the finalizing gives erased data
+# An engine that missed the finalizing gives erased data
 
 **Found by.** A model acting as tester, as what [the fix for cut-off reads](cut-off-read-gives-erased-data.md) left. Release 0.4.0 has it on every engine.
 
@@ -11,3 +11,5 @@
 **Left to try.** A replica could tell each engine that fetches from it of the new version. That wouldn't help if the replica has missed the finalizing too.
 
 **Test.** The case of this name, which needs 0.4.0 and is expected to fail.
+
+**Since then.** [A later entry](../what-a-restore-keeps.md) has what settled this.

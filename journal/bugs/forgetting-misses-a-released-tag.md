@@ -1,4 +1,4 @@
-# Open: a forgetting misses a released tag
+# A forgetting misses a released tag
 
 **Found by.** A model acting as a tester.
 
@@ -38,4 +38,6 @@ The last column is for a narrower rule, counted from the same runs: fail only fo
 Each failed call had spared 12 to 16 tags, and its trim and forgetting had already taken effect. So both rules break a job that forgets behind the retention, in any cluster where a program keeps calling `release` on trimmed tags.
 The build was dropped. A refusal in an idle log alone wasn't built: it would pass the case, but a busy log would spare the same tag in silence.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
+
+**Since then.** [A later entry](../what-a-restore-keeps.md) has what settled this.

@@ -1,4 +1,4 @@
-# Open: a restore trusts old metalogs on hosts of their own
+# A restore trusts old metalogs on hosts of their own
 
 **Found by:** A model acting as a tester of [a fix](restore-by-host-trusts-old-metalogs.md).
 
@@ -12,4 +12,6 @@
 
 **Left to try:** Restore the storage hosts first, and give their entry to the sequencers' commands in a flag.
 
-**Test:** The case of this name, which is expected to fail. `LaterErasuresOfOneSequencer.ShowAnOldFolderToWhoeverComparesHosts` checks the two numbers.
+**Test:** The case of this name. `LaterErasuresOfOneSequencer.ShowAnOldFolderToWhoeverComparesHosts` checks the two numbers.
+
+**Since then.** [A later entry](../what-a-restore-keeps.md) has what settled this.

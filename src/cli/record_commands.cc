@@ -136,7 +136,8 @@ Status name_spared_tags(SeqNum before, Client& client) {
   for (std::string cursor = wire::SparedPlace{.before = before}.cursor(); !cursor.empty();) {
     const auto page = client.held({.cursor = cursor});
     if (!page)
-      return print(text("It has spared any tag that was released after the trim, but can't name those: ", page.error().message, '\n'));
+      return print(text("It has spared any tag that was released after the trim, but can't name those: ",
+                        page.error().message, '\n'));
     for (const client::HeldTag& spared : page->tags) {
       if (spared.tag.starts_with(wire::kDispatchersPrefix)) continue;
       ++count;
@@ -148,8 +149,9 @@ Status name_spared_tags(SeqNum before, Client& client) {
     cursor = page->cursor;
   }
   if (count == 0) return print("The tags are forgotten.\n");
-  return print(text("It has spared these tags, which were released after the trim. A higher --before forgets them:\n", lines,
-                    unnamed == 0 ? "" : text("  ", unnamed, " whose names are no longer stored\n")));
+  return print(
+      text("It has spared these tags, which were released after the trim. A higher --before forgets them:\n",
+           lines, unnamed == 0 ? "" : text("  ", unnamed, " whose names are no longer stored\n")));
 }
 
 Status trim(const Arguments& arguments, Client& client) {
@@ -157,7 +159,8 @@ Status trim(const Arguments& arguments, Client& client) {
   if (!done) return failure_of(done.error());
   if (!arguments.wait) return {};
   const SeqNum before(arguments.before.value_or(0));
-  const Status ended = see_through(client, wire::TrimCommand{before, true}, "The forgetting is over.", {.was_accepted = true});
+  const Status ended =
+      see_through(client, wire::TrimCommand{before, true}, "The forgetting is over.", {.was_accepted = true});
   return ended ? name_spared_tags(before, client) : ended;
 }
 
@@ -277,7 +280,10 @@ void add_record_commands(CLI::App& app) {
   number(command, "--before", arguments->before, "The first sequence number to keep")->required();
   auto* forget = command->add_flag("--forget", arguments->forget,
                                    "Make wholly trimmed tags new again, after retention.ids");
-  command->add_flag("--wait", arguments->wait, "Return only once the tags are forgotten, and name those that were spared")->needs(forget);
+  command
+      ->add_flag("--wait", arguments->wait,
+                 "Return only once the tags are forgotten, and name those that were spared")
+      ->needs(forget);
 
   command = add("release", "End a tag's hold, so that trims take its records", release);
   command->add_option("TAG", arguments->tag, "The held tag")->required();

@@ -60,7 +60,8 @@ class RestoreCommand {
 
   static const char* describe_fences(const backup::OldMetalogs& old) {
     if (old.has_read_fences()) return "";
-    return "No old folder here shows how far locks' fences went, so they go on by the clock. If a sequencer's "
+    return "No old folder here shows how far locks' fences went, so they go on by the clock. If a "
+           "sequencer's "
            "clock was ahead when the cluster restarted after the backup, they may be lower than before.\n";
   }
 

@@ -366,7 +366,8 @@ void Multiplexer::on_error(Operation& operation, const Error& error) {
 }
 
 bool Multiplexer::dates_call_anew(Operation& operation, const Error& error) {
-  if (error.code != ErrorCode::kConflict || !error.retry || !operation.request.take_new_upto(SeqNum(error.seq)))
+  if (error.code != ErrorCode::kConflict || !error.retry ||
+      !operation.request.take_new_upto(SeqNum(error.seq)))
     return false;
   // Its caller still waits, so all that has happened so far is no later than the call.
   operation.tail_seen = SeqNum(error.seq);

@@ -159,7 +159,8 @@ TEST_F(LaterErasures, ArePurgedThoughTheirListCanNotBeSavedWhichARestoreNotices)
 }
 
 struct LaterErasuresBehindRelays : LaterErasures {
-  LaterErasuresBehindRelays() : LaterErasures({.relays = 2, .metalog_file_bytes = 512 * kKiB, .tuning = {.fan_out = 2}}) {}
+  LaterErasuresBehindRelays()
+      : LaterErasures({.relays = 2, .metalog_file_bytes = 512 * kKiB, .tuning = {.fan_out = 2}}) {}
 };
 
 TEST_F(LaterErasuresBehindRelays, ArePassedOnInSeveralParts) {
@@ -308,7 +309,8 @@ TEST(LaterErasuresOfAHeldTag, SpareRecordsThatWereCopiedAfterTheBackup) {
   rig.cluster.run_for(10s);
   rig.cluster.power_cycle_all();
   std::vector<std::string> ids;
-  for (const ReadRecord& record : client.insist(Read{.tag = tag, .after = upto}).records) ids.push_back(record.id);
+  for (const ReadRecord& record : client.insist(Read{.tag = tag, .after = upto}).records)
+    ids.push_back(record.id);
   EXPECT_THAT(ids, ElementsAre("plain", "linked"));
 }
 
@@ -323,12 +325,19 @@ TEST_F(LaterErasuresPastTheList, AreOwnedUpTo) {
   erase("bob");
   cluster.run_for(20s);
   ASSERT_EQ(cluster.state().erasures().compacted(), 1);
-  EXPECT_FALSE(read_old_folders(*manifest(), {&cluster.storage(0)}).has_complete_storage());
   EXPECT_THAT(restored_data(), testing::SizeIs(testing::Lt(4)));
   EXPECT_EQ(complete_metalogs, 1);
   note("eve");
   cluster.run_for(1s);
   for (const Host* sequencer : cluster.hosts(Role::kSequencer)) EXPECT_EQ(sequencer->health().problem, "");
+}
+
+TEST_F(LaterErasuresPastTheList, AreMissedByStorageTooWhichARestoreNotices) {
+  for (const char* person : {"ann", "bob", "eve"}) {
+    erase(person);
+    cluster.run_for(20s);
+  }
+  EXPECT_FALSE(read_old_folders(*manifest(), {&cluster.storage(0)}).has_complete_storage());
 }
 
 TEST_F(LaterErasures, OfAnotherHistoryTakeNothing) {

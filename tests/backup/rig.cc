@@ -124,13 +124,13 @@ Status Rig::join_restore(SimCluster& target, const std::vector<const Node*>& nod
   Workshop workshop(cluster, finished->cluster, folder().backup());
   wire::Carried carried;
   const RestoreOptions restoring{workshop.shelf.disk(),
-                           *finished,
-                           *state,
-                           carried,
-                           sequencer,
-                           {.log = shape.log, .index = shape.index},
-                           nullptr,
-                           [&](Status status) { ending = std::move(status); }};
+                                 *finished,
+                                 *state,
+                                 carried,
+                                 sequencer,
+                                 {.log = shape.log, .index = shape.index},
+                                 nullptr,
+                                 [&](Status status) { ending = std::move(status); }};
   for (const Node* node : nodes) {
     node->crash();
     const backup::OldMetalogs old = read_old_folders(*finished, {node});

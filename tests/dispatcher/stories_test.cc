@@ -819,6 +819,7 @@ INSTANTIATE_TEST_SUITE_P(Forgetting, FamilyWithLostNotes, testing::Bool());
 TEST_F(Dispatched, AWorkflowThatWasErasedUnreadIsReleasedAndATagThatHadNoStartIsLeftAlone) {
   for (DispatcherProcess& process : dispatchers) process.crash();
   start("ship/1");
+  await_acknowledgements();
   append({.tag = "ship/plain", .id = "signal/1", .hold = client::Hold::kHold});
   for (const char* id : {"ship/1", "ship/plain"}) erase(id);
   boot_all();

@@ -81,7 +81,11 @@ class Restored(Stories):
     @story()
     def test_only_what_is_provably_whole_is_marked_so(self, later):
         def marks(id):
-            starts = [it for it in self.client.records(id) if it.tag == id and it.id.endswith(("input", "checkpoint"))]
+            starts = [
+                it
+                for it in self.client.records(id)
+                if it.tag == id and it.id.endswith(("input", "checkpoint"))
+            ]
             return [json.loads(it.data).get("whole") for it in starts]
 
         plan = ["checkpoint", "checkpoint", "child", "charge"]

@@ -69,15 +69,16 @@ void FolderOwner::write_label(const std::string& node_name, ClusterVersion versi
   const bool is_first = std::exchange(label_at_, kNever) == Time{};
   auto status = std::make_shared<Status>();
   Env& env = *env_;
-  env.disk().start_job([&disk = env.disk(), format = format_of(env), label = label_of(env, node_name, version),
-                        status] { *status = replace_small_file(disk, kFile, format, label); },
-                       [this, &env, status, is_first, version] {
-                         if (*status) version_ = version;
-                         label_at_ = env.now + kRetryDelay;
-                         if (!*status && is_first)
-                           env.log(Severity::kWarning,
-                                   "can't label its folder: " + status->failure().message);
-                       });
+  env.disk().start_job(
+      [&disk = env.disk(), format = format_of(env), label = label_of(env, node_name, version), status] {
+        *status = replace_small_file(disk, kFile, format, label);
+      },
+      [this, &env, status, is_first, version] {
+        if (*status) version_ = version;
+        label_at_ = env.now + kRetryDelay;
+        if (!*status && is_first)
+          env.log(Severity::kWarning, "can't label its folder: " + status->failure().message);
+      });
 }
 
 }  // namespace metalog

@@ -44,10 +44,13 @@ inline std::optional<HeldPlace> HeldPlace::of(Bytes cursor) {
 
 inline std::string HeldPlace::cursor() const { return to_hex(encoded(*this)); }
 
-// A list with such a cursor has the tags that a forgetting up to `before` has spared, though nobody holds them.
-// It gives only their names, and an empty one if that is no longer stored. From the third cluster version on.
+// A list with such a cursor has the tags that a forgetting up to `before` has spared, though nobody holds
+// them. It gives only their names, and an empty one if that is no longer stored. From the third cluster
+// version on.
 struct SparedPlace {
-  static std::optional<SparedPlace> of(Bytes cursor) { return decode<SparedPlace>(from_hex(cursor).value_or("")); }
+  static std::optional<SparedPlace> of(Bytes cursor) {
+    return decode<SparedPlace>(from_hex(cursor).value_or(""));
+  }
   std::string cursor() const { return to_hex(encoded(*this)); }
 
   HeldPlace place;

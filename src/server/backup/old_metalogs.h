@@ -1,5 +1,5 @@
-// An erasure can't be undone, and a lock's fence must not fall. So a restore looks for both in what its host's
-// folders held before. docs/protocol/backup.md has the rules.
+// An erasure can't be undone, and a lock's fence must not fall. So a restore looks for both in what its
+// host's folders held before. docs/protocol/backup.md has the rules.
 #pragma once
 
 #include <map>

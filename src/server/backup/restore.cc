@@ -27,7 +27,8 @@ class Restore : public Actor {
     const auto names = env.disk().list();
     if (!names || !names->empty()) {
       end(Failure{"can't write the restored data"});
-    } else if (Status saved = save_carried(env, options_.state.member_at(env.self)->name, options_.carried); !saved) {
+    } else if (Status saved = save_carried(env, options_.state.member_at(env.self)->name, options_.carried);
+               !saved) {
       end(saved);
     }
   }

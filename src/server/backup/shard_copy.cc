@@ -116,9 +116,7 @@ void ShardCopy::check_next_piece() {
       });
 }
 
-void ShardCopy::end_checking() {
-  enter(shared_.erasures.compacted() > 0 ? Stage::kErased : Stage::kProbing);
-}
+void ShardCopy::end_checking() { enter(shared_.erasures.compacted() > 0 ? Stage::kErased : Stage::kProbing); }
 
 std::optional<size_t> ShardCopy::first_unredacted() const {
   if (!shared_.at_cut || shared_.at_cut->count() == 0) return std::nullopt;

@@ -26,8 +26,7 @@ void Appends::start(Address client, const wire::Release& request, SeqNum tail_be
 
 // A tag that can't be read must still be releasable, so that gets only half of the time.
 void Appends::send_release(Append& append) {
-  if (append.hold != wire::HoldChange::kEnd)
-    return send(append);
+  if (append.hold != wire::HoldChange::kEnd) return send(append);
   append.stage = Stage::kLooking;
   const Time now = context_.env.now;
   set_timer(append, now + (append.caller.deadline - now) / 2);

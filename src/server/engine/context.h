@@ -17,8 +17,8 @@ struct Context {
   // Names the likeliest reason why a request reached its deadline.
   Refusal timed_out(const std::string& waiting_for) const {
     const std::string problem = feed.connected() && may_serve() ? "" : feed.problem();
-    return {wire::ErrorCode::kUnavailable,
-            problem.empty() ? text("timed out waiting for ", waiting_for) : "timed out at the engine: " + problem};
+    return {wire::ErrorCode::kUnavailable, problem.empty() ? text("timed out waiting for ", waiting_for)
+                                                           : "timed out at the engine: " + problem};
   }
 
   Env& env;

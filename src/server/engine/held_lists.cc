@@ -49,7 +49,8 @@ void HeldLists::on_fence(List& list) {
   const State& state = context_.state();
   if (list.place.shard >= state.shard_count()) return refuse(list, bad_cursor());
   if (list.spared_before && state.version() < kThirdClusterVersion)
-    return refuse(list, {wire::ErrorCode::kInvalid, "a list of spared tags needs `metalog upgrade finalize`"});
+    return refuse(list,
+                  {wire::ErrorCode::kInvalid, "a list of spared tags needs `metalog upgrade finalize`"});
   list.fenced_tail = state.tail();
   list.fenced_length = state.shard(list.place.shard).ordered.length;
   fetch(list);
@@ -114,7 +115,8 @@ std::optional<HeldLists::Place> HeldLists::end_page_of_prefix(List& list,
 
 void HeldLists::answer(List& list, const Place& next) {
   if (next.shard < context_.state().shard_count())
-    list.page.cursor = list.spared_before ? wire::SparedPlace{next, *list.spared_before}.cursor() : next.cursor();
+    list.page.cursor =
+        list.spared_before ? wire::SparedPlace{next, *list.spared_before}.cursor() : next.cursor();
   context_.clients.answer_result(list.caller, encoded(std::exchange(list.page, {})));
   slots_.release(list);
 }

@@ -26,8 +26,8 @@ class HeldLists {
     Token token = 0;
     Caller caller;
     std::string prefix;
-    TagKey from;  // Where the page begins,
-    Place place;  // and its next fetch.
+    TagKey from;                          // Where the page begins,
+    Place place;                          // and its next fetch.
     std::optional<SeqNum> spared_before;  // As in wire::SparedPlace.
     SeqNum fenced_tail;
     Offset fenced_length;

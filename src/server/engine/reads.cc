@@ -52,7 +52,8 @@ Reads::Reads(const Context& context, RollCall& roll_call, size_t early_answer_by
 void Reads::name(Read& read, Bytes tag) {
   CHECK(!read.text);
   if (context_.may_serve()) read.tag = context_.hasher()(tag);
-  if (!context_.may_serve() || context_.hasher().is_forgeable()) read.text = std::make_unique<std::string>(tag);
+  if (!context_.may_serve() || context_.hasher().is_forgeable())
+    read.text = std::make_unique<std::string>(tag);
 }
 
 Reads::Read& Reads::make_check(Token append, Bytes tag, const Caller& caller) {

@@ -61,9 +61,7 @@ void set_quota(Exchange& exchange) {
   serve(exchange, std::move(quota));
 }
 
-void remove_quota(Exchange& exchange) {
-  serve(exchange, wire::Quota{exchange.query.take_needed("tenant")});
-}
+void remove_quota(Exchange& exchange) { serve(exchange, wire::Quota{exchange.query.take_needed("tenant")}); }
 
 }  // namespace
 

@@ -180,7 +180,8 @@ Status FolderRestore::fill(Role role, Disk& folder, const Progress& progress) co
         const std::lock_guard lock(mutex);
         return reserved_bytes[device] += size_bytes;
       };
-      const RestoreOptions options{folder, manifest_, state_, carried, config_.sequencer, config_.storage, on_progress, end, reserve_room};
+      const RestoreOptions options{folder,          manifest_,   state_, carried,     config_.sequencer,
+                                   config_.storage, on_progress, end,    reserve_room};
       running.try_emplace(waiting.size(),
                           LoopOptions{config_.cluster, node->member(), loop,
                                       [options](Env& env) { return make_restore(env, options); }, end},

@@ -161,7 +161,8 @@ class State {
   // lost their disks found a second metalog. Until storage nodes have accepted it, a fence could pass a log
   // that has records off as empty. After a restore, it could miss what the hosts carry.
   bool in_use() const {
-    return std::ranges::any_of(shards_, [](const ShardState& shard) { return shard.primary_boot != BootId{}; });
+    return std::ranges::any_of(shards_,
+                               [](const ShardState& shard) { return shard.primary_boot != BootId{}; });
   }
   bool is_newly_restored() const { return !in_use() && incarnations_.last_restore(); }
   // How many replicas of a shard may fail.

@@ -1,9 +1,9 @@
 #include "server/relay/relay.h"
 
-#include "common/wire/carried.h"
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
+#include "common/wire/carried.h"
 #include "common/wire/erasure.h"
 #include "common/wire/panel.h"
 #include "common/wire/reading.h"
@@ -151,8 +151,7 @@ class Relay final : public Actor, Feed::Listener {
     for (const ShardId shard : request.tags_of) feed_.want_tags(shard, 2 * wire::kKeepaliveInterval);
     if (role_of(from) != Role::kEngine || !feed_.connected()) return;
     env_.send(from, wire::RelayLoad{publisher_.subscribed_engines()});
-    if (!feed_.missed_groups().empty())
-      env_.send(from, wire::MissedGroups{feed_.missed_groups()});
+    if (!feed_.missed_groups().empty()) env_.send(from, wire::MissedGroups{feed_.missed_groups()});
   }
 
   // The ticket is of a round that begins after this request arrived, and so after the engine's reads began.

@@ -24,7 +24,7 @@ std::optional<std::string> window_dispute(const State& state) {
 }
 
 bool Declarations::lacks_window(const entry::Boot& boot) const {
-  return          std::ranges::count(raft_.tip().declared_windows(), boot, &entry::WindowDeclaration::boot) == 0;
+  return std::ranges::count(raft_.tip().declared_windows(), boot, &entry::WindowDeclaration::boot) == 0;
 }
 
 bool Declarations::declared(const entry::Boot& boot) const {

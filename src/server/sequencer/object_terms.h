@@ -1,5 +1,6 @@
 // A log that is restored, or whose folders are put back, gives out its sequence numbers again. Unless old
-// folders show how high the lost locks' fences were, only a clock can then supply a higher one. Within one history, no clock decides the order.
+// folders show how high the lost locks' fences were, only a clock can then supply a higher one. Within one
+// history, no clock decides the order.
 #pragma once
 
 #include "server/ordering/state.h"

@@ -51,7 +51,7 @@ class Sequencer final : public Actor {
       env_.send(from, raft_.fence(*request));
     } else if (message.type == PolicyRequest::kType && role_of(from) == Role::kSequencer) {
       env_.send(from, PolicyReply{env_.boot, options_.policy});
-        env_.send(from, WindowReply{env_.boot, options_.id_window});
+      env_.send(from, WindowReply{env_.boot, options_.id_window});
     } else if (const auto twin = message.as<TwinSeen>()) {
       sightings_.note(*twin);
     } else if (raft_.receive(from, message)) {
@@ -82,7 +82,8 @@ class Sequencer final : public Actor {
     follow_role();
     env_.awaits_answer = raft_.leading() && log_.last() > log_.commit();
     publisher_.ask_for_tags(publisher_.tags_wanted());
-    return std::min({publisher_.poll(), carrier_due, clock_.wake_for(std::min({leader_due, watch_due, raft_due}))});
+    return std::min(
+        {publisher_.poll(), carrier_due, clock_.wake_for(std::min({leader_due, watch_due, raft_due}))});
   }
 
   void lost(Address peer) override {

@@ -27,8 +27,7 @@ void WindowKeeper::trim(const entry::Trim& wanted) {
   // Trims ahead of the first tick are those of a release that had no window, and so their IDs are gone.
   if (std::max(before, wanted.before) > SeqNum(1) && raft_.tip().id_window().trim_points.points.empty())
     raft_.propose(entry::WindowTick{.ids_before = before});
-  if (wanted.forget_before > before && wanted.forget_before == wanted.before &&
-      declarations_.up_to_date() &&
+  if (wanted.forget_before > before && wanted.forget_before == wanted.before && declarations_.up_to_date() &&
       window_in_effect(raft_.tip(), own_window_) == 0s)
     forgetter_.announce(wanted.before);
   if (raft_.tip().coming_forgetting() > before) return;

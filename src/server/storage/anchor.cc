@@ -110,7 +110,8 @@ Time Anchor::poll(const State& state, const SyncedLog& log) {
   // A sequencer's disk from before the change must get no consent to lead with the old members.
   if (std::exchange(members_index_, state.members_index()) != state.members_index()) hurry();
   // Fences may leap with the offset, and a restore can't tell how far.
-  if (std::exchange(fence_offset_, state.object_terms().fence_offset) != state.object_terms().fence_offset) hurry();
+  if (std::exchange(fence_offset_, state.object_terms().fence_offset) != state.object_terms().fence_offset)
+    hurry();
   if (env_.now < save_at_) return save_at_;
   saving_ = true;
   save_at_ = env_.now + kSaveInterval;

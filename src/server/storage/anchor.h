@@ -38,7 +38,8 @@ class Anchor {
   const std::string& problem() const { return problem_; }
   // Saves at the next poll. Call it when a replica comes, since an older placement would delete it.
   void hurry() { save_at_ = {}; }
-  // Call it every turn once the State has been accepted. It saves the ErasureList too. Returns when to call it again.
+  // Call it every turn once the State has been accepted. It saves the ErasureList too. Returns when to call
+  // it again.
   Time poll(const State& state, const SyncedLog& log);
 
  private:

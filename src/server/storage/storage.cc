@@ -235,7 +235,8 @@ class Storage final : public Actor, private Feed::Listener {
     if (log_->full()) health.problem = "the disk is full";
     if (is_stuck_read_only()) health.problem = tail_check_->problem();
     if (!registered_) health.problem = "the sequencers have yet to register this boot";
-    if (feed_.state().index() != MetaIndex() && !feed_.state().may_serve()) health.problem = kAwaitsSecondVersion;
+    if (feed_.state().index() != MetaIndex() && !feed_.state().may_serve())
+      health.problem = kAwaitsSecondVersion;
     if (carrier_.is_under_way(feed_.state())) health.problem = "it is passing on what its restore has found";
     if (withheld_) health.problem = withheld_->problem();
     if (leftovers_) health.problem = leftovers_->problem();

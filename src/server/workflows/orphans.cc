@@ -33,7 +33,8 @@ struct Orphans::Run : Orphan {
 
 void Orphans::bequeath(const std::vector<Orphan>& calls, const std::function<void()>& done) {
   if (calls.empty()) return done();
-  append(nlohmann::json(calls).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace), client::Hold::kHold, done);
+  append(nlohmann::json(calls).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+         client::Hold::kHold, done);
 }
 
 // A full disk refuses a further hold, and a list that a trim may take is better than none.

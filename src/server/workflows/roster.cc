@@ -58,11 +58,11 @@ void Roster::join() {
       return context_.after(Context::kPause, [this] { join(); });
     }
     position_ = tail->upto;
-      context_.log.read(client::Read::latest(kRosterTag), [this](const Reply<client::Page>& page) {
-        take_members(page ? page->first() : std::nullopt);
-        follow();
-        keep_beating();
-      });
+    context_.log.read(client::Read::latest(kRosterTag), [this](const Reply<client::Page>& page) {
+      take_members(page ? page->first() : std::nullopt);
+      follow();
+      keep_beating();
+    });
   };
   context_.log.read(client::Read::tail(), on_tail);
 }
@@ -332,8 +332,7 @@ void Roster::add_bids(Beat& beat) {
   }
   const Bids earlier = std::exchange(told_bids_, beat.claims);
   const bool are_many = std::min(earlier.size(), beat.claims.size()) > context_.options.most_repeated_bids;
-  if (are_many && told_at_ != 0 && !owes_all_bids_ && !is_stepping_down_)
-    beat.shorten(told_at_, earlier);
+  if (are_many && told_at_ != 0 && !owes_all_bids_ && !is_stepping_down_) beat.shorten(told_at_, earlier);
   for (const auto& [name, member] : members_) {
     if (!member.bids && member.last.base != 0) beat.lacks.push_back(name);
   }

@@ -68,8 +68,7 @@ void change_with(Known known, Log& log, const std::string& prefix, const std::st
       if (reply) return done(schedule);
       if (reply.error().code == ErrorCode::kIdReused) return done(old->schedule);
       if (reply.error().code != ErrorCode::kConflict) return done(reply.error());
-      change_with({reply.error().seq, known.is_advance}, log, prefix, id, change,
-                  after(reply.error(), done));
+      change_with({reply.error().seq, known.is_advance}, log, prefix, id, change, after(reply.error(), done));
     };
     log.append_one({.tag = tag,
                     .data = schedule ? schedule->data() : "",

@@ -1,6 +1,6 @@
 """All nodes are killed, and a bit of the newest record is flipped on each of the three replicas. That is more
-damage than the promises cover, and nothing tells the lost record's tag or ID. Right: the shard refuses appends
-and reads, and says why. The control spares one replica, and the shard serves.
+damage than the promises cover, and nothing tells the lost record's tag or ID. Right: the shard refuses
+appends and reads, and says why. The control spares one replica, and the shard serves.
 """
 
 import time
@@ -30,11 +30,14 @@ def appends():
 
 
 def says_why():
-    return "all its ordered entries" in str(c.status())
+    return "damaged" in "".join(map(c.log, c.named("storage")))
 
 
 if CONTROL:
     verdict(until(appends, 60), f"storage2 says {c.engine('storage2').get('/healthz')}")
 has_said = until(says_why, 30)
 read = c.engine().get(tag="orders", timeout=2)[0]
-verdict(has_said and read == 503 and not appends(), f"a read got {read}, and the status is {c.status()}")
+verdict(
+    has_said and read == 503 and not appends(),
+    f"a read got {read}, and storage2 says {c.engine('storage2').get('/healthz')}",
+)

@@ -1,13 +1,12 @@
-"""A cluster from 0.4.0 has today's release, and isn't finalized yet. After a backup, the leading sequencer is
-cut off while a job erases tags, and its host dies. The new leader acknowledges `erase person/7 --wait`. The
-backup is restored on the same three hosts, two of which say that they had the whole list. docs/backups.md:
+"""A cluster has version 1, and runs 0.4.0. After a backup, the leading sequencer is cut off while a job
+erases tags, and its host dies. The new leader acknowledges `erase person/7 --wait`. The backup is restored by
+this release on the same three hosts, two of which say that they had the whole list. docs/backups.md:
 "Erasures that came after the backup stay in force". Right: person/7 stays erased. --control: there is no job.
 """
 
 import glob
 import re
 import shutil
-import signal
 
 import kit.network
 from kit.case import BIN, CONTROL, given, in_time, must_run, old_binary, until, verdict
@@ -15,16 +14,11 @@ from metalog import request
 
 kit.network.BIN = old_binary("0.4.0")
 with kit.network.Net(shards=1, routed=True) as net:
-    kit.network.BIN = BIN
-    for name in net.names:
-        net.stop(name, signal.SIGTERM)
-        net.start(name)
-        given(until(lambda: net.cli("status", "--check").returncode == 0, 40), f"{name} didn't come back")
     client = net.client("engine1", timeout=30)
     seq = client.append("person/7", "1 Park Row").seq
     client.gather(request.append(f"visitor/{n}", "seen") for n in range(200))
     backup = net.path("backup")
-    must_run(BIN, "backup", backup, "--config", net.file)
+    must_run(kit.network.BIN, "backup", backup, "--config", net.file)
 
     job, old = net.client("engine0"), net.leader()
     tail = job.tail()
@@ -52,6 +46,7 @@ with kit.network.Net(shards=1, routed=True) as net:
     in_time(CONTROL or found[old] > found[others[0]], f"the old leader had stepped down too soon: {found}")
     for folder in glob.glob(net.dir + "/*/replaced-*"):
         shutil.rmtree(folder)
+    kit.network.BIN = BIN
     for name in net.names:
         net.start(name)
     given(until(lambda: net.cli("status", "--check").returncode == 0, 60), "it didn't start")

@@ -42,7 +42,9 @@ with kit.network.Net(shards=1, engines=1, routed=True) as net:
         status, page = net.http(engine).get(tag="person/7", upto=seq, timeout=8)
         return status, status == 200 and any(record.get("data") for record in page["records"])
 
-    has_first_version = lambda: "version 1" in str(net.http("extra").get(tag="person/7", timeout=1)[1])
+    def has_first_version():
+        return "version 1" in str(net.http("extra").get(tag="person/7", timeout=1)[1])
+
     given(until(lambda: attempt(has_first_version) is True, 40), "it has no metalog: " + net.log("extra"))
     if not CONTROL:
         net.cut(["extra"], net.names)

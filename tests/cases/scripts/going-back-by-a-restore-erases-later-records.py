@@ -1,7 +1,8 @@
 """A cluster of 0.5.0 is backed up, upgraded and finalized. A trim passes a held account, and its first two
 records are erased with `--upto`. The operator then goes back as docs/operations.md says: restores the backup,
-starts it, and goes back to 0.5.0. Right: the account's four later records are still there, since an erasure "covers the tag's
-records up to its `upto`". --control: there is no trim. METALOG_OLD_BINARY names the old program.
+starts it, and goes back to 0.5.0. Right: the account's four later records are still there, since an erasure
+"covers the tag's records up to its `upto`". --control: there is no trim. METALOG_OLD_BINARY names the old
+program.
 """
 
 import glob

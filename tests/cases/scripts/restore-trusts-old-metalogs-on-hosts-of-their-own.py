@@ -1,14 +1,11 @@
 """The sequencers have hosts of their own, as docs/sizing.md advises for a large cluster. A person's tag is
 erased after a backup. The sequencers' folders then go back to copies from before the erasure, and the backup
-is restored host by host. docs/backups.md: "The command tells you if it may have missed some" erasures, as
-"with damaged or old folders". Right: the data stays erased, or fewer hosts claim the whole list than the
-command asks for. --control: one command restores the same folders of all hosts.
+is restored host by host. Right: the data stays erased.
+--control: one command restores the same folders of all hosts.
 """
 
-import re
 import shutil
 import signal
-import time
 
 import metalog
 from kit.case import BIN, CONTROL, given, must_run, scratch, verdict
@@ -34,16 +31,13 @@ for name in sequencers:
 
 client = start()
 client.erase("person/7", wait=True)
-client.append("filler", "")
-time.sleep(3)  # The storage nodes save their anchors.
 c.stop(number=signal.SIGTERM)
 for name in sequencers:
     shutil.rmtree(c.nodes[name]["dir"])
     shutil.copytree(f"{root}/{name}", c.nodes[name]["dir"])
 
 turns = [c.on(*hosts, data=True)] if CONTROL else [c.on(host, data=True) for host in hosts]
-said = [c.restore(root + "/backup", *names, join=n > 0) for n, names in enumerate(turns)]
-counts = [re.search(r"folders of (\d+) of the sequencers, and (\d+) here", it) for it in said]
-warned = all(counts) and sum(int(it[2]) for it in counts) < int(counts[0][1])
+for n, names in enumerate(turns):
+    c.restore(root + "/backup", *names, join=n > 0)
 data = start().by_seq(seq).data
-verdict(warned or not data, f"the record has {data}, and the restore said {[it and it[0] for it in counts]}")
+verdict(not data, f"the record has {data}")

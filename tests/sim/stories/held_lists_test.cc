@@ -54,10 +54,14 @@ struct SparedTags : Story {
     }
     return names;
   }
-  void forget(SeqNum before) { carry_out(cluster, wire::TrimCommand{before, true}); }
+  void forget(SeqNum before) {
+    trim(before, true);
+    carry_out(cluster, wire::TrimCommand{before, true});
+  }
   // The replicas then rewrite their held files.
   void fill() {
-    for (int i = 0; i < 400; ++i) append(i % 2 == 0 ? tag : other_tag, text(cluster.state().tail()), {.data = std::string(1000, 'd')});
+    for (int i = 0; i < 400; ++i)
+      append(i % 2 == 0 ? tag : other_tag, text(cluster.state().tail()), {.data = std::string(1000, 'd')});
     cluster.run_for(16s);
   }
 };
@@ -65,7 +69,8 @@ struct SparedTags : Story {
 TEST_F(SparedTags, AreExactlyThoseThatAForgettingLeavesThoughNobodyHoldsThem) {
   std::set<std::string> late;
   for (int i = 0; i < 600; ++i) late.insert(text("late/", i));
-  for (const char* name : {"early", "held", "used again"}) append(name, "open", {.hold = wire::HoldChange::kHold});
+  for (const char* name : {"early", "held", "used again"})
+    append(name, "open", {.hold = wire::HoldChange::kHold});
   for (const std::string& name : late) append(name, "open", {.hold = wire::HoldChange::kHold});
   ASSERT_TRUE(engine(0).insist(Release{"early"}).ok());
   fill();

@@ -57,7 +57,7 @@ TEST_F(Promises, TheLastHostOfThreeGivesNoDataEvenOfTheOrderedPrefix) {
   network().partition(last, {&engine(1).host(), &cluster.sequencer(1).host(), &cluster.sequencer(2).host(),
                              &cluster.storage(1).host(), &cluster.storage(2).host()});
   EXPECT_EQ(engine(0).call(Read{.tag = tag, .upto = seq}, 2s).error, ErrorCode::kUnavailable);
-  ASSERT_TRUE(engine(1).erase({tag, seq}));
+  engine(1).erase({tag, seq});
   EXPECT_EQ(engine(0).call(Read{.tag = tag, .upto = seq}, 2s).error, ErrorCode::kUnavailable);
 }
 

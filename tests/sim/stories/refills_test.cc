@@ -121,16 +121,14 @@ TEST_F(FullLaggardWithoutAScrub, FirstGivesItsPeersARecordThatOnlyItHas) {
   EXPECT_EQ(read_from(small, late).records.size(), 1);
 }
 
-// The first cluster version packs no segments.
 struct AllFull : Refills {
-  explicit AllFull(const SoftwareRelease& release = {"first", kFirstClusterVersion})
+  explicit AllFull(bool packs = false)
       : Refills({.shards = 8,
-                 .log = {.segment_bytes = 128 * kKiB, .capacity_bytes = 4 * kMiB},
-                 .release = release}) {}
+                 .log = {.segment_bytes = 128 * kKiB, .capacity_bytes = 4 * kMiB, .packs = packs}}) {}
 };
 
 struct AllFullAndPacking : AllFull {
-  AllFullAndPacking() : AllFull(this_release()) {}
+  AllFullAndPacking() : AllFull(true) {}
 };
 
 TEST_F(AllFullAndPacking, ANewNodeRelievesThemAndNoneGivesUpItsCopies) {

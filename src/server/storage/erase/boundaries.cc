@@ -110,8 +110,7 @@ Boundaries::Progress Boundaries::turn_round(Search& search) const {
     return Progress::kWaiting;
   }
   if (erasure.spared.size() <= kMaxSpared) return Progress::kDone;
-  if (std::exchange(search.is_narrowed, true))
-    return Progress::kTooOld;
+  if (std::exchange(search.is_narrowed, true)) return Progress::kTooOld;
   erasure.spared = {};
   search.narrowing.emplace();
   search.searched = {};

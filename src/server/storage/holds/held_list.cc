@@ -95,7 +95,8 @@ Lookup list_held(const Context& context, TagHistory& history, const wire::Fetch&
       cursor = tag;
       break;
     }
-    lookup = std::max(lookup, fetch.backward ? lister.add_if_spared(tag) : lister.add_if_held(tag, fetch.after));
+    lookup =
+        std::max(lookup, fetch.backward ? lister.add_if_spared(tag) : lister.add_if_held(tag, fetch.after));
     if (lister.cut_at) {
       cursor = tag;
       break;

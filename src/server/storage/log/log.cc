@@ -278,7 +278,9 @@ class SegmentedLog final : public Log {
 
   std::vector<LogUsage> usages() override { return usages_.live(); }
   uint64_t measured_bytes() const override { return usages_.measured_bytes(); }
-  void pack() override { sweeper_.want_packing(); }
+  void pack() override {
+    if (shared_.options.packs) sweeper_.want_packing();
+  }
   void limit_segments(size_t size_bytes) override { space_.limit_segments(size_bytes); }
 
   Time poll() override {

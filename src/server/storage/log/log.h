@@ -28,6 +28,7 @@ struct LogOptions {
   size_t write_depth = 2;          // Writes in flight, from 1 to 4.
   Duration linger = 1ms;           // How long a busy log may wait to fill a block.
   unsigned reserve_percent = 100;  // Of the room that it usually leaves free on the disk.
+  bool packs = true;               // Only the tests of refills turn it off, since packing would spare them.
   bool keeps_remnants = false;     // Storage sets it from the second cluster version on.
 };
 

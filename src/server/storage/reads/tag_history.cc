@@ -159,7 +159,8 @@ Lookup TagHistory::name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name) {
   Location chunk;
   Lookup lookup = holds().file().find_hold(tag, stored, chunk);
   if (lookup != Lookup::kReady) return lookup;
-  if (stored.state() == HoldState::kHeld || (stored.state() == HoldState::kEnded && stored.newest == newest_hold))
+  if (stored.state() == HoldState::kHeld ||
+      (stored.state() == HoldState::kEnded && stored.newest == newest_hold))
     return holds().file().read(tag, SeqNum(), chunk, name);
   lookup = find(tag, {newest_hold - 1, newest_hold, 1}, scratch_);
   if (lookup != Lookup::kReady) return lookup;

@@ -40,8 +40,7 @@ Lookup Admission::find_loss_by_command(const TagKey& tag, SeqNum since, bool& lo
 
 Lookup Admission::find_held_repeat(const RecordView& record, SeqNum& kept) {
   Lookup all = Lookup::kReady;
-  if (record.also.empty() || !replica_log_.holds().any())
-    return all;
+  if (record.also.empty() || !replica_log_.holds().any()) return all;
   const uint32_t hash = context_.further_hash(record);
   record.for_each_also([&](Bytes also) {
     const TagKey tag = context_.key_of(also);
@@ -161,8 +160,7 @@ Ruling Admission::rule_on_hold(const Proposal& proposal, HoldChange change) {
     if (hold.state() != HoldState::kHeld)
       return {Ruling::Kind::kAnswer, {.status = AppendStatus::kTooMuchHeld}};
   }
-  const wire::Holder holder =
-      with_renewing(proposal.conditions.holder, true);
+  const wire::Holder holder = with_renewing(proposal.conditions.holder, true);
   return {.hold = {HoldChange::kHold, tag, may_gain_records(tag) ? SeqNum::max() : last, forgotten,
                    known_forgetting, holder, hold_.ended_at()}};
 }

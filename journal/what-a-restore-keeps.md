@@ -1,0 +1,67 @@
+# What a restore keeps, and leaving the first cluster version
+
+Ten open bugs concerned restores, forgetting and old data. Four rules ended five of them and two later ones. The other five are refusals that no server can avoid.
+
+## Nothing is served at version 1
+At version 1 a cut-off engine gave erased data, and a restore lowered a lock's fence from 41 to 2. Both had fixes that version 1 could not write.
+
+| option | verdict |
+| --- | --- |
+| Refuse each request in the engine while the version is 1. | The prototype did that. A request that came before the engine had any metalog was already waiting, and would have been served. Old data would also have opened with errors. |
+| Let no fence pass, and make every request wait for one. | Chosen. It is one condition in the feed, and covers relays and backups too. A call just waits for the second in which the leader raises the version. |
+| Raise the version without the nodes that are down. | Not built. It would halt the nodes of 0.4.0 on the far side of a partition, and take away the way back. |
+
+A restore adds the upgrade to its own entries, so it waits for no node, and always pauses the file's functions. About 50 gates and their tests went.
+The stories that needed a cluster to *write* at version 1 can't be told any more. The archives of 0.4.0, and the cases that take its program, check the readers.
+
+## Erasures add up
+Only sequencers had the list of erasures, and the hosts of a restore competed: each wrote as many uncommitted entries as its list weighed, and the longest log won. Old copies of the sequencers' folders, or a deposed leader's long list, then brought erased data back.
+
+Now storage folders keep the list too, and every new folder carries its host's findings to the leader. [The protocol](../docs/protocol/backup.md#what-a-restore-must-not-undo) has the steps.
+
+- The first prototype put carried erasures into the eraser's usual line, and deadlocked: that line waits for a replica's report, and the replicas waited for the erasures.
+- The prototype kept the longest log for sequencers. That orders only one thing, and there are now two. So sequencers carry too, and the weights went.
+- A sequencer can't hold back as a storage loop does, since the leader needs its acknowledgements. So the leader waits for each sequencer's word. Any later leader can tell that it must too, because no shard has a primary yet.
+- The way back from a finalized upgrade was to restore with the new release and start the old one, which would ignore the carried file without a word. Keeping the weights beside the new rule would have served that, at the price of two rules. The folder's label refuses the old release instead, until the new one has run once.
+- The prototype let a failure to save the list block the anchor, and so every purge on a full disk. Now the purge goes on, and a restore sees from the count of purged erasures that the list is stale.
+
+## Fences
+A leader whose clock was an hour ahead raised the fences by an hour. A restore of an earlier backup then went by the right time, and lowered them.
+
+| option | verdict |
+| --- | --- |
+| Carry the highest fence of the old folders. | Chosen. It needs no clock. A storage folder knows the tail only to a second, so it adds two seconds' worth. |
+| Add a fixed leap at each restore. | Two restores of one backup on new hosts would give the same fences. |
+| Add the time since the last record at each election by all. | The log's time stands still while the cluster is down, so each restart in a row would add the whole outage again. |
+| Add the time since the backup, in the restore alone. | Chosen too, for new hosts. Fences that were ahead in the backup stay as far ahead. |
+| Raise the fences by a majority's clocks. | Not built. The votes carry no clocks, and the offset must be ordered before the first fence passes. |
+
+On new hosts, nothing can tell that a clock was ahead *after* the backup. The command says so.
+
+Reading the lock showed a race that the prototype had too. A restored leader gave fences at once, so an engine could read a lock, and compute its next fence, before it had applied what was carried. A restored log now counts as in use only once a shard has a primary.
+
+## Restarts
+A checkpoint of 0.4.0 looks like one that no restore has touched, so a missing `restored` proved nothing. A restart now needs force for every round that began within the backup, and for every checkpoint and child that lacks `whole`.
+The SDKs write that mark only in a cluster that has been restored. An earlier one would be useless: a later restore either has that record in its backup, or loses it.
+
+## Five refusals
+| refusal | why no server can do better |
+| --- | --- |
+| The last host of three gives no data. | It hears the same whether the others are dead, or have acknowledged an erasure. Otherwise an erasure must wait for every host, or safety rests on a lease. |
+| A reader behind a forgetting gets a needless `trimmed`. | An exact answer for n forgotten tags must tell 2^n histories apart, and so keep a bit for each for ever. |
+| A forgetting spares a tag that was released after its trim. | A stray attempt and a new call have the same tag, ID and date, and only a trim raises the date. [Its note](bugs/forgetting-misses-a-released-tag.md) has the trials. |
+| A forged twin keeps a tag out of an old cluster. | A marker has a key and no text, so any new key must give a tag its twin's past, or hide its own. |
+| Damage to the newest block of every replica stops a shard. | The lost record's tag and ID are unknown, so any read might hide it, and any append might repeat it. |
+
+The command now lists the spared tags with the walk behind `metalog held`. A held file used to drop a tag's name when its hold ended, so it keeps that of a tag which a forgetting may spare.
+
+## Where these rules meet other features
+| feature | what happens |
+| --- | --- |
+| trims, holds | Carried erasures are limited to the backup's records, and keep what they spared. |
+| erasures | They go in parts of one entry's weight. The list on storage is as short as the metalog's, and the command notices a gap. |
+| a second restore | It reads the carried file of a restore that was never started. |
+| a host that joins late | It passes on what it knows while the others serve. Its own loops serve only afterwards. |
+| upgrades | 0.5.0 never reads the list, and a stale one only adds fewer erasures. Spared tags are listed from version 3 on. |
+| quotas | The leader ignores reports of use at version 1, and engines repeat them. |
+| late attempts | A carried message names its restore, and changes nothing under another. |
