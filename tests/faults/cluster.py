@@ -46,7 +46,6 @@ class Client:
     binary: Path
     folder: Path  # For histories and logs.
     target: list[str]
-    finalized_at_ns: int = 0  # Until then the cluster followed the rules of 0.4.0.
 
     def run(self, *command: str) -> str:
         return run(self.binary, *command, *self.target)

@@ -57,8 +57,6 @@ class Recorder:
 def check(client: Client, partial: bool = False) -> None:
     files = sorted(client.folder.glob("*.history"))
     options = ["--partial"] if partial else []
-    if client.finalized_at_ns:
-        options += ["--finalized-at", str(client.finalized_at_ns)]
     if subprocess.run([client.binary, "check", "--no-past", *files, *options], check=False).returncode:
         raise Failed("metalog check failed")
     log("checked")

@@ -8,7 +8,6 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
-from dataclasses import replace
 from pathlib import Path
 
 import backups
@@ -18,8 +17,6 @@ from cluster import PATIENCE_S, Cluster, Failed, Node, log, open_cluster
 
 ROLES = ("sequencer", "storage", "engine", "relay")
 HALTED = 3
-FIRST_CLUSTER_VERSION = 1
-NOT_YET = sys.maxsize
 
 
 class Upgrade(random_faults.Rounds):
@@ -34,7 +31,6 @@ class Upgrade(random_faults.Rounds):
     def run(self, meanwhile: Callable[[], None]) -> None:
         cluster = self._cluster
         version = cluster.leaders_status()["cluster_version"]
-        self._note_finalizing(version, NOT_YET)
         for binary in self._new, self._old, self._new:
             self._roll(binary, meanwhile)
         self._await("an upgrade that is ready", lambda: (cluster.status()["upgrade"] or {}).get("ready"))
@@ -42,7 +38,6 @@ class Upgrade(random_faults.Rounds):
             self._restore_with_the_old_release()
         labels = {path: path.read_bytes() for node in cluster.nodes for path in node.data.glob("*/owner")}
         self._await("the end of the upgrade", lambda: cluster.client.run("upgrade", "finalize"))
-        self._note_finalizing(version, time.time_ns())
         self._await("a new version", lambda: cluster.leaders_status()["cluster_version"] > version)
         self._await("new labels", lambda: all(path.read_bytes() != old for path, old in labels.items()))
         self.run_one(meanwhile)
@@ -52,11 +47,6 @@ class Upgrade(random_faults.Rounds):
             node.kill()
             node.start()
         cluster.wait_until_healthy()
-
-    def _note_finalizing(self, old_version: int, time_ns: int) -> None:
-        """Only at the first version does a `release --before` also cut the tag's next hold."""
-        if old_version == FIRST_CLUSTER_VERSION:
-            self._cluster.client = replace(self._cluster.client, finalized_at_ns=time_ns)
 
     def _hosts(self) -> list[list[Node]]:
         rows = itertools.zip_longest(*map(self._cluster.of_role, ROLES))
