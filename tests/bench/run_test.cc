@@ -3,11 +3,13 @@
 
 #include <gmock/gmock.h>
 
+#include <filesystem>
 #include <future>
 
 #include "bench/load/contents.h"
 #include "bench/load/report.h"
 #include "client/fake/fake_cluster.h"
+#include "common/base/text.h"
 
 namespace metalog::bench {
 namespace {
@@ -139,6 +141,121 @@ TEST(MainJob, HandsShipmentsBetweenProcesses) {
     EXPECT_EQ(merged->totals.wrong_answers + merged->error_count(), 0U) << text_report(*merged);
     EXPECT_EQ(merged->totals.processes, 2U);
     if (has_handed_over) return;
+  }
+}
+
+// An aged log's file, which is removed at the end.
+class DeepJob : public testing::Test {
+ protected:
+  void TearDown() override { std::filesystem::remove(path_); }
+
+  Settings deep(const FakeCluster& cluster, JobKind job) const {
+    Settings settings = settings_for(cluster, job);
+    settings.shipments_path = path_;
+    settings.live = 200;
+    settings.cold_after_records = 100;
+    settings.lengths = settings.paces = settings.sizes = Spread::kPareto;
+    return settings;
+  }
+
+  static uint64_t cold_resumes(const Results& results) {
+    uint64_t count = 0;
+    for (const Window& window : results.windows) count += window.all().cold_resume.count();
+    return count;
+  }
+
+  const std::string path_ = text(testing::TempDir(), "metalog-shipments-", getpid());
+};
+
+TEST_F(DeepJob, GoesOnWithAnAgeingsShipments) {
+  const FakeCluster cluster(2);
+  const Results aged = *run(deep(cluster, JobKind::kAge));
+  expect_flawless(aged);
+  EXPECT_EQ(aged.totals.steps, 2000U);
+  EXPECT_EQ(aged.totals.records, 0U);
+
+  Settings resume = deep(cluster, JobKind::kResume);
+  resume.least_records = resume.most_records = 3;
+  resume.replays = 2;
+  const Results resumed = *run(resume);
+  expect_flawless(resumed);
+  EXPECT_EQ(cold_resumes(resumed), 2U);
+  EXPECT_EQ(resumed.totals.records, 6U);
+
+  // A resume leaves its shipment warm.
+  resume = deep(cluster, JobKind::kResume);
+  expect_flawless(*run(resume));
+  EXPECT_EQ(run(resume).failure().message, "no such shipment is cold");
+}
+
+TEST_F(DeepJob, AgesWithOneReadInAStepIfAsked) {
+  const FakeCluster cluster(2);
+  Settings settings = deep(cluster, JobKind::kAge);
+  settings.ages_with_reads = true;
+  settings.window_seconds = 1e6;
+  const Results results = *run(settings);
+  expect_flawless(results);
+  EXPECT_EQ(results.windows.at(0).all().read.count(), 2000U);
+}
+
+TEST_F(DeepJob, HasTheStatedSharesOfColdResumes) {
+  const FakeCluster cluster(2);
+  expect_flawless(*run(deep(cluster, JobKind::kAge)));
+  const auto share_of = [](const Settings& settings) {
+    const Results results = run_steps(settings, 10'000);
+    expect_flawless(results);
+    return static_cast<double>(cold_resumes(results)) / static_cast<double>(results.totals.steps);
+  };
+  Settings settings = deep(cluster, JobKind::kSteps);
+  for (const double fraction : {0.02, 0.3}) {
+    settings.cold_fraction = fraction;
+    EXPECT_NEAR(share_of(settings), fraction, 0.01 + fraction / 10);
+  }
+  // A shipment's first wake has nothing to resume, and its last may be short.
+  settings.cold_fraction.reset();
+  settings.cold_after_records = 0;
+  settings.wake_steps = 4;
+  settings.lengths = Spread::kFixed;
+  EXPECT_NEAR(share_of(settings), 0.2, 0.03);
+}
+
+TEST_F(DeepJob, MissesARecordThatAnEarlierRunWrote) {
+  const FakeCluster cluster(1, Lie::kMissingRecord);
+  ASSERT_TRUE(run(deep(cluster, JobKind::kAge)));
+  EXPECT_THAT(run(deep(cluster, JobKind::kResume))->wrong_examples,
+              testing::Contains(testing::HasSubstr("record is missing")));
+}
+
+TEST_F(DeepJob, RefusesAFileThatIsNotThisLogs) {
+  const FakeCluster cluster(1);
+  const auto refusal = [](const Settings& settings) { return run(settings).failure().message; };
+  Settings settings = deep(cluster, JobKind::kSteps);
+  EXPECT_THAT(refusal(settings), testing::HasSubstr("`bench age` makes it"));
+  ASSERT_TRUE(run(deep(cluster, JobKind::kAge)));
+  const FakeCluster other(1, Lie::kNone, 2);
+  EXPECT_THAT(refusal(deep(other, JobKind::kSteps)), testing::HasSubstr("another cluster's"));
+  settings.several_tag_fraction = 0.1;
+  EXPECT_THAT(refusal(settings), testing::HasSubstr("need --several-tags 0.2"));
+  std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 1);
+  EXPECT_THAT(refusal(settings), testing::HasSubstr("is damaged"));
+  std::filesystem::resize_file(path_, 0);
+  EXPECT_THAT(refusal(settings), testing::HasSubstr("cut short"));
+}
+
+TEST(Spreads, HaveAMeanOfOneAndTheirTails) {
+  constexpr int kDraws = 2'000'000;
+  for (const auto& [spread, over_33] :
+       {std::pair(Spread::kFixed, 0.0), {Spread::kLogNormal, 0.00003}, {Spread::kPareto, 0.001}}) {
+    Random random(1);
+    double sum = 0;
+    double large = 0;
+    for (int i = 0; i < kDraws; ++i) {
+      const double factor = draw(spread, random);
+      sum += factor;
+      large += factor > 33 ? 1 : 0;
+    }
+    EXPECT_NEAR(sum / kDraws, 1, 0.01);
+    EXPECT_NEAR(large / kDraws, over_33, 0.0001);
   }
 }
 

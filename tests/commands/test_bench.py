@@ -24,6 +24,7 @@ class Bench(CommandCase):
     def test_reports_the_fields_that_scripts_rely_on(self) -> None:
         saved = str(self.cluster.dir / "results")
         config = str(self.cluster.dir / "cluster.toml")
+        names = [node["name"] for node in self.cluster.nodes()]
         for flags in ([], ["--rate", "500", "--config", config]):
             report = self.bench("--functions", "20", "--out", saved, *flags, seconds=2)
             for kind in ("append_ms", "read_ms"):
@@ -33,6 +34,13 @@ class Bench(CommandCase):
             self.assertGreater(report["server_cpu_us_per_step"], 0)
             self.assertEqual(report["nodes_measured"], len(self.cluster.nodes()))
             self.assertEqual(self.bench("merge", saved), report)
+            # A node that is stalled gives no metrics.
+            if report["busiest_loop"]:
+                self.assertIn(report["busiest_loop"]["name"].split("/")[0], names)
+                self.assertGreater(report["busiest_loop"]["busy"], 0)
+            # A folder in memory has no disk.
+            if report["disk"]:
+                self.assertGreater(report["disk"]["written_bytes_per_step"], 256)
         self.assertIn("twice", self.refusal("bench", "merge", saved, saved))
 
     def test_its_history_passes_the_checker_though_an_engine_dies(self) -> None:

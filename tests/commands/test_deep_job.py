@@ -1,0 +1,68 @@
+import json
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any
+
+from local_cluster import METALOG, ROOT
+
+sys.path.append(str(ROOT / "bench/deep"))
+from deep_rate import find_deep_rate
+
+
+class Servers:
+    """They carry `calm` steps a second, but `slowed` in the last 5 of every 20 s."""
+
+    def __init__(self, calm: int, slowed: int) -> None:
+        self.calm, self.slowed = calm, slowed
+        self.now = 0.0
+
+    def offer(self, rate: int, seconds: float) -> dict[str, Any]:
+        began, self.now = self.now, self.now + seconds
+        is_slowed = began % 20 + seconds > 15
+        resumes = int(rate * seconds / 10)
+        slow = resumes // 4 if rate > (self.slowed if is_slowed else self.calm) else 0
+        return {"cold_resume_ms": {"count": resumes}, "slow_cold_resumes": slow, "errors": 0, "shed": 0}
+
+
+class DeepRate(unittest.TestCase):
+    def test_is_what_holds_through_the_slow_stretches(self) -> None:
+        for calm, slowed in (20_000, 20_000), (20_000, 9000), (7000, 3000):
+            rate = find_deep_rate(Servers(calm, slowed).offer, 25_000, 0.1, 20).rate
+            self.assertTrue(0.9 * slowed <= rate <= slowed, (calm, slowed, rate))
+
+    def test_is_zero_if_nothing_holds(self) -> None:
+        self.assertEqual(find_deep_rate(Servers(0, 0).offer, 25_000, 0.1, 20).rate, 0)
+
+    def test_allows_no_failed_or_shed_step(self) -> None:
+        for trouble in "errors", "shed":
+
+            def offer(rate: int, seconds: float, trouble: str = trouble) -> dict[str, Any]:
+                return Servers(25_000, 25_000).offer(rate, seconds) | {trouble: int(rate > 23_000)}
+
+            self.assertEqual(find_deep_rate(offer, 25_000, 0.1, 20).rate, 22_500)
+
+
+class DeepJob(unittest.TestCase):
+    def test_runs_every_part_on_a_small_log(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            path = Path(folder, "report")
+            programs = ["--servers", METALOG, "--generator", METALOG, "--data", folder, "--report", str(path)]
+            small = ["--live", "3000", "--seconds", "0.2", "--shares", "0.1", "--mix", "wide"]
+            command = [ROOT / "bench/deep/run.py", *programs, *small, "--bench=--timeout 300"]
+            output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+            report = json.loads(path.read_text())
+            self.assertEqual(list(Path(folder).iterdir()), [path])
+        self.assertIn("NOT DEEP", output)
+        self.assertEqual(sum(run["steps"] for run in report["ageing"]["runs"]), 96_000)
+        self.assertGreater(report["depth"]["trimmed_before"], 19_000)
+        self.assertLessEqual(report["deep rate at 10%"]["rate"], report["closed loop"]["steps_per_s"])
+        self.assertIn("wakes", report)
+        for name in "resume of 20", "after a restart", "after a failover":
+            (run,) = report[name]["runs"]
+            self.assertEqual(run["cold_resume_ms"]["count"], run["steps"])
+            self.assertTrue(17.9 < run["records_read_per_s"] / run["steps_per_s"] < 22.1, run)
+        (herd,) = report["herd"]["runs"]
+        self.assertEqual(herd["steps"], 480)
