@@ -18,7 +18,7 @@ Three other defaults were built in both SDKs, and run against 9 open cases and 1
 Of those 33, 29 gave wrong books, mostly by a refund that was skipped with no error. The first row's wrong side is a late step, which a slightly later cancel would have allowed too.
 
 ## A handler's plain wait
-One default still loses a refund: a handler waits for a parcel's return, and the cancel interrupts that wait. The untried cure was to spare each plain wait that begins after the function was given a failure. The commit "Try sparing the plain waits that follow a failure" has it, with its script.
+One default still loses a refund: a handler waits for a parcel's return, and the cancel interrupts that wait. The untried cure was to spare each plain wait that begins after the function was given a failure. The commit bbf07745 has it, with its script.
 
 The script's 54 workflows cover three SDKs, three kinds of failure, and a step or none before the wait. Each is cancelled at the wait, and then gets its signal. A third go on to a refund, a third to a plain shipment, and a third to a cancellable one.
 
@@ -57,6 +57,7 @@ The first design took the failure for the function's result, and ran the undos. 
 
 The first version asked only that the failing code reach every step. A bad deploy can do that and still fail before a wait, whose handler would refund after a rollback. So a suspension past the point of failure also makes the cancel wait, and only `stop_steps` overrules that.
 A failure after the function was given `Cancelled` may be a handler's bug, or only `throw new Error(..., { cause })`. Waiting would strand the second, so the workflow ends, but as `failed`.
+A second reader then found wrong books in that rule. A workflow had caught its cancel and refunded by hand, and a bad deploy days later gave it up, which refunded again. So once the function has begun anything after its cancel, only `stop_steps` gives it up.
 
 A step whose result isn't JSON now fails for good, like one that is too large. Before, a deploy could mend it, but its effect was repeated until then. A restart goes on from that step.
 
@@ -68,7 +69,7 @@ A step whose result isn't JSON now fails for good, like one that is too large. B
 | Refuse any variable that has changed since the step | It stops programs that mean that. |
 | Refuse it only if a loop has changed it (chosen) | The evidence is a second undo of that code, or else the source's syntax tree. |
 
-It can't see an object that a loop fills again, or a single undo whose source isn't deployed.
+It can't see an object that a loop fills again, or a single undo whose function lies outside its loop or has no source. A second reader found that it also missed partials, methods, shared helpers and one variable that two steps use in turn, which it now finds.
 
 ## Closed signals
 The shard refuses signals while it has `workflow/closed`. Appending that again in each round would leave a gap after a trim, so checkpoints carry its number, and no run releases it. A workflow that closes its signals is about to end, so the space seldom matters.

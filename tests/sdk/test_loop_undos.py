@@ -2,6 +2,7 @@
 
 import asyncio
 import unittest
+from functools import partial
 
 import metalog
 from conformance_cluster import ConformanceCluster
@@ -101,6 +102,37 @@ class LoopUndos(unittest.TestCase):
 
         self.assert_stops(body)
 
+    def test_a_partial_of_a_method(self):
+        def body(context):
+            class Bank:
+                def refund(_, *__):
+                    self.refunds.append(name)
+
+            for name in NAMES:
+                context.step(name, str, undo=partial(Bank().refund, "in full"))
+            sell_out()
+
+        self.assert_stops(body)
+
+    def test_a_helper_that_bound_undos_share(self):
+        def body(context):
+            def refund():
+                self.refunds.append(name)
+
+            for name in NAMES:
+                context.step(name, str, undo=lambda *_, name=name: refund())
+            sell_out()
+
+        self.assert_stops(body)
+
+    def test_a_variable_that_is_used_again_for_the_next_step(self):
+        def body(context):
+            receipt = context.step("ada", str, undo=lambda *_: self.refunds.append(receipt))
+            receipt = context.step("bob", str, undo=lambda *_: self.refunds.append(receipt))
+            sell_out()
+
+        self.assert_stops(body, "receipt")
+
     def test_steps_that_begin_after_their_comprehension_has_ended(self):
         async def body(context):
             steps = [context.step(name, str, undo=lambda *_: self.refunds.append(name)) for name in NAMES]
@@ -130,6 +162,10 @@ class LoopUndos(unittest.TestCase):
             def refund(*_):
                 nonlocal count
                 self.refunds.append(count := count + 1)
+                assert current_stage() == "shipped"
+
+            def current_stage():
+                return stage
 
             receipt = context.step(
                 "fee", lambda _: "paid", undo=lambda *_: self.refunds.append(f"{receipt} {stage}")
@@ -137,7 +173,8 @@ class LoopUndos(unittest.TestCase):
             for name in NAMES[:2]:
                 count += 10
                 context.step(name, str, undo=refund)
+            context.step("tip", str, undo=lambda *_: self.refunds.append(receipt))
             stage = "shipped"
             sell_out()
 
-        self.assert_refunds(body, 21, 22, "paid shipped")
+        self.assert_refunds(body, "paid", 21, 22, "paid shipped")

@@ -118,6 +118,17 @@ class Stops(Stories):
         self.assertEqual(self.books(id), UNDONE)
 
     @story()
+    def test_only_stop_steps_gives_up_a_function_that_has_gone_on_after_its_cancel(self, prefix):
+        for how in "goes on", "next round":
+            self.begin_with(id := f"{prefix}/{how}", "broken", how)
+            self.cancel(id)
+            self.assertIn("'to'", self.call(id, "broken", status=500)["text"])
+            self.assertNotIn("undo charge", self.books(id))
+            self.cancel(id, stop_steps=True)
+            self.call(id, "broken")
+            self.assert_ends(id, "cancelled")
+
+    @story()
     def test_a_cancel_waits_for_code_that_reaches_each_step(self, prefix):
         for fails in [], ["charge"]:
             self.begin_with(id := f"{prefix}/{len(fails)}", "broken", "error", status=500, fails=fails)

@@ -39,6 +39,9 @@ export function endsByCancel(replay: Replay, failure: unknown): boolean {
   if (failure instanceof GaveUp) return true;
   if (!replay.mayGiveUp(failure) || failure instanceof HistoryMismatch || failure instanceof Suspect)
     return false;
-  if (failure instanceof MetalogError) return failure.code === "too_large" || failure.code === "invalid";
-  return !(failure instanceof Undecided) || !!replay.interruption.stop() || replay.followsGivingUp;
+  if (failure instanceof MetalogError && failure.code !== "too_large" && failure.code !== "invalid")
+    return false;
+  // A function that has gone on may have refunded by hand, or have chosen to deliver.
+  const needsOperator = failure instanceof Undecided || replay.interruption.hasGoneOn;
+  return !needsOperator || !!replay.interruption.stop() || replay.followsGivingUp;
 }

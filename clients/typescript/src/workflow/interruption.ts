@@ -44,6 +44,8 @@ export class Chain {
 export class Interruption {
   wasGiven = false;
   gaveCancel = false;
+  /** It has begun an operation since it was given the cancel. */
+  hasGoneOn: boolean;
   /** What the branches get, once the function has ended. */
   end: Content | undefined;
   readonly #history: History;
@@ -60,6 +62,7 @@ export class Interruption {
     this.#beliefs = beliefs;
     // An earlier release gives the workflow a second cancel, if a trim has let one in.
     this.#wasCancelled = !!history.start.was_cancelled && (!history.cancel || beliefs.hold("one cancel"));
+    this.hasGoneOn = this.#wasCancelled;
   }
 
   /** Whether the workflow has been given it. */

@@ -54,6 +54,8 @@ def _ends_by_cancel(replay: Replay, failure: Exception) -> bool:
         return True
     if not replay.may_give_up(failure) or isinstance(failure, HistoryMismatch | Suspect):
         return False
-    if isinstance(failure, MetalogError):
-        return failure.code in ("too_large", "invalid")
-    return not isinstance(failure, Undecided) or bool(replay.interruption.stop() or replay.follows_giving_up)
+    if isinstance(failure, MetalogError) and failure.code not in ("too_large", "invalid"):
+        return False
+    # A function that has gone on may have refunded by hand, or have chosen to deliver.
+    needs_operator = isinstance(failure, Undecided) or replay.interruption.has_gone_on
+    return not needs_operator or bool(replay.interruption.stop() or replay.follows_giving_up)

@@ -47,6 +47,7 @@ class Interruption:
         self._was_cancelled = "was_cancelled" in history.start and (
             not history.cancel or recorder.beliefs.hold("one cancel")
         )
+        self.has_gone_on = self._was_cancelled  # It has begun an operation since it was given the cancel.
         self._has_returned = False
         self._late_steps: dict[str, int] = {}
         self._refused_waits = 0

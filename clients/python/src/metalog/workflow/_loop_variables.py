@@ -9,8 +9,9 @@ import contextlib
 import dis
 import linecache
 from collections import Counter
-from collections.abc import Collection
-from types import CellType, CodeType, FunctionType
+from collections.abc import Collection, Iterator
+from functools import partial
+from types import CellType, CodeType, FunctionType, MethodType
 from typing import NamedTuple
 
 from .._handover import SCALARS
@@ -37,16 +38,13 @@ class _Variable(NamedTuple):
         instructions = dis.get_instructions(self.reader)
         return any((it.opname, it.argval) == ("STORE_DEREF", self.name) for it in instructions)
 
-    def is_assigned_in_readers_loop(self) -> bool:
-        try:
-            module = ast.parse("".join(linecache.getlines(self.reader.co_filename)))
-        except (SyntaxError, ValueError):  # The file has been replaced.
-            return False
+    def is_set_by_a_loop(self, is_shared: bool) -> bool:
+        """Undos that share a helper may mean to see its variables change, so that takes a loop too."""
+        if is_shared and self.is_direct:
+            return True
         line = self.reader.co_firstlineno
-        loops = (it for it in ast.walk(module) if isinstance(it, _LOOPS))
-        around = (it for it in loops if it.lineno <= line <= (it.end_lineno or 0))
-        names = (it for loop in around for it in ast.walk(loop) if isinstance(it, ast.Name))
-        return any(it.id == self.name and isinstance(it.ctx, ast.Store) for it in names)
+        loops = _loops_that_assign(self.name, self.reader.co_filename)
+        return any(is_shared or (self.value is not _UNSET and line in lines) for lines in loops)
 
 
 class LoopVariables:
@@ -55,26 +53,50 @@ class LoopVariables:
 
     def note(self, step: str, undo: object) -> None:
         """Call it as the workflow hands the undo over, and not later in a coroutine."""
-        functions = [undo] if isinstance(undo, FunctionType) else []
-        for function in functions:
-            for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-                value = _value_of(cell)
-                self._all.append(_Variable(step, name, function.__code__, function is undo, cell, value))
-                if isinstance(value, FunctionType) and value not in functions:
-                    functions.append(value)
+        functions = _functions_in(undo)
+        direct = len(functions)
+        for index, function in enumerate(functions):
+            cells = function.__closure__ or ()
+            for name, cell in zip(function.__code__.co_freevars, cells, strict=True):
+                self._all.append(
+                    _Variable(step, name, function.__code__, index < direct, cell, _value_of(cell))
+                )
+            for value in (*map(_value_of, cells), *(function.__defaults__ or ())):
+                functions += [it for it in _functions_in(value) if it not in functions]
 
     def check(self, undone_steps: Collection[str]) -> None:
-        uses = Counter((it.reader, id(it.cell)) for it in self._all if it.is_direct)
+        uses = Counter((it.reader, id(it.cell)) for it in self._all)
+        readers = Counter(id(it.cell) for it in self._all if it.is_direct)
         changed = (it for it in self._all if f"{it.step}" in undone_steps and it.has_changed())
         for (reader, cell), it in {(it.reader, id(it.cell)): it for it in changed}.items():
-            is_in_loop = uses[reader, cell] > 1 or (
-                it.value is not _UNSET and it.is_assigned_in_readers_loop()
-            )
-            if is_in_loop and not it.is_assigned_by_reader():
+            is_reused = it.is_direct and readers[cell] > 1 and it.value is not _UNSET and it.value is not None
+            is_wrong = is_reused or it.is_set_by_a_loop(is_shared=uses[reader, cell] > 1)
+            if is_wrong and not it.is_assigned_by_reader():
                 raise Undecided(
-                    f"the undo of the step {it.step!r} reads {it.name!r}, which its loop has changed since: "
+                    f"the undo of the step {it.step!r} reads {it.name!r}, which has changed since that step: "
                     f"bind it, as in `lambda key, done, {it.name}={it.name}: ...`, or use `done.value`"
                 )
+
+
+def _functions_in(value: object) -> list[FunctionType]:
+    if isinstance(value, partial):
+        return [
+            it for part in (value.func, *value.args, *value.keywords.values()) for it in _functions_in(part)
+        ]
+    function = value.__func__ if isinstance(value, MethodType) else value
+    return [function] if isinstance(function, FunctionType) else []
+
+
+def _loops_that_assign(name: str, file: str) -> Iterator[range]:
+    """Their lines."""
+    try:
+        module = ast.parse("".join(linecache.getlines(file)))
+    except (SyntaxError, ValueError):  # The file has been replaced.
+        return
+    for loop in (it for it in ast.walk(module) if isinstance(it, _LOOPS)):
+        stores = (it for it in ast.walk(loop) if isinstance(it, ast.Name) and isinstance(it.ctx, ast.Store))
+        if any(it.id == name for it in stores):
+            yield range(loop.lineno, (loop.end_lineno or 0) + 1)
 
 
 def _value_of(cell: CellType) -> object:
