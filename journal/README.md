@@ -76,6 +76,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [dead-shards](dead-shards.md): Freeing space while a shard is down.
 - [strays-and-trims](strays-and-trims.md): The first rule that kept refusals true through a trim, since replaced by dates.
 - [dating-appends](dating-appends.md): Stopping a delayed append from landing twice after a trim.
+- [chosen-ids](chosen-ids.md): Remembering the IDs of signals, operations and workflows for a day, and giving two clusters' steps different keys.
 - [window-of-request-ids](window-of-request-ids.md): Keeping an ID taken for a while after its record, in place of freeing it at an exact instant.
 - [late-calls](late-calls.md): The same for erasures, trims, releases and workflows' calls, and erasing in bulk.
 - [holds](holds.md): Keeping a tag past the retention.
@@ -134,6 +135,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [one-admission-for-calls](one-admission-for-calls.md): Every call of the API passes one admission.
 
 ## Clients and workflows
+- [parked-jobs](parked-jobs.md): Keeping jobs that await a retry out of a queue's value.
 - [shared-state](shared-state.md): Combining a busy key's operations in the engine, and transactions, queues and locks on top of the log.
 - [client-outcomes](client-outcomes.md): When a client may say that an append had no effect.
 - [clients-on-real-hosts](clients-on-real-hosts.md): Clients under forks, stalls, slow names and slow links.

@@ -84,6 +84,9 @@ class Session {
   Mark mark() const;
   // The tail of the last backup that the log was restored from, or zero. It is known after a read.
   uint64_t restored_at() const;
+  // What a workflow's start mixes into its steps' keys, or zero. If it is still empty after a read, it is
+  // zero.
+  std::optional<uint64_t> cluster_name() const;
   // How many attempts have been repeated.
   uint64_t retries() const;
   // For an engine's own HTTP server: the `overloaded` or `disk_full` that is making it repeat attempts, if

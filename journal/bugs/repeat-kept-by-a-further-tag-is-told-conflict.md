@@ -1,7 +1,5 @@
 # A repeat that a further tag keeps is told `conflict`
 
-**Open.** It makes no second record.
-
 **Found by.** A model acting as a tester.
 
 **How it showed.** Seats were booked with `if_last=0`, each with a held customer as a further tag. After a trim and the window, a repeat got `conflict` if the customer was on another shard, and `trimmed` if it was on the same.
@@ -15,6 +13,6 @@
 
 Both were taken back. Their four bugs hit ordinary conflicts, which 0.4.0 answers at once, while this one needs a repeat that outlasts a trim and the window.
 
-**Left to try.** A message of its own for the question, which carries no data and takes no credit.
+**Fix.** See [chosen-ids](../chosen-ids.md).
 
-**Test.** The case of this name is an expected failure.
+**Test.** The case of this name.

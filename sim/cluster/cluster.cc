@@ -95,6 +95,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                   .index = options_.index,
                                   .live_bytes = options_.live_bytes,
                                   .id_grace_records = options_.id_grace_records,
+                                  .chosen_ids_age = options_.chosen_ids_age,
                                   .turn_requests = options_.turn_requests,
                                   .checks_short_paths = true});
       case Role::kRelay:

@@ -29,6 +29,7 @@ struct ClusterOptions {
 
   Retention retention;
   Duration id_window{};  // None, so that a trim forgets at once.
+  Duration chosen_ids_age = StorageOptions().chosen_ids_age;
   Duration rebuild_after = 60s;
   uint32_t kept_epochs = SequencerOptions().kept_epochs;
   uint32_t kept_erasures = SequencerOptions().kept_erasures;

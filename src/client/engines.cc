@@ -119,11 +119,12 @@ Buffer& Engines::output_for_request(size_t index, Time now, size_t size_bytes) {
                                          silence_limit_ / 4, engine.rotation);
     append_message(engine.connection->output(), wire::Hello{.token = token_});
     engine.resumed_seq = mark_.seq;
-    append_message(engine.connection->output(),
-                   wire::Resume{.wishes = wire::Resume::kTellTrimPoint | wire::Resume::kTellCrowded |
-                                          wire::Resume::kTellMissing | wire::LastRestore::kWish,
-                                .incarnation = IncarnationId{mark_.life},
-                                .seq = SeqNum(mark_.seq)});
+    append_message(
+        engine.connection->output(),
+        wire::Resume{.wishes = wire::Resume::kTellTrimPoint | wire::Resume::kTellCrowded |
+                               wire::Resume::kTellMissing | wire::LastRestore::kWish | wire::LogFacts::kWish,
+                     .incarnation = IncarnationId{mark_.life},
+                     .seq = SeqNum(mark_.seq)});
   }
   engine.request_bytes += size_bytes;
   if (engine.request_bytes > kQuickBytes && !engine.reports_progress) {
@@ -258,6 +259,8 @@ bool Engines::on_incarnation(size_t index, const Message& message) {
     return true;
   }
   const uint64_t old_incarnation = std::exchange(engine.life, static_cast<uint64_t>(news->incarnation));
+  // A cluster gets its name before its first record, or never.
+  if (news->tail != SeqNum() && !cluster_name_) cluster_name_ = 0;
   // Otherwise this engine is behind another that the session has used.
   if (mark_.life == old_incarnation || news->tail.value >= mark_.seq) {
     mark_ = {engine.life, std::max(mark_.seq, news->tail.value)};
@@ -273,7 +276,9 @@ bool Engines::on_trim_point(size_t index, const Message& message) {
 }
 
 bool Engines::on_last_restore(const Message& message) {
-  const auto told = message.as<wire::LastRestore>();
+  const auto facts = message.as<wire::LogFacts>();
+  if (facts) cluster_name_ = facts->cluster_name;
+  const auto told = facts ? facts->last_restore : message.as<wire::LastRestore>();
   if (!told) return false;
   restored_at_ = told->backups_tail.value;
   return true;

@@ -90,6 +90,7 @@ class Engines final : public Connection::Listener {
   std::optional<uint64_t> cluster_id() const { return cluster_id_; }
   Mark mark() const { return mark_; }
   uint64_t restored_at() const { return restored_at_; }
+  std::optional<uint64_t> cluster_name() const { return cluster_name_; }
 
  private:
   struct Engine {
@@ -150,6 +151,7 @@ class Engines final : public Connection::Listener {
   Random random_;
   Mark mark_;
   uint64_t restored_at_ = 0;
+  std::optional<uint64_t> cluster_name_;
   Error last_failure_;
   std::optional<uint64_t> cluster_id_;
 };

@@ -62,6 +62,7 @@ class Multiplexer final : public Engines::Owner, public std::enable_shared_from_
   bool is_inherited() const { return fork_watch_.is_inherited(); }
   Mark mark() const { return engines_ ? engines_->mark() : options_.mark; }
   uint64_t restored_at() const { return engines_ ? engines_->restored_at() : 0; }
+  std::optional<uint64_t> cluster_name() const { return engines_ ? engines_->cluster_name() : std::nullopt; }
   uint64_t retries() const { return retries_; }
   std::optional<Error> recent_refusal() { return clock_.read() < refused_until_ ? refusal_ : std::nullopt; }
 

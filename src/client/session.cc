@@ -94,6 +94,8 @@ Mark Session::mark() const { return multiplexer_->mark(); }
 
 uint64_t Session::restored_at() const { return multiplexer_->restored_at(); }
 
+std::optional<uint64_t> Session::cluster_name() const { return multiplexer_->cluster_name(); }
+
 uint64_t Session::retries() const { return multiplexer_->retries(); }
 
 std::optional<Error> Session::recent_refusal() const { return multiplexer_->recent_refusal(); }

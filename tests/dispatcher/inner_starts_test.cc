@@ -35,9 +35,77 @@ TEST_F(InnerStarts, ATagThatHasRunIsNotCalledNewThoughOnlyAHoldKeptItThroughAFor
   release(tag);
   trim_all();
   cluster.run_for(35s);
-  const client::Error refusal = refusal_of_start();
-  EXPECT_EQ(refusal.code, client::ErrorCode::kEnded);
-  EXPECT_EQ(refusal.seq, 0);
+  // `ended` with a number would say that it has never run.
+  EXPECT_EQ(refusal_of_start().code, client::ErrorCode::kTrimmed);
+}
+
+TEST_F(InnerStarts, AfterAForgettingATagIsSaidToHaveRunOnlyIfThatIsKnown) {
+  append({.tag = filler, .data = "{}", .id = "first"});
+  trim_all(true);
+  append({.tag = tag, .data = "{}", .id = "plain"});
+  trim_all();
+  EXPECT_EQ(refusal_of_start().code, client::ErrorCode::kTrimmed);
+  append({.tag = tag, .data = "{}", .id = "result"});
+  trim_all();
+  EXPECT_EQ(refusal_of_start().code, client::ErrorCode::kEnded);
+}
+
+class PlainSignals : public InnerStarts {
+ protected:
+  client::Reply<client::Appended> signal(const std::string& id,
+                                         client::Hold hold = client::Hold::kUnchanged) {
+    return await<client::Appended>([&](WireLog& log, auto done) {
+      log.append_one({.tag = tag, .data = "{}", .id = text(wire::kSignalPrefix, id), .hold = hold}, done);
+    });
+  }
+  bool is_too_late(const std::string& id, client::Hold hold = client::Hold::kUnchanged) {
+    const client::Reply<client::Appended> reply = signal(id, hold);
+    return !reply && reply.error().code == client::ErrorCode::kEnded;
+  }
+  void begin() {
+    append({.tag = tag, .data = R"({"workflow_format":5})", .id = "input", .hold = client::Hold::kHold});
+  }
+  void end() { append({.tag = tag, .data = "{}", .id = "result", .hold = client::Hold::kEndWorkflow}); }
+};
+
+TEST_F(PlainSignals, AreRefusedOnceTheirWorkflowHasEnded) {
+  begin();
+  EXPECT_TRUE(signal("in time"));
+  end();
+  EXPECT_TRUE(signal("in time")->duplicate);
+  EXPECT_TRUE(is_too_late("late"));
+  EXPECT_TRUE(is_too_late("late", client::Hold::kHold));
+  trim_all();
+  EXPECT_TRUE(is_too_late("late"));
+}
+
+TEST_F(PlainSignals, AreRefusedThoughAForgettingHasPassedTheInput) {
+  begin();
+  trim_all(true);
+  EXPECT_TRUE(signal("in time"));
+  end();
+  trim_all();
+  let_indexes_merge();
+  EXPECT_TRUE(is_too_late("late"));
+}
+
+TEST_F(PlainSignals, AreOrdinaryRecordsInATagThatIsNoWorkflows) {
+  append({.tag = tag, .data = "{}", .id = "reading"});
+  trim_all();
+  EXPECT_TRUE(signal("1"));
+  append({.tag = tag, .data = "{}", .id = "result"});
+  EXPECT_TRUE(signal("2"));
+}
+
+// Its sender would take `trimmed` to mean that the new workflow has it.
+TEST_F(PlainSignals, WithAForgottenWorkflowsIdAreNotTakenForRepeats) {
+  begin();
+  EXPECT_TRUE(signal("paid"));
+  end();
+  trim_all(true);
+  append(
+      {.tag = tag, .data = R"({"workflow_format":5,"key":"2"})", .id = "input", .hold = client::Hold::kHold});
+  EXPECT_EQ(signal("paid", client::Hold::kHoldIfNew).error().code, client::ErrorCode::kIdReused);
 }
 
 }  // namespace

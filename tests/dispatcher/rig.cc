@@ -217,7 +217,7 @@ void Rig::start(const std::string& id, Plan plan) {
   plans_[id] = std::move(plan);
   insist([this, id](const auto& done) {
     if (ended.contains(id)) return done(true);
-    dispatcher::start_workflow(log(), {id}, "", {.traits = plans_[id].traits},
+    dispatcher::start_workflow(log(), {id}, "", {.traits = plans_[id].traits, .key = plans_[id].key},
                                [=, this](const Reply<bool>& reply) {
                                  if (reply) started.insert(id);
                                  done(reply.ok());
@@ -246,7 +246,9 @@ void Rig::signal(const std::string& id) {
         log(), {id}, "go", "", signal_id, [done](const Reply<client::Appended>& reply) {
           // A network that may repeat messages leaves every such refusal in doubt.
           const bool was_sent = !reply && reply.error().message.find("appended before") != std::string::npos;
-          done(reply || was_sent || reply.error().code == client::ErrorCode::kEnded);
+          // Its ID is known to have been used even once the workflow is forgotten.
+          done(reply || was_sent || reply.error().code == client::ErrorCode::kEnded ||
+               reply.error().code == client::ErrorCode::kIdReused);
         });
   });
 }

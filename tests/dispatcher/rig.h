@@ -21,6 +21,7 @@ struct Plan {
   dispatcher::Traits traits;
   std::string result = "{}";
   std::string limit;
+  std::string key;
 };
 
 // What becomes of a call.

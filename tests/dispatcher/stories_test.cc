@@ -458,7 +458,7 @@ TEST_F(Dispatched, AWorkflowWhoseHistoryIsGoneIsForgotten) {
   ASSERT_TRUE(await_waiting(1));
   release("ship/1");
   trim_all();
-  append({.tag = "ship/1", .id = "signal/1"});
+  append({.tag = "ship/1", .id = "workflow/retry/1"});
   cluster.run_for(3s);
   EXPECT_THAT(list(), IsEmpty());
   EXPECT_THAT(calls["ship/1"], SizeIs(2));
@@ -749,7 +749,7 @@ TEST_F(Family, ItIsToldWhenAChildWhoseHistoryWasTrimmedIsWoken) {
   ASSERT_TRUE(await_waiting(2));
   release("ship/child");
   trim_all();
-  append({.tag = "ship/child", .id = "signal/1"});
+  append({.tag = "ship/child", .id = "workflow/retry/1"});
   expect_both_to_go();
 }
 
@@ -854,7 +854,7 @@ TEST_F(Dispatched, AnOldErasureLeavesALaterWorkflowOfThatIdAlone) {
   erase("ship/1");
   cluster.run_for(5s);
   trim_all(true);
-  start("ship/1", {.signals = 1});
+  start("ship/1", {.signals = 1, .key = "second"});
   ASSERT_TRUE(await_waiting(1));
   restart_all();
   cluster.run_for(5s);

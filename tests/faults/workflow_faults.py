@@ -125,7 +125,11 @@ class Orders:
         insist(workflow.start, client, id, number, fair_key=str(number % 3), labels=_labels_of(number))
         self.started.append(number)
         for payment in sorted([*range(PAYMENTS), *range(PAYMENTS - 1)]):
-            insist(workflow.signal, client, id, "payment", payment, id=str(payment))
+            try:
+                insist(workflow.signal, client, id, "payment", payment, id=str(payment))
+            except metalog.IdReused as error:
+                if payment < PAYMENTS - 1 or "is forgotten" not in str(error):
+                    raise
 
     def unfinished(self) -> list[int]:
         with self._lock:

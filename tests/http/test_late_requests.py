@@ -23,8 +23,13 @@ class HttpCaller:
         self.connection = http.client.HTTPConnection(Api(engine["http"]).address, timeout=60)
         self.connection.connect()
 
-    def send(self, key: str) -> None:
+    def send(self, key: str, follows: bool = False) -> None:
         self.connection.request("POST", "/v1/records?tag=t", b"", {"Idempotency-Key": key})
+        if follows:
+            redirect = self.connection.getresponse()
+            redirect.read()
+            target = "/v1/records" + redirect.headers["Location"]
+            self.connection.request("POST", target, b"", {"Idempotency-Key": key})
 
     def post(self, target: str) -> None:
         self.connection.request("POST", target, b"", {"Idempotency-Key": "key"})
@@ -44,7 +49,7 @@ class OldClient:
         self.stream = self.socket.makefile("rb")
         self.socket.sendall(struct.pack("<IB4sHI", 11, 1, b"MLOG", 1, 0))
 
-    def send(self, key: str) -> None:
+    def send(self, key: str, follows: bool = False) -> None:
         record = struct.pack("<BBBI", 1, len(key), 0, 0) + b"t" + key.encode()
         self.socket.sendall(struct.pack("<IBQIxI", 18 + len(record), 3, 1, 30_000, len(record)) + record)
 
@@ -121,7 +126,7 @@ class LateRequests(unittest.TestCase):
                 self.assertIn(self.other.append(b"", f"id{index}", tag="t")[0], (200, 201))
             self.trim_all()
             tail = self.tail()
-        self.assertEqual({caller.answer() for caller in callers}, {"unavailable", "trimmed"})
+        self.assertEqual({caller.answer() for caller in callers}, {"trimmed"})
         self.assertEqual(self.tail(), tail)
 
     def test_a_paused_engine_neither_starts_nor_signals_an_ended_workflow(self) -> None:
@@ -204,6 +209,29 @@ class LateRequests(unittest.TestCase):
         self.assertIs(dated["duplicate"], False)
         self.assertTrue(undated.get("retry") or undated["duplicate"] is False, undated)
 
+    def test_an_undated_append_or_put_that_may_be_a_repeat_is_sent_on_with_a_date(self) -> None:
+        targets = ["/v1/records?tag=t", "/v1/queues/put?name=jobs"]
+
+        def send(target: str, key: str) -> tuple[int, str]:
+            connection = http.client.HTTPConnection(self.other.address, timeout=60)
+            with contextlib.closing(connection):
+                connection.request("POST", target, b"1", {"Idempotency-Key": key})
+                response = connection.getresponse()
+                return response.status, response.headers.get("Location", "")
+
+        self.assertEqual([send(target, "first") for target in targets], [(201, "")] * 2)
+        self.assertEqual(self.post(f"/v1/release?tag=jobs/$items&upto={self.tail()}"), 200)
+        self.trim_all()
+        tail, since = self.tail(), self.since()
+        for target in targets:
+            self.assertEqual(send(target, "first"), (307, f"?{target.split('?')[1]}&since={since}"))
+        self.assertEqual(self.tail(), tail)
+        for target in targets:
+            self.assertEqual([send(f"{target}&since={since}", "next")[0] for _ in range(2)], [201, 200])
+        # Neither of these can be a second record.
+        self.assertEqual(self.other.append(b"", tag="t")[0], 201)
+        self.assertEqual(send(f"/v1/records?tag=t&if_last={self.tail()}", "third")[0], 201)
+
     def test_a_request_with_a_date_works_however_late_it_comes(self) -> None:
         date = self.other.append(b"old", tag="t", hold="true")[1]["seq"]
         with self.paused_engine():
@@ -248,5 +276,5 @@ class LateRequests(unittest.TestCase):
             time.sleep(0.1)
             Api(self.engine["http"]).get("/healthz")
         for index, caller in enumerate(idle + self.connect()):
-            caller.send(f"id{index}")
+            caller.send(f"id{index}", follows=True)
             self.assertEqual(caller.answer(), "appended")

@@ -68,6 +68,77 @@ class Delays : public ObjectStories {
   std::vector<Job> jobs;
 };
 
+// The parameter is the delay with which the jobs are put.
+class Retries : public Delays, public testing::WithParamInterface<Milliseconds> {
+ protected:
+  Retries() { first.cluster_version = second.cluster_version = kThirdClusterVersion; }
+
+  // Gives back all that are due, each for a time of its own.
+  std::vector<Receipt> give_back_all() {
+    std::vector<Receipt> receipts;
+    for (size_t known = SIZE_MAX; std::exchange(known, receipts.size()) != receipts.size();) {
+      std::vector<Task<Reply<Answer>>> retries;
+      const Reply<Answer> taken = result_of(cluster, take(first, {100, 1h, 5}));
+      json_in(taken)["jobs"].for_each_element([&](const json::View& given) {
+        const auto delay = std::chrono::ceil<Milliseconds>(cluster.world().random().between(30s, 50s));
+        jobs.at(given["body"].count()) = {now(), delay};
+        receipts.push_back(Receipt::parse(given["receipt"].text()).value());
+        const Settle retry{receipts.back(), Settle::Action::kRetry, delay};
+        retries.push_back(first.ask(
+            [retry](Objects& objects, const Caller& caller) { objects.use_queue(caller, "jobs", retry); }));
+      });
+      for (const auto& retry : retries) EXPECT_TRUE(result_of(cluster, retry));
+    }
+    return receipts;
+  }
+  void put_and_await(size_t count) {
+    put_many(count, GetParam());
+    cluster.run_for(GetParam());
+  }
+  uint64_t measured(const char* field) {
+    return json_in(call(second, &Objects::measure_queue, "jobs"))[field].count();
+  }
+};
+
+TEST_P(Retries, HoldUpNoOtherJobAndEachComesOnTime) {
+  constexpr size_t kCount = 2 * kMaxOpenJobs + 100;
+  put_and_await(kCount);
+  const std::vector<Receipt> receipts = give_back_all();
+  ASSERT_THAT(receipts, testing::SizeIs(kCount));
+  EXPECT_EQ(measured("depth"), kCount);
+  EXPECT_EQ(measured("delayed"), kCount);
+  put_and_await(1);
+  finish_all_that_are_due(second);
+  EXPECT_TRUE(jobs.back().is_done);
+
+  for (size_t late = 0; late < kCount; late += 1000) {
+    EXPECT_TRUE(call(second, &Objects::use_queue, "jobs", Settle{receipts[late]}));
+    jobs[late].is_done = true;
+  }
+  trim_all();
+  first.crash();
+  for (int step = 0; step < 18; ++step) {
+    cluster.run_for(3s);
+    const Time due = now() - 1s;
+    finish_all_that_are_due(second);
+    ASSERT_TRUE(std::ranges::all_of(
+        jobs, [&](const Job& job) { return job.is_done || job.put_at + job.delay > due; }));
+  }
+  EXPECT_TRUE(std::ranges::all_of(jobs, &Job::is_done));
+  EXPECT_EQ(measured("depth"), 0);
+}
+
+TEST_P(Retries, ThatAreErasedDoNotComeAgain) {
+  put_and_await(kMaxOpenJobs + 1);
+  ASSERT_THAT(give_back_all(), testing::SizeIs(kMaxOpenJobs + 1));
+  cluster.engine(0).erase({items_of("jobs"), SeqNum(tail())});
+  cluster.run_for(51s);
+  EXPECT_EQ(bodies_of(take(second, {100, 1h, 5})), "");
+  EXPECT_EQ(measured("depth"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Lanes, Retries, testing::Values(0ms, 100ms));
+
 TEST_F(Delays, EachJobComesOnceAndWithinTwiceItsDelay) {
   Random& random = cluster.world().random();
   const auto is_left = [](const Job& job) { return !job.is_done; };

@@ -331,6 +331,26 @@ TEST_F(ObjectLosses, NorDoesOneOfALetterThatIsTrimmed) {
   EXPECT_TRUE(acknowledge("jobs", done));
 }
 
+// A forgetting makes the search for its letter fail, and the letter is written before its ID is probed.
+TEST_F(ObjectLosses, APutThatIsRepeatedAsItsJobDiesIsADuplicate) {
+  put("1");
+  const uint64_t job = tail();
+  second.log().append_one({.tag = "filler"}, kSucceeds);
+  cluster.run_for(50ms);
+  trim_all(true);
+  first.before_next_append = [&] {
+    second.log().append_one({.tag = items_of(dead_letters_of("jobs")),
+                             .data = item_for("1", 0ms, "job"),
+                             .id = id_of_letter(job),
+                             .hold = client::Hold::kHold},
+                            kSucceeds);
+  };
+  const RepeatedPut repeat{"jobs", "job", "1", 0ms, client::Appended{job, true}};
+  const Reply<Answer> answer = call(first, &Objects::put_back, repeat);
+  EXPECT_FALSE(first.before_next_append);
+  EXPECT_TRUE(answer && answer->status == 200);
+}
+
 TEST_F(ObjectLosses, RepeatedPutsReadEachTakenLetterOnce) {
   const std::string letters = dead_letters_of("jobs");
   for (int job = 0; job < 50; ++job) put("1");

@@ -39,7 +39,8 @@ def signal_and_wait(pid, number):
 
 class ConformanceCluster(LocalCluster):
     def __init__(self, secure=False, *up_flags):
-        super().__init__("--engines", "2", "--shards", "4", "--set", "retention.ids=0", *up_flags)
+        no_windows = "--set", "retention.ids=0", "--set", "retention.chosen_ids=0"
+        super().__init__("--engines", "2", "--shards", "4", *no_windows, *up_flags)
         self.names = {}
         for index, engine in enumerate(self.nodes("engine")):
             self.names[f"engine{index}"] = engine["address"]

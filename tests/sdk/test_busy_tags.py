@@ -23,7 +23,11 @@ class Overtaken(metalog.Client):
     def call(self, request):
         self.calls += 1
         assert self.calls < 200, "the call never ends"
-        self.other.append(self.tag, '{"event": "e"}', id=f"{self.kind}/{next(NUMBERS)}")
+        try:
+            self.other.append(self.tag, '{"event": "e"}', id=f"{self.kind}/{next(NUMBERS)}")
+        except metalog.MetalogError as error:
+            if error.code != "ended":
+                raise
         return super().call(request)
 
 

@@ -1,6 +1,7 @@
 """Runs the cases of cases/*.json through each SDK, against real clusters. README.md describes them."""
 
 import contextlib
+import functools
 import json
 import os
 import queue
@@ -13,7 +14,9 @@ import time
 import unittest
 from pathlib import Path
 
+import metalog
 from conformance_cluster import ConformanceCluster, signal_and_wait
+from step_keys import step_key
 from trap import Trap
 from watching import PATIENCE_S, eventually
 
@@ -74,6 +77,10 @@ def expand(value, names):
             return names[value[1:]]
         case {"$repeat": [part, times]}:
             return expand(part, names) * times
+        case {"$key": [workflow, step]}:
+            return names["step_key"](workflow, step)
+        case {"$claim": [workflow, step, number]}:
+            return f"call/{names['step_key'](workflow, step)[:16]}/{number}"
         case dict():
             return {key: expand(item, names) for key, item in value.items()}
         case list():
@@ -102,6 +109,9 @@ class Conformance(unittest.TestCase):
             self.trap = self.enterContext(contextlib.closing(Trap(self.cluster.names["engine0"], pid)))
             self.addCleanup(thaw, pid)
             self.cluster.names["trap"] = self.trap.endpoint
+        if "$key" in json.dumps(case):
+            client = self.enterContext(metalog.Client(self.cluster.names["engine1"], timeout=PATIENCE_S))
+            self.cluster.names["step_key"] = functools.partial(step_key, client)
         self.drivers, self.started = {}, {}
         options = DEFAULT_OPTIONS | case.get("client", {})
         for index, written in enumerate(case["steps"]):

@@ -3,9 +3,9 @@
 from unittest import mock
 
 from metalog import workflow
+from step_keys import step_key
 from test_conformance import Driver
 from watching import eventually
-from workflow_checks import key_of
 from workflow_stories import CONCURRENT, Stories, story
 
 IN_COMPANY, ALONE = {"alone": False}, {"alone": True}
@@ -130,8 +130,10 @@ class Claims(Stories):
             return keys
 
         plain, one, other = map(keys_with, (None, "a", "b"))
-        self.assertEqual(plain, [key_of(id, "1/step/key"), key_of(f"{id}/child", "step/key")])
-        self.assertEqual(one[0], key_of(id, "1/step/key\na"))
+        self.assertEqual(
+            plain, [step_key(self.client, id, "1/step/key"), step_key(self.client, f"{id}/child", "step/key")]
+        )
+        self.assertEqual(one[0], step_key(self.client, id, "1/step/key", "a"))
         self.assertEqual(len({*plain, *one, *other}), 6)
         self.assertEqual(keys_with("a"), one)
 

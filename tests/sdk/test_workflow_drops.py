@@ -9,8 +9,8 @@ from collections import Counter
 import metalog
 from conformance_cluster import ConformanceCluster
 from metalog import workflow
+from step_keys import key_of
 from watching import PATIENCE_S
-from workflow_checks import key_of
 
 
 def setUpModule():

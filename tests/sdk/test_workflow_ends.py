@@ -4,8 +4,8 @@ import itertools
 import json
 
 from metalog import Trimmed, request, workflow
+from step_keys import key_of
 from watching import eventually
-from workflow_checks import key_of
 from workflow_stories import CONCURRENT, Stories, story
 
 

@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from metalog import MetalogError, workflow
-from workflow_checks import key_of
+from step_keys import step_key
 from workflow_stories import Stories, story
 
 
@@ -75,7 +75,7 @@ class Restarts(Stories):
         self.begin_with(id, name := "labelled_and_charged_once", code=1, fails=["charge"])
         self.call(second := workflow.restart(self.client, id, from_step="label", force=True), name, code=0)
         self.call(third := workflow.restart(self.client, second), name, code=1)
-        self.assert_ends(third, result=key_of(id, "step/charge"))
+        self.assert_ends(third, result=step_key(self.client, id, "step/charge"))
 
     @story()
     def test_a_failed_undo_lets_no_copy_keep_a_step_that_was_undone(self, id):
@@ -96,7 +96,7 @@ class Restarts(Stories):
         self.fail_with(id, "once_with_its_key", fails=["charge"])
         self.assert_refused("'charge' may have had its effect", id)
         self.call(new := workflow.restart(self.client, id, force=True), "once_with_its_key")
-        self.assert_ends(new, result=key_of(id, "step/charge"))
+        self.assert_ends(new, result=step_key(self.client, id, "step/charge"))
 
     @story("blocking")
     def test_a_refund_or_a_signal_that_was_sent_rules_it_out(self, id):

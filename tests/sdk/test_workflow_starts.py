@@ -33,8 +33,12 @@ class BeforeAnyForgetting(Starts):
 
 class AfterAForgetting(Starts):
     @story()
-    def test_a_tag_that_ran_and_lives_on_gives_false(self, id):
-        self.client.trim(self.run_and_name_later(ended := f"{id}/ended"), forget=True, wait=True)
+    def test_a_tag_gives_false_only_if_it_is_known_to_have_run(self, id):
+        self.client.trim(self.run_and_name_later(outlived := f"{id}/outlived"), forget=True, wait=True)
+        self.client.append("order", "placed", also=[named := f"{id}/named"])
+        self.run_and_name_later(ended := f"{id}/ended")
         self.trim()
-        self.begin_with(id, "starter", ended)
-        self.assert_ends(id, result=False)
+        # The index may or may not still show what the forgetting has passed.
+        for other, results in (outlived, [False, None]), (named, [None]), (ended, [False]):
+            self.begin_with(f"{other}/order", "starter", other)
+            self.assertIn(workflow.result(self.client, f"{other}/order", timeout=0), results)

@@ -115,6 +115,11 @@ export class Client {
     return this.#session.mark.restoredAt;
   }
 
+  /** What a workflow's start mixes into its steps' keys, or 0. It is known once a call has been answered. */
+  clusterName(): bigint {
+    return this.#session.mark.clusterName;
+  }
+
   /** Deletes the records below `before`. */
   async trim(before: Seq, { ...options }: TrimOptions = {}): Promise<void> {
     const trim = request.trim(before, options.forget ?? false);

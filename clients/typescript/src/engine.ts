@@ -269,6 +269,7 @@ export class Engine {
     if (answer.type === LAST_RESTORE) {
       answer.skip(8);
       mark.restoredAt = answer.u64();
+      if (!answer.ended) mark.clusterName = answer.u64();
       return;
     }
     if (answer.type === LIFE) {

@@ -8,10 +8,12 @@ const TELL_TRIM_POINTS = 1;
 const TELL_CROWDED = 2;
 const TELL_MISSING = 4;
 const TELL_RESTORE = 8;
+const TELL_FACTS = 16;
 
 export class Mark {
   /** The tail of the last backup that the log was restored from. */
   restoredAt = 0n;
+  clusterName = 0n;
   #life = 0n;
   #seq = 0n;
 
@@ -19,7 +21,7 @@ export class Mark {
   resume(output: Writer): void {
     const message = Buffer.alloc(RESUME_BYTES);
     message.writeUInt8(RESUME);
-    message.writeUInt32LE(TELL_TRIM_POINTS | TELL_CROWDED | TELL_MISSING | TELL_RESTORE, 9);
+    message.writeUInt32LE(TELL_TRIM_POINTS | TELL_CROWDED | TELL_MISSING | TELL_RESTORE | TELL_FACTS, 9);
     message.writeBigUInt64LE(this.#life, 13);
     message.writeBigUInt64LE(this.#seq, 21);
     output.u32(RESUME_BYTES);

@@ -4,10 +4,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { type Client, timeoutOf } from "./client.js";
 import { REDATING_MS } from "./dates.js";
 import { unavailable } from "./engine.js";
+import { drawnId } from "./drawn-ids.js";
 import { hasCode, inDoubt, invalid, MetalogError } from "./errors.js";
 import { jsonOf } from "./json.js";
 import { spellingOf } from "./naming.js";
-import { checkedMs, checkedWhole, drawId } from "./request.js";
+import { checkedMs, checkedWhole } from "./request.js";
 import { type Operation, type Transition, Turn } from "./turn.js";
 import type { ApiOptions, CallOptions, EraseOptions, Seq } from "./values.js";
 
@@ -141,7 +142,7 @@ export class State<S, Op = unknown, Answer = unknown> {
     transition: Transition<S>,
     options: ChangeOptions,
   ): Promise<unknown> {
-    const { id = drawId(), after, signal } = options;
+    const { id = drawnId(), after, signal } = options;
     const target = { key: this.#tags(keys), version: this.#version };
     const began = performance.now();
     const deadline = began + checkedMs("timeoutMs", options.timeoutMs ?? timeoutOf(this.client));

@@ -15,6 +15,10 @@ enum class HoldChange : uint8_t {
   kGiveUp,
   // A release by the workflow itself, which alone may append its result. An engine makes a kRelease of it.
   kEndWorkflow,
+  // An engine's question, from the third cluster version on: whether this tag keeps a trimmed record that has
+  // it as a further tag. Its one record has that record's ID, and the home tag as its data. It is never
+  // logged.
+  kAsk,
 };
 
 // Whose hold it is. The hold remembers that, since a checkpoint gives up the records that showed it. It only

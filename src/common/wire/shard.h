@@ -76,6 +76,10 @@ struct Guard {
   ShortBytes text;
 };
 
+// Other tags may use the IDs of a workflow's input and checkpoints too, so this goes by a field of their
+// data.
+inline constexpr Guard kUnlessWorkflow{Bytes("input"), Bytes("checkpoint"), Bytes(R"("workflow_format":)")};
+
 enum class AppendStatus : uint8_t {
   kAppended,
   kDuplicate,
@@ -97,6 +101,8 @@ enum class AppendStatus : uint8_t {
   kLinkStalled,  // The shard of a further tag orders nothing. The engine sends the append again later.
   kOverQuota,
   kGuarded,  // The Guard applies.
+  // As kTrimmed, for a chosen ID whose tag has been forgotten since. Sent from the third cluster version on.
+  kForgotten,
 };
 
 struct ShardAppendReply {

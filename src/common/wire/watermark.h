@@ -36,4 +36,13 @@ struct LastRestore {
   SeqNum backups_tail;
 };
 
+// It takes the place of LastRestore if the Resume has asked for it, and the log has been restored or has a
+// name.
+struct LogFacts {
+  static constexpr uint8_t kType = LastRestore::kType;
+  static constexpr uint32_t kWish = 16;
+  LastRestore last_restore;
+  uint64_t cluster_name = 0;  // As State::name.
+};
+
 }  // namespace metalog::wire

@@ -29,7 +29,8 @@ constexpr bool is_signal(Bytes id) {
 // A shard also indexes such a record under its tag of notes.
 constexpr bool is_note(Bytes id) { return is_signal(id) || id == kResultId; }
 
-// A shard also indexes an input under this key, whose marker then shows that a trimmed tag was a workflow's.
+// A shard also indexes an input and a result under this key, whose marker then shows that a trimmed tag was a
+// workflow's.
 constexpr TagKey input_key(const TagKey& workflow) { return {~workflow.high, workflow.low}; }
 inline bool may_be_input(const RecordView& record) { return record.id == kInputId || is_tombstone(record); }
 

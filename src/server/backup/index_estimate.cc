@@ -1,7 +1,8 @@
 #include "server/backup/index_estimate.h"
 
+#include "common/wire/chosen_ids.h"
 #include "common/wire/workflow.h"
-#include "server/storage/replica/entry.h"
+#include "server/storage/replica/replica_log.h"
 
 namespace metalog::backup {
 namespace {
@@ -25,8 +26,8 @@ void IndexEstimate::add(const Batch& batch) {
     if (entry.is_record()) {
       add_posting(entry.record.tag, batch.shard);
       size_bytes_ += wire::is_note(entry.record.id) ? kPostingBytes : 0;
-      if (state_.indexes_all_inputs() && wire::may_be_input(entry.record))
-        size_bytes_ += kPostingBytes + sizeof(TagKey);
+      if (storage::shows_a_workflow(state_, entry.record)) size_bytes_ += kPostingBytes + sizeof(TagKey);
+      if (wire::has_chosen_id(entry.record, entry.erased)) size_bytes_ += kPostingBytes + sizeof(TagKey);
     }
     if (entry.is_record() || entry.kind == storage::EntryKind::kLink)
       entry.record.for_each_also([&](Bytes tag) { add_posting(tag, batch.shard); });

@@ -13,6 +13,7 @@
 #include "server/storage/anchor.h"
 #include "server/storage/erase/erased_tags.h"
 #include "server/storage/erase/purger.h"
+#include "server/storage/replica/chosen_ids.h"
 #include "server/storage/replica/replica.h"
 #include "server/storage/trim/footprint.h"
 
@@ -195,7 +196,7 @@ class StorageRestore final : public Restore {
   }
 
   void store_chunk(ShardId shard, ShardReader& reader) {
-    for (const Marker& marker : reader.markers()) index_->add(shard, marker.tag, {marker.seq});
+    for (const Marker& marker : reader.markers()) storage::add_marker(*index_, shard, marker);
     if (held_) CHECK(held_->add_chunks(reader.held_chunks()));
     for (const Batch& batch : reader.batches()) {
       log_->append(batch);

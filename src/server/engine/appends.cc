@@ -245,7 +245,8 @@ void Appends::send(Append& append) {
   request.upto = append.form.upto;
   request.holder = append.terms.holder;
   request.guarded = append.terms.guarded;
-  if (request.guarded) request.records = guarded_records_ = encoded(kUnlessWorkflow).append(request.records);
+  if (request.guarded)
+    request.records = guarded_records_ = encoded(wire::kUnlessWorkflow).append(request.records);
   env.send(path, request);
   resent_ += append.sends > 0 ? 1 : 0;
   if (append.further_tags == 0) env.peers.asked(entrance);
@@ -283,6 +284,7 @@ void Appends::send_to_new_primary(Append& append) {
 
 void Appends::on_reply(const wire::ShardAppendReply& reply) {
   Append* append = slots_.find(reply.route.token);
+  if (append != nullptr && append->stage == Stage::kAsking) return on_answer_to_question(*append, reply);
   // Once it is accepted, another answer could only say the same, or call its own record a duplicate.
   if (append == nullptr || append->stage != Stage::kSent || append->sends == 0) return;
   context_.env.trace.request("accepted", context_.env.self, append->token, context_.env.now);
@@ -322,7 +324,7 @@ void Appends::rest(Append& append, Duration longest) {
 void Appends::on_refusal(Append& append, const wire::ShardAppendReply& reply) {
   const AppendStatus status = reply.status;
   if (status == AppendStatus::kTrimmed || status == AppendStatus::kTooOld ||
-      status == AppendStatus::kErased) {
+      status == AppendStatus::kErased || status == AppendStatus::kForgotten) {
     // That primary may have been replaced, and the next may have given the ID to a new record.
     append.keep(reply);
     append.stage = Stage::kConfirmingTrim;
@@ -382,6 +384,7 @@ void Appends::confirm_trim(Append& append, const Check& check) {
   if (check.has_id && !(is_erased && reply.seq >= check.kept_from)) return back_off(append);
   if (is_erased) return refuse_as_erased(append, reply.seq);
   if (reply.status == AppendStatus::kTooOld) return refuse_as_too_old(append);
+  if (reply.status == AppendStatus::kForgotten) return refuse_as_forgotten(append);
   // A forgetting that the primary had yet to hear of may have freed the ID.
   if (reply.forgotten_before < context_.state().trims().forgotten_before()) return back_off(append);
   refuse_as_trimmed(append, reply.seq, reply.trimmed_before);
@@ -426,8 +429,31 @@ void Appends::refuse_as_trimmed(Append& append, SeqNum record, SeqNum trimmed_be
                   may_have_made(append, record) || (has_other_copies(append) && record < append.since)});
 }
 
+// Clients take `trimmed` to mean that a signal has arrived before. But this one may be meant for a new
+// workflow.
+void Appends::refuse_as_forgotten(Append& append) {
+  ++met_trim_;
+  const Bytes id = append.first().id;
+  const bool is_signal = id.starts_with(wire::kSignalPrefix);
+  const bool maybe_applied = may_have_made(append, append.answer.seq);
+  const std::string why =
+      text(is_signal              ? "an earlier workflow with this ID has had a signal with this ID"
+           : id == wire::kInputId ? "an earlier workflow has had this ID, and so the same keys for its steps"
+                                  : "this tag and request ID were appended before",
+           ". Its tag is forgotten, but such an ID counts once for retention.chosen_ids. ",
+           id == wire::kInputId ? "If this is new work, start it with a key of its own"
+                                : "Give new work a new ID");
+  if (is_signal) return refuse(append, {ErrorCode::kIdReused, why, append.answer.seq, maybe_applied});
+  refuse(append, {ErrorCode::kTrimmed, why, append.answer.trimmed_before, maybe_applied});
+}
+
 // Clients date their next appends by the error's point, so that is the log's and not the tag's.
 void Appends::refuse_as_erased(Append& append, SeqNum record) {
+  // A workflow that starts another takes `trimmed` to mean that nobody knows whether that has run.
+  if (append.terms.holder == wire::Holder::kStartedWorkflow && append.first().also.empty() &&
+      append.further_tags > 0)
+    return refuse(append,
+                  {ErrorCode::kEnded, "the workflow has been erased", {}, may_have_made(append, record)});
   refuse(append, {ErrorCode::kTrimmed, text("record ", record, " had this tag and request ID, and is erased"),
                   context_.state().trims().before, may_have_made(append, record)});
 }
@@ -501,12 +527,13 @@ void Appends::on_check(const Check& check) {
       append->answer.seq < append->if_last &&
       context_.state().shard(append->shard).judge(append->answer.epoch_offset) == Verdict::kOrdered;
   if (check.last < append->if_last && !append->impossible && !agreed) return back_off(*append);
+  if (may_repeat_a_trimmed_record(*append, check)) return begin_asking(*append);
   ++conflicts_;
   // The read would have missed a record that another copy made, if that is trimmed already.
   context_.clients.refuse_as_conflict(
       append->caller,
       {ErrorCode::kConflict, text("the tag's last record is ", check.last, ", not ", *append->if_last),
-       check.last, may_have_lost_record(*append, check.trimmed_before)},
+       check.last, append->may_be_repeat || may_have_lost_record(*append, check.trimmed_before)},
       check.missing.view());
   close(*append);
 }
@@ -580,6 +607,7 @@ void Appends::on_timer(Append& append) {
     return refuse(append, refusal);
   }
   if (append.stage == Stage::kLooking) return send_anew(append);
+  if (append.stage == Stage::kAsking) return ask(append);
   context_.feed.expect_entry();  // It may have missed a new epoch.
   PeerHealth& peers = context_.env.peers;
   const Address primary = context_.state().shard(append.shard).primary;

@@ -63,6 +63,7 @@ class Appends {
     kConfirmingTrim,  // A primary has refused it as trimmed or erased. A strong read shows who has its ID.
     kCounting,        // It has its record, and its answer waits until its tenant's quota has the bytes.
     kLooking,         // A strong read shows whether the tag that it releases is a queue.
+    kAsking,          // It conflicts, unless a further tag still keeps its record.
   };
 
   // What has come of an append so far.
@@ -76,15 +77,18 @@ class Appends {
     wire::QuotaRoom room{};
     bool is_metered = false;  // Its bytes are pending in its tenant's Meter.
     bool duplicate = false;
+    bool may_be_repeat = false;  // A further tag's shard hasn't said whether it is.
     uint8_t looks = 0;
+    uint16_t asked = 0;  // So many of its further tags keep no record of it.
     uint16_t sends = 0;
     uint16_t timeouts = 0;
     ShardId shard = 0;
     Epoch epoch{};                 // Whose primary the latest copy went to,
     Time sent_at{};                // and when.
     Address gateway{};             // The one that the copy before the timeouts went through.
+    Time ask_until{};              // From when it begins to ask its further tags.
     SeqNum noted_value{};          // While a queue's release appends its note.
-    bool ends_afterwards = false;  // The release of a queue's items first gives up those before its notes.
+    bool ends_afterwards = false;  // It gives up some of a queue's items, and then goes on.
   };
 
   // As in wire::ShardAppendReply.
@@ -157,6 +161,10 @@ class Appends {
   void after_give_up(Append& append);
   void send_instead(Append& append, const Buffer& records, wire::HoldChange hold);
   void send_anew(Append& append);
+  bool may_repeat_a_trimmed_record(const Append& append, const Check& check) const;
+  void begin_asking(Append& append);
+  void ask(Append& append);
+  void on_answer_to_question(Append& append, const wire::ShardAppendReply& reply);
   void confirm_end(Append& append);
   void start_check(const Append& append);
   void check_held(Append& append);
@@ -170,6 +178,7 @@ class Appends {
   void rest(Append& append, Duration longest);
   bool may_have_made(const Append& append, SeqNum record) const;
   void refuse_as_erased(Append& append, SeqNum record);
+  void refuse_as_forgotten(Append& append);
   void on_late_release(Append& append, const wire::ShardAppendReply& reply);
   void confirm_trim(Append& append, const Check& check);
   void refuse_as_too_old(Append& append);

@@ -65,18 +65,25 @@ void Appends::send_note(Append& append, Bytes items, Bytes id) {
   send_instead(append, note, wire::HoldChange::kNone);
 }
 
-// A note that is refused for good is left out: a release is the way to get room on a full disk.
+// A release is the way to get room on a full disk, which takes no note. So there it gives up the items that
+// the value accounts for. No trim can then take the value without taking those too.
 void Appends::after_note(Append& append, std::optional<wire::ErrorCode> error) {
   const RecordView note = append.first();
   if (note.id == wire::kReleaseNoteKind &&
       (error == wire::ErrorCode::kIdReused || error == wire::ErrorCode::kTrimmed))
     return send_note(append, note.tag, text(note.id, append.noted_value));
+  if (error == wire::ErrorCode::kDiskFull && !is_command(append.hold)) {
+    append.ends_afterwards = true;
+    return send_instead(append, stand_in_for(note.tag, append.noted_value), wire::HoldChange::kGiveUp);
+  }
   append.noted_value = {};
+  append.ends_afterwards = false;
   const Bytes queue = note.tag.substr(0, note.tag.size() - kItemsEnding.size());
   send_instead(append, stand_in_for(queue, {}), wire::HoldChange::kEnd);
 }
 
 void Appends::after_give_up(Append& append) {
+  if (append.noted_value != SeqNum()) return after_note(append, std::nullopt);
   append.ends_afterwards = false;
   send_instead(append, stand_in_for(append.first().tag, {}), wire::HoldChange::kEnd);
 }

@@ -20,9 +20,8 @@ const Refusal& behind() {
 }  // namespace
 
 void Watermarks::on_resume(Address client, const wire::Resume& resume) {
-  const bool wants_restore = (resume.wishes & wire::LastRestore::kWish) != 0;
   const auto [watermark, first] =
-      watermarks_.try_emplace(client, Watermark{resume.incarnation, resume.seq, wants_restore});
+      watermarks_.try_emplace(client, Watermark{resume.incarnation, resume.seq, resume.wishes});
   // Without a metalog nothing is answered, so the verdict can wait for the first incarnation.
   if (first && incarnation_ != IncarnationId{}) judge(client, watermark->second);
 }
@@ -37,8 +36,7 @@ void Watermarks::judge(Address client, Watermark& watermark) {
     in_doubt_.erase(client);
     // It holds for good, even when its incarnation is forgotten.
     if (watermark.incarnation != incarnation_) watermark.incarnation = {};
-    if (const auto restore = watermark.wants_restore ? state.incarnations().last_restore() : std::nullopt)
-      env_.send(client, wire::LastRestore{.backups_tail = state.incarnations().find(*restore)->tail_before});
+    tell_facts(client, watermark.wishes);
     env_.send(client, wire::Incarnation{.incarnation = incarnation_, .tail = state.tail()});
   } else if (state.incarnations().knows(watermark.incarnation)) {
     declare_lost(client);
@@ -46,6 +44,16 @@ void Watermarks::judge(Address client, Watermark& watermark) {
     in_doubt_[client] = feed_.request_fence();
     turn_away_(client, behind());
   }
+}
+
+void Watermarks::tell_facts(Address client, uint32_t wishes) {
+  const State& state = feed_.state();
+  const std::optional<IncarnationId> restore = state.incarnations().last_restore();
+  const wire::LastRestore last{.backups_tail =
+                                   restore ? state.incarnations().find(*restore)->tail_before : SeqNum()};
+  if ((wishes & wire::LogFacts::kWish) != 0 && (restore || state.name() != 0))
+    return env_.send(client, wire::LogFacts{last, state.name()});
+  if ((wishes & wire::LastRestore::kWish) != 0 && restore) env_.send(client, last);
 }
 
 void Watermarks::declare_lost(Address client) {
@@ -56,6 +64,7 @@ void Watermarks::declare_lost(Address client) {
 
 void Watermarks::on_new_incarnation() {
   incarnation_ = feed_.state().incarnations().current();
+  name_ = feed_.state().name();
   for (auto& [client, watermark] : watermarks_) {
     if (!lost_.contains(client)) judge(client, watermark);
   }

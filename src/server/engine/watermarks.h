@@ -21,7 +21,8 @@ class Watermarks {
   void on_resume(Address client, const wire::Resume& resume);
   // Call it after each entry and snapshot, before anything is answered from them.
   void follow_incarnation() {
-    if (incarnation_ != feed_.state().incarnations().current()) on_new_incarnation();
+    if (incarnation_ != feed_.state().incarnations().current() || name_ != feed_.state().name())
+      on_new_incarnation();
   }
   // Call it every turn.
   void poll();
@@ -36,18 +37,20 @@ class Watermarks {
   struct Watermark {
     IncarnationId incarnation{};
     SeqNum seq;
-    bool wants_restore = false;
+    uint32_t wishes = 0;
   };
 
   const Refusal* find_refusal(Address client) const;
   void on_new_incarnation();
   void judge(Address client, Watermark& watermark);
+  void tell_facts(Address client, uint32_t wishes);
   void declare_lost(Address client);
 
   Env& env_;
   Feed& feed_;
   const std::function<void(Address, const Refusal&)> turn_away_;
   IncarnationId incarnation_{};
+  uint64_t name_ = 0;  // A cluster gets it with the entry after its founding.
   std::map<Address, Watermark> watermarks_;
   // Clients that name an incarnation which this engine doesn't know. That fence will show whether it is only
   // behind.

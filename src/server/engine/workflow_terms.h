@@ -6,18 +6,13 @@
 
 namespace metalog::engine {
 
-// Other tags may use the IDs of a workflow's input and checkpoints too, so this goes by a field of their
-// data.
-inline constexpr wire::Guard kUnlessWorkflow{wire::kInputId, Bytes("checkpoint"),
-                                             Bytes(R"("workflow_format":)")};
-
 struct WorkflowTerms {
   // For each of the append's records in turn. `change` is as the client gave it.
   void add(const RecordView& record, wire::HoldChange change) {
     guarded |= record.id == wire::kResultId && change != wire::HoldChange::kEndWorkflow;
     if (change != wire::HoldChange::kHold && change != wire::HoldChange::kHoldIfNew) return;
     if (record.id == wire::kStartId) holder = wire::Holder::kStartedWorkflow;
-    const auto& [input, checkpoint, field] = kUnlessWorkflow;
+    const auto& [input, checkpoint, field] = wire::kUnlessWorkflow;
     if ((record.id == input || record.id.ends_with(checkpoint)) && record.data.find(field) != Bytes::npos)
       holder = std::max(holder, wire::Holder::kWorkflow);
   }

@@ -54,6 +54,7 @@ std::string header_of(const Response& response, bool old_client, bool closing) {
   if (!response.allow.empty()) add("\r\nAllow: ", response.allow);
   if (response.mark.life != 0) add("\r\nMetalog-Mark: ", text_of(response.mark));
   if (!response.since.empty()) add("\r\nMetalog-Since: ", response.since);
+  if (!response.location.empty()) add("\r\nLocation: ", response.location);
   if (response.status == 401) add("\r\nWWW-Authenticate: Bearer");
   if (response.status == 429 || response.status == 503) add("\r\nRetry-After: 1");
   if (closing || old_client) add("\r\nConnection: ", closing ? "close" : "keep-alive");

@@ -40,6 +40,7 @@ struct Request {
   bool names_language = false;
   bool is_unlike_a_page = false;
   bool from_console = false;  // It has the header Metalog-Console.
+  bool is_call = false;       // It came over the binary protocol, which has no redirects.
   std::string body;
   Time arrived_after{};
   Duration waited{};  // For its admission. That is part of its timeout.
@@ -54,6 +55,7 @@ struct Response {
   std::string since;                     // For the header Metalog-Since.
   std::optional<client::Error> error{};  // For a caller of the binary protocol. Every failure has one.
   std::string_view headers{};            // Further ones, each after a line break.
+  std::string location{};                // For 307.
 };
 
 using Respond = std::function<void(Response)>;

@@ -14,6 +14,7 @@ void put(ObjectHost& host, Exchange& exchange) {
   const std::string name = exchange.query.take_needed("name");
   const Milliseconds delay = exchange.query.take_seconds("delay", kMaxDelaySeconds).value_or(0ms);
   const std::string id = exchange.take_id();
+  const Respond respond = exchange.date_as_oldest(exchange.respond);
   const client::Passed passed = exchange.take_since();
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
@@ -24,7 +25,7 @@ void put(ObjectHost& host, Exchange& exchange) {
                            carrier = std::weak_ptr(exchange.call.carrier),
                            caller = Caller{exchange.token,
                                            exchange.timeout.value_or(client::Options().timeout),
-                                           exchange.answer(answer_as_given),
+                                           Exchange::answer_through(session, respond, answer_as_given),
                                            {},
                                            exchange.date}](const Reply<client::Appended>& verdict) {
     if (verdict) host.objects().note_use_of_queue(caller.token, name);

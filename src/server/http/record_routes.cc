@@ -95,12 +95,14 @@ void append(Exchange& exchange) {
                         .if_last = query.take_number("if_last"),
                         .timeout = exchange.timeout,
                         .hold = take_hold(query)};
+  Respond respond = showing_missing(exchange.respond);
+  // A condition on a record can't hold a second time.
+  if (append.if_last.value_or(0) == 0) respond = exchange.date_as_oldest(std::move(respond));
   append.passed = exchange.take_since();
   const bool releases = append.hold == client::Hold::kRelease || append.hold == client::Hold::kEndWorkflow;
   if (releases) append.passed->upto = query.take_number("upto");
   if (client::Session* session = exchange.begin_dated(!releases || append.if_last || append.passed->upto))
-    session->append(append,
-                    Exchange::answer_through(session, showing_missing(exchange.respond), answer_to_append));
+    session->append(append, Exchange::answer_through(session, respond, answer_to_append));
 }
 
 client::Share take_share(QueryString& query) {

@@ -83,6 +83,27 @@ std::optional<client::Milliseconds> Exchange::take_timeout() {
   return std::max(given.value_or(client::Options().timeout) - waited, client::Milliseconds(1));
 }
 
+// A request without a date may have been held up for any time. If its tag may have lost a record, it is sent
+// on to the same URL with a date, and only a caller that still waits can follow that.
+Respond Exchange::date_as_oldest(Respond wrapped) {
+  if (date.since || request.is_call || request.idempotency_keys.empty()) return wrapped;
+  date.since = 1;
+  return [wrapped = std::move(wrapped), asked = request.query](Response response) {
+    if (response.error && response.error->code == ErrorCode::kTrimmed && response.error->retry) {
+      client::Error why = *response.error;
+      why.message = text(
+          "the request has no date, and may repeat a record that is trimmed. Follow the redirect, "
+          "or send it again with since=",
+          why.seq);
+      response.status = 307;
+      response.body = json::of(why);
+      response.since = std::to_string(why.seq);
+      response.location = text('?', asked, "&since=", why.seq);
+    }
+    wrapped(std::move(response));
+  };
+}
+
 std::string Exchange::take_id() {
   if (request.idempotency_keys.empty()) return {};
   std::string id = unquoted(request.idempotency_keys.front()).value_or(request.idempotency_keys.front());

@@ -33,6 +33,9 @@ struct Exchange {
                   const Reader& reader = &client::Session::read);
 
   client::Passed take_since() const { return {date.arrived_after, date.since}; }
+  // For an append that may repeat one which has its ID. If the request has no date, that gives it the oldest,
+  // and wraps the callback so that a refusal for its age becomes a redirect.
+  Respond date_as_oldest(Respond wrapped);
   // The Idempotency-Key. Empty if there is none.
   std::string take_id();
 

@@ -32,6 +32,7 @@ Request request_of(const PassedCall& passed) {
   Request request{.method = std::string(call.method),
                   .path = decoded_path(call.target.substr(0, question_mark)),
                   .token = normal_form(passed.token),
+                  .is_call = true,
                   .body = std::string(call.body),
                   .arrived_after = passed.arrived_after};
   if (question_mark != Bytes::npos) request.query = call.target.substr(question_mark + 1);

@@ -54,6 +54,7 @@ const std::array kSettings{
     setting("retention.size", kBytes, 0, kAny, FIELD(sequencer.policy.retention.size_bytes)),
     setting("retention.forget_age", kNanoseconds, 0, kCentury, FIELD(sequencer.policy.retention.forget_age)),
     setting("retention.ids", kNanoseconds, 0, kCentury, FIELD(sequencer.id_window)),
+    setting("retention.chosen_ids", kNanoseconds, 0, kCentury, FIELD(storage.chosen_ids_age)),
     setting("sequencer.rebuild_after", kNanoseconds, number_of(1s), kCentury,
             FIELD(sequencer.policy.rebuild_after)),
     setting("sequencer.snapshot_every", kCount, 100, 100'000'000, FIELD(sequencer.snapshot_every_entries)),

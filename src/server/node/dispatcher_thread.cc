@@ -57,6 +57,7 @@ class OwnEngine final : public dispatcher::Log {
   void admin(std::string_view command, client::Callback<std::string> done) override {
     session_.admin(command, std::move(done));
   }
+  std::optional<uint64_t> cluster_name() const override { return session_.cluster_name(); }
 
   // What has been learned through it is then void.
   bool was_restored() const { return restored_; }

@@ -32,6 +32,8 @@ Task<Reply<uint64_t>> find_letter(const World& world, const std::string& dead_it
   const std::string id = id_of_letter(item);
   const Reply<Appended> probed = co_await world.probe_id(dead_items, id);
   if (failed_with(probed, ErrorCode::kConflict)) co_return 0;
+  // The letter may have been written since the search.
+  if (failed_with(probed, ErrorCode::kIdReused)) co_return probed.error().seq;
   co_return is_repeat(probed) ? Error{.code = ErrorCode::kIdReused} : probed.error();
 }
 

@@ -8,6 +8,7 @@
 #include "common/base/text.h"
 #include "common/wire/record.h"
 #include "common/wire/release_note.h"
+#include "server/objects/parking.h"
 
 namespace metalog::objects {
 namespace {
@@ -20,6 +21,10 @@ constexpr Bytes kDyingStart = R"({"dying":)";  // The number of the job's first 
 // These bound a round's memory and time.
 constexpr size_t kMostJobsInARound = 256;
 constexpr size_t kMostPassedInARound = 8192;  // A large item counts once for each KiB.
+
+bool is_note(const client::Record& item) {
+  return wire::released_value_in(item.id, item.data) != 0 || lists_parked_jobs(item);
+}
 
 }  // namespace
 
@@ -50,7 +55,7 @@ std::string item_for(Bytes body, Milliseconds delay, Bytes id) {
 }
 
 uint64_t delay_ms_of(const client::Record& item) {
-  if (wire::released_value_in(item.id, item.data) != 0) return UINT64_MAX;
+  if (is_note(item)) return UINT64_MAX;
   if (!item.data.starts_with(kDelayedStart)) return 0;
   uint32_t delay_ms = 0;
   std::from_chars(item.data.begin() + kDelayedStart.size(), item.data.end(), delay_ms);
@@ -151,7 +156,7 @@ Task<Reply<Items::Found>> Items::find_ready(Lane& lane, size_t wanted) {
       if (ready.items.size() == wanted) break;
       after = item.seq;
       // A note alone must not change the value, whose writing would undo the release.
-      if (wire::released_value_in(item.id, item.data) != 0) continue;
+      if (is_note(item)) continue;
       value.cursor = item.seq;
       others += 1 + item.data.size() / kKiB;
       const uint64_t delay_ms = delay_ms_of(item);

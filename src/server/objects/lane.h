@@ -19,7 +19,10 @@ inline std::string id_of_dying(uint64_t item) { return "$dying/" + id_of_letter(
 
 // An item that the cursor has passed, and that isn't done.
 struct OpenJob {
-  enum class Phase : uint8_t { kWaiting, kLeased, kDying };
+  // An entry that is parked stands for many jobs, as in parking.h. Written from the third cluster version on.
+  enum class Phase : uint8_t { kWaiting, kLeased, kDying, kParked };
+
+  uint64_t count() const { return phase == Phase::kParked ? attempts : 1; }
 
   uint64_t seq = 0;
   Phase phase{};
@@ -65,7 +68,7 @@ struct Lane {
 
 // The data of an item's record. It has the job's `id` only if that isn't the record's request ID.
 std::string item_for(Bytes body, Milliseconds delay, Bytes id = {});
-// No lane has that of a release's note.
+// No lane has that of a release's note, or of a list of parked jobs.
 uint64_t delay_ms_of(const client::Record& item);
 uint64_t due_ms_of(const client::Record& item, uint64_t unix_ms);
 std::string id_of_job(const client::Record& item);

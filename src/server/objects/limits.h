@@ -16,7 +16,7 @@ inline constexpr size_t kMaxValueLevels = 100;
 inline constexpr size_t kMaxKeys = 32;
 inline constexpr size_t kMaxTurnOperations = 500;
 inline constexpr size_t kMaxJobsTaken = 100;
-// Those that are leased, delayed or due again. Later jobs wait behind them.
+// Those that are leased or due again, or await a retry and aren't parked. Later jobs wait behind them.
 inline constexpr size_t kMaxOpenJobs = 4096;
 // The same, in each lane of jobs that were put with a delay.
 inline constexpr size_t kMaxOpenDelayedJobs = 1024;

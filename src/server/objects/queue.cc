@@ -4,6 +4,7 @@
 
 #include "common/base/json_view.h"
 #include "common/wire/record.h"
+#include "server/objects/parking.h"
 
 namespace metalog::objects {
 namespace {
@@ -12,6 +13,7 @@ using enum OpenJob::Phase;
 
 constexpr Duration kGivingBackTimeout = 60s;
 constexpr Duration kBurialPause = 1s;
+constexpr Duration kParkingPause = 1s;
 
 void end_delivery(OpenJob& job, uint64_t due_ms) {
   job.phase = job.is_last_delivery ? kDying : kWaiting;
@@ -101,7 +103,9 @@ Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, con
   for (Waiter* waiter : round) {
     if (waiter->call->has_ended()) continue;
     if (const auto* settle = std::get_if<Settle>(&waiter->request)) {
-      waiter->decide(settle_job(value, *settle));
+      const Reply<Done> found = co_await unpark_if_acknowledged(value, *settle);
+      if (!found) waiter->call->fail(found.error());
+      if (!waiter->call->has_ended()) waiter->decide(settle_job(value, *settle));
     } else {
       wanted += std::get<Take>(waiter->request).most;
     }
@@ -112,10 +116,45 @@ Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, con
     if (!deleted) co_return deleted.error();
     for (Lane& lane : value.lanes) lane.jobs.cursor = *deleted;
   }
+  if (!round.empty()) {
+    const Reply<Done> arranged = co_await arrange_parked_jobs(value, wanted > 0);
+    if (!arranged) co_return arranged;
+  }
   const Reply<Items::Found> ready = co_await find_ready(value, wanted);
   if (!ready) co_return ready.error();
   read_upto_ = ready->read_upto == UINT64_MAX ? 0 : ready->read_upto;
   deliver(value, *ready, round);
+  co_return Done();
+}
+
+// An earlier delivery's consumer may have done the job after all.
+Task<Reply<Done>> Queue::unpark_if_acknowledged(QueueLanes& value, Settle settle) {
+  const OpenJob* job = value.find(settle.receipt.seq);
+  if (settle.action != Settle::Action::kAck || (job != nullptr && job->phase != kParked)) co_return Done();
+  for (Lane& lane : value.lanes) {
+    const Reply<Done> unparked = co_await unpark_job(world_, items_.tag(), lane, settle.receipt.seq);
+    if (!unparked) co_return unparked;
+  }
+  co_return Done();
+}
+
+Task<Reply<Done>> Queue::arrange_parked_jobs(QueueLanes& value, bool has_takers) {
+  for (Lane& lane : value.lanes) {
+    co_await make_room(lane);
+    if (!has_takers) continue;
+    const Reply<Done> unparked = co_await unpark_due_jobs(world_, items_.tag(), lane);
+    if (!unparked) co_return unparked;
+    co_await make_room(lane);
+  }
+  co_return Done();
+}
+
+// The items may have no room for a list. The queue must then go on as it is, since that is how they get some.
+Task<Done> Queue::make_room(Lane& lane) {
+  if (lane.room() > 0 || now() < next_parking_ || world_.cluster_version() < kThirdClusterVersion)
+    co_return Done();
+  const Reply<Done> parked = co_await park_jobs(world_, items_.tag(), lane);
+  if (!parked) next_parking_ = now() + kParkingPause;
   co_return Done();
 }
 
@@ -239,7 +278,7 @@ void Queue::on_waiting(const QueueLanes& value) {
   for (const Lane& lane : value.lanes) {
     if (lane.room() > 0) cursor = std::min(cursor, lane.jobs.cursor);
     for (const OpenJob& job : lane.jobs.open)
-      due_ms = std::min(due_ms, job.phase == kWaiting ? job.ms : UINT64_MAX);
+      due_ms = std::min(due_ms, job.phase == kWaiting || can_unpark(lane, job) ? job.ms : UINT64_MAX);
   }
   if (cursor != UINT64_MAX) watch(watching_items_, items_.tag(), std::max(cursor, read_upto_));
   const uint64_t left_ms = due_ms - std::min(due_ms, world_.timers.unix_ms());

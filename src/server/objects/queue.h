@@ -66,6 +66,9 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   Reply<Answer> settle_job(QueueLanes& value, const Settle& settle) const;
   Task<Done> bury(QueueLanes value);
   void end_expired_leases(LaneValue& value);
+  Task<Reply<Done>> unpark_if_acknowledged(QueueLanes& value, Settle settle);
+  Task<Reply<Done>> arrange_parked_jobs(QueueLanes& value, bool has_takers);
+  Task<Done> make_room(Lane& lane);
   Task<Reply<uint64_t>> deleted_upto(const Snapshot& empty);
   Task<Reply<Items::Found>> find_ready(QueueLanes& value, size_t wanted);
   Task<Reply<bool>> split_a_full_lane(QueueLanes& value);
@@ -79,6 +82,7 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   std::set<uint64_t> buried_;  // Jobs that the value still has as dying.
   bool has_unburied_ = false;
   Time next_burial_{};
+  Time next_parking_{};
   uint64_t first_needed_ = 0;  // No earlier item is.
   uint64_t read_upto_ = 0;     // By every lane that had room, in the last round.
   uint64_t given_up_before_ = 0;

@@ -101,9 +101,10 @@ Task<Reply<Done>> QueueGauge::add_lane(Count& count, const Lane& lane, QueueSize
   size.delayed += lane.delays.least_ms > 0 ? *backlog : 0;  // No take has found them due.
   for (const OpenJob& job : value.open) {
     if (job.seq <= gone_upto) continue;
-    ++size.depth;
+    size.depth += job.count();
     size.leased += job.phase == OpenJob::Phase::kLeased ? 1 : 0;
-    size.delayed += job.phase == OpenJob::Phase::kWaiting && job.ms > unix_ms ? 1 : 0;
+    const bool waits = job.phase == OpenJob::Phase::kWaiting || job.phase == OpenJob::Phase::kParked;
+    size.delayed += waits && job.ms > unix_ms ? job.count() : 0;
   }
   co_return Done();
 }

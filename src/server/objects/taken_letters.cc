@@ -1,5 +1,7 @@
 #include "server/objects/taken_letters.h"
 
+#include "server/objects/parking.h"
+
 namespace metalog::objects {
 namespace {
 
@@ -30,7 +32,10 @@ Task<Reply<TakenLetters::Found>> TakenLetters::catch_up() {
   if (!snapshot) co_return snapshot.error();
   const Reply<QueueLanes> value = value_in<QueueLanes>(*snapshot);
   if (!value) co_return value.error();
-  const Found found{std::make_shared<const LaneValue>(value->lanes[0].jobs)};
+  const auto letters = std::make_shared<LaneValue>(value->lanes[0].jobs);
+  const Reply<Done> unparked = co_await unpark_all_jobs(world_, items_, *letters);
+  if (!unparked) co_return unparked.error();
+  const Found found{letters};
   std::vector<uint64_t> unread;
   std::map<uint64_t, std::string> before = std::exchange(jobs_, {});
   for (const OpenJob& letter : found.letters->open) {

@@ -280,6 +280,7 @@ bool State::take_in(const entry::ComingForgetting& coming) {
 bool State::take_in(const entry::Upgrade& upgrade) {
   if (upgrade.version <= version_) return false;
   if (version_ == kFirstClusterVersion) has_first_versions_records_ = tail_ != SeqNum();
+  is_named_ |= index_ == MetaIndex(1) && upgrade.version >= kThirdClusterVersion;
   version_ = upgrade.version;
   return true;
 }

@@ -139,6 +139,10 @@ class State {
     return trims_.forgettings.empty() &&
            (version_ >= kSecondClusterVersion ? !has_first_versions_records_ : tail_ == SeqNum());
   }
+  // It tells this cluster from every other, also from one that is founded again with the same ID, and a
+  // restore keeps it. Zero if the cluster was founded before the third version: its steps' keys must not
+  // change.
+  uint64_t name() const { return is_named_ ? origin_ | 1 : 0; }
   // No later record has an earlier time.
   uint64_t time_ms() const { return time_ms_; }
   // A clock that runs only while the cluster serves, as of the newest tick. Empty before the first.
@@ -253,6 +257,7 @@ class State {
 
   ClusterVersion version_ = kFirstClusterVersion;
   bool has_first_versions_records_ = false;  // From the second on.
+  bool is_named_ = false;
   MetaIndex index_;
   uint64_t hash_ = 0;
   uint64_t origin_ = 0;

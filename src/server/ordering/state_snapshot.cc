@@ -2,7 +2,8 @@
 // hash, a list, the IdWindow and the Quotas in the common encoding, and then a u64 checksum. The list is
 // empty, except that in format 5 it has each shard's length at the last trim. From the second cluster
 // version on, each shard's newcomers, the declared windows, the ReportReceipts, the ObjectTerms and the
-// coming forgetting come before the checksum.
+// coming forgetting come before the checksum, and from the third on, the WitnessPanel and whether it has a
+// name.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -107,7 +108,7 @@ std::string State::snapshot() const {
            ? encoded(newcomers) + encoded(declared_windows_) + encoded(receipts_) + encoded(object_terms_) +
                  encoded(uint8_t{has_first_versions_records_}) + encoded(coming_forgetting_)
            : "") +
-      (version_ >= kThirdClusterVersion ? encoded(panel_) : "");
+      (version_ >= kThirdClusterVersion ? encoded(panel_) + encoded(uint8_t{is_named_}) : "");
   return content + encoded(hash64(content));
 }
 
@@ -152,7 +153,8 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
     return damaged;
   // Snapshots of the second cluster version end here.
   WitnessPanel panel;
-  if ((!rest.empty() && !take(rest, panel)) || !rest.empty()) return damaged;
+  uint8_t is_named = 0;
+  if ((!rest.empty() && (!take(rest, panel) || !take(rest, is_named))) || !rest.empty()) return damaged;
   if (!std::ranges::is_sorted(quotas.accounts, {}, &QuotaAccount::tenant)) return damaged;
   if (!std::ranges::is_sorted(receipts.kept, {}, &ReportReceipts::Receipt::boot)) return damaged;
 
@@ -163,6 +165,7 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   state.tag_hash_version_ = tag_hash_version;
   state.version_ = std::max(versioned.version, kFirstClusterVersion);
   state.has_first_versions_records_ = has_first_versions_records != 0;
+  state.is_named_ = is_named != 0;
   state.index_ = image->index;
   state.hash_ = image->hash;
   state.origin_ = image->origin;

@@ -85,6 +85,7 @@ class Storage final : public Actor, private Feed::Listener {
                  live_,
                  held_disk_,
                  options.id_grace_records,
+                 options.chosen_ids_age,
                  options.checks_short_paths},
         anchor_(std::move(anchor)),
         checkpointer_(context_, anchor_, kSegmentsPerCheckpoint * options.log.segment_bytes,

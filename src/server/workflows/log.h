@@ -40,6 +40,7 @@ class Log {
 
   // As in client::Session.
   virtual uint64_t restored_at() const { return 0; }
+  virtual std::optional<uint64_t> cluster_name() const { return 0; }
 
   void append_one(const client::Append& append, Callback<client::Appended> done) {
     const client::Batch::Entry entry{append.data, append.id};
@@ -74,6 +75,7 @@ class SessionLog : public Log {
     session_.admin(command, std::move(done), within_);
   }
   uint64_t restored_at() const override { return session_.restored_at(); }
+  std::optional<uint64_t> cluster_name() const override { return session_.cluster_name(); }
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -5,6 +5,7 @@
 
 #include "common/base/json_view.h"
 #include "common/base/text.h"
+#include "common/wire/chosen_ids.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/fan_out.h"
 #include "server/workflows/request_parts.h"
@@ -89,6 +90,19 @@ struct Start {
   std::string witness;
 };
 
+// The cluster's name is part of the key, so that two clusters give an outside system different keys.
+Start start_of(const Log& log, Bytes value, const StartOptions& options) {
+  const uint64_t name = log.cluster_name().value_or(0);
+  const std::string key =
+      name == 0 ? options.key
+                : text(wire::kClusterKeyPrefix, std::hex, name, options.key.empty() ? "" : "/", options.key);
+  const std::string traits = options.traits.fields();
+  return {.input = text(R"({"value":)", value, ',', kStartFormatField, field("name", options.name),
+                        field("key", key), traits, options.is_restored ? R"(,"restored":true)" : "", '}'),
+          .note = text(R"({"nonce":")", random_id(""), '"', traits, '}'),
+          .witness = options.witness};
+}
+
 // Signals could keep overtaking a condition, so only the first attempt has one. The shard refuses the second
 // if the tag has an input, or has lost records among which one may have been.
 void append_start(Log& log, const Addressee& to, const Start& start, std::optional<uint64_t> last,
@@ -146,13 +160,10 @@ void start_workflow(Log& log, const Addressee& to, Bytes input, const StartOptio
                     const Callback<bool>& done) {
   const Reply<Bytes> value = checked_value(input);
   if (!value) return done(value.error());
-  const std::string traits = options.traits.fields();
-  const Start start{
-      .input = text(R"({"value":)", *value, ',', kStartFormatField, field("name", options.name),
-                    field("key", options.key), traits, options.is_restored ? R"(,"restored":true)" : "", '}'),
-      .note = text(R"({"nonce":")", random_id(""), '"', traits, '}'),
-      .witness = options.witness};
-  append_start(log, to, start, 0, done);
+  if (log.cluster_name()) return append_start(log, to, start_of(log, *value, options), 0, done);
+  log.read(client::Read::tail(), [=, &log, kept = std::string(*value)](const Reply<client::Page>& tail) {
+    tail ? append_start(log, to, start_of(log, kept, options), 0, done) : done(tail.error());
+  });
 }
 
 void signal_workflow(Log& log, const Addressee& to, Bytes event, Bytes value, Bytes signal_id,
@@ -160,8 +171,8 @@ void signal_workflow(Log& log, const Addressee& to, Bytes event, Bytes value, By
   const Reply<Bytes> checked = checked_value(value);
   if (!checked) return done(checked.error());
   if (event.empty()) return done(invalid("the event's name is empty"));
-  const std::string id =
-      signal_id.empty() ? random_id(wire::kSignalPrefix) : text(wire::kSignalPrefix, signal_id);
+  const std::string id = signal_id.empty() ? random_id(text(wire::kSignalPrefix, wire::kDrawnIdPrefix))
+                                           : text(wire::kSignalPrefix, signal_id);
   const std::string data = text(R"({"value":)", *checked, field("event", event), '}');
   const auto on_reply = [=, &log](const Reply<client::Appended>& reply) {
     if (!reply && was_trimmed(reply.error())) return done(client::Appended{0, true});

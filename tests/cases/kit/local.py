@@ -31,6 +31,10 @@ class Engine:
             self.conn.request(method, path + ("?" + query if query else ""), body, headers or {})
             reply = self.conn.getresponse()
             text = reply.read()
+            if reply.status == 307:
+                self.conn.request(method, path + reply.getheader("Location"), body, headers or {})
+                reply = self.conn.getresponse()
+                text = reply.read()
         except (OSError, http.client.HTTPException):
             self.conn.close()
             return 0, None

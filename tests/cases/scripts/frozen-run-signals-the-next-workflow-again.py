@@ -34,7 +34,7 @@ async function order(context, till) {
   await context.waitFor("review");
 }
 """
-with World(set="dispatcher.timeout=2s") as w:
+with World(set=["dispatcher.timeout=2s", "retention.chosen_ids=0"]) as w:
     frozen = {}
     for sdk in sdks("py", "aio", "ts"):
         source, id, till = TS if sdk == "ts" else PYTHON, f"{sdk}/order/1", f"{sdk}/till/1"

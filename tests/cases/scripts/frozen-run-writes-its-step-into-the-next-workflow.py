@@ -27,7 +27,7 @@ async function ship(context, address) {
   return label;
 }
 """
-with World(set="dispatcher.timeout=2s") as w:
+with World(set=["dispatcher.timeout=2s", "retention.chosen_ids=0"]) as w:
     frozen = {}
     for sdk in sdks("py", "aio", "ts"):
         source, id, link = TS if sdk == "ts" else PYTHON, f"{sdk}/ship/1", Link(w.addresses[0])

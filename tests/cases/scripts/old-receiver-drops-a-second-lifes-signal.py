@@ -38,7 +38,7 @@ workflow.run(client, "account/1", until_idle, True)
 
 root = scratch()
 sh(f"git archive -o {root}/sdk.tar a4a6fed clients/python/src && tar -xf {root}/sdk.tar -C {root}")
-with small_cluster(set=["retention.ids=0"]) as c:
+with small_cluster(set=["retention.ids=0", "retention.chosen_ids=0"]) as c:
     endpoint = c.nodes("engine")[0]["address"]
     client = metalog.Client(endpoint)
 

@@ -23,7 +23,7 @@ async def account(context, state):
     await context.step("statement", statement)
     return [*state["deposits"], await context.wait_for("deposit")]
 """
-with World() as w:
+with World(set="retention.chosen_ids=0") as w:
     w.serve("py", PYTHON)
     findings = []
     for way in ("sent later", "copied"):

@@ -30,7 +30,7 @@ async function payment(context, order) {
   return await context.signal(order.to, "deposit", order.amount);
 }
 """
-with World() as w:
+with World(set="retention.chosen_ids=0") as w:
     pairs = {}
     for sdk in sdks("py", "aio", "ts"):
         w.serve(sdk, TS if sdk == "ts" else PYTHON)

@@ -23,7 +23,7 @@ async function ship(context, customer) {
       { attempts: 1 });
 }
 """
-with World(set="dispatcher.timeout=2s") as w:
+with World(set=["dispatcher.timeout=2s", "retention.chosen_ids=0"]) as w:
     hung = {}
     for sdk in sdks("py", "aio", "ts"):
         w.serve(sdk, TS if sdk == "ts" else PYTHON)

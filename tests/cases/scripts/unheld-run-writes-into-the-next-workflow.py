@@ -13,7 +13,7 @@ from kit.proxies import Proxy
 from kit.workflows import World
 from metalog import workflow
 
-with World(function="other/=http://127.0.0.1:1/") as w:
+with World(function="other/=http://127.0.0.1:1/", set="retention.chosen_ids=0") as w:
     tries = []
     way = Proxy(w.addresses[0], lambda it: b"step/label" in it and (tries.append(it) or len(tries) > 1))
 

@@ -54,6 +54,28 @@ class FullDisks : public Story {
   size_t names_ = 0;
 };
 
+// No note can say which of its items the queue's value had as done, so those go with that value.
+TEST_F(FullDisks, LetAQueueBeDeletedTogetherWithItsEarlierJobs) {
+  const AppendOptions held{.data = "{}", .hold = wire::HoldChange::kHold};
+  const SeqNum done = append("jobs/$items", "done", held);
+  append("jobs", "$queue/1", held);
+  const SeqNum later = append("jobs/$items", "later", held);
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 16 * kMiB;
+  append_until_refused([&] { return large_append(); }, true);
+  append_until_refused([&, count = 0]() mutable { return append_of(tag, text("last ", ++count)); }, true);
+  // The checker knows nothing of queues, so this lost call tells it that those items may go.
+  const size_t lost = cluster.drop({.types = {wire::Release::kType}});
+  engine(1).start(Release{"jobs/$items", later, later});
+  cluster.run_for(100ms);
+  engine(1).disconnect();
+  network().remove_filter(lost);
+  EXPECT_TRUE(engine(0).insist(Release{"jobs", {}, cluster.state().tail()}).ok());
+  expect_a_trim_to_help();
+  EXPECT_EQ(engine(0).read("jobs").error, ErrorCode::kTrimmed);
+  EXPECT_EQ(engine(0).read("jobs/$items").error, ErrorCode::kTrimmed);
+  EXPECT_THAT(engine(0).read("jobs/$items", done).seqs(), ElementsAre(later));
+}
+
 TEST_F(FullDisks, ThatAppendsKeepFullArePurgedAgainAndAgain) {
   constexpr size_t kUsers = 8;
   for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options.capacity_bytes = 16 * kMiB;

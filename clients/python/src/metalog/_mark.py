@@ -7,7 +7,8 @@ from . import _wire
 _RESUME = Struct("<IBQIQQ")
 _LIFE = Struct("<9xQQ")
 _LAST_RESTORE = Struct("<9xQ")
-_TELL_TRIM_POINTS, _TELL_CROWDED, _TELL_MISSING, _TELL_RESTORE = 1, 2, 4, 8
+_LOG_FACTS = Struct("<9xQQ")
+_TELL_TRIM_POINTS, _TELL_CROWDED, _TELL_MISSING, _TELL_RESTORE, _TELL_FACTS = 1, 2, 4, 8, 16
 
 
 class Mark:
@@ -16,6 +17,7 @@ class Mark:
     def __init__(self) -> None:
         self._life_and_seq = (0, 0)
         self.restored_at = 0  # The tail of the last backup that the log was restored from.
+        self.cluster_name = 0  # Both are known after an answer.
 
     def resume(self) -> bytes:
         """The message that follows a connection's hello."""
@@ -23,7 +25,7 @@ class Mark:
             _RESUME.size - _wire.U32.size,
             _wire.RESUME,
             0,
-            _TELL_TRIM_POINTS | _TELL_CROWDED | _TELL_MISSING | _TELL_RESTORE,
+            _TELL_TRIM_POINTS | _TELL_CROWDED | _TELL_MISSING | _TELL_RESTORE | _TELL_FACTS,
             *self._life_and_seq,
         )
 
@@ -49,4 +51,7 @@ class Mark:
         return int(life)
 
     def on_last_restore(self, message: bytes) -> None:
-        (self.restored_at,) = _LAST_RESTORE.unpack(message)
+        if len(message) == _LOG_FACTS.size:
+            self.restored_at, self.cluster_name = _LOG_FACTS.unpack(message)
+        else:
+            (self.restored_at,) = _LAST_RESTORE.unpack(message)

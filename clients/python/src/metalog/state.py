@@ -2,7 +2,6 @@
 
 import copy
 import json
-import os
 import random
 import time
 from collections.abc import Callable, Sequence
@@ -11,6 +10,7 @@ from typing import Any
 from . import request
 from ._dates import REDATING_SECONDS
 from ._dialogue import Dialogue, run
+from ._drawn_ids import drawn_id
 from ._handover import as_it_is, json_of
 from ._turn import Transition, Turn
 from .async_client import AsyncClient
@@ -146,7 +146,7 @@ class State:
         after: int | None,
         timeout: float | None,
     ) -> Dialogue[Any]:
-        id = os.urandom(16).hex() if id is None else id
+        id = drawn_id() if id is None else id
         target: dict[str, Any] = {"key": self._tags(keys), "version": self._version}
         began, since = time.monotonic(), None
         deadline = began + self._timeout(timeout)

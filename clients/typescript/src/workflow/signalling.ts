@@ -57,8 +57,12 @@ export async function appendNote(
     return true;
   } catch (error) {
     if (hasCode(error, "ended")) return false;
-    const wasSentBefore = hasCode(error, "trimmed") && !error.retry && error.outcome === "not_applied";
-    if (wasSentBefore) return true;
+    if (isRepeat(error)) return true;
     throw error;
   }
+}
+
+/** Whether an append was refused since a record that has gone had its ID. */
+export function isRepeat(error: unknown): boolean {
+  return hasCode(error, "trimmed") && !error.retry && error.outcome === "not_applied";
 }

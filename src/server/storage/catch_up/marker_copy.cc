@@ -1,5 +1,7 @@
 #include "server/storage/catch_up/marker_copy.h"
 
+#include "server/storage/replica/chosen_ids.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -25,8 +27,7 @@ void MarkerCopy::on_page(Address from, const PulledMarkers& page) {
   markers_before_ = std::max(markers_before_, page.before);
   forgotten_before_ = std::max(forgotten_before_, page.forgotten_before);
   for (const Marker& marker : page.markers) {
-    if (marker.tag != kWholeShard && marker.seq < page.before)
-      context_.index.add(shard_, marker.tag, {marker.seq});
+    if (marker.tag != kWholeShard && marker.seq < page.before) add_marker(context_.index, shard_, marker);
   }
   ids_from_ = std::max(ids_from_, page.ids_from);
   for (const TrimmedId& id : page.ids) {

@@ -124,7 +124,7 @@ bool PeerService::serve(Address from, const PullMarkers& pull) {
   reclaimer_.note_copying({false, pull.cursor.high}, false);
   PulledMarkers page{pull.shard, pull.base, pull.cursor, replica_log_.holds().copied_forward(), pull.cursor};
   page.forgotten_before = context_.index.reclaimed(pull.shard).forgotten_before();
-  Lookup lookup = context_.index.markers(pull.shard, page.before, page.next, page.markers);
+  Lookup lookup = find_markers(page);
   page.after = pull.after;
   page.left_out = std::erase_if(page.markers, [&](const Marker& marker) { return marker.seq <= pull.after; });
   page.ids_after = pull.ids_after;
@@ -134,13 +134,26 @@ bool PeerService::serve(Address from, const PullMarkers& pull) {
   return lookup != Lookup::kWait;
 }
 
+// Chosen IDs have markers too, in a space of their own. The page ends where that of either space does.
+Lookup PeerService::find_markers(PulledMarkers& page) {
+  std::optional<TagKey> next_id = page.cursor;
+  std::vector<Marker> ids;
+  const Lookup lookup = std::max(context_.index.markers(page.shard, page.before, page.next, page.markers),
+                                 replica_log_.chosen_ids().markers(page.before, next_id, ids));
+  if (next_id && (!page.next || *next_id < *page.next)) page.next = next_id;
+  const auto of_ids = page.markers.insert(page.markers.end(), ids.begin(), ids.end());
+  std::ranges::inplace_merge(page.markers, of_ids, {}, &Marker::tag);
+  std::erase_if(page.markers, [&](const Marker& marker) { return page.next && marker.tag >= *page.next; });
+  return lookup;
+}
+
 // The index keeps trimmed IDs for their window, and so must the asker's. They mostly lie in the blocks that
 // the markers came from. A page that has no room for them ends early.
 Lookup PeerService::add_trimmed_ids(PulledMarkers& page, SeqNum upto) {
   page.ids_from = std::max(context_.index.reclaimed(page.shard).before, SeqNum(1));
   std::vector<Posting> found;
   for (const Marker& newest : std::exchange(page.markers, {})) {
-    if (newest.seq < page.ids_from) {
+    if (newest.seq < page.ids_from || is_key_of_id(newest.tag)) {
       page.markers.push_back(newest);
       continue;
     }

@@ -47,6 +47,7 @@ class PeerService {
   bool serve(Address from, const PullCopy& pull);
   bool serve(Address from, const PullErased& pull);
   bool serve(Address from, const AskOutcome& ask);
+  Lookup find_markers(PulledMarkers& page);
   Lookup add_trimmed_ids(PulledMarkers& page, SeqNum upto);
   Lookup find_in_log(const AskOutcome& ask, std::optional<Outcome>& outcome);
   // Whether this replica can serve a copy that begins at `base`. If so, it stays able to for a while.

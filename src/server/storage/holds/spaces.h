@@ -18,15 +18,21 @@ inline ShardId space_of(ShardId shard, HoldSpace space) {
                               static_cast<size_t>(space));
 }
 
-// For how far the shard's tags were erased. These lie above all the others.
+// For how far the shard's tags were erased. These lie above those of all holds.
 inline ShardId erased_space_of(ShardId shard) {
   CHECK(shard < kFirstHoldSpace);
   return static_cast<ShardId>(kFirstHoldSpace * (1 + static_cast<size_t>(HoldSpace::kCount)) + shard);
 }
 
-// Drops the shard's postings, and all that is indexed of its holds and erasures.
+// For the IDs that callers have chosen. These lie above all the others.
+inline ShardId chosen_ids_space_of(ShardId shard) {
+  return static_cast<ShardId>(erased_space_of(shard) + kFirstHoldSpace);
+}
+
+// Drops the shard's postings, and all that is indexed of its holds, erasures and chosen IDs.
 inline void drop_from_index(Index& index, ShardId shard) {
   index.drop(shard);
+  index.drop(chosen_ids_space_of(shard));
   index.drop(erased_space_of(shard));
   for (uint8_t space = 0; space < static_cast<uint8_t>(HoldSpace::kCount); ++space) {
     index.drop(space_of(shard, HoldSpace{space}));

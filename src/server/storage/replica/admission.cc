@@ -1,6 +1,6 @@
 #include "server/storage/replica/admission.h"
 
-#include "common/wire/workflow.h"
+#include "common/wire/object_ids.h"
 
 namespace metalog::storage {
 
@@ -9,6 +9,10 @@ using wire::AppendStatus;
 namespace {
 
 constexpr Duration kDiskPatience = 500ms;
+
+bool has_own_rules(Bytes id) {
+  return id.starts_with(wire::kSignalPrefix) || id.starts_with(kOperationKind) || id == wire::kInputId;
+}
 
 bool lacks_id(HeldFile& file, const TagKey& tag, uint32_t id_hash) {
   std::vector<Posting> copies;
@@ -21,7 +25,8 @@ bool Proposal::parse(const Context& context, ShardId shard, Bytes packed) {
   bytes = packed;
   records.clear();
   if (conditions.guarded && !take(packed, guard)) return false;
-  if (packed.empty() || packed.size() > kMaxAppendBytes || conditions.hold > wire::HoldChange::kGiveUp ||
+  if (packed.empty() || packed.size() > kMaxAppendBytes ||
+      (conditions.hold > wire::HoldChange::kGiveUp && conditions.hold != wire::HoldChange::kAsk) ||
       conditions.holder > wire::Holder::kStartedWorkflow)
     return false;
   while (!packed.empty()) {
@@ -38,10 +43,11 @@ bool Admission::admits_as_usual(const Proposal& proposal) {
   const Trims& trims = context_.state().trims();
   const TagKey& tag = proposal.tag;
   if (proposal.records.size() > 1 || !proposal.records.front().also.empty() ||
-      change != wire::HoldChange::kNone || room != wire::QuotaRoom::kSome || guarded ||
-      since > trims.before || (since < trims.before && since < ids_lost_before()) ||
-      forgotten_before > trims.forgotten_before() || context_.hasher().is_forgeable() || !ending_.empty() ||
-      replica_log_.through() < trims.at || replica_log_.hold_changes().first_command(tag) != Offset::max() ||
+      has_own_rules(proposal.records.front().id) || change != wire::HoldChange::kNone ||
+      room != wire::QuotaRoom::kSome || guarded || since > trims.before ||
+      (since < trims.before && since < ids_lost_before()) || forgotten_before > trims.forgotten_before() ||
+      context_.hasher().is_forgeable() || !ending_.empty() || replica_log_.through() < trims.at ||
+      replica_log_.hold_changes().first_command(tag) != Offset::max() ||
       !is_new_id(tag, proposal.first_id_hash))
     return false;
   Glance& last = context_.glance;
@@ -65,6 +71,7 @@ Ruling Admission::rule(const Proposal& proposal) {
       proposal.conditions;
   const Trims& trims = context_.state().trims();
   if (trims.before < since || trims.forgotten_before() < forgotten_before) return {Ruling::Kind::kWait};
+  if (change == wire::HoldChange::kAsk) return answer_question(proposal);
   if (const std::optional<Ruling> ruling = rule_on_keys(proposal)) return *ruling;
   if (is_command(change)) {
     const Ruling ruling = rule_on_command(proposal);
@@ -79,8 +86,8 @@ Ruling Admission::rule(const Proposal& proposal) {
       replica_log_.hold_changes().first_command(proposal.tag) != Offset::max())
     return {Ruling::Kind::kWait};
   hold_ = {};
-  met_trimmed_ =
-      since < trims.before || (change != wire::HoldChange::kNone && change != wire::HoldChange::kRelease);
+  met_trimmed_ = since < trims.before || proposal.has_plain_signal() ||
+                 (change != wire::HoldChange::kNone && change != wire::HoldChange::kRelease);
   if (!replica_log_.holds().any()) return rule_on_records(proposal);
   if (!met_trimmed_) {
     if (const Ruling ruling = rule_on_records(proposal); !met_trimmed_) return ruling;
@@ -109,12 +116,16 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
   Ruling ruling = proposal.is_inner_start() ? rule_on_inner_start(proposal) : Ruling();
   if (ruling.kind == Ruling::Kind::kAdmit) ruling = rule_on_ids(proposal);
   if (ruling.kind == Ruling::Kind::kAdmit) ruling = rule_on_further_tags(proposal);
+  if (ruling.kind == Ruling::Kind::kAdmit && proposal.is_inner_start())
+    ruling = rule_on_unknown_past(proposal);
   if (ruling.kind == Ruling::Kind::kAdmit && if_last)
     ruling = rule_on_condition(proposal.tag, *if_last, proposal.conditions);
   if (ruling.kind != Ruling::Kind::kAdmit) return ruling;
   if (const auto refusal = room == wire::QuotaRoom::kSome ? std::nullopt : rule_on_quota(proposal))
     return *refusal;
   if (guarded) ruling = rule_on_guard(proposal.tag, proposal.guard);
+  if (ruling.kind == Ruling::Kind::kAdmit && proposal.has_plain_signal())
+    ruling = rule_on_plain_signal(proposal);
   if (ruling.kind != Ruling::Kind::kAdmit || change == wire::HoldChange::kNone) return ruling;
   if (change == wire::HoldChange::kHold) return rule_on_start(proposal);
   if (change == wire::HoldChange::kHoldIfNew && wire::is_signal(proposal.records[0].id))
@@ -156,7 +167,10 @@ Ruling Admission::rule_on_ids(const Proposal& proposal) {
     unchanged = unchanged && (!first || (earlier && earlier->status == AppendStatus::kDuplicate &&
                                          earlier->seq == first->seq + (i - first_index)));
   }
-  if (!first) return rule_on_window(proposal, trimmed);
+  if (!first) {
+    const Ruling ruling = rule_on_window(proposal, trimmed);
+    return ruling.kind == Ruling::Kind::kAdmit ? rule_on_chosen_ids(proposal) : ruling;
+  }
   // An answer names a record that is kept, or one that has no number yet.
   CHECK(first->seq == SeqNum() ? first->epoch_offset.length <= replica_log_.end().length
                                : first->seq >= kept_from());
@@ -191,6 +205,25 @@ Ruling Admission::rule_on_window(const Proposal& proposal, SeqNum trimmed) {
   return refuse_for_trim(AppendStatus::kTrimmed, trimmed);
 }
 
+Ruling Admission::rule_on_chosen_ids(const Proposal& proposal) {
+  SeqNum used;
+  Lookup lookup = Lookup::kReady;
+  for (const RecordView& record : proposal.records)
+    lookup = std::max(lookup, replica_log_.chosen_ids().find(proposal.tag, record, used));
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  if (used == SeqNum()) return {};
+
+  met_trimmed_ = true;
+  if (history_.coverage(proposal.tag).through < context_.state().trims().at) return {Ruling::Kind::kWait};
+  SeqNum marker;
+  if (lookup = history_.marker(proposal.tag, hold_, {}, marker); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  // A tag with a marker takes no start anyway, and its caller is better told that the workflow has ended.
+  if (marker != SeqNum() && proposal.is_start()) return {};
+  const bool is_forgotten = marker == SeqNum() || used < hold_.forgotten_before();
+  return refuse_for_trim(is_forgotten ? AppendStatus::kForgotten : AppendStatus::kTrimmed, used);
+}
+
 SeqNum Admission::ids_lost_before() const {
   return std::max({context_.state().ids_before(), context_.index.reclaimed(replica_log_.shard()).before,
                    replica_log_.holds().points().ids_lost_before});
@@ -217,7 +250,7 @@ Ruling Admission::rule_on_date(const TagKey& tag, SeqNum since) {
 }
 
 Ruling Admission::refuse_for_trim(AppendStatus status, SeqNum seq) const {
-  CHECK((status == AppendStatus::kTrimmed) == (seq != SeqNum()));
+  CHECK((status == AppendStatus::kTooOld) == (seq == SeqNum()));
   const Trims& trims = context_.state().trims();
   return {Ruling::Kind::kAnswer,
           {.status = status,

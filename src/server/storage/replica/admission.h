@@ -35,6 +35,8 @@ struct Proposal {
   // Whether it begins a workflow that the cluster runs.
   bool is_start() const;
   bool is_inner_start() const;  // By another workflow.
+  // Whether it has a signal, and isn't marked as meant for a workflow.
+  bool has_plain_signal() const;
 
   TagKey tag;
   TenantId tenant{};
@@ -113,8 +115,10 @@ class Admission {
   Ruling rule_on_records(const Proposal& proposal);
   Ruling rule_on_ids(const Proposal& proposal);
   Ruling rule_on_further_tags(const Proposal& proposal);
+  Ruling answer_question(const Proposal& question);
   // For IDs that no kept record has. `trimmed` is the newest record that had one, or zero.
   Ruling rule_on_window(const Proposal& proposal, SeqNum trimmed);
+  Ruling rule_on_chosen_ids(const Proposal& proposal);
   // The replica has every ID that a call with this date or a later one may repeat.
   SeqNum ids_lost_before() const;
   Ruling rule_on_date(const TagKey& tag, SeqNum since);
@@ -127,8 +131,14 @@ class Admission {
   Ruling rule_on_hold(const Proposal& proposal, wire::HoldChange change);
   // The same, for one that is meant for a workflow which goes on.
   Ruling rule_on_signal(const Proposal& proposal);
+  Ruling rule_on_plain_signal(const Proposal& proposal);
+  // Refuses the record if its tag, taken for a workflow's, has ended.
+  Ruling rule_on_ending(const TagKey& tag, const RecordView& record);
   // The same, for one that holds its tag, and may begin a workflow or hand it to the cluster.
   Ruling rule_on_inner_start(const Proposal& proposal);
+  Ruling rule_on_unknown_past(const Proposal& proposal);
+  // `lost` is the tag's marker, unless that is zero or the tag has been a workflow's.
+  Lookup find_plain_loss(const TagKey& tag, SeqNum& lost);
   Ruling rule_on_start(const Proposal& proposal);
   Ruling rule_on_hand_over(const Proposal& proposal);
   std::optional<Ruling> rule_on_quota(const Proposal& proposal);

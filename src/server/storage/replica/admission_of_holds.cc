@@ -101,6 +101,15 @@ Ruling Admission::rule_on_further_tags(const Proposal& proposal) {
   return kept == SeqNum() ? Ruling() : refuse_for_trim(AppendStatus::kTrimmed, kept);
 }
 
+Ruling Admission::answer_question(const Proposal& question) {
+  const RecordView record{.tag = question.records[0].data, .id = question.records[0].id};
+  SeqNum kept;
+  const Lookup lookup = find_held_repeat(question.tag, record, context_.further_hash(record), kept);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  if (kept != SeqNum()) return refuse_for_trim(AppendStatus::kTrimmed, kept);
+  return {Ruling::Kind::kAnswer, {.status = AppendStatus::kConflict}};
+}
+
 Lookup Admission::find_renewal(const TagKey& tag, const Conditions& conditions, bool& renewed) {
   const Trims& trims = context_.state().trims();
   renewed = hold_.ended_at() != SeqNum() && trims.forgotten_before() > conditions.forgotten_before;

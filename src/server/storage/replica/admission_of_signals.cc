@@ -3,6 +3,11 @@
 #include "server/storage/replica/admission.h"
 
 namespace metalog::storage {
+namespace {
+
+bool is_users_signal(const RecordView& record) { return record.id.starts_with(wire::kSignalPrefix); }
+
+}  // namespace
 
 bool Proposal::is_start() const {
   return conditions.hold == wire::HoldChange::kHold && records.size() == 2 &&
@@ -10,6 +15,11 @@ bool Proposal::is_start() const {
 }
 
 bool Proposal::is_inner_start() const { return is_start() && !records[1].also.empty(); }
+
+bool Proposal::has_plain_signal() const {
+  if (conditions.hold == wire::HoldChange::kHoldIfNew && wire::is_signal(records[0].id)) return false;
+  return std::ranges::any_of(records, is_users_signal);
+}
 
 Ruling Admission::refuse_as_ended(SeqNum result) const {
   return {Ruling::Kind::kAnswer,
@@ -19,16 +29,30 @@ Ruling Admission::refuse_as_ended(SeqNum result) const {
            .forgotten_before = context_.state().trims().forgotten_before()}};
 }
 
-// A workflow takes any other refusal to mean that the tag has run. The number tells it that it never has.
+Lookup Admission::find_plain_loss(const TagKey& tag, SeqNum& lost) {
+  SeqNum input;
+  Lookup lookup = history_.marker(tag, hold_, {}, lost);
+  if (lookup == Lookup::kReady && lost != SeqNum())
+    lookup = history_.newest_in(wire::input_key(tag), {}, SeqNum::max(), input);
+  if (input != SeqNum()) lost = {};
+  return lookup;
+}
+
+// The number tells the workflow that starts it that the tag has never run.
 Ruling Admission::rule_on_inner_start(const Proposal& proposal) {
   if (!context_.state().indexes_all_inputs()) return {};
   SeqNum lost;
-  SeqNum input;
-  Lookup lookup = history_.marker(proposal.tag, hold_, {}, lost);
-  if (lookup == Lookup::kReady && lost != SeqNum())
-    lookup = history_.newest_in(wire::input_key(proposal.tag), {}, SeqNum::max(), input);
-  if (lookup != Lookup::kReady) return wait_for(lookup);
-  return lost != SeqNum() && input == SeqNum() ? refuse_as_ended(lost) : Ruling();
+  if (const Lookup lookup = find_plain_loss(proposal.tag, lost); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  return lost != SeqNum() ? refuse_as_ended(lost) : Ruling();
+}
+
+// This tells it that nobody knows. It takes any other refusal to mean that the tag has run.
+Ruling Admission::rule_on_unknown_past(const Proposal& proposal) {
+  SeqNum lost;
+  if (const Lookup lookup = find_plain_loss(proposal.tag, lost); lookup != Lookup::kReady)
+    return wait_for(lookup);
+  return lost != SeqNum() ? refuse_for_trim(wire::AppendStatus::kTrimmed, lost) : Ruling();
 }
 
 // A trimmed input no longer guards its ID, so a tag that has lost records takes no start.
@@ -59,9 +83,7 @@ Ruling Admission::rule_on_hand_over(const Proposal& proposal) {
   return input || lost != SeqNum() ? ruling : refuse_as_ended({});
 }
 
-Ruling Admission::rule_on_signal(const Proposal& proposal) {
-  const TagKey& tag = proposal.tag;
-  const RecordView& record = proposal.records[0];
+Ruling Admission::rule_on_ending(const TagKey& tag, const RecordView& record) {
   std::optional<wire::ShardAppendReply> result;
   SeqNum trimmed;
   Lookup lookup = find_id(tag, wire::kResultId, record, result, trimmed);
@@ -82,7 +104,34 @@ Ruling Admission::rule_on_signal(const Proposal& proposal) {
   SeqNum erased;
   if (lookup = history_.erased_beginning(tag, kept_from(), erased); lookup != Lookup::kReady)
     return wait_for(lookup);
-  if (erased != SeqNum()) return refuse_as_ended({});
+  return erased != SeqNum() ? refuse_as_ended({}) : Ruling();
+}
+
+// Any program may use such an ID, so this refuses it only for a tag that is known to be a workflow's.
+Ruling Admission::rule_on_plain_signal(const Proposal& proposal) {
+  const TagKey& tag = proposal.tag;
+  const Ruling ended = rule_on_ending(tag, *std::ranges::find_if(proposal.records, is_users_signal));
+  if (ended.kind != Ruling::Kind::kAnswer) return ended;
+  const Ruling guarded = rule_on_guard(tag, wire::kUnlessWorkflow);
+  if (guarded.kind != Ruling::Kind::kAdmit) return guarded.kind == Ruling::Kind::kWait ? guarded : ended;
+  // Where the input is trimmed or erased, only its posting is left to tell.
+  SeqNum input;
+  SeqNum erased;
+  const SeqNum from = context_.state().trims().forgotten_before();
+  Lookup lookup = history_.erased_beginning(tag, kept_from(), erased);
+  if (lookup == Lookup::kReady)
+    lookup = history_.newest_in(wire::input_key(tag), from, erased != SeqNum() ? SeqNum::max() : kept_from(),
+                                input);
+  if (lookup != Lookup::kReady) return wait_for(lookup);
+  return input != SeqNum() ? ended : Ruling();
+}
+
+Ruling Admission::rule_on_signal(const Proposal& proposal) {
+  const TagKey& tag = proposal.tag;
+  const RecordView& record = proposal.records[0];
+  if (const Ruling ended = rule_on_ending(tag, record); ended.kind != Ruling::Kind::kAdmit) return ended;
+  SeqNum trimmed;
+  Lookup lookup = Lookup::kReady;
 
   // The workflow may have been forgotten since this copy was sent, and its caller told `ended` before that.
   // An engine that still waits doesn't believe so old an answer, and sends another copy.

@@ -115,7 +115,8 @@ struct Context {
   Index& index;
   LiveRecords& live;
   HeldDisk& held_disk;
-  uint64_t id_grace_records = 0;  // These two are as in StorageOptions.
+  uint64_t id_grace_records = 0;  // These three are as in StorageOptions.
+  Duration chosen_ids_age{};
   bool checks_short_paths = false;
   Rations rations{log};
   DiskLine disk_line{log};

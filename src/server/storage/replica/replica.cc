@@ -485,6 +485,7 @@ void Replica::end_turn(bool thorough, Wait& wait) {
   parts.puller.poll();
   parts.erased_tags.poll();
   if (thorough) parts.replica_log.outcomes().drop_closed();
+  if (thorough) parts.replica_log.chosen_ids().expire();
   if (thorough || parts.reclaimer.has_grown()) parts.held_estimate.poll();
   if (thorough || parts.reclaimer.has_grown() || parts.reclaimer.is_copying_forward())
     context_.in_background([&] { parts.reclaimer.poll(); });

@@ -6,6 +6,13 @@
 
 namespace metalog::storage {
 
+// A forgetting may pass a workflow's input long before its result.
+bool shows_a_workflow(const State& state, const RecordView& record) {
+  if (state.version() >= kThirdClusterVersion)
+    return wire::may_be_input(record) || record.id == wire::kResultId;
+  return wire::may_be_input(record) && state.indexes_all_inputs();
+}
+
 ReplicaLog::ReplicaLog(Context& context, ShardId shard, SavedReplicaLog saved, const SavedHolds& holds,
                        const SavedOutcomes& outcomes)
     : context_(context),
@@ -160,7 +167,8 @@ void ReplicaLog::note_record(const Entry& entry, Location at, HintBatch* hints) 
       post(context_.key_of(also), further_id_hashes(home_tag, id.hash));
     if (home != shard_ && is_linked) pending_linked_.add_link(home);
   });
-  if (wire::may_be_input(record) && context_.state().indexes_all_inputs()) post(wire::input_key(home_tag));
+  if (shows_a_workflow(context_.state(), record)) post(wire::input_key(home_tag));
+  chosen_ids_.add(home_tag, entry, end_.records);
   if (wire::is_note(record.id)) {
     if (const NoteTag& notes = context_.note_tag(shard_); !record.has_tag(notes.text)) post(notes.key);
   }
@@ -208,6 +216,7 @@ void ReplicaLog::drop_staged() {
   links_.truncate(end_.length);
   pending_linked_.truncate(end_.records);
   hold_changes_.truncate(end_.length);
+  chosen_ids_.truncate(end_.records);
   staged_outcomes_.clear();
   staged_keys_.clear();
 }
@@ -277,6 +286,7 @@ bool ReplicaLog::settle(const PendingBatch& batch) {
     context_.index.add(shard_, kWholeShard,
                        {last, seq_range->time_ms, batch.location, static_cast<uint32_t>(count)});
     settle_linked(batch, *seq_range);
+    chosen_ids_.settle(batch.end.records, *seq_range);
     // Whatever follows in this log, a link's record too, gets a higher number.
     through_ = std::max(through_, last);
     max_seq_ = std::max(max_seq_, last);

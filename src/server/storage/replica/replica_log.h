@@ -8,6 +8,7 @@
 #include "server/storage/links/open_links.h"
 #include "server/storage/links/pending_linked.h"
 #include "server/storage/links/unlisted_outcomes.h"
+#include "server/storage/replica/chosen_ids.h"
 
 namespace metalog::storage {
 
@@ -18,6 +19,9 @@ struct SavedReplicaLog {
   SeqNum max_seq;
   std::vector<StoredLink> links;
 };
+
+// Whether the record is indexed under its tag's `wire::input_key` too.
+bool shows_a_workflow(const State& state, const RecordView& record);
 
 class ReplicaLog {
  public:
@@ -58,6 +62,8 @@ class ReplicaLog {
   const Holds& holds() const { return holds_; }
   HoldChanges& hold_changes() { return hold_changes_; }
   const HoldChanges& hold_changes() const { return hold_changes_; }
+  ChosenIds& chosen_ids() { return chosen_ids_; }
+  const ChosenIds& chosen_ids() const { return chosen_ids_; }
   size_t pending_bytes() const { return pending_bytes_; }
 
   // By the metalog. If that has compacted the batch's epoch, it must lie below `vouched`, up to which its
@@ -141,6 +147,7 @@ class ReplicaLog {
   UnlistedOutcomes outcomes_;
   Holds holds_;
   HoldChanges hold_changes_{context_, shard_, holds_};
+  ChosenIds chosen_ids_{context_, shard_};
 };
 
 }  // namespace metalog::storage

@@ -5,6 +5,7 @@ from typing import Any
 
 from ..errors import MetalogError, Trimmed
 from ..values import Entry
+from ._cluster_keys import has_own_key
 from ._code_check import CodeCheck
 from ._entries import FORMAT_6, START, log
 from ._errors import TerminalError
@@ -14,6 +15,7 @@ from ._io import Io
 from ._operations import Operation
 from ._parents import CHILD_PREFIX
 from ._recorder import Recorder
+from ._signalling import is_repeat
 from ._starting import append_start, check_has_begun, input_of, start_records
 from ._steps import Step
 from ._timer import Position, position_of
@@ -40,7 +42,7 @@ class Start(Step):
         fields = recorder.restore_marks()
         if "fair_key" in history.start:
             fields["fair_key"] = history.start["fair_key"]
-        key = history.step_key(self.id) if "key" in history.start else None
+        key = history.step_key(self.id) if has_own_key(history.start) else history.start.get("key")
         self._input = decode(encode(input_of(input, key) | fields))  # The workflow may yet change its own.
         self._began_after = 0
         self._was_erased = False
@@ -72,12 +74,20 @@ class Start(Step):
         while not (self._has_record() or self._history.has_ended):
             since = self._recorder.date
             try:
-                await append_start(io, self._child, self._records(), since, refusals)
+                is_new = await append_start(io, self._child, self._records(), since, refusals)
+                # A refusal for its date says nothing of the child.
+                is_late = since and not is_new and refusals[-1].code == "trimmed" and since < refusals[-1].seq
+                if is_late and await self._recorder.renew_date(since):
+                    continue
                 await self._recorder.catch_up()
                 break
-            except Trimmed:
-                if not await self._recorder.renew_date(since):
-                    raise
+            except Trimmed as error:
+                if await self._recorder.renew_date(since) or self._has_record():
+                    continue
+                # A workflow that is forgotten has had this ID, within the time for which that counts.
+                if error in refusals and is_repeat(error):
+                    raise TerminalError(f"{self._child} can't be started: {error.message}") from None
+                raise
         if start := self._history.get(START, self._child):
             self.fields["seq"], nonce = start.seq, start.text("nonce") or ""
             if (started := nonce.partition("/")[0] == self._nonce) and nonce != self._nonce:
@@ -93,6 +103,9 @@ class Start(Step):
                 if self._awaited:
                     raise TerminalError(error.message) from None
                 log.warning("%r has started nothing: %r", self._history.tag, error.message)
+                # The shard refuses a start so only if it doesn't know that the tag has run.
+                if refusals and isinstance(refusals[-1], Trimmed):
+                    return None
         if self._awaited and not started:
             raise TerminalError(f"{self._child} had already been started, so it can't be a child")
         return started

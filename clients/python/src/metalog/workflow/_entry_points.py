@@ -1,7 +1,6 @@
 """Running a workflow, and talking to one from outside: each blocking, and for asyncio."""
 
 import math
-import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from typing import Any, TypeVar, cast
@@ -21,7 +20,7 @@ from ._reader import Reader
 from ._recorder import Recorder
 from ._rounds import Workflow, open_or_begin, run_rounds
 from ._signalling import append_note, send_signal
-from ._starting import input_of, is_workflows, start_or_adopt, start_records, traits_of
+from ._starting import input_of, is_workflows, start_or_adopt, traits_of
 from ._status import Status, status_of, unfinished_page
 from ._values import Content, encode
 
@@ -160,7 +159,7 @@ async def _run(
 
 
 async def _start(io: Io, id: str, input: Content) -> bool:
-    return await start_or_adopt(io, id, start_records(input, os.urandom(16).hex()))
+    return await start_or_adopt(io, id, input)
 
 
 async def _cancel(io: Io, workflow: str, reason: str, stop_steps: bool) -> bool:

@@ -36,6 +36,10 @@ class _Io(Generic[AnyClient]):
     def restored_at(self) -> int:
         return self._client._settings.mark.restored_at
 
+    @property
+    def cluster_name(self) -> int:
+        return self._client._settings.mark.cluster_name
+
     def renewed(self) -> Self:
         return type(self)(self._users)
 

@@ -1,11 +1,11 @@
 """Sends a workflow a signal or a cancel that no sender's history has."""
 
 import contextlib
-import os
 from collections.abc import Awaitable
 from typing import Any
 
 from .. import request
+from .._drawn_ids import drawn_id
 from ..errors import IdReused, MetalogError
 from ._entries import SIGNAL_PREFIX
 from ._io import BlockingIo, Io, complete
@@ -31,7 +31,7 @@ def send_once(io: Io, workflow: str, event: str, value: Any, key: str) -> bool |
 
 
 async def send_signal(io: Io, workflow: str, event: str, value: Any, name: str | None) -> bool:
-    id = SIGNAL_PREFIX + (os.urandom(16).hex() if name is None or name == "" else name)
+    id = SIGNAL_PREFIX + (drawn_id() if name is None or name == "" else name)
     data = encode({"event": check_event(event), "value": value})
     try:
         return await append_note(io, workflow, id, data)
@@ -49,8 +49,12 @@ async def append_note(io: Io, workflow: str, id: str, data: bytes) -> bool:
     try:
         await io.call(request.append(workflow, data, id=id, hold="if_new"))
     except MetalogError as error:
-        was_sent_before = error.code == "trimmed" and not error.retry and error.outcome == "not_applied"
-        if error.code != "ended" and not was_sent_before:
+        if error.code != "ended" and not is_repeat(error):
             raise
-        return was_sent_before
+        return is_repeat(error)
     return True
+
+
+def is_repeat(error: MetalogError) -> bool:
+    """Whether an append was refused since a record that has gone had its ID."""
+    return error.code == "trimmed" and not error.retry and error.outcome == "not_applied"
