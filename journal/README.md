@@ -51,6 +51,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [salvaging-the-metalog](salvaging-the-metalog.md): How sequencers with damaged files mend each other, and overwrite nothing.
 - [interrupted-moves](interrupted-moves.md): Kills and full disks amid moves, rebuilds and boots, in the simulator.
 - [witnesses](witnesses.md): One more sync for each cut, so that a lost end of the metalog halts storage.
+- [panel-of-witnesses](panel-of-witnesses.md): Witnesses that keep the entries, so that the cluster mends that loss, with no further sync in a row.
 - [packing](packing.md): Rewriting segments without the shards that have moved away.
 - [errands](errands.md): An engine that misses a function has another make its calls.
 - [object-terms](object-terms.md): The fences' offset and the offers' key, in the metalog.

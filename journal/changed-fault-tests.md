@@ -648,3 +648,17 @@ A model that wrote none of these changes read them.
 
 ## Stories that came back
 A further model found that two changes had dropped checks. The wider `AnIdThatAFurtherTagHadYetToCopy` had lost the plain trim without a restart, and the window's last 100 ms. And 890af337 had deleted two stories of `Releases` that still held in part or whole. All are back, but for the half that is [an open bug](bugs/repeat-kept-by-a-further-tag-is-told-conflict.md).
+
+## The panel of witnesses
+
+| test | change | why |
+| --- | --- | --- |
+| `LastChunksLost*`, `AwaitedWitnesses` | They run at cluster version 2, unchanged. `LostChunks*` and `DeadSet` tell the same faults at version 3, and check every acknowledged number. | The cluster now goes on where it halted. |
+| `LastChunksLostBesideStalledWitnesses` | It is deleted. | It expected the renumbering. |
+| `ManyStarts`, `CutOffStorage` | Storage only witnesses, and isn't down. | An election by all needs witnesses. |
+| `Hubs`, `ManyStorageLoops`, `Growth` | They allow the leader nine witnesses as peers. A new story checks that number. | Witnesses answer directly. |
+| `MostShardsDown` | It removes the two dead nodes before it appends. | Looser: that is a [price of the rule](panel-of-witnesses.md#what-it-gives-up). |
+| `OneSequencer.TheWordOfTwoOld...`, `LaterErasuresOfOneSequencer.AreInDoubtIf...` | The first loses more than witnesses keep, and the second first keeps their answers back. | Otherwise the loss is mended. |
+| `Rule4RepliesEchoTheBoot` | The candidate hears its witnesses. | It couldn't go on to votes. |
+| `LinksToAnOverloadedShard.OfAQuietTenant...` | Any three of the five appends may be taken. | They can overtake each other, and 0.5.0 fails the old form with story seed 3. |
+| `test_excuse.py` | Three sequencers take an excuse for a witness, but none for a metalog that names one sequencer. | They took none before. |

@@ -45,5 +45,5 @@ These were measured on a quiet machine of 32 cores, in four runs each by turns, 
 
 Idle reads were unchanged. The cost on many machines wasn't measured.
 
-## What is left
-The guard lapses for a witness that is late or congested, until its write ends. With at most 2f+1 storage nodes, it lapses only after a stall of 3 s. The loss then also needs every sequencer to lose synced data, and all nodes to stop within that moment. [Three attempts to close that gap failed](bugs/stalled-witnesses-miss-a-shortened-metalog.md).
+## What replaced it
+The guard lapsed for a witness that was late or congested. From cluster version 3 on, [a panel](panel-of-witnesses.md) takes its place.

@@ -9,6 +9,8 @@ namespace metalog::sim {
 
 // It has the same formats, and so tests only how a cluster gets from one version to the next.
 inline SoftwareRelease next_release() { return {"next", this_release().newest + 1}; }
+// A cluster of it keeps to the formats of the last release. It has no panel of witnesses.
+inline SoftwareRelease second_release() { return {"0.5.0", kSecondClusterVersion}; }
 
 struct Node {
   // Most nodes have one loop.

@@ -111,6 +111,7 @@ void Watcher::apply(Bytes entry) {
   if (world_.tracing != Tracing::kOff) {
     world_.trace("metalog", state_.index(), " tail=", state_.tail(), " ", describe_entry(world_, entry));
   }
+  if (is_cut(entry)) last_cut_ = state_.index();
   for (const entry::Advance& advance : change->advances) check_cut_was_durable(advance.shard);
   if (!change->only_cut) check_domains();
   record_new_trims();

@@ -19,6 +19,7 @@ class Watcher {
 
   // At least as new as any engine's, relay's or storage loop's.
   const State& state() const { return state_; }
+  MetaIndex last_cut() const { return last_cut_; }
   // Whether the metalog has taken in the host's present boot.
   bool registered(Host& host) const;
   // The newest report of the host's present boot on this shard, or null.
@@ -72,6 +73,7 @@ class Watcher {
   World& world_;
   Evidence& evidence_;
   State state_;
+  MetaIndex last_cut_;
   std::optional<Trims> recorded_trims_;
   std::map<SeqNum, Trims> past_trims_{{SeqNum(), Trims()}};   // The last at each tail.
   std::map<SeqNum, SeqNum> id_points_;                        // At each forgetting, by how far that reached.

@@ -8,10 +8,11 @@ bool DamageBudget::failed(Address loop, const Node& next) const {
   return failed_.contains(loop) || with_loop(loop, 0) == next.member.address();
 }
 
-bool DamageBudget::allows(const Node& node) {
+bool DamageBudget::allows(const Node& node, bool is_silent) {
   const State& state = cluster_.state();
   if (state.index() == MetaIndex()) return false;
   review();
+  if (reliance_ && (is_silent || node.role() == Role::kSequencer)) return false;
   if (node.role() == Role::kSequencer) {
     const size_t lost = std::ranges::count_if(
         cluster_.hosts(Role::kSequencer), [&](const Host* host) { return failed(host->address(), node); });
@@ -23,6 +24,27 @@ bool DamageBudget::allows(const Node& node) {
     if (lost > state.f()) return false;
   }
   return true;
+}
+
+bool DamageBudget::begin_relying_on_witnesses() {
+  review();
+  const auto matters = [](const auto& item) {
+    return item.second.is_silent || role_of(item.first) == Role::kSequencer;
+  };
+  if (reliance_ || cluster_.state().panel().sets.empty() || std::ranges::any_of(failed_, matters))
+    return false;
+  reliance_ = IncarnationId{};
+  return true;
+}
+
+void DamageBudget::wipe(Host& host) {
+  restore(host, {});
+  failed_[host.address()].is_silent = false;
+}
+
+void DamageBudget::note_loss(Host& host) {
+  failed_[host.address()].targets.clear();
+  failed_[host.address()].is_silent = true;
 }
 
 void DamageBudget::note_flip(Host& host, Flip flip) {
@@ -42,6 +64,8 @@ void DamageBudget::restore(Host& host, const Backup& backup) {
 }
 
 void DamageBudget::review() {
+  if (reliance_ != IncarnationId{} && reliance_ != cluster_.state().incarnations().current())
+    reliance_.reset();
   for (auto loss = failed_.begin(); loss != failed_.end();) {
     Host& host = cluster_.host_at(loss->first);
     if (recovered(host, loss->second)) {

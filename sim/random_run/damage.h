@@ -13,9 +13,17 @@ class DamageBudget {
  public:
   explicit DamageBudget(SimCluster& cluster) : cluster_(cluster) {}
 
-  bool allows(const Node& node);
+  // `is_silent`: the node may not notice what it has lost.
+  bool allows(const Node& node, bool is_silent);
+  // While only witnesses may have the newest entries, the sequencers lose nothing else, and storage nothing
+  // silently. False if that has happened already.
+  bool begin_relying_on_witnesses();
+  void stop_relying_on_witnesses() { reliance_.reset(); }
+  // The reliance then ends with the next election by all.
+  void note_lost_entries() { reliance_ = cluster_.state().incarnations().current(); }
+  void wipe(Host& host);
   // Call it after wiping or rolling back the disk, or making its reads fail.
-  void note_loss(Host& host) { failed_[host.address()].targets.clear(); }
+  void note_loss(Host& host);
   void note_flip(Host& host, Flip flip);
   // Damage is copied too.
   struct Backup {
@@ -32,7 +40,8 @@ class DamageBudget {
  private:
   struct Loss {
     std::vector<Flip> flips;  // Perhaps not noticed yet.
-    bool tainted = false;     // It has flips that can't be traced.
+    bool is_silent = true;
+    bool tainted = false;  // It has flips that can't be traced.
     // The ordered lengths once nothing more could be ordered on the strength of the lost data.
     std::vector<Offset> targets;
     Time targets_at{};
@@ -43,6 +52,8 @@ class DamageBudget {
 
   SimCluster& cluster_;
   std::map<Address, Loss> failed_;
+  std::optional<IncarnationId>
+      reliance_;  // Zero until the entries are lost, and then the one that they were of.
 };
 
 }  // namespace metalog::sim

@@ -1,3 +1,5 @@
+#include "common/wire/panel.h"
+#include "server/sequencer/raft/consent.h"
 #include "sim/random_run/faults.h"
 
 namespace metalog::sim {
@@ -31,17 +33,17 @@ void Faults::fill_disk() {
   }
 }
 
-Node* Faults::node_to_damage() {
+Node* Faults::node_to_damage(bool is_silent) {
   Node& node = any_node_with_disk();
-  return (beyond_f_ && node.role() == Role::kStorage) || budget_.allows(node) ? &node : nullptr;
+  return (beyond_f_ && node.role() == Role::kStorage) || budget_.allows(node, is_silent) ? &node : nullptr;
 }
 
 void Faults::wipe() {
-  const Node* node = node_to_damage();
+  const Node* node = node_to_damage(false);
   if (node == nullptr) return;
   trace("wipe", *node);
   node->crash();
-  node->each([&](Host* loop) { budget_.restore(*loop, {}); });
+  node->each([&](Host* loop) { budget_.wipe(*loop); });
   boot_later(*node);
 }
 
@@ -82,6 +84,47 @@ void Faults::lose_file() {
     budget_.restore(host, rest);
   }
   boot_later(*node);
+}
+
+// From now on no sequencer's disk keeps what it syncs, and just after a cut they all lose power.
+void Faults::lose_newest_entries() {
+  // The operator of so few excuses nodes that are only late.
+  if (cluster_.options().sequencers <= raft::kMostThatNeedConsent || !budget_.begin_relying_on_witnesses())
+    return;
+  cluster_.world().trace("FAULT", "the sequencers' disks begin to lie");
+  std::map<Host*, Folder> disks;
+  for (Host* host : cluster_.hosts(Role::kSequencer)) disks[host] = host->disk().backup();
+  std::vector<Host*> late;
+  const double share = one_of(random_, {0.0, 0.3, 1.0});
+  std::ranges::copy_if(cluster_.hosts(Role::kStorage), std::back_inserter(late),
+                       [&](const Host* /*any*/) { return random_.chance(share); });
+  if (!late.empty()) obstruct({{.types = {wire::Keep::kType}, .to = late}});
+  lose_entries_at_a_cut(disks, cluster_.state().index(), cluster_.world().now() + longest_);
+}
+
+// A command after the last cut could be lost, and so could more entries than witnesses keep.
+void Faults::lose_entries_at_a_cut(const std::map<Host*, Folder>& disks, MetaIndex since, Time give_up_at) {
+  const uint64_t most_entries = std::min<uint64_t>(40, cluster_.options().snapshot_every_entries);
+  const MetaIndex newest = cluster_.state().index();
+  if (healed_ || cluster_.world().now() >= give_up_at || newest > since + most_entries)
+    return budget_.stop_relying_on_witnesses();
+  const auto is_ahead = [&](const Host* host) {
+    return host->up() && host->metric("sequencer_commit_index") > static_cast<double>(newest.value);
+  };
+  if (newest == since || newest != cluster_.watcher().last_cut() || random_.chance(0.5) ||
+      std::ranges::any_of(cluster_.hosts(Role::kSequencer), is_ahead)) {
+    return cluster_.world().scheduler().after(any_scale(random_, 50us, 1ms),
+                                              [=, this] { lose_entries_at_a_cut(disks, since, give_up_at); });
+  }
+  const double share = one_of(random_, {0.0, 0.5, 1.0, 1.0});
+  for (const Node& node : cluster_.nodes()) {
+    if (node.role() != Role::kSequencer && !random_.chance(share)) continue;
+    trace(node.role() == Role::kSequencer ? "newest entries lost on" : "power cut", node);
+    node.power_loss();
+    boot_later(node);
+  }
+  for (const auto& [host, folder] : disks) host->disk().restore(folder);
+  budget_.note_lost_entries();
 }
 
 void Faults::fail_reads() {

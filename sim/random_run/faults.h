@@ -51,12 +51,15 @@ class Faults {
   void roll_back();
   void flip_bits();
   void lose_file();
+  void lose_newest_entries();
   void fail_reads();
   void interrupt_reads();
 
   Node& any_node();
   Node& any_node_with_disk();
-  Node* node_to_damage();
+  // `is_silent`: the node may not notice.
+  Node* node_to_damage(bool is_silent = true);
+  void lose_entries_at_a_cut(const std::map<Host*, Folder>& disks, MetaIndex since, Time give_up_at);
   void trace(const char* fault, const Node& node);
   void boot_later(const Node& node);
   void obstruct(std::vector<Match> matches);

@@ -51,7 +51,7 @@ void Operator::upgrade() {
   if (finishing_) return;
   if (cluster_.state().index() > MetaIndex()) {
     const bool goes_back = random_.chance(0.15);
-    cluster_.install(goes_back ? this_release() : next_release());
+    cluster_.install(goes_back ? cluster_.options().release : next_release());
     if (!restart_an_outdated_loop() && !goes_back && idle()) {
       plan_ = {wire::FinalizeCommand{next_release().newest}};
       return send();

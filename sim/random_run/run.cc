@@ -130,6 +130,8 @@ RunResult run_seed(const RunOptions& options) {
   ClusterOptions shape = draw_cluster(random);
   const bool interrupts_moves = options.seed % 11 == 0;
   if (interrupts_moves) shape_for_moves(shape, random);
+  const bool upgrades = options.seed % 7 == 0;
+  if (upgrades && options.seed % 2 == 0) shape.release = second_release();
   SimCluster cluster(shape);
   draw_speeds(cluster, random);
   for (Host* engine : cluster.hosts(Role::kEngine)) engine->options.usual_tenants = 1 + options.seed % 3;
@@ -144,7 +146,7 @@ RunResult run_seed(const RunOptions& options) {
   }
   QuotaChanges quotas(cluster, options.seed);
   if (options.seed % 3 > 0 && options.seed / 3 % 3 == 0) quotas.begin();
-  if (options.seed % 7 == 0)
+  if (upgrades)
     cluster.world().scheduler().after(any_scale(random, 1ms, 500ms), [&admin] { admin.upgrade(); });
   RunResult result;
   result.faults =

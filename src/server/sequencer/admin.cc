@@ -432,6 +432,8 @@ Admin::Answer Admin::run(const wire::RemoveCommand& command) {
 }
 
 Admin::Answer Admin::change_members(const entry::Membership& membership) {
+  if (raft_.panel().needs_witnesses(membership) && !raft_.panel().answers())
+    return waiting_for("enough storage nodes to witness the change");
   if (may_change_members()) raft_.propose(membership);
   return waiting_for("the change of members to take effect");
 }

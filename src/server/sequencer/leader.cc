@@ -133,6 +133,7 @@ Time Leader::cut() {
   if (!progress_.may_cut() || in_flight() >= env_.tuning.cuts_in_flight) return kNever;
   // Commands would wait behind it.
   if (!raft_.panel().answers()) return kNever;
+  if (raft_.witnesses().holds_cuts_back(raft_.tip())) return kNever;
   // Every node applies every cut, so a frame to the followers carries one large cut, and not several small
   // ones.
   Time frame_at = raft_.followers().all().empty() ? env_.now : kNever;

@@ -68,6 +68,16 @@ TEST_F(DeadWitnesses, AreExcusedFromACutThatTheNextLeaderInherits) {
   EXPECT_TRUE(engine(0).insist(Trim{first + 1}).ok());
 }
 
+TEST_F(DeadWitnesses, HoldUpAChangeOfTheSequencersAndNoOtherCommand) {
+  const wire::AddCommand add{cluster.add_node(Role::kSequencer).member};
+  for (Host* host : cluster.hosts(Role::kStorage)) host->power_loss();
+  for (int i = 0; i < 100; ++i, cluster.run_for(50ms)) engine(0).call(add, 100ms);
+  EXPECT_TRUE(engine(0).insist(Trim{first + 1}).ok());
+  EXPECT_EQ(cluster.state().member_at(add.member.address()), nullptr);
+  for (Host* host : cluster.hosts(Role::kStorage)) host->boot();
+  carry_out(cluster, add);
+}
+
 TEST_F(DeadWitnesses, ComeBackEmptyAfterARestartOfAll) {
   for (const size_t node : {0, 1}) cluster.storage(node).wipe();
   cluster.power_cycle_all();

@@ -231,8 +231,23 @@ TEST_F(LostChunks, AreMendedTwiceOverWithNoTermUsedAgain) {
   expect_every_number_to_be_kept();
 }
 
+TEST_F(LostChunks, AreMendedThoughARemovedSequencerIsTheFirstToTakeThem) {
+  const Node& leaving = *cluster.leader();
+  carry_out(cluster, wire::RemoveCommand{leaving.member.name});
+  acknowledge(tag, "last");
+  cluster.run_for(100ms);
+  std::vector<Host*> others = cluster.hosts(Role::kSequencer);
+  std::erase(others, &leaving.host());
+  const size_t deaf = cluster.drop({.types = {wire::TellKept::kType}, .to = others});
+  lose_chunks_and_power();
+  network().remove_filter(deaf);
+  expect_every_number_to_be_kept();
+}
+
 TEST_F(LostChunks, TakeNoAcknowledgedCommandWithThem) {
   acknowledge(tag, "last");
+  const size_t stall = stall_witnesses();
+  cluster.world().scheduler().after(500ms, [&] { network().remove_filter(stall); });
   trim(SeqNum(2));
   lose_chunks_and_power();
   EXPECT_EQ(engine(0).call(Read{.tag = other_tag}, 5s).error, ErrorCode::kTrimmed);
@@ -326,7 +341,7 @@ TEST_P(LostChunksAtTheUpgrade, AreMendedIfTheyFollowTheFirstPanel) {
   expect_every_number_to_be_kept();
 }
 
-TEST_P(LostChunksAtTheUpgrade, CannotTakeAPanelThatTheEarlierWitnessesHaveMissed) {
+TEST_P(LostChunksAtTheUpgrade, HaveNoCutAfterAPanelThatTheEarlierWitnessesHaveMissed) {
   // They answer until the panel is proposed.
   bool is_proposed = false;
   const size_t stall =
@@ -336,11 +351,13 @@ TEST_P(LostChunksAtTheUpgrade, CannotTakeAPanelThatTheEarlierWitnessesHaveMissed
         return is_proposed && message.type == wire::Witness::kType ? Treatment::kDrop : Treatment::kDeliver;
       });
   finalize();
-  cluster.run_for(5s);
-  EXPECT_TRUE(is_proposed);
-  EXPECT_FALSE(has_panel());
-  network().remove_filter(stall);
   cluster.run_until("the panel", [&] { return has_panel(); });
+  EXPECT_FALSE(engine(0).call(append_of(tag, "held back"), 5s).ok());
+  cluster.leader()->restart();
+  EXPECT_FALSE(engine(0).call(append_of(tag, "held back"), 5s).ok());
+  EXPECT_TRUE(engine(0).insist(Trim{SeqNum(1)}).ok());
+  network().remove_filter(stall);
+  acknowledge(tag, "held back");
   expect_every_number_to_be_kept();
 }
 

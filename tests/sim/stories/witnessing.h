@@ -6,9 +6,6 @@
 
 namespace metalog::sim {
 
-// A cluster of this release has no panel of witnesses.
-inline SoftwareRelease second_release() { return {"0.5.0", kSecondClusterVersion}; }
-
 inline bool is_witnessing(const Message& message) {
   return message.type == wire::Keep::kType || message.type == wire::Kept::kType ||
          message.type == wire::AskKept::kType || message.type == wire::TellKept::kType;

@@ -190,6 +190,9 @@ void Raft::on_vote_request(Address from, const VoteRequest& request) {
     VoteReply reply = vote_reply(request, up_to_date && request.term > log_.term() && !has_leader());
     if (!reply.granted)
       reply.entries = sequel.empty() ? salvage.rivals(request.last, request.last_term) : sequel;
+    // It can't stand with its own log, and the asker's has yet to remove it.
+    if (!no_older && std::ranges::count(sequencers_, env_.self) == 0)
+      reply.entries = log_.entries_after(request.lineage.newest);
     env_.send(from, reply);
     // The asker can't win, and this one may.
     const bool undecided = !has_leader() && !campaign_ && following_;

@@ -103,7 +103,7 @@ void Raft::commit_witnessed(MetaIndex durable) {
   }
 }
 
-// The first panel waits for the witnesses before it, so it is proposed only when those answer.
+// After the first panel, cuts wait for the witnesses before it, so it is proposed only when those answer.
 void Raft::review_panel() {
   if (log_.committed().version() < kThirdClusterVersion) return;
   if (tip().panel().sets.empty() && (witnesses().may_object() || !witnesses().has_outvoted(log_.commit())))

@@ -72,6 +72,14 @@ std::vector<Bytes> Log::newest_entries(MetaIndex after) const {
   return newest;
 }
 
+std::vector<Bytes> Log::entries_after(MetaIndex index) const {
+  std::vector<Bytes> entries;
+  index = std::max(index, base_);
+  for (size_t size_bytes = 0; index < last() && size_bytes < kEnoughSalvageBytes;)
+    size_bytes += entries.emplace_back(at(++index)).size();
+  return entries;
+}
+
 Status Log::replay(Bytes bytes) {
   const Failure unfit{"a chunk doesn't continue the metalog"};
   const std::optional<Body> body = decode<Body>(bytes);

@@ -30,6 +30,8 @@ class Log {
   bool may_lack_end() const { return file_.may_lack_end() || lacks_committed(); }
   // The last entries after this index, of the salvage and of the log, in any order.
   std::vector<Bytes> newest_entries(MetaIndex after) const;
+  // The first ones that it has, in their order.
+  std::vector<Bytes> entries_after(MetaIndex index) const;
 
   Term term() const { return term_; }
   Term durable_term() const { return durable_.term; }

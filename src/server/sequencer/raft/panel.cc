@@ -18,7 +18,13 @@ constexpr Duration kSilence = 1s;
 constexpr Duration kLeastPatience = 3ms;
 constexpr Duration kFirstAnswersWithin = 150ms;
 
-bool needs_witnesses(Bytes entry) { return is_cut(entry) || names_witnesses(entry); }
+std::set<Address> sequencers_among(const std::vector<Member>& members) {
+  std::set<Address> sequencers;
+  for (const Member& member : members) {
+    if (member.role == Role::kSequencer) sequencers.insert(member.address());
+  }
+  return sequencers;
+}
 
 Address node_of(Address loop) { return with_loop(loop, 0); }
 
@@ -100,6 +106,20 @@ std::optional<size_t> Panel::find_quorum(const Counts& counts) const {
 
 bool Panel::answers() const {
   return find_quorum([this](const Witness& witness) { return is_heard(witness); }).has_value();
+}
+
+bool Panel::needs_witnesses(Bytes entry) const {
+  if (is_cut(entry) || names_witnesses(entry)) return true;
+  const std::optional<Entry> decoded = decode_entry(entry);
+  const auto* membership = decoded ? std::get_if<entry::Membership>(&*decoded) : nullptr;
+  return membership != nullptr && needs_witnesses(*membership);
+}
+
+// Sequencers that had lost such changes could lead beside those who have replaced them.
+bool Panel::needs_witnesses(const entry::Membership& membership) const {
+  const State& state = log_.committed();
+  return state.tail() > state.panel().first_tail &&
+         sequencers_among(membership.members) != sequencers_among(state.members());
 }
 
 bool Panel::allows_next(MetaIndex first) {

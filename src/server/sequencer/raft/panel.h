@@ -2,9 +2,10 @@
 // numbers of acknowledged records would be given out again. So storage loops keep those entries too, as
 // *witnesses*. The metalog names a *panel* of a few *sets* of them, and each set is a shard's replicas.
 //
-// A cut, or a change of the panel, is committed only when f+1 of any one set of the panel before it keep an
-// entry of the leader's term that is no earlier. An election by all hears all but f of every set, and takes
-// the newest log that they keep: see inquiry.h. The two always meet, so no timer bears on this.
+// A cut, or a change of the panel or of the sequencers, is committed only when f+1 of any one set of the
+// panel before it keep an entry of the leader's term that is no earlier. An election by all hears all but f
+// of every set, and takes the newest log that they keep: see inquiry.h. The two always meet, so no timer
+// bears on this.
 //
 // Other entries wait in the same way while a set answers. If none does, an operator needs them most.
 #pragma once
@@ -29,6 +30,8 @@ class Panel {
   Panel(Env& env, const AwakeClock& clock, const Log& log, const std::set<std::string>& excused)
       : env_(env), clock_(clock), log_(log), excused_(excused) {}
 
+  // Whether this change is among the entries that can't do without witnesses.
+  bool needs_witnesses(const entry::Membership& membership) const;
   // Whether the entry after the commit index may be committed. `first` is this term's first entry.
   bool allows_next(MetaIndex first);
   // Whether the next entry has waited so long for its witnesses, and it or a later one can't do without them.
@@ -64,6 +67,7 @@ class Panel {
   const std::vector<WitnessSet>& sets() const { return log_.committed().panel().sets; }
   const Witness& witness_at(Address loop) const;
   bool is_heard(const Witness& witness) const { return clock_.now() < witness.silent_at; }
+  bool needs_witnesses(Bytes entry) const;
   bool is_awaited(Address loop) const;
   bool is_filled(const WitnessSet& set, const Counts& counts) const;
   // The place of a set that is filled, or else of any, if all who are awaited count.

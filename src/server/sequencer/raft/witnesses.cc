@@ -42,28 +42,44 @@ Choice choice_in(const State& state) {
   return choice;
 }
 
+// Until a record has been ordered under the first panel, unless that began with its history.
+bool is_needed(const State& state) {
+  if (state.panel().sets.empty()) return true;
+  const auto is_its_restore = [&](const Incarnations::Incarnation& one) {
+    return one.tail_before == state.tail() && is_of_restore(one.id);
+  };
+  return state.tail() == state.panel().first_tail && state.tail() > SeqNum() &&
+         std::ranges::none_of(state.incarnations().kept, is_its_restore);
+}
+
 }  // namespace
 
 MetaIndex Witnesses::poll(MetaIndex durable) {
   due_ = kNever;
-  if (log_.committed().version() < kSecondClusterVersion) return durable;
-  if (!log_.committed().panel().sets.empty()) return durable;
+  const State& state = log_.committed();
+  if (state.version() < kSecondClusterVersion || !is_needed(state)) return durable;
   if (clock_.now() >= choose_at_) choose();
-  // The first panel is proposed once they have a committed entry. Entries after it may yet be retracted.
-  MetaIndex asked = log_.committed().version() >= kThirdClusterVersion ? log_.commit() : MetaIndex();
-  bool has_panel = false;
-  for (MetaIndex index = log_.commit() + 1; index <= durable && !has_panel; ++index) {
-    has_panel = names_witnesses(log_.at(index));
-    if (has_panel || is_cut(log_.at(index))) asked = index;
+  if (!state.panel().sets.empty()) {
+    first_panel_ = std::min(first_panel_, log_.commit());
+    for (Witness& witness : witnesses_) ask(witness, first_panel_);
+    return durable;
   }
 
+  // The first panel is proposed once they have a committed entry. Cuts after it may yet be retracted.
+  MetaIndex asked = state.version() >= kThirdClusterVersion ? log_.commit() : MetaIndex();
+  for (MetaIndex index = log_.commit() + 1; index <= durable && !names_witnesses(log_.at(index)); ++index) {
+    if (is_cut(log_.at(index))) asked = index;
+  }
   for (Witness& witness : witnesses_) ask(witness, asked);
   for (MetaIndex index = log_.commit() + 1; index <= asked; ++index) {
     if (is_cut(log_.at(index)) && !is_witnessed(index)) return index - 1;
   }
-  if (has_panel && !has_outvoted(asked)) return asked - 1;
   due_ = kNever;
   return durable;
+}
+
+bool Witnesses::holds_cuts_back(const State& tip) const {
+  return !tip.panel().sets.empty() && is_needed(tip) && !has_outvoted(first_panel_);
 }
 
 bool Witnesses::has_outvoted(MetaIndex entry) const {
@@ -148,7 +164,7 @@ void Witnesses::on_report(const wire::Report& report, Address relay) {
 
 bool Witnesses::may_object() const {
   const State& state = log_.committed();
-  if (state.tail() == SeqNum() || state.lineage().restore() || !state.panel().sets.empty()) return false;
+  if (state.tail() == SeqNum() || state.lineage().restore() || !is_needed(state)) return false;
   const size_t following = std::ranges::count_if(witnesses_, &Witness::follows);
   return state.tail() == state.incarnations().kept.back().tail_before && following < enough_followers_;
 }

@@ -2,8 +2,8 @@
 // commits a cut only when storage nodes have synced the fact that it exists, or are late. They halt on a
 // metalog that lacks it.
 //
-// An election by all asks no panel that the sequencers have all lost. So for the first one, no witness counts
-// as late.
+// An election by all asks no panel that the sequencers have all lost. So no cut follows the first one until
+// enough of these witnesses have synced its place, however late they are.
 #pragma once
 
 #include "common/base/awake_clock.h"
@@ -21,6 +21,8 @@ class Witnesses {
   MetaIndex poll(MetaIndex durable);
   // Whether so many have synced this entry that a metalog without it finds too few to follow it.
   bool has_outvoted(MetaIndex entry) const;
+  // Whether the next cut must wait for that.
+  bool holds_cuts_back(const State& tip) const;
   // When to poll again.
   Time due() const { return due_; }
   void on_answer(const wire::Witnessed& answer);
@@ -57,7 +59,8 @@ class Witnesses {
   std::vector<Witness> witnesses_;
   size_t enough_followers_ = 0;
   bool is_large_ = false;
-  bool shares_all_nodes_ = false;  // Every shard needs most of the witnesses' nodes.
+  bool shares_all_nodes_ = false;             // Every shard needs most of the witnesses' nodes.
+  MetaIndex first_panel_ = MetaIndex::max();  // A committed entry that is no earlier.
   Time choose_at_{};
   Time due_ = kNever;
 };

@@ -1,0 +1,76 @@
+# A panel of witnesses that keep the entries
+
+## The problem
+The [first witnesses](witnesses.md) synced only a cut's place, after the sequencers had, and a cut went on without those that were late. That had two costs.
+
+- **Numbers could be given out twice.** A story stalled the witnesses, cut the power, and damaged each sequencer's last chunks. A record's number went from 2 to 3, with 3 and with 12 storage nodes (simulated).
+- **An append synced three times in a row.** The idle median rose by half, and 40,000 functions on separate machines lost 15 to 23% (measured).
+
+[Three attempts](bugs/stalled-witnesses-miss-a-shortened-metalog.md) had failed, and a proof said that no whole fix exists. The proof is right, but it only forces a choice: after a restart of all sequencers, one shard can't go on while the witnesses' shard is away.
+
+## Options
+The figures are of a prototype, on 18 racks and 24 storage nodes with 40,000 functions. One build changed its rule each second, and each is the mean of 5 to 8 seconds, in thousands of steps/s (measured).
+
+| option | steps/s | verdict |
+| --- | --- | --- |
+| Places only, all but f of nine, with timers | 841 ± 32 | It renumbers. |
+| No witnesses | 1,097 ± 45 | It renumbers more easily. |
+| f+1 of any one set, after the sequencers' sync | 1,030 ± 19 | It is safe. With a busy disk, a lone step took 17.0 ms. |
+| **f+1 of any one set, at the same time, keeping the entries** | 1,039 ± 49 | It is safe, and mends the loss. That step took 11.3 ms, against 15.4 before and 10.8 with no witnesses. |
+| Commit on two of three sets, and hear any two | not built | It would keep the shards independent at a restart, but only with nine nodes. |
+
+Most of the gain under load comes from waiting for two witnesses and not eight, and from sending their answers at once. Those two weren't measured apart. The parallel write pays where syncs are slow.
+
+[The protocol](../docs/protocol/sequencers.md#witnesses) has the rule. The third earlier attempt was misjudged: the seeds that it failed kill a whole shard and then wait for a trim, and the retraction answers that.
+
+## What differs from the prototype
+
+| the prototype | what was wrong | now |
+| --- | --- | --- |
+| A witness promised each era to one candidate. | Candidates outbid each other, and a random backoff only hid that. | The votes already keep candidates apart. So one reads the eras, and then writes a higher one, which nobody refuses. A candidate that waits writes nothing. |
+| Two blank witnesses of a set stalled an election for ever. | They count only after a leader has registered them. | If all of a set have answered, no more is to be learned, and the election goes on. Within f that changes nothing. |
+| A file that couldn't be read made a witness blank. | With that last rule, two passing read errors would lose a cut. | It is silent until the file reads, or the metalog has registered it. |
+| Commands needed no witness. | An acknowledged trim or erasure could be lost, and an epoch used twice. | They wait as cuts do while any set answers. That costs nothing, since the writes are parallel. |
+| A change of the sequencers was a command. | `successors.pml` finds two teams that both lead, after both have lost such changes. | It needs witnesses. |
+| The leader wrote only directly. | A story cuts storage off from the leader alone, and appends waited a second. | A repeat also goes through the witness's relay, and so does everything while only that way answers. |
+| Every member of the quickest set got every entry. | One with 20 ms of delay raised all appends' p99 from 2 to 8 ms (simulated). The likely cause is that its round trips widen the leader's frames to all storage. | A far one gets the entries as the other sets do, and the story passes. |
+| Cuts were proposed while no set answered. | Each new leader's commands would wait behind a new one. | None is proposed. |
+| The wait before a retraction was a second. | Witnesses that take longer would never commit a cut. | It doubles with each retraction in a row. |
+
+## The handover at an upgrade
+Sequencers that lose the first panel ask no witness, so the earlier witnesses must guard it.
+
+- The first try had them witness that entry with no timer. It can't be retracted, since they halt on a metalog that lacks a place they have synced. 2 of 4,000 seeds killed storage just then, and no command got through.
+- A panel that the state derives at the upgrade was dropped unbuilt: the sequencers can lose the upgrade too.
+- **Now the panel commits at once, and no cut follows it until enough earlier witnesses have synced its place.** Any leader can tell whether that is still owed, since then no record has been ordered under the panel.
+
+A new or restored cluster has nothing to hand over, and names its panel before its first term begins.
+
+## What the random runs found
+They now let the sequencers' disks lie, stall some witnesses, and cut the power just after a cut. Half of the upgrading seeds begin at version 2.
+
+- A command that waited for witnesses hid the cut behind it, so the leader resigned without retracting. It took two fixes.
+- A removed sequencer was the first to take the witnesses' entries, which removed it. It then refused its vote to the others, whose logs still needed it. It now sends them those entries.
+- A story showed that an idle sequencer never wrote down that a smaller panel was committed, so an election still waited for the dead set.
+
+Without the rule, 28 of the first 600 seeds fail, and in seed 45 two records have one number. With a wait of only 150 ms, seed 81 fails.
+
+## The models
+`witnesses.pml` and `successors.pml` hold in CI's six searches, of 0.2M to 1.1M states, and fail without each of 14 rules. `--deep` has a fifteenth. Their bounds are two to four witnesses, two to four entries and one to three power cuts.
+Twins, the handover and the rule for blank sets beyond f aren't modelled. An earlier model had three explicit sequencers, and held in 13.6M states. It also caught a real mistake: retracting before a term's first commit undoes a commit.
+
+## How it meets the rest
+
+| with | what happens |
+| --- | --- |
+| trims, holds, quotas, late attempts | They are entries like any other. A retracted command was never acknowledged, and its client repeats it. |
+| erasures | Witnesses keep entries, which have only hashes of tags. |
+| restores | A restore empties the panel. A witness's files name their history, so those of a host that was left out count as blank. |
+| full disks | The files' room is reserved, and a refill leaves them. If a write fails, the witness is silent, and trims go on without it. |
+| moves | A set prefers a newcomer to a replica that is down, so the panel has changed before the move ends. A removal waits for that. |
+
+## What it gives up
+- If a whole set dies just as all sequencers restart, nothing serves until it returns or is excused.
+- If every set has lost more than f for good, the rebuilt shards take appends only once the dead nodes are removed. Before, that needed no operator. Letting the rebuild count as a removal was rejected: nodes that were only cut off could come back, and elect sequencers that have lost it.
+- A number can still be reused if every sequencer loses it, one witness silently has an old disk, and the other that has it is late.
+- A loss of more than about 7 kB of entries stops the cluster.
