@@ -32,6 +32,13 @@ class ClosedSignals(Stories):
             self.assertFalse(workflow.close_signals(self.client, id))
 
     @story()
+    def test_a_restarts_copy_is_closed_from_its_beginning(self, id):
+        self.begin_with(id, "closing_till", [True, 0], fails=["sum"])
+        self.assert_refuses(copy := workflow.restart(self.client, id, force=True))
+        self.call(copy, "closing_till")
+        self.assert_ends(copy, result=0)
+
+    @story()
     def test_a_signal_between_the_last_poll_and_a_closing_from_outside_is_taken(self, id):
         workflow.start(self.client, id, [False, 0])
         answer, gate = self.stalled(id, "closing_till", "result")
