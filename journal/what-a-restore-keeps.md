@@ -22,6 +22,7 @@ Now storage folders keep the list too, and every new folder carries its host's f
 - The first prototype put carried erasures into the eraser's usual line, and deadlocked: that line waits for a replica's report, and the replicas waited for the erasures.
 - The prototype kept the longest log for sequencers. That orders only one thing, and there are now two. So sequencers carry too, and the weights went.
 - A sequencer can't hold back as a storage loop does, since the leader needs its acknowledgements. So the leader waits for each sequencer's word. Any later leader can tell that it must too, because no shard has a primary yet.
+- At first one storage loop was enough. A random run with power cuts during the start failed at its sixth seed: a host without old folders came first, and served the erased data until the others had spoken. So the leader waits for f+1 storage nodes. Waiting for all would let one dead host stop a restore.
 - The way back from a finalized upgrade was to restore with the new release and start the old one, which would ignore the carried file without a word. Keeping the weights beside the new rule would have served that, at the price of two rules. The folder's label refuses the old release instead, until the new one has run once.
 - The prototype let a failure to save the list block the anchor, and so every purge on a full disk. Now the purge goes on, and a restore sees from the count of purged erasures that the list is stale.
 

@@ -91,9 +91,15 @@ TEST_P(LaterErasuresOnOneHost, ReachTheOthersFromStorageThoughEverySequencerIsOl
   for (size_t i = 0; i < 3; ++i) cluster.sequencer(i).disk().restore(earlier[i]);
   const Node& keeper = cluster.storage(GetParam());
   EXPECT_TRUE(read_old_folders(*manifest(), {&keeper}).has_complete_storage());
-  // The one without its old folder makes no quorum alone.
-  cluster.storage((GetParam() + 1) % 3).wipe();
-  EXPECT_THAT(restored_data(), ElementsAre("bob at 2", "eve at 4"));
+  const Node& unaware = cluster.storage((GetParam() + 1) % 3);
+  unaware.wipe();
+  ASSERT_TRUE(restore(cluster));
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    if (node != &unaware) node->crash();
+  }
+  EXPECT_EQ(client.call(Read{.tag = "city"}, 3s).error, wire::ErrorCode::kUnavailable);
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+  EXPECT_THAT(data(), ElementsAre("bob at 2", "eve at 4"));
   cluster.run_for(10s);
   EXPECT_EQ(cluster.find_on_disks("address of ann"), "");
   for (const Node& node : cluster.nodes()) EXPECT_EQ(node.disk().folder().find("carried"), nullptr);

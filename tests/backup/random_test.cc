@@ -89,5 +89,54 @@ TEST(RandomBackups, RestoreToExactlyTheLogUpToTheirCuts) {
   }
 }
 
+// The folders of one role are lost or old, and one of the other's is lost. Nodes lose power as they start.
+void restore_in_place(uint64_t seed) {
+  Random random(seed);
+  Rig rig(draw_shape(random, {.seed = seed, .shards = one_of<ShardId>(random, {1, 3}), .rebuild_after = 1s}));
+  SimCluster& cluster = rig.cluster;
+  Client& client = cluster.engine(0);
+  rig.append("person", 3);
+  rig.back_up();
+  const std::vector<Node*> old = cluster.nodes(one_of<Role>(random, {Role::kSequencer, Role::kStorage}));
+  std::vector<Folder> copies;
+  for (const Node* node : old) copies.push_back(node->disk().backup());
+
+  for (Host* host : cluster.hosts(Role::kSequencer)) host->jump_wall_clock(1h);
+  cluster.power_cycle_all();
+  ASSERT_TRUE(cluster.settle());
+  for (Host* host : cluster.hosts(Role::kSequencer)) host->jump_wall_clock(-1h);
+  rig.append("filler", 1 + random.below(20));
+  client.erase_and_wait({"person", client.tail()});
+  const uint64_t lost_fence = cluster.state().last_fence();
+
+  for (const Node& node : cluster.nodes()) node.power_loss();
+  for (size_t i = 0; i < old.size(); ++i)
+    random.chance(0.5) ? old[i]->wipe() : old[i]->disk().restore(copies[i]);
+  const std::vector<Node*> others =
+      cluster.nodes(old[0]->role() == Role::kStorage ? Role::kSequencer : Role::kStorage);
+  others[random.below(others.size())]->wipe();
+  ASSERT_TRUE(rig.restore(cluster));
+  const Pending read = client.start(Read{.tag = "person"}, 60s);
+  for (size_t left = random.below(10); left > 0; --left) {
+    cluster.run_for(any_scale(random, 1ms, 100ms));
+    const Node& node = cluster.nodes()[random.below(cluster.nodes().size())];
+    if (node.role() == Role::kEngine) continue;
+    node.power_loss();
+    cluster.run_for(any_scale(random, 1ms, 50ms));
+    node.boot();
+  }
+  EXPECT_EQ(client.await(read).error, wire::ErrorCode::kTrimmed);
+  EXPECT_GE(cluster.state().last_fence(), lost_fence);
+  EXPECT_TRUE(cluster.settle()) << cluster.unsettled();
+}
+
+TEST(RandomBackups, RestoreWithTheLaterErasuresAndFences) {
+  const Seeds seeds = chosen_seeds({1, 100});
+  for (uint64_t seed = seeds.first; seed < seeds.end() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(text("seed ", seed));
+    restore_in_place(seed);
+  }
+}
+
 }  // namespace
 }  // namespace metalog::sim

@@ -94,6 +94,7 @@ Status Rig::restore(SimCluster& target, const std::vector<const Node*>& except) 
     if (node.role() <= Role::kStorage && !is_left_out) nodes.push_back(&node);
   }
   if (Status status = join_restore(target, nodes); !status) return status;
+  target.run_for(10ms);  // No message of the old history is still on its way when a real restore ends.
   for (const Node& node : target.nodes()) node.boot();
   return {};
 }

@@ -19,19 +19,26 @@ void CarriedIntake::on_carried(Address from, wire::Carried carried) {
     raft_.propose(entry::Erase{tip.erasures().compacted(), std::move(carried.erasures)});
 }
 
-const Member* CarriedIntake::awaited() const {
-  if (!raft_.tip().is_newly_restored()) return nullptr;
-  for (const Address sequencer : raft_.sequencers()) {
-    if (!done_.contains(sequencer)) return raft_.tip().member_at(sequencer);
-  }
-  return nullptr;
+bool CarriedIntake::admits_report_of(Address loop) {
+  if (!raft_.tip().is_newly_restored()) return true;
+  done_.insert(with_loop(loop, 0));
+  return obstacle().empty();
 }
 
 std::string CarriedIntake::obstacle() const {
-  const Member* sequencer = awaited();
-  if (sequencer == nullptr) return "";
-  return text("the restored cluster waits for ", sequencer->name,
-              " to pass on the erasures that its host has found: start it, or remove it");
+  const State& tip = raft_.tip();
+  if (!tip.is_newly_restored()) return "";
+  for (const Address sequencer : raft_.sequencers()) {
+    if (!done_.contains(sequencer)) {
+      return text("the restored cluster waits for ", tip.member_at(sequencer)->name,
+                  " to pass on the erasures that its host has found: start it, or remove it");
+    }
+  }
+  const size_t nodes = std::ranges::count(tip.members(), Role::kStorage, &Member::role);
+  const size_t needed = std::min(nodes, tip.f() + 1);
+  if (std::cmp_greater_equal(std::ranges::count(done_, Role::kStorage, role_of), needed)) return "";
+  return text("the restored cluster waits for ", needed,
+              " storage nodes to pass on the erasures that their hosts have found: start them");
 }
 
 }  // namespace metalog

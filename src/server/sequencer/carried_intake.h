@@ -1,5 +1,5 @@
-// Orders what the loops of a restore carry. A storage loop asks to be registered only once its own is in
-// force. A sequencer can't hold back like that, so the leader waits for each before the log comes into use.
+// Orders what the loops of a restore carry. The log comes into use only once every sequencer has nothing
+// left, and f+1 storage nodes, since f of those may have found no old folder.
 #pragma once
 
 #include <set>
@@ -14,14 +14,14 @@ class CarriedIntake {
   explicit CarriedIntake(raft::Raft& raft) : raft_(raft) {}
 
   void on_carried(Address from, wire::Carried carried);
-  // A sequencer that may still carry something, or null. No storage loop is heard until then.
-  const Member* awaited() const;
-  // The same for a person. Empty if none is awaited.
+  // Whether that loop's report may be heard. A loop reports only once it has nothing left.
+  bool admits_report_of(Address loop);
+  // Who is awaited, for a person. Empty if nobody is.
   std::string obstacle() const;
 
  private:
   raft::Raft& raft_;
-  std::set<Address> done_;
+  std::set<Address> done_;  // Nodes.
 };
 
 }  // namespace metalog

@@ -87,10 +87,10 @@ void Leader::receive(Address from, const Message& message) {
 
 void Leader::on_report(const wire::Report& report, Address relay) {
   if (role_of(report.replica) != Role::kStorage || report.boot == BootId{}) return;
-  if (admin_.carried().awaited() != nullptr) return;
   const Incarnations& incarnations = raft_.tip().incarnations();
   if (report.incarnation != IncarnationId{} && !incarnations.reaches(report.incarnation, report.applied))
     return;
+  if (!admin_.carried().admits_report_of(report.replica)) return;
   const BootId registered = raft_.tip().boot_of(report.replica);
   if (report.boot != registered) {
     // A late report from a boot that has ended can't name the boot that came after it.

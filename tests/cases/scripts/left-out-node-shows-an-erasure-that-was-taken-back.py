@@ -30,8 +30,8 @@ c.stop()
 if not CONTROL:
     os.rmdir(obstacle)
 
-# The sequencers' disks are lost, or the restore would repeat the erasure.
-for name in c.named("sequencer"):
+# The others' disks are lost, or the restore would repeat the erasure.
+for name in (*c.named("sequencer"), "storage0", "storage2"):
     shutil.rmtree(f"{c.dir}/{name}")
 must(
     "restore",
