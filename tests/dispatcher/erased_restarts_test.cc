@@ -39,7 +39,7 @@ TEST_F(ErasedRestarts, GoFromTheLastCopyBackToTheOriginal) {
   const uint64_t before_restart = cluster.state().tail().value;
   fail(restart("ship/1", "other/\"id"));
   restart("other/\"id");
-  for (const Bytes id : {"own/1", "own/2", "own/3"}) append({.tag = "ship/1", .id = id});
+  for (const Bytes id : {"own/1", "restarted/own", "own/2"}) append({.tag = "ship/1", .id = id});
   const std::array<Bytes, 1> further{"ship/1"};
   append({.tag = "depot", .id = "result", .also = further});
 

@@ -1,6 +1,7 @@
 """What a caller hands over is stored as it was at the call, or refused. This tries every call."""
 
 import asyncio
+import collections
 import enum
 import inspect
 import os
@@ -71,7 +72,7 @@ OTHERS = {"schedule_async", "cancel_all_async", "retry_all_async", "State.get_ma
 
 def call_and_change(call, on, tag):
     given = {"json": {"lines": [["early"]]}, "buffer": bytearray(b"early"), "list": [f"{tag}/early"]}
-    given["labels"] = {"when": "early"}
+    given["labels"] = collections.ChainMap({"when": "early"})
     work = call(on, tag, given)
     given["json"]["lines"][0][0] = given["list"][0] = given["labels"]["when"] = "later"
     given["buffer"][:] = b"later"

@@ -31,7 +31,7 @@ void CopySearch::on_check(const Check& check) {
   } else if (stage_ == Stage::kReadingMark && is_kept) {
     // A copy is younger than what names it. So no two tags can each be made to keep the other from an
     // erasure.
-    const bool is_copy = record.id == wire::kCopyId && check.last > read_back_to_ &&
+    const bool is_copy = record.id == wire::kCopyId && check.last > candidate_.named_at &&
                          json::View::of(record.data)["of"].text() == candidate_.original;
     is_copy ? void(stage_ = Stage::kFound) : try_next_candidate();
   } else {
@@ -45,9 +45,11 @@ void CopySearch::on_check(const Check& check) {
 void CopySearch::on_record(SeqNum seq, const RecordView& record) {
   read_back_to_ = seq;
   const Bytes id = record.tag == workflow_ ? record.id : Bytes();
-  if (id.starts_with(wire::kRestartedPrefix))
-    candidates_.push_back({json::View::of(record.data)["as"].text(), workflow_});
-  if (id == wire::kResultId || wire::names_a_restart(id)) return try_next_candidate();
+  if (id == wire::kResultId || id == wire::kCopyId) return try_next_candidate();
+  if (id.starts_with(wire::kRestartedPrefix)) {
+    candidates_.push_back({json::View::of(record.data)["as"].text(), workflow_, seq});
+    has_result_ = true;
+  }
   if (has_result_) return read_back();
   stage_ = Stage::kSeekingResult;
   look_ = {workflow_, wire::kResultId};

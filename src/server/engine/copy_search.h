@@ -42,6 +42,7 @@ class CopySearch {
   struct Candidate {
     std::string copy;
     std::string original;
+    SeqNum named_at{};  // Zero if its ID is a guess.
   };
 
   void on_record(SeqNum seq, const RecordView& record);

@@ -3,9 +3,8 @@
 import copy
 import functools
 import json
-from collections import deque
-from collections.abc import Callable, Coroutine
-from types import MethodType
+from collections.abc import Callable, Coroutine, Mapping, MutableSequence, MutableSet
+from types import MappingProxyType, MethodType
 from typing import Any, TypeVar, cast
 
 from .errors import too_large
@@ -18,7 +17,7 @@ MAX_SHARED_BYTES = 64 << 10
 SCALARS = frozenset((str, int, float, bool, type(None)))
 
 _FIXED = SCALARS | {bytes}
-_MAY_CHANGE = (dict, list, tuple, bytearray, memoryview, set, deque)
+_MAY_CHANGE = (dict, list, tuple, memoryview, Mapping, MutableSequence, MutableSet)
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, ensure_ascii=False, check_circular=False)
 
 
@@ -39,7 +38,7 @@ def json_of(what: str, value: Any) -> bytes:
 def as_it_is(value: Any) -> Any:
     """A copy that the caller's later changes don't reach. Only what stores the copy may refuse it."""
     try:
-        return _copy(value) if isinstance(value, _MAY_CHANGE) else value
+        return _copy(value)
     except RecursionError:  # It contains itself, or is far too deep.
         return value
 
@@ -75,12 +74,14 @@ class _Copying:
 
 
 def _copy(value: Any) -> Any:
-    if not isinstance(value, _MAY_CHANGE):
+    if type(value) in _FIXED or not isinstance(value, _MAY_CHANGE):
         return value
     if isinstance(value, dict):
         return dict(zip(value.keys(), map(_copy, value.values()), strict=True))
     if isinstance(value, list | tuple):
         return list(map(_copy, value))
+    if isinstance(value, Mapping):  # Labels may be one, and JSON may not.
+        return MappingProxyType(dict(value))
     return bytes(value) if isinstance(value, memoryview) else copy.copy(value)
 
 
