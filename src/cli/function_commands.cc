@@ -132,7 +132,7 @@ void add_limits(CLI::App& app) {
   group.add_parameter("NAME", "That steps give it. It also holds for each NAME/KEY by itself");
   group.add_parameter("--concurrency", "Steps at once");
   group.add_parameter("--per-second", "Calls of steps a second");
-  group.add("remove", "Remove a limit. Its steps go on without one", "DELETE");
+  group.add("remove", "Remove a limit. Steps that name it wait until it is set again", "DELETE");
   group.add_parameter("PREFIX", kPrefixHelp);
   group.add_parameter("NAME", "That steps give it");
 }

@@ -34,6 +34,8 @@ class Shipping:
         self.up_flags = "--function", f"shipment/=http://127.0.0.1:{self._server.server_port}/"
 
     def serve(self, client: metalog.Client) -> None:
+        for carrier in "north", "south":
+            workflow.set_limit(client, "shipment/", carrier, concurrency=100)
         self._client = client
         self._stock = metalog.State(client, "stock/", _reserve, initial={"boxes": 5000})
         self._server.set_app(workflow.wsgi_app(client, {"shipment/": self._ship}))

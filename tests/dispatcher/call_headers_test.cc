@@ -8,16 +8,40 @@
 namespace metalog::http {
 namespace {
 
-dispatcher::Answer parsed(int status, Bytes headers) {
-  const std::string answer = text("HTTP/1.1 ", status, " X\r\n", headers, "Content-Length: 0\r\n\r\n");
+using Kind = dispatcher::Answer::Kind;
+using Source = dispatcher::Answer::Source;
+
+// For the call with the number 7.
+dispatcher::Answer parsed(int status, Bytes headers, Bytes body = "") {
+  const std::string answer =
+      text("HTTP/1.1 ", status, " X\r\n", headers, "Content-Length: ", body.size(), "\r\n\r\n", body);
   Bytes input = answer;
   AnswerParser parser;
-  EXPECT_FALSE(parser.parse(input));
-  return parser.answer(0);
+  while (!input.empty()) CHECK(!parser.parse(input));
+  return parser.answer(7, 0);
+}
+
+TEST(AnswerParser, BelievesOnlyAReportOfItsOwnCall) {
+  const auto answer = parsed(200, "",
+                             text(R"({"call":7,"outcome":"failed","error":")", std::string(5000, 'e'),
+                                  R"(","step":"a","claims":["called/a/1","result"],"unfit":true})"));
+  EXPECT_EQ(std::tuple(answer.source, answer.kind, answer.error.size(), answer.step, answer.is_unfit),
+            std::tuple(Source::kHandler, Kind::kFailed, 1000, "a", true));
+  EXPECT_EQ(answer.claims, std::vector<std::string>{"called/a/1"});
+  EXPECT_EQ(answer.error_without_body().find("eee"), std::string::npos);
+  EXPECT_FALSE(answer.leaves_doubt());
+  EXPECT_TRUE(parsed(200, "", R"({"call":7,"outcome":"done","busy":true})").leaves_doubt());
+  EXPECT_TRUE(parsed(200, "", R"({"call":7,"outcome":"suspect","spare":true})").has_spare_attempts);
+  for (const Bytes body : {"", "<h1>Sorry</h1>", R"({"call":8,"outcome":"gone"})", R"({"call":7})",
+                           R"({"call":7,"outcome":"gone")"})
+    EXPECT_EQ(parsed(200, "", body).source, Source::kUnmarked) << body;
+  for (const int status : {404, 409, 410, 429, 500, 502, 503, 504})
+    EXPECT_TRUE(parsed(status, "").leaves_doubt()) << status;
+  EXPECT_FALSE(parsed(500, "metalog-step: a\r\n").leaves_doubt());
 }
 
 TEST(AnswerParser, TellsRefusalsAndSuspectsFromFailures) {
-  using Kind = dispatcher::Answer::Kind;
+  EXPECT_EQ(parsed(502, "retry-after: 3\r\n").retry_after, 3s);
   for (const int status : {429, 503}) EXPECT_EQ(parsed(status, "").kind, Kind::kRefused);
   for (const int status : {409, 500, 502}) EXPECT_EQ(parsed(status, "").kind, Kind::kFailed);
   EXPECT_EQ(parsed(409, "metalog-workflow: suspect\r\n").kind, Kind::kSuspect);

@@ -1,6 +1,5 @@
 // Steps' limits hold across all dispatchers, and leave no place idle.
 #include "dispatcher/stories.h"
-#include "support/known_issue.h"
 
 namespace metalog::sim {
 namespace {
@@ -66,6 +65,29 @@ TEST(Pool, AnUnusedPlaceGoesIfTheLimitFalls) {
   ASSERT_EQ(pool.room(), 1);
   pool.set_limit(1);
   EXPECT_EQ(pool.room(), 0);
+}
+
+TEST(Pool, AHighGuessAtOnesPlacesMakesNoLowGuessAtAnothers) {
+  dispatcher::Pool pool("a", 4, dispatcher::Pool::Idle::kFreed);
+  pool.set_members({"a", "b", "c"}, 3);
+  pool.assume("b", {.has = 1, .asks = 4, .wants = 4}, 1);
+  pool.apply("c", {.asks = 3, .wants = 3}, 2);  // It knows that b got no more, and so takes three.
+  pool.apply("b", {.has = 1, .asks = 1, .wants = 1}, 3);
+  pool.set_demand(0, 1, {});
+  pool.apply("a", pool.make_bid(), 4);
+  EXPECT_EQ(pool.room(), 0);
+}
+
+TEST(Pool, APlaceGoesBackToADispatcherThatReturnsWithItsCall) {
+  dispatcher::Pool pool("a", 1, dispatcher::Pool::Idle::kFreed);
+  pool.set_members({"a"}, 2);
+  pool.set_demand(0, 1, {});
+  pool.apply("a", pool.make_bid(), 1);
+  ASSERT_EQ(pool.room(), 1);
+  pool.set_members({"a", "b"}, 2);
+  pool.apply("b", {.has = 1, .asks = 1, .wants = 1}, 2);
+  EXPECT_EQ(pool.room(), 0);
+  EXPECT_EQ(pool.make_bid().asks, 0) << "it would ask again in beat after beat";
 }
 
 TEST_F(Limited, RatesHoldAcrossDispatchers) {
@@ -169,8 +191,18 @@ TEST_F(Limited, AChangeAppliesToThoseThatWait) {
   change({{"ship/", "dhl", 2, 1000}});
   ASSERT_TRUE(await_ends(10));
   EXPECT_EQ(most_admitted["dhl"], 2);
-  change({{"other/", "dhl", 1}});
+  change({{"ship/", "dhl", 1000}});
   EXPECT_TRUE(await_ends(40, 1s));
+}
+
+TEST_F(Limited, AStepWaitsUntilItsLimitIsSet) {
+  begin({{"ship/", "dlh", 1}, {"other/", "dhl", 1}});
+  start_many("ship/", 8, {.work = 200ms, .limit = "dhl"});
+  EXPECT_FALSE(await_ends(1, 1min));
+  EXPECT_THAT(calls, Each(Pair(testing::_, testing::SizeIs(1))));
+  change({{"ship/", "dhl", 1}});
+  EXPECT_TRUE(await_ends(8, 3s));
+  EXPECT_EQ(most_admitted["dhl"], 1);
 }
 
 TEST_F(Limited, HungStepsOfManyKeysHoldUpNoOtherKey) {
@@ -266,6 +298,22 @@ TEST_F(SixOpenCalls, KeepTheirPlacesIfTheOthersAreBackRightAfterOnesFirstBeat) {
   dispatchers[0].boot();
   cluster.run_until("it has made a beat", [&] { return cluster.state().tail() > tail; });
   expect_places_to_outlast({}, {1, 2});
+}
+
+// The last beat then doesn't name the one that returns first.
+TEST_F(Limited, CallsKeepTheirPlacesIfADispatcherThatWasAwayReturnsFirst) {
+  options.functions[0].timeout = 1h;
+  begin({{"ship/", "dhl", 6}});
+  dispatchers[2].stop();
+  start_many("ship/", 24, {.limit = "dhl", .step = 1min});
+  cluster.run_for(10s);
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  for (const size_t index : {2, 0, 1}) {
+    dispatchers[index].boot();
+    cluster.run_for(1s);
+  }
+  cluster.run_for(20s);
+  EXPECT_EQ(admissions["dhl"].size(), 6);
 }
 
 TEST_F(SixOpenCalls, KeepTheirPlacesIfTheirDispatchersFreeze) {
@@ -388,7 +436,40 @@ TEST_F(HungCall, IsFoundThoughItsWorkflowWasEndedByForce) {
   cluster.run_for(3s);
   for (DispatcherProcess& process : dispatchers) process.crash();
   dispatchers[0].boot();
-  EXPECT_TRUE_ONCE_FIXED(!await_end("ship/b", 40s));
+  EXPECT_FALSE(await_end("ship/b", 40s));
+}
+
+TEST_F(HungCall, IsFoundThoughItsWorkflowHasEndedBeforeTheTableWasSaved) {
+  claim_limited_step("ship/a");
+  cluster.run_for(1s);
+  append({.tag = "ship/a", .data = R"({"events":["go"]})", .id = "workflow/suspend/1"});
+  EXPECT_TRUE(*cancel("ship/a", true));
+  start_many("ship/other/", 200);
+  ASSERT_TRUE(await_ends(200));
+  expect_place_to_outlast_a_crash();
+}
+
+TEST_F(HungCall, IsFoundThoughItsWorkflowHasBeenCalledAgain) {
+  claim_limited_step("ship/a");
+  cluster.run_for(1s);
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  fate = [](const std::string& id) { return id == "ship/a" ? Fate::kHangs : Fate::kRuns; };
+  signal("ship/a");
+  dispatchers[0].boot();
+  EXPECT_FALSE(await_end("ship/b", 40s));
+}
+
+TEST_F(HungCall, IsFoundUnderASharedClaimFromLongBeforeItsSuspension) {
+  append({.tag = "ship/a", .data = R"({"step":"step/limited","run":"1"})", .id = "call/k/8"});
+  for (int i = 0; i < 100; ++i)
+    append({.tag = "ship/a", .data = R"({"limit":"dhl"})", .id = text("workflow/suspend/again/", i)});
+  fate = [](const std::string& id) { return id == "ship/a" ? Fate::kHangs : Fate::kRuns; };
+  ASSERT_TRUE(await_end("ship/b", 2min));
+  cluster.run_for(10s);
+  start("ship/c", {.limit = "dhl"});
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  dispatchers[0].boot();
+  EXPECT_FALSE(await_end("ship/c", 40s));
 }
 
 TEST_F(HungCall, StaysListedThroughATrimAndItsListIsReleasedLater) {
@@ -405,11 +486,11 @@ TEST_F(HungCall, StaysListedThroughATrimAndItsListIsReleasedLater) {
 
 TEST_F(Limited, AGatewaysTimeoutFreesAPlaceOnlyOnceNoClaimIsOpen) {
   options.functions[0].timeout = 1h;
-  error = [] { return "HTTP 504: timed out"; };
+  gateways_answer.error = "HTTP 504: timed out";
   fate = [&](const std::string& id) {
     if (id != "ship/a" || calls[id].size() != 2) return Fate::kRuns;
     claim_limited_step(id);
-    return Fate::kFails;
+    return Fate::kMeetsAnError;
   };
   begin({{"ship/", "dhl", 1}});
   cluster.run_for(10s);  // The search at their start revokes places too.
@@ -420,8 +501,6 @@ TEST_F(Limited, AGatewaysTimeoutFreesAPlaceOnlyOnceNoClaimIsOpen) {
   append({.tag = "ship/a", .data = "{}", .id = "called/k/1"});
   EXPECT_TRUE(await_ends(2, 5s));
   EXPECT_THAT(failures_of("ship/a"), testing::ElementsAre(testing::HasSubstr("HTTP 504")));
-  for (const auto& record : history("ship/a"))
-    EXPECT_FALSE(record.id.starts_with(dispatcher::kRevokedPrefix));
 }
 
 TEST_F(Limited, ADeadDispatchersCallsCountThoughTheirPartitionsHadMovedBefore) {

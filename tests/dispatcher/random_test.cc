@@ -12,7 +12,7 @@ namespace metalog::sim {
 namespace {
 
 // Each has those before it too.
-enum class Trouble { kFaults, kErasures, kRetirements, kSchedule, kCutOffs };
+enum class Trouble { kFaults, kErasures, kRetirements, kSchedule, kCutOffs, kGateways };
 
 class RandomRun {
  public:
@@ -20,13 +20,14 @@ class RandomRun {
       : erases_(trouble >= Trouble::kErasures),
         retires_(trouble >= Trouble::kRetirements),
         schedules_(trouble >= Trouble::kSchedule),
+        has_gateway_(trouble >= Trouble::kGateways),
         random_(seed),
         rig_({.seed = seed, .shards = one_of<ShardId>(random_, {1, 2, 5}), .rebuild_after = 1s},
              1 + random_.below(3)),
         faults_(rig_.cluster, random_.next(), false) {
     rig_.options.functions = {{.prefix = "a/", .concurrency = any_scale(random_, 1, 16), .timeout = 500ms},
                               {.prefix = "b/", .concurrency = any_scale(random_, 2, 16), .timeout = 100ms}};
-    rig_.limits = {{"", "port", 2}, {"a/", "customer", 1, 20}};
+    rig_.limits = {{"", "port", 2}, {"a/", "customer", 1, 20}, {"b/", "customer", 1000}};
     rig_.may_drop_callers = true;
     rig_.options.most_seats = 1 + seed % 4;
     rig_.options.most_opening_gates = 1 + seed % 3;
@@ -36,6 +37,8 @@ class RandomRun {
     rig_.options.save_within = any_scale(random_, 100ms, 10s);
     rig_.fate = [this, ill = one_of(random_, {0.0, 0.1, 0.4})](const std::string& /*id*/) {
       if (healed_ || !random_.chance(ill)) return Fate::kRuns;
+      if (has_gateway_ && random_.chance(0.5))
+        return one_of(random_, {Fate::kIsGivenUp, Fate::kMeetsAnError, Fate::kMeetsOldCode});
       return one_of(random_, {Fate::kFails, Fate::kHangs, Fate::kRunsUnanswered, Fate::kAnswersWithoutRunning,
                               Fate::kRefused, Fate::kRunsOnlyAlone});
     };
@@ -43,6 +46,7 @@ class RandomRun {
     for (DispatcherProcess& process : rig_.dispatchers) process.unreachable = {"a/"};
     rig_.dispatchers.back().unreachable = {"b/"};
     rig_.may_drop_senders = true;
+    rig_.gateways_patience = 1ms;
   }
 
   void run() {
@@ -91,6 +95,8 @@ class RandomRun {
     plan.traits = {text(ids_.size() % 3), {{"lot", text(ids_.size() % 2)}}};
     if (ids_.size() % 5 < 2) plan.result = R"({"error":"declined"})";
     if (ids_.size() % 7 < 3) plan.limit = ids_.size() % 2 == 0 ? "port" : text("customer/", ids_.size() % 3);
+    if (has_gateway_)
+      std::tie(plan.step, plan.drops) = std::pair(any_scale(random_, 1ms, 50ms), ids_.size() % 3 == 0);
     plans_[id] = plan;
     const Duration start = random_.between(0s, period);
     rig_.cluster.world().scheduler().after(start, [this, id, plan] { rig_.start(id, plan); });
@@ -194,6 +200,8 @@ class RandomRun {
     EXPECT_TRUE(is_over());
     // After a forgetting, a late start is a new workflow.
     if (!forgets) {
+      // The schedule's last record may still be on its way, and would follow the erasure.
+      if (schedules_) rig_.cluster.run_for(2s);
       if (schedules_) rig_.erase("$workflows/schedules/b/");
       rig_.cluster.settle();
       for (int seconds = 0; seconds < 120 && !rig_.list().empty(); ++seconds) rig_.cluster.run_for(1s);
@@ -225,6 +233,7 @@ class RandomRun {
   const bool erases_;
   const bool retires_;
   const bool schedules_;
+  const bool has_gateway_;
   Random random_;
   Rig rig_;
   Faults faults_;
@@ -246,6 +255,7 @@ TEST(RandomWorkflows, AlsoTheParentsOfErasedChildren) { run_seeds({1, 20}, Troub
 TEST(RandomWorkflows, AlsoAfterTimesWithoutFunctions) { run_seeds({1, 20}, Trouble::kRetirements); }
 TEST(RandomWorkflows, AlsoThoseOfEachScheduledTime) { run_seeds({1, 10}, Trouble::kSchedule); }
 TEST(RandomWorkflows, AlsoThroughErrands) { run_seeds({1, 20}, Trouble::kCutOffs); }
+TEST(RandomWorkflows, AlsoBehindAGateway) { run_seeds({1, 12}, Trouble::kGateways); }
 
 }  // namespace
 }  // namespace metalog::sim

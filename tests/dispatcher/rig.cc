@@ -1,5 +1,6 @@
 #include "dispatcher/rig.h"
 
+#include "common/base/json_view.h"
 #include "server/workflows/notes.h"
 #include "server/workflows/requests.h"
 
@@ -8,6 +9,7 @@ namespace {
 
 using client::Reply;
 using Kind = dispatcher::Answer::Kind;
+using Source = dispatcher::Answer::Source;
 
 Host& add_client_host(SimCluster& cluster, std::string name) {
   return cluster.world().add_host(std::move(name), make_address(Role::kClient, 0), nullptr,
@@ -19,25 +21,45 @@ struct Step {
   std::string data = "{}";
 };
 
+// The records of a workflow's limited step, as one call sees them.
+struct LimitedStep {
+  void take(const client::Record& record, const dispatcher::Call& call) {
+    const auto content = json::View::of(record.data);
+    is_pending &= record.id != "step/limited" && record.id != "dropped";
+    if (record.id.starts_with(dispatcher::kSuspendPrefix)) has_place = record.seq == call.admitted;
+    if (record.id.starts_with(dispatcher::kRevokedPrefix))
+      is_revoked |= record.seq > call.admitted && call.time_ms < content["before"].count();
+    is_claimed |= record.id.starts_with(dispatcher::kClaimPrefix) && content["place"].count() == call.number;
+  }
+
+  bool is_pending = true;
+  bool has_place = false;
+  bool is_revoked = false;
+  bool is_claimed = false;
+};
+
 // What a run appends next.
 Step next_step(const client::Page& history, const Plan& plan, const dispatcher::Call& call) {
   size_t signals = 0;
   std::optional<uint64_t> due_ms;
   client::Record last;
-  bool needs_place = !plan.limit.empty();
-  uint64_t suspension = 0;
+  LimitedStep step{.is_pending = !plan.limit.empty()};
   for (const client::Record& record : history) {
     const bool lost = record.id.starts_with(dispatcher::kLostPrefix) || record.id == kErasedId;
     signals += record.id.starts_with(wire::kSignalPrefix) || lost ? 1 : 0;
     if (record.id == "sleep") due_ms = record.time_ms + plan.sleep / 1ms;
-    needs_place &= record.id != "step/limited";
-    if (record.id.starts_with(dispatcher::kSuspendPrefix)) suspension = record.seq;
+    step.take(record, call);
     last = record;
   }
   const std::string suspend = text(dispatcher::kSuspendPrefix, last.seq);
   if (signals < plan.signals) return {suspend, text(R"({"events":["go"],"call":)", call.number, '}')};
-  if (needs_place && call.places > 0 && call.admitted == suspension) return {"step/limited"};
-  if (needs_place) return {suspend, text(R"({"limit":")", plan.limit, R"(","call":)", call.number, '}')};
+  if (step.is_pending && step.is_claimed) return {plan.drops ? "dropped" : "step/limited"};
+  if (step.is_pending && step.has_place && plan.step == 0s) return {"step/limited"};
+  if (step.is_pending && step.has_place && !step.is_revoked) {
+    return {text(dispatcher::kClaimPrefix, "k/0", last.seq),
+            text(R"({"step":"step/limited","run":"1","place":)", call.number, '}')};
+  }
+  if (step.is_pending) return {suspend, text(R"({"limit":")", plan.limit, R"(","call":)", call.number, '}')};
   if (plan.sleep == 0s || last.time_ms > due_ms.value_or(UINT64_MAX)) return {"result", plan.result};
   if (!due_ms) return {"sleep"};
   if (call.time_ms > *due_ms && !last.id.starts_with("clock/")) return {text("clock/", last.seq)};
@@ -260,7 +282,12 @@ void Rig::erase(const std::string& id) {
   });
 }
 
-void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatcher::Answer)>& answer) {
+void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatcher::Answer)>& respond) {
+  const auto answer = [this, respond](dispatcher::Answer given) {
+    const bool is_marked = !has_old_handler || given.kind == Kind::kSuspect || given.kind == Kind::kGone;
+    given.source = is_marked && given.kind != Kind::kRefused ? Source::kHandler : Source::kUnmarked;
+    respond(std::move(given));
+  };
   const std::string id(call.id);
   calls[id].push_back(cluster.world().now());
   Fate drawn = fate(id);
@@ -270,6 +297,10 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
   if (on_call) on_call(call, drawn);
   if (drawn == Fate::kCrashesLater)
     cluster.world().scheduler().after(10s, [=, this] { answer({.error = error()}); });
+  if (drawn == Fate::kIsGivenUp) {
+    cluster.world().scheduler().after(gateways_patience, std::bind_front(respond, gateways_answer));
+    drawn = Fate::kRuns;
+  }
   cluster.world().scheduler().after(drawn == Fate::kRuns ? plans_[id].work : 100us, [=, this] {
     if (drawn == Fate::kRuns) run(id, call, answer);
     if (drawn == Fate::kRunsUnanswered) run(id, call, [](const dispatcher::Answer& /*lost*/) {});
@@ -280,7 +311,9 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
     if (drawn == Fate::kFails) answer({.error = error()});
     if (drawn == Fate::kThrottled) answer({Kind::kRefused, "HTTP 429", 30s});
     if (drawn == Fate::kSaysGone) answer({Kind::kGone});
-    if (drawn == Fate::kAnswersWithoutRunning) answer({Kind::kDone});
+    if (drawn == Fate::kAnswersWithoutRunning) respond({.kind = Kind::kDone, .source = Source::kUnmarked});
+    if (drawn == Fate::kMeetsAnError) respond(gateways_answer);
+    if (drawn == Fate::kMeetsOldCode) answer({.error = "HistoryMismatch", .is_unfit = true});
   });
 }
 
@@ -310,11 +343,31 @@ void Rig::run(const std::string& id, const dispatcher::Call& call,
                       .hold = ends ? client::Hold::kEndWorkflow : client::Hold::kUnchanged},
                      [=, this](const Reply<client::Appended>& reply) {
                        if (reply && wire::is_note(step.id)) return answer({Kind::kDone});
+                       if (reply && step.id.starts_with(dispatcher::kClaimPrefix))
+                         return call_step(id, call, answer);
                        if (reply || reply.error().code == client::ErrorCode::kConflict)
                          return run(id, call, answer);
                        fail(reply.error());
                      });
   });
+}
+
+// As in the SDKs, the answer waits for the function, and the history shows its end.
+void Rig::call_step(const std::string& id, const dispatcher::Call& call,
+                    const std::function<void(dispatcher::Answer)>& answer) {
+  const Plan& plan = plans_[id];
+  Scheduler& scheduler = cluster.world().scheduler();
+  ++steps_[id];
+  on_step(id);
+  const auto finish = [=, this, &scheduler,
+                       end = cluster.world().now() + plan.step](const dispatcher::Answer& given) {
+    if (!plans_[id].drops && steps_[id] == 1 && given.kind == Kind::kDone) return answer(given);
+    scheduler.after(std::max<Duration>(end - cluster.world().now(), 0s), [=, this] {
+      log().append_one({.tag = id, .data = "{}", .id = text("freed/", call.number)},
+                       [=](const auto& /*reply*/) { answer(given); });
+    });
+  };
+  scheduler.after(plan.drops ? 0s : plan.step, [=, this] { run(id, call, finish); });
 }
 
 void Rig::trim_all(bool forget) {

@@ -22,6 +22,8 @@ struct Plan {
   std::string result = "{}";
   std::string limit;
   std::string key;
+  Duration step{};     // Unless it is zero, the limited step is claimed, and its function takes this long.
+  bool drops = false;  // The workflow goes on without waiting for that function.
 };
 
 // What becomes of a call.
@@ -38,6 +40,9 @@ enum class Fate {
   kRunsOnlyAsSuspect,  // In a group too.
   kCrashesAsSuspect,
   kCrashesLater,  // After ten seconds.
+  kMeetsAnError,  // The gateway answers, and no run begins.
+  kIsGivenUp,     // The gateway answers if it has waited for too long, and the run goes on.
+  kMeetsOldCode,
 };
 
 class Rig;
@@ -73,6 +78,7 @@ class DispatcherProcess final : dispatcher::Caller {
 
   void call(const dispatcher::Call& call, std::function<void(const dispatcher::Answer&)> done) override;
   void cancel(uint64_t number) override { CHECK(open_.erase(number) == 1); }
+  void forget(const std::string& /*prefix*/) override {}
   void probe(const dispatcher::Function& function, std::function<void(bool)> done) override;
   Time poll();
 
@@ -133,7 +139,7 @@ class Rig {
 
   const Plan& plan_of(const std::string& id) { return plans_[id]; }
   WireLog& log() { return logs_[next_log_++ % logs_.size()]; }
-  void serve(const dispatcher::Call& call, const std::function<void(dispatcher::Answer)>& answer);
+  void serve(const dispatcher::Call& call, const std::function<void(dispatcher::Answer)>& respond);
 
   SimCluster cluster;
   dispatcher::Options options{.functions = {{.prefix = "ship/", .concurrency = 8, .timeout = 2s}}};
@@ -142,10 +148,15 @@ class Rig {
   std::function<Fate(const std::string& id)> fate = [](const std::string& /*id*/) { return Fate::kRuns; };
   std::function<void(const dispatcher::Call&, Fate)> on_call;
   std::function<std::string()> error = [] { return "out of paper"; };
+  dispatcher::Answer gateways_answer{.error = "HTTP 500", .source = dispatcher::Answer::Source::kUnmarked};
+  Duration gateways_patience = 1s;
+  bool has_old_handler = false;  // As those of 0.5.0, it marks few of its answers.
   std::map<std::string, std::vector<Time>> calls;
   // By the limit's name: when calls with a place began, and the most that were open together.
   std::map<std::string, std::vector<Time>> admissions;
   std::map<std::string, size_t> most_admitted;
+  // The function of a limited step begins, and runs for its plan's time.
+  std::function<void(const std::string& id)> on_step = [](const std::string& /*id*/) {};
   std::set<std::string> started;  // As acknowledged.
   std::map<std::string, Time> ended;
   // Each call checks the limits across all dispatchers, unless one may have been dropped while it had calls.
@@ -157,12 +168,15 @@ class Rig {
   void insist(const std::function<void(std::function<void(bool)>)>& attempt);
   void run(const std::string& id, const dispatcher::Call& call,
            const std::function<void(dispatcher::Answer)>& answer);
+  void call_step(const std::string& id, const dispatcher::Call& call,
+                 const std::function<void(dispatcher::Answer)>& answer);
 
   std::deque<WireLog> logs_;  // The users' and the function's: one for each engine.
   std::optional<dispatcher::Catalog> catalog_;
   std::vector<Address> users_;
   size_t next_log_ = 0;
   std::map<std::string, Plan> plans_;
+  std::map<std::string, size_t> steps_;  // How often each workflow's has been called.
   size_t signals_ = 0;
   size_t unacknowledged_ = 0;
 };

@@ -37,6 +37,7 @@ class RestoredLog final : public dispatcher::Log {
 };
 
 struct NoCaller final : dispatcher::Caller {
+  void forget(const std::string& /*prefix*/) override {}
   void call(const dispatcher::Call& /*call*/,
             std::function<void(const dispatcher::Answer&)> /*done*/) override {}
   void cancel(uint64_t /*number*/) override {}

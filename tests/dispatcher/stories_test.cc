@@ -328,6 +328,7 @@ TEST_F(Undispatched, SavedTablesLetOldNotesGoAndLoseNothing) {
 
 TEST_F(Undispatched, TwinsThatSaveATableAtOnceLeaveOneOfThemWhole) {
   struct NoCalls : dispatcher::Caller {
+    void forget(const std::string& /*prefix*/) override {}
     void call(const dispatcher::Call& /*call*/,
               std::function<void(const dispatcher::Answer&)> /*done*/) override {}
     void cancel(uint64_t /*number*/) override {}
@@ -342,10 +343,11 @@ TEST_F(Undispatched, TwinsThatSaveATableAtOnceLeaveOneOfThemWhole) {
   for (size_t i = 0; i < 20; ++i) tables.at(i % 2).add(text(i % 2, '/', i));
   const auto save = [&](const std::vector<uint64_t>& positions) {
     dispatcher::OutcomeIndex index(context, {}, "");
+    const dispatcher::Departures departures;
     std::deque<dispatcher::TableSaver> savers;
     size_t done = 0;
     for (const uint64_t as_of : positions)
-      savers.emplace_back(context, tables.at(as_of - 1), index, notes, as_of, 0,
+      savers.emplace_back(context, tables.at(as_of - 1), departures, index, notes, as_of, 0,
                           [&](bool /*saved*/) { ++done; });
     cluster.run_until("they are done", [&] { return done == positions.size(); });
     std::string owners;

@@ -144,7 +144,7 @@ class Dispatched(unittest.TestCase):
         id = self.start(kind, "flaky", 0)
         eventually(lambda: "bank" in self.reaches(id, "retrying").error)
         error = workflow.show(self.client, id).error
-        self.assertRegex(error, r"^HTTP 500: (Value|Range)Error: the bank is down: £\n +at .*work")
+        self.assertRegex(error, r"^(Value|Range)Error: the bank is down: £\n +at .*work")
         self.client.append(f"gate/{id}", "")
         self.assertIsNone(self.result(id))
 

@@ -166,6 +166,8 @@ class Managing(unittest.TestCase):
             (only,) = workflow.schedules(self.client, "py/s/")
             return only
 
+        workflow.set_limit(self.client, "py/s/", "carrier", concurrency=10)
+        self.addCleanup(workflow.remove_limit, self.client, "py/s/", "carrier")
         workflow.schedule(self.client, "py/s/", "* * * * * *", "limited", time_zone="Asia/Tokyo", labels=ACME)
         eventually("it has begun", lambda: stored().last)
         first = stored().last

@@ -14,12 +14,15 @@ class AnswerParser final : public GuardedParser<false> {
   unsigned status() const { return status_; }
   // Whether no more of the body is needed.
   bool has_enough() const;
-  dispatcher::Answer answer(uint64_t now_ms) const;
+  dispatcher::Answer answer(uint64_t call, uint64_t now_ms) const;
 
  private:
   void on_response_impl(int status, Text reason, int version, Error& error) override;
   void on_header_field(Field field, Text name, Text value, Error& error) override;
   void on_body(Text part) override;
+  size_t most_body_bytes() const;
+  // It may be that of a handler of 0.5.0, which marks only some of its errors, by headers.
+  dispatcher::Answer error(uint64_t now_ms) const;
 
   unsigned status_ = 0;
   bool says_gone_ = false;

@@ -41,6 +41,7 @@ constexpr Duration kLongestUse = 60s;
 // Routers forget a connection that is silent during a long call.
 constexpr int kKeepAliveSeconds = 60;
 constexpr Duration kLongestProbe = 1900ms;
+constexpr Duration kSweepPeriod = 10s;
 
 // Names under localhost are loopback's by RFC 6761, though most systems would ask their name server.
 client::Endpoint to_look_up(client::Endpoint endpoint) {
@@ -50,7 +51,7 @@ client::Endpoint to_look_up(client::Endpoint endpoint) {
 
 struct Destination {
   client::Endpoint endpoint;
-  std::unique_ptr<asio::ssl::context> trust;
+  std::shared_ptr<asio::ssl::context> trust;
   std::string head;      // Of each request, up to the signature.
   std::string body_end;  // The fields that are the same in all of them.
 };
@@ -71,11 +72,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const std::string& address() const { return rotation_->last_address; }
   const std::string& shunned() const { return shunned_; }
 
-  void exchange(Bytes request, Done done) {
+  void exchange(const dispatcher::Call& call, Bytes request, Done done) {
+    number_ = call.number;
     request_ = request;
     done_ = std::move(done);
-    reused_ = is_open();
-    reused_ ? write() : connect();
+    // Both copies of a call might run, and would share its places under a limit.
+    may_resend_ = is_open() && call.places == 0;
+    is_open() ? write() : connect();
   }
 
   void close() {
@@ -189,26 +192,30 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The function may have closed an idle connection just as the call went out.
   void on_broken(const ErrorCode& error) {
     disconnect();
-    if (std::exchange(reused_, false) && !(parser_ && parser_->got_some())) return connect();
-    fail("no answer from", error == asio::error::eof ? "it closed the connection" : error.message());
+    if (std::exchange(may_resend_, false) && !(parser_ && parser_->got_some())) return connect();
+    fail("no answer from", error == asio::error::eof ? "it closed the connection" : error.message(),
+         Answer::Source::kBreak);
   }
 
-  // The status decides, so a body may be cut short or malformed.
+  // A body may be cut short or malformed, and is then no report.
   void conclude(const ErrorCode& error) {
     if (!parser_->is_header_done()) return on_broken(error);
     // Some servers say this as they close an idle connection, before any call has come. A gateway that gives
     // the call up says the same.
-    if (parser_->status() == 408 && std::exchange(reused_, false)) {
+    if (parser_->status() == 408 && std::exchange(may_resend_, false)) {
       disconnect();
       return connect();
     }
-    if (error || !parser_->is_done() || !parser_->keep_alive() || !input_.empty()) disconnect();
-    finish(parser_->answer(unix_time_ms()));
+    const Answer answer = parser_->answer(number_, unix_time_ms());
+    // A balancer may choose among old and new code only for each connection.
+    if (error || !parser_->is_done() || !parser_->keep_alive() || !input_.empty() || answer.is_unfit)
+      disconnect();
+    finish(answer);
   }
 
-  void fail(Bytes what, const std::string& why) {
+  void fail(Bytes what, const std::string& why, Answer::Source source = Answer::Source::kNobody) {
     disconnect();
-    finish({.error = text(what, ' ', endpoint_.spelling, ": ", why)});
+    finish({.error = text(what, ' ', endpoint_.spelling, ": ", why), .source = source});
   }
 
   void finish(const Answer& answer) { std::exchange(done_, nullptr)(answer); }
@@ -221,7 +228,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const std::string shunned_;
   const std::shared_ptr<client::Dialer::Rotation> rotation_ = std::make_shared<client::Dialer::Rotation>();
   std::weak_ptr<client::Dialer> dialer_;
-  bool reused_ = false;
+  bool may_resend_ = false;
+  uint64_t number_ = 0;
   Time opened_at_{};
   std::string request_;
   std::array<char, kReadBytes> room_{};  // For the read that is under way.
@@ -230,7 +238,48 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Done done_;
 };
 
-Result<Destination> destination_of(const dispatcher::Function& function) {
+Result<std::shared_ptr<asio::ssl::context>> read_trust(const std::string& ca_file) {
+  auto trust = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+  SSL_CTX_set_min_proto_version(trust->native_handle(), TLS1_2_VERSION);
+  // Any certificate of the file is trusted, also one that is no root.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(trust->native_handle()), X509_V_FLAG_PARTIAL_CHAIN);
+  constexpr unsigned char kProtocols[] = "\x08http/1.1";
+  SSL_CTX_set_alpn_protos(trust->native_handle(), kProtocols, sizeof kProtocols - 1);
+  trust->set_verify_mode(asio::ssl::verify_peer);
+  ErrorCode error;
+  if (ca_file.empty()) {
+    trust->set_default_verify_paths(error);
+  } else {
+    trust->load_verify_file(ca_file, error);
+  }
+  if (error) return Failure{text("can't read the certificates in ", ca_file, ": ", error.message())};
+  return trust;
+}
+
+// The system's authorities take a megabyte, so all functions with one `ca_file` share them.
+class Authorities {
+ public:
+  // It reads them again once they are as old as a connection may get. A file that is being replaced may be
+  // unreadable for a moment, and the last ones then do.
+  Result<std::shared_ptr<asio::ssl::context>> in(const std::string& ca_file) {
+    Kept& kept = kept_[ca_file];
+    if (kept.trust && monotonic_now() < kept.read_at + kLongestUse) return kept.trust;
+    const auto trust = read_trust(ca_file);
+    if (!trust && !kept.trust) return trust.failure();
+    kept = {trust ? *trust : kept.trust, monotonic_now()};
+    return kept.trust;
+  }
+
+ private:
+  struct Kept {
+    std::shared_ptr<asio::ssl::context> trust;
+    Time read_at{};
+  };
+
+  std::map<std::string, Kept> kept_;  // Only the configuration's file names such files, so they are few.
+};
+
+Result<Destination> destination_of(const dispatcher::Function& function, Authorities& authorities) {
   const Result<FunctionUrl> url = FunctionUrl::parse(function.url);
   if (!url) return url.failure();
   Destination to{.endpoint = url->endpoint,
@@ -240,20 +289,9 @@ Result<Destination> destination_of(const dispatcher::Function& function) {
   json::append_string(to.body_end, function.prefix);
   to.body_end += '}';
   if (to.endpoint.kind != client::Endpoint::Kind::kTls) return to;
-  to.trust = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_client);
-  SSL_CTX_set_min_proto_version(to.trust->native_handle(), TLS1_2_VERSION);
-  // Any certificate of the file is trusted, also one that is no root.
-  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(to.trust->native_handle()), X509_V_FLAG_PARTIAL_CHAIN);
-  constexpr unsigned char kProtocols[] = "\x08http/1.1";
-  SSL_CTX_set_alpn_protos(to.trust->native_handle(), kProtocols, sizeof kProtocols - 1);
-  to.trust->set_verify_mode(asio::ssl::verify_peer);
-  ErrorCode error;
-  if (function.ca_file.empty()) {
-    to.trust->set_default_verify_paths(error);
-  } else {
-    to.trust->load_verify_file(function.ca_file, error);
-  }
-  if (error) return Failure{text("can't read the certificates in ", function.ca_file, ": ", error.message())};
+  const auto trust = authorities.in(function.ca_file);
+  if (!trust) return trust.failure();
+  to.trust = *trust;
   return to;
 }
 
@@ -262,7 +300,6 @@ struct SignedCall {
   dispatcher::Call call;  // Without its ID.
   std::string id;
   CallKeys keys;
-  size_t function = 0;  // Each prefix has its own number, from zero on.
   std::shared_ptr<const Destination> to;
 };
 
@@ -271,7 +308,9 @@ class CallingThread {
  public:
   // `on_answer` runs on this thread.
   explicit CallingThread(std::function<void(uint64_t, const Answer&)> on_answer)
-      : on_answer_(std::move(on_answer)) {}
+      : on_answer_(std::move(on_answer)) {
+    asio::post(context_, [this] { sweep(); });
+  }
   CallingThread(const CallingThread&) = delete;
 
   ~CallingThread() {
@@ -280,66 +319,85 @@ class CallingThread {
     for (const auto& [number, open] : open_) open.connection->close();
   }
 
-  // Another thread calls these two.
+  // Another thread calls these three.
   void call(SignedCall signed_call) {
     asio::post(context_, [this, signed_call = std::move(signed_call)] { begin(signed_call); });
+  }
+  void forget(const std::string& prefix) {
+    asio::post(context_, [this, prefix] { functions_.erase(prefix); });
   }
   void cancel(uint64_t number) {
     asio::post(context_, [this, number] {
       const auto found = open_.find(number);
       if (found == open_.end()) return;
       const auto& [function, connection] = found->second;
-      note_silence(function, *connection);
+      note_silence(*function, *connection);
       connection->close();
       open_.erase(found);
     });
   }
 
  private:
+  // What this thread keeps for one prefix.
+  struct Function {
+    std::deque<std::shared_ptr<Connection>> idle;
+    // Its address at which a call last got no answer, until one succeeds without avoiding it. A paused
+    // server's kernel still accepts.
+    std::string unanswering;
+  };
+
   struct Open {
-    size_t function = 0;
+    std::shared_ptr<Function> function;
     std::shared_ptr<Connection> connection;
   };
 
+  void sweep() {
+    const Time now = monotonic_now();
+    for (auto& [prefix, function] : functions_)
+      std::erase_if(function->idle,
+                    [&](const auto& it) { return !it->may_be_reused(now) || it->has_input(); });
+    sweeper_.expires_after(kSweepPeriod);
+    sweeper_.async_wait([this](const ErrorCode& /*never cancelled*/) { sweep(); });
+  }
+
   void begin(const SignedCall& signed_call) {
     const dispatcher::Call& call = signed_call.call;
-    const size_t function = signed_call.function;
-    idle_.resize(std::max(idle_.size(), function + 1));
-    unanswering_.resize(idle_.size());
-    Connection& connection = *(open_[call.number] = {function, connection_for(signed_call)}).connection;
+    std::shared_ptr<Function>& function = functions_[call.function->prefix];
+    if (!function) function = std::make_shared<Function>();
+    Connection& connection =
+        *(open_[call.number] = {function, connection_for(*function, signed_call)}).connection;
     write_request(request_, signed_call);
-    connection.exchange(request_, [this, number = call.number, function](const Answer& answer) {
+    connection.exchange(call, request_, [this, number = call.number, function](const Answer& answer) {
       std::shared_ptr<Connection> used = std::move(open_.at(number).connection);
       open_.erase(number);
-      std::string& unanswering = unanswering_[function];
-      if (!used->was_answered()) note_silence(function, *used);
+      std::string& unanswering = function->unanswering;
+      if (!used->was_answered()) note_silence(*function, *used);
       if (answer.kind < Answer::Kind::kRefused && (used->shunned().empty() || used->address() == unanswering))
         unanswering.clear();
       used->idle_since = monotonic_now();
-      if (used->is_open()) idle_[function].push_back(std::move(used));
+      if (used->is_open()) function->idle.push_back(std::move(used));
       on_answer_(number, answer);
     });
   }
 
   // A retry that went back to the first address must not lose the others' place among the addresses.
-  void note_silence(size_t function, const Connection& connection) {
-    std::string& unanswering = unanswering_[function];
+  static void note_silence(Function& function, const Connection& connection) {
+    std::string& unanswering = function.unanswering;
     if (unanswering.empty() || !connection.shunned().empty()) unanswering = connection.address();
   }
 
-  std::shared_ptr<Connection> connection_for(const SignedCall& signed_call) {
+  std::shared_ptr<Connection> connection_for(Function& function, const SignedCall& signed_call) {
     const dispatcher::Call& call = signed_call.call;
     // The other address may answer only with errors, and those look like a workflow's own. So every second
     // retry goes by the name's own order.
     const bool goes_back = call.attempt > 1 && call.attempt % 2 == 1;
-    const std::string shunned = goes_back ? "" : unanswering_[signed_call.function];
-    auto& idle = idle_[signed_call.function];
+    const std::string shunned = goes_back ? "" : function.unanswering;
+    auto& idle = function.idle;
     const Time now = monotonic_now();
     const auto fits = [&](Connection& connection) {
       return connection.goes_to(*signed_call.to) && connection.shunned() == shunned &&
              connection.may_be_reused(now) && !connection.has_input();
     };
-    while (!idle.empty() && !idle.front()->may_be_reused(now)) idle.pop_front();
     while (!idle.empty() && !fits(*idle.back())) idle.pop_back();
     if (idle.empty()) return std::make_shared<Connection>(context_, signed_call.to, shunned);
     std::shared_ptr<Connection> newest = std::move(idle.back());
@@ -348,12 +406,12 @@ class CallingThread {
   }
 
   void write_request(std::string& out, const SignedCall& signed_call) {
-    const auto& [call, id, keys, function, to] = signed_call;
+    const auto& [call, id, keys, to] = signed_call;
     body_ = R"({"id":)";
     json::append_string(body_, id);
     body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
     body_.append(R"(,"call":)").append(std::to_string(call.number));
-    body_.append(R"(,"alone":)").append(call.is_alone ? "true" : "false");
+    body_.append(R"(,"report":true,"alone":)").append(call.is_alone ? "true" : "false");
     if (call.is_in_group) body_ += R"(,"group":true)";
     if (call.places > 0) body_ += text(R"(,"admitted":)", call.admitted, R"(,"places":)", call.places);
     boost::algorithm::hex_lower(keys.voucher, std::back_inserter(body_ += R"(,"voucher":")"));
@@ -364,10 +422,8 @@ class CallingThread {
   }
 
   asio::io_context context_{1};
-  std::vector<std::deque<std::shared_ptr<Connection>>> idle_;  // By function.
-  // Each function's address at which a call last got no answer, until one succeeds without avoiding it. A
-  // paused server's kernel still accepts.
-  std::vector<std::string> unanswering_;
+  asio::steady_timer sweeper_{context_};
+  std::map<std::string, std::shared_ptr<Function>> functions_;  // By prefix.
   const std::function<void(uint64_t, const Answer&)> on_answer_;
   boost::unordered_flat_map<uint64_t, Open> open_;
   std::string body_;
@@ -397,24 +453,29 @@ class HttpCaller final : public dispatcher::Caller {
     const size_t thread = loads_[0] < kFewCalls ? 0 : std::ranges::min_element(loads_) - loads_.begin();
     ++loads_.at(thread);
     open_[call.number] = {thread, std::move(done)};
-    Known& known = known_.try_emplace(call.function->prefix, Known{known_.size()}).first->second;
-    if (known.function != call.function) {
-      Result<Destination> to = destination_of(*call.function);
+    Known& known = known_[call.function->prefix];
+    // A new destination has the latest authorities.
+    if (known.function != call.function || monotonic_now() >= known.since + kLongestUse) {
+      Result<Destination> to = destination_of(*call.function, authorities_);
       if (!to) {
         return asio::post(context_,
                           lifetime_.guard([this, number = call.number, error = to.failure().message] {
                             on_answer(number, {.error = error});
                           }));
       }
-      known = {known.number, call.function, std::make_shared<Destination>(std::move(*to))};
+      known = {call.function, std::make_shared<Destination>(std::move(*to)), monotonic_now()};
     }
-    SignedCall signed_call{call, std::string(call.id), keys_of_(call.function->prefix), known.number,
-                           known.to};
+    SignedCall signed_call{call, std::string(call.id), keys_of_(call.function->prefix), known.to};
     signed_call.call.id = {};
     threads_[thread].call(std::move(signed_call));
   }
 
   void cancel(uint64_t number) override { threads_[take(number).thread].cancel(number); }
+
+  void forget(const std::string& prefix) override {
+    known_.erase(prefix);
+    for (CallingThread& thread : threads_) thread.forget(prefix);
+  }
 
   void probe(const dispatcher::Function& function, std::function<void(bool)> done) override {
     const auto timer = std::make_shared<asio::steady_timer>(context_, kLongestProbe);
@@ -446,9 +507,9 @@ class HttpCaller final : public dispatcher::Caller {
   };
 
   struct Known {
-    size_t number = 0;
     std::shared_ptr<const dispatcher::Function> function;
     std::shared_ptr<const Destination> to;
+    Time since{};
   };
 
   Open take(uint64_t number) {
@@ -465,6 +526,7 @@ class HttpCaller final : public dispatcher::Caller {
 
   asio::io_context& context_;
   const std::function<const CallKeys&(const std::string&)> keys_of_;
+  Authorities authorities_;
   std::map<std::string, Known> known_;  // By prefix.
   boost::unordered_flat_map<uint64_t, Open> open_;
   std::array<size_t, kThreads> loads_{};
@@ -475,7 +537,8 @@ class HttpCaller final : public dispatcher::Caller {
 }  // namespace
 
 Status check_callable(const dispatcher::Function& function) {
-  const Result<Destination> destination = destination_of(function);
+  Authorities authorities;
+  const Result<Destination> destination = destination_of(function, authorities);
   return destination ? Status() : destination.failure();
 }
 

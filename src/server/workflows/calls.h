@@ -1,12 +1,14 @@
 // Decides which workflows are called when: queues and a bound for each function, timers and retries.
 //
 // Every workflow that isn't waiting is queued, called, or has a timer. Only a note ends that: an answer never
-// does.
+// does. calls_answers.cc has what follows from an answer.
 #pragma once
 
 #include "common/actor/actor.h"
 #include "server/workflows/errands.h"
+#include "server/workflows/inquiry.h"
 #include "server/workflows/lane.h"
+#include "server/workflows/late_starts.h"
 #include "server/workflows/limits.h"
 #include "server/workflows/scheduler.h"
 
@@ -29,9 +31,10 @@ class Calls {
   // Null if it has none, or that is paused.
   std::shared_ptr<const Function> function_of(Bytes id) const;
   // That of the workflow's function, or else the longest.
-  Duration timeout_of(std::optional<Bytes> id) const;
+  Duration timeout_of(Bytes id) const;
+  bool is_own(uint64_t call) const { return call > first_number_ && call <= first_number_ + calls_; }
   // Tells the others of the open calls that have places under a limit.
-  void bequeath(const std::function<void()>& done);
+  void bequeath(const std::function<void(bool is_listed)>& done);
   // Starts calls only if `may_call`. Returns when to poll again.
   Time poll(bool may_call);
   // Whether it has work that the tables don't show.
@@ -52,60 +55,71 @@ class Calls {
     Time began;
     Duration timeout{};
     Queue queue{};
-    // A step that the run has dropped may go on, so only the answer or the timeout ends this.
+    // A step that the run has dropped may go on, so only the handler, the history or the timeout ends this.
     std::unique_ptr<Limits::Permit> permit;
     uint64_t position = 0;                // Its run's records lie after this.
     std::optional<Correspondent> runner;  // If it is an errand.
-    Time over_since = kNever;             // The log has shown that its run is over.
+    uint64_t time_ms = 0;                 // These two are as in Call.
+    uint64_t admitted = 0;
+    Time over_since = kNever;  // The log has shown that its run is over.
     Time lingers_from = kNever;
     bool is_lingering = false;
-    std::optional<Time> trace_at;  // Once no answer can come.
-    std::string gateways_error;    // If a gateway has stopped waiting for it.
+    std::optional<Answer> doubtful;  // Then no other answer will come.
+    std::unique_ptr<Inquiry> inquiry;
   };
 
-  struct Deadline {
-    auto operator<=>(const Deadline&) const = default;
-
-    Time at;
-    size_t function = 0;
-    uint64_t number = 0;
-  };
-
-  // One prefix's. It outlasts its function, whose calls may be open.
+  // One prefix's. It outlasts its function for as long as that has calls.
   struct Route {
     std::shared_ptr<const Function> function;
     Lane lane;
     std::map<uint64_t, Open> open;  // By number, and so oldest first.
+    LateStarts late_starts;
     Time quiet_until{};
+    Time repeats_at{};  // The calls that were repeated for other code have used up the time until then.
     bool is_in_force = false;
+    bool has_old_handler = false;  // Its last success had no mark, so its errors may lack one too.
   };
 
-  std::optional<size_t> function_for(Bytes id) const;
+  // A call's deadline and number.
+  using Deadline = std::pair<Time, uint64_t>;
+
+  // Null if it has none, or that is paused.
+  Route* route_for(Bytes id);
+  const Route* route_for(Bytes id) const;
+  void drop_unused_routes();
   void route_again();
   void enqueue(Partition& partition, Table::Handle handle, Queue cause);
   void enqueue_if_admitted(Partition& partition, Table::Handle handle);
+  void warn_if_limit_stays_unset(Limits::Waiter waiter);
   void note_end_of_run(Table& table, Table::Handle handle, const client::Record& note);
   void close_finished_calls();
-  void trace_lost_call(size_t function, uint64_t number, Open& open);
   void fire_timers();
   void fire_wall_timers();
-  void start(size_t function, const Lane::Queued& queued);
+  void start(Route& route, const Lane::Queued& queued);
   void await_orphan(ShardId shard, const std::string& id);
   void ask_for_permit(Lane& lane, const Lane::Queued& queued);
   void stop_asking(Limits::Waiter waiter);
-  void close(size_t function, uint64_t number, const Answer& instead);
-  void on_reply(size_t function, uint64_t number, const Answer& answer);
-  void on_answer(size_t function, uint64_t number, const Answer& answer);
+  void time_out(Route& route, uint64_t number);
+  void hang_up(Open& open, uint64_t number);
+  void on_reply(Route& route, uint64_t number, const Answer& answer);
+  void on_finding(Route& route, uint64_t number, Inquiry::Finding finding);
+  // Closes the call. `may_be_overload` says that something else than the handler has given that error, and
+  // that no run has begun.
+  void on_answer(Route& route, uint64_t number, const Answer& answer, bool may_be_overload = false);
+  void on_failure(Route& route, uint64_t number, const Open& open, const Answer& answer, bool is_recorded);
   void end_suspended_call(const Target& target);
   // Whether the workflow is to be called again without that counting as its failure.
   bool excuses(Route& route, const Open& open, const Answer& answer, Workflow* workflow);
+  bool repeats_for_other_code(Route& route);
+  // Whether the error needn't be recorded yet.
+  bool takes_for_overload(Route& route, const Open& open, const Workflow* workflow);
   void requeue(Lane& lane, Open& open, Table::Handle handle, const Answer& answer);
   // The workflow, if it is in that state of this call.
   std::optional<Table::Handle> find(const Target& target, Activity activity) const;
   // For an answer that no note bears out.
   void check_history(const Target& target, Answer::Kind answer);
   // Sets the workflow's backoff. Returns its count of failures if this one is to be recorded.
-  std::optional<uint16_t> count_failure(const Target& target, const Answer& answer);
+  std::optional<uint16_t> count_failure(const Target& target, const Answer& answer, bool may_record);
 
   Context& context_;
   const Partitions& partitions_;
@@ -114,8 +128,8 @@ class Calls {
   Errands& errands_;
   Limits limits_;
   Scheduler scheduler_{context_};
-  std::deque<Route> routes_;
-  std::set<Deadline> deadlines_;  // Of the open calls.
+  std::map<std::string, Route> routes_;   // By prefix.
+  std::map<Deadline, Route*> deadlines_;  // Of the open calls.
   std::map<Limits::Waiter, std::pair<Lane*, Queue>>
       asking_;                            // Each keeps a place while it asks for a permit.
   std::set<std::string> behind_orphans_;  // These workflows are idle, though they are due.
@@ -123,6 +137,7 @@ class Calls {
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
   Time wall_timers_at_{};
   Time close_at_{};
+  Time warn_of_limits_at_{};
   // Other dispatchers' calls have other numbers, and JavaScript's numbers are exact below 2^53.
   const uint64_t first_number_ = context_.random.next() >> 12;
   uint64_t calls_ = 0;

@@ -5,6 +5,7 @@
 
 #include "common/actor/env.h"
 #include "common/base/hash.h"
+#include "server/workflows/answer.h"
 #include "server/workflows/log.h"
 
 namespace metalog::dispatcher {
@@ -60,34 +61,6 @@ struct Call {
   uint64_t admitted = 0;     // under the limit that the suspension with this number names.
 };
 
-struct Answer {
-  enum class Kind : uint8_t {
-    kDone,
-    kGone,
-    kSuspect,  // A step of the workflow has ended runs before, so the function wants a call that is alone.
-    kRefused,  // The platform has no room.
-    kFailed,
-  };
-
-  // As opposed to a failure of the connection, or a timeout.
-  bool is_from_function() const { return kind != Kind::kFailed || error.starts_with("HTTP "); }
-  // The function may well be running still.
-  bool is_gateways_timeout() const { return error.starts_with("HTTP 504"); }
-  // A run that names its failed step has outlived that.
-  bool may_be_a_crash() const { return kind >= Kind::kRefused && step.empty(); }
-  // The body may quote the workflow's data, so it must not go where no erasure reaches.
-  std::string error_without_body() const {
-    return error.starts_with("HTTP ") ? error.substr(0, Bytes("HTTP 500").size()) : error;
-  }
-
-  Kind kind = Kind::kFailed;
-  std::string error;
-  Duration retry_after{};           // The function asks for no calls for so long.
-  std::string step;                 // That failed, if the function names one.
-  std::vector<std::string> claims;  // As in FailedCall.
-  bool has_spare_attempts = false;  // Of a suspect.
-};
-
 class Caller {
  public:
   virtual ~Caller() = default;
@@ -95,6 +68,8 @@ class Caller {
   // `done` runs later, once, unless the call is cancelled.
   virtual void call(const Call& call, std::function<void(const Answer&)> done) = 0;
   virtual void cancel(uint64_t number) = 0;
+  // That function has gone, and has no open call.
+  virtual void forget(const std::string& prefix) = 0;
   // Tries to connect, and sends nothing. `done` runs later, within a few seconds.
   virtual void probe(const Function& function, std::function<void(bool has_reached)> done) = 0;
 };
@@ -149,7 +124,10 @@ class Context : public World {
   const uint64_t boot =
       hash64("boot", seed) | 1;  // It tells this dispatcher from an earlier one of its name.
   Random random;
+  Duration longest_timeout{};  // Of the functions, and of those that have gone and still have calls.
   uint64_t log_errors = 0;
+  // It is known before the first call, and may lag by some seconds after that.
+  ClusterVersion version{};
   uint64_t registry_needed = 0;  // No call is made by a registry from before this number.
 
  private:

@@ -4,6 +4,7 @@ namespace metalog::dispatcher {
 namespace {
 
 constexpr Duration kErasuresPeriod = 500ms;
+constexpr Duration kVersionPeriod = 5s;
 // A node that stops waits only a second for its dispatcher.
 constexpr Duration kLongestBequeathing = 500ms;
 
@@ -14,7 +15,7 @@ Dispatcher::Dispatcher(World world, Options options) : context_(std::move(world)
 void Dispatcher::set_functions(const std::vector<Function>& functions, uint64_t as_of) {
   functions_as_of_ = as_of;
   if (functions == functions_) return;
-  if (!std::exchange(functions_, functions)) ask_for_partitions();
+  if (!std::exchange(functions_, functions)) ask_for_version();
   calls_.set_functions(functions);
   function_reach_.set_functions(functions);
   if (roster_) roster_->note_new_pools();
@@ -24,6 +25,14 @@ void Dispatcher::set_limits(const std::vector<Limit>& limits) {
   if (std::exchange(limits_, limits) == limits) return;
   calls_.set_limits(limits);
   pace_sweep_.set_limits(limits);
+}
+
+void Dispatcher::ask_for_version() {
+  context_.log.cluster_version([this](const Reply<ClusterVersion>& version) {
+    if (version && std::exchange(context_.version, *version) == ClusterVersion()) ask_for_partitions();
+    if (context_.version >= kThirdClusterVersion) return;
+    context_.after(version ? kVersionPeriod : Context::kPause, [this] { ask_for_version(); });
+  });
 }
 
 void Dispatcher::ask_for_partitions() {
@@ -91,6 +100,7 @@ void Dispatcher::take_seat() {
   calls_.look_for_orphans();
   calls_.set_seats(roster_->active().size());
   if (!has_changed) return;
+  orphan_search_.note_new_partitions();
   context_.report(Severity::kInfo,
                   text("dispatching workflows, with ", std::count(owned.begin(), owned.end(), true),
                        " of the ", owned.size(), " partitions"));
@@ -120,11 +130,11 @@ void Dispatcher::on_left_behind(Partition& partition) {
 
 Time Dispatcher::poll() {
   if (roster_) roster_->set_cut_off(reach_.is_cut_off());
-  calls_.limits().set_sure_of_places(roster_ && roster_->is_sure_of_places());
+  calls_.limits().set_sure_of_places(roster_ ? roster_->sure_until() : Time());
   context_.run_timers();
   // While it is cut off, others take over, and its calls would come on top of theirs.
   const bool may_call = roster_ && roster_->is_in_touch() && !needs_functions() && leaving_ == Leaving::kNo;
-  if (may_call && roster_->is_sure_of_places()) errand_runner_.start_ordered();
+  if (may_call && context_.now() < roster_->sure_until()) errand_runner_.start_ordered();
   const Time next = calls_.poll(may_call);
   return std::min({next, roster_ ? roster_->hurry() : kNever, context_.next_timer()});
 }
@@ -132,16 +142,16 @@ Time Dispatcher::poll() {
 bool Dispatcher::hand_over() {
   if (leaving_ == Leaving::kNo) {
     leaving_ = roster_ ? Leaving::kBequeathing : Leaving::kTold;
-    calls_.bequeath([this] { leave(); });
-    context_.after(kLongestBequeathing, [this] { leave(); });
+    calls_.bequeath([this](bool is_listed) { leave(is_listed); });
+    context_.after(kLongestBequeathing, [this] { leave(false); });
   }
   return leaving_ == Leaving::kTold;
 }
 
-void Dispatcher::leave() {
+void Dispatcher::leave(bool has_listed_calls) {
   if (leaving_ != Leaving::kBequeathing) return;
   leaving_ = Leaving::kTelling;
-  roster_->leave([this] { leaving_ = Leaving::kTold; });
+  roster_->leave(has_listed_calls, [this] { leaving_ = Leaving::kTold; });
 }
 
 size_t Dispatcher::count(Phase phase) const {

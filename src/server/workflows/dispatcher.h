@@ -24,6 +24,7 @@ class Dispatcher final : Partition::Listener {
   void set_limits(const std::vector<Limit>& limits);
   // Whether either may have changed since. If so, it calls none until it is given them again.
   bool needs_functions() const { return functions_as_of_ < context_.registry_needed; }
+  ClusterVersion version() const { return context_.version; }
   // Returns the time of the next turn, unless an answer arrives first.
   Time poll();
   // The node has been told to stop. True once the others have been told to take over.
@@ -31,12 +32,13 @@ class Dispatcher final : Partition::Listener {
   void describe(Health& health) const;
 
  private:
+  void ask_for_version();
   void ask_for_partitions();
   void ask_for_erasures();
   void take_seat();
   void on_others_beat(const Beat& beat);
   void on_letter(const ErrandLetter& letter, uint64_t time_ms);
-  void leave();
+  void leave(bool has_listed_calls);
   // By shard, whether it would be this dispatcher's if these had the seats.
   std::vector<bool> share_among(const std::vector<std::string>& members) const;
   void load(ShardId shard);
@@ -66,8 +68,8 @@ class Dispatcher final : Partition::Listener {
       context_,
       partitions_,
       calls_.limits(),
-      {std::bind_front(&Calls::timeout_of, &calls_), [this] { return !roster_->active().empty(); },
-       [this] { return roster_->have_all_searched(); }}};
+      {std::bind_front(&Calls::timeout_of, &calls_), std::bind_front(&Calls::is_own, &calls_),
+       [this] { return !roster_->active().empty(); }, [this] { return roster_->have_all_searched(); }}};
   TrimSweep sweep_{context_, partitions_};
   PaceSweep pace_sweep_{context_, [this] { return roster_ && roster_->seat() == 0U; }};
   Reach reach_{context_, layout_, [this] { return needs_functions(); }};

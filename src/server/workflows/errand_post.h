@@ -37,6 +37,14 @@ struct ErrandAnswer {
   bool has_spare_attempts = false;
 };
 
+// From cluster version 3 on, it has the rest too.
+struct ErrandReport {
+  ErrandAnswer answer;
+  bool is_unfit = false;
+  bool is_busy = false;
+  Answer::Source source{};
+};
+
 struct ErrandCancellation {};
 
 // The runner is to record the whole answer in the workflow's history.
@@ -44,7 +52,7 @@ struct ErrandFailure {
   uint16_t attempt = 0;
 };
 
-using ErrandNews = std::variant<ErrandOrder, ErrandAnswer, ErrandCancellation, ErrandFailure>;
+using ErrandNews = std::variant<ErrandOrder, ErrandAnswer, ErrandCancellation, ErrandFailure, ErrandReport>;
 
 struct ErrandLetter {
   uint64_t boot = 0;  // Its receiver's.

@@ -5,7 +5,7 @@
 namespace metalog::dispatcher {
 namespace {
 
-// The sender asks for a failure's note as soon as it has the answer, or not at all.
+// The sender asks for a failure's note as soon as it has closed the call, or not at all.
 constexpr Duration kFailureMemory = 10s;
 // Dropping the runner or the sender takes longer, and then the order's places go to others.
 constexpr Duration kOrdersLife = 2s;
@@ -58,13 +58,17 @@ void ErrandRunner::give_up(uint64_t number) {
 }
 
 void ErrandRunner::answer(uint64_t number, const ErrandOrder& order, const Answer& answer) {
+  const ErrandAnswer short_form{answer.kind, answer.error_without_body(), answer.retry_after,
+                                answer.step.empty() ? 0 : (hash64(answer.step) & UINT16_MAX) + 1,
+                                answer.has_spare_attempts};
   post_.send(order.sender, number,
-             ErrandAnswer{answer.kind, answer.error_without_body(), answer.retry_after,
-                          answer.step.empty() ? 0 : (hash64(answer.step) & UINT16_MAX) + 1,
-                          answer.has_spare_attempts});
+             context_.version >= kThirdClusterVersion
+                 ? ErrandNews(ErrandReport{short_form, answer.is_unfit, answer.is_busy, answer.source})
+                 : short_form);
   if (answer.kind < Answer::Kind::kSuspect) return;
   failed_[number] = {order.id, answer};
-  context_.after(kFailureMemory, [this, number] { failed_.erase(number); });
+  const Duration inquiry = order.places > 0 && answer.leaves_doubt() ? context_.longest_timeout : 0s;
+  context_.after(inquiry + kFailureMemory, [this, number] { failed_.erase(number); });
 }
 
 }  // namespace metalog::dispatcher

@@ -21,6 +21,9 @@ class Lane {
   // It adds its own pools to `pools`.
   Lane(const Function& function, const std::string& own_name, Pools& pools);
 
+  // Only a lane that is about to go may outlive this.
+  static void remove_pools(const std::string& prefix, Pools& pools);
+
   void set_seats(size_t seats) { seats_ = seats; }
   // It also forgets the platform's refusals.
   void set_concurrency(size_t concurrency);
@@ -29,6 +32,8 @@ class Lane {
   void push_ahead(const Queued& queued) { line(queued.queue).push_ahead(queued); }
   void erase_if(const std::function<bool(const Queued&)>& test);
   size_t backlog() const;
+  // Its places that are occupied.
+  uint32_t busy() const;
 
   // The queues take turns. Nothing if there is no room for any that has a workflow.
   std::optional<Queued> take(Time now);
@@ -51,7 +56,6 @@ class Lane {
   FairQueue<Queued>& line(Queue queue) { return queues_.at(static_cast<size_t>(queue)); }
   size_t queued(Queue queue) const { return queues_.at(static_cast<size_t>(queue)).size(); }
   uint32_t busy(Queue queue) const { return busy_.at(static_cast<size_t>(queue)); }
-  uint32_t busy() const;
   // How many of the queue's workflows lack only a place.
   size_t ready(Queue queue) const;
 

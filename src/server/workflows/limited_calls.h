@@ -1,24 +1,32 @@
 // Reads from a workflow's history which calls of its steps may be using places under a limit.
 #pragma once
 
+#include <set>
+
 #include "server/workflows/context.h"
+#include "server/workflows/run_trace.h"
 
 namespace metalog::dispatcher {
 
 struct LimitedCalls {
-  struct Under {
-    uint32_t places = 0;
-    uint64_t after = UINT64_MAX;  // Their claims follow this number.
-    uint64_t until_ms = 0;        // By then they have timed out.
+  // The open claims that follow one suspension at a limit.
+  struct Admission {
+    std::string limit;
+    uint32_t places = 0;  // It has asked for so many.
+    std::vector<RunTrace::Claim> claims;
+    uint64_t until_ms = 0;  // By then they have timed out.
   };
 
-  std::map<std::string, Under> by_limit;
-  bool awaits_place = false;  // Its last suspension names a limit.
-  uint64_t last = 0;          // Its newest record.
+  std::map<uint64_t, Admission> admissions;  // By the suspensions' numbers.
+  std::set<uint64_t> ended_runs;             // The numbers of the calls whose runs have suspended.
+  bool awaits_place = false;                 // Its last suspension names a limit.
+  bool has_result = false;
+  uint64_t last = 0;  // Its newest record,
+  uint64_t last_claim = 0;
+  uint64_t lost_before = 0;  // A trim or an erasure may have taken records below this number.
 };
 
-// It does what it can: after an error, it goes by the records that it has got.
 void read_limited_calls(Context& context, const std::string& id, Duration timeout,
-                        std::function<void(const LimitedCalls&)> done);
+                        Callback<LimitedCalls> done);
 
 }  // namespace metalog::dispatcher

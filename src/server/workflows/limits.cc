@@ -71,9 +71,10 @@ const Limits::Rule* Limits::rule_for(Waiter waiter) const {
   return wait == nullptr ? nullptr : rule_for(table.at(waiter.handle).id(), wait->name, table.hasher()).get();
 }
 
-void Limits::set_sure_of_places(bool is_sure) {
-  if (std::exchange(is_sure_of_places_, is_sure) && !is_sure)
+void Limits::set_sure_of_places(Time until) {
+  if (sure_until_ != Time() && !is_sure_of_places())
     std::erase_if(permits_, [](const auto& it) { return it.second->gate_.pool != nullptr; });
+  sure_until_ = context_.now() < until ? until : Time();
 }
 
 bool Limits::shut(const std::string& pool) {
@@ -114,11 +115,11 @@ bool Limits::admit(Waiter waiter) {
     if (places_wanted(waiter, permit->second->gate_) > 0) return true;
     permits_.erase(permit);
   }
-  if (!is_limited(waiter)) return true;
   const Table& table = partitions_[waiter.shard]->table();
   const LimitWait& wait = *table.limit_wait(waiter.handle);
   hasher_ = table.hasher();
   const std::shared_ptr<Rule> rule = rule_for(table.at(waiter.handle).id(), wait.name, hasher_);
+  CHECK(rule != nullptr);
   const uint64_t key = key_of(rule->limit, wait.name);
   Gate& gate = gates_[key];
   std::tie(gate.key, gate.name, gate.rule) = std::tie(key, wait.name, rule);
@@ -147,6 +148,7 @@ std::unique_ptr<Limits::Permit> Limits::take_permit(Waiter waiter) {
   auto node = permits_.extract(waiter);
   if (node.empty() || places_wanted(waiter, node.mapped()->gate_) == 0) return nullptr;
   Permit& permit = *node.mapped();
+  if (permit.gate_.pool != nullptr && !is_sure_of_places()) return nullptr;
   permit.set_in_use(true);
   if (permit.gate_.pace) permit.gate_.pace->note_use(context_.now() - permit.granted_);
   return std::move(node.mapped());
@@ -217,7 +219,7 @@ Time Limits::serve(Gate& gate) {
 void Limits::grant(Gate& gate) {
   if (orphans_.is_reading() || is_shut(gate.rule->limit, gate.key)) return;
   const Limit& limit = gate.rule->limit;
-  if (limit.concurrency > 0 && !is_sure_of_places_) return;
+  if (limit.concurrency > 0 && !is_sure_of_places()) return;
   if (limit.per_second > 0 && !gate.pace)
     gate.pace.emplace(context_, text(wire::kDispatchersPrefix, pool_name(gate.key)), limit.per_second);
   const uint32_t room = limit.concurrency > 0 ? gate.pool->room() : UINT32_MAX;

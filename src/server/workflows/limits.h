@@ -61,7 +61,7 @@ class Limits {
   void set(const std::vector<Limit>& limits);
   // Whether its last suspension names one that is in force.
   bool is_limited(Waiter waiter) const { return rule_for(waiter) != nullptr; }
-  // Whether it may be called now. If not, it waits for `on_admitted`.
+  // For one that `is_limited`: whether it may be called now. If not, it waits for `on_admitted`.
   bool admit(Waiter waiter);
   // Null unless it has been admitted under a limit.
   std::unique_ptr<Permit> take_permit(Waiter waiter);
@@ -72,8 +72,9 @@ class Limits {
   Time poll();
   size_t waiting() const { return waiting_; }
   Orphans& orphans() { return orphans_; }
-  // While this dispatcher may have lost its pools' places, it has no permits for them but those in use.
-  void set_sure_of_places(bool is_sure);
+  // From then on this dispatcher may have lost its pools' places, and has no permits for them but those in
+  // use.
+  void set_sure_of_places(Time until);
   // That pool's gate gives no permit until `open_all`. False if the pool is no limit's.
   bool shut(const std::string& pool);
   void shut_all() { are_all_shut_ = true; }
@@ -111,6 +112,7 @@ class Limits {
 
   const Rule* rule_for(Waiter waiter) const;
   std::shared_ptr<Rule> rule_for(Bytes id, const LimitName& name, const TagHasher& hasher) const;
+  bool is_sure_of_places() const { return context_.now() < sure_until_; }
   bool is_shut(const Limit& limit, uint64_t gate) const;
   // Zero unless it could use a permit of that gate.
   uint32_t places_wanted(Waiter waiter, const Gate& gate) const;
@@ -135,7 +137,7 @@ class Limits {
   std::map<Waiter, std::unique_ptr<Permit>> permits_;
   size_t waiting_ = 0;
   Time sweep_at_{};
-  bool is_sure_of_places_ = false;
+  Time sure_until_{};
   bool are_all_shut_ = false;
 };
 

@@ -44,7 +44,8 @@ void NoteReader::read_pieces(const SavedTable& saved, uint64_t after) {
     if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
     // If its tag has been forgotten meanwhile, the pieces just end early.
     bool sound = page && (page->more || (!page->empty() && page->first()->seq == saved.last));
-    if (sound && !page->empty()) sound = load_piece(*table_, page->first()->data);
+    if (sound && !page->empty())
+      sound = load_piece(*table_, page->first()->data, departures_ ? &*departures_ : nullptr);
     if (!sound) {
       useless_table_ = saved.last;
       table_ = std::make_unique<Table>(hasher_);
@@ -105,6 +106,7 @@ void NoteReader::apply(const client::Page& page, const OnChange& on_change) {
     CHECK(note.seq > position_);
     if (note.tag == note_tag_ && note.id.starts_with(kChangePrefix)) last_change_ = note.seq;
     if (on_result_ && note.id == wire::kResultId) on_result_(note);
+    if (departures_) departures_->take(*table_, note);
     if (const auto changed = apply_note(*table_, note_tag_, note)) on_change(*changed, note);
   }
   position_ = page.next;

@@ -26,6 +26,11 @@ class NoteReader {
   // It sees every result before the table does, also during `load`.
   void watch_results(std::function<void(const client::Record&)> watcher) { on_result_ = std::move(watcher); }
 
+  // Without this, which must precede `load`, there are none. Its owner has them forgotten.
+  void keep_departures() { departures_.emplace(); }
+  Departures& departures() { return departures_.value(); }
+  const Departures& departures() const { return departures_.value(); }
+
   const std::string& note_tag() const { return note_tag_; }
   // `load` may replace it.
   Table& table() { return *table_; }
@@ -58,6 +63,7 @@ class NoteReader {
   const std::string note_tag_;
   const std::string table_tag_ = table_tag_for(note_tag_);
   std::unique_ptr<Table> table_ = std::make_unique<Table>(hasher_);
+  std::optional<Departures> departures_;
   uint64_t position_ = 0;
   uint64_t saved_erasures_ = 0;
   uint64_t saved_position_ = 0;

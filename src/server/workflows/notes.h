@@ -43,6 +43,8 @@ inline constexpr Bytes kClaimEndPrefix = "called/";
 inline constexpr Bytes kAbandonPrefix = "abandon/";
 // The calls from `before` a time have lost their places under a limit.
 inline constexpr Bytes kRevokedPrefix = "revoked/";
+// No function is running any more under the places of the call whose number follows.
+inline constexpr Bytes kFreedPrefix = "freed/";
 
 // The state of a tag that has signals but no input.
 inline constexpr Bytes kUnstarted = "unstarted";

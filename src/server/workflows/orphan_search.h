@@ -1,7 +1,7 @@
 // Finds the limited calls of a dispatcher that was lost, and so couldn't list them. Its last bids name their
 // gates, and each call has left an open claim in the history of a workflow that seems to wait there, or has
-// lately been active. Whoever takes that workflow over lists the call, and revokes the places of any that has
-// yet to make its claim. The gates stay shut until all dispatchers have searched.
+// lately been active or left a limit. Whoever takes that workflow over lists the call, and revokes the places
+// of any that has yet to make its claim. The gates stay shut until all dispatchers have searched.
 #pragma once
 
 #include "server/workflows/beat.h"
@@ -14,7 +14,8 @@ namespace metalog::dispatcher {
 class OrphanSearch {
  public:
   struct Hooks {
-    std::function<Duration(std::optional<Bytes> id)> timeout_of;  // Without an ID, the longest.
+    std::function<Duration(Bytes id)> timeout_of;
+    std::function<bool(uint64_t call)> is_own;
     std::function<bool()> knows_members;
     std::function<bool()> have_all_searched;
   };
@@ -24,6 +25,8 @@ class OrphanSearch {
 
   // Without the bids, it searches at every gate.
   void begin(const std::optional<Bids>& lost);
+  // One that is under way must also cover the partitions that have come.
+  void note_new_partitions() { begin(Bids()); }
   bool is_searching() const { return search_ && search_->stage != Stage::kDone; }
 
  private:
@@ -47,7 +50,9 @@ class OrphanSearch {
 
   void go_on();
   void read_histories();
-  void read_history(const Candidate& candidate, size_t tries, const FanOut::Finish& finish);
+  void add_candidates(const Partition& partition);
+  void tell(const std::vector<Orphan>& found);
+  void read_history(const Candidate& candidate, const FanOut::Finish& finish);
   void list(const std::string& id, const LimitedCalls& calls);
   std::vector<Orphan> take_found();
 

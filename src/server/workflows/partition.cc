@@ -21,6 +21,7 @@ Partition::Partition(Context& context, Census& census, Listener& listener, const
       shard_(shard),
       reader_(context.log, layout.hasher, layout.note_tags.at(shard)) {
   reader_.watch_results([this](const client::Record& result) { index_.add(table(), result); });
+  reader_.keep_departures();
   hold();
 }
 
@@ -171,6 +172,8 @@ void Partition::on_page(const Reply<bool>& caught_up) {
   if (!caught_up) return retry(caught_up.error(), &Partition::follow);
   for (; *caught_up && !waiting_.empty() && waiting_.front().reads_before < reads_; waiting_.pop_front())
     waiting_.front().action();
+  const uint64_t now_ms = context_.log_time_ms();
+  reader_.departures().forget_before(now_ms - std::min<uint64_t>(now_ms, context_.longest_timeout / 1ms));
   save_if_due();
   follow();
 }
@@ -182,9 +185,9 @@ void Partition::save_if_due() {
   if (awaits_census_ || saver_ || now < rest_until_) return;
   if (unsaved_bytes > 0 || erasures_ > saved_erasures_ + kMostUnsavedErasures)
     save_at_ = std::min(save_at_, now + context_.options.save_within);
-  if (now < save_at_ && unsaved_bytes < std::max(table().used_bytes(), context_.options.least_unsaved_bytes))
-    return;
-  saver_.emplace(context_, table(), index_, note_tag(), reader_.position(), erasures_,
+  const size_t table_bytes = table().used_bytes() + departures().size_bytes();
+  if (now < save_at_ && unsaved_bytes < std::max(table_bytes, context_.options.least_unsaved_bytes)) return;
+  saver_.emplace(context_, table(), departures(), index_, note_tag(), reader_.position(), erasures_,
                  [this, read_bytes = reader_.read_bytes(), erasures = erasures_](bool saved) {
                    if (saved) {
                      saved_bytes_ = read_bytes;

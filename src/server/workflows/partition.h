@@ -36,6 +36,7 @@ class Partition {
   Time ready_since() const { return ready_since_; }
   Table& table() { return reader_.table(); }
   const Table& table() const { return reader_.table(); }
+  const Departures& departures() const { return reader_.departures(); }
   // The table reflects the notes up to this number.
   uint64_t position() const { return reader_.position(); }
   // Runs `action` once the table reflects every note that has been acknowledged by now.

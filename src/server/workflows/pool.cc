@@ -33,9 +33,9 @@ void Pool::set_demand(uint32_t busy, size_t demand, Time now) {
   has_turn_ &= demand > 0 && now < turn_ends_;
 }
 
-uint32_t Pool::left_by_others(const auto& taken) const {
+uint32_t Pool::left_by_others(const auto& taken, std::optional<uint32_t> if_unknown) const {
   uint64_t sum = 0;
-  for (const auto& [name, bid] : others_) sum += bid ? taken(*bid) : limit_;
+  for (const auto& [name, bid] : others_) sum += bid ? taken(*bid) : if_unknown.value_or(limit_);
   return limit_ - std::min<uint64_t>(sum, limit_);
 }
 
@@ -72,11 +72,17 @@ void Pool::apply(const std::string& name, const Bid& bid, uint64_t seq) {
       turn_ends_ = kNever;
     }
   } else {
-    Bid& kept = others_.at(name).emplace();
-    const uint32_t left = left_by_others(held);
-    const uint32_t free = left - std::min(left, logged_);
-    kept = bid;
+    // It knows that the others have what they have stated, but may guess otherwise than this one what they
+    // took.
+    const auto stated = [](const Other& other) { return other.stated; };
+    Other& kept = others_.at(name).emplace();
+    const uint32_t left = left_by_others(stated, 0);
+    const uint32_t free = left - std::min({left, logged_, granted_});
+    kept = {bid, bid.has};
     kept.has = std::max(bid.has, knows_all_bids() ? std::min(bid.asks, free) : bid.asks);
+    // One that was dropped may come back with calls that are still open, and this one may have taken their
+    // places.
+    granted_ = std::min(granted_, left_by_others(stated, 0));
   }
   compute_allotment();
 }
@@ -86,9 +92,9 @@ void Pool::forget(const std::string& name) {
   compute_allotment();
 }
 
-void Pool::assume(const std::string& name, Bid bid, uint64_t seq) {
-  bid.has = std::max(bid.has, bid.asks);
-  others_.at(name) = bid;
+void Pool::assume(const std::string& name, const Bid& bid, uint64_t seq) {
+  others_.at(name) = Other{bid, bid.has};
+  others_.at(name)->has = std::max(bid.has, bid.asks);
   ticket_ = std::max(ticket_, seq);
   compute_allotment();
 }

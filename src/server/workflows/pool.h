@@ -41,7 +41,7 @@ class Pool {
   // In place of `apply`, if the bid is unknown.
   void forget(const std::string& name);
   // For a pool that is made after that heartbeat, and can't know which of its places the other one has got.
-  void assume(const std::string& name, Bid bid, uint64_t seq);
+  void assume(const std::string& name, const Bid& bid, uint64_t seq);
 
   // For this dispatcher's next heartbeat. The places that it leaves out are given up at once.
   Bid make_bid();
@@ -54,18 +54,22 @@ class Pool {
   bool is_unused() const { return bid_ == Bid() && logged_ == 0 && !has_news(); }
 
  private:
+  // Another's last bid, where `has` includes the most that it can have taken.
+  struct Other : Bid {
+    uint32_t stated = 0;  // Its own word for `has`.
+  };
+
   Bid next_bid() const;
-  uint32_t fair_places() const { return std::max<uint32_t>(allotment_, has_turn_ ? 1 : 0); }
+  uint32_t fair_places() const { return std::max<uint32_t>(allotment_, has_turn_ && granted_ > 0 ? 1 : 0); }
   bool knows_all_bids() const;
   void compute_allotment();
-  // What the others leave if each takes so many. One whose bid is unknown leaves nothing.
-  uint32_t left_by_others(const auto& taken) const;
+  // What the others leave if each takes so many. By default, one whose bid is unknown takes all.
+  uint32_t left_by_others(const auto& taken, std::optional<uint32_t> if_unknown = {}) const;
 
   const std::string own_name_;
   const Idle idle_;
   uint32_t limit_;
-  // Their last bids, where `has` includes what they took.
-  std::map<std::string, std::optional<Bid>> others_;
+  std::map<std::string, std::optional<Other>> others_;
   size_t seat_ = 0;
   size_t seats_ = 0;  // Zero unless it has one.
   Bid bid_;

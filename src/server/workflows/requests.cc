@@ -20,9 +20,12 @@ using State = Standing::State;
 
 constexpr size_t kMostLevels = 499;
 
+// All are equally long, so that a simulation's seed gives the same run each time.
 std::string random_id(Bytes prefix) {
   std::random_device random;
-  return text(prefix, std::hex, random(), random(), random(), random());
+  std::string id(prefix);
+  for (int part = 0; part < 4; ++part) id += text(std::hex, random() | 1U << 31);
+  return id;
 }
 
 // The parser would round a longer number, and so take two for one.

@@ -93,6 +93,12 @@ void Roster::on_page(const client::Page& page) {
     look_at_ = read_at_ + kWait / 2;
     notes_.look(seat() ? SIZE_MAX : kStandbysLooks, position_);
   }
+  // Its own next beat may have brought it back already, but others have had its partitions meanwhile.
+  if (std::exchange(was_dropped_, false)) {
+    active_.clear();
+    expected_.clear();
+    hooks_.on_change();
+  }
   const std::vector<std::string> active = first_members(seats_);
   const std::vector<std::string> expected = punctual_members();
   if (std::tie(active, expected) == std::tie(active_, expected_)) return;
@@ -121,11 +127,10 @@ void Roster::take_members(const std::optional<client::Record>& last) {
   if (beat) {
     for (const std::string& name : beat->members) members_[name] = {{last->seq}, last->seq};
   }
-  // Its own last boot may have died unnoticed. Another's first beat omits it, but tells of a search.
+  // Its own last boot may have died unnoticed, and so may those whose partitions it gets.
   const std::string& self = context_.options.name;
-  if (beat && !members_.contains(self) && !beat->is_searching) return;
-  const bool has_all_bids =
-      beat && beat->name == self && members_.size() == 1 && beat->base == 0 && !beat->is_searching;
+  const bool has_all_bids = beat && beat->name == self && members_.size() == members_.count(self) &&
+                            beat->base == 0 && !beat->is_searching;
   hooks_.on_loss(has_all_bids ? std::optional(beat->claims) : std::nullopt);
 }
 
@@ -185,6 +190,7 @@ void Roster::update_members(const Beat& beat, uint64_t seq) {
 void Roster::drop_silent(uint64_t since) {
   std::erase_if(members_, [&](const auto& it) {
     if (it.second.heard >= since) return false;
+    was_dropped_ |= it.first == context_.options.name;
     hooks_.on_loss(it.second.bids);
     return true;
   });
@@ -325,14 +331,15 @@ Beat Roster::own_beat() const {
   return beat;
 }
 
-// One that is leaving has bequeathed its calls. One that steps down leaves the others to find them.
+// Unless one that goes has listed its calls, its last bids tell the others where to search.
 void Roster::add_bids(Beat& beat) {
   for (auto& [name, pool] : pools_) {
-    if (const Bid bid = pool.make_bid(); bid != Bid() && !leaving_) beat.claims[name] = bid;
+    if (const Bid bid = pool.make_bid(); bid != Bid() && !has_listed_calls_) beat.claims[name] = bid;
   }
   const Bids earlier = std::exchange(told_bids_, beat.claims);
   const bool are_many = std::min(earlier.size(), beat.claims.size()) > context_.options.most_repeated_bids;
-  if (are_many && told_at_ != 0 && !owes_all_bids_ && !is_stepping_down_) beat.shorten(told_at_, earlier);
+  if (are_many && told_at_ != 0 && !owes_all_bids_ && !is_stepping_down_ && !leaving_)
+    beat.shorten(told_at_, earlier);
   for (const auto& [name, member] : members_) {
     if (!member.bids && member.last.base != 0) beat.lacks.push_back(name);
   }
@@ -360,7 +367,8 @@ void Roster::beat(std::function<void()> done, bool is_early) {
                           });
 }
 
-void Roster::leave(std::function<void()> done) {
+void Roster::leave(bool has_listed_calls, std::function<void()> done) {
+  has_listed_calls_ = has_listed_calls;
   leaving_ = true;
   hooks_.on_change();
   beat(std::move(done));

@@ -35,8 +35,8 @@ class Roster {
   std::optional<size_t> seat() const;
   // Whether the log has answered lately. If not, others may have taken over.
   bool is_in_touch() const;
-  // Whether the others can't have dropped it yet, and so taken its places.
-  bool is_sure_of_places() const { return context_.now() < sure_until_; }
+  // Until then the others can't have dropped it, and so taken its places.
+  Time sure_until() const { return sure_until_; }
   // Whether each active one has said, with these members, that it isn't searching.
   bool have_all_searched() const;
   // The last beats of those who say that they reach this function.
@@ -54,8 +54,8 @@ class Roster {
   Time hurry();
   // While it can't reach a shard, it gives its seat up to any other that is alive.
   void set_cut_off(bool is_cut_off) { is_cut_off_ = is_cut_off; }
-  // Lets the others take over at once.
-  void leave(std::function<void()> done);
+  // Lets the others take over at once. Unless it has listed its limited calls, they search for those.
+  void leave(bool has_listed_calls, std::function<void()> done);
 
  private:
   struct Member {
@@ -115,6 +115,8 @@ class Roster {
   uint64_t newest_beat_ = 0;  // Of its own.
   uint64_t trimmed_beat_ = 0;
   bool leaving_ = false;
+  bool has_listed_calls_ = false;
+  bool was_dropped_ = false;
   bool is_cut_off_ = false;
   bool is_stepping_down_ = false;
   Time step_down_at_{};

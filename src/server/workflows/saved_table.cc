@@ -7,6 +7,8 @@ namespace metalog::dispatcher {
 namespace {
 
 constexpr uint8_t kVersion = 3;
+// From cluster version 3 on. It adds rows for departures, which have only a start, with the phase kEnded.
+constexpr uint8_t kVersionWithDepartures = 4;
 constexpr Bytes kPiecePrefix = "piece/";
 // A piece can't know its own sequence number.
 constexpr uint64_t kThisPiece = UINT64_MAX;
@@ -55,14 +57,16 @@ struct Parts {
 using PieceHeader = Parts<HeaderStart, HeaderEnd>;  // Rows follow it.
 using Row = Parts<RowStart, RowEnd>;
 
-PieceHeader header_naming(const SavedTable& newest) {
-  return {{kVersion, newest.as_of, newest.first, newest.last}, {newest.erasures, newest.is_whole}};
+PieceHeader header_naming(const SavedTable& newest, ClusterVersion cluster) {
+  return {{cluster >= kThirdClusterVersion ? kVersionWithDepartures : kVersion, newest.as_of, newest.first,
+           newest.last},
+          {newest.erasures, newest.is_whole}};
 }
 
 bool take_header(Bytes& piece, PieceHeader& header) {
   const uint8_t& version = header.start.version;
   return take(piece, header.start) &&
-         (version == 1 || (version > 1 && version <= kVersion && take(piece, header.end)));
+         (version == 1 || (version > 1 && version <= kVersionWithDepartures && take(piece, header.end)));
 }
 
 // Earlier releases let any client append here. A table can be made anew, so what is no piece names none.
@@ -122,13 +126,18 @@ void find_saved_table(Log& log, Bytes table_tag,
   });
 }
 
-bool load_piece(Table& table, Bytes piece) {
+bool load_piece(Table& table, Bytes piece, Departures* departures) {
   PieceHeader header;
   if (!take_header(piece, header)) return false;
   while (!piece.empty()) {
     RowStart row;
     RowEnd end;
-    if (!take(piece, row) || row.phase == Phase::kEnded || row.phase > Phase::kSelfRun) return false;
+    if (!take(piece, row) || row.phase > Phase::kSelfRun) return false;
+    if (row.phase == Phase::kEnded) {
+      if (header.start.version < kVersionWithDepartures || broken_tag_limit(row.id)) return false;
+      if (departures != nullptr) departures->add(row.id, row.due_ms);
+      continue;
+    }
     if (header.start.version > 1 && !take(piece, end)) return false;
     if (broken_tag_limit(row.id) || (wire::is_dispatchers(row.id) && !is_schedule(row.id)) ||
         !are_tags(end.parents))
@@ -148,10 +157,12 @@ bool load_piece(Table& table, Bytes piece) {
   return true;
 }
 
-TableSaver::TableSaver(Context& context, const Table& table, OutcomeIndex& index, std::string note_tag,
-                       uint64_t as_of, uint64_t erasures, std::function<void(bool saved)> done)
+TableSaver::TableSaver(Context& context, const Table& table, const Departures& departures,
+                       OutcomeIndex& index, std::string note_tag, uint64_t as_of, uint64_t erasures,
+                       std::function<void(bool saved)> done)
     : context_(context),
       table_(table),
+      departures_(departures),
       index_(index),
       note_tag_(std::move(note_tag)),
       table_tag_(table_tag_for(note_tag_)),
@@ -170,8 +181,18 @@ TableSaver::TableSaver(Context& context, const Table& table, OutcomeIndex& index
 
 void TableSaver::write_piece(uint64_t if_last) {
   Buffer piece;
-  encode(piece, header_naming(previous_));
+  encode(piece, header_naming(previous_, context_.version));
   const size_t full_bytes = piece.size() + context_.options.piece_bytes;
+  if (!add_rows(piece, full_bytes) || !add_departures(piece, full_bytes))
+    return append(piece.view(), if_last, false);
+  encode_at(piece.data(), header_naming(own_, context_.version));
+  // A successor couldn't index the workflows that this table has dropped.
+  index_.after_writing(
+      lifetime_.guard([=, this, last = std::string(piece.view())] { append(last, if_last, true); }));
+}
+
+bool TableSaver::add_rows(Buffer& piece, size_t full_bytes) {
+  if (unwritten_) return true;
   auto next = table_.first_from(cursor_);
   for (; next && piece.size() < full_bytes; next = table_.first_from(*next + 1)) {
     const Workflow& workflow = table_.at(*next);
@@ -182,11 +203,15 @@ void TableSaver::write_piece(uint64_t if_last) {
     encode_traits(piece, table_, *next);
   }
   cursor_ = next.value_or(0);
-  if (next) return append(piece.view(), if_last, false);
-  encode_at(piece.data(), header_naming(own_));
-  // A successor couldn't index the workflows that this table has dropped.
-  index_.after_writing(
-      lifetime_.guard([=, this, last = std::string(piece.view())] { append(last, if_last, true); }));
+  return !next;
+}
+
+bool TableSaver::add_departures(Buffer& piece, size_t full_bytes) {
+  if (context_.version < kThirdClusterVersion) return true;
+  if (!unwritten_) unwritten_ = departures_.entries();
+  for (; !unwritten_->empty() && piece.size() < full_bytes; unwritten_->pop_front())
+    encode(piece, RowStart{Bytes(unwritten_->front().id), Phase::kEnded, unwritten_->front().time_ms});
+  return unwritten_->empty();
 }
 
 void TableSaver::append(Bytes piece, uint64_t if_last, bool complete) {
@@ -209,6 +234,7 @@ void TableSaver::on_written(const Reply<client::Appended>& reply, bool complete)
           if (!found || last != 0) return finish(false);
           tag_looks_new_ = false;
           cursor_ = 0;
+          unwritten_.reset();
           write_piece(trimmed);
         }));
   }

@@ -2,6 +2,7 @@
 // Each piece names the newest table that is complete, so the tag's last record always leads to one.
 #pragma once
 
+#include "server/workflows/departures.h"
 #include "server/workflows/outcome_index.h"
 #include "server/workflows/table.h"
 
@@ -22,19 +23,22 @@ struct SavedTable {
 void find_saved_table(Log& log, Bytes table_tag,
                       std::function<void(const Reply<SavedTable>&, uint64_t last)> done);
 // False if the piece is malformed.
-[[nodiscard]] bool load_piece(Table& table, Bytes piece);
+[[nodiscard]] bool load_piece(Table& table, Bytes piece, Departures* departures = nullptr);
 
 // Writes a table piece by piece while it goes on changing, and then releases what that makes obsolete. Two
 // dispatchers may both think that a partition is theirs, so each piece is conditional on the one before.
 class TableSaver {
  public:
-  // The table and the index must outlive it. `done` may destroy it, and is told whether the notes up to
-  // `as_of` are saved.
-  TableSaver(Context& context, const Table& table, OutcomeIndex& index, std::string note_tag, uint64_t as_of,
-             uint64_t erasures, std::function<void(bool saved)> done);
+  // The table, the departures and the index must outlive it. `done` may destroy it, and is told whether the
+  // notes up to `as_of` are saved.
+  TableSaver(Context& context, const Table& table, const Departures& departures, OutcomeIndex& index,
+             std::string note_tag, uint64_t as_of, uint64_t erasures, std::function<void(bool saved)> done);
 
  private:
   void write_piece(uint64_t if_last);
+  // These give false if the piece is full first.
+  bool add_rows(Buffer& piece, size_t full_bytes);
+  bool add_departures(Buffer& piece, size_t full_bytes);
   void append(Bytes piece, uint64_t if_last, bool complete);
   void on_written(const Reply<client::Appended>& reply, bool complete);
   void release();
@@ -42,6 +46,7 @@ class TableSaver {
 
   Context& context_;
   const Table& table_;
+  const Departures& departures_;
   OutcomeIndex& index_;
   const std::string note_tag_;
   const std::string table_tag_;
@@ -49,6 +54,8 @@ class TableSaver {
   SavedTable previous_;
   SavedTable own_;
   Table::Handle cursor_ = 0;
+  // They are taken once all rows are written, so they include each workflow that has ended meanwhile.
+  std::optional<std::deque<Departures::Entry>> unwritten_;
   bool tag_looks_new_ = false;
   Lifetime lifetime_;
 };

@@ -49,6 +49,8 @@ enum class Queue : uint8_t {
 };
 inline constexpr size_t kQueues = static_cast<size_t>(Queue::kSpareSuspects) + 1;
 constexpr bool has_suspects(Queue queue) { return queue >= Queue::kSuspects; }
+// Its workflows may queue for hours.
+constexpr bool is_slow(Queue queue) { return queue == Queue::kRetries || has_suspects(queue); }
 
 Bytes name_of(Phase phase);
 
@@ -132,6 +134,7 @@ class Table {
   const auto& labelled() const { return labels_; }
   // Null if it has none, or if the handle names no workflow.
   const LimitWait* limit_wait(Handle handle) const;
+  bool has_limit_waits() const { return !limit_waits_.empty(); }
   void set_limit_wait(Handle handle, const std::optional<LimitWait>& wait);
   // Workflow::kNoTime removes it.
   void set_timer(Handle handle, uint64_t due_ms);

@@ -14,6 +14,7 @@ constexpr Duration kFirstPause = 10ms;
 constexpr Duration kLongestEarlyPause = 125ms;
 constexpr Duration kPatience = 1500ms;
 constexpr Duration kLongestPause = 1s;
+constexpr Duration kCapacityMemory = 10s;
 
 }  // namespace
 
@@ -52,6 +53,18 @@ void Throttle::on_other_answer() {
   if (pause_ < kFirstPause) window_ = std::min(window_ + 1 / window_, limit_);
   pause_ /= 2;
   shut_out_since_ = kNever;
+}
+
+void Throttle::on_served_call(Time now, size_t open) {
+  served_at_ = now;
+  if (open < most_served_ && now < most_served_at_ + kCapacityMemory) return;
+  most_served_ = open;
+  most_served_at_ = now;
+}
+
+bool Throttle::tolerates_error(Time now, size_t still_open) const {
+  return now < served_at_ + kPatience &&
+         static_cast<double>(still_open) < kShrinkFactor * static_cast<double>(most_served_);
 }
 
 }  // namespace metalog::dispatcher

@@ -1,4 +1,4 @@
-// Finds how fast a function's platform takes calls, from its refusals (429 and 503). As in TCP, a window of
+// Finds how fast a function's platform takes calls, from its refusals. As in TCP, a window of
 // open calls shrinks by a factor and grows by one, so the dispatchers end up with equal parts.
 #pragma once
 
@@ -23,6 +23,11 @@ class Throttle {
   // After that, to leave room for the other dispatchers. Calls that went out together count once.
   void shrink(Time began, Time now);
   void on_other_answer();
+  // An error that doesn't ask for fewer calls may come from one dead instance among many, and fewer calls
+  // would then meet it as often. So it is tolerated while clearly fewer calls are open than the platform has
+  // lately served together.
+  void on_served_call(Time now, size_t open);
+  bool tolerates_error(Time now, size_t still_open) const;
   void pause_until(Time until) { paused_until_ = std::max(paused_until_, until); }
   void end_pause() { paused_until_ = {}; }
 
@@ -35,6 +40,9 @@ class Throttle {
   Time shrunk_at_{};
   Time shut_out_since_ = kNever;
   Duration pause_{};
+  size_t most_served_ = 0;
+  Time most_served_at_{};
+  Time served_at_{};
   Time paused_until_{};
 };
 

@@ -26,8 +26,8 @@ function placed(history: History, { number }: Dispatch): Claim[] {
   return history.claims.filter((it) => number !== undefined && it.fields.place === number);
 }
 
-/** The outcome of a step that was stopped is not its function's. */
+/** If the step has other claims, its outcome may be that of a stop, or of a twin's call. */
 function seemsInUse(history: History, claim: Claim): boolean {
-  const wasStopped = history.claimsByStep.get(claim.step)?.some((it) => !it.run);
-  return !history.get(claim.end) && (wasStopped || !history.get(claim.step));
+  const isContested = history.claimsByStep.get(claim.step)?.length !== 1;
+  return !history.get(claim.end) && (isContested || !history.get(claim.step));
 }

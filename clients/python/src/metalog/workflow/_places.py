@@ -33,6 +33,6 @@ def _placed(history: History, dispatch: Dispatch) -> list[Claim]:
 
 
 def _seems_in_use(history: History, claim: Claim) -> bool:
-    """The outcome of a step that was stopped is not its function's."""
-    was_stopped = not all(it.run for it in history.claims_by_step[claim.step])
-    return not history.get(claim.end) and (was_stopped or not history.get(claim.step))
+    """If the step has other claims, its outcome may be that of a stop, or of a twin's call."""
+    is_contested = len(history.claims_by_step[claim.step]) > 1
+    return not history.get(claim.end) and (is_contested or not history.get(claim.step))

@@ -1,0 +1,137 @@
+// No more functions of a limited step run at once than the limit has places, whatever becomes of dispatchers,
+// their engines and their calls' answers, and though workflows drop such steps or are ended by force.
+// METALOG_SEEDS=FIRST,COUNT runs other seeds.
+#include "dispatcher/rig.h"
+#include "server/workflows/requests.h"
+#include "sim/random_run/draw.h"
+#include "support/seeds.h"
+
+namespace metalog::sim {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr Duration kLongestStep = 7s;
+constexpr Duration kTimeout = 30s;
+
+enum class Trouble { kFreezes, kRestarts, kAll };
+
+class LimitedRun {
+ public:
+  LimitedRun(uint64_t seed, Trouble trouble)
+      : trouble_(trouble),
+        random_(seed),
+        places_(1 + random_.below(6)),
+        rig_({.seed = seed, .shards = one_of<ShardId>(random_, {3, 8})}, 2 + random_.below(2)) {
+    rig_.options.functions = {{.prefix = "ship/", .concurrency = 64, .timeout = kTimeout}};
+    rig_.options.least_unsaved_bytes = any_scale(random_, 100, 10'000);
+    rig_.limits = {{"ship/", "dhl", places_}};
+    rig_.may_drop_callers = true;
+    rig_.on_step = std::bind_front(&LimitedRun::check_step, this);
+    if (trouble == Trouble::kAll) rig_.fate = [this](const std::string& /*id*/) { return draw_fate(); };
+  }
+
+  void run() {
+    rig_.boot_all();
+    for (const Time end = now() + 60s; now() < end && !testing::Test::HasFailure();
+         rig_.cluster.run_for(kTick)) {
+      if (begun_ < rig_.ended.size() + 3 * places_) begin_workflow();
+      if (now() >= disturb_at_) disturb();
+    }
+    EXPECT_TRUE(rig_.cluster.world().run_until([&] { return rig_.ended.size() == begun_; }, 5 * kTimeout));
+    EXPECT_EQ(rig_.cluster.verdict(), "");
+  }
+
+ private:
+  Time now() { return rig_.cluster.world().now(); }
+  void after(Duration delay, std::function<void()> action) {
+    rig_.cluster.world().scheduler().after(delay, std::move(action));
+  }
+
+  void begin_workflow() {
+    Plan plan{
+        .work = any_scale(random_, 100us, 2s), .limit = "dhl", .step = random_.between(kTick, kLongestStep)};
+    plan.drops = trouble_ == Trouble::kAll && random_.chance(0.3);
+    if (plan.drops && random_.chance(0.5)) plan.sleep = any_scale(random_, 1ms, 2s);
+    rig_.start(text("ship/", begun_++), plan);
+  }
+
+  Fate draw_fate() {
+    using enum dispatcher::Answer::Kind;
+    using enum dispatcher::Answer::Source;
+    rig_.gateways_answer = {.kind = one_of(random_, {kDone, kRefused, kFailed}),
+                            .error = "HTTP 502",
+                            .source = one_of(random_, {kUnmarked, kBreak})};
+    rig_.gateways_patience = any_scale(random_, 1ms, kLongestStep);
+    return random_.chance(0.6) ? Fate::kRuns
+                               : one_of(random_, {Fate::kIsGivenUp, Fate::kIsGivenUp, Fate::kMeetsAnError});
+  }
+
+  void check_step(const std::string& id) {
+    std::erase_if(running_, [&](const auto& it) { return it.first <= now(); });
+    running_.emplace(now() + rig_.plan_of(id).step, id);
+    std::string ids;
+    for (const auto& [end, other] : running_) ids += ' ' + other;
+    EXPECT_LE(running_.size(), places_)
+        << "these run at once, at " << now().time_since_epoch() / 1ms << " ms:" << ids;
+    if (trouble_ != Trouble::kAll) return;
+    if (random_.chance(0.2)) after(random_.between(0s, 2s), [=, this] { rig_.signal(id); });
+    if (random_.chance(0.2)) after(random_.between(0s, 2s), [=, this] { end_by_force(id); });
+  }
+
+  void end_by_force(const std::string& id) {
+    dispatcher::cancel_workflow(
+        rig_.log(), {id}, "", dispatcher::Cancel::kForce, [=, this](const client::Reply<bool>& reply) {
+          reply ? void(rig_.ended.emplace(id, now())) : after(kTick, [=, this] { end_by_force(id); });
+        });
+  }
+
+  void disturb() {
+    disturb_at_ = now() + any_scale(random_, 500ms, 10s);
+    const bool freezes = trouble_ == Trouble::kFreezes || (trouble_ == Trouble::kAll && random_.chance(0.4));
+    if (freezes) return freeze(random_.below(rig_.dispatchers.size()));
+    if (random_.chance(0.7)) return restart(pick(random_, rig_.dispatchers));
+    for (DispatcherProcess& process : rig_.dispatchers) restart(process);
+  }
+
+  // For about as long as the others take to drop it.
+  void freeze(size_t index) {
+    std::vector<Host*> hosts{&rig_.dispatchers[index].host()};
+    if (random_.chance(0.5))
+      hosts.push_back(&rig_.cluster.engine(index % rig_.cluster.options().engines).host());
+    const Duration length = random_.between(1500ms, 5s);
+    for (Host* host : hosts) {
+      if (host->up()) host->pause();
+      after(length, [host] { host->resume(); });
+    }
+  }
+
+  void restart(DispatcherProcess& process) {
+    random_.chance(0.3) && process.host().up() ? process.stop() : process.crash();
+    const Duration absence = any_scale(random_, 10ms, 10s);
+    // One that was told to stop may still have been up the first time.
+    for (const Duration delay : {absence, absence + 6s}) after(delay, [&process] { process.boot(); });
+  }
+
+  const Trouble trouble_;
+  Random random_;
+  const uint32_t places_;
+  Rig rig_;
+  std::multimap<Time, std::string> running_;  // By their ends.
+  Time disturb_at_ = now() + 3s;
+  size_t begun_ = 0;
+};
+
+void run_seeds(Seeds usual, Trouble trouble) {
+  const Seeds seeds = chosen_seeds(usual);
+  for (uint64_t seed = seeds.first; seed < seeds.end() && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(text("seed ", seed));
+    LimitedRun(seed, trouble).run();
+  }
+}
+
+TEST(RandomLimits, HoldWhileDispatchersFreeze) { run_seeds({1, 8}, Trouble::kFreezes); }
+TEST(RandomLimits, HoldWhileDispatchersRestart) { run_seeds({1, 8}, Trouble::kRestarts); }
+TEST(RandomLimits, HoldForDroppedStepsAndLostAnswersToo) { run_seeds({1, 12}, Trouble::kAll); }
+
+}  // namespace
+}  // namespace metalog::sim
