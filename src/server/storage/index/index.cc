@@ -21,6 +21,30 @@ struct Shard : ShardView {
   LastNumbers::Use last_numbers;
 };
 
+// The IDs of a shard's further spaces lie far apart, so only those in use take room.
+class Shards {
+ public:
+  bool has(ShardId id) const { return id < places_.size() && places_[id] != kNowhere; }
+  Shard& operator[](ShardId id) { return entered_[places_[id]]; }
+  const Shard& operator[](ShardId id) const { return entered_[places_[id]]; }
+  void add(ShardId id) {
+    if (id >= places_.size()) places_.resize(id + 1, kNowhere);
+    places_[id] = static_cast<uint16_t>(entered_.size());
+    entered_.emplace_back();
+    ids_.push_back(id);
+  }
+  const std::vector<ShardId>& ids() const { return ids_; }
+  auto begin() { return entered_.begin(); }
+  auto end() { return entered_.end(); }
+
+ private:
+  static constexpr uint16_t kNowhere = UINT16_MAX;
+
+  std::vector<uint16_t> places_;  // By ID.
+  std::vector<Shard> entered_;
+  std::vector<ShardId> ids_;  // As `entered_`.
+};
+
 struct Frozen {
   Checkpoint checkpoint;
   Slice slice;
@@ -237,12 +261,12 @@ class FileIndex final : public Index {
   }
 
  private:
-  bool known(ShardId id) const { return id < shards_.size() && shards_[id].space != 0; }
+  bool known(ShardId id) const { return shards_.has(id) && shards_[id].space != 0; }
   uint64_t oldest_generation() const { return recent_.generations().oldest(); }
 
   Shard& enter(ShardId id) {
     if (!known(id)) [[unlikely]] {
-      if (id >= shards_.size()) shards_.resize(id + 1);
+      if (!shards_.has(id)) shards_.add(id);
       shards_[id].space = ++last_space_;
       shards_[id].trims = no_trims_;
     }
@@ -293,7 +317,7 @@ class FileIndex final : public Index {
   Checkpoint snapshot(std::string state) const {
     Checkpoint checkpoint{std::move(state), last_space_};
     std::vector<const Trims*> listed;
-    for (size_t id = 0; id < shards_.size(); ++id) {
+    for (const ShardId id : shards_.ids()) {
       const Shard& shard = shards_[id];
       if (shard.space == 0) continue;
       const auto at = static_cast<uint32_t>(std::ranges::find(listed, shard.trims.get()) - listed.begin());
@@ -301,7 +325,7 @@ class FileIndex final : public Index {
         listed.push_back(shard.trims.get());
         checkpoint.trims.push_back(*shard.trims);
       }
-      checkpoint.shards.push_back({static_cast<ShardId>(id), shard.space, at, shard.id_checks_from});
+      checkpoint.shards.push_back({id, shard.space, at, shard.id_checks_from});
     }
     std::ranges::sort(checkpoint.shards, {}, &Checkpoint::Shard::space);
     return checkpoint;
@@ -348,7 +372,7 @@ class FileIndex final : public Index {
   const size_t least_sorted_postings_;
   std::vector<Posting> newest_;
 
-  std::vector<Shard> shards_;  // By ID.
+  Shards shards_;
   Space last_space_ = 0;
   const std::shared_ptr<const Trims> no_trims_ = std::make_shared<Trims>();
   std::shared_ptr<const Trims> last_trims_ = no_trims_;
