@@ -241,6 +241,9 @@ class Caller:
             raise metalog.MetalogError(
                 "unavailable", repr(e), "unknown" if "port" in self.event else "not_applied"
             ) from e
+        if reply.status == 307:  # It had no date, and nothing was done.
+            self.event["since"] = answer["trimmed_before"]
+            return self.http(method, path, body, headers, **query, since=answer["trimmed_before"])
         if reply.status >= 300:
             seq = next((answer[k] for k in ("seq", "last", "tail", "trimmed_before") if k in answer), 0)
             if answer.get("missing"):
