@@ -69,7 +69,7 @@ A step whose result isn't JSON now fails for good, like one that is too large. B
 | Refuse any variable that has changed since the step | It stops programs that mean that. |
 | Refuse it only if a loop has changed it (chosen) | The evidence is a second undo of that code, or else the source's syntax tree. |
 
-It can't see an object that a loop fills again, or a single undo whose function lies outside its loop or has no source. A second reader found that it also missed partials, methods, shared helpers and one variable that two steps use in turn, which it now finds.
+It can't see an object that a loop fills again, or a single undo whose function lies outside its loop or has no source. A second reader found that it also missed partials, methods, shared helpers and one variable that two steps use in turn, which it now finds. That last check then held up a sound program, which replaced `order` with a newer copy, so it looks only at strings and numbers.
 
 ## Closed signals
 The shard refuses signals while it has `workflow/closed`. Appending that again in each round would leave a gap after a trim, so checkpoints carry its number, and no run releases it. A workflow that closes its signals is about to end, so the space seldom matters.

@@ -133,6 +133,16 @@ class LoopUndos(unittest.TestCase):
 
         self.assert_stops(body, "receipt")
 
+    def test_a_newer_copy_of_an_object_stops_nothing(self):
+        def body(context):
+            order = {"id": 7}
+            context.step("reserve", str, undo=lambda *_: self.refunds.append(order["id"]))
+            order = context.step("add address", lambda _: order | {"to": "Oslo"})
+            context.step("charge", str, undo=lambda *_: self.refunds.append(order["id"]))
+            sell_out()
+
+        self.assert_refunds(body, 7, 7)
+
     def test_steps_that_begin_after_their_comprehension_has_ended(self):
         async def body(context):
             steps = [context.step(name, str, undo=lambda *_: self.refunds.append(name)) for name in NAMES]

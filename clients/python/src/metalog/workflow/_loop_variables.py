@@ -69,7 +69,8 @@ class LoopVariables:
         readers = Counter(id(it.cell) for it in self._all if it.is_direct)
         changed = (it for it in self._all if f"{it.step}" in undone_steps and it.has_changed())
         for (reader, cell), it in {(it.reader, id(it.cell)): it for it in changed}.items():
-            is_reused = it.is_direct and readers[cell] > 1 and it.value is not _UNSET and it.value is not None
+            # An object may only be a newer copy of the same order.
+            is_reused = it.is_direct and readers[cell] > 1 and type(it.value) in (str, int, float)
             is_wrong = is_reused or it.is_set_by_a_loop(is_shared=uses[reader, cell] > 1)
             if is_wrong and not it.is_assigned_by_reader():
                 raise Undecided(
