@@ -87,7 +87,7 @@ Each host had one storage loop and two busy cores, with TLS and held shipments. 
 
 With 256 shards, the drill's three hosts also couldn't make up for a restart. So `metalog config` doesn't yet choose that many, though 10M steps a second would need them.
 
-## The search for queues
+## Walks through the held tags
 Release 0.5.0 could no longer make up for a restart. It had also measured a higher peak in some runs, so the first trial gave both commits one rate: 131,600 steps a second, on a quiet 32-core machine with data in memory. Each column is one run of the nine restarts.
 
 | | 9bb59d4a, after measuring its peak | 9bb59d4a, with `--peak` | 0.5.0, after measuring its peak | 0.5.0, with `--peak` |
@@ -108,4 +108,14 @@ Each page also found postings that were only in memory, and asked for a checkpoi
 | **A scan asks for a checkpoint only once a sixteenth of a table is unwritten** | Built. It also covers `metalog holds`, the console and the quotas' census. |
 | A tag that lists the queues | It would make the search needless, but it needs a format, must forget deleted and erased queues, and lacks those of 0.5.0. Not built. |
 
-A listing is still unpaced when a user asks for it, and storage makes the whole page again whenever any load of the loop has finished. A scheduler for storage should charge such looks to the listing's tenant.
+**Those two weren't enough,** though the profile had seemed to say so. One run each cost 22.0 with the rule on checkpoints alone, 16.5 with the pause alone, and 18.4 and 5.9 with both, and listing still took 54% of a core. A count of pages then showed 44 a second, where the pauses allow three. I should have counted first.
+
+| further cause | fix | gain (counted in six restarts on four busy cores) |
+| --- | --- | --- |
+| Every engine without functions walked all held tags at its start, [to look for schedules](bugs/schedule-stops-without-a-function.md), and began again after any error. | It walks only if a schedule's announcement is kept, or dispatchers hold the notes. One page tells that. | 200 pages in place of 1,981 |
+| A page was made again whenever any load of the loop had finished, so a longer queue at the disk made it dearer. | A page that waits is kept, and goes on where it stopped. | 6.3 and 9.8 ms a page, against 9.2 and 15.1 |
+
+A schedule is now missed if every engine stops within a second of its setting, before a dispatcher has held the notes, and stays down until a trim has taken the announcement. Any function or any change of a schedule then finds it.
+A kept page answers with the coverage that it had when it was begun, so the engine judges it like a slow answer. Trims, erasures and releases that come later may or may not show, as between two pages.
+
+**For a scheduler in storage:** A listing that a user or the quotas' census asks for is still unpaced, and its looks are charged to nobody. Each page scans 4,096 tags to give at most 256. In the whole drill of that commit, passes took 63% of a core during the shrink, beside 118% for listing, and the largest tenant again had nearly all late steps.

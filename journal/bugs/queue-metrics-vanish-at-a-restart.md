@@ -8,6 +8,6 @@
 
 **Fix:** The configuration's first three engines go through the held tags at their start and every ten minutes, and measure up to 1,000 further queues that have jobs.
 
-**Cost:** Three walks of the held tags every ten minutes, a page at a time. Unpaced, they [kept a loaded cluster from making up for a restart](../the-drill.md#the-search-for-queues).
+**Cost:** Three walks of the held tags every ten minutes, a page at a time. Unpaced, they [kept a loaded cluster from making up for a restart](../the-drill.md#walks-through-the-held-tags).
 
 **Test:** `tests/objects/test_queue_metrics.py`.

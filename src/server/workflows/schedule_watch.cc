@@ -1,5 +1,7 @@
 #include "server/workflows/schedule_watch.h"
 
+#include "common/wire/hold.h"
+#include "common/wire/workflow.h"
 #include "server/workflows/request_parts.h"
 
 namespace metalog::dispatcher {
@@ -13,6 +15,22 @@ void walk(Log& log, const std::string& cursor, uint64_t announcement, const Call
     if (!page) return done(page.error());
     if (page->tags.empty() && !page->cursor.empty()) return walk(log, page->cursor, announcement, done);
     done(KnownSchedules{!page->tags.empty(), announcement});
+  });
+}
+
+// A walk costs storage several lookups for each held tag, and every engine would make one when it starts.
+// A schedule that is older than the kept announcements has had dispatchers, and those hold the notes.
+void walk_if_notes_are_held(Log& log, const Callback<KnownSchedules>& done) {
+  log.partitions([=, &log](const Reply<std::string>& told) {
+    if (!told) return done(told.error());
+    const auto layout = decode<wire::Partitions>(*told).value_or(wire::Partitions());
+    if (layout.note_tags.empty() || layout.note_tags[0].empty()) return walk(log, "", 0, done);
+    const std::string& tag = layout.note_tags[0];
+    const std::string cursor = wire::HeldPlace{layout.home_of(tag), layout.hasher(tag)}.cursor();
+    log.held({tag, cursor}, [=, &log](const Reply<client::HeldPage>& page) {
+      if (!page) return done(page.error());
+      page->tags.empty() ? done(KnownSchedules{}) : walk(log, "", 0, done);
+    });
   });
 }
 
@@ -32,7 +50,8 @@ void look_for_schedules(Log& log, const std::optional<KnownSchedules>& known,
   log.read(client::Read::latest(kAnnouncementsTag), [=, &log](const Reply<client::Page>& page) {
     if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error());
     const uint64_t announcement = page && !page->empty() ? page->first()->seq : 0;
-    known && known->announcement == announcement ? done(*known) : walk(log, "", announcement, done);
+    if (known && known->announcement == announcement) return done(*known);
+    announcement == 0 ? walk_if_notes_are_held(log, done) : walk(log, "", announcement, done);
   });
 }
 

@@ -114,6 +114,27 @@ TEST_F(HeldLists, APrefixsLongTagsAreCountedExactlyToo) {
   EXPECT_EQ(listed, expected);
 }
 
+class ColdHeldLists : public Story {
+ protected:
+  ColdHeldLists() : Story({.shards = 1}) {}
+};
+
+TEST_F(ColdHeldLists, PagesThatWaitForTheDiskAgainAndAgainAreExact) {
+  std::map<std::string, uint64_t> expected;
+  for (size_t i = 0; i < 900; ++i) {
+    const std::string name = text("shipment/", i);
+    append(name, "first", {.data = std::string(8000, 'd'), .hold = wire::HoldChange::kHold});
+    if (i % 3 != 0)
+      append(name, "second", {.hold = i % 3 == 1 ? wire::HoldChange::kRelease : wire::HoldChange::kNone});
+    if (i % 3 != 1) expected[name] = i % 3 == 0 ? 1 : 2;
+  }
+  std::map<std::string, uint64_t> listed;
+  for (const wire::HeldTag& held : engine(0).held())
+    EXPECT_TRUE(listed.emplace(held.tag, held.records).second);
+  EXPECT_EQ(listed, expected);
+  EXPECT_GT(cluster.primary(0).host().metric("log_disk_reads_total"), 0);
+}
+
 // With the parameter, all keys lie in one slice, which then takes several fetches and pages.
 class SharedHeldLists : public Story, public testing::WithParamInterface<bool> {
  protected:

@@ -1,16 +1,33 @@
-// Answers a fetch for the list of a shard's held tags.
+// Answers fetches for the list of a shard's held tags.
+//
+// A page takes thousands of lookups, and on a busy loop some always wait for the disk. If it were begun again
+// after each load, it would fill every turn, and might never end. So a page that waits is kept.
 #pragma once
+
+#include <list>
 
 #include "common/wire/shard.h"
 #include "server/storage/reads/tag_history.h"
 
 namespace metalog::storage {
 
-// `fetch.tag` is the cursor, and `fetch.id` the prefix. Puts a wire::HeldPage in `page`, whose cursor is a
-// TagKey. If the reply has a `cut_at`, the page's last tag is the cursor, and its count goes on after that.
-// A `backward` fetch lists the tags that nobody holds, that have no record past `upto`, and that aren't
-// forgotten.
-Lookup list_held(const Context& context, TagHistory& history, const wire::Fetch& fetch, Buffer& page,
-                 wire::FetchReply& reply);
+class HeldList {
+ public:
+  HeldList(const Context& context, TagHistory& history);
+  ~HeldList();
+
+  // `fetch.tag` is the cursor, and `fetch.id` the prefix. Puts a wire::HeldPage in `page`, whose cursor is a
+  // TagKey. If the reply has a `cut_at`, the page's last tag is the cursor, and its count goes on after that.
+  // A `backward` fetch lists the tags that nobody holds, that have no record past `upto`, and that aren't
+  // forgotten. The reply's coverage is set back to what it was when the page was begun.
+  Lookup answer(const wire::Fetch& fetch, Buffer& page, wire::FetchReply& reply);
+
+ private:
+  class Page;
+
+  const Context& context_;
+  TagHistory& history_;
+  std::list<Page> waiting_;  // The one that was asked for last comes last.
+};
 
 }  // namespace metalog::storage

@@ -1,7 +1,6 @@
 #include "server/storage/reads/answerer.h"
 
 #include "common/wire/workflow.h"
-#include "server/storage/holds/held_list.h"
 
 namespace metalog::storage {
 namespace {
@@ -34,7 +33,7 @@ Lookup Answerer::answer(const wire::Fetch& fetch, Loads loads, wire::FetchReply&
   context_.index.allow_loads(loads != Loads::kNone);
   items_.clear();
   const SeqNum snapshot = std::min(fetch.upto, reply.through);
-  const Lookup lookup = fetch.lists_held ? list_held(context_, history_, fetch, items_, reply)
+  const Lookup lookup = fetch.lists_held ? held_list_.answer(fetch, items_, reply)
                         : fetch.tag == kWholeShard
                             ? scanner_.answer(fetch, snapshot, loads != Loads::kNone, items_, reply)
                             : answer_tag(fetch, snapshot, reply);

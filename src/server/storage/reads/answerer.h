@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/wire/shard.h"
+#include "server/storage/holds/held_list.h"
 #include "server/storage/reads/scanner.h"
 #include "server/storage/reads/tag_history.h"
 
@@ -51,6 +52,7 @@ class Answerer {
   Context& context_;
   TagHistory& history_;
   Scanner scanner_{context_, history_};
+  HeldList held_list_{context_, history_};
   Loads loads_{};
   bool lacks_records_ = false;
   Hold hold_;  // The fetched tag's.
