@@ -21,7 +21,7 @@ The table counts the failures among 120 seeds, for that story and for `MoreEngin
 
 A round's length was the wrong measure, since it includes idle time. The rule was chosen on these same seeds.
 
-**What remains:** The quiet tenant's story still fails with about 4 seeds in 100. In the three that were traced, the flood's first burst caused failovers, which left some loops with two primaries. These were built and run later, beside [the new marks](more-engines-bought-a-tenant-half-as-much-again.md):
+**What remained,** until [a flood no longer caused failovers](../load-is-no-failure.md#failovers-in-a-flood)**:** The quiet tenant's story still failed with about 4 seeds in 100. In the three that were traced, the flood's first burst caused failovers, which left some loops with two primaries. These were built and run later, beside [the new marks](more-engines-bought-a-tenant-half-as-much-again.md):
 
 | change | the quiet tenant waits | why it wasn't kept |
 | --- | --- | --- |

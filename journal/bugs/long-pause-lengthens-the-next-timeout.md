@@ -14,6 +14,6 @@ The next fresh frame corrects it. By then `Applier::poll` has stored its deadlin
 
 **Tried in vain:** On paper, a bound on `Frames::timeout`. On a link whose round trip really is longer, repeats of large requests would then queue up.
 
-**Cost:** A round trip of more than 2 s may take longer to learn. A request that is lost just after a long pause still waits 4 to 5 s.
+**Cost:** A round trip of more than 2 s may take longer to learn. A request that was lost just after a long pause still waited 4 to 5 s, until [the bound fell to 100 ms](../load-is-no-failure.md#a-woken-replica-waited-for-a-dead-peer).
 
 **Test:** The story `LongPause.ANodeSoonAsksAgainForAMetalogEntryThatItMissed`, which fails without the fix.

@@ -45,6 +45,15 @@ TEST(Loop, ARebootWaitsForDiskWorkAndDropsItsCallbacks) {
   EXPECT_FALSE(called_back);
 }
 
+// A job may hold a lock that the loop needs, such as that of the address space.
+TEST(Loop, JobsHaveItsPriority) {
+  const ScratchFolder folder;
+  TestNode node({.name = "a", .role = Role::kStorage, .dir = folder.path});
+  std::promise<int> niceness;
+  node.run([&](Env& env) { env.disk().start_job([&] { niceness.set_value(nice(0)); }, [] {}); });
+  EXPECT_EQ(niceness.get_future().get(), nice(0));
+}
+
 TEST(Loop, MoreWritesThanTheRingHoldsAllFinish) {
   const ScratchFolder folder;
   TestNode node({.name = "a", .role = Role::kStorage, .dir = folder.path});

@@ -61,7 +61,7 @@ void Frames::measure(Lane& lane, Duration sample, Time now) {
   const auto error_of = [&](Duration mean) { return std::min(sample, 2 * mean + 1ms) - mean; };
   // Nor can all the frames that waited for this loop, which come at once: a timeout that is set then would be
   // twice as long as the pause. No queue's delay grows faster than time passes.
-  const Duration most = std::max(tuning_.surely_lost, lane.round_trip + (now - lane.heard_at));
+  const Duration most = std::max(tuning_.longest_timeout / 2, lane.round_trip + (now - lane.heard_at));
   // A long queue that has gone leaves few frames, and must not need many to be forgotten.
   lane.round_trip = std::min({lane.round_trip + error_of(lane.round_trip) / 8, 4 * sample + 1ms, most});
   // The role's figure has many samples in a round trip, so it goes by time. Peers learn of a shorter gap only

@@ -20,6 +20,16 @@ struct ProbeReply {
   std::vector<Member> sequencers;  // Only if they have changed since, in the prober's own history.
 };
 
+// Between storage loops, from the third cluster version on.
+struct LargeProbe {
+  static constexpr uint8_t kType = 89;
+  std::string padding;
+};
+
+struct LargeProbeReply {
+  static constexpr uint8_t kType = 90;
+};
+
 // From a sequencer that doesn't lead, before its answer to a Subscribe. It only serves to explain an outage.
 struct NotLeading {
   static constexpr uint8_t kType = 83;
@@ -32,10 +42,12 @@ struct NotLeading {
 struct Presence {
   static constexpr uint8_t kType = 82;
   Address loop{};
-  Member engine;                     // What an engine's operator calls it. Others leave it empty.
-  std::vector<Address> unreachable;  // Members' loops that it fails to connect to, in rising order.
-  std::string mistake;               // In its configuration, for a person.
-  bool bypassed = false;             // An engine or a relay that sends no requests to replicas itself.
+  Member engine;  // What an engine's operator calls it. Others leave it empty.
+  // Members' loops that it fails to connect to, in rising order. One that can't send large packets lists
+  // itself.
+  std::vector<Address> unreachable;
+  std::string mistake;    // In its configuration, for a person.
+  bool bypassed = false;  // An engine or a relay that sends no requests to replicas itself.
   BootId boot{};
   SoftwareRelease release;
 };

@@ -14,7 +14,7 @@ constexpr unsigned kMaxProbeDoublings = 3;
 // The first failure may be old news of the connection that broke.
 constexpr unsigned kFailuresToComplain = 2;
 constexpr unsigned kBreaksToComplain = 3;
-// No probe can show that large packets pass again, so breaks are forgotten with time.
+// Nothing shows that large packets reach the peer again, so breaks are forgotten with time.
 constexpr Duration kMemoryOfBreaks = 10s;
 // Longer than an election, so that a change of leader doesn't have every loop dial storage nodes.
 constexpr Duration kLostAfter = 2s;
@@ -59,9 +59,17 @@ Connectivity::Connectivity(Env& env, const State& state, Upstream& upstream, con
 bool Connectivity::receive(Address from, const Message& message) {
   switch (message.type) {
     case wire::Probe::kType:
+      large_probes_.note_message(from, message.type);
       return answer_probe(env_, state_, from, message);
     case wire::ProbeReply::kType:
+      large_probes_.note_message(from, message.type);
       if (const auto reply = message.as<wire::ProbeReply>()) on_reply(from, *reply);
+      return true;
+    case wire::LargeProbe::kType:
+      if (role_of(from) == Role::kStorage) env_.send(from, wire::LargeProbeReply{});
+      return true;
+    case wire::LargeProbeReply::kType:
+      large_probes_.note_message(from, message.type);
       return true;
     case wire::NotLeading::kType:
       if (const auto state = message.as<wire::NotLeading>()) sequencers_[from] = {*state, env_.now};
@@ -84,6 +92,7 @@ void Connectivity::lost(Address peer) {
   const bool unneeded =
       upstream_.in_large_cluster() && role_of(peer) == Role::kSequencer && !upstream_.asks_sequencers();
   if (unneeded || state_.member_at(peer) == nullptr) return;
+  large_probes_.lost(peer);
   const auto [found, fresh] = doubts_.try_emplace(peer, Doubt{env_.now + kFirstProbeInterval});
   Doubt& doubt = found->second;
   if (fresh) {
@@ -151,9 +160,14 @@ void Connectivity::probe_fellow_replicas() {
     const ShardState& shard = state_.shard(id);
     if (shard.has_replica(env_.self)) fellows.insert(shard.replicas.begin(), shard.replicas.end());
   }
-  for (const Address fellow : fellows) {
-    if (fellow != env_.self && !doubts_.contains(fellow)) probe(fellow);
-  }
+  fellows.erase(env_.self);
+  std::set<Address> doubted;
+  for (const Address fellow : fellows)
+    doubts_.contains(fellow) ? void(doubted.insert(fellow)) : probe(fellow);
+  if (state_.version() < kThirdClusterVersion) return;
+  const bool failed = large_probes_.fail();
+  large_probes_.begin_round(fellows, doubted);
+  if (large_probes_.fail() != failed) tell_at_ = {};
 }
 
 // A relay that answers looks for the sequencers on behalf of all its engines.
@@ -197,6 +211,7 @@ void Connectivity::tell_leader() {
     if (choke.breaks >= kBreaksToComplain && env_.now - choke.broke_at < kMemoryOfBreaks)
       unreachable.insert(loop);
   }
+  if (large_probes_.fail()) unreachable.insert(env_.self);
   presence_.unreachable.assign(unreachable.begin(), unreachable.end());
   find_unreachable_shards();
   presence_.bypassed = role_of(env_.self) == Role::kEngine ? upstream_.through_relay() : !reaches_storage();

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "common/wire/connectivity.h"
+#include "server/ordering/large_probes.h"
 #include "server/ordering/state.h"
 #include "server/ordering/upstream.h"
 
@@ -77,6 +78,7 @@ class Connectivity {
   Time ask_at_{};
   std::map<Address, Doubt> doubts_;
   std::map<Address, Choke> chokes_;
+  LargeProbes large_probes_{env_};
   Time probe_at_ = kNever;
   Time probe_fellows_at_{};
   bool passes_relays_by_ = false;

@@ -125,7 +125,10 @@ Duration Upstream::restraint() const {
 Duration Upstream::entry_timeout() const { return std::max(kEntryTimeout, timeout_); }
 
 Time Upstream::silent_at() const {
-  return served_at_ + std::max(kSilence, wire::kHeartbeatInterval + 2 * timeout_);
+  // A heartbeat may be waiting behind a flood's requests, and a storage loop that gives up stops reporting.
+  const Duration unread =
+      role_of(env_.self) == Role::kStorage ? std::min(env_.queue_delay.get(), 2 * kSilence) : Duration();
+  return served_at_ + std::max(kSilence, wire::kHeartbeatInterval + 2 * timeout_) + unread;
 }
 
 bool Upstream::connected() const { return serving_ && env_.now < silent_at(); }

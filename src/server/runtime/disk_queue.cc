@@ -12,8 +12,6 @@ namespace {
 constexpr unsigned kRingEntries = 256;
 constexpr size_t kTransferThreads = 8;
 constexpr size_t kJobThreads = 4;
-// A third of a loop's share of a busy core: jobs give way, but a flush can't starve.
-constexpr int kJobNiceness = 5;
 constexpr Duration kSlowSync = 5ms;
 constexpr size_t kMaxPartBytes = 1024 * kMiB;
 
@@ -32,7 +30,7 @@ struct DiskQueue::Work {
 };
 
 DiskQueue::DiskQueue(DiskBackend wanted)
-    : transfer_threads_("disk", kTransferThreads), job_threads_("job", kJobThreads, kJobNiceness) {
+    : transfer_threads_("disk", kTransferThreads), job_threads_("job", kJobThreads) {
   if (wanted != DiskBackend::kUring) return;
   auto ring = std::make_unique<io_uring>();
   if (io_uring_queue_init(kRingEntries, ring.get(), 0) != 0) return;

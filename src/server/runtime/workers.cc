@@ -1,15 +1,11 @@
 #include "server/runtime/workers.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include "common/base/check.h"
 #include "server/runtime/system.h"
 
 namespace metalog {
 
-Workers::Workers(std::string name, size_t max_threads, int niceness)
-    : name_(std::move(name)), max_threads_(max_threads), niceness_(niceness) {
+Workers::Workers(std::string name, size_t max_threads) : name_(std::move(name)), max_threads_(max_threads) {
   sem_init(&wake_, 0, 0);
 }
 
@@ -34,8 +30,6 @@ void Workers::start(std::function<void()> work) {
 
 void Workers::serve() {
   name_this_thread(name_);
-  // On Linux each thread has a priority of its own.
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness_);
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;

@@ -1,4 +1,7 @@
 // A few threads for work that blocks. They start when they are first needed.
+//
+// They have the loops' priority. A thread that faults in memory holds the process's address space, and if it
+// lost its core for long, every loop that allocates would stand still and pass for dead.
 #pragma once
 
 #include <semaphore.h>
@@ -14,8 +17,7 @@ namespace metalog {
 
 class Workers {
  public:
-  // `niceness` is added to the process's: the higher, the less they get of a busy core.
-  Workers(std::string name, size_t max_threads, int niceness = 0);
+  Workers(std::string name, size_t max_threads);
   // Waits for the work that has begun, and drops the rest.
   ~Workers();
 
@@ -26,7 +28,6 @@ class Workers {
 
   const std::string name_;
   const size_t max_threads_;
-  const int niceness_;
   std::mutex mutex_;
   // One for each item of the queue. To signal glibc's condition variable, a loop may have to wait until a
   // thread that it woke before has got a core.

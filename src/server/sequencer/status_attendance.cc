@@ -38,7 +38,13 @@ void add_attendance(const State& state, const Attendance& attendance, wire::Clus
     const std::string& name = member != nullptr ? member->name : presence->engine.name;
     // A node that has been removed, and still runs, has no name any more, and no need to reach anyone.
     if (name.empty()) continue;
-    for (const Address loop : presence->unreachable) witnesses[with_loop(loop, 0)].insert(name);
+    for (const Address loop : presence->unreachable) {
+      if (loop != presence->loop) {
+        witnesses[with_loop(loop, 0)].insert(name);
+      } else {
+        status.additions.mistakes.push_back(text(name, " can't send large packets: check its MTU"));
+      }
+    }
   }
   for (wire::NodeStatus& node : status.nodes) {
     if (node.member.role == Role::kRelay) node.up = all_loops_present(attendance, node.member);

@@ -153,6 +153,55 @@ TEST_P(DirectConnectivity, AFollowerThatMissesEveryPrimaryInTurnDoesNotChaseThem
   network().remove_filter(filter);
 }
 
+class NodeThatSendsNoLargePackets : public Connectivity {
+ protected:
+  void expect_it_named_and_avoided(Duration timeout);
+};
+
+INSTANTIATE_TEST_SUITE_P(Relays, NodeThatSendsNoLargePackets, testing::Values(0));
+
+TEST_P(NodeThatSendsNoLargePackets, LeadsNothingWhileItsConnectionsTimeOut) {
+  expect_it_named_and_avoided(1s);
+}
+
+// A packet that is dropped before it leaves the machine starts no timeout.
+TEST_P(NodeThatSendsNoLargePackets, LeadsNothingWhileItsConnectionsAreStuck) {
+  expect_it_named_and_avoided(1h);
+}
+
+void NodeThatSendsNoLargePackets::expect_it_named_and_avoided(Duration timeout) {
+  Host& choked = cluster.storage(0).host();
+  std::map<Address, Time> stuck_until;
+  const size_t filter = network().add_filter([&](const Host& from, const Host& to, const Message& message) {
+    if (&from != &choked) return Treatment::kDeliver;
+    const Time now = cluster.world().now();
+    Time& until = stuck_until[to.address()];
+    // Nothing passes a large message until its connection times out, and the peer may not notice that.
+    if (now >= until && message.body.size() >= 1400) {
+      until = now + timeout;
+      cluster.world().scheduler().at(until, [&choked, peer = to.address()] { choked.hint_lost(peer); });
+    }
+    return now < until ? Treatment::kDrop : Treatment::kDeliver;
+  });
+  size_t appends = 0;
+  const auto append_for = [&](int seconds) {
+    for (int second = 0; second < seconds; ++second, cluster.run_for(1s)) {
+      for (ShardId id = 0; id < cluster.options().shards; ++id)
+        append(cluster.tag_on(id), text(++appends), {.data = std::string(4 * kKiB, 'd')});
+    }
+  };
+  append_for(6);
+  const uint64_t settled = epochs();
+  for (int look = 0; look < 15; ++look, append_for(2))
+    ASSERT_THAT(status().additions.mistakes, ElementsAre(HasSubstr("store0 can't send large packets")));
+  EXPECT_EQ(epochs(), settled);
+
+  network().remove_filter(filter);
+  append_for(6);
+  EXPECT_THAT(status().additions.mistakes, IsEmpty());
+  EXPECT_EQ(choked.metric("storage_primaries"), 2);
+}
+
 TEST_P(DirectConnectivity, PrimariesLeaveANodeThatANewEngineCannotDial) {
   network().refuse_dials(engine(1).host(), cluster.primary(0).host());
   restart_engine(1);

@@ -100,6 +100,12 @@ class Floods : public Story {
     loud.shape = [](size_t step) { return append_of(text("loud/", step), "only"); };
   }
 
+  uint64_t epochs() {
+    uint64_t sum = 0;
+    for (ShardId id = 0; id < cluster.state().shard_count(); ++id) sum += shard(id).epoch.value;
+    return sum;
+  }
+
   void connect(Load& load, TenantId tenant, std::initializer_list<size_t> engines) {
     for (const size_t index : engines) {
       Host& host = engine(index).host();
@@ -112,12 +118,14 @@ class Floods : public Story {
   // The quiet one offers a tenth of the peak. Returns its p99 once the flood has been found out.
   Duration quiet_beside_flood() {
     const Time began = cluster.world().now();
+    const uint64_t calm_epochs = epochs();
     while (cluster.world().now() < began + 3s) {
       loud.start(2000 - loud.unfinished());
       quiet.run_for(1ms, 0.6);
     }
     loud.finish();
     quiet.finish();
+    EXPECT_EQ(epochs(), calm_epochs) << "load alone has cost a shard its primary";
     return quiet.p99(began + 2s);
   }
 

@@ -66,6 +66,52 @@ TEST_F(Links, OneThatIsSlowOnItsWayIsNotSentAgain) {
   EXPECT_EQ(cluster.primary(1).host().metric("storage_links_total"), 1);
 }
 
+// The home's entries wait behind its links, as when a large record has many tags and the network is slow.
+TEST_F(Links, ThatCrossASlowNetworkCauseNoFailoverAndAreSentOnce) {
+  Host& home = cluster.primary(0).host();
+  Host& other = cluster.primary(1).host();
+  const std::pair epochs{shard(0).epoch, shard(1).epoch};
+  size_t sent = 0;
+  const size_t counter =
+      network().add_filter([&](const Host& /*from*/, const Host& /*to*/, const Message& it) {
+        sent += it.type == storage::AddLink::kType ? 1 : 0;
+        return Treatment::kDeliver;
+      });
+  const size_t filter = cluster.hold({.from = {&home}, .to = cluster.hosts(Role::kStorage)});
+  const Pending plain = engine(0).start(append_of(tag, "plain"));
+  const Pending linked =
+      engine(0).start(append_of(tag, "linked", {.data = std::string(200 * kKiB, 'd'), .also = {other_tag}}));
+  for (Duration age = 10ms; age < 1800ms; age += 10ms, cluster.run_for(10ms)) {
+    other.arrive_in_part(home.address(), age);
+    for (const Node* follower : cluster.followers(0)) follower->host().arrive_in_part(home.address(), age);
+  }
+  network().remove_filter(filter);
+  network().release_held();
+  EXPECT_TRUE(engine(0).await(plain).ok());
+  EXPECT_TRUE(engine(0).await(linked).ok());
+  EXPECT_EQ(std::pair(shard(0).epoch, shard(1).epoch), epochs);
+  EXPECT_EQ(sent, 1);
+  EXPECT_EQ(other.metric("storage_links_total"), 1);
+  network().remove_filter(counter);
+}
+
+class LinksToManyShards : public Story {
+ protected:
+  LinksToManyShards() : Story({.shards = 8}) {}
+};
+
+TEST_F(LinksToManyShards, OfALargeRecordLeaveAFewAtATime) {
+  AppendOptions options{.data = std::string(kMiB, 'd')};
+  for (ShardId id = 1; id < 8; ++id) options.also.push_back(cluster.tag_on(id));
+  const size_t filter = cluster.hold({.types = {storage::AddLink::kType}});
+  const Pending pending = engine(0).start(append_of(tag, "linked", options));
+  cluster.run_for(100ms);
+  EXPECT_EQ(network().held(), 2);
+  network().remove_filter(filter);
+  network().release_held();
+  EXPECT_TRUE(engine(0).await(pending).ok());
+}
+
 TEST_F(Links, ARepeatedOneIsWrittenOnce) {
   const Pending pending = start_with_open_link("charge");
   cluster.run_for(1500ms);

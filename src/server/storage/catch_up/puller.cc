@@ -66,6 +66,15 @@ bool Puller::has_room(const Batch& batch, bool is_paced) const {
   return !context_.log.exhausted() || !has_payload(batch.entries);
 }
 
+Offset Puller::deferred(Epoch epoch) const {
+  const Env& env = context_.env;
+  const Address primary = replica_log_.ordering().primary;
+  const bool has_unread =
+      primary != env.self && (env.is_congested() || env.peers.is_in_transit(primary, env.now));
+  return std::max(deferred_.epoch == epoch ? deferred_.length : Offset(),
+                  has_unread ? replica_log_.end().length + 1 : Offset());
+}
+
 void Puller::rely_on(Address keeper) {
   source_ = keeper_ = keeper;
   keeper_heard_at_ = context_.env.now;
@@ -194,7 +203,10 @@ void Puller::poll() {
   const Offset end = replica_log_.end().length;
   pause_stream((std::max(replica_log_.ordering().ordered.length, end) - end) * entry_bytes_ >
                kFarBehindBytes);
-  if (!context_.due(ask_at_)) return;
+  const PeerHealth& peers = context_.env.peers;
+  const bool has_broken =
+      asked_ && !peers.admits(source_) && peers.admits(next_peer(context_, replica_log_.shard(), source_));
+  if (!has_broken && !context_.due(ask_at_)) return;
   if (asked_) {
     ++failures_;
     more_ = false;

@@ -36,8 +36,9 @@ class Puller {
     return source_ == Address() &&
            replica_log_.end().length >= std::max(announced_.length, replica_log_.ordering().ordered.length);
   }
-  // The primary has sent it this much, so what it lacks of that waits only for the disk.
-  Offset deferred(Epoch epoch) const { return deferred_.epoch == epoch ? deferred_.length : Offset(); }
+  // The primary has sent it this much, or may have. What it lacks of that waits for its disk, its loop or
+  // its link, and would do so under any primary.
+  Offset deferred(Epoch epoch) const;
   // If so, it needs a poll in every turn.
   bool is_in_line() const { return in_line_; }
 

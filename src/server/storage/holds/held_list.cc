@@ -18,7 +18,11 @@ constexpr Duration kPageLifetime = 10s;
 class Lister {
  public:
   Lister(TagHistory& history, const wire::Fetch& fetch)
-      : history_(history), prefix_(fetch.id), upto_(fetch.upto), after_(fetch.after), lists_spared_(fetch.backward) {}
+      : history_(history),
+        prefix_(fetch.id),
+        upto_(fetch.upto),
+        after_(fetch.after),
+        lists_spared_(fetch.backward) {}
 
   size_t held() const { return held_; }
   bool is_full() const { return held_ == kMaxHeldTags || counted_ >= kMaxCountedRecords; }
@@ -101,7 +105,8 @@ class Lister {
 // A repeat of a fetch differs only in its route's times.
 std::string question_of(const wire::Fetch& fetch) {
   return encoded(fetch.route.engine) + encoded(fetch.route.token) + encoded(fetch.tag) +
-         encoded(fetch.after) + encoded(fetch.upto) + encoded(fetch.min_through) + encoded(fetch.backward) + std::string(fetch.id);
+         encoded(fetch.after) + encoded(fetch.upto) + encoded(fetch.min_through) + encoded(fetch.backward) +
+         std::string(fetch.id);
 }
 
 }  // namespace

@@ -10,6 +10,12 @@ constexpr Duration kRidingPatience = 100ms;
 constexpr Duration kLongestStandstill = 5s;
 // A loop that gets no large packets has only such records to link, and must not blame its peers.
 constexpr size_t kSmallRecordBytes = kKiB;
+// Each link carries the whole record. Any more would only queue in the sockets, ahead of every shard's
+// entries.
+constexpr size_t kMostBytesUnderWay = 2 * kMiB;
+constexpr size_t kLargeRecordBytes = 64 * kKiB;
+// Other traffic may keep a connection busy while the link is lost.
+constexpr int kPatiencesInTransit = 16;
 
 }  // namespace
 
@@ -81,12 +87,15 @@ bool Linking::poll() {
   if (place_.waiting()) return false;
   // Links that were written may be the very load that keeps the others out, and a new attempt would write
   // them again. So once a shard has taken one, the others are repeated until there is room.
-  if (refused_for_load_ == links_.size() && std::ranges::none_of(links_, &Link::is_taken)) {
+  if (refused_for_load_ > 0 && refused_for_load_ == begun_ && std::ranges::none_of(links_, &Link::is_taken)) {
     refusal_ = wire::AppendStatus::kOverloaded;
     return false;
   }
   bool ordered = true;
-  for (Link& link : links_) {
+  size_t under_way_bytes = 0;
+  for (size_t i = 0; i < links_.size() && (i < begun_ || under_way_bytes < kMostBytesUnderWay); ++i) {
+    Link& link = links_[i];
+    begun_ = std::max(begun_, i + 1);
     if (link.ordered) continue;
     const ShardState& shard = context_.state().shard(link.shard);
     const Verdict verdict = link.epoch_offset ? shard.judge(*link.epoch_offset) : Verdict::kPending;
@@ -98,7 +107,15 @@ bool Linking::poll() {
       continue;
     }
     ordered = false;
+    under_way_bytes += link.bytes.size();
     if (verdict == Verdict::kDead) link.epoch_offset.reset();
+    if (is_in_transit(link)) {
+      link.still_since = context_.env.now;
+      if (ordered_at_) ordered_at_ = context_.env.now;
+      context_.link_stalls.note_answer(link.shard);
+      context_.wake_at(context_.env.now + kRidingPatience);
+      continue;
+    }
     if (!link.epoch_offset && (shard.epoch != link.sent_in || context_.due(link.sending.next()))) send(link);
     watch_for_stall(link);
   }
@@ -106,6 +123,17 @@ bool Linking::poll() {
   if (!ordered && ordered_at_ && context_.due(*ordered_at_ + kLongestStandstill))
     refusal_ = wire::AppendStatus::kNotPrimary;
   return ordered;
+}
+
+// Then another copy would only queue behind it, and its shard has no reason to move.
+bool Linking::is_in_transit(const Link& link) const {
+  const ShardState& shard = context_.state().shard(link.shard);
+  const Env& env = context_.env;
+  return link.bytes.size() >= kLargeRecordBytes && link.first_sent_at != kNever &&
+         link.sent_in == shard.epoch && (link.unanswered || link.is_taken()) &&
+         env.now - link.first_sent_at < kPatiencesInTransit * context_.link_stalls.patience(link.shard) &&
+         std::ranges::any_of(shard.replicas,
+                             [&](Address loop) { return env.peers.is_in_transit(loop, env.now); });
 }
 
 bool Linking::meets_stall() {

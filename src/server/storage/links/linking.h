@@ -59,6 +59,7 @@ class Linking {
 
   // A large batch's links fill frames of their own.
   Way first_way() const { return links_.size() <= kMaxAlsoTags ? Way::kRiding : Way::kDirect; }
+  bool is_in_transit(const Link& link) const;
   bool meets_stall();
   void watch_for_stall(Link& link);
   void send(Link& link);
@@ -69,6 +70,7 @@ class Linking {
   LinkLine::Place place_{context_.link_line};
   const size_t records_;
   std::vector<Link> links_;         // By rising record.
+  size_t begun_ = 0;                // The later ones wait until enough of these are ordered.
   std::optional<Time> ordered_at_;  // When a link last was.
   size_t refused_for_load_ = 0;     // The links that have met overload.
   std::optional<wire::AppendStatus> refusal_;
